@@ -1,0 +1,174 @@
+use std::{fmt, io, ops::Deref};
+
+use arrow::error::ArrowError;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// An error as a PostgreSQL client expects it. It travels between nodes unchanged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Error(Box<Fields>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fields {
+    pub state: SqlState,
+    pub message: String,
+    pub detail: Option<String>,
+    pub hint: Option<String>,
+    /// Where it happened, such as the line and column of a COPY.
+    pub context: Option<String>,
+    /// The node whose failure caused this. Another attempt that avoids it may succeed.
+    pub culprit: Option<NodeId>,
+}
+
+impl Error {
+    pub fn new(state: SqlState, message: impl Into<String>) -> Self {
+        Self(Box::new(Fields {
+            state,
+            message: message.into(),
+            detail: None,
+            hint: None,
+            context: None,
+            culprit: None,
+        }))
+    }
+
+    /// A broken invariant: our bug, never the user's.
+    pub fn internal(message: impl fmt::Display) -> Self {
+        Self::new(SqlState::INTERNAL_ERROR, message.to_string())
+    }
+
+    pub fn unsupported(what: impl fmt::Display) -> Self {
+        Self::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
+    }
+
+    pub fn unreachable(node: NodeId, why: impl fmt::Display) -> Self {
+        Self::new(SqlState::NODE_UNAVAILABLE, format!("node {node} is unreachable: {why}")).blaming(node)
+    }
+
+    pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
+        self.0.detail = Some(detail.into());
+        self
+    }
+
+    pub fn with_hint(mut self, hint: impl Into<String>) -> Self {
+        self.0.hint = Some(hint.into());
+        self
+    }
+
+    pub fn with_context(mut self, context: impl Into<String>) -> Self {
+        self.0.context = Some(context.into());
+        self
+    }
+
+    pub fn blaming(mut self, node: NodeId) -> Self {
+        self.0.culprit = Some(node);
+        self
+    }
+}
+
+impl Deref for Error {
+    type Target = Fields;
+
+    fn deref(&self) -> &Fields {
+        &self.0
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({})", self.message, self.state.as_str())
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+                Self::new(SqlState::DISK_FULL, error.to_string()).with_hint("Free some disk space, or add nodes.")
+            }
+            _ => Self::new(SqlState::IO_ERROR, error.to_string()),
+        }
+    }
+}
+
+impl From<ArrowError> for Error {
+    fn from(error: ArrowError) -> Self {
+        match error {
+            ArrowError::IoError(_, error) => error.into(),
+            ArrowError::ExternalError(error) => error.downcast().map_or_else(Self::internal, |ours| *ours),
+            other => Self::internal(other),
+        }
+    }
+}
+
+/// PostgreSQL's five-character error code.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SqlState([u8; 5]);
+
+impl SqlState {
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).unwrap_or("XX000")
+    }
+}
+
+impl fmt::Debug for SqlState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.as_str())
+    }
+}
+
+macro_rules! states {
+    ($($(#[$doc:meta])* $name:ident = $code:literal,)*) => {
+        impl SqlState {
+            $($(#[$doc])* pub const $name: Self = Self(*$code);)*
+        }
+    };
+}
+
+states! {
+    PROTOCOL_VIOLATION = b"08P01",
+    FEATURE_NOT_SUPPORTED = b"0A000",
+    CARDINALITY_VIOLATION = b"21000",
+    STRING_TOO_LONG = b"22001",
+    NUMERIC_OUT_OF_RANGE = b"22003",
+    INVALID_DATETIME_FORMAT = b"22007",
+    DATETIME_OVERFLOW = b"22008",
+    DIVISION_BY_ZERO = b"22012",
+    INVALID_ENCODING = b"22021",
+    INVALID_PARAMETER_VALUE = b"22023",
+    INVALID_TEXT = b"22P02",
+    INVALID_BINARY = b"22P03",
+    BAD_COPY_FORMAT = b"22P04",
+    NOT_NULL_VIOLATION = b"23502",
+    /// The write did not happen, and may be tried again.
+    SERIALIZATION_FAILURE = b"40001",
+    /// The write may have happened.
+    COMPLETION_UNKNOWN = b"40003",
+    SYNTAX_ERROR = b"42601",
+    DUPLICATE_COLUMN = b"42701",
+    AMBIGUOUS_COLUMN = b"42702",
+    UNDEFINED_COLUMN = b"42703",
+    UNDEFINED_OBJECT = b"42704",
+    GROUPING_ERROR = b"42803",
+    DATATYPE_MISMATCH = b"42804",
+    CANNOT_COERCE = b"42846",
+    UNDEFINED_FUNCTION = b"42883",
+    UNDEFINED_TABLE = b"42P01",
+    DUPLICATE_TABLE = b"42P07",
+    INSUFFICIENT_RESOURCES = b"53000",
+    DISK_FULL = b"53100",
+    OUT_OF_MEMORY = b"53200",
+    STATEMENT_TOO_COMPLEX = b"54001",
+    QUERY_CANCELED = b"57014",
+    /// A node, a shard or the catalog cannot be reached just now.
+    NODE_UNAVAILABLE = b"58000",
+    IO_ERROR = b"58030",
+    SNAPSHOT_TOO_OLD = b"72000",
+    INTERNAL_ERROR = b"XX000",
+    DATA_CORRUPTED = b"XX001",
+}

@@ -1,0 +1,183 @@
+use serde::{Deserialize, Serialize};
+
+use crate::{Type, Value};
+
+/// A bound scalar expression. Every cast is explicit, so the arguments of a call have the types that it needs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Expr {
+    Column(Column),
+    Literal(Value, Type),
+    Call { function: Function, args: Vec<Expr>, ty: Type },
+}
+
+/// Names one column within a query, whichever operators it passes through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ColumnId(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Column {
+    pub id: ColumnId,
+    pub ty: Type,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Function {
+    /// Of any number of arguments.
+    And,
+    /// Of any number of arguments.
+    Or,
+    Not,
+    /// Of two arguments with the same Arrow form.
+    Compare(Comparison),
+    IsNull,
+    /// Whether the first argument equals one of the others, which are all literals.
+    In,
+    /// Condition, result, condition, result, ..., and last the result if no condition holds.
+    Case,
+    Coalesce,
+    /// To the type of the call.
+    Cast,
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Modulo,
+    Negate,
+    /// The first argument, or an error if the second, a count of rows, is above one.
+    OnlyRow,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+    NotDistinct,
+}
+
+impl Expr {
+    pub const TRUE: Self = Self::Literal(Value::Boolean(true), Type::Boolean);
+    pub const FALSE: Self = Self::Literal(Value::Boolean(false), Type::Boolean);
+
+    pub fn call(function: Function, args: impl Into<Vec<Self>>, ty: Type) -> Self {
+        Self::Call { function, args: args.into(), ty }
+    }
+
+    pub fn compare(self, comparison: Comparison, other: Self) -> Self {
+        Self::call(Function::Compare(comparison), [self, other], Type::Boolean)
+    }
+
+    /// True when all of `conditions` are.
+    pub fn all(conditions: impl IntoIterator<Item = Self>) -> Self {
+        let mut args: Vec<_> = conditions.into_iter().flat_map(Self::conjuncts).collect();
+        match args.len() {
+            0 => Self::TRUE,
+            1 => args.remove(0),
+            _ => Self::call(Function::And, args, Type::Boolean),
+        }
+    }
+
+    /// The conditions that must all hold for this one to hold.
+    pub fn conjuncts(self) -> Vec<Self> {
+        match self {
+            Self::Call { function: Function::And, args, .. } => args.into_iter().flat_map(Self::conjuncts).collect(),
+            Self::Literal(Value::Boolean(true), _) => Vec::new(),
+            other => vec![other],
+        }
+    }
+
+    pub fn ty(&self) -> Type {
+        match self {
+            Self::Column(Column { ty, .. }) | Self::Literal(_, ty) | Self::Call { ty, .. } => *ty,
+        }
+    }
+
+    /// Calls `visit` with this expression and every one inside it.
+    pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        visit(self);
+        if let Self::Call { args, .. } = self {
+            args.iter().for_each(|arg| arg.walk(visit));
+        }
+    }
+
+    /// The columns that it reads, each once.
+    pub fn columns(&self) -> Vec<Column> {
+        let mut columns = Vec::new();
+        self.walk(&mut |expr| match expr {
+            Self::Column(column) if !columns.contains(column) => columns.push(*column),
+            _ => {}
+        });
+        columns
+    }
+
+    /// A copy in which each outermost part for which `replacement` has an answer is replaced by it.
+    pub fn replace(&self, replacement: &mut impl FnMut(&Self) -> Option<Self>) -> Self {
+        replacement(self).unwrap_or_else(|| match self {
+            Self::Call { function, args, ty } => Self::Call {
+                function: *function,
+                args: args.iter().map(|arg| arg.replace(replacement)).collect(),
+                ty: *ty,
+            },
+            leaf => leaf.clone(),
+        })
+    }
+}
+
+impl From<Column> for Expr {
+    fn from(column: Column) -> Self {
+        Self::Column(column)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SortKey {
+    pub column: Column,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// An aggregate, and the column that receives its result. NULL arguments are passed over.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AggregateCall {
+    pub function: Aggregate,
+    pub args: Vec<Column>,
+    /// Only for `StringAgg`.
+    pub order: Vec<SortKey>,
+    pub output: Column,
+}
+
+/// The few aggregates that all of SQL's are made from: `avg` is a sum over a count, and `bool_and` is a minimum.
+///
+/// A partial result is an ordinary value, which `merge` combines. So splitting an aggregation around an
+/// exchange, a join or a spill needs nothing but two aggregations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Aggregate {
+    /// With no argument, it counts rows.
+    Count,
+    /// Adds up counts: unlike `Sum`, it gives 0 for no rows.
+    SumCounts,
+    /// In the type of the output. Overflow is an error.
+    Sum,
+    Min,
+    Max,
+    /// Of doubles: their count, mean and sum of squared deviations, as three little-endian doubles in a bytea.
+    Moments,
+    MergeMoments,
+    /// Of a text and the separator that goes before it.
+    StringAgg,
+}
+
+impl Aggregate {
+    /// The aggregate that turns this one's results for parts of a group into its result for the whole.
+    pub fn merge(self) -> Option<Self> {
+        match self {
+            Self::Count | Self::SumCounts => Some(Self::SumCounts),
+            Self::Moments | Self::MergeMoments => Some(Self::MergeMoments),
+            Self::Sum | Self::Min | Self::Max => Some(self),
+            Self::StringAgg => None,
+        }
+    }
+}

@@ -1,0 +1,40 @@
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! ids {
+    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    )*};
+}
+
+ids! {
+    /// Given by the catalog, and never given twice: a node that comes back with an empty disk is a new node.
+    NodeId(u32);
+    ShardId(u32);
+    /// Never reused, so a table that is dropped and made again is another table.
+    TableId(u32);
+    /// A state of the catalog. Every change that a query could see makes a later one.
+    Version(u64);
+    /// Unique in the cluster.
+    QueryId(u64);
+    /// Unique within an attempt.
+    ExchangeId(u16);
+    /// Unique within an attempt.
+    HeldId(u16);
+}
+
+/// One try at running a query. Attempts share a snapshot and nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub query: QueryId,
+    pub number: u8,
+}

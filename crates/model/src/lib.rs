@@ -1,0 +1,43 @@
+//! The words that all other crates share: ids, types, errors, the key hash, expressions and plans.
+//!
+//! Nothing here does I/O.
+
+mod error;
+mod expr;
+pub mod hash;
+mod ids;
+pub mod logical;
+pub mod plan;
+mod shard_map;
+mod stats;
+mod table;
+mod types;
+mod value;
+
+pub use error::{Error, Result, SqlState};
+pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, SortKey};
+pub use ids::{AttemptId, ExchangeId, HeldId, NodeId, QueryId, ShardId, TableId, Version};
+pub use shard_map::{Assignment, Shard, ShardCopy, ShardMap};
+pub use stats::{ColumnStats, TableStats};
+pub use table::{Distribution, Table, TableColumn};
+pub use types::{Numeric, Type, schema_of};
+pub use value::{Float, Value};
+
+/// Rows on their way from one operator to the next. Columns go by position: field names mean nothing.
+pub type Batches = futures::stream::BoxStream<'static, Result<arrow::array::RecordBatch>>;
+
+/// A batch aims at this many rows: enough to hide the cost of a call, few enough to stay in the processor's cache.
+pub const BATCH_ROWS: usize = 8192;
+
+/// A batch of wide rows is cut short at about this size, so that batches in flight stay small beside the budget.
+pub const BATCH_BYTES: usize = 512 << 10;
+
+/// The form in which values travel between nodes and rest in the catalog.
+pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> bytes::Bytes {
+    postcard::to_stdvec(value).expect("our types always serialize").into()
+}
+
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| Error::new(SqlState::PROTOCOL_VIOLATION, format!("bad message: {error}")))
+}

@@ -1,0 +1,213 @@
+//! What a query means, with no word on where it runs. The binder writes it, and the planner reads it.
+//!
+//! There are no subqueries here, no grouping sets, no DISTINCT and no set operations but UNION ALL: the binder
+//! says all of those with joins and aggregates. Each column is produced by exactly one operator.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Aggregate, AggregateCall, Column, ColumnId, Expr, SortKey, Table, Type, Value};
+
+#[derive(Clone, Debug)]
+pub struct Query {
+    /// Results that are read more than once and computed once. Each may read earlier ones.
+    pub shared: Vec<Logical>,
+    pub root: Logical,
+    /// The columns of `root` that make the answer. One may appear twice.
+    pub output: Vec<Column>,
+    /// The order of the answer. Its columns need not be in `output`.
+    pub order: Vec<SortKey>,
+    pub names: Names,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Logical {
+    /// `columns` pairs a position in the table with the column that it becomes.
+    Scan {
+        table: Arc<Table>,
+        alias: String,
+        columns: Vec<(usize, Column)>,
+    },
+    /// Reads `Query::shared[index]`. `columns` pairs a column of that result with the column that it becomes.
+    Shared {
+        index: usize,
+        columns: Vec<(Column, Column)>,
+    },
+    Values {
+        columns: Vec<Column>,
+        rows: Vec<Vec<Value>>,
+    },
+    Series(Series),
+    /// The rows that the client sends for a COPY.
+    Input {
+        columns: Vec<Column>,
+    },
+    Filter {
+        input: Box<Logical>,
+        condition: Expr,
+    },
+    /// Adds columns to those of its input. The expressions read the input only, and not one another.
+    Map {
+        input: Box<Logical>,
+        exprs: Vec<(Column, Expr)>,
+    },
+    Join {
+        kind: JoinKind,
+        left: Box<Logical>,
+        right: Box<Logical>,
+        on: Expr,
+    },
+    /// Gives the keys, which keep their ids, and the calls' outputs. With no keys it gives exactly one row.
+    Aggregate {
+        input: Box<Logical>,
+        keys: Vec<Column>,
+        calls: Vec<AggregateCall>,
+    },
+    /// Adds the calls' outputs to the columns of its input.
+    Window {
+        input: Box<Logical>,
+        window: Window,
+    },
+    /// Chooses rows by `order`. It does not promise to deliver them in that order.
+    Limit {
+        input: Box<Logical>,
+        order: Vec<SortKey>,
+        offset: u64,
+        count: Option<u64>,
+    },
+    /// UNION ALL. Each input comes with those of its columns that become `columns`, which have the same types.
+    Union {
+        inputs: Vec<(Logical, Vec<Column>)>,
+        columns: Vec<Column>,
+    },
+}
+
+/// A right join is a left join with its sides exchanged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+    /// The left rows that have a match.
+    Semi,
+    /// The left rows that have none.
+    Anti,
+    /// Every left row, with this column saying whether it has a match. It is never NULL.
+    Mark(Column),
+}
+
+/// The integers from `start` to `stop`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Series {
+    pub column: Column,
+    pub start: i64,
+    pub stop: i64,
+    pub step: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Window {
+    pub partition: Vec<Column>,
+    pub order: Vec<SortKey>,
+    pub calls: Vec<WindowCall>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WindowCall {
+    pub function: WindowFunction,
+    pub args: Vec<Column>,
+    pub frame: Frame,
+    pub output: Column,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WindowFunction {
+    Aggregate(Aggregate),
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile(u64),
+    /// The first argument this many rows later (`lead`) or, if negative, earlier (`lag`). Where there is no such
+    /// row: the second argument, or else NULL.
+    Shift(i64),
+    /// The argument in this row of the frame, counted from one.
+    NthValue(u64),
+    LastValue,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Frame {
+    pub start: Bound,
+    pub end: Bound,
+}
+
+/// One end of a frame. Distances are negative for PRECEDING.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Bound {
+    Unbounded,
+    Rows(i64),
+    /// Counts groups of peers. `Groups(0)` is also RANGE's CURRENT ROW.
+    Groups(i64),
+    /// RANGE with a distance: the frame starts at the first row, or ends at the last, whose `key` is not beyond the
+    /// current row's `limit`. `key` is the ordering column in the type of `limit`.
+    Range {
+        key: Column,
+        limit: Column,
+    },
+}
+
+/// Makes a query's columns, and remembers what EXPLAIN calls them.
+#[derive(Clone, Debug, Default)]
+pub struct Names(Vec<String>);
+
+impl Names {
+    pub fn column(&mut self, name: impl Into<String>, ty: Type) -> Column {
+        self.0.push(name.into());
+        Column { id: ColumnId(self.0.len() as u32 - 1), ty }
+    }
+
+    pub fn of(&self, column: Column) -> &str {
+        &self.0[column.id.0 as usize]
+    }
+}
+
+impl Logical {
+    /// The columns that it delivers.
+    pub fn columns(&self) -> Vec<Column> {
+        fn with(mut columns: Vec<Column>, more: impl IntoIterator<Item = Column>) -> Vec<Column> {
+            columns.extend(more);
+            columns
+        }
+        match self {
+            Self::Scan { columns, .. } => columns.iter().map(|&(_, column)| column).collect(),
+            Self::Shared { columns, .. } => columns.iter().map(|&(_, column)| column).collect(),
+            Self::Values { columns, .. } | Self::Input { columns } | Self::Union { columns, .. } => columns.clone(),
+            Self::Series(series) => vec![series.column],
+            Self::Filter { input, .. } | Self::Limit { input, .. } => input.columns(),
+            Self::Map { input, exprs } => with(input.columns(), exprs.iter().map(|&(column, _)| column)),
+            Self::Join { kind: JoinKind::Semi | JoinKind::Anti, left, .. } => left.columns(),
+            Self::Join { kind: JoinKind::Mark(mark), left, .. } => with(left.columns(), [*mark]),
+            Self::Join { left, right, .. } => with(left.columns(), right.columns()),
+            Self::Aggregate { keys, calls, .. } => with(keys.clone(), calls.iter().map(|call| call.output)),
+            Self::Window { input, window } => with(input.columns(), window.calls.iter().map(|call| call.output)),
+        }
+    }
+
+    pub fn inputs(&self) -> Vec<&Logical> {
+        match self {
+            Self::Scan { .. } | Self::Shared { .. } | Self::Values { .. } | Self::Series(_) | Self::Input { .. } => {
+                vec![]
+            }
+            Self::Filter { input, .. }
+            | Self::Map { input, .. }
+            | Self::Aggregate { input, .. }
+            | Self::Window { input, .. }
+            | Self::Limit { input, .. } => vec![input],
+            Self::Join { left, right, .. } => vec![left, right],
+            Self::Union { inputs, .. } => inputs.iter().map(|(input, _)| input).collect(),
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! What nodes are told to run, and what they report.
+//!
+//! A query runs as a series of stages. A stage's plans are cut at their exchanges into fragments, and each
+//! fragment runs once on each of its nodes: the senders of the exchange above it, or the nodes of its job.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, ShardId, SortKey, TableId, Value,
+    logical::{JoinKind, Series, Window},
+};
+
+/// Jobs that run side by side. A stage starts when the one before it has ended on every node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stage {
+    pub jobs: Vec<Job>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    pub plan: Plan,
+    pub nodes: Nodes,
+    pub sink: Sink,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Sink {
+    /// The rows stay where they are, for later stages, and are measured.
+    Hold(Hold),
+    /// The rows are the answer, in the order in which they arrive. Only on the coordinator.
+    Answer,
+    /// The rows, with all of the table's columns in order, become segments. Rows of a hashed table must be on their
+    /// shard's owner; rows of a replicated table must be on one node.
+    Write,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    pub id: HeldId,
+    /// The columns whose distinct values, range and frequent values are wanted. Each costs bytes in every report.
+    pub sketched: Vec<Column>,
+    /// A result of at most this many rows, unless they are very wide, also comes back with its measurement.
+    pub inline_rows: u32,
+    /// A node that has this much stops, and the result is measured as incomplete.
+    pub cap_bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Nodes {
+    /// Every node that owns a shard.
+    Owners,
+    /// In order, each once.
+    Listed(Vec<NodeId>),
+}
+
+impl Nodes {
+    pub fn resolve<'a>(&'a self, assignment: &'a Assignment) -> &'a [NodeId] {
+        match self {
+            Self::Owners => assignment.owners(),
+            Self::Listed(nodes) => nodes,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub operator: Operator,
+    pub inputs: Vec<Plan>,
+    /// What it delivers, in order: any choice of the columns that the operator has or makes. There may be none, and
+    /// one may appear twice.
+    pub columns: Vec<Column>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operator {
+    Scan(Scan),
+    /// This node's part of a held result, which is empty if the job that made it ran elsewhere. `positions` says where
+    /// each delivered column is in it.
+    Held {
+        id: HeldId,
+        positions: Vec<usize>,
+    },
+    /// All of these rows on every node of the fragment, with the delivered columns in order.
+    Values(Vec<Vec<Value>>),
+    /// The whole series on every node of the fragment.
+    Series(Series),
+    /// The client's COPY rows, with the delivered columns in order. Only on the coordinator.
+    Input,
+    /// Delivers exactly the columns of its input.
+    Exchange(Exchange),
+    /// Keeps the order of its input.
+    Filter(Expr),
+    /// Keeps the order of its input. With no expressions it only chooses columns.
+    Map(Vec<(Column, Expr)>),
+    /// Its inputs are the left and the right side.
+    Join(Join),
+    Aggregate(Aggregation),
+    /// Sorts its input itself.
+    Window(Window),
+    /// Delivers in order. With a `count` it keeps only the first rows.
+    Sort {
+        order: Vec<SortKey>,
+        count: Option<u64>,
+    },
+    /// Keeps the order of its input.
+    Limit {
+        offset: u64,
+        count: Option<u64>,
+    },
+    /// Every input has the delivered columns' types, in order.
+    Union,
+}
+
+/// The rows of a table at the attempt's version: all of a replicated one, or else those in the node's own shards.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scan {
+    pub table: TableId,
+    /// The position in the table of each column that is delivered or that the filter reads.
+    pub columns: Vec<(usize, Column)>,
+    /// Only rows for which this is true are delivered.
+    pub filter: Expr,
+    /// If given, no other shard can hold a row that matters.
+    pub shards: Option<Vec<ShardId>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exchange {
+    pub id: ExchangeId,
+    pub route: Route,
+    pub senders: Nodes,
+    /// The nodes of the fragment that reads it.
+    pub receivers: Nodes,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Route {
+    /// To the only receiver.
+    Gather,
+    /// To every receiver.
+    Broadcast,
+    /// To the owner of the shard that holds the key's hash. A row whose owner is no receiver is dropped.
+    ToShards(Vec<Column>),
+    /// To the receiver at `range_of(hash, receivers)`.
+    Spread(Vec<Column>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Join {
+    pub kind: JoinKind,
+    /// The side that goes into the hash table. Either is legal for every kind.
+    pub build: Side,
+    /// With none, every pair of rows is tried.
+    pub keys: Vec<JoinKey>,
+    /// What else must be true for a pair to match.
+    pub residual: Expr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    Left,
+    Right,
+}
+
+/// Two columns with the same Arrow form.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JoinKey {
+    pub left: Column,
+    pub right: Column,
+    pub nulls_match: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Aggregation {
+    pub keys: Vec<Column>,
+    pub calls: Vec<AggregateCall>,
+    /// A later aggregation merges the results, so a group may be delivered in several parts, and no input gives no
+    /// rows even without keys.
+    pub partial: bool,
+}
+
+impl Plan {
+    /// Calls `visit` with this plan and then all below it, inputs in order. Profiles number operators in this order.
+    pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        visit(self);
+        self.inputs.iter().for_each(|input| input.walk(visit));
+    }
+}
+
+/// What a held result turned out to be.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Measurement {
+    pub id: HeldId,
+    /// If not, a node reached the cap: the figures are lower bounds, and the result must not be read.
+    pub complete: bool,
+    pub rows: u64,
+    pub memory_bytes: u64,
+    /// What sending all of it once would take.
+    pub wire_bytes: u64,
+    pub busiest_node_rows: u64,
+    /// One for each of `Hold::sketched`.
+    pub sketched: Vec<ColumnStats>,
+    /// All of its rows, if it is small enough.
+    pub inline: Option<Vec<Vec<Value>>>,
+}
+
+/// What a stage did, for EXPLAIN ANALYZE.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Profile {
+    /// One for each operator, job after job, in the order of `Plan::walk`.
+    pub operators: Vec<OperatorProfile>,
+    /// Plans and reports.
+    pub control_bytes: u64,
+    pub spilled_bytes: u64,
+    pub elapsed: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OperatorProfile {
+    /// Delivered, on all nodes together.
+    pub rows: u64,
+    /// The node that delivered the most rows, and how many.
+    pub busiest: (NodeId, u64),
+    /// For an exchange: bytes that crossed from one node to another.
+    pub wire_bytes: u64,
+    /// The longest that a node took from the start of the stage to the operator's last row.
+    pub micros: u64,
+}

@@ -1,0 +1,67 @@
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, NodeId, Result, ShardId, SqlState};
+
+/// The ranges that the hash space is cut into, and the nodes that keep each. All tables share it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardMap {
+    /// In the order of their starts; the first starts at zero.
+    pub shards: Vec<Shard>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    pub id: ShardId,
+    /// The lowest key hash in the shard. It ends where the next one starts.
+    pub start: u64,
+    /// Complete copies. Queries read the first that they can reach.
+    pub copies: Vec<ShardCopy>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCopy {
+    pub node: NodeId,
+    /// Tells this copy from an earlier one of the same shard on the same node.
+    pub generation: u64,
+}
+
+/// The one node that answers for each shard during an attempt: its owner.
+///
+/// It follows from the shard map and the avoided nodes alone, so every node works it out and none is sent it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Assignment {
+    starts: Vec<u64>,
+    shards: Vec<(ShardId, NodeId)>,
+    owners: Vec<NodeId>,
+}
+
+impl Assignment {
+    pub fn new(map: &ShardMap, avoided: &[NodeId]) -> Result<Self> {
+        let owned = |shard: &Shard| match shard.copies.iter().find(|copy| !avoided.contains(&copy.node)) {
+            Some(copy) => Ok((shard.id, copy.node)),
+            None => Err(Error::new(SqlState::NODE_UNAVAILABLE, format!("shard {} has no reachable copy", shard.id))
+                .with_hint("See which nodes are down in shardline.nodes.")),
+        };
+        let shards = map.shards.iter().map(owned).collect::<Result<Vec<_>>>()?;
+        let mut owners: Vec<_> = shards.iter().map(|&(_, owner)| owner).collect();
+        owners.sort_unstable();
+        owners.dedup();
+        Ok(Self { starts: map.shards.iter().map(|shard| shard.start).collect(), shards, owners })
+    }
+
+    /// The position in `shards()` of the shard that holds this key hash.
+    #[inline]
+    pub fn position_of(&self, hash: u64) -> usize {
+        self.starts.partition_point(|&start| start <= hash) - 1
+    }
+
+    /// Every shard with its owner, in the order of the hash space.
+    pub fn shards(&self) -> &[(ShardId, NodeId)] {
+        &self.shards
+    }
+
+    /// Every node that owns a shard, in order.
+    pub fn owners(&self) -> &[NodeId] {
+        &self.owners
+    }
+}
