@@ -147,6 +147,8 @@ states! {
     NOT_NULL_VIOLATION = b"23502",
     /// The write did not happen, and may be tried again.
     SERIALIZATION_FAILURE = b"40001",
+    /// Too few current copies hold a segment. The writer tops them up and commits again.
+    STALE_HOLDERS = b"40S01",
     /// The write may have happened.
     COMPLETION_UNKNOWN = b"40003",
     SYNTAX_ERROR = b"42601",

@@ -1,0 +1,27 @@
+use std::net::SocketAddr;
+
+use model::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// A node of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub name: String,
+    /// Where other nodes reach it.
+    pub address: SocketAddr,
+    /// Where clients reach it.
+    pub sql_address: SocketAddr,
+    /// Nodes of one failure domain may all be lost at once.
+    pub domain: String,
+    pub state: MemberState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberState {
+    Active,
+    /// It still serves, and its copies are moving away.
+    Draining,
+    /// Another node has taken its address, so its disk is taken for lost. It is active again if it ever returns.
+    Superseded,
+}

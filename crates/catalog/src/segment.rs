@@ -1,0 +1,40 @@
+use std::fmt;
+
+use bytes::Bytes;
+use model::{NodeId, ShardCopy, ShardId, TableId};
+use serde::{Deserialize, Serialize};
+
+/// One immutable file of rows, as a manifest lists it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub id: SegmentId,
+    pub table: TableId,
+    /// For a replicated table, its home shard.
+    pub shard: ShardId,
+    pub rows: u64,
+    pub bytes: u64,
+    pub checksum: u64,
+    /// The copies that are known to have the file on disk. This is the latest knowledge, whatever the snapshot.
+    pub holders: Vec<ShardCopy>,
+    /// What a scan prunes by. The catalog does not look inside.
+    pub summary: Bytes,
+}
+
+/// Unique in the cluster with no coordination, and tells which write made the file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId {
+    pub intent: IntentId,
+    pub writer: NodeId,
+    /// Chosen by the writer, never twice for one intent.
+    pub number: u64,
+}
+
+/// Names one write, from before its first file until its commit or abort. Never reused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct IntentId(pub u64);
+
+impl fmt::Display for IntentId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
