@@ -1,1 +1,73 @@
+//! Where shards and catalog votes should be: pure functions from the old layout to the new.
+//!
+//! It must never know SQL, and does no I/O. Every node that asks the same question gets the same answer.
 
+mod layout;
+#[cfg(test)]
+mod tests;
+mod voters;
+
+use layout::Layout;
+use model::{NodeId, Shard, ShardCopy, ShardId, ShardMap};
+pub use voters::{MAX_VOTERS, choose_voters};
+
+/// Two copies may be lost, and a write needs only two to go on.
+pub const COPIES: usize = 3;
+
+/// Fewer would leave a failed node's reads to too few others. More would cut loads into smaller files.
+pub const SHARDS_PER_NODE: usize = 4;
+
+/// A node that may be given copies.
+#[derive(Clone, Copy, Debug)]
+pub struct Node<'a> {
+    pub id: NodeId,
+    pub domain: &'a str,
+}
+
+/// A shard whose copies should change.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Move {
+    pub shard: ShardId,
+    /// Where its copies should be, the one that queries read first.
+    pub to: Vec<NodeId>,
+}
+
+/// The map for a cluster with no data: equal shards, numbered from `first_id`, and as many first copies on every node.
+pub fn lay_out(nodes: &[Node], first_id: ShardId, generation: u64) -> ShardMap {
+    let count = nodes.len() * SHARDS_PER_NODE;
+    let mut layout = Layout::new(nodes);
+    for position in 0..count {
+        layout.push(2, vec![position % nodes.len()]);
+    }
+    layout.fill();
+    layout.balance_copies();
+    layout.balance_first_copies();
+    let shard = |(position, holders): (usize, Vec<NodeId>)| Shard {
+        id: ShardId(first_id.0 + position as u32),
+        start: ((position as u128) << 64).div_ceil(count as u128) as u64,
+        copies: holders.into_iter().map(|node| ShardCopy { node, generation }).collect(),
+    };
+    ShardMap { shards: layout.holders().enumerate().map(shard).collect() }
+}
+
+/// The moves that take all copies off other nodes than `nodes`, and give every shard its copies across domains and
+/// every node its share, while copying as little as they can.
+pub fn rebalance(map: &ShardMap, nodes: &[Node]) -> Vec<Move> {
+    if nodes.is_empty() {
+        return Vec::new();
+    }
+    let mut layout = Layout::new(nodes);
+    let ends = map.shards.iter().skip(1).map(|next| u128::from(next.start)).chain([1 << 64]);
+    for (shard, end) in map.shards.iter().zip(ends) {
+        let share = ((end - u128::from(shard.start)) >> 32).max(2) as u64;
+        let kept = shard.copies.iter().filter_map(|copy| nodes.iter().position(|node| node.id == copy.node));
+        layout.push(share, kept.collect());
+    }
+    layout.trim();
+    layout.fill();
+    layout.balance_copies();
+    layout.balance_first_copies();
+    let unchanged = |shard: &Shard, to: &[NodeId]| shard.copies.iter().map(|copy| &copy.node).eq(to);
+    let moves = map.shards.iter().zip(layout.holders()).filter(|(shard, to)| !unchanged(shard, to));
+    moves.map(|(shard, to)| Move { shard: shard.id, to }).collect()
+}

@@ -1,0 +1,175 @@
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+};
+
+use model::NodeId;
+
+use crate::{COPIES, Node};
+
+/// A shard map being worked on. Nodes, domains and shards are all positions here.
+pub struct Layout {
+    ids: Vec<NodeId>,
+    domains: Vec<usize>,
+    /// How many copies a shard should have, and over how many domains.
+    copies: usize,
+    spread: usize,
+    shards: Vec<Placed>,
+    /// The share of the hash space that each node stores.
+    loads: Vec<u64>,
+}
+
+struct Placed {
+    share: u64,
+    holders: Vec<usize>,
+}
+
+impl Layout {
+    pub fn new(nodes: &[Node]) -> Self {
+        let mut names = BTreeMap::new();
+        let mut domains = Vec::new();
+        for node in nodes {
+            let next = names.len();
+            domains.push(*names.entry(node.domain).or_insert(next));
+        }
+        Self {
+            ids: nodes.iter().map(|node| node.id).collect(),
+            domains,
+            copies: COPIES.min(nodes.len()),
+            spread: COPIES.min(names.len()),
+            shards: Vec::new(),
+            loads: vec![0; nodes.len()],
+        }
+    }
+
+    pub fn push(&mut self, share: u64, holders: Vec<usize>) {
+        holders.iter().for_each(|&node| self.loads[node] += share);
+        self.shards.push(Placed { share, holders });
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = Vec<NodeId>> {
+        self.shards.iter().map(|shard| shard.holders.iter().map(|&node| self.ids[node]).collect())
+    }
+
+    /// Drops surplus copies, and those that leave no room to reach another domain.
+    pub fn trim(&mut self) {
+        for shard in 0..self.shards.len() {
+            loop {
+                let holders = &self.shards[shard].holders;
+                let missing_domains = self.spread.saturating_sub(self.domains_of(holders.iter().copied()));
+                if holders.len() + missing_domains <= self.copies {
+                    break;
+                }
+                let dispensable = |&place: &usize| (self.sharing_domain(holders, holders[place]), self.loads[holders[place]]);
+                let place = (0..holders.len()).max_by_key(dispensable).expect("there are too many holders");
+                let node = self.shards[shard].holders.remove(place);
+                self.loads[node] -= self.shards[shard].share;
+            }
+        }
+    }
+
+    /// Gives each shard the copies that it lacks: in a new domain if there is one, and there on the emptiest node.
+    pub fn fill(&mut self) {
+        let count = self.ids.len();
+        for wanted in 1..=self.copies {
+            for shard in 0..self.shards.len() {
+                let holders = &self.shards[shard].holders;
+                if holders.len() >= wanted {
+                    continue;
+                }
+                // Each of a node's shards looks from a different neighbour, so that its failure burdens several.
+                let from = shard + 1 + shard / count % (count - 1).max(1);
+                let candidates = (from..from + count).map(|node| node % count).filter(|node| !holders.contains(node));
+                let node = candidates
+                    .min_by_key(|&node| (self.sharing_domain(holders, node) > 0, self.loads[node]))
+                    .expect("there are as many nodes as copies");
+                self.loads[node] += self.shards[shard].share;
+                self.shards[shard].holders.push(node);
+            }
+        }
+    }
+
+    /// Moves copies from the fullest nodes to the emptiest. It ends, since every move lowers the sum of squared loads.
+    pub fn balance_copies(&mut self) {
+        while let Some((shard, place, to)) = self.best_move() {
+            let Placed { share, holders } = &mut self.shards[shard];
+            self.loads[holders[place]] -= *share;
+            self.loads[to] += *share;
+            holders[place] = to;
+        }
+    }
+
+    fn best_move(&self) -> Option<(usize, usize, usize)> {
+        let mut emptiest: Vec<_> = (0..self.ids.len()).collect();
+        emptiest.sort_by_key(|&node| self.loads[node]);
+        let places = self.shards.iter().enumerate();
+        let mut fullest: Vec<_> = places.flat_map(|(shard, placed)| (0..placed.holders.len()).map(move |place| (shard, place))).collect();
+        // Among a node's copies the later places go first, which leaves its reads where they are.
+        fullest.sort_by_key(|&(shard, place)| Reverse((self.loads[self.shards[shard].holders[place]], place)));
+        fullest.into_iter().find_map(|(shard, place)| {
+            let Placed { share, holders } = &self.shards[shard];
+            let from = holders[place];
+            let staying = || holders.iter().copied().filter(move |&node| node != from);
+            let mut lighter = emptiest.iter().copied().take_while(|&to| evens_out(self.loads[from], self.loads[to], *share));
+            let to = lighter.find(|to| !holders.contains(to) && self.domains_of(staying().chain([*to])) >= self.spread)?;
+            Some((shard, place, to))
+        })
+    }
+
+    /// Evens out reads by reordering each shard's copies, which moves no data.
+    pub fn balance_first_copies(&mut self) {
+        while let Some(chain) = self.best_chain() {
+            for (shard, place) in chain {
+                self.shards[shard].holders.swap(0, place);
+            }
+        }
+    }
+
+    /// A busy node may share no shard with an idle one, so reads are handed along a chain of equal shards.
+    fn best_chain(&self) -> Option<Vec<(usize, usize)>> {
+        let mut read_by = vec![Vec::new(); self.ids.len()];
+        let mut reads = vec![0; self.ids.len()];
+        for (shard, placed) in self.shards.iter().enumerate() {
+            read_by[placed.holders[0]].push(shard);
+            reads[placed.holders[0]] += placed.share;
+        }
+        let least = *reads.iter().min()?;
+        let mut starts: Vec<_> = self.shards.iter().map(|placed| (placed.holders[0], placed.share)).collect();
+        starts.retain(|&(node, share)| evens_out(reads[node], least, share));
+        starts.sort_by_key(|&(node, share)| (Reverse(reads[node]), node, share));
+        starts.dedup();
+        starts.into_iter().find_map(|(start, share)| {
+            let mut reached_by = vec![None; self.ids.len()];
+            let mut queue = VecDeque::from([start]);
+            while let Some(node) = queue.pop_front() {
+                if evens_out(reads[start], reads[node], share) {
+                    let before = |&(shard, _): &(usize, usize)| reached_by[self.shards[shard].holders[0]];
+                    return Some(std::iter::successors(reached_by[node], before).collect());
+                }
+                for &shard in read_by[node].iter().filter(|&&shard| self.shards[shard].share.abs_diff(share) <= 1) {
+                    for (place, &next) in self.shards[shard].holders.iter().enumerate().skip(1) {
+                        if next != start && reached_by[next].is_none() {
+                            reached_by[next] = Some((shard, place));
+                            queue.push_back(next);
+                        }
+                    }
+                }
+            }
+            None
+        })
+    }
+
+    fn sharing_domain(&self, holders: &[usize], node: usize) -> usize {
+        holders.iter().filter(|&&holder| self.domains[holder] == self.domains[node]).count()
+    }
+
+    fn domains_of(&self, nodes: impl Iterator<Item = usize> + Clone) -> usize {
+        let is_new = |&(place, node): &(usize, usize)| nodes.clone().take(place).all(|other| self.domains[other] != self.domains[node]);
+        nodes.clone().enumerate().filter(is_new).count()
+    }
+}
+
+/// Whether handing over `share` is worth it. The margin keeps rounding in the shares from causing moves.
+fn evens_out(from: u64, to: u64, share: u64) -> bool {
+    from >= to + share + share / 2
+}

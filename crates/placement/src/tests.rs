@@ -1,0 +1,129 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use model::hash::range_of;
+use proptest::prelude::*;
+
+use super::*;
+
+const DOMAINS: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
+
+fn nodes(domains: impl IntoIterator<Item = usize>) -> Vec<Node<'static>> {
+    domains.into_iter().zip(1..).map(|(domain, id)| Node { id: NodeId(id), domain: DOMAINS[domain] }).collect()
+}
+
+/// Carries the moves out, and returns how many copies that made.
+fn carry_out(map: &mut ShardMap, moves: &[Move]) -> usize {
+    let mut copied = 0;
+    for Move { shard, to } in moves {
+        let shard = map.shards.iter_mut().find(|other| other.id == *shard).unwrap();
+        copied += to.iter().filter(|&&node| shard.copies.iter().all(|copy| copy.node != node)).count();
+        shard.copies = to.iter().map(|&node| ShardCopy { node, generation: 1 }).collect();
+    }
+    copied
+}
+
+/// The least and the most of the first `places` copies that a node has.
+fn extremes(map: &ShardMap, nodes: &[Node], places: usize) -> (usize, usize) {
+    let mut counts: BTreeMap<_, _> = nodes.iter().map(|node| (node.id, 0)).collect();
+    for copy in map.shards.iter().flat_map(|shard| shard.copies.iter().take(places)) {
+        *counts.get_mut(&copy.node).unwrap() += 1;
+    }
+    (*counts.values().min().unwrap(), *counts.values().max().unwrap())
+}
+
+fn assert_safe(map: &ShardMap, nodes: &[Node]) {
+    let all_domains: BTreeSet<_> = nodes.iter().map(|node| node.domain).collect();
+    for shard in &map.shards {
+        let holders: Vec<_> = nodes.iter().filter(|node| shard.copies.iter().any(|copy| copy.node == node.id)).collect();
+        assert_eq!((holders.len(), shard.copies.len()), (COPIES.min(nodes.len()), holders.len()));
+        let domains: BTreeSet<_> = holders.iter().map(|node| node.domain).collect();
+        assert_eq!(domains.len(), COPIES.min(all_domains.len()));
+    }
+}
+
+#[test]
+fn a_fresh_map_is_perfectly_even_at_every_size() {
+    for (count, domains) in [(1, 1), (2, 1), (3, 3), (4, 1), (16, 1), (16, 4), (400, 1), (400, 8), (1000, 5)] {
+        let nodes = nodes((0..count).map(|node| node * domains / count));
+        let map = lay_out(&nodes, ShardId(0), 1);
+        assert_safe(&map, &nodes);
+        assert_eq!(extremes(&map, &nodes, 1), (SHARDS_PER_NODE, SHARDS_PER_NODE));
+        let copies = SHARDS_PER_NODE * COPIES.min(count);
+        assert_eq!(extremes(&map, &nodes, COPIES), (copies, copies), "{count} nodes in {domains} domains");
+        for (position, shard) in map.shards.iter().enumerate().skip(1) {
+            assert_eq!(range_of(shard.start, map.shards.len()), position);
+            assert_eq!(range_of(shard.start - 1, map.shards.len()), position - 1);
+        }
+    }
+}
+
+#[test]
+fn a_failed_nodes_reads_fall_to_several_others() {
+    let map = lay_out(&nodes([0; 16]), ShardId(0), 1);
+    let read_by_one = map.shards.iter().filter(|shard| shard.copies[0].node == NodeId(1));
+    let heirs: BTreeSet<_> = read_by_one.map(|shard| shard.copies[1].node).collect();
+    assert_eq!(heirs.len(), SHARDS_PER_NODE);
+}
+
+proptest! {
+    #[test]
+    fn any_fresh_map_is_safe_even_for_reads_and_at_rest(domains in prop::collection::vec(0..5usize, 1..40)) {
+        let nodes = nodes(domains);
+        let map = lay_out(&nodes, ShardId(7), 1);
+        assert_safe(&map, &nodes);
+        prop_assert_eq!(extremes(&map, &nodes, 1), (SHARDS_PER_NODE, SHARDS_PER_NODE));
+        prop_assert_eq!(rebalance(&map, &nodes), []);
+    }
+
+    #[test]
+    fn any_change_of_members_ends_safe_and_at_rest(
+        members in prop::collection::vec((0..5usize, any::<bool>(), any::<bool>()), 1..40),
+    ) {
+        let all = nodes(members.iter().map(|member| member.0));
+        let those = |pick: fn(&(usize, bool, bool)) -> bool| -> Vec<_> {
+            all.iter().zip(&members).filter(|(node, member)| node.id == NodeId(1) || pick(member)).map(|(node, _)| *node).collect()
+        };
+        let (before, after) = (those(|member| member.1), those(|member| member.2));
+        let mut map = lay_out(&before, ShardId(0), 1);
+        let moves = rebalance(&map, &after);
+        carry_out(&mut map, &moves);
+        assert_safe(&map, &after);
+        prop_assert_eq!(rebalance(&map, &after), []);
+    }
+
+    #[test]
+    fn growing_copies_only_what_the_new_nodes_get(before in 3..40usize, added in 1..20usize) {
+        let after = nodes(vec![0; before + added]);
+        let mut map = lay_out(&after[..before], ShardId(0), 1);
+        let moves = rebalance(&map, &after);
+        let copied = carry_out(&mut map, &moves);
+        let on_new_nodes = map.shards.iter().flat_map(|shard| &shard.copies).filter(|copy| copy.node.0 as usize > before);
+        prop_assert_eq!(copied, on_new_nodes.count());
+        for places in [1, COPIES] {
+            let (least, most) = extremes(&map, &after, places);
+            prop_assert!(most - least <= 1);
+        }
+    }
+
+    #[test]
+    fn losing_a_node_copies_little_more_than_it_had(count in 4..60usize, lost in any::<prop::sample::Index>()) {
+        let mut nodes = nodes(vec![0; count]);
+        let mut map = lay_out(&nodes, ShardId(0), 1);
+        nodes.remove(lost.index(count));
+        let moves = rebalance(&map, &nodes);
+        prop_assert!(carry_out(&mut map, &moves) * 10 <= SHARDS_PER_NODE * COPIES * 12);
+        let (least, most) = extremes(&map, &nodes, 1);
+        prop_assert!(most - least <= 1);
+    }
+
+    #[test]
+    fn voters_span_domains_and_stay_put(domains in prop::collection::vec(0..8usize, 1..30), current in prop::collection::btree_set(1..30u32, 0..5)) {
+        let nodes = nodes(domains);
+        let voters = choose_voters(&nodes, &current.into_iter().map(NodeId).collect());
+        prop_assert_eq!(voters.len(), MAX_VOTERS.min(nodes.len()));
+        let domains = |nodes: Vec<&Node>| nodes.iter().map(|node| node.domain).collect::<BTreeSet<_>>().len();
+        let voting = nodes.iter().filter(|node| voters.contains(&node.id)).collect();
+        prop_assert_eq!(domains(voting), MAX_VOTERS.min(domains(nodes.iter().collect())));
+        prop_assert_eq!(choose_voters(&nodes, &voters), voters);
+    }
+}
