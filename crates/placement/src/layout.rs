@@ -60,7 +60,8 @@ impl Layout {
                 if holders.len() + missing_domains <= self.copies {
                     break;
                 }
-                let dispensable = |&place: &usize| (self.sharing_domain(holders, holders[place]), self.loads[holders[place]]);
+                let dispensable =
+                    |&place: &usize| (self.sharing_domain(holders, holders[place]), self.loads[holders[place]]);
                 let place = (0..holders.len()).max_by_key(dispensable).expect("there are too many holders");
                 let node = self.shards[shard].holders.remove(place);
                 self.loads[node] -= self.shards[shard].share;
@@ -103,15 +104,18 @@ impl Layout {
         let mut emptiest: Vec<_> = (0..self.ids.len()).collect();
         emptiest.sort_by_key(|&node| self.loads[node]);
         let places = self.shards.iter().enumerate();
-        let mut fullest: Vec<_> = places.flat_map(|(shard, placed)| (0..placed.holders.len()).map(move |place| (shard, place))).collect();
+        let mut fullest: Vec<_> =
+            places.flat_map(|(shard, placed)| (0..placed.holders.len()).map(move |place| (shard, place))).collect();
         // Among a node's copies the later places go first, which leaves its reads where they are.
         fullest.sort_by_key(|&(shard, place)| Reverse((self.loads[self.shards[shard].holders[place]], place)));
         fullest.into_iter().find_map(|(shard, place)| {
             let Placed { share, holders } = &self.shards[shard];
             let from = holders[place];
             let staying = || holders.iter().copied().filter(move |&node| node != from);
-            let mut lighter = emptiest.iter().copied().take_while(|&to| evens_out(self.loads[from], self.loads[to], *share));
-            let to = lighter.find(|to| !holders.contains(to) && self.domains_of(staying().chain([*to])) >= self.spread)?;
+            let mut lighter =
+                emptiest.iter().copied().take_while(|&to| evens_out(self.loads[from], self.loads[to], *share));
+            let to =
+                lighter.find(|to| !holders.contains(to) && self.domains_of(staying().chain([*to])) >= self.spread)?;
             Some((shard, place, to))
         })
     }
@@ -164,7 +168,9 @@ impl Layout {
     }
 
     fn domains_of(&self, nodes: impl Iterator<Item = usize> + Clone) -> usize {
-        let is_new = |&(place, node): &(usize, usize)| nodes.clone().take(place).all(|other| self.domains[other] != self.domains[node]);
+        let is_new = |&(place, node): &(usize, usize)| {
+            nodes.clone().take(place).all(|other| self.domains[other] != self.domains[node])
+        };
         nodes.clone().enumerate().filter(is_new).count()
     }
 }

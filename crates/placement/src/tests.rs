@@ -34,7 +34,8 @@ fn extremes(map: &ShardMap, nodes: &[Node], places: usize) -> (usize, usize) {
 fn assert_safe(map: &ShardMap, nodes: &[Node]) {
     let all_domains: BTreeSet<_> = nodes.iter().map(|node| node.domain).collect();
     for shard in &map.shards {
-        let holders: Vec<_> = nodes.iter().filter(|node| shard.copies.iter().any(|copy| copy.node == node.id)).collect();
+        let holders: Vec<_> =
+            nodes.iter().filter(|node| shard.copies.iter().any(|copy| copy.node == node.id)).collect();
         assert_eq!((holders.len(), shard.copies.len()), (COPIES.min(nodes.len()), holders.len()));
         let domains: BTreeSet<_> = holders.iter().map(|node| node.domain).collect();
         assert_eq!(domains.len(), COPIES.min(all_domains.len()));
