@@ -1,0 +1,115 @@
+use arrow::array::RecordBatch;
+use model::{TableStats, Type};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Sketch,
+    sample::Sample,
+    sketch::Grain,
+};
+
+/// What a fine sketch holds at most: its registers, counters and their values.
+const SKETCH_MEMORY_BYTES: usize = 16 << 10;
+
+/// A summary of a table's rows: a fine sketch of each column, and a uniform sample.
+///
+/// Its encoded form is what loads report and what the catalog publishes. It grows with the rows up to tens of KB.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Collector {
+    types: Vec<Type>,
+    columns: Vec<Sketch>,
+    sample: Sample,
+}
+
+impl Collector {
+    /// Collectors that will be merged should have different seeds.
+    pub fn new(types: impl IntoIterator<Item = Type>, seed: u64) -> Self {
+        let types: Vec<_> = types.into_iter().collect();
+        let columns = vec![Sketch::with_grain(Grain::Fine); types.len()];
+        Self { columns, sample: Sample::new(types.len(), seed), types }
+    }
+
+    pub fn add(&mut self, batch: &RecordBatch) {
+        self.columns.iter_mut().zip(batch.columns()).for_each(|(sketch, column)| sketch.add(column));
+        self.sample.add(batch);
+    }
+
+    /// `other` summarizes other rows of the same table.
+    pub fn merge(&mut self, other: Self) {
+        self.columns.iter_mut().zip(&other.columns).for_each(|(ours, theirs)| ours.merge(theirs));
+        self.sample.merge(other.sample);
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.sample.seen_rows()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.columns.len() * SKETCH_MEMORY_BYTES + self.sample.memory_bytes()
+    }
+
+    pub fn finish(&self) -> TableStats {
+        let sample = self.sample.to_batch(&self.types);
+        TableStats {
+            rows: self.rows(),
+            columns: self.columns.iter().map(Sketch::finish).collect(),
+            sample: sample.ok().filter(|sample| sample.num_rows() > 0),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{ops::Range, sync::Arc};
+
+    use arrow::{
+        array::{AsArray, Int64Array, StringArray},
+        datatypes::Int64Type,
+    };
+    use model::{Value, schema_of};
+
+    use super::*;
+
+    const TYPES: [Type; 3] = [Type::BigInt, Type::Text, Type::Text];
+
+    fn report(ids: Range<i64>) -> (Collector, usize) {
+        let mut collector = Collector::new(TYPES, ids.start as u64);
+        for start in ids.clone().step_by(5000) {
+            let ids = start..ids.end.min(start + 5000);
+            let status = ids.clone().map(|id| if id % 10 == 0 { "open" } else { "shipped" });
+            let columns: Vec<arrow::array::ArrayRef> = vec![
+                Arc::new(Int64Array::from_iter_values(ids.clone())),
+                Arc::new(StringArray::from_iter_values(status)),
+                Arc::new(StringArray::from_iter_values(ids.map(|id| format!("{:0200}", id % 20_000)))),
+            ];
+            collector.add(&RecordBatch::try_new(schema_of(TYPES), columns).unwrap());
+        }
+        let bytes = model::encode(&collector);
+        (model::decode(&bytes).unwrap(), bytes.len())
+    }
+
+    #[test]
+    fn unequal_parts_merge_into_a_uniform_sample_and_true_figures() {
+        let (mut all, bytes) = report(0..90_000);
+        assert!(bytes < 12_000, "{bytes}");
+        (0..100).for_each(|part| all.merge(report(90_000 + part * 100..90_100 + part * 100).0));
+        let stats = all.finish();
+        assert_eq!((stats.rows, stats.columns[0].distinct, stats.columns[1].distinct), (100_000, 100_000.0, 2.0));
+        assert!((19_000.0..21_000.0).contains(&stats.columns[2].distinct));
+        assert_eq!(stats.columns[2].width_bytes, 204.0);
+        let (value, share) = &stats.columns[1].frequent[1];
+        assert!(*value == Value::Text("open".into()) && (0.09..0.11).contains(share));
+
+        let mut tenths = [0; 10];
+        let sample = stats.sample.unwrap();
+        sample.column(0).as_primitive::<Int64Type>().values().iter().for_each(|id| tenths[*id as usize / 10_000] += 1);
+        assert!(sample.num_rows() == 1000 && tenths.iter().all(|rows| (65..135).contains(rows)), "{tenths:?}");
+    }
+
+    #[test]
+    fn a_small_write_has_a_small_report() {
+        let (collector, bytes) = report(5..6);
+        assert!(bytes < 220, "{bytes}");
+        assert_eq!(collector.finish().sample.unwrap().num_rows(), 1);
+    }
+}

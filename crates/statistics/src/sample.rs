@@ -1,0 +1,107 @@
+use arrow::array::RecordBatch;
+use model::{
+    Result, Type, Value,
+    hash::{range_of, remix},
+    schema_of,
+};
+use serde::{Deserialize, Serialize};
+
+/// A filter that keeps 1% of a table keeps ten of these.
+const SAMPLE_ROWS: usize = 1000;
+
+/// A table of very many columns has fewer rows in its sample, since every node keeps it.
+const SAMPLE_VALUES: usize = 32_000;
+
+/// Longer strings are cut. Names, addresses and short comments stay whole.
+const STRING_BYTES: usize = 96;
+
+/// Rows drawn uniformly from all that were added.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    limit_rows: usize,
+    seen_rows: u64,
+    random: u64,
+    /// Each is an encoded `Vec<Value>`, which takes a fraction of the memory of the values themselves.
+    #[serde(with = "compressed")]
+    rows: Vec<Vec<u8>>,
+}
+
+impl Sample {
+    pub fn new(columns: usize, seed: u64) -> Self {
+        let limit_rows = (SAMPLE_VALUES / columns.max(1)).clamp(1, SAMPLE_ROWS);
+        Self { limit_rows, seen_rows: 0, random: seed, rows: Vec::new() }
+    }
+
+    pub fn seen_rows(&self) -> u64 {
+        self.seen_rows
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.rows.iter().map(|row| row.len() + size_of_val(row)).sum()
+    }
+
+    pub fn add(&mut self, batch: &RecordBatch) {
+        for row in 0..batch.num_rows() {
+            self.seen_rows += 1;
+            if self.rows.len() < self.limit_rows {
+                self.rows.push(encode_row(batch, row));
+                continue;
+            }
+            let slot = self.below(self.seen_rows);
+            if let Some(replaced) = self.rows.get_mut(slot) {
+                *replaced = encode_row(batch, row);
+            }
+        }
+    }
+
+    /// Draws each row from one side or the other, in proportion to the rows that the side still stands for.
+    pub fn merge(&mut self, other: Self) {
+        let mut sides = [(self.seen_rows, std::mem::take(&mut self.rows)), (other.seen_rows, other.rows)];
+        self.seen_rows += other.seen_rows;
+        self.random ^= other.random.rotate_left(1);
+        for _ in 0..self.seen_rows.min(self.limit_rows as u64) {
+            let second = self.below(sides[0].0 + sides[1].0) as u64 >= sides[0].0;
+            let (stands_for, rows) = &mut sides[usize::from(second)];
+            *stands_for -= 1;
+            let drawn = self.below(rows.len() as u64);
+            self.rows.push(rows.swap_remove(drawn));
+        }
+    }
+
+    pub fn to_batch(&self, types: &[Type]) -> Result<RecordBatch> {
+        let rows = self.rows.iter().map(|row| model::decode(row)).collect::<Result<Vec<Vec<Value>>>>()?;
+        let column = |(at, ty): (usize, &Type)| Value::to_array(*ty, rows.iter().map(|row| &row[at]));
+        Ok(RecordBatch::try_new(schema_of(types.iter().copied()), types.iter().enumerate().map(column).collect())?)
+    }
+
+    fn below(&mut self, limit: u64) -> usize {
+        self.random = remix(self.random, 0);
+        range_of(self.random, limit as usize)
+    }
+}
+
+fn encode_row(batch: &RecordBatch, row: usize) -> Vec<u8> {
+    let value = |column| {
+        let mut value = Value::from_array(column, row);
+        match &mut value {
+            Value::Text(text) => text.truncate(text.floor_char_boundary(STRING_BYTES)),
+            Value::Bytes(bytes) => bytes.truncate(STRING_BYTES),
+            _ => {}
+        }
+        value
+    };
+    model::encode(&batch.columns().iter().map(|column| value(column)).collect::<Vec<_>>()).to_vec()
+}
+
+mod compressed {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    pub fn serialize<S: Serializer>(rows: &[Vec<u8>], serializer: S) -> Result<S::Ok, S::Error> {
+        zstd::bulk::compress(&model::encode(rows), 1).map_err(ser::Error::custom)?.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Vec<u8>>, D::Error> {
+        let packed = Vec::<u8>::deserialize(deserializer)?;
+        model::decode(&zstd::decode_all(&packed[..]).map_err(de::Error::custom)?).map_err(de::Error::custom)
+    }
+}

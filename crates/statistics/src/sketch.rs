@@ -1,0 +1,164 @@
+use arrow::array::{Array, ArrayRef, AsArray};
+use model::{ColumnStats, Type, Value, hash::key_hashes};
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::{Range, distinct::Distinct, frequent::Frequent};
+
+/// A summary of one column: its size, range, number of different values and commonest values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Sketch {
+    grain: Grain,
+    rows: u64,
+    nulls: u64,
+    bytes: u64,
+    range: Option<Range>,
+    distinct: Distinct,
+    frequent: Frequent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Grain {
+    /// For held results, which every node reports in every stage: about 200 bytes, and distinct values within 7%.
+    Coarse,
+    /// For tables: about 1,400 bytes, and distinct values within 2.3%.
+    Fine,
+}
+
+impl Sketch {
+    pub fn new(ty: Type) -> Self {
+        debug_assert_ne!(ty, Type::Unknown);
+        Self::with_grain(Grain::Coarse)
+    }
+
+    pub(crate) fn with_grain(grain: Grain) -> Self {
+        let distinct = Distinct::new(if grain == Grain::Coarse { 256 } else { 2048 });
+        Self { grain, rows: 0, nulls: 0, bytes: 0, range: None, distinct, frequent: Frequent::default() }
+    }
+
+    pub fn add(&mut self, array: &ArrayRef) {
+        let hashes = key_hashes(std::slice::from_ref(array), array.len());
+        match array.nulls() {
+            Some(nulls) => nulls.valid_indices().for_each(|row| self.distinct.add(hashes[row])),
+            None => hashes.iter().for_each(|&hash| self.distinct.add(hash)),
+        }
+        self.frequent.add(array, &hashes, self.rows);
+        Range::widen(&mut self.range, Range::of(array));
+        self.rows += array.len() as u64;
+        self.nulls += array.null_count() as u64;
+        self.bytes += memory_bytes(array) as u64;
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.rows += other.rows;
+        self.nulls += other.nulls;
+        self.bytes += other.bytes;
+        Range::widen(&mut self.range, other.range.clone());
+        self.distinct.merge(&other.distinct);
+        self.frequent.merge(&other.frequent);
+    }
+
+    pub fn finish(&self) -> ColumnStats {
+        let rows = self.rows.max(1) as f64;
+        let most = match &self.range {
+            Some(Range { min: Value::Int(min), max: Value::Int(max) }) => max.abs_diff(*min).saturating_add(1),
+            _ => u64::MAX,
+        };
+        let most = most.min(self.rows - self.nulls) as f64;
+        // An estimate that cannot be told from the most there could be is nearly always a key or a dense range.
+        let estimate = self.distinct.estimate();
+        let distinct = if estimate * (1.0 + 2.0 * self.distinct.error()) >= most { most } else { estimate.round() };
+        ColumnStats {
+            null_share: self.nulls as f64 / rows,
+            width_bytes: self.bytes as f64 / rows,
+            range: self.range.clone().map(|range| (range.min, range.max)),
+            distinct,
+            frequent: self.worth_reporting().into_shares(self.rows),
+        }
+    }
+
+    fn worth_reporting(&self) -> Frequent {
+        let mut frequent = self.frequent.clone();
+        match self.grain {
+            // Enough to find the keys that would overload a node.
+            Grain::Coarse => frequent.keep(8, (self.rows / 100).max(3)),
+            // Small writes add up, so a value that was seen once still counts.
+            Grain::Fine => frequent.keep(48, self.rows / 1000),
+        }
+        frequent
+    }
+}
+
+impl Serialize for Sketch {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(&Self { frequent: self.worth_reporting(), ..self.clone() }, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Sketch {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::deserialize(deserializer)
+    }
+}
+
+fn memory_bytes(array: &dyn Array) -> usize {
+    let offsets = match (array.as_string_opt::<i32>(), array.as_binary_opt::<i32>(), array.as_fixed_size_binary_opt()) {
+        (Some(text), ..) => text.value_offsets(),
+        (_, Some(bytes), _) => bytes.value_offsets(),
+        (.., Some(fixed)) => return array.len() * fixed.value_length() as usize,
+        _ => return array.data_type().primitive_width().map_or(array.len().div_ceil(8), |width| width * array.len()),
+    };
+    (offsets[array.len()] - offsets[0]) as usize + 4 * array.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+    use model::hash::remix;
+
+    use super::*;
+
+    /// What arrives from a node that held these keys, and its size.
+    fn report(keys: Vec<Option<i64>>) -> (Sketch, usize) {
+        let mut sketch = Sketch::new(Type::BigInt);
+        keys.chunks(8192).for_each(|keys| sketch.add(&(Arc::new(Int64Array::from(keys.to_vec())) as ArrayRef)));
+        let bytes = model::encode(&sketch);
+        (model::decode(&bytes).unwrap(), bytes.len())
+    }
+
+    #[test]
+    fn few_rows_take_tens_of_bytes() {
+        assert!(report(vec![]).1 < 12);
+        let (sketch, bytes) = report((0..10).map(|key| Some(key * 1000)).collect());
+        assert!(bytes < 50, "{bytes}");
+        assert_eq!(sketch.finish().distinct, 10.0);
+    }
+
+    #[test]
+    fn a_key_with_three_percent_of_the_rows_is_found_across_400_nodes() {
+        let mut all = Sketch::new(Type::BigInt);
+        for node in 0..400 {
+            let key = |row| match remix(row, node) % 100 {
+                0..3 => Some(-7),
+                3..13 => None,
+                _ => Some((remix(row, node + 1000) % 50_000) as i64 * 9),
+            };
+            let (sketch, bytes) = report((0..10_000).map(key).collect());
+            assert!(bytes < 220, "{bytes}");
+            all.merge(&sketch);
+        }
+        let stats = all.finish();
+        assert_eq!(stats.range, Some((Value::Int(-7), Value::Int(49_999 * 9))));
+        assert!((42_000.0..58_000.0).contains(&stats.distinct), "{}", stats.distinct);
+        assert!((0.099..0.101).contains(&stats.null_share));
+        assert!(matches!(stats.frequent[..], [(Value::Int(-7), share)] if (0.026..0.034).contains(&share)));
+    }
+
+    #[test]
+    fn a_key_that_turns_hot_late_is_found() {
+        let keys = (0..2_000_000).map(|row| Some(if row > 1_000_000 && row % 16 == 0 { -1 } else { row % 300 }));
+        assert_eq!(report(keys.collect()).0.finish().frequent[0].0, Value::Int(-1));
+    }
+}
