@@ -2,11 +2,7 @@ use arrow::array::RecordBatch;
 use model::{TableStats, Type};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Sketch,
-    sample::Sample,
-    sketch::Grain,
-};
+use crate::{Sketch, sample::Sample, sketch::Grain};
 
 /// What a fine sketch holds at most: its registers, counters and their values.
 const SKETCH_MEMORY_BYTES: usize = 16 << 10;

@@ -55,7 +55,8 @@ enum Packed {
 impl From<Distinct> for Packed {
     fn from(Distinct { registers }: Distinct) -> Self {
         if registers.iter().filter(|&&rank| rank > 0).count() < registers.len() / 4 {
-            let runs = registers.split_inclusive(|&rank| rank > 0).map(|run| (run.len() as u16 - 1, run[run.len() - 1]));
+            let runs =
+                registers.split_inclusive(|&rank| rank > 0).map(|run| (run.len() as u16 - 1, run[run.len() - 1]));
             return Self::Sparse { registers: registers.len() as u16, set: runs.filter(|run| run.1 > 0).collect() };
         }
         let lowest = registers.iter().copied().min().unwrap_or(0);
