@@ -1,32 +1,59 @@
 use std::{
-    fs::{self, File},
+    fs,
     path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use model::Result;
+use parking_lot::Mutex;
+
+use crate::{SpillFile, spill_file::Disk};
+
+/// An account that was refused counts as wanting a full share for this long. One that still needs memory asks again
+/// far sooner, with its next batch.
+const CLAIM_LASTS: Duration = Duration::from_millis(500);
 
 /// The one count of what a node's queries, writes and buffers hold.
+///
+/// Memory is shared max-min fairly: an account may have all that the others do not want, and when several want more
+/// than there is, each may have the same.
 #[derive(Debug)]
 pub struct Governor {
     pool_bytes: usize,
     used_bytes: AtomicUsize,
-    spill_dir: PathBuf,
+    withheld_bytes: AtomicUsize,
+    demands: Mutex<Vec<Arc<Demand>>>,
+    disk: Arc<Disk>,
+}
+
+#[derive(Debug, Default)]
+struct Demand {
+    used_bytes: AtomicUsize,
+    refused_at: Mutex<Option<Instant>>,
 }
 
 impl Governor {
     /// `pool_bytes` is the part of the budget that work may reserve.
     pub fn new(pool_bytes: usize, spill_dir: PathBuf) -> Result<Arc<Self>> {
         fs::create_dir_all(&spill_dir)?;
-        Ok(Arc::new(Self { pool_bytes, used_bytes: AtomicUsize::new(0), spill_dir }))
+        Ok(Arc::new(Self {
+            pool_bytes,
+            used_bytes: AtomicUsize::new(0),
+            withheld_bytes: AtomicUsize::new(0),
+            demands: Mutex::default(),
+            disk: Arc::new(Disk::new(spill_dir)),
+        }))
     }
 
     /// Opens an account for one query, or for one lasting user such as a cache.
     pub fn account(self: &Arc<Self>) -> Account {
-        Account(Arc::new(Ledger { governor: self.clone(), spilled_bytes: AtomicU64::new(0) }))
+        let demand = Arc::<Demand>::default();
+        self.demands.lock().push(demand.clone());
+        Account(Arc::new(Ledger { governor: self.clone(), demand, spilled_bytes: Arc::default() }))
     }
 
     pub fn pool_bytes(&self) -> usize {
@@ -35,6 +62,26 @@ impl Governor {
 
     pub fn used_bytes(&self) -> usize {
         self.used_bytes.load(Relaxed)
+    }
+
+    /// The backstop: takes this much out of the pool until the next call, because the allocator says that the process
+    /// holds more than was reserved. Shares shrink, and so operators spill.
+    pub fn withhold(&self, bytes: usize) {
+        self.withheld_bytes.store(bytes, Relaxed);
+    }
+
+    /// Limits the size of all spill files together.
+    pub fn set_spill_quota(&self, bytes: u64) {
+        self.disk.quota_bytes.store(bytes, Relaxed);
+    }
+
+    /// The size of all spill files that are open.
+    pub fn spill_bytes(&self) -> u64 {
+        self.disk.used_bytes.load(Relaxed)
+    }
+
+    fn open_bytes(&self) -> usize {
+        self.pool_bytes.saturating_sub(self.withheld_bytes.load(Relaxed))
     }
 }
 
@@ -45,7 +92,14 @@ pub struct Account(Arc<Ledger>);
 #[derive(Debug)]
 struct Ledger {
     governor: Arc<Governor>,
-    spilled_bytes: AtomicU64,
+    demand: Arc<Demand>,
+    spilled_bytes: Arc<AtomicU64>,
+}
+
+impl Drop for Ledger {
+    fn drop(&mut self) {
+        self.governor.demands.lock().retain(|demand| !Arc::ptr_eq(demand, &self.demand));
+    }
 }
 
 impl Account {
@@ -53,22 +107,48 @@ impl Account {
         Reservation { account: self.clone(), bytes: 0 }
     }
 
+    pub fn used_bytes(&self) -> usize {
+        self.0.demand.used_bytes.load(Relaxed)
+    }
+
     /// The most that this account can hope to hold just now. Buffers size themselves by it.
     pub fn share_bytes(&self) -> usize {
-        self.0.governor.pool_bytes
+        let wanted = |demand: &Arc<Demand>| match *demand.refused_at.lock() {
+            Some(at) if at.elapsed() < CLAIM_LASTS => usize::MAX,
+            _ => demand.used_bytes.load(Relaxed),
+        };
+        let governor = &self.0.governor;
+        let mut others: Vec<_> =
+            governor.demands.lock().iter().filter(|other| !Arc::ptr_eq(other, &self.0.demand)).map(wanted).collect();
+        others.sort_unstable();
+        let (mut left_bytes, mut claimants) = (governor.open_bytes(), others.len() + 1);
+        for bytes in others {
+            if bytes > left_bytes / claimants {
+                break;
+            }
+            left_bytes -= bytes;
+            claimants -= 1;
+        }
+        left_bytes / claimants
     }
 
-    /// A file with no name, which goes away when it is closed, even by a crash.
-    pub fn spill_file(&self) -> Result<File> {
-        Ok(tempfile::tempfile_in(&self.0.governor.spill_dir)?)
+    /// How much more it would be granted just now.
+    pub fn spare_bytes(&self) -> usize {
+        let governor = &self.0.governor;
+        let free_bytes = governor.open_bytes().saturating_sub(governor.used_bytes());
+        free_bytes.min(self.share_bytes().saturating_sub(self.used_bytes()))
     }
 
-    /// To be called before writing `bytes` to a spill file.
-    pub fn spilling(&self, bytes: usize) -> Result<()> {
-        self.0.spilled_bytes.fetch_add(bytes as u64, Relaxed);
-        Ok(())
+    /// Says that it could use more than it has, so that accounts above their share stop growing and spill.
+    pub fn claim_share(&self) {
+        *self.0.demand.refused_at.lock() = Some(Instant::now());
     }
 
+    pub fn spill_file(&self) -> Result<SpillFile> {
+        SpillFile::new(self.0.governor.disk.clone(), self.0.spilled_bytes.clone())
+    }
+
+    /// All that it ever wrote to spill files.
     pub fn spilled_bytes(&self) -> u64 {
         self.0.spilled_bytes.load(Relaxed)
     }
@@ -85,11 +165,17 @@ impl Reservation {
     /// If the answer is no, the holder must spill or do without.
     #[must_use]
     pub fn try_grow(&mut self, bytes: usize) -> bool {
-        let governor = &self.account.0.governor;
-        let grown = |used: usize| Some(used + bytes).filter(|&used| used <= governor.pool_bytes);
-        let granted = governor.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_ok();
+        let Ledger { governor, demand, .. } = &*self.account.0;
+        let open_bytes = governor.open_bytes();
+        // While half of the pool is free nobody is short, and shares are not worth working out.
+        let fair = governor.used_bytes().saturating_add(bytes) <= open_bytes / 2 || bytes <= self.account.spare_bytes();
+        let grown = |used: usize| used.checked_add(bytes).filter(|&used| used <= open_bytes);
+        let granted = fair && governor.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_ok();
         if granted {
+            demand.used_bytes.fetch_add(bytes, Relaxed);
             self.bytes += bytes;
+        } else {
+            self.account.claim_share();
         }
         granted
     }
@@ -106,11 +192,13 @@ impl Reservation {
 
     /// Never refused. It is for the small, fixed amount without which the holder could not even spill.
     pub fn resize(&mut self, bytes: usize) {
-        let used = &self.account.0.governor.used_bytes;
-        match bytes.checked_sub(self.bytes) {
-            Some(more) => used.fetch_add(more, Relaxed),
-            None => used.fetch_sub(self.bytes - bytes, Relaxed),
-        };
+        let Ledger { governor, demand, .. } = &*self.account.0;
+        for used in [&governor.used_bytes, &demand.used_bytes] {
+            match bytes.checked_sub(self.bytes) {
+                Some(more) => used.fetch_add(more, Relaxed),
+                None => used.fetch_sub(self.bytes - bytes, Relaxed),
+            };
+        }
         self.bytes = bytes;
     }
 
@@ -126,5 +214,64 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::SqlState;
+
+    use super::*;
+
+    fn governor(pool_bytes: usize) -> Arc<Governor> {
+        Governor::new(pool_bytes, std::env::temp_dir()).unwrap()
+    }
+
+    #[test]
+    fn an_account_may_have_all_that_the_others_do_not_want() {
+        let governor = governor(1000);
+        let (mut cache, mut query) = (governor.account().reservation(), governor.account().reservation());
+        assert!(cache.try_grow(100));
+        assert_eq!(query.account().share_bytes(), 900);
+        assert!(query.try_grow(900));
+        assert!(!query.try_grow(1));
+    }
+
+    #[test]
+    fn what_an_account_above_its_share_gives_back_goes_to_the_one_that_was_refused() {
+        let governor = governor(1000);
+        let (mut first, mut second) = (governor.account().reservation(), governor.account().reservation());
+        assert!(first.try_grow(950));
+        assert!(!second.try_grow(300));
+        // A claim that lies ahead cannot run out while the test runs.
+        *second.account.0.demand.refused_at.lock() = Some(Instant::now() + Duration::from_secs(3600));
+        first.resize(500);
+        assert!(!first.try_grow(100));
+        assert!(second.try_grow(500));
+        drop(second);
+        assert!(first.try_grow(500));
+    }
+
+    #[test]
+    fn withheld_memory_is_not_granted() {
+        let governor = governor(1000);
+        let mut reservation = governor.account().reservation();
+        governor.withhold(700);
+        assert!(!reservation.try_grow(400));
+        governor.withhold(0);
+        assert!(reservation.try_grow(400));
+    }
+
+    #[test]
+    fn the_spill_quota_counts_open_files() {
+        let governor = governor(0);
+        governor.set_spill_quota(100);
+        let account = governor.account();
+        let (mut first, mut second) = (account.spill_file().unwrap(), account.spill_file().unwrap());
+        first.append(&[1; 80]).unwrap();
+        assert_eq!(second.append(&[2; 30]).unwrap_err().state, SqlState::DISK_FULL);
+        drop(first);
+        second.append(&[2; 30]).unwrap();
+        assert_eq!((governor.spill_bytes(), account.spilled_bytes()), (30, 110));
     }
 }

@@ -1,13 +1,10 @@
-use std::{fs::File, io::Write, os::unix::fs::FileExt, sync::Arc};
+use std::sync::Arc;
 
-use arrow::{
-    array::RecordBatch,
-    ipc::{reader::StreamReader, writer::StreamWriter},
-};
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use futures::{StreamExt, stream};
-use model::{Batches, Error, Result};
+use model::{Batches, Result};
 
-use crate::{Account, Reservation};
+use crate::{Account, Extent, Reservation, SpillFile, batch_bytes, held_bytes, record};
 
 /// Batches kept in order: in memory while the governor allows it, and from then on in a spill file.
 pub struct Spool(Spooled);
@@ -16,49 +13,58 @@ pub struct Spool(Spooled);
 pub struct Spooled {
     reservation: Reservation,
     in_memory: Vec<RecordBatch>,
-    /// If there is a file, all batches are in it, each behind its length.
-    file: Option<File>,
-    file_bytes: u64,
+    /// If there is one, all batches are in it.
+    on_disk: Option<OnDisk>,
     rows: u64,
     bytes: u64,
 }
 
+struct OnDisk {
+    file: SpillFile,
+    schema: Option<SchemaRef>,
+    records: Vec<Extent>,
+}
+
 impl Spool {
     pub fn new(account: &Account) -> Self {
-        let reservation = account.reservation();
-        Self(Spooled { reservation, in_memory: Vec::new(), file: None, file_bytes: 0, rows: 0, bytes: 0 })
+        Self(Spooled { reservation: account.reservation(), in_memory: Vec::new(), on_disk: None, rows: 0, bytes: 0 })
     }
 
+    /// A batch with no rows is left out.
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
         if batch.num_rows() == 0 {
             return Ok(());
         }
-        self.0.rows += batch.num_rows() as u64;
-        self.0.bytes += crate::batch_bytes(&batch) as u64;
-        let fits = self.0.file.is_none() && self.0.reservation.try_grow(batch.get_array_memory_size());
-        self.0.in_memory.push(batch);
+        let spool = &mut self.0;
+        spool.rows += batch.num_rows() as u64;
+        spool.bytes += batch_bytes(&batch) as u64;
+        let fits = spool.on_disk.is_none() && {
+            let (account, bytes) = (spool.reservation.account(), held_bytes(&batch));
+            // A spool is read once or twice, so memory saves it little. It leaves as much as it takes to the joins
+            // and aggregations beside it.
+            spool.reservation.bytes() + 2 * bytes <= account.spare_bytes() && spool.reservation.try_grow(bytes)
+        };
+        spool.in_memory.push(batch);
         if fits { Ok(()) } else { self.spill() }
     }
 
     /// Moves what it holds to disk, where all later batches go too.
     pub fn spill(&mut self) -> Result<()> {
         let spool = &mut self.0;
-        let account = spool.reservation.account();
-        let file = match &mut spool.file {
-            Some(file) => file,
-            none => none.insert(account.spill_file()?),
+        let on_disk = match &mut spool.on_disk {
+            Some(on_disk) => on_disk,
+            none => {
+                let file = spool.reservation.account().spill_file()?;
+                none.insert(OnDisk { file, schema: None, records: Vec::new() })
+            }
         };
         for batch in std::mem::take(&mut spool.in_memory) {
-            let mut writer = StreamWriter::try_new(vec![0; 8], batch.schema_ref())?;
-            writer.write(&batch)?;
-            let mut record = writer.into_inner()?;
-            let length = record.len() as u64 - 8;
-            record[..8].copy_from_slice(&length.to_le_bytes());
-            account.spilling(record.len())?;
-            file.write_all(&record)?;
-            spool.file_bytes += record.len() as u64;
+            let mut out = Vec::with_capacity(record::most_bytes(&batch));
+            record::write(&batch, &mut out)?;
+            on_disk.schema.get_or_insert_with(|| batch.schema());
+            on_disk.records.push(on_disk.file.append(&out)?);
         }
-        spool.reservation.resize(0);
+        spool.reservation.resize(on_disk.records.capacity() * size_of::<Extent>());
         Ok(())
     }
 
@@ -85,30 +91,23 @@ impl Spooled {
         self.bytes
     }
 
+    /// The batch that was pushed after `index` others, if there is one.
+    pub fn batch(&self, index: usize) -> Option<Result<RecordBatch>> {
+        let Some(OnDisk { file, schema, records }) = &self.on_disk else {
+            return self.in_memory.get(index).cloned().map(Ok);
+        };
+        let (extent, schema) = (*records.get(index)?, schema.as_ref()?);
+        Some(file.read(extent).and_then(|bytes| record::read(&bytes, schema)))
+    }
+
     pub fn iter(self: &Arc<Self>) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
-        let (spool, mut next, mut offset) = (self.clone(), 0, 0);
-        std::iter::from_fn(move || match &spool.file {
-            Some(file) => (offset < spool.file_bytes).then(|| read_record(file, &mut offset)),
-            None => {
-                next += 1;
-                spool.in_memory.get(next - 1).cloned().map(Ok)
-            }
-        })
+        let spool = self.clone();
+        (0..).map_while(move |index| spool.batch(index))
     }
 
     pub fn read(self: &Arc<Self>) -> Batches {
         stream::iter(self.iter()).boxed()
     }
-}
-
-fn read_record(file: &File, offset: &mut u64) -> Result<RecordBatch> {
-    let mut length = [0; 8];
-    file.read_exact_at(&mut length, *offset)?;
-    let mut record = vec![0; u64::from_le_bytes(length) as usize];
-    file.read_exact_at(&mut record, *offset + 8)?;
-    *offset += 8 + record.len() as u64;
-    let batch = StreamReader::try_new(record.as_slice(), None)?.next();
-    Ok(batch.ok_or_else(|| Error::internal("a spill file has a record with no rows"))??)
 }
 
 #[cfg(test)]
@@ -136,6 +135,7 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(spooled.iter().collect::<Result<Vec<_>>>().unwrap(), batches);
         }
-        assert_eq!(governor.used_bytes(), 0);
+        drop(spooled);
+        assert_eq!((governor.used_bytes(), governor.spill_bytes()), (0, 0));
     }
 }

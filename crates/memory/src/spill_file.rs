@@ -1,0 +1,81 @@
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use arrow::buffer::{Buffer, MutableBuffer};
+use model::{Error, Result, SqlState};
+
+/// A file with no name, which goes away when it is dropped, even by a crash. It counts against the spill quota.
+#[derive(Debug)]
+pub struct SpillFile {
+    file: File,
+    bytes: u64,
+    disk: Arc<Disk>,
+    account_spilled_bytes: Arc<AtomicU64>,
+}
+
+/// Where one piece lies in a spill file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Extent {
+    pub offset: u64,
+    pub bytes: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Disk {
+    dir: PathBuf,
+    pub quota_bytes: AtomicU64,
+    pub used_bytes: AtomicU64,
+}
+
+impl Disk {
+    pub fn new(dir: PathBuf) -> Self {
+        Self { dir, quota_bytes: AtomicU64::new(u64::MAX), used_bytes: AtomicU64::new(0) }
+    }
+}
+
+impl SpillFile {
+    pub(crate) fn new(disk: Arc<Disk>, account_spilled_bytes: Arc<AtomicU64>) -> Result<Self> {
+        Ok(Self { file: tempfile::tempfile_in(&disk.dir)?, bytes: 0, disk, account_spilled_bytes })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn append(&mut self, piece: &[u8]) -> Result<Extent> {
+        let extent = Extent { offset: self.bytes, bytes: piece.len() as u64 };
+        let quota_bytes = self.disk.quota_bytes.load(Relaxed);
+        let grown = |used: u64| Some(used + extent.bytes).filter(|&used| used <= quota_bytes);
+        if self.disk.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_err() {
+            return Err(Error::new(
+                SqlState::DISK_FULL,
+                format!("spill files exceed the quota of {quota_bytes} bytes"),
+            )
+            .with_hint("Make the query's joins, groups or sorts smaller, run it later, or add nodes."));
+        }
+        self.bytes += extent.bytes;
+        self.account_spilled_bytes.fetch_add(extent.bytes, Relaxed);
+        self.file.write_all_at(piece, extent.offset)?;
+        Ok(extent)
+    }
+
+    /// The buffer is aligned for any Arrow array.
+    pub fn read(&self, extent: Extent) -> Result<Buffer> {
+        let mut piece = MutableBuffer::from_len_zeroed(extent.bytes as usize);
+        self.file.read_exact_at(&mut piece, extent.offset)?;
+        Ok(piece.into())
+    }
+}
+
+impl Drop for SpillFile {
+    fn drop(&mut self) {
+        self.disk.used_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
