@@ -1,1 +1,54 @@
+//! How nodes reach each other: channels, calls and posts over plain TCP, and the trees that messages fan out along.
+//!
+//! A pair of nodes shares one connection, opened on demand, and has a second one for Raft. If both dial at the same
+//! moment they keep both connections, because agreeing on one would cost a round trip. All sockets are served by one
+//! thread that does nothing else, so that a heartbeat never waits behind a join.
+//!
+//! It never knows what a message means.
 
+mod call;
+mod channel;
+mod connection;
+mod frame;
+mod liveness;
+mod node;
+mod post;
+mod socket;
+#[cfg(test)]
+mod tests;
+pub mod tree;
+
+pub use channel::{Channel, Receiver, Sender};
+pub use node::Transport;
+pub use post::{Link, MAX_POST_BYTES, PostHandler, Watch};
+
+use model::NodeId;
+
+/// Stands for a node that has no id yet, or of which we know only the address.
+pub const UNIDENTIFIED: NodeId = NodeId(u32::MAX);
+
+/// Who answers a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Service {
+    /// Has its own connection, so that no data is ever queued in front of it.
+    Raft,
+    Catalog,
+    Join,
+    /// Carries data in bulk: the other services' messages pass it.
+    Shards,
+    Query,
+    /// Catalog traffic that must not wait behind data, such as leases. It shares Raft's connection.
+    Heartbeat,
+}
+
+impl Service {
+    const ALL: [Self; 6] = [Self::Raft, Self::Catalog, Self::Join, Self::Shards, Self::Query, Self::Heartbeat];
+
+    fn is_urgent(self) -> bool {
+        matches!(self, Self::Raft | Self::Heartbeat)
+    }
+
+    fn is_bulk(self) -> bool {
+        self == Self::Shards
+    }
+}

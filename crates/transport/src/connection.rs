@@ -1,0 +1,225 @@
+//! One connection's state: the frames waiting to go out, and what to do with those that come in. It does no I/O.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    fmt::Display,
+    sync::{Arc, Weak},
+    time::Instant,
+};
+
+use model::{Error, NodeId, Result, SqlState};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use crate::{
+    Channel, MAX_POST_BYTES, Service, UNIDENTIFIED,
+    channel::Flow,
+    frame::{Frame, Kind, Violation},
+    liveness::{Action, Liveness},
+    node::Node,
+};
+
+/// Data that may wait for one socket. It is a small part of the node's limit, so a slow peer holds up only its own.
+const UNSENT_BYTES: usize = 256 << 10;
+
+/// One write takes frames until it has this much: enough to fill the largest packets.
+const WRITE_BYTES: usize = 96 << 10;
+
+/// Control frames are bounded by their channels' windows. A peer that lets this many pile up is not reading.
+const MAX_CONTROL_FRAMES: usize = 1 << 16;
+
+/// Far more than all sessions of a node need, and few enough that a broken peer cannot use up our memory.
+const MAX_CHANNELS: usize = 1 << 13;
+
+/// An empty queue keeps room for this many frames, so that an idle connection holds next to nothing.
+const IDLE_CAPACITY: usize = 4;
+
+pub struct Connection {
+    pub peer: NodeId,
+    pub urgent: bool,
+    pub created: Instant,
+    /// There is output, or the connection has failed.
+    pub changed: Notify,
+    pub state: Mutex<State>,
+    node: Weak<Node>,
+    unsent: Arc<Semaphore>,
+    node_unsent: Arc<Semaphore>,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub failure: Option<Error>,
+    pub channels: HashMap<u64, Flow>,
+    /// Those who wait for the peer without having a channel.
+    pub watchers: usize,
+    /// The dialer's channels are even and the other end's are odd.
+    next_channel: u64,
+    control: VecDeque<Frame>,
+    data: VecDeque<(Frame, Option<Room>)>,
+    partial_post: Vec<u8>,
+    liveness: Liveness,
+}
+
+/// A share of the socket's and the node's limits on unsent data.
+pub struct Room(#[expect(dead_code, reason = "held to be dropped")] [OwnedSemaphorePermit; 2]);
+
+/// Bytes for one write.
+#[derive(Default)]
+pub struct Output {
+    pub bytes: Vec<u8>,
+    rooms: Vec<Room>,
+}
+
+impl Connection {
+    pub fn new(node: &Arc<Node>, peer: NodeId, urgent: bool, dialed: bool) -> Arc<Self> {
+        Arc::new(Self {
+            peer,
+            urgent,
+            created: Instant::now(),
+            changed: Notify::new(),
+            state: Mutex::new(State { next_channel: u64::from(!dialed), ..State::default() }),
+            node: Arc::downgrade(node),
+            unsent: Arc::new(Semaphore::new(UNSENT_BYTES)),
+            node_unsent: node.unsent.clone(),
+        })
+    }
+
+    pub fn open(self: &Arc<Self>, service: Service) -> Channel {
+        let mut state = self.state.lock();
+        let id = state.next_channel;
+        state.next_channel += 2;
+        state.channels.insert(id, Flow::new(false));
+        Channel::new(self.clone(), id, service)
+    }
+
+    /// Waits until `bytes` more of data may be queued.
+    pub async fn room(&self, bytes: usize) -> Result<Room> {
+        let bytes = bytes.min(UNSENT_BYTES) as u32;
+        let failed = |_| self.state.lock().failure.clone().unwrap_or_else(|| self.error("the connection is closed"));
+        let socket = self.unsent.clone().acquire_many_owned(bytes).await.map_err(failed)?;
+        Ok(Room([socket, self.node_unsent.clone().acquire_many_owned(bytes).await.map_err(failed)?]))
+    }
+
+    pub fn send_control(&self, state: &mut State, frame: Frame) {
+        if state.failure.is_none() {
+            state.control.push_back(frame);
+            self.changed.notify_one();
+        }
+    }
+
+    pub fn send_data(&self, state: &mut State, frame: Frame, room: Option<Room>) {
+        if state.failure.is_none() {
+            state.data.push_back((frame, room));
+            self.changed.notify_one();
+        }
+    }
+
+    /// Adds waiting frames to `output`, control frames first. Says whether the connection is still alive.
+    pub fn fill(&self, output: &mut Output) -> bool {
+        let mut state = self.state.lock();
+        while output.bytes.len() < WRITE_BYTES {
+            let control = state.control.pop_front().map(|frame| (frame, None));
+            let Some((frame, room)) = control.or_else(|| state.data.pop_front()) else {
+                state.control.shrink_to(IDLE_CAPACITY);
+                state.data.shrink_to(IDLE_CAPACITY);
+                break;
+            };
+            frame.write(&mut output.bytes);
+            output.rooms.extend(room);
+            state.liveness.spoke();
+        }
+        state.failure.is_none()
+    }
+
+    /// Handles the whole frames at the start of `input` and returns the rest. It never waits: whatever a peer may send
+    /// has room already, by a channel's window or by the rules of the posts' handler.
+    pub fn receive<'a>(self: &Arc<Self>, mut input: &'a [u8]) -> Result<&'a [u8], Violation> {
+        let node = self.node.upgrade().ok_or("this node is stopping")?;
+        self.state.lock().liveness.heard();
+        while let Some(frame) = Frame::read(&mut input)? {
+            self.handle(&node, frame)?;
+        }
+        Ok(input)
+    }
+
+    fn handle(self: &Arc<Self>, node: &Node, frame: Frame) -> Result<(), Violation> {
+        let mut state = self.state.lock();
+        match frame.kind {
+            _ if state.failure.is_some() => return Err("the connection is closed"),
+            Kind::Ping => self.send_control(&mut state, Frame::empty(Kind::Pong, 0)),
+            Kind::Pong => {}
+            Kind::Open => {
+                let service = frame.payload.first().and_then(|&code| Service::ALL.get(usize::from(code)));
+                let service = *service.ok_or("it asked for an unknown service")?;
+                if frame.channel % 2 == state.next_channel % 2 || state.channels.contains_key(&frame.channel) {
+                    return Err("it opened a channel that is not its own");
+                }
+                match node.handler(service).filter(|_| state.channels.len() < MAX_CHANNELS) {
+                    None => self.send_control(&mut state, Frame::empty(Kind::Refuse, frame.channel)),
+                    Some(handler) => {
+                        state.channels.insert(frame.channel, Flow::new(true));
+                        drop(state);
+                        handler(self.peer, Channel::new(self.clone(), frame.channel, service));
+                    }
+                }
+            }
+            Kind::PostPart | Kind::Post if state.partial_post.len() + frame.payload.len() > MAX_POST_BYTES => {
+                return Err("it sent a post that is too long");
+            }
+            Kind::PostPart => state.partial_post.extend_from_slice(&frame.payload),
+            Kind::Post | Kind::Note => {
+                let mut post = frame.payload;
+                if frame.kind == Kind::Post && !state.partial_post.is_empty() {
+                    post = [&std::mem::take(&mut state.partial_post)[..], &post].concat().into();
+                }
+                drop(state);
+                node.post_handler().ok_or("it posted before this node was ready")?.receive(self.peer, post);
+            }
+            // Frames for a channel that was dropped here may still have been on their way.
+            _ => return state.channels.get_mut(&frame.channel).map_or(Ok(()), |flow| flow.receive(frame)),
+        }
+        Ok(())
+    }
+
+    pub fn tick(&self) {
+        let mut state = self.state.lock();
+        let waiting = !state.channels.is_empty() || state.watchers > 0 || !state.data.is_empty();
+        let action = state.liveness.tick(waiting);
+        if action == Some(Action::GiveUp) || state.control.len() > MAX_CONTROL_FRAMES {
+            drop(state);
+            return self.fail("it does not answer");
+        }
+        if let Some(action) = action {
+            self.send_control(&mut state, Frame::empty(if action == Action::Ping { Kind::Ping } else { Kind::Pong }, 0));
+        }
+    }
+
+    /// Ends the connection and all that depends on it. Whatever was sent on it may be lost.
+    pub fn fail(&self, why: impl Display) {
+        let error = self.error(why);
+        {
+            let mut state = self.state.lock();
+            if state.failure.is_some() {
+                return;
+            }
+            state.failure = Some(error.clone());
+            (state.control, state.data, state.partial_post) = Default::default();
+            state.channels.values_mut().for_each(Flow::wake);
+        }
+        self.unsent.close();
+        self.changed.notify_one();
+        tracing::debug!(%error, "a connection ended");
+        let Some(node) = self.node.upgrade() else { return };
+        node.forget(self);
+        if let Some(handler) = node.post_handler().filter(|_| !self.urgent && self.peer != UNIDENTIFIED) {
+            handler.lost(self.peer, &error);
+        }
+    }
+
+    pub fn error(&self, why: impl Display) -> Error {
+        match self.peer {
+            UNIDENTIFIED => Error::new(SqlState::NODE_UNAVAILABLE, format!("the node is unreachable: {why}")),
+            peer => Error::unreachable(peer, why),
+        }
+    }
+}

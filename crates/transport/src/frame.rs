@@ -1,0 +1,155 @@
+//! The bytes on a connection: a hello from the dialer, and then frames both ways.
+
+use bytes::{Buf, BufMut, Bytes};
+use model::NodeId;
+
+/// Longer messages are cut up, so that a control frame waits behind at most this much: 10 ms at 25 Mbit/s.
+pub const MAX_PAYLOAD_BYTES: usize = 32 << 10;
+
+/// On the wire: a varint of channel and kind, a varint length, and the payload.
+#[derive(Debug, PartialEq)]
+pub struct Frame {
+    pub kind: Kind,
+    /// Zero for the kinds that belong to no channel.
+    pub channel: u64,
+    pub payload: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    /// The payload is the service.
+    Open,
+    /// Nobody serves the service yet.
+    Refuse,
+    /// A piece of a message, with more to come.
+    Part,
+    /// A message, or its last piece.
+    Message,
+    /// `Message` and `Finish` in one, so that they cannot end up in two packets.
+    LastMessage,
+    /// No more messages will be sent.
+    Finish,
+    /// No more messages will be read.
+    Stop,
+    /// The payload is how many bytes of the channel's window were read.
+    Window,
+    PostPart,
+    Post,
+    /// A small post that may pass others, even between their pieces.
+    Note,
+    Ping,
+    Pong,
+}
+
+const KINDS: [Kind; 13] = {
+    use Kind::*;
+    [Open, Refuse, Part, Message, LastMessage, Finish, Stop, Window, PostPart, Post, Note, Ping, Pong]
+};
+const KIND_BITS: u32 = 4;
+
+/// How the peer broke the protocol.
+pub type Violation = &'static str;
+
+impl Frame {
+    pub fn new(kind: Kind, channel: u64, payload: Bytes) -> Self {
+        Self { kind, channel, payload }
+    }
+
+    pub fn empty(kind: Kind, channel: u64) -> Self {
+        Self::new(kind, channel, Bytes::new())
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        write_varint(self.channel << KIND_BITS | self.kind as u64, out);
+        write_varint(self.payload.len() as u64, out);
+        out.extend_from_slice(&self.payload);
+    }
+
+    /// Takes one frame off `input`, or nothing if it is not all there yet.
+    pub fn read(input: &mut &[u8]) -> Result<Option<Self>, Violation> {
+        let mut rest = *input;
+        let Some(head) = read_varint(&mut rest)? else { return Ok(None) };
+        let kind = *KINDS.get(head as usize % (1 << KIND_BITS)).ok_or("it sent a frame of an unknown kind")?;
+        let Some(length) = read_varint(&mut rest)? else { return Ok(None) };
+        if length > MAX_PAYLOAD_BYTES as u64 {
+            return Err("it sent a frame that is too long");
+        }
+        let Some((payload, rest)) = rest.split_at_checked(length as usize) else { return Ok(None) };
+        *input = rest;
+        Ok(Some(Self::new(kind, head >> KIND_BITS, Bytes::copy_from_slice(payload))))
+    }
+}
+
+fn write_varint(mut value: u64, out: &mut Vec<u8>) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+fn read_varint(input: &mut &[u8]) -> Result<Option<u64>, Violation> {
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let Ok(byte) = input.try_get_u8() else { return Ok(None) };
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(Some(value));
+        }
+    }
+    Err("it sent a number that is too long")
+}
+
+/// Who dials whom. It shares a packet with the first frames and gets no answer: a node that is not meant hangs up.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Hello {
+    /// The cluster's id, folded. It means nothing if `from` is unidentified.
+    pub cluster: u64,
+    pub from: NodeId,
+    pub to: NodeId,
+    pub urgent: bool,
+}
+
+/// Our mark, and the version of this protocol.
+const MAGIC: [u8; 2] = [0xd5, 1];
+
+impl Hello {
+    pub const BYTES: usize = 19;
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.put_slice(&MAGIC);
+        out.put_u64(self.cluster);
+        out.put_u32(self.from.0);
+        out.put_u32(self.to.0);
+        out.put_u8(self.urgent.into());
+    }
+
+    pub fn read(bytes: &[u8; Self::BYTES]) -> Option<Self> {
+        let mut rest = bytes.strip_prefix(&MAGIC)?;
+        let (cluster, from, to) = (rest.get_u64(), NodeId(rest.get_u32()), NodeId(rest.get_u32()));
+        Some(Self { cluster, from, to, urgent: rest.get_u8() != 0 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_is_read_only_when_all_of_it_is_there() {
+        for kind in KINDS {
+            let (frame, mut bytes) = (Frame::new(kind, 1000, vec![7; 200].into()), Vec::new());
+            frame.write(&mut bytes);
+            assert_eq!(bytes.len(), 204);
+            (0..bytes.len()).for_each(|cut| assert_eq!(Frame::read(&mut &bytes[..cut]), Ok(None)));
+            assert_eq!(Frame::read(&mut &bytes[..]), Ok(Some(frame)));
+        }
+    }
+
+    #[test]
+    fn garbage_is_refused_before_anything_is_allocated() {
+        for garbage in [&[3, 0xff, 0xff, 0xff, 0x7f][..], &[0xff; 11], &[15, 0]] {
+            assert!(Frame::read(&mut &*garbage).is_err());
+        }
+    }
+}

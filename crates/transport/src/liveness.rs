@@ -1,0 +1,94 @@
+//! Deciding that a silent peer is gone.
+//!
+//! Silence is counted in our own ticks and not on a clock. If this process is the one that was stalled, it has missed
+//! its ticks too, and blames nobody.
+
+use std::time::Duration;
+
+pub const TICK: Duration = Duration::from_millis(500);
+
+/// A waiting connection costs one ping and one pong in this many ticks, and a busy one costs none.
+const PING_AFTER_TICKS: u8 = 3;
+
+/// Leaves the peer two seconds to answer the ping.
+const GIVE_UP_AFTER_TICKS: u8 = 7;
+
+/// On a slow link the peer's ping may be stuck behind its own data, so a steady stream is answered unasked.
+const PONG_AFTER_TICKS: u8 = 2;
+
+#[derive(Debug, Default)]
+pub struct Liveness {
+    heard: bool,
+    silent_ticks: u8,
+    unanswered_ticks: u8,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Action {
+    Ping,
+    Pong,
+    GiveUp,
+}
+
+impl Liveness {
+    pub fn heard(&mut self) {
+        (self.heard, self.silent_ticks) = (true, 0);
+    }
+
+    pub fn spoke(&mut self) {
+        (self.heard, self.unanswered_ticks) = (false, 0);
+    }
+
+    /// `waiting` says whether anything here depends on the peer.
+    pub fn tick(&mut self, waiting: bool) -> Option<Action> {
+        self.unanswered_ticks = if std::mem::take(&mut self.heard) { self.unanswered_ticks + 1 } else { 0 };
+        // A ping that is out stays out, or a caller that gives up early and tries again would never learn the truth.
+        let counting = waiting || self.silent_ticks >= PING_AFTER_TICKS;
+        self.silent_ticks = if counting { self.silent_ticks.saturating_add(1) } else { 0 };
+        match self.silent_ticks {
+            GIVE_UP_AFTER_TICKS.. => Some(Action::GiveUp),
+            PING_AFTER_TICKS => Some(Action::Ping),
+            _ if self.unanswered_ticks >= PONG_AFTER_TICKS => {
+                self.unanswered_ticks = 0;
+                Some(Action::Pong)
+            }
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `h` is something heard, `w` a tick while waiting and `i` an idle tick. Each tick answers with one character.
+    fn transcript(events: &str) -> String {
+        let mut liveness = Liveness::default();
+        let step = |event| {
+            if event == 'h' {
+                liveness.heard();
+                return ' ';
+            }
+            match liveness.tick(event == 'w') {
+                None => '.',
+                Some(Action::Ping) => '?',
+                Some(Action::Pong) => '!',
+                Some(Action::GiveUp) => 'X',
+            }
+        };
+        events.chars().map(step).collect()
+    }
+
+    #[test]
+    fn only_a_peer_that_we_wait_for_is_pinged_and_given_up() {
+        assert_eq!(transcript("iiiihiiiiiiii"), ".... ........");
+        assert_eq!(transcript("wwwwwww"), "..?...X");
+        assert_eq!(transcript("wwwhwwwhwww"), "..? ..? ..?");
+        assert_eq!(transcript("wwwiiii"), "..?...X");
+    }
+
+    #[test]
+    fn a_steady_stream_is_answered() {
+        assert_eq!(transcript("hihihihi"), " . ! . !");
+    }
+}

@@ -1,0 +1,265 @@
+//! A node's end of the network: who it is, where the others are, and its connections to them.
+
+use std::{
+    collections::HashMap,
+    net::SocketAddr,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use model::{Error, NodeId, Result, SqlState};
+use parking_lot::Mutex;
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::{Semaphore, oneshot},
+    time::MissedTickBehavior,
+};
+
+use crate::{
+    Channel, Link, PostHandler, Service, UNIDENTIFIED,
+    connection::Connection,
+    frame::{Frame, Hello, Kind},
+    liveness::TICK,
+    socket,
+};
+
+/// Data that may wait for all of the node's sockets together. It comes out of the budget's fixed part.
+const NODE_UNSENT_BYTES: usize = 4 << 20;
+
+/// Two connections made within this time of each other are two nodes dialing at once.
+const CROSSING_TIME: Duration = Duration::from_secs(2);
+
+/// A handle on the node's network. The I/O thread and all connections end with the last handle, or with `close`.
+#[derive(Clone)]
+pub struct Transport(Arc<Node>);
+
+pub(crate) struct Node {
+    pub unsent: Arc<Semaphore>,
+    address: SocketAddr,
+    io: Handle,
+    state: Mutex<State>,
+    /// Apart from `state`, because connections ask for them while they are locked themselves.
+    handlers: Mutex<Handlers>,
+}
+
+struct State {
+    cluster: u64,
+    me: NodeId,
+    addresses: HashMap<NodeId, SocketAddr>,
+    /// The connection that new traffic takes, by peer and urgency.
+    chosen: HashMap<(NodeId, bool), Arc<Connection>>,
+    all: Vec<Arc<Connection>>,
+    /// The I/O thread runs while this is here.
+    running: Option<oneshot::Sender<()>>,
+}
+
+#[derive(Default)]
+struct Handlers {
+    services: HashMap<Service, Handler>,
+    posts: Option<Weak<dyn PostHandler>>,
+}
+
+type Handler = Arc<dyn Fn(NodeId, Channel) + Send + Sync>;
+
+impl Transport {
+    /// Listens, and starts the I/O thread.
+    pub fn bind(listen: SocketAddr) -> Result<Self> {
+        let cannot_listen = |error| Error::new(SqlState::IO_ERROR, format!("cannot listen on {listen}: {error}"));
+        let listener = socket::listen(listen).map_err(cannot_listen)?;
+        let address = listener.local_addr()?;
+        let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(2).build()?;
+        let (running, stopped) = oneshot::channel();
+        let node = Arc::new(Node {
+            unsent: Arc::new(Semaphore::new(NODE_UNSENT_BYTES)),
+            address,
+            io: runtime.handle().clone(),
+            state: Mutex::new(State {
+                cluster: 0,
+                me: UNIDENTIFIED,
+                addresses: HashMap::new(),
+                chosen: HashMap::new(),
+                all: Vec::new(),
+                running: Some(running),
+            }),
+            handlers: Mutex::default(),
+        });
+        runtime.spawn(socket::accept_all(listener, Arc::downgrade(&node)));
+        runtime.spawn(tick(Arc::downgrade(&node)));
+        std::thread::Builder::new().name("io".into()).spawn(move || runtime.block_on(stopped))?;
+        Ok(Self(node))
+    }
+
+    /// Where it listens, with the real port if it was bound to port zero.
+    pub fn local_address(&self) -> SocketAddr {
+        self.0.address
+    }
+
+    /// The I/O thread, for timers that must not wait behind a join. Nothing on it may block.
+    pub fn io_runtime(&self) -> Handle {
+        self.0.io.clone()
+    }
+
+    /// From now on it accepts the nodes of this cluster that dial `me`.
+    pub fn identify(&self, cluster: u128, me: NodeId) {
+        let mut state = self.0.state.lock();
+        let identity = (cluster as u64 ^ (cluster >> 64) as u64, me);
+        if (state.cluster, state.me) != identity {
+            (state.cluster, state.me) = identity;
+            let outdated: Vec<_> = state.all.iter().filter(|other| other.peer != UNIDENTIFIED).cloned().collect();
+            drop(state);
+            outdated.iter().for_each(|connection| connection.fail("this node has a new id"));
+        }
+    }
+
+    /// [`UNIDENTIFIED`] until `identify`.
+    pub fn me(&self) -> NodeId {
+        self.0.state.lock().me
+    }
+
+    /// Where the next connection to `node` goes.
+    pub fn set_address(&self, node: NodeId, address: SocketAddr) {
+        self.0.state.lock().addresses.insert(node, address);
+    }
+
+    /// If the node cannot be reached, `send` and `recv` say so.
+    pub fn open(&self, to: NodeId, service: Service) -> Channel {
+        self.0.connection(to, service.is_urgent()).open(service)
+    }
+
+    /// A channel to whichever node listens at `address`, on a connection of its own.
+    pub fn open_address(&self, address: SocketAddr, service: Service) -> Channel {
+        let connection = Connection::new(&self.0, UNIDENTIFIED, service.is_urgent(), true);
+        let channel = connection.open(service);
+        self.0.dial(&mut self.0.state.lock(), &connection, Some(address));
+        channel
+    }
+
+    /// Runs `handler` for every channel that is opened to `service`, in a task on the caller's runtime. Until then
+    /// such channels fail, as if the node were down.
+    pub fn serve<Serving>(&self, service: Service, handler: impl Fn(NodeId, Channel) -> Serving + Send + Sync + 'static)
+    where
+        Serving: Future<Output = ()> + Send + 'static,
+    {
+        let (runtime, handler) = (Handle::current(), Arc::new(handler));
+        let spawn = move |from, channel| {
+            let handler = handler.clone();
+            runtime.spawn(async move { handler(from, channel).await });
+        };
+        let replaced = self.0.handlers.lock().services.insert(service, Arc::new(spawn));
+        drop(replaced);
+    }
+
+    pub fn link(&self, to: NodeId) -> Link {
+        Link(self.0.connection(to, false))
+    }
+
+    pub fn serve_posts(&self, handler: Weak<dyn PostHandler>) {
+        self.0.handlers.lock().posts = Some(handler);
+    }
+
+    /// Leaves the network for good, as a crash would, however many handles are left.
+    pub fn close(&self) {
+        self.0.close();
+    }
+}
+
+impl Node {
+    pub fn handler(&self, service: Service) -> Option<Handler> {
+        self.handlers.lock().services.get(&service).cloned()
+    }
+
+    pub fn post_handler(&self) -> Option<Arc<dyn PostHandler>> {
+        self.handlers.lock().posts.as_ref()?.upgrade()
+    }
+
+    fn connection(self: &Arc<Self>, to: NodeId, urgent: bool) -> Arc<Connection> {
+        let mut state = self.state.lock();
+        if let Some(connection) = state.chosen.get(&(to, urgent)) {
+            return connection.clone();
+        }
+        let connection = Connection::new(self, to, urgent, true);
+        if to == state.me && state.running.is_some() {
+            let other_end = Connection::new(self, to, urgent, false);
+            state.all.extend([connection.clone(), other_end.clone()]);
+            self.io.spawn(socket::short_circuit(connection.clone(), other_end.clone()));
+            self.io.spawn(socket::short_circuit(other_end, connection.clone()));
+        } else {
+            let address = state.addresses.get(&to).copied();
+            if !self.dial(&mut state, &connection, address) {
+                return connection;
+            }
+        }
+        state.chosen.insert((to, urgent), connection.clone());
+        connection
+    }
+
+    /// Says whether there is any hope. If not, the new connection has failed already.
+    fn dial(&self, state: &mut State, connection: &Arc<Connection>, address: Option<SocketAddr>) -> bool {
+        let Some(address) = address.filter(|_| state.running.is_some()) else {
+            let why = if state.running.is_some() { "its address is not known" } else { "this node is stopping" };
+            connection.state.lock().failure = Some(connection.error(why));
+            return false;
+        };
+        let hello = Hello { cluster: state.cluster, from: state.me, to: connection.peer, urgent: connection.urgent };
+        state.all.push(connection.clone());
+        self.io.spawn(socket::dial(address, hello, connection.clone()));
+        true
+    }
+
+    /// The connection for a node that dialed us, unless it meant another node: addresses get reused.
+    pub fn admit(self: &Arc<Self>, hello: Hello) -> Option<Arc<Connection>> {
+        let mut state = self.state.lock();
+        let ours = hello.from == UNIDENTIFIED || hello.cluster == state.cluster;
+        let meant = hello.to == UNIDENTIFIED || hello.to == state.me;
+        if !ours || !meant || state.running.is_none() {
+            return None;
+        }
+        let connection = Connection::new(self, hello.from, hello.urgent, false);
+        state.all.push(connection.clone());
+        if hello.to != UNIDENTIFIED && hello.from != UNIDENTIFIED {
+            let chosen = state.chosen.entry((hello.from, hello.urgent)).or_insert_with(|| connection.clone()).clone();
+            drop(state);
+            // The peer has lost the older connection, perhaps with its power. If so, a ping draws a reset at once.
+            if chosen.created.elapsed() > CROSSING_TIME {
+                chosen.send_control(&mut chosen.state.lock(), Frame::empty(Kind::Ping, 0));
+            }
+        }
+        Some(connection)
+    }
+
+    pub fn forget(&self, connection: &Connection) {
+        let is_it = |other: &Arc<Connection>| std::ptr::eq(&**other, connection);
+        let mut state = self.state.lock();
+        state.all.retain(|other| !is_it(other));
+        let key = (connection.peer, connection.urgent);
+        if state.chosen.get(&key).is_some_and(is_it) {
+            state.chosen.remove(&key);
+        }
+    }
+
+    fn close(&self) {
+        let mut state = self.state.lock();
+        let (_running, all) = (state.running.take(), std::mem::take(&mut state.all));
+        drop(state);
+        all.iter().for_each(|connection| connection.fail("this node is stopping"));
+        let handlers = std::mem::take(&mut *self.handlers.lock());
+        drop(handlers);
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+/// One timer for all connections.
+async fn tick(node: Weak<Node>) {
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        let Some(all) = node.upgrade().map(|node| node.state.lock().all.clone()) else { return };
+        all.iter().for_each(|connection| connection.tick());
+    }
+}

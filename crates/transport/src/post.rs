@@ -1,0 +1,69 @@
+//! One-way messages that need no channel and get no answer.
+//!
+//! A wide shuffle has a pair of nodes for every few rows, and cannot afford to open, close or ping a channel for each.
+//! Posts have no window: their handler brings its own flow control.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use model::{Error, NodeId, Result, SqlState};
+
+use crate::{
+    connection::Connection,
+    frame::{Frame, Kind, MAX_PAYLOAD_BYTES},
+};
+
+/// A post is held whole by its receiver. Only a single enormous row comes near this.
+pub const MAX_POST_BYTES: usize = 256 << 20;
+
+/// Takes a node's posts. It is called on the I/O thread, and must not wait.
+pub trait PostHandler: Send + Sync {
+    fn receive(&self, from: NodeId, post: Bytes);
+
+    /// A connection to `peer` has failed, so posts to or from it may have been lost. None is lost in any other way.
+    fn lost(&self, peer: NodeId, error: &Error);
+}
+
+/// The connection to one node, for posting on.
+#[derive(Clone)]
+pub struct Link(pub(crate) Arc<Connection>);
+
+impl Link {
+    /// Queues `head` and `body` as one post, and waits while the socket or the node has too much unsent.
+    pub async fn post(&self, head: &[u8], mut body: Bytes) -> Result<()> {
+        let bytes = head.len() + body.len();
+        if bytes > MAX_POST_BYTES {
+            return Err(Error::new(SqlState::INSUFFICIENT_RESOURCES, format!("a row of {bytes} bytes is too long to send")));
+        }
+        let room = self.0.room(bytes).await?;
+        let mut piece = Bytes::from([head, &body.split_to(body.len().min(MAX_PAYLOAD_BYTES - head.len()))].concat());
+        let mut state = self.0.state.lock();
+        while !body.is_empty() {
+            self.0.send_data(&mut state, Frame::new(Kind::PostPart, 0, piece), None);
+            piece = body.split_to(body.len().min(MAX_PAYLOAD_BYTES));
+        }
+        self.0.send_data(&mut state, Frame::new(Kind::Post, 0, piece), Some(room));
+        state.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Queues a post of a few bytes, which passes the data in front of it.
+    pub fn note(&self, note: Bytes) -> Result<()> {
+        let mut state = self.0.state.lock();
+        self.0.send_control(&mut state, Frame::new(Kind::Note, 0, note));
+        state.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// While the watch lives, a peer that falls silent is pinged and then reported lost.
+    pub fn watch(&self) -> Watch {
+        self.0.state.lock().watchers += 1;
+        Watch(self.0.clone())
+    }
+}
+
+pub struct Watch(Arc<Connection>);
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        self.0.state.lock().watchers -= 1;
+    }
+}

@@ -1,0 +1,149 @@
+//! Nodes talking over real sockets.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use model::{Error, NodeId, Result, SqlState};
+use tokio::{io::AsyncReadExt, net::TcpListener, sync::mpsc, time::sleep};
+
+use crate::{Channel, Service, Transport, UNIDENTIFIED, channel::WINDOW_BYTES};
+
+const A: NodeId = NodeId(1);
+const B: NodeId = NodeId(2);
+
+fn node(cluster: u128, id: NodeId) -> Transport {
+    let transport = Transport::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    transport.identify(cluster, id);
+    transport.serve_calls(Service::Catalog, async |from, divisor: u32| {
+        Ok((from, 100_u32.checked_div(divisor).ok_or(Error::new(SqlState::DIVISION_BY_ZERO, "no"))?))
+    });
+    transport
+}
+
+fn pair() -> (Transport, Transport) {
+    let (a, b) = (node(7, A), node(7, B));
+    a.set_address(B, b.local_address());
+    (a, b)
+}
+
+async fn divide(from: &Transport, to: NodeId, divisor: u32) -> Result<(NodeId, u32)> {
+    from.call(to, Service::Catalog, &divisor).await
+}
+
+fn accepted(transport: &Transport, service: Service) -> mpsc::Receiver<Channel> {
+    let (channels, accepted) = mpsc::channel(1);
+    transport.serve(service, move |_, channel| {
+        let channels = channels.clone();
+        async move { drop(channels.send(channel).await) }
+    });
+    accepted
+}
+
+#[tokio::test]
+async fn calls_reach_a_peer_ourselves_and_a_bare_address() {
+    let (a, b) = pair();
+    assert_eq!(divide(&a, B, 4).await, Ok((A, 25)));
+    assert_eq!(divide(&a, A, 5).await, Ok((A, 20)));
+    assert_eq!(divide(&a, B, 0).await.unwrap_err().state, SqlState::DIVISION_BY_ZERO);
+    // B knows no address, so this can only have taken A's connection.
+    assert_eq!(divide(&b, A, 2).await, Ok((B, 50)));
+    let stranger = Transport::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    assert_eq!(stranger.call_address(b.local_address(), Service::Catalog, &1_u32).await, Ok((UNIDENTIFIED, 100_u32)));
+    assert_eq!(a.call::<_, ()>(B, Service::Query, &()).await.unwrap_err().culprit, Some(B));
+}
+
+#[tokio::test]
+async fn another_cluster_or_node_at_the_address_is_refused() {
+    let a = node(7, A);
+    for impostor in [node(8, B), node(7, NodeId(3))] {
+        a.set_address(B, impostor.local_address());
+        assert_eq!(divide(&a, B, 1).await.unwrap_err().culprit, Some(B));
+    }
+}
+
+#[tokio::test]
+async fn messages_of_any_size_arrive_in_order_and_then_end() {
+    let (a, b) = pair();
+    for (service, to) in [(Service::Query, &b), (Service::Shards, &b), (Service::Raft, &b), (Service::Shards, &a)] {
+        let mut accepted = accepted(to, service);
+        let sizes = [0, 1, 32 << 10, (32 << 10) + 1, 5 << 20, 0, 9];
+        let messages = sizes.map(|size: usize| (0..size).map(|at| (at % 251) as u8).collect::<Bytes>());
+        let (mut channel, sent) = (a.open(to.me(), service), messages.clone());
+        tokio::spawn(async move {
+            for message in sent {
+                channel.send(message).await.unwrap();
+            }
+        });
+        let mut channel = accepted.recv().await.unwrap();
+        for message in messages {
+            assert_eq!(channel.recv().await, Ok(Some(message)));
+        }
+        assert_eq!(channel.recv().await, Ok(None));
+    }
+}
+
+#[tokio::test]
+async fn an_unread_channel_stops_only_its_own_sender_and_outlives_the_timeout() {
+    let (a, b) = pair();
+    let mut accepted = accepted(&b, Service::Shards);
+    let (mut channel, sent_bytes) = (a.open(B, Service::Shards), Arc::new(AtomicUsize::new(0)));
+    let counter = sent_bytes.clone();
+    let sending = tokio::spawn(async move {
+        while channel.send(vec![0; 1000].into()).await.is_ok() {
+            counter.fetch_add(1000, SeqCst);
+        }
+    });
+    let unread = accepted.recv().await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(divide(&a, B, 4).await, Ok((A, 25)));
+    assert!(sent_bytes.load(SeqCst) <= WINDOW_BYTES && !sending.is_finished());
+    drop(unread);
+    sending.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_dead_peer_is_an_error_and_a_restarted_one_answers() {
+    let (a, b) = pair();
+    let mut accepted = accepted(&b, Service::Query);
+    let mut channel = a.open(B, Service::Query);
+    channel.send(Bytes::new()).await.unwrap();
+    let _open = accepted.recv().await;
+    b.close();
+    assert_eq!(channel.recv().await.unwrap_err().culprit, Some(B));
+    let b = node(7, B);
+    a.set_address(B, b.local_address());
+    assert_eq!(divide(&a, B, 4).await, Ok((A, 25)));
+}
+
+#[tokio::test]
+async fn a_first_call_takes_a_few_bytes_and_a_silent_peer_fails_it() {
+    let (a, paused) = (node(7, A), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    a.set_address(B, paused.local_addr().unwrap());
+    assert_eq!(divide(&a, B, 4).await.unwrap_err().culprit, Some(B));
+    let mut bytes = Vec::new();
+    paused.accept().await.unwrap().0.read_to_end(&mut bytes).await.unwrap();
+    let (hello, open, request, ping) = (19, 3, 3, 2);
+    assert_eq!(bytes.len(), hello + open + request + ping);
+}
+
+#[tokio::test]
+async fn a_node_that_was_stalled_itself_blames_nobody() {
+    let (a, b) = pair();
+    let mut accepted = accepted(&b, Service::Query);
+    let mut channel = a.open(B, Service::Query);
+    channel.send(Bytes::new()).await.unwrap();
+    let mut other_end = accepted.recv().await.unwrap();
+    let stalls = [&a, &b].map(|node| node.io_runtime().spawn(async { std::thread::sleep(Duration::from_secs(5)) }));
+    for stall in stalls {
+        stall.await.unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+    other_end.send("here".into()).await.unwrap();
+    assert_eq!(channel.recv().await, Ok(Some("here".into())));
+}
