@@ -190,7 +190,10 @@ impl Connection {
             return self.fail("it does not answer");
         }
         if let Some(action) = action {
-            self.send_control(&mut state, Frame::empty(if action == Action::Ping { Kind::Ping } else { Kind::Pong }, 0));
+            self.send_control(
+                &mut state,
+                Frame::empty(if action == Action::Ping { Kind::Ping } else { Kind::Pong }, 0),
+            );
         }
     }
 

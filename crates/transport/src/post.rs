@@ -33,7 +33,10 @@ impl Link {
     pub async fn post(&self, head: &[u8], mut body: Bytes) -> Result<()> {
         let bytes = head.len() + body.len();
         if bytes > MAX_POST_BYTES {
-            return Err(Error::new(SqlState::INSUFFICIENT_RESOURCES, format!("a row of {bytes} bytes is too long to send")));
+            return Err(Error::new(
+                SqlState::INSUFFICIENT_RESOURCES,
+                format!("a row of {bytes} bytes is too long to send"),
+            ));
         }
         let room = self.0.room(bytes).await?;
         let mut piece = Bytes::from([head, &body.split_to(body.len().min(MAX_PAYLOAD_BYTES - head.len()))].concat());
