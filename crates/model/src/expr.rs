@@ -45,6 +45,8 @@ pub enum Function {
     Negate,
     /// The first argument, or an error if the second, a count of rows, is above one.
     OnlyRow,
+    /// Any other function, by its place in the `expression` crate's list.
+    Builtin(u16),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
