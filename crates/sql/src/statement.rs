@@ -1,0 +1,139 @@
+use std::sync::Arc;
+
+use model::{Distribution, Table, TableColumn, Type, Value, logical::Query};
+
+/// A statement whose names are resolved and whose expressions are typed.
+#[derive(Clone, Debug)]
+pub enum Statement {
+    /// `names` has one name for each of the query's output columns.
+    Query {
+        query: Query,
+        names: Vec<String>,
+    },
+    /// The query delivers all of the table's columns, cast and in order. NOT NULL is left to the writer.
+    Insert {
+        table: Arc<Table>,
+        query: Query,
+    },
+    /// As `Insert`, with a query that reads `Logical::Input`. The client sends `columns`, in that order.
+    Copy {
+        table: Arc<Table>,
+        columns: Vec<TableColumn>,
+        options: CopyOptions,
+        query: Query,
+    },
+    /// Whether the name is taken is left to the catalog. The query delivers `columns`.
+    CreateTable {
+        name: String,
+        columns: Vec<TableColumn>,
+        distribution: Distribution,
+        if_not_exists: bool,
+        query: Option<Query>,
+    },
+    /// With IF EXISTS, only the tables that exist.
+    DropTable {
+        tables: Vec<Arc<Table>>,
+    },
+    Truncate {
+        tables: Vec<Arc<Table>>,
+    },
+    /// `text` is what `Schema::view` must give back.
+    CreateView {
+        name: String,
+        text: String,
+        or_replace: bool,
+    },
+    /// With IF EXISTS, only the views that exist.
+    DropView {
+        names: Vec<String>,
+    },
+    /// No tables means all of them.
+    Analyze {
+        tables: Vec<Arc<Table>>,
+    },
+    /// Of a `Query`, an `Insert`, or a `CreateTable` with a query.
+    Explain {
+        analyze: bool,
+        statement: Box<Statement>,
+    },
+    Session(SessionCommand),
+}
+
+/// A statement that concerns the session alone. Names of settings are in lower case.
+#[derive(Clone, Debug, PartialEq)]
+pub enum SessionCommand {
+    /// `local` is SET LOCAL. A list of values is joined with ", ".
+    Set {
+        name: String,
+        value: String,
+        local: bool,
+    },
+    /// No name means all settings. `SET name TO DEFAULT` also becomes this.
+    Reset {
+        name: Option<String>,
+    },
+    /// No name means all settings.
+    Show {
+        name: Option<String>,
+    },
+    Begin(TransactionModes),
+    SetTransaction(TransactionModes),
+    Commit,
+    Rollback,
+    /// No name means all prepared statements.
+    Deallocate {
+        name: Option<String>,
+    },
+    DiscardAll,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct TransactionModes {
+    pub isolation: Option<Isolation>,
+    pub read_only: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Isolation {
+    /// Also READ UNCOMMITTED, as in PostgreSQL.
+    ReadCommitted,
+    RepeatableRead,
+    Serializable,
+}
+
+/// How the rows of a COPY are written, with the format's defaults filled in.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CopyOptions {
+    pub format: CopyFormat,
+    pub delimiter: u8,
+    pub null: String,
+    /// Whether the first line is to be passed over.
+    pub header: bool,
+    pub quote: u8,
+    pub escape: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyFormat {
+    Text,
+    Csv,
+    Binary,
+}
+
+#[derive(Clone, Debug)]
+pub struct Bound {
+    pub statement: Statement,
+    /// The types of `$1`, `$2` and so on.
+    pub parameter_types: Vec<Type>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Parameters<'a> {
+    /// To describe a statement: the types that the client left open are inferred. The result must not be run.
+    Declared(&'a [Option<Type>]),
+    Values(&'a [(Value, Type)]),
+}
+
+impl Parameters<'_> {
+    pub const NONE: Self = Self::Values(&[]);
+}
