@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use model::{ShardId, Table, TableId};
+use model::{NodeId, ShardCopy, ShardId, Table, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Segment, SegmentId};
@@ -12,23 +12,39 @@ pub enum Change {
     DropTable(TableId),
     /// Removes all segments, and the statistics.
     Truncate(TableId),
-    CreateView {
-        name: String,
-        sql: String,
-        replace: bool,
-    },
+    CreateView { name: String, sql: String, replace: bool },
     DropView(String),
     /// Each must be held by a majority of its shard's copies, or the commit fails with `STALE_HOLDERS`.
     AddSegments(Vec<Segment>),
     /// Names segments that the writer read and now replaces. If one is already gone, the commit fails with 40001.
-    RemoveSegments {
-        table: TableId,
-        shard: ShardId,
-        ids: Vec<SegmentId>,
-    },
-    /// Replaces the table's statistics, which are sent to every node: do it only when they changed materially.
-    SetStatistics {
-        table: TableId,
-        statistics: Bytes,
-    },
+    RemoveSegments { table: TableId, shard: ShardId, ids: Vec<SegmentId> },
+    /// Replaces the table's statistics, if it still exists. They go to every node: send only a material change.
+    SetStatistics { table: TableId, statistics: Bytes },
+}
+
+/// One step in moving or repairing copies.
+///
+/// A move is `Begin`, then `Hold` for the files copied, `Complete`, perhaps `MakeFirst`, and `Drop` of the old copy.
+/// Every step may be repeated, and one that would endanger data is refused, so a mover needs no memory of its own:
+/// it may die anywhere, and two may run at once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Step {
+    /// Gives the node an incoming copy with a new generation. From then on writers send it their segments too.
+    Begin { shard: ShardId, node: NodeId },
+    /// The copy has these files safely on disk. Segments that have gone meanwhile are passed over.
+    Hold { shard: ShardId, copy: ShardCopy, segments: Vec<(TableId, SegmentId)> },
+    /// The copy has lost these files, or they are damaged.
+    Lose { shard: ShardId, copy: ShardCopy, segments: Vec<(TableId, SegmentId)> },
+    /// Makes an incoming copy the shard's last. Fails with `STALE_HOLDERS` if it lacks a segment, such as one that was
+    /// committed while it was being filled.
+    Complete { shard: ShardId, copy: ShardCopy },
+    /// Makes a complete copy the one that queries read.
+    MakeFirst { shard: ShardId, copy: ShardCopy },
+    /// Fails with `STALE_HOLDERS` unless the copy is incoming, or every segment has three other holders (or one on every
+    /// active member). Older snapshots still read the copy: its files are needed until the horizon has passed.
+    Drop { shard: ShardId, copy: ShardCopy },
+    /// Marks a member, living or dead, as one that should lose its copies and its vote.
+    Drain(NodeId),
+    /// Forgets a member that is not active and has neither a copy nor a vote. Its directory is refused from then on.
+    Remove(NodeId),
 }

@@ -25,3 +25,24 @@ pub enum MemberState {
     /// Another node has taken its address, so its disk is taken for lost. It is active again if it ever returns.
     Superseded,
 }
+
+/// What a node says about itself whenever it starts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Profile {
+    pub name: String,
+    pub address: SocketAddr,
+    pub sql_address: SocketAddr,
+    pub domain: String,
+}
+
+impl Member {
+    pub(crate) fn new(id: NodeId, profile: Profile, state: MemberState) -> Self {
+        let Profile { name, address, sql_address, domain } = profile;
+        Self { id, name, address, sql_address, domain, state }
+    }
+
+    /// The member as placement sees it, unless it should be given nothing.
+    pub fn placeable(&self) -> Option<placement::Node<'_>> {
+        (self.state == MemberState::Active).then_some(placement::Node { id: self.id, domain: &self.domain })
+    }
+}

@@ -1,7 +1,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use model::{NodeId, ShardCopy, ShardId, TableId};
+use model::{Distribution, NodeId, ShardCopy, ShardId, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 /// One immutable file of rows, as a manifest lists it.
@@ -36,5 +36,42 @@ pub struct IntentId(pub u64);
 impl fmt::Display for IntentId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
+    }
+}
+
+/// A segment with the versions that see it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    pub segment: Segment,
+    pub added: Version,
+    pub removed: Option<Version>,
+}
+
+impl Listing {
+    pub fn is_seen_at(&self, version: Version) -> bool {
+        self.added <= version && self.outlives(version)
+    }
+
+    /// Whether this version or a later one sees it.
+    pub fn outlives(&self, version: Version) -> bool {
+        self.removed.is_none_or(|removed| removed > version)
+    }
+}
+
+/// The unit in which nodes follow segments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ManifestId {
+    /// The segments of all replicated tables, which every node follows.
+    Replicated,
+    /// A shard's segments of all hashed tables, which the nodes with a copy of it follow.
+    Shard(ShardId),
+}
+
+impl ManifestId {
+    pub fn of(table: &Table, shard: ShardId) -> Self {
+        match table.distribution {
+            Distribution::Hashed(_) => Self::Shard(shard),
+            Distribution::Replicated => Self::Replicated,
+        }
     }
 }

@@ -174,6 +174,7 @@ states! {
     OUT_OF_MEMORY = b"53200",
     PROGRAM_LIMIT_EXCEEDED = b"54000",
     STATEMENT_TOO_COMPLEX = b"54001",
+    NOT_IN_PREREQUISITE_STATE = b"55000",
     QUERY_CANCELED = b"57014",
     /// A node, a shard or the catalog cannot be reached just now.
     NODE_UNAVAILABLE = b"58000",

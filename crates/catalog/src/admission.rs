@@ -1,0 +1,169 @@
+//! How a node gets into the cluster, the first time and after every restart, over `Service::Join`.
+
+use std::{convert::Infallible, net::SocketAddr, path::Path, time::Duration};
+
+use futures::future::join_all;
+use model::{Error, NodeId, Result, SqlState, Version};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+use transport::{Channel, Service, Transport};
+
+use crate::{
+    Start,
+    identity::{Badge, Identity, sync_parent},
+    member::Profile,
+    node::Node,
+    protocol::Request,
+    state::Command,
+};
+
+/// The pause between tries doubles, so that hundreds of waiting nodes do not swamp the one that they wait for.
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// A node that is up answers a greeting at once, from memory.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The catalog gives ids from one, and its founder is the first to ask.
+const FOUNDER: NodeId = NodeId(1);
+
+#[derive(Serialize, Deserialize)]
+enum Knock {
+    /// From a node with an empty directory. Any member passes it on to the leader.
+    Join { token: u128, profile: Profile },
+    /// From a member that has started again, and may have moved.
+    Greet { badge: Badge, address: SocketAddr },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Welcome {
+    badge: Badge,
+    voters: Vec<(NodeId, SocketAddr)>,
+}
+
+/// The identity on the disk, or a new one: founded, or given by the cluster however long that takes.
+pub async fn identify(dir: &Path, transport: &Transport, start: &Start, profile: &Profile) -> Result<(Identity, Badge)> {
+    let mut identity = match Identity::load(dir)? {
+        Some(identity) => identity,
+        None => {
+            std::fs::create_dir_all(dir)?;
+            sync_parent(dir)?;
+            let founding = matches!(start, Start::Init);
+            let badge = founding.then(|| Badge { cluster: rand::random(), node: FOUNDER });
+            let voters = badge.iter().map(|badge| (badge.node, profile.address)).collect();
+            let identity = Identity { token: rand::random(), badge, founding, voters };
+            identity.save(dir)?;
+            identity
+        }
+    };
+    if let Some(badge) = identity.badge {
+        return Ok((identity, badge));
+    }
+    if start.seeds().is_empty() {
+        let message = format!("{} belongs to a node that has yet to join a cluster", dir.display());
+        return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint("Give it an address to join, or empty it to found a cluster."));
+    }
+    let join = Knock::Join { token: identity.token, profile: profile.clone() };
+    let mut pause = FIRST_PAUSE;
+    loop {
+        for &seed in start.seeds() {
+            match knock(transport, seed, &join).await {
+                Ok(Welcome { badge, voters }) => {
+                    (identity.badge, identity.voters) = (Some(badge), voters);
+                    identity.save(dir)?;
+                    return Ok((identity, badge));
+                }
+                Err(error) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => return Err(error),
+                Err(error) if pause == LONGEST_PAUSE => tracing::warn!("still trying to join through {seed}: {error}"),
+                Err(_) => {}
+            }
+        }
+        sleep(pause).await;
+        pause = LONGEST_PAUSE.min(pause * 2);
+    }
+}
+
+async fn knock(transport: &Transport, address: SocketAddr, knock: &Knock) -> Result<Welcome> {
+    let mut channel = transport.open_address(address, Service::Join);
+    channel.send(model::encode(knock)).await?;
+    let answer = channel.recv().await?.ok_or_else(|| Error::new(SqlState::NODE_UNAVAILABLE, "it is not ready"))?;
+    model::decode(&answer)?
+}
+
+impl Node {
+    /// Tells the catalog that this node is back, and returns a version that includes every commit before that.
+    pub async fn report(&self, identity: &Identity, seeds: &[SocketAddr]) -> Result<Version> {
+        let profile = self.profile.clone();
+        let report = async {
+            if identity.founding {
+                self.insist(Command::Join { token: identity.token, profile: profile.clone() }).await?;
+            }
+            self.insist(Command::Return { node: self.id, profile }).await.map(Version)
+        };
+        let keep_greeting = async {
+            let mut pause = FIRST_PAUSE;
+            loop {
+                sleep(pause).await;
+                pause = LONGEST_PAUSE.min(pause * 2);
+                let voters = self.directory.voter_addresses(false).into_iter().map(|(_, address)| address);
+                // A voter's old address may have gone to a stranger, which is no fault of this node's.
+                let strangers = self.greet(voters.filter(|address| !seeds.contains(address))).await.err();
+                strangers.inspect(|error| tracing::debug!("{error}"));
+                self.greet(seeds.iter().copied()).await?;
+            }
+        };
+        tokio::select! {
+            version = report => version,
+            refused = keep_greeting => refused.map(|never: Infallible| match never {}),
+        }
+    }
+
+    async fn insist(&self, command: Command) -> Result<u64> {
+        loop {
+            match self.client.ask(Request::Propose(command.clone())).await {
+                Err(error) if error.state == SqlState::NODE_UNAVAILABLE => tracing::warn!("waiting for a majority of the catalog's voters"),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Tells them where this node is now, and learns where the voters are. Fails only if one is of another cluster.
+    pub async fn greet(&self, addresses: impl Iterator<Item = SocketAddr>) -> Result<()> {
+        let greeting = Knock::Greet { badge: Badge { cluster: self.cluster, node: self.id }, address: self.profile.address };
+        let others = addresses.filter(|&address| address != self.profile.address);
+        let mut result = Ok(());
+        for answer in join_all(others.map(|address| timeout(GREETING_TIMEOUT, knock(&self.transport, address, &greeting)))).await {
+            match answer {
+                Ok(Ok(welcome)) => self.directory.hear_of_voters(&welcome.voters),
+                Ok(Err(error)) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => result = Err(error),
+                _ => {}
+            }
+        }
+        result
+    }
+
+    pub async fn answer_knock(&self, mut channel: Channel) -> Result<()> {
+        let Some(knock) = channel.recv().await? else { return Ok(()) };
+        let welcome = self.welcome(model::decode(&knock)?).await;
+        channel.send(model::encode(&welcome)).await
+    }
+
+    async fn welcome(&self, knock: Knock) -> Result<Welcome> {
+        let node = match knock {
+            // A founder must be the first to get an id, so nobody is let in before this node is in.
+            Knock::Join { .. } if self.follower.latest().member(self.id).is_none() => {
+                return Err(Error::new(SqlState::NODE_UNAVAILABLE, "it is still starting"));
+            }
+            Knock::Join { token, profile } => NodeId(self.client.ask(Request::Propose(Command::Join { token, profile })).await?),
+            Knock::Greet { badge, .. } if badge.cluster != self.cluster => {
+                let message = format!("this directory belongs to another cluster than the node at {}", self.profile.address);
+                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint("Check the address to join, or use an empty directory."));
+            }
+            Knock::Greet { badge, address } => {
+                self.directory.hear(badge.node, address);
+                badge.node
+            }
+        };
+        Ok(Welcome { badge: Badge { cluster: self.cluster, node }, voters: self.directory.voter_addresses(true) })
+    }
+}

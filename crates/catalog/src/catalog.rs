@@ -1,0 +1,179 @@
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+
+use model::{Error, NodeId, Result, ShardId, SqlState, TableId, Version};
+use tokio::sync::watch;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use transport::Transport;
+
+use crate::{
+    Change, Intent, IntentId, MemberState, Needed, Pin, Segment, Snapshot, Step,
+    node::Node,
+    protocol::{Pinned, Request, Writes},
+    segment::ManifestId,
+    state::Command,
+};
+
+/// A node's handle on the catalog. A call that needs the voters fails after 20 seconds without a majority of them.
+#[derive(Clone)]
+pub struct Catalog {
+    node: Arc<Node>,
+    _closes_with_the_last_handle: Arc<DropGuard>,
+}
+
+pub struct Config {
+    /// For the catalog alone.
+    pub dir: PathBuf,
+    pub transport: Transport,
+    pub start: Start,
+    pub name: String,
+    /// Where other nodes reach the transport. It may differ from one start to the next.
+    pub address: SocketAddr,
+    pub sql_address: SocketAddr,
+    pub domain: String,
+}
+
+/// What to do with an empty directory. A node that has been in a cluster goes back to it either way.
+pub enum Start {
+    /// Found a cluster.
+    Init,
+    /// Join the cluster of any of these nodes, as a new node.
+    Join(Vec<SocketAddr>),
+}
+
+impl Start {
+    pub(crate) fn seeds(&self) -> &[SocketAddr] {
+        match self {
+            Self::Init => &[],
+            Self::Join(seeds) => seeds,
+        }
+    }
+}
+
+impl Catalog {
+    /// Returns once the node has caught up. That waits for a majority of the voters, so start nodes side by side.
+    pub async fn open(config: Config) -> Result<Self> {
+        let closed = CancellationToken::new();
+        let guard = closed.clone().drop_guard();
+        let runtime = config.transport.io_runtime().clone();
+        let started = runtime.spawn(closed.clone().run_until_cancelled_owned(Node::start(config, closed)));
+        let node = started.await.map_err(Error::internal)?.expect("only this function can cancel it")?;
+        Ok(Self { node, _closes_with_the_last_handle: Arc::new(guard) })
+    }
+
+    /// Stops answering and voting. Nothing is lost if the process ends without this.
+    pub async fn close(&self) {
+        self.node.closed.cancel();
+        self.node.seat.leave().await;
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.node.id
+    }
+
+    /// For work that one node should do at a time. Two may believe it for a while, so nothing's safety may rest on it.
+    pub fn is_leader(&self) -> bool {
+        self.node.seat.voter().is_some_and(|voter| voter.is_leader())
+    }
+
+    /// One small round trip to the leader, which checks with a majority that it still leads, and writes nothing.
+    pub async fn pin(&self) -> Result<Pin> {
+        let Pinned { version, mut down } = self.node.client.ask(Request::Pin).await?;
+        let snapshot = self.at(version).await?;
+        down.extend(snapshot.members().iter().filter(|member| member.state == MemberState::Superseded).map(|member| member.id));
+        down.sort_unstable();
+        down.dedup();
+        Ok(Pin::new(self.node.clone(), snapshot, down))
+    }
+
+    /// Exactly this version, or `SNAPSHOT_TOO_OLD`. It uses the network only if the feed has not come that far.
+    pub async fn at(&self, version: Version) -> Result<Arc<Snapshot>> {
+        self.node.follower.reach(version).await?;
+        self.node.follower.replica.lock().at(version)
+    }
+
+    /// The latest that this node has, which may be stale. Queries use `pin`.
+    pub fn latest(&self) -> Arc<Snapshot> {
+        self.node.follower.latest()
+    }
+
+    /// The version of `latest`.
+    pub fn changes(&self) -> watch::Receiver<Version> {
+        self.node.follower.changes()
+    }
+
+    /// In the order of their ids. For a replicated table it is all of them, whatever `shard` is. Only a shard that has
+    /// no copy on this node costs a call.
+    pub async fn segments(&self, snapshot: &Snapshot, table: TableId, shard: ShardId) -> Result<Vec<Segment>> {
+        let version = snapshot.version();
+        let missing = |what: String| Error::internal(format!("version {version} has no {what}"));
+        let manifest = ManifestId::of(snapshot.table_by_id(table).ok_or_else(|| missing(format!("table {table}")))?, shard);
+        if manifest != ManifestId::Replicated && snapshot.shard(shard).is_none() {
+            return Err(missing(format!("shard {shard}")));
+        }
+        if !snapshot.is_settled() {
+            return Ok(Vec::new());
+        }
+        self.node.follower.reach(version).await?;
+        let followed = self.node.follower.replica.lock().segments(version, manifest, table)?;
+        match followed {
+            Some(segments) => Ok(segments),
+            None => self.node.client.ask(Request::Segments { version, manifest, table }).await,
+        }
+    }
+
+    /// Call it before `pin`: the shard map of an empty cluster holds still only while an intent is open.
+    pub async fn begin_write(&self) -> Result<Intent> {
+        Ok(Intent::new(self.node.clone(), IntentId(self.propose(Command::BeginWrite).await?)))
+    }
+
+    /// An id that no table has had, so that a table's segments can be written before it is created.
+    pub async fn reserve_table_id(&self) -> Result<TableId> {
+        Ok(TableId(u32::try_from(self.propose(Command::ReserveTableId).await?).map_err(Error::internal)?))
+    }
+
+    /// All of the changes or none, and never twice: committing an intent again gives the first outcome.
+    ///
+    /// After `STALE_HOLDERS` the intent is still open and `latest` has the present copies. After `COMPLETION_UNKNOWN`
+    /// the changes may or may not take effect. After any other error they never will.
+    pub async fn commit(&self, intent: &Intent, changes: Vec<Change>) -> Result<Version> {
+        let outcome = self.propose(Command::Commit { intent: intent.id(), changes }).await.map(Version);
+        match &outcome {
+            Err(error) if error.state == SqlState::NODE_UNAVAILABLE => {
+                return Err(Error::new(SqlState::COMPLETION_UNKNOWN, "the write may or may not have been committed")
+                    .with_detail("No majority of the catalog's voters answered.")
+                    .with_hint("Once the cluster is back, check whether it is there before you repeat it."));
+            }
+            Err(error) if error.state == SqlState::STALE_HOLDERS => drop(self.pin().await?),
+            Err(_) => intent.ended(),
+            Ok(version) => {
+                intent.ended();
+                // The write is saved whether or not this node hears of it in time.
+                let _ = self.node.follower.reach(*version).await;
+            }
+        }
+        outcome
+    }
+
+    /// Takes all of the steps or none, and returns a snapshot that shows them.
+    pub async fn take_steps(&self, steps: Vec<Step>) -> Result<Arc<Snapshot>> {
+        self.at(Version(self.propose(Command::Move(steps)).await?)).await
+    }
+
+    /// Which of this node's files must stay.
+    pub async fn needed(&self) -> Result<Needed> {
+        let Writes { version, horizon, intents } = self.node.client.ask(Request::Writes).await?;
+        self.node.follower.reach(version).await?;
+        let mut replica = self.node.follower.replica.lock();
+        replica.forget_below(horizon);
+        Ok(replica.needed(self.node.id, intents))
+    }
+
+    /// Asks the leader to check on a node that did not answer, so that later pins list it as down.
+    pub fn suspect(&self, node: NodeId) {
+        self.node.tell(Request::Suspect(vec![node]));
+    }
+
+    pub(crate) async fn propose(&self, command: Command) -> Result<u64> {
+        self.node.client.ask(Request::Propose(command)).await
+    }
+}

@@ -1,0 +1,92 @@
+use std::{sync::Arc, time::Duration};
+
+use model::{Error, NodeId, Result, SqlState};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::time::{sleep, timeout};
+use transport::{Service, Transport};
+
+use crate::{
+    directory::Directory,
+    protocol::{Answer, Request},
+};
+
+/// How long a request looks for a voter that can answer it: several elections, yet short enough to tell the user.
+pub const PATIENCE: Duration = Duration::from_secs(if cfg!(test) { 12 } else { 20 });
+
+/// A leader that has lost its majority takes a proposal and never answers.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The pause after every voter was tried starts short, for a change that is nearly done, and doubles.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+/// Finds a voter that can answer a request.
+pub struct Client {
+    me: NodeId,
+    transport: Transport,
+    directory: Arc<Directory>,
+    /// Who answered last: as the leader, and as any voter.
+    leader: Mutex<Option<NodeId>>,
+    source: Mutex<Option<NodeId>>,
+}
+
+impl Client {
+    pub fn new(me: NodeId, transport: Transport, directory: Arc<Directory>) -> Self {
+        Self { me, transport, directory, leader: Mutex::new(None), source: Mutex::new(None) }
+    }
+
+    /// Fails with `NODE_UNAVAILABLE` if there was no answer, and otherwise with the catalog's refusal.
+    pub async fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        timeout(PATIENCE, self.keep_asking(request)).await.map_err(|_| no_majority())?
+    }
+
+    async fn keep_asking<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        let any_voter = matches!(request, Request::Pull { .. } | Request::Segments { .. });
+        let answered = if any_voter { &self.source } else { &self.leader };
+        let mut pause = FIRST_PAUSE;
+        loop {
+            // The last is tried first. Nodes start at different voters, which spreads the feed over them.
+            let mut untried = self.directory.voters();
+            let turn = (self.me.0 as usize).checked_rem(untried.len()).unwrap_or(0);
+            untried.rotate_left(turn);
+            untried.extend(*answered.lock());
+            if any_voter && untried.contains(&self.me) {
+                untried.push(self.me);
+            }
+            let mut tried = Vec::new();
+            while let Some(voter) = untried.pop() {
+                if tried.contains(&voter) {
+                    continue;
+                }
+                tried.push(voter);
+                let result = match timeout(ATTEMPT_TIMEOUT, self.transport.call(voter, Service::Catalog, &request)).await {
+                    Ok(Ok(Answer::Done(bytes))) => model::decode(&bytes),
+                    Ok(Ok(Answer::Refused(error))) => Err(error),
+                    Ok(Ok(Answer::AskAnother { leader })) => {
+                        untried.extend(leader);
+                        continue;
+                    }
+                    Ok(Err(_)) | Err(_) => {
+                        answered.lock().take_if(|last| *last == voter);
+                        continue;
+                    }
+                };
+                *answered.lock() = Some(voter);
+                return result;
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        *self.leader.lock()
+    }
+}
+
+pub fn no_majority() -> Error {
+    Error::new(SqlState::NODE_UNAVAILABLE, "the catalog cannot be reached")
+        .with_detail("No majority of the catalog's voters answered.")
+        .with_hint("Start the nodes that are down, or connect to a node on the other side of the network fault.")
+}

@@ -1,0 +1,98 @@
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
+
+use model::{NodeId, Version};
+
+use crate::{IntentId, Snapshot, node::Node, protocol::Request, state::Command};
+
+/// A snapshot that includes every write acknowledged before it was asked for. Its files stay until this is dropped.
+pub struct Pin {
+    snapshot: Arc<Snapshot>,
+    down: Vec<NodeId>,
+    node: Arc<Node>,
+}
+
+/// A write under way. Its files are not collected while it is open. Dropping it before its commit aborts it.
+pub struct Intent {
+    id: IntentId,
+    node: Arc<Node>,
+}
+
+/// The pins and intents whose leases this node renews.
+#[derive(Default)]
+pub struct Holdings {
+    pins: BTreeMap<Version, usize>,
+    intents: BTreeSet<IntentId>,
+}
+
+impl Holdings {
+    pub fn renewal(&self) -> Option<Request> {
+        let oldest_pin = self.pins.keys().next().copied();
+        (oldest_pin.is_some() || !self.intents.is_empty()).then(|| Request::Renew { oldest_pin, intents: self.intents.iter().copied().collect() })
+    }
+}
+
+impl Pin {
+    pub(crate) fn new(node: Arc<Node>, snapshot: Arc<Snapshot>, down: Vec<NodeId>) -> Self {
+        *node.holdings.lock().pins.entry(snapshot.version()).or_default() += 1;
+        Self { snapshot, down, node }
+    }
+
+    pub fn snapshot(&self) -> &Arc<Snapshot> {
+        &self.snapshot
+    }
+
+    /// The members that the leader could not reach, in order. It is a few seconds old, so it is only advice.
+    pub fn down(&self) -> &[NodeId] {
+        &self.down
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.node.holdings.lock().pins.retain(|version, count| {
+            *count -= usize::from(*version == self.snapshot.version());
+            *count > 0
+        });
+    }
+}
+
+impl Intent {
+    pub(crate) fn new(node: Arc<Node>, id: IntentId) -> Self {
+        node.holdings.lock().intents.insert(id);
+        Self { id, node }
+    }
+
+    pub fn id(&self) -> IntentId {
+        self.id
+    }
+
+    /// The catalog has ended it, so there is nothing to renew or abort.
+    pub(crate) fn ended(&self) {
+        self.node.holdings.lock().intents.remove(&self.id);
+    }
+}
+
+impl Drop for Intent {
+    fn drop(&mut self) {
+        if self.node.holdings.lock().intents.remove(&self.id) {
+            // If this is lost, the lease runs out.
+            self.node.tell(Request::Propose(Command::Abort(vec![self.id])));
+        }
+    }
+}
+
+impl fmt::Debug for Pin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Pin({})", self.snapshot.version())
+    }
+}
+
+impl fmt::Debug for Intent {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Intent({})", self.id)
+    }
+}

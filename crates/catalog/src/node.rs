@@ -1,0 +1,212 @@
+use std::{
+    convert::Infallible,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use model::{Error, NodeId, Result, SqlState};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use transport::{Service, Transport};
+
+use crate::{
+    Config, MemberState, admission,
+    client::Client,
+    directory::Directory,
+    follower::Follower,
+    holdings::Holdings,
+    identity::Identity,
+    member::Profile,
+    protocol::{Answer, Request},
+    voter::Seat,
+};
+
+/// A sixth of a lease, so that several renewals may be lost.
+const RENEW_EVERY: Duration = Duration::from_secs(5);
+
+/// Each node calls the next this often. That is all that an idle node which does not vote ever sends.
+const NEIGHBOUR_EVERY: Duration = Duration::from_secs(2);
+
+/// A new node of a small cluster waits at most this long for its vote.
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// All that the catalog is on one node. Its tasks run on the transport's thread, so none waits behind a join.
+pub struct Node {
+    pub id: NodeId,
+    pub cluster: u128,
+    pub profile: Profile,
+    pub transport: Transport,
+    pub directory: Arc<Directory>,
+    pub client: Client,
+    pub follower: Follower,
+    pub seat: Seat,
+    pub holdings: Mutex<Holdings>,
+    pub closed: CancellationToken,
+}
+
+impl Node {
+    /// Runs on the transport's runtime. Everything that it starts ends when `closed` is cancelled.
+    pub async fn start(config: Config, closed: CancellationToken) -> Result<Arc<Self>> {
+        let Config { dir, transport, start, name, address, sql_address, domain } = config;
+        let profile = Profile { name, address, sql_address, domain };
+        let (mut identity, badge) = admission::identify(&dir, &transport, &start, &profile).await?;
+        transport.identify(badge.cluster, badge.node);
+        let directory = Arc::new(Directory::new(transport.clone(), &identity.voters));
+        directory.hear(badge.node, address);
+        let node = Arc::new(Self {
+            id: badge.node,
+            cluster: badge.cluster,
+            profile,
+            client: Client::new(badge.node, transport.clone(), directory.clone()),
+            transport,
+            directory,
+            follower: Follower::new(),
+            seat: Seat::new(dir.clone()),
+            holdings: Mutex::default(),
+            closed,
+        });
+        node.serve();
+        // This comes first, so that a voter whose disk is older than the present voters hears of them in time.
+        node.greet(start.seeds().iter().copied()).await?;
+
+        let (this, founding) = (node.clone(), identity.founding);
+        tokio::spawn(async move {
+            tokio::select! {
+                () = this.closed.cancelled() => this.seat.leave().await,
+                never = this.seat.run(&this, founding) => match never {},
+                never = this.follower.run(&this.client, &this.directory) => match never {},
+            }
+        });
+        let version = node.report(&identity, start.seeds()).await?;
+        while node.follower.reach(version).await.is_err() {}
+        node.directory.distrust_hearsay();
+        node.directory.follow(&node.follower.latest());
+        if std::mem::take(&mut identity.founding) {
+            identity.save(&dir)?;
+        }
+
+        let this = node.clone();
+        tokio::spawn(node.closed.clone().run_until_cancelled_owned(async move {
+            tokio::join!(this.renew_leases(), this.watch_neighbour(), this.save_voters(identity, dir))
+        }));
+        let _ = timeout(PROMOTION_TIMEOUT, node.await_promotion()).await;
+        Ok(node)
+    }
+
+    /// The handlers hold the node weakly, since the node holds the transport that holds them.
+    fn serve(self: &Arc<Self>) {
+        let node = Arc::downgrade(self);
+        self.transport.serve_calls(Service::Catalog, move |from, request| {
+            while_open(node.clone(), async move |node| Ok(node.answer(from, request).await))
+        });
+        let node = Arc::downgrade(self);
+        self.transport.serve(Service::Raft, move |from, channel| {
+            let served = while_open(node.clone(), async move |node| node.seat.serve(from, channel).await);
+            async { drop(served.await) }
+        });
+        let node = Arc::downgrade(self);
+        self.transport.serve(Service::Join, move |_, channel| {
+            let served = while_open(node.clone(), async move |node| node.answer_knock(channel).await);
+            async { drop(served.await) }
+        });
+    }
+
+    async fn answer(&self, from: NodeId, request: Request) -> Answer {
+        match (request, self.seat.voter()) {
+            (Request::Compare(version), _) => {
+                self.follower.announce(version);
+                Answer::done(&self.follower.version())
+            }
+            (request, Some(voter)) => voter.answer(from, request).await,
+            (_, None) => Answer::AskAnother { leader: self.client.leader() },
+        }
+    }
+
+    /// Sends a request whose loss does no harm.
+    pub fn tell(self: &Arc<Self>, request: Request) {
+        let this = self.clone();
+        let told = async move { this.client.ask::<()>(request).await };
+        self.transport.io_runtime().spawn(self.closed.clone().run_until_cancelled_owned(told));
+    }
+
+    /// Whether the other node answered.
+    pub async fn compare_with(&self, other: NodeId) -> bool {
+        let answer = self.transport.call(other, Service::Catalog, &Request::Compare(self.follower.version())).await;
+        let Ok(Answer::Done(version)) = answer else { return false };
+        model::decode(&version).map(|version| self.follower.announce(version)).is_ok()
+    }
+
+    async fn renew_leases(&self) -> Infallible {
+        loop {
+            sleep(RENEW_EVERY).await;
+            let renewal = self.holdings.lock().renewal();
+            if let Some(renewal) = renewal
+                && let Err(error) = self.client.ask::<()>(renewal).await
+            {
+                tracing::warn!("the leases of running statements could not be renewed: {error}");
+            }
+        }
+    }
+
+    /// The members form a ring in which each watches the next that answers. So a failure is noticed, and a missed
+    /// announcement made up for, while no node's idle traffic grows with the cluster.
+    async fn watch_neighbour(&self) -> Infallible {
+        loop {
+            sleep(NEIGHBOUR_EVERY).await;
+            let snapshot = self.follower.latest();
+            let (before, after) = snapshot.members().split_at(snapshot.members().partition_point(|member| member.id < self.id));
+            let others = after.iter().chain(before).filter(|member| member.id != self.id && member.state != MemberState::Superseded);
+            let mut ring = others.map(|member| member.id).peekable();
+            let mut silent = Vec::new();
+            // A lost machine takes a whole stretch of the ring with it, so each round tries as many again.
+            while ring.peek().is_some() {
+                let stretch: Vec<_> = ring.by_ref().take(silent.len() + 1).collect();
+                let answers = join_all(stretch.iter().map(|&other| self.compare_with(other))).await;
+                silent.extend(stretch.iter().zip(&answers).filter(|(_, answered)| !**answered).map(|(other, _)| *other));
+                if answers.contains(&true) {
+                    break;
+                }
+            }
+            if !silent.is_empty() {
+                let _ = self.client.ask::<()>(Request::Suspect(silent)).await;
+            }
+        }
+    }
+
+    async fn save_voters(&self, mut identity: Identity, dir: PathBuf) -> Infallible {
+        let mut changes = self.follower.changes();
+        loop {
+            let voters = self.directory.voter_addresses(false);
+            if voters != identity.voters {
+                let (changed, dir) = (Identity { voters, ..identity.clone() }, dir.clone());
+                match tokio::task::spawn_blocking(move || changed.save(&dir).map(|()| changed)).await {
+                    Ok(Ok(saved)) => identity = saved,
+                    failed => tracing::warn!("the voters' addresses could not be saved: {failed:?}"),
+                }
+            }
+            let _ = changes.changed().await;
+        }
+    }
+
+    /// So that a small cluster can lose a node from the moment that it is up.
+    async fn await_promotion(&self) {
+        let mut changes = self.follower.changes();
+        loop {
+            let snapshot = self.follower.latest();
+            let is_active = snapshot.member(self.id).is_some_and(|me| me.state == MemberState::Active);
+            if !is_active || snapshot.voters().len() >= placement::MAX_VOTERS || snapshot.voters().contains(&self.id) {
+                return;
+            }
+            let _ = changes.changed().await;
+        }
+    }
+}
+
+async fn while_open<T, F: Future<Output = Result<T>>>(node: Weak<Node>, work: impl FnOnce(Arc<Node>) -> F) -> Result<T> {
+    let closed = || Error::new(SqlState::NODE_UNAVAILABLE, "the node is shutting down");
+    let node = node.upgrade().ok_or_else(closed)?;
+    node.closed.clone().run_until_cancelled_owned(work(node)).await.ok_or_else(closed)?
+}

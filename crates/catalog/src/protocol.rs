@@ -1,0 +1,63 @@
+//! What nodes ask of the catalog over `Service::Catalog`.
+
+use bytes::Bytes;
+use model::{Error, NodeId, Result, TableId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    IntentId,
+    segment::ManifestId,
+    state::{Command, Intents, feed::Position},
+};
+
+/// Every request may be sent twice. At worst that wastes an id.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    /// To the leader, for `Pinned`. It is the one call that a query makes.
+    Pin,
+    /// To the leader, for the command's outcome.
+    Propose(Command),
+    /// To the leader.
+    Renew { oldest_pin: Option<Version>, intents: Vec<IntentId> },
+    /// To the leader, for `Writes`.
+    Writes,
+    /// To the leader: these nodes did not answer.
+    Suspect(Vec<NodeId>),
+    /// To any voter, for an `Update` that reaches at least `through`.
+    Pull { position: Position, through: Version },
+    /// To any voter.
+    Segments { version: Version, manifest: ManifestId, table: TableId },
+    /// To any node: the sender's version, for the receiver's. Whichever is behind then pulls.
+    Compare(Version),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Done(Bytes),
+    Refused(Error),
+    /// This node cannot answer. If it was a proposal, it may yet take effect.
+    AskAnother { leader: Option<NodeId> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Pinned {
+    pub version: Version,
+    pub down: Vec<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Writes {
+    pub version: Version,
+    pub horizon: Version,
+    pub intents: Intents,
+}
+
+impl Answer {
+    pub fn done(value: &impl Serialize) -> Self {
+        Self::Done(model::encode(value))
+    }
+
+    pub fn of(result: Result<impl Serialize>) -> Self {
+        result.map_or_else(Self::Refused, |value| Self::done(&value))
+    }
+}

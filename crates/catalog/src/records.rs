@@ -1,0 +1,137 @@
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use model::{NodeId, Shard, ShardCopy, ShardId, Table, TableId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::Member;
+
+/// All that every node knows, which is everything but manifests, at every version from the horizon on.
+///
+/// Nothing is changed in place: a change is an entry under a later version. So the feed is just the entries after a
+/// node's version, and a move costs the other nodes one entry, not a shard map.
+#[derive(Debug, Default, PartialEq)]
+pub struct Records {
+    entries: BTreeMap<(Key, Version), Option<Record>>,
+    /// The entries are complete from `horizon` through `version`.
+    pub version: Version,
+    pub horizon: Version,
+}
+
+/// From this version on, the key has this record, or none.
+pub type Entry = ((Key, Version), Option<Record>);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Key {
+    Layout,
+    Voters,
+    Member(NodeId),
+    Shard(ShardId),
+    Table(TableId),
+    Size(TableId),
+    Statistics(TableId),
+    View(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    Layout(Layout),
+    Voters(Vec<NodeId>),
+    Member(Member),
+    Shard(Placed),
+    Table(Arc<Table>),
+    Size(Size),
+    Statistics(Bytes),
+    View(String),
+}
+
+/// Until the first write there are no shard records: the map follows from this and the active members. Sending a new
+/// map to everybody after each join would cost the cube of the cluster's size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    pub first_shard: ShardId,
+    pub generation: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placed {
+    pub shard: Shard,
+    pub incoming: Vec<ShardCopy>,
+}
+
+impl Placed {
+    pub fn all_copies(&self) -> impl Iterator<Item = &ShardCopy> {
+        self.shard.copies.iter().chain(&self.incoming)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Size {
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+impl Records {
+    pub fn extend(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        self.entries.extend(entries);
+    }
+
+    pub fn latest(&self, key: &Key) -> Option<&Record> {
+        let mut history = self.entries.range((key.clone(), Version(0))..=(key.clone(), Version(u64::MAX)));
+        history.next_back()?.1.as_ref()
+    }
+
+    /// The records that a version sees, each with the version that made it.
+    pub fn at(&self, version: Version) -> impl Iterator<Item = (&Key, Version, &Record)> {
+        let mut entries = self.entries.iter().filter(move |((_, made), _)| *made <= version).peekable();
+        std::iter::from_fn(move || {
+            loop {
+                let ((key, made), record) = entries.next()?;
+                let replaced = entries.peek().is_some_and(|((next, _), _)| next == key);
+                if let (Some(record), false) = (record, replaced) {
+                    return Some((key, *made, record));
+                }
+            }
+        })
+    }
+
+    pub fn after(&self, version: Version) -> impl Iterator<Item = Entry> {
+        let later = self.entries.iter().filter(move |((_, made), _)| *made > version);
+        later.map(|(key, record)| (key.clone(), record.clone()))
+    }
+
+    /// Whether two versions have the same members, voters and shards.
+    pub fn same_cluster(&self, one: Version, other: Version) -> bool {
+        let mut cluster = self.entries.range(..(Key::Table(TableId(0)), Version(0)));
+        cluster.all(|((_, made), _)| *made <= one.min(other) || *made > one.max(other))
+    }
+
+    /// The node's copies in any version from the horizon on. Some come more than once.
+    pub fn copies_on(&self, node: NodeId) -> impl Iterator<Item = (ShardId, u64)> {
+        self.entries.values().filter_map(move |record| match record {
+            Some(Record::Shard(placed)) => {
+                placed.all_copies().find(|copy| copy.node == node).map(|copy| (placed.shard.id, copy.generation))
+            }
+            _ => None,
+        })
+    }
+
+    /// Raises the horizon, and returns the entries that only earlier versions needed.
+    pub fn forget_below(&mut self, horizon: Version) -> Vec<(Key, Version)> {
+        let mut forgotten = Vec::new();
+        if horizon <= self.horizon {
+            return forgotten;
+        }
+        self.horizon = horizon;
+        let mut entries = self.entries.iter().filter(|((_, made), _)| *made <= horizon).peekable();
+        while let Some((entry, record)) = entries.next() {
+            if record.is_none() || entries.peek().is_some_and(|((next, _), _)| *next == entry.0) {
+                forgotten.push(entry.clone());
+            }
+        }
+        for entry in &forgotten {
+            self.entries.remove(entry);
+        }
+        forgotten
+    }
+}

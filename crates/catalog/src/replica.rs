@@ -1,0 +1,131 @@
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use model::{Error, NodeId, Result, ShardId, TableId, Version};
+
+use crate::{
+    Segment, SegmentId, Snapshot,
+    records::Records,
+    segment::{Listing, ManifestId},
+    state::{
+        Intents,
+        feed::{Position, Update, too_old},
+    },
+};
+
+/// The queries that run at one time use a few recent versions. Another is made again from the records.
+const CACHED_SNAPSHOTS: usize = 8;
+
+/// The part of the catalog that one node follows, at every version from the horizon through the feed's.
+///
+/// It lives in memory only. A node that starts asks for it afresh, so an old disk cannot make it wrong.
+#[derive(Default)]
+pub struct Replica {
+    records: Records,
+    manifests: BTreeMap<ManifestId, BTreeMap<TableId, BTreeMap<SegmentId, Listing>>>,
+    snapshots: VecDeque<Arc<Snapshot>>,
+}
+
+impl Replica {
+    pub fn version(&self) -> Version {
+        self.records.version
+    }
+
+    pub fn position(&self) -> Position {
+        Position { version: self.version(), manifests: self.manifests.keys().copied().collect() }
+    }
+
+    /// `update` answers the present `position()`.
+    pub fn apply(&mut self, update: Update) {
+        if update.afresh {
+            *self = Self::default();
+        }
+        self.records.extend(update.entries);
+        self.records.version = update.version;
+        let mut followed = std::mem::take(&mut self.manifests);
+        for (id, listings) in update.manifests {
+            let mut manifest = followed.remove(&id).unwrap_or_default();
+            for listing in listings {
+                manifest.entry(listing.segment.table).or_default().insert(listing.segment.id, listing);
+            }
+            self.manifests.insert(id, manifest);
+        }
+        self.forget_below(update.horizon);
+    }
+
+    pub fn forget_below(&mut self, horizon: Version) {
+        if horizon <= self.records.horizon {
+            return;
+        }
+        self.records.forget_below(horizon);
+        self.snapshots.retain(|snapshot| snapshot.version() >= horizon);
+        for manifest in self.manifests.values_mut() {
+            manifest.values_mut().for_each(|table| table.retain(|_, listing| listing.outlives(horizon)));
+            manifest.retain(|_, table| !table.is_empty());
+        }
+    }
+
+    /// Having heard nothing of a version never counts as "nothing has changed".
+    fn covers(&self, version: Version) -> Result<()> {
+        if version > self.version() {
+            return Err(Error::internal(format!("the feed has not reached version {version}")));
+        }
+        if version < self.records.horizon { Err(too_old(version)) } else { Ok(()) }
+    }
+
+    pub fn at(&mut self, version: Version) -> Result<Arc<Snapshot>> {
+        self.covers(version)?;
+        if let Some(snapshot) = self.snapshots.iter().find(|snapshot| snapshot.version() == version) {
+            return Ok(snapshot.clone());
+        }
+        let snapshot = Arc::new(Snapshot::new(&self.records, version, self.snapshots.front().map(Arc::as_ref)));
+        self.snapshots.truncate(CACHED_SNAPSHOTS - 1);
+        self.snapshots.push_front(snapshot.clone());
+        Ok(snapshot)
+    }
+
+    pub fn latest(&mut self) -> Arc<Snapshot> {
+        self.at(self.version()).expect("the horizon never passes the latest version")
+    }
+
+    /// None if this node does not follow the manifest.
+    pub fn segments(&self, version: Version, manifest: ManifestId, table: TableId) -> Result<Option<Vec<Segment>>> {
+        self.covers(version)?;
+        Ok(self.manifests.get(&manifest).map(|manifest| {
+            let listings = manifest.get(&table).into_iter().flat_map(BTreeMap::values);
+            listings.filter(|listing| listing.is_seen_at(version)).map(|listing| listing.segment.clone()).collect()
+        }))
+    }
+
+    /// `intents` must be as they were at this replica's version or earlier.
+    pub fn needed(&self, node: NodeId, intents: Intents) -> Needed {
+        let tables = self.manifests.values().flat_map(BTreeMap::values);
+        let listed = tables.flat_map(BTreeMap::values).map(|listing| (listing.segment.id, listing.segment.shard));
+        Needed { version: self.version(), intents, copies: self.records.copies_on(node).collect(), listed: listed.collect() }
+    }
+}
+
+/// Which of a node's files some snapshot or some write can still need. A file that is not needed never will be again,
+/// so deleting it may take any time: a shard that comes back does so under a new generation.
+pub struct Needed {
+    version: Version,
+    intents: Intents,
+    copies: BTreeSet<(ShardId, u64)>,
+    listed: BTreeSet<(SegmentId, ShardId)>,
+}
+
+impl Needed {
+    /// Whether a file of this node's copy of the shard must stay.
+    pub fn segment(&self, shard: ShardId, generation: u64, id: SegmentId) -> bool {
+        // A generation is the version that made the copy, so a later one is a copy that we have yet to hear of.
+        let unheard_of = generation > self.version.0;
+        unheard_of || !self.intents.is_over(id.intent) || self.copies.contains(&(shard, generation)) && self.listed.contains(&(id, shard))
+    }
+
+    /// Whether some snapshot can still see this segment of a replicated table.
+    pub fn replicated_segment(&self, id: SegmentId) -> bool {
+        !self.intents.is_over(id.intent) || self.listed.range((id, ShardId(0))..=(id, ShardId(u32::MAX))).next().is_some()
+    }
+}

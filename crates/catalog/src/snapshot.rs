@@ -1,0 +1,185 @@
+use std::{
+    collections::{BTreeMap, HashMap},
+    fmt,
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use model::{
+    NodeId, Shard, ShardCopy, ShardId, ShardMap, Table, TableId, Version,
+    hash::remix,
+};
+
+use crate::{
+    Member,
+    records::{Key, Layout, Record, Records, Size},
+};
+
+/// The catalog at one version, but for the manifests. It never changes.
+pub struct Snapshot {
+    version: Version,
+    tables: BTreeMap<TableId, Arc<Table>>,
+    sizes: BTreeMap<TableId, (Version, Size)>,
+    statistics: BTreeMap<TableId, (Version, Bytes)>,
+    views: BTreeMap<String, String>,
+    cluster: Arc<Cluster>,
+}
+
+/// The part that grows with the cluster and seldom changes, which successive snapshots share.
+#[derive(Default)]
+struct Cluster {
+    members: Vec<Member>,
+    voters: Vec<NodeId>,
+    layout: Layout,
+    incoming: BTreeMap<ShardId, Vec<ShardCopy>>,
+    /// False while the map is only implied by the members, as it is until the first write.
+    settled: bool,
+    map: OnceLock<Arc<ShardMap>>,
+    positions: OnceLock<HashMap<ShardId, usize>>,
+}
+
+impl Snapshot {
+    /// `neighbour` is any other snapshot that is not below the horizon.
+    pub(crate) fn new(records: &Records, version: Version, neighbour: Option<&Snapshot>) -> Self {
+        let cluster = match neighbour.filter(|other| records.same_cluster(other.version, version)) {
+            Some(other) => other.cluster.clone(),
+            None => Arc::new(Cluster::new(records, version)),
+        };
+        let (mut tables, mut sizes, mut statistics, mut views) = <(BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>)>::default();
+        for (key, made, record) in records.at(version) {
+            match (key, record) {
+                (Key::Table(id), Record::Table(table)) => tables.extend([(*id, table.clone())]),
+                (Key::Size(id), Record::Size(size)) => sizes.extend([(*id, (made, *size))]),
+                (Key::Statistics(id), Record::Statistics(bytes)) => statistics.extend([(*id, (made, bytes.clone()))]),
+                (Key::View(name), Record::View(sql)) => views.extend([(name.clone(), sql.clone())]),
+                _ => {}
+            }
+        }
+        Self { version, tables, sizes, statistics, views, cluster }
+    }
+
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    pub fn table(&self, name: &str) -> Option<&Arc<Table>> {
+        self.tables().find(|table| table.name == name)
+    }
+
+    pub fn table_by_id(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.tables.get(&id)
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.tables.values()
+    }
+
+    /// The view's SQL text.
+    pub fn view(&self, name: &str) -> Option<&str> {
+        self.views.get(name).map(String::as_str)
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.views.iter().map(|(name, sql)| (name.as_str(), sql.as_str()))
+    }
+
+    /// Exact, like `bytes`: both are sums over the table's segments.
+    pub fn rows(&self, table: TableId) -> u64 {
+        self.sizes.get(&table).map_or(0, |(_, size)| size.rows)
+    }
+
+    /// The size of the table's segments, one copy of each.
+    pub fn bytes(&self, table: TableId) -> u64 {
+        self.sizes.get(&table).map_or(0, |(_, size)| size.bytes)
+    }
+
+    /// The last version that added or removed segments of the table, or zero.
+    pub fn segments_version(&self, table: TableId) -> Version {
+        self.sizes.get(&table).map_or(Version(0), |(made, _)| *made)
+    }
+
+    pub fn stats(&self, table: TableId) -> Option<Bytes> {
+        self.statistics.get(&table).map(|(_, bytes)| bytes.clone())
+    }
+
+    /// The version that published `stats(table)`, to cache their decoded form by.
+    pub fn stats_version(&self, table: TableId) -> Option<Version> {
+        self.statistics.get(&table).map(|(made, _)| *made)
+    }
+
+    pub fn shard_map(&self) -> &Arc<ShardMap> {
+        let Cluster { members, layout, map, .. } = &*self.cluster;
+        map.get_or_init(|| {
+            let nodes: Vec<_> = members.iter().filter_map(Member::placeable).collect();
+            Arc::new(placement::lay_out(&nodes, layout.first_shard, layout.generation))
+        })
+    }
+
+    pub fn shard(&self, id: ShardId) -> Option<&Shard> {
+        let shards = &self.shard_map().shards;
+        let positions = self.cluster.positions.get_or_init(|| shards.iter().map(|shard| shard.id).zip(0..).collect());
+        positions.get(&id).map(|&position| &shards[position])
+    }
+
+    /// Copies that are being filled. Writers send to them too, but they count toward no majority.
+    pub fn incoming(&self, shard: ShardId) -> &[ShardCopy] {
+        self.cluster.incoming.get(&shard).map_or(&[], Vec::as_slice)
+    }
+
+    /// The shard that keeps a replicated table's new segments.
+    pub fn home_shard(&self, table: TableId) -> &Shard {
+        let (shards, hash) = (&self.shard_map().shards, remix(table.0.into(), 0));
+        &shards[shards.partition_point(|shard| shard.start <= hash) - 1]
+    }
+
+    /// In the order of their ids.
+    pub fn members(&self) -> &[Member] {
+        &self.cluster.members
+    }
+
+    pub fn member(&self, id: NodeId) -> Option<&Member> {
+        let members = self.members();
+        members.binary_search_by_key(&id, |member| member.id).ok().map(|position| &members[position])
+    }
+
+    pub fn voters(&self) -> &[NodeId] {
+        &self.cluster.voters
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        self.cluster.settled
+    }
+}
+
+impl Cluster {
+    fn new(records: &Records, version: Version) -> Self {
+        let mut cluster = Self::default();
+        let mut shards = Vec::new();
+        for (_, _, record) in records.at(version) {
+            match record {
+                Record::Layout(layout) => cluster.layout = *layout,
+                Record::Voters(voters) => cluster.voters = voters.clone(),
+                Record::Member(member) => cluster.members.push(member.clone()),
+                Record::Shard(placed) => {
+                    shards.push(placed.shard.clone());
+                    if !placed.incoming.is_empty() {
+                        cluster.incoming.insert(placed.shard.id, placed.incoming.clone());
+                    }
+                }
+                _ => {}
+            }
+        }
+        if !shards.is_empty() {
+            shards.sort_unstable_by_key(|shard| shard.start);
+            cluster.settled = true;
+            cluster.map = Arc::new(ShardMap { shards }).into();
+        }
+        cluster
+    }
+}
+
+impl fmt::Debug for Snapshot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Snapshot({})", self.version)
+    }
+}

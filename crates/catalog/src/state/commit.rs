@@ -1,0 +1,180 @@
+use std::{collections::BTreeSet, io, sync::Arc};
+
+use model::{Error, Result, ShardId, SqlState, Table, TableId};
+use placement::COPIES;
+
+use super::{
+    Fault, Outcome, State,
+    draft::Draft,
+    manifests::{self, Edit},
+    rows::{ReadRows, Rows, Space},
+};
+use crate::{
+    Change, IntentId, Segment, SegmentId,
+    records::{Key, Record, Records, Size},
+    segment::ManifestId,
+};
+
+/// A writer that lost the answer to its commit asks again within seconds, long before this many more writes have begun.
+pub const REMEMBERED_OUTCOMES: u64 = 1 << 16;
+
+impl State {
+    pub(super) fn begin_write(&mut self, rows: &mut Rows) -> io::Result<IntentId> {
+        self.settle(rows)?;
+        let intents = &mut self.ledger.intents;
+        intents.last.0 += 1;
+        intents.open.insert(intents.last);
+        if let Some(forgotten) = intents.last.0.checked_sub(REMEMBERED_OUTCOMES) {
+            rows.erase(&Space::Outcome.key([forgotten]))?;
+        }
+        Ok(intents.last)
+    }
+
+    pub(super) fn commit(&mut self, rows: &mut Rows, intent: IntentId, changes: Vec<Change>) -> Result<u64, Fault> {
+        if !self.ledger.intents.open.contains(&intent) {
+            let forgotten = || Err(Error::new(SqlState::COMPLETION_UNKNOWN, "the outcome of this write is no longer known"));
+            return Ok(rows.read::<Outcome>(&Space::Outcome.key([intent.0]))?.unwrap_or_else(forgotten)?);
+        }
+        let mut commit = Commit { base: &self.records, rows, intent, draft: Draft::default(), named: BTreeSet::new(), cleared: BTreeSet::new() };
+        let outcome = match Fault::sort(changes.into_iter().try_for_each(|change| commit.add(change)))? {
+            Ok(()) => {
+                let draft = commit.draft;
+                self.publish(rows, draft)?;
+                Ok(self.records.version.0)
+            }
+            Err(stale) if stale.state == SqlState::STALE_HOLDERS => return Err(stale.into()),
+            // The intent ends, or a delayed duplicate of this commit could succeed after its writer reported the failure.
+            Err(refusal) => Err(refusal),
+        };
+        self.end(rows, intent, &outcome)?;
+        Ok(outcome?)
+    }
+
+    pub(super) fn abort(&mut self, rows: &mut Rows, intents: Vec<IntentId>) -> io::Result<()> {
+        let aborted = Err(conflict("the write was given up because its coordinator fell silent"));
+        intents.into_iter().try_for_each(|intent| self.end(rows, intent, &aborted))
+    }
+
+    fn end(&mut self, rows: &mut Rows, intent: IntentId, outcome: &Outcome) -> io::Result<()> {
+        if self.ledger.intents.open.remove(&intent) {
+            rows.write(&Space::Outcome.key([intent.0]), outcome)?;
+        }
+        Ok(())
+    }
+}
+
+/// A commit being checked.
+struct Commit<'a, 'transaction> {
+    base: &'a Records,
+    rows: &'a Rows<'transaction>,
+    intent: IntentId,
+    draft: Draft,
+    /// The segments that it has added or removed, and the tables that it has emptied, which the rows do not show yet.
+    named: BTreeSet<(TableId, SegmentId)>,
+    cleared: BTreeSet<TableId>,
+}
+
+impl Commit<'_, '_> {
+    fn add(&mut self, change: Change) -> Result<(), Fault> {
+        match change {
+            Change::CreateTable(table) => {
+                self.claim_name(&table.name, false)?;
+                if self.draft.table(self.base, table.id).is_some() {
+                    return Err(Error::internal(format!("table id {} is taken", table.id)).into());
+                }
+                self.draft.put(Key::Table(table.id), Record::Table(Arc::new(table)));
+            }
+            Change::DropTable(table) => {
+                self.clear(table)?;
+                self.draft.remove(self.base, Key::Size(table));
+                self.draft.remove(self.base, Key::Table(table));
+            }
+            Change::Truncate(table) => self.clear(table)?,
+            Change::CreateView { name, sql, replace } => {
+                self.claim_name(&name, replace)?;
+                self.draft.put(Key::View(name), Record::View(sql));
+            }
+            Change::DropView(name) => {
+                if self.draft.get(self.base, &Key::View(name.clone())).is_none() {
+                    return Err(Error::new(SqlState::UNDEFINED_TABLE, format!("view \"{name}\" does not exist")).into());
+                }
+                self.draft.remove(self.base, Key::View(name));
+            }
+            Change::AddSegments(segments) => segments.into_iter().try_for_each(|segment| self.add_segment(segment))?,
+            Change::RemoveSegments { table, shard, ids } => ids.into_iter().try_for_each(|id| self.remove_segment(table, shard, id))?,
+            Change::SetStatistics { table, statistics } => {
+                if self.table(table).is_ok() {
+                    self.draft.put(Key::Statistics(table), Record::Statistics(statistics));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn claim_name(&self, name: &str, replace_view: bool) -> Result<()> {
+        let is_view = self.draft.get(self.base, &Key::View(name.to_owned())).is_some();
+        if is_view && !replace_view || self.draft.tables(self.base).any(|table| table.name == name) {
+            return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
+        }
+        Ok(())
+    }
+
+    fn table(&self, id: TableId) -> Result<&Arc<Table>> {
+        let dropped = || Error::new(SqlState::UNDEFINED_TABLE, "the table was dropped by another statement");
+        self.draft.table(self.base, id).ok_or_else(dropped)
+    }
+
+    fn clear(&mut self, id: TableId) -> Result<()> {
+        let table = self.table(id)?;
+        let mut manifests: Vec<_> = self.draft.shards(self.base).map(|placed| ManifestId::of(table, placed.shard.id)).collect();
+        manifests.dedup();
+        self.draft.edits.push(Edit::Clear(manifests, id));
+        self.draft.put(Key::Size(id), Record::Size(Size::default()));
+        self.draft.remove(self.base, Key::Statistics(id));
+        self.cleared.insert(id);
+        Ok(())
+    }
+
+    fn add_segment(&mut self, mut segment: Segment) -> Result<()> {
+        let manifest = ManifestId::of(self.table(segment.table)?, segment.shard);
+        // Only an open intent keeps a file from being collected, so a commit may name no files but its own.
+        if segment.id.intent != self.intent || !self.named.insert((segment.table, segment.id)) {
+            return Err(Error::internal(format!("write {} may not add segment {:?}", self.intent, segment.id)));
+        }
+        // Rows that were cut up by an earlier layout belong to no shard of this one, whichever copies hold them.
+        let laid_out = self.draft.layout(self.base).map_or(0, |layout| layout.generation);
+        let placed = self.draft.shard(self.base, segment.shard);
+        let Some(placed) = placed.filter(|_| segment.holders.iter().all(|holder| holder.generation >= laid_out)) else {
+            return Err(conflict("the shards were laid out anew during the write"));
+        };
+        segment.holders = placed.all_copies().filter(|copy| segment.holders.contains(copy)).copied().collect();
+        let copies = &placed.shard.copies;
+        if copies.iter().filter(|copy| segment.holders.contains(copy)).count() <= copies.len().min(COPIES) / 2 {
+            return Err(Error::new(SqlState::STALE_HOLDERS, format!("too few copies of shard {} hold the new rows", segment.shard)));
+        }
+        let Size { rows, bytes } = self.size(segment.table);
+        self.draft.put(Key::Size(segment.table), Record::Size(Size { rows: rows + segment.rows, bytes: bytes + segment.bytes }));
+        self.draft.edits.push(Edit::Add(manifest, segment));
+        Ok(())
+    }
+
+    fn remove_segment(&mut self, table: TableId, shard: ShardId, id: SegmentId) -> Result<(), Fault> {
+        let manifest = ManifestId::of(self.table(table)?, shard);
+        let untouched = !self.cleared.contains(&table) && self.named.insert((table, id));
+        let listing = manifests::find(self.rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
+        let listing = listing.ok_or_else(|| conflict("could not serialize access due to concurrent update"))?;
+        let Size { rows, bytes } = self.size(table);
+        let size = Size { rows: rows - listing.segment.rows, bytes: bytes - listing.segment.bytes };
+        self.draft.put(Key::Size(table), Record::Size(size));
+        self.draft.edits.push(Edit::Remove(manifest, listing));
+        Ok(())
+    }
+
+    fn size(&self, table: TableId) -> Size {
+        self.draft.size(self.base, table).copied().unwrap_or_default()
+    }
+}
+
+fn conflict(message: &str) -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Nothing was written. Try again.")
+}

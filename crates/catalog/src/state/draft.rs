@@ -1,0 +1,77 @@
+use std::{collections::BTreeMap, sync::Arc};
+
+use model::{NodeId, ShardId, Table, TableId};
+
+use super::manifests::Edit;
+use crate::{
+    Member,
+    records::{Key, Layout, Placed, Record, Records, Size},
+};
+
+/// The next version while it is being checked. Reading through it shows the latest records with its changes.
+#[derive(Default)]
+pub struct Draft {
+    records: BTreeMap<Key, Option<Record>>,
+    pub edits: Vec<Edit>,
+}
+
+impl Draft {
+    pub fn put(&mut self, key: Key, record: Record) {
+        self.records.insert(key, Some(record));
+    }
+
+    pub fn put_if_new(&mut self, base: &Records, key: Key, record: Record) {
+        if self.get(base, &key) != Some(&record) {
+            self.put(key, record);
+        }
+    }
+
+    pub fn remove(&mut self, base: &Records, key: Key) {
+        if self.get(base, &key).is_some() {
+            self.records.insert(key, None);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.edits.is_empty()
+    }
+
+    pub fn into_parts(self) -> (BTreeMap<Key, Option<Record>>, Vec<Edit>) {
+        (self.records, self.edits)
+    }
+
+    pub fn get<'a>(&'a self, base: &'a Records, key: &Key) -> Option<&'a Record> {
+        self.records.get(key).map_or_else(|| base.latest(key), Option::as_ref)
+    }
+
+    fn all<'a>(&'a self, base: &'a Records) -> impl Iterator<Item = &'a Record> {
+        let unchanged = base.at(base.version).filter(|(key, ..)| !self.records.contains_key(key));
+        unchanged.map(|(.., record)| record).chain(self.records.values().flatten())
+    }
+}
+
+macro_rules! getters {
+    ($($variant:ident($type:ty): $one:ident($($id:ident: $id_type:ty)?) $(, $all:ident)?;)*) => {
+        impl Draft {$(
+            pub fn $one<'a>(&'a self, base: &'a Records $(, $id: $id_type)?) -> Option<&'a $type> {
+                match self.get(base, &Key::$variant$(($id))?)? {
+                    Record::$variant(value) => Some(value),
+                    _ => None,
+                }
+            }
+
+            $(pub fn $all<'a>(&'a self, base: &'a Records) -> impl Iterator<Item = &'a $type> {
+                self.all(base).filter_map(|record| if let Record::$variant(value) = record { Some(value) } else { None })
+            })?
+        )*}
+    };
+}
+
+getters! {
+    Layout(Layout): layout();
+    Voters(Vec<NodeId>): voters();
+    Member(Member): member(id: NodeId), members;
+    Shard(Placed): shard(id: ShardId), shards;
+    Table(Arc<Table>): table(id: TableId), tables;
+    Size(Size): size(id: TableId);
+}

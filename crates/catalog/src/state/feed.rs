@@ -1,0 +1,65 @@
+//! What a voter tells a node that follows the catalog.
+
+use std::{collections::BTreeSet, io};
+
+use model::{Error, NodeId, Result, SqlState, TableId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{State, manifests, rows::ReadRows};
+use crate::{
+    Segment,
+    records::Entry,
+    segment::{Listing, ManifestId},
+};
+
+/// How far a node has come. It asks with this, so voters keep nothing for it and any of them can answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Position {
+    pub version: Version,
+    pub manifests: Vec<ManifestId>,
+}
+
+/// Everything that takes a node from its position to `version`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Update {
+    pub version: Version,
+    pub horizon: Version,
+    /// The node was behind the horizon, so this replaces all that it has.
+    pub afresh: bool,
+    pub entries: Vec<Entry>,
+    /// Every manifest that the node should follow, with the listings that it lacks.
+    pub manifests: Vec<(ManifestId, Vec<Listing>)>,
+}
+
+impl State {
+    pub fn update(&self, rows: &impl ReadRows, node: NodeId, position: &Position) -> io::Result<Update> {
+        let records = &self.records;
+        let afresh = position.version < records.horizon;
+        let shards = records.copies_on(node).map(|(shard, _)| ManifestId::Shard(shard));
+        let mut manifests = Vec::new();
+        for manifest in shards.chain([ManifestId::Replicated]).collect::<BTreeSet<_>>() {
+            let listings = match !afresh && position.manifests.contains(&manifest) {
+                true => manifests::changed_after(rows, manifest, position.version)?,
+                false => manifests::whole(rows, manifest)?,
+            };
+            manifests.push((manifest, listings));
+        }
+        let entries = records.after(if afresh { Version(0) } else { position.version }).collect();
+        Ok(Update { version: records.version, horizon: records.horizon, afresh, entries, manifests })
+    }
+
+    /// For a node that does not follow the manifest. The state must have reached `version`.
+    pub fn segments(&self, rows: &impl ReadRows, version: Version, manifest: ManifestId, table: TableId) -> io::Result<Result<Vec<Segment>>> {
+        if version < self.records.horizon {
+            return Ok(Err(too_old(version)));
+        }
+        let listings = manifests::of_table(rows, manifest, table)?.into_iter();
+        Ok(Ok(listings.filter(|listing| listing.is_seen_at(version)).map(|listing| listing.segment).collect()))
+    }
+}
+
+pub fn too_old(version: Version) -> Error {
+    Error::new(SqlState::SNAPSHOT_TOO_OLD, format!("snapshot {version} is too old"))
+        .with_detail("Its lease ran out, because the coordinator could not reach the catalog for a long time.")
+        .with_hint("Run the statement again.")
+}

@@ -1,0 +1,104 @@
+use std::io;
+
+use model::{Error, NodeId, Result, ShardId, SqlState};
+
+use super::{
+    Fault, State,
+    draft::Draft,
+    rows::{ReadRows, Rows, Space},
+};
+use crate::{
+    Member, MemberState, Snapshot,
+    member::Profile,
+    records::{Key, Layout, Placed, Record},
+};
+
+impl State {
+    pub(super) fn join(&mut self, rows: &mut Rows, token: u128, profile: Profile) -> Result<NodeId, Fault> {
+        let token = Space::Token.key([(token >> 64) as u64, token as u64]);
+        if let Some(node) = rows.read(&token)? {
+            self.readmit(rows, node, profile)?;
+            return Ok(node);
+        }
+        self.ledger.last_node += 1;
+        let node = NodeId(self.ledger.last_node);
+        rows.write(&token, &node)?;
+        let mut draft = Draft::default();
+        let replaced: Vec<_> = draft.members(&self.records).filter(|old| old.address == profile.address).cloned().collect();
+        for old in replaced {
+            self.put_member(&mut draft, Member { state: MemberState::Superseded, ..old });
+        }
+        self.put_member(&mut draft, Member::new(node, profile, MemberState::Active));
+        self.publish(rows, draft)?;
+        Ok(node)
+    }
+
+    pub(super) fn readmit(&mut self, rows: &mut Rows, node: NodeId, profile: Profile) -> Result<(), Fault> {
+        let mut draft = Draft::default();
+        let state = match draft.member(&self.records, node).map(|member| member.state) {
+            Some(MemberState::Draining) => MemberState::Draining,
+            Some(MemberState::Active | MemberState::Superseded) => MemberState::Active,
+            None => {
+                let removed = Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, format!("node {node} was removed from the cluster"));
+                return Err(removed.with_hint("Start it with an empty directory to add it as a new node.").into());
+            }
+        };
+        self.put_member(&mut draft, Member::new(node, profile, state));
+        Ok(self.publish(rows, draft)?)
+    }
+
+    pub(super) fn drain(&self, draft: &mut Draft, node: NodeId) -> Result<()> {
+        let member = draft.member(&self.records, node).ok_or_else(|| no_such_node(node))?.clone();
+        if member.state != MemberState::Active {
+            return Ok(());
+        }
+        if !draft.members(&self.records).any(|other| other.id != node && other.state == MemberState::Active) {
+            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the last active node cannot be drained"));
+        }
+        self.put_member(draft, Member { state: MemberState::Draining, ..member });
+        Ok(())
+    }
+
+    pub(super) fn remove_member(&self, draft: &mut Draft, node: NodeId) -> Result<()> {
+        let base = &self.records;
+        let in_use = draft.member(base, node).is_some_and(|member| member.state == MemberState::Active)
+            || draft.voters(base).is_some_and(|voters| voters.contains(&node))
+            || draft.shards(base).flat_map(Placed::all_copies).any(|copy| copy.node == node);
+        if in_use {
+            let message = format!("node {node} is still active, votes or has copies");
+            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint("Drain it, and wait."));
+        }
+        draft.remove(base, Key::Member(node));
+        Ok(())
+    }
+
+    /// While there is nothing to move and no write under way, a change of members simply lays the shards out afresh.
+    fn put_member(&self, draft: &mut Draft, member: Member) {
+        let base = &self.records;
+        let moved = draft.member(base, member.id).is_none_or(|old| (old.state, &old.domain) != (member.state, &member.domain));
+        draft.put_if_new(base, Key::Member(member.id), Record::Member(member));
+        if moved && self.ledger.listings == 0 && self.ledger.intents.open.is_empty() {
+            let shards: Vec<_> = draft.shards(base).map(|placed| placed.shard.id).collect();
+            shards.into_iter().for_each(|shard| draft.remove(base, Key::Shard(shard)));
+            let layout = Layout { first_shard: self.ledger.next_shard, generation: self.next_version().0 };
+            draft.put(Key::Layout, Record::Layout(layout));
+        }
+    }
+
+    /// Writes down the map that the members imply, so that it stays as it is when they change.
+    pub(super) fn settle(&mut self, rows: &mut Rows) -> io::Result<()> {
+        let mut draft = Draft::default();
+        if draft.shards(&self.records).next().is_some() {
+            return Ok(());
+        }
+        for shard in &Snapshot::new(&self.records, self.records.version, None).shard_map().shards {
+            self.ledger.next_shard = ShardId(shard.id.0 + 1);
+            draft.put(Key::Shard(shard.id), Record::Shard(Placed { shard: shard.clone(), incoming: Vec::new() }));
+        }
+        self.publish(rows, draft)
+    }
+}
+
+pub(super) fn no_such_node(node: NodeId) -> Error {
+    Error::new(SqlState::UNDEFINED_OBJECT, format!("node {node} is not a member of the cluster"))
+}

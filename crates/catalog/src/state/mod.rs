@@ -1,0 +1,195 @@
+//! The state machine: the same commands in the same order give the same state. It knows no clock and no network.
+//!
+//! Each command checks everything before it changes anything, so a refused command leaves no trace.
+
+mod commit;
+mod copies;
+mod draft;
+pub mod feed;
+mod manifests;
+mod members;
+pub mod rows;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeSet, fmt, io};
+
+use model::{Error, NodeId, Result, ShardId, Version};
+use serde::{Deserialize, Serialize};
+
+use self::{
+    draft::Draft,
+    rows::{ReadRows, Rows, Space},
+};
+use crate::{
+    Change, IntentId, Step,
+    member::Profile,
+    records::{Entry, Key, Record, Records},
+};
+
+/// The part of the state that a voter keeps in memory. All of it, and the manifests, are also among its `Rows`.
+#[derive(Debug, Default, PartialEq)]
+pub struct State {
+    pub records: Records,
+    ledger: Ledger,
+}
+
+/// What only voters know.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Ledger {
+    last_node: u32,
+    last_table: u32,
+    next_shard: ShardId,
+    intents: Intents,
+    /// How many segments any version from the horizon on can see.
+    listings: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Intents {
+    last: IntentId,
+    pub open: BTreeSet<IntentId>,
+}
+
+impl Intents {
+    pub fn is_over(&self, intent: IntentId) -> bool {
+        intent <= self.last && !self.open.contains(&intent)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Answers with the new node's id. The token, which the node keeps on its disk, makes asking twice harmless.
+    Join { token: u128, profile: Profile },
+    /// A member has started again. Like all commands that make no id, it answers with the version.
+    Return { node: NodeId, profile: Profile },
+    SetVoters(Vec<NodeId>),
+    ReserveTableId,
+    BeginWrite,
+    Commit { intent: IntentId, changes: Vec<Change> },
+    Abort(Vec<IntentId>),
+    Move(Vec<Step>),
+    /// Raises the horizon, and forgets all that only earlier versions saw.
+    Collect(Version),
+}
+
+/// An id or a version, or why the command was refused.
+pub type Outcome = Result<u64>;
+
+/// A refusal is an answer, the same on every voter. A failed disk is not, and stops this voter.
+enum Fault {
+    Refused(Error),
+    Disk(io::Error),
+}
+
+impl State {
+    pub fn load(rows: &impl ReadRows) -> io::Result<Self> {
+        let mut state = Self::default();
+        if let Some((ledger, version, horizon)) = rows.read(&Space::Ledger.key([]))? {
+            (state.ledger, state.records.version, state.records.horizon) = (ledger, version, horizon);
+        }
+        state.records.extend(rows.read_all::<Entry>(&Space::Record.key([]))?);
+        Ok(state)
+    }
+
+    pub fn intents(&self) -> &Intents {
+        &self.ledger.intents
+    }
+
+    /// After an `Err` neither the state nor the rows may be used again.
+    pub fn apply(&mut self, rows: &mut Rows, command: Command) -> io::Result<Outcome> {
+        let outcome = Fault::sort(self.run(rows, command))?;
+        rows.write(&Space::Ledger.key([]), &(&self.ledger, self.records.version, self.records.horizon))?;
+        Ok(outcome)
+    }
+
+    fn run(&mut self, rows: &mut Rows, command: Command) -> Result<u64, Fault> {
+        match command {
+            Command::Join { token, profile } => return Ok(self.join(rows, token, profile)?.0.into()),
+            Command::ReserveTableId => {
+                self.ledger.last_table += 1;
+                return Ok(self.ledger.last_table.into());
+            }
+            Command::BeginWrite => return Ok(self.begin_write(rows)?.0),
+            Command::Commit { intent, changes } => return self.commit(rows, intent, changes),
+            Command::Return { node, profile } => self.readmit(rows, node, profile)?,
+            Command::SetVoters(voters) => {
+                let mut draft = Draft::default();
+                draft.put_if_new(&self.records, Key::Voters, Record::Voters(voters));
+                self.publish(rows, draft)?;
+            }
+            Command::Abort(intents) => self.abort(rows, intents)?,
+            Command::Move(steps) => self.take_steps(rows, steps)?,
+            Command::Collect(horizon) => self.collect(rows, horizon)?,
+        }
+        Ok(self.records.version.0)
+    }
+
+    fn next_version(&self) -> Version {
+        Version(self.records.version.0 + 1)
+    }
+
+    /// Makes a new version of the draft, unless it is empty.
+    fn publish(&mut self, rows: &mut Rows, draft: Draft) -> io::Result<()> {
+        if draft.is_empty() {
+            return Ok(());
+        }
+        let version = self.next_version();
+        let (records, edits) = draft.into_parts();
+        for edit in edits {
+            self.ledger.listings += manifests::edit(rows, edit, version)?;
+        }
+        for (key, record) in records {
+            let entry: Entry = ((key, version), record);
+            rows.write(&record_key(&entry.0), &entry)?;
+            self.records.extend([entry]);
+        }
+        self.records.version = version;
+        Ok(())
+    }
+
+    fn collect(&mut self, rows: &mut Rows, horizon: Version) -> io::Result<()> {
+        for entry in self.records.forget_below(horizon.min(self.records.version)) {
+            rows.erase(&record_key(&entry))?;
+        }
+        self.ledger.listings -= manifests::forget_below(rows, self.records.horizon)?;
+        Ok(())
+    }
+}
+
+fn record_key(entry: &(Key, Version)) -> Vec<u8> {
+    [&Space::Record.key([])[..], &model::encode(entry)].concat()
+}
+
+impl Fault {
+    fn sort<T>(result: Result<T, Self>) -> io::Result<Result<T>> {
+        match result {
+            Ok(value) => Ok(Ok(value)),
+            Err(Self::Refused(error)) => Ok(Err(error)),
+            Err(Self::Disk(error)) => Err(error),
+        }
+    }
+}
+
+impl From<Error> for Fault {
+    fn from(error: Error) -> Self {
+        Self::Refused(error)
+    }
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(error)
+    }
+}
+
+/// Raft prints commands in its traces, where a commit's thousands of segments have no place.
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Commit { intent, changes } => write!(f, "Commit({intent}, {} changes)", changes.len()),
+            Self::Move(steps) => write!(f, "Move({} steps)", steps.len()),
+            small => write!(f, "{small:?}"),
+        }
+    }
+}

@@ -1,0 +1,237 @@
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use model::{Error, NodeId, Result};
+use openraft::{ChangeMembers, EmptyNode, ServerState, async_runtime::WatchReceiver};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Voter, leases::Leases};
+use crate::{Member, MemberState, Snapshot, Step, node::Node, state::Command};
+
+const TICK: Duration = Duration::from_secs(1);
+
+/// Raising the horizon is a write to the log, so it waits until this many ticks have passed since the last time.
+const COLLECT_EVERY_TICKS: usize = 10;
+
+/// After telling the nodes of a version, the leader rests this long for each, so that a stream of small commits or of
+/// joins reaches a large cluster in batches. A node that needs a version sooner asks for it.
+const ANNOUNCE_REST: Duration = Duration::from_millis(1);
+
+/// Calls in flight at once when the leader turns to many nodes.
+const CONCURRENT_CALLS: usize = 128;
+
+/// A node that is slower than this to take an announcement holds up the next one no longer.
+const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A voter that has been down this long loses its vote to another node. A restart takes far less.
+const REPLACE_VOTER_AFTER: Duration = Duration::from_secs(if cfg!(test) { 5 } else { 60 });
+
+/// How long one change of voters may take before it is planned anew.
+const APPOINT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What the leader keeps in memory, and its successor finds out again.
+#[derive(Default)]
+pub struct Office {
+    pub leases: Leases,
+    /// To be checked on. A node that is heard from leaves this set, which voids a check that is under way.
+    suspects: BTreeSet<NodeId>,
+    down_since: BTreeMap<NodeId, Instant>,
+}
+
+impl Office {
+    pub fn down(&self) -> Vec<NodeId> {
+        self.down_since.keys().copied().collect()
+    }
+
+    pub fn suspect(&mut self, nodes: Vec<NodeId>) {
+        self.suspects.extend(nodes);
+    }
+
+    pub fn heard_from(&mut self, node: NodeId) {
+        self.suspects.remove(&node);
+        self.down_since.remove(&node);
+    }
+}
+
+impl Voter {
+    /// Returns only when Raft has stopped.
+    pub(super) async fn lead_when_elected(&self, node: &Node) -> Result<()> {
+        let mut role = self.raft.server_metrics();
+        let term = || {
+            let role = self.raft.server_metrics().borrow_watched().clone();
+            (role.state == ServerState::Leader).then_some(role.vote)
+        };
+        loop {
+            let this_term = term();
+            let term_ends = async {
+                while term() == this_term {
+                    role.changed().await.map_err(|_| Error::internal("Raft has stopped"))?;
+                }
+                Ok::<_, Error>(())
+            };
+            tokio::select! {
+                result = term_ends => result?,
+                never = self.lead(node), if this_term.is_some() => match never {},
+            }
+            *self.office.lock() = Office::default();
+        }
+    }
+
+    async fn lead(&self, node: &Node) -> Infallible {
+        tracing::info!("this node leads the catalog");
+        tokio::select! {
+            never = self.end_leases() => never,
+            never = self.announce_versions(node) => never,
+            never = self.check_suspects(node) => never,
+            never = self.keep_voters(node) => never,
+        }
+    }
+
+    async fn end_leases(&self) -> Infallible {
+        let mut ticks = 0;
+        loop {
+            let applied = self.machine.applied().borrow().clone();
+            let lapsed = self.office.lock().leases.tick(applied.version, &applied.intents.open);
+            // Without a majority nobody can renew, so the leases start over.
+            let heard = self.raft.data_metrics().borrow_watched().millis_since_quorum_ack;
+            if self.raft.voter_ids().count() > 1 && heard.is_none_or(|millis| millis > 5000) {
+                self.office.lock().leases = Leases::default();
+            } else if !lapsed.intents.is_empty() {
+                self.propose(Command::Abort(lapsed.intents)).await;
+            } else if lapsed.horizon > applied.horizon && ticks >= COLLECT_EVERY_TICKS {
+                self.propose(Command::Collect(lapsed.horizon)).await;
+                ticks = 0;
+            }
+            ticks += 1;
+            sleep(TICK).await;
+        }
+    }
+
+    /// Tells every node that there is a new version, which it then pulls from one of the voters. No channel stays open
+    /// for this, since an open channel costs pings.
+    async fn announce_versions(&self, node: &Node) -> Infallible {
+        let mut changes = node.follower.changes();
+        loop {
+            changes.mark_unchanged();
+            let snapshot = node.follower.latest();
+            let down = self.office.lock().down();
+            let listens = |member: &&Member| {
+                member.state != MemberState::Superseded && !snapshot.voters().contains(&member.id) && !down.contains(&member.id)
+            };
+            let listeners: Vec<_> = snapshot.members().iter().filter(listens).map(|member| member.id).collect();
+            let rest = ANNOUNCE_REST * listeners.len() as u32;
+            let announce = |listener| async move {
+                if !timeout(ANNOUNCE_TIMEOUT, node.compare_with(listener)).await.unwrap_or(false) {
+                    self.office.lock().suspects.insert(listener);
+                }
+            };
+            stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, announce).await;
+            sleep(rest).await;
+            let _ = changes.changed().await;
+        }
+    }
+
+    /// A node is down when the leader, too, cannot reach it. It stays a suspect until it answers.
+    async fn check_suspects(&self, node: &Node) -> Infallible {
+        loop {
+            let snapshot = node.follower.latest();
+            let suspects = self.office.lock().suspects.clone();
+            let check = |suspect| {
+                let is_member = snapshot.member(suspect).is_some();
+                async move {
+                    let is_down = is_member && !node.compare_with(suspect).await;
+                    let mut office = self.office.lock();
+                    if !is_down {
+                        office.heard_from(suspect);
+                    } else if office.suspects.contains(&suspect) {
+                        office.down_since.entry(suspect).or_insert_with(Instant::now);
+                    }
+                }
+            };
+            stream::iter(suspects).for_each_concurrent(CONCURRENT_CALLS, check).await;
+            sleep(TICK).await;
+        }
+    }
+
+    async fn keep_voters(&self, node: &Node) -> Infallible {
+        let mut changes = node.follower.changes();
+        loop {
+            changes.mark_unchanged();
+            // Until the feed has come this far, the members that it lists may be long out of date.
+            if node.follower.version() >= self.machine.applied().borrow().version {
+                let snapshot = node.follower.latest();
+                if let Ok(Err(error)) = timeout(APPOINT_TIMEOUT, self.appoint_voters(&snapshot)).await {
+                    tracing::debug!("the voters could not be changed just now: {error}");
+                }
+                self.remove_superseded(&snapshot).await;
+            }
+            let _ = timeout(TICK, changes.changed()).await;
+        }
+    }
+
+    async fn appoint_voters(&self, snapshot: &Snapshot) -> Result<()> {
+        let membership = self.raft.server_metrics().borrow_watched().membership_config.membership().clone();
+        let current: BTreeSet<_> = membership.voter_ids().collect();
+        let wanted = self.wanted_voters(snapshot, &current);
+        let change = async |change| self.raft.change_membership(change, false).await.map(drop).map_err(Error::internal);
+        if let [_, goal] = &membership.get_joint_config()[..] {
+            return change(ChangeMembers::ReplaceAllVoters(goal.clone())).await;
+        }
+        let needless: BTreeSet<_> = membership.learner_ids().filter(|learner| !wanted.contains(learner)).collect();
+        if !needless.is_empty() {
+            change(ChangeMembers::RemoveNodes(needless)).await?;
+        }
+        if wanted.is_empty() || wanted == current {
+            return Ok(());
+        }
+        let new = wanted.iter().filter(|&node| membership.get_node(node).is_none());
+        let new: BTreeMap<_, _> = new.map(|&node| (node, EmptyNode::default())).collect();
+        if !new.is_empty() {
+            change(ChangeMembers::AddNodes(new)).await?;
+        }
+        // A node gets its vote only once it has caught up, and so has shown that it is there.
+        let goal = self.raft.data_metrics().borrow_watched().last_log;
+        let caught_up = |metrics: &openraft::RaftMetrics<super::Types>| {
+            let has_goal = |node| metrics.replication.as_ref().and_then(|matched| matched.get(node)).is_some_and(|matched| *matched >= goal);
+            wanted.difference(&current).all(has_goal)
+        };
+        self.raft.wait(Some(TICK)).metrics(caught_up, "new voters catch up").await.map_err(Error::internal)?;
+        change(ChangeMembers::ReplaceAllVoters(wanted)).await
+    }
+
+    fn wanted_voters(&self, snapshot: &Snapshot, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let office = self.office.lock();
+        let active: Vec<_> = snapshot.members().iter().filter_map(Member::placeable).collect();
+        let is_fit = |node: &NodeId| match office.down_since.get(node) {
+            Some(since) => current.contains(node) && since.elapsed() < REPLACE_VOTER_AFTER,
+            None => true,
+        };
+        let fit: Vec<_> = active.iter().copied().filter(|node| is_fit(&node.id)).collect();
+        let mut wanted = placement::choose_voters(&fit, current);
+        // A voter that is down keeps its vote while nobody can take it: it may return, and it has the log.
+        let waited_for: Vec<_> = active.iter().map(|node| node.id).filter(|node| current.contains(node) && !is_fit(node)).collect();
+        wanted.extend(waited_for.into_iter().take(placement::MAX_VOTERS - wanted.len()));
+        wanted
+    }
+
+    async fn remove_superseded(&self, snapshot: &Snapshot) {
+        for member in snapshot.members().iter().filter(|member| member.state == MemberState::Superseded) {
+            let shards = snapshot.shard_map().shards.iter();
+            let mut copies = shards.flat_map(|shard| shard.copies.iter().chain(snapshot.incoming(shard.id)));
+            if !snapshot.voters().contains(&member.id) && copies.all(|copy| copy.node != member.id) {
+                self.propose(Command::Move(vec![Step::Remove(member.id)])).await;
+            }
+        }
+    }
+
+    /// For upkeep, which is simply tried again on a later tick if it fails.
+    async fn propose(&self, command: Command) {
+        if let Err(error) = self.raft.client_write(command).await {
+            tracing::debug!("the catalog's upkeep must wait: {error}");
+        }
+    }
+}

@@ -1,0 +1,139 @@
+use std::{
+    fmt::Debug,
+    io,
+    ops::{Bound, RangeBounds},
+};
+
+use openraft::{
+    LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use redb::{Durability, ReadableTable, TableDefinition};
+use serde::de::DeserializeOwned;
+
+use super::{
+    LogEntry, LogId, Types, Vote,
+    disk::{Disk, blocking},
+};
+use crate::state::rows::decode;
+
+pub const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+pub const MARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("marks");
+const VOTE: &str = "vote";
+const PURGED: &str = "purged";
+
+/// One message to another voter carries about this much, so that a slow link does not hold up heartbeats for long.
+const BATCH_BYTES: usize = 256 << 10;
+
+/// Raft's log and vote. Every write is synced before it returns.
+#[derive(Clone)]
+pub struct Log(pub Disk);
+
+impl Log {
+    pub fn vote(&self) -> io::Result<Option<Vote>> {
+        self.mark(VOTE)
+    }
+
+    pub fn state(&self) -> io::Result<LogState<Types>> {
+        let last: Option<LogEntry> =
+            self.0.read(|transaction| Ok(transaction.open_table(LOG)?.last()?.map(|(_, entry)| decode(entry.value())).transpose()?))?;
+        let last_purged_log_id = self.mark(PURGED)?;
+        Ok(LogState { last_purged_log_id, last_log_id: last.map(|entry| entry.log_id).or(last_purged_log_id) })
+    }
+
+    /// Stops after the entry that passes `limit_bytes`.
+    pub fn entries(&self, range: (Bound<u64>, Bound<u64>), limit_bytes: usize) -> io::Result<Vec<LogEntry>> {
+        self.0.read(|transaction| {
+            let (mut entries, mut bytes) = (Vec::new(), 0);
+            for row in transaction.open_table(LOG)?.range(range)? {
+                let entry = row?.1;
+                entries.push(decode(entry.value())?);
+                bytes += entry.value().len();
+                if bytes > limit_bytes {
+                    break;
+                }
+            }
+            Ok(entries)
+        })
+    }
+
+    /// The log from `start` on, a batch at a time.
+    pub fn batch_from(&self, start: u64) -> io::Result<Vec<LogEntry>> {
+        self.entries((Bound::Included(start), Bound::Unbounded), BATCH_BYTES)
+    }
+
+    fn mark<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+        self.0.read(|transaction| Ok(transaction.open_table(MARKS)?.get(name)?.map(|mark| decode(mark.value())).transpose()?))
+    }
+
+    async fn write(&self, work: impl FnOnce(&redb::WriteTransaction) -> Result<(), redb::Error> + Send + 'static) -> io::Result<()> {
+        let disk = self.0.clone();
+        blocking(move || disk.write(Durability::Immediate, work)).await
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(&mut self, range: R) -> io::Result<Vec<LogEntry>> {
+        let (log, range) = (self.clone(), (range.start_bound().cloned(), range.end_bound().cloned()));
+        blocking(move || log.entries(range, usize::MAX)).await
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<LogEntry>> {
+        let log = self.clone();
+        blocking(move || log.entries((Bound::Included(start), Bound::Excluded(end)), BATCH_BYTES)).await
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        let log = self.clone();
+        blocking(move || log.vote()).await
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let log = self.clone();
+        blocking(move || log.state()).await
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let vote = model::encode(vote);
+        self.write(move |transaction| Ok(transaction.open_table(MARKS)?.insert(VOTE, &vote[..]).map(drop)?)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = LogEntry> + Send,
+        I::IntoIter: Send,
+    {
+        let entries: Vec<_> = entries.into_iter().collect();
+        self.write(move |transaction| {
+            let mut log = transaction.open_table(LOG)?;
+            for entry in entries {
+                log.insert(entry.log_id.index, &model::encode(&entry)[..])?;
+            }
+            Ok(())
+        })
+        .await?;
+        flushed.io_completed(Ok(()));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let start = last.map_or(0, |last| last.index + 1);
+        self.write(move |transaction| Ok(transaction.open_table(LOG)?.retain_in(start.., |_, _| false)?)).await
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.write(move |transaction| {
+            transaction.open_table(MARKS)?.insert(PURGED, &model::encode(&last)[..])?;
+            Ok(transaction.open_table(LOG)?.retain_in(..=last.index, |_, _| false)?)
+        })
+        .await
+    }
+}

@@ -1,0 +1,196 @@
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt};
+use model::Version;
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder,
+    alias::SnapshotOf,
+    storage::{EntryResponder, RaftStateMachine},
+};
+use parking_lot::RwLock;
+use redb::Durability;
+use tokio::sync::watch;
+
+use super::{
+    LogEntry, Progress, Types,
+    disk::{Disk, blocking},
+};
+use crate::state::{
+    Command, Intents, Outcome, State,
+    rows::{FrozenRows, ROWS, ReadRows, Rows, Space},
+};
+
+/// Entries applied in one transaction, whose pages all stay in memory until it commits.
+const APPLY_BATCH_ENTRIES: usize = 16;
+
+/// The whole state travels in pieces of about this size.
+const PIECE_BYTES: usize = 128 << 10;
+
+/// Keys and values.
+pub type Piece = Vec<(Bytes, Bytes)>;
+
+/// What Raft calls a snapshot: the whole state, for a voter that the log can no longer catch up. It is read from the
+/// disk as it is sent, so making one costs nothing.
+pub type Image = Box<dyn Iterator<Item = io::Result<Piece>> + Send + Sync>;
+
+/// The state, as Raft drives it.
+#[derive(Clone)]
+pub struct Machine {
+    disk: Disk,
+    /// None after a failed write, when it may be ahead of the disk.
+    state: Arc<RwLock<Option<State>>>,
+    applied: watch::Sender<Applied>,
+}
+
+/// What the I/O thread needs to know of the state, which it must never wait for.
+#[derive(Clone, Debug, Default)]
+pub struct Applied {
+    pub version: Version,
+    pub horizon: Version,
+    pub intents: Intents,
+}
+
+impl Machine {
+    pub fn open(disk: Disk) -> io::Result<Self> {
+        let state = State::load(&disk.rows()?)?;
+        Ok(Self { disk, applied: watch::Sender::new(Applied::of(&state)), state: Arc::new(RwLock::new(Some(state))) })
+    }
+
+    pub fn applied(&self) -> watch::Receiver<Applied> {
+        self.applied.subscribe()
+    }
+
+    /// Runs `work` on the state and its rows as they are at one moment.
+    pub async fn read<T: Send + 'static>(&self, work: impl FnOnce(&State, &FrozenRows) -> io::Result<T> + Send + 'static) -> io::Result<T> {
+        let this = self.clone();
+        blocking(move || work(this.state.read().as_ref().ok_or_else(broken)?, &this.disk.rows()?)).await
+    }
+
+    async fn write<T: Send + 'static>(
+        &self,
+        durability: Durability,
+        work: impl FnOnce(&mut State, &mut Rows) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let this = self.clone();
+        blocking(move || {
+            let mut slot = this.state.write();
+            let mut state = slot.take().ok_or_else(broken)?;
+            let result = this.disk.write(durability, |transaction| Ok(work(&mut state, &mut Rows(transaction.open_table(ROWS)?))?))?;
+            this.applied.send_replace(Applied::of(&state));
+            *slot = Some(state);
+            Ok(result)
+        })
+        .await
+    }
+
+    async fn image(&self) -> io::Result<SnapshotOf<Types, Image>> {
+        self.read(|_, rows| {
+            let mut all = rows.0.range_owned(..).map_err(io::Error::other)?;
+            let mut next_piece = move || {
+                let (mut piece, mut bytes) = (Piece::new(), 0);
+                while bytes < PIECE_BYTES
+                    && let Some((key, value)) = all.next().transpose().map_err(io::Error::other)?
+                {
+                    bytes += key.value().len() + value.value().len();
+                    piece.push((Bytes::copy_from_slice(key.value()), Bytes::copy_from_slice(value.value())));
+                }
+                Ok((!piece.is_empty()).then_some(piece))
+            };
+            let snapshot: Image = Box::new(std::iter::from_fn(move || next_piece().transpose()));
+            Ok(openraft::Snapshot { meta: progress(rows)?, snapshot })
+        })
+        .await
+    }
+}
+
+/// The last log entry that the rows reflect, and the voters as of then.
+pub fn progress(rows: &impl ReadRows) -> io::Result<Progress> {
+    Ok(rows.read(&Space::Applied.key([]))?.unwrap_or_default())
+}
+
+fn apply_entries(state: &mut State, rows: &mut Rows, entries: Vec<LogEntry>) -> io::Result<Vec<Outcome>> {
+    let mut progress = progress(rows)?;
+    let mut outcomes = Vec::new();
+    for entry in entries {
+        progress.last_log_id = Some(entry.log_id);
+        outcomes.push(match entry.payload {
+            EntryPayload::Blank => Ok(0),
+            EntryPayload::Normal(command) => state.apply(rows, command)?,
+            EntryPayload::Membership(membership) => {
+                let voters = Command::SetVoters(membership.voter_ids().collect());
+                progress.last_membership = openraft::StoredMembership::new(Some(entry.log_id), membership);
+                state.apply(rows, voters)?
+            }
+        });
+    }
+    rows.write(&Space::Applied.key([]), &progress)?;
+    Ok(outcomes)
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Image;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<super::LogId>, super::Voters)> {
+        let progress = self.read(|_, rows| progress(rows)).await?;
+        Ok((progress.last_log_id, progress.last_membership))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut batches = entries.try_chunks(APPLY_BATCH_ENTRIES);
+        while let Some(batch) = batches.next().await {
+            let (entries, responders): (Vec<_>, Vec<_>) = batch.map_err(|failed| failed.1)?.into_iter().unzip();
+            let outcomes = self.write(Durability::None, |state, rows| apply_entries(state, rows, entries)).await?;
+            for (responder, outcome) in responders.into_iter().zip(outcomes) {
+                if let Some(responder) = responder {
+                    responder.send(outcome);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &Progress, image: Image) -> io::Result<()> {
+        self.write(Durability::Immediate, |state, rows| {
+            rows.0.retain(|_, _| false).map_err(io::Error::other)?;
+            for piece in image {
+                for (key, value) in piece? {
+                    rows.0.insert(&key[..], &value[..]).map_err(io::Error::other)?;
+                }
+            }
+            *state = State::load(rows)?;
+            Ok(())
+        })
+        .await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Image>>> {
+        Ok(Some(self.image().await?).filter(|image| image.meta.last_log_id.is_some()))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Image;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Image>> {
+        self.image().await
+    }
+}
+
+impl Applied {
+    fn of(state: &State) -> Self {
+        Self { version: state.records.version, horizon: state.records.horizon, intents: state.intents().clone() }
+    }
+}
+
+fn broken() -> io::Error {
+    io::Error::other("an earlier write to the catalog's disk failed")
+}

@@ -1,0 +1,128 @@
+//! The part of the catalog that only the few voters run: Raft, the state on disk, and the leader's duties.
+
+mod disk;
+mod floor;
+mod leader;
+mod leases;
+mod log;
+mod machine;
+mod network;
+mod seat;
+
+use std::{sync::Arc, time::Duration};
+
+use model::{NodeId, Version};
+use openraft::{EmptyNode, ReadPolicy, SnapshotPolicy, alias};
+use parking_lot::Mutex;
+pub use seat::Seat;
+
+use self::{floor::Floor, leader::Office, machine::Machine};
+use crate::{
+    protocol::{Answer, Pinned, Request, Writes},
+    state::{Command, Outcome},
+};
+
+openraft::declare_raft_types!(pub Types: D = Command, R = Outcome, NodeId = NodeId, Node = EmptyNode);
+
+type Raft = openraft::Raft<Types, Machine>;
+type LogEntry = alias::EntryOf<Types>;
+type LogId = alias::LogIdOf<Types>;
+type Vote = alias::VoteOf<Types>;
+type Voters = alias::StoredMembershipOf<Types>;
+type Progress = alias::SnapshotMetaOf<Types>;
+
+/// The log is cut back to this many entries whenever it has grown by as many. A voter further behind is sent the state.
+const KEPT_LOG_ENTRIES: u64 = if cfg!(test) { 32 } else { 1024 };
+
+/// A voter hears of a commit a moment after the leader. One that takes longer is cut off, and the asker tries another.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+
+fn raft_config() -> openraft::Config {
+    openraft::Config {
+        // Heartbeats are most of an idle leader's traffic. A lost leader is replaced about three seconds later.
+        heartbeat_interval: 500,
+        election_timeout_min: 1100,
+        election_timeout_max: 1600,
+        enable_pre_vote: Some(true),
+        // Elections start once the log has reached the floor, and that goes for a former leader too.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        allow_log_reversion: Some(true),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(KEPT_LOG_ENTRIES),
+        max_in_snapshot_log_to_keep: KEPT_LOG_ENTRIES,
+        install_snapshot_timeout: 600_000,
+        backoff: Some("100ms ...1s".into()),
+        api_channel_size: Some(1024),
+        notification_channel_size: Some(1024),
+        ..Default::default()
+    }
+}
+
+/// A running Raft node.
+pub struct Voter {
+    raft: Raft,
+    machine: Machine,
+    floor: Arc<Mutex<Floor>>,
+    office: Mutex<Office>,
+}
+
+impl Voter {
+    pub fn is_leader(&self) -> bool {
+        self.raft.is_leader()
+    }
+
+    pub async fn answer(&self, from: NodeId, request: Request) -> Answer {
+        match self.try_answer(from, request).await {
+            Some(answer) => answer,
+            None => Answer::AskAnother { leader: self.raft.current_leader().await },
+        }
+    }
+
+    async fn try_answer(&self, from: NodeId, request: Request) -> Option<Answer> {
+        Some(match request {
+            Request::Pull { position, through } => {
+                self.reach(through).await?;
+                Answer::done(&self.machine.read(move |state, rows| state.update(rows, from, &position)).await.ok()?)
+            }
+            Request::Segments { version, manifest, table } => {
+                self.reach(version).await?;
+                Answer::of(self.machine.read(move |state, rows| state.segments(rows, version, manifest, table)).await.ok()?)
+            }
+            _ if !self.is_leader() => return None,
+            Request::Pin => {
+                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                let version = self.machine.applied().borrow().version;
+                Answer::done(&Pinned { version, down: self.office.lock().down() })
+            }
+            Request::Writes => {
+                // Any applied state will do, however stale: an intent that is over stays over.
+                let applied = self.machine.applied().borrow().clone();
+                Answer::done(&Writes { version: applied.version, horizon: applied.horizon, intents: applied.intents })
+            }
+            Request::Propose(command) => {
+                let returning = if let Command::Return { node, .. } = command { Some(node) } else { None };
+                let outcome = self.raft.client_write(command).await.ok()?.data;
+                if let Some(node) = returning {
+                    self.office.lock().heard_from(node);
+                }
+                Answer::of(outcome)
+            }
+            Request::Renew { oldest_pin, intents } => {
+                // A deposed leader must not swallow renewals that its successor is waiting for.
+                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                self.office.lock().leases.renew(oldest_pin, &intents);
+                Answer::done(&())
+            }
+            Request::Suspect(nodes) => {
+                self.office.lock().suspect(nodes);
+                Answer::done(&())
+            }
+            Request::Compare(_) => return None,
+        })
+    }
+
+    async fn reach(&self, version: Version) -> Option<()> {
+        let mut applied = self.machine.applied();
+        tokio::time::timeout(CATCH_UP_TIMEOUT, applied.wait_for(|applied| applied.version >= version)).await.ok()?.ok().map(drop)
+    }
+}

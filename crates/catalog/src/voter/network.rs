@@ -1,0 +1,174 @@
+use std::{
+    fs::File,
+    io::{self, BufReader, Read, Seek, Write},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use model::{Error, NodeId, Result};
+use openraft::{
+    EmptyNode, RaftNetworkFactory, RaftNetworkV2,
+    alias::SnapshotOf,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{
+        AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+    },
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use transport::{Channel, Service, Transport};
+
+use super::{
+    Progress, Types, Vote,
+    disk::blocking,
+    floor::Floor,
+    machine::{Image, Piece},
+};
+use crate::state::rows::decode;
+
+/// The transport notices a dead peer. This is for a living one whose disk hangs.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What voters say to each other. Each is answered by a `Result`.
+#[derive(Serialize, Deserialize)]
+pub enum Message {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    TransferLeader(TransferLeaderRequest<Types>),
+    /// Followed by the image's pieces and an empty one.
+    Image(Vote, Progress),
+    /// Asks for the `Testimony`, which a voter gives even before its Raft has started.
+    Testify,
+}
+
+#[derive(Clone)]
+pub struct Network {
+    pub transport: Transport,
+    pub floor: Arc<Mutex<Floor>>,
+}
+
+pub struct Peer {
+    network: Network,
+    node: NodeId,
+    /// Kept between messages, and taken out during one so that a cancelled message cannot leave its answer behind.
+    channel: Option<Channel>,
+}
+
+impl Network {
+    pub fn peer(&self, node: NodeId) -> Peer {
+        Peer { network: self.clone(), node, channel: None }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Peer;
+
+    async fn new_client(&mut self, node: NodeId, _: &EmptyNode) -> Peer {
+        self.peer(node)
+    }
+}
+
+impl Peer {
+    pub async fn call<T: DeserializeOwned>(&mut self, message: Message) -> Result<T> {
+        let mut channel = self.channel.take().unwrap_or_else(|| self.network.transport.open(self.node, Service::Raft));
+        channel.send(model::encode(&message)).await?;
+        let answer = tokio::time::timeout(ANSWER_TIMEOUT, receive::<Result<T>>(&mut channel)).await;
+        let answer = answer.map_err(|_| Error::unreachable(self.node, "no answer"))??;
+        self.channel = Some(channel);
+        answer
+    }
+
+    async fn canvass(&mut self, request: VoteRequest<Types>, message: fn(VoteRequest<Types>) -> Message) -> Result<VoteResponse<Types>> {
+        // A candidate has voted for itself, so the floor applies to it too.
+        if !self.network.floor.lock().allows(&request.vote, request.last_log_id) {
+            return Err(Error::internal("this voter may have forgotten entries, and cannot lead before it has caught up"));
+        }
+        self.call(message(request)).await
+    }
+
+    async fn send_image(&mut self, vote: Vote, image: SnapshotOf<Types, Image>) -> Result<SnapshotResponse<Types>> {
+        let mut channel = self.network.transport.open(self.node, Service::Raft);
+        channel.send(model::encode(&Message::Image(vote, image.meta))).await?;
+        let mut pieces = image.snapshot;
+        loop {
+            let piece;
+            (piece, pieces) = blocking(move || Ok((pieces.next().transpose()?.unwrap_or_default(), pieces))).await?;
+            channel.send(model::encode(&piece)).await?;
+            if piece.is_empty() {
+                return receive(&mut channel).await?;
+            }
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Image;
+
+    async fn append_entries(&mut self, request: AppendEntriesRequest<Types>, _: RPCOption) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(self.call(Message::Append(request)).await.map_err(unreachable)?)
+    }
+
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.canvass(request, Message::PreVote).await.map_err(unreachable)?)
+    }
+
+    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.canvass(request, Message::Vote).await.map_err(unreachable)?)
+    }
+
+    async fn transfer_leader(&mut self, request: TransferLeaderRequest<Types>, _: RPCOption) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Message::TransferLeader(request)).await.map_err(unreachable)?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        image: SnapshotOf<Types, Image>,
+        cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            answer = self.send_image(vote, image) => Ok(answer.map_err(unreachable)?),
+            closed = cancelled => Err(closed.into()),
+        }
+    }
+}
+
+fn unreachable(error: Error) -> Unreachable<Types> {
+    Unreachable::new(&error)
+}
+
+pub async fn receive<T: DeserializeOwned>(channel: &mut Channel) -> Result<T> {
+    model::decode(&channel.recv().await?.ok_or_else(|| Error::internal("the other node closed the channel"))?)
+}
+
+/// Collects the pieces in a nameless file: the state may be larger than the node's memory, and is installed at once.
+pub async fn receive_image(channel: &mut Channel, dir: &Path) -> Result<Image> {
+    let mut file = tempfile::tempfile_in(dir)?;
+    loop {
+        let piece: Piece = receive(channel).await?;
+        let is_last = piece.is_empty();
+        file = blocking(move || {
+            let bytes = model::encode(&piece);
+            file.write_all(&bytes.len().to_le_bytes())?;
+            file.write_all(&bytes).map(|()| file)
+        })
+        .await?;
+        if is_last {
+            file.rewind()?;
+            let mut file = BufReader::new(file);
+            return Ok(Box::new(std::iter::from_fn(move || read_piece(&mut file).transpose())));
+        }
+    }
+}
+
+fn read_piece(file: &mut BufReader<File>) -> io::Result<Option<Piece>> {
+    let mut length = [0; size_of::<usize>()];
+    file.read_exact(&mut length)?;
+    let mut bytes = vec![0; usize::from_le_bytes(length)];
+    file.read_exact(&mut bytes)?;
+    Ok(Some(decode::<Piece>(&bytes)?).filter(|piece| !piece.is_empty()))
+}

@@ -1,0 +1,245 @@
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use model::{Error, NodeId, Result, SqlState};
+use openraft::{async_runtime::WatchReceiver, storage::RaftLogStorage};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
+use transport::Channel;
+
+use super::{
+    Raft, Voter,
+    disk::{Disk, blocking},
+    floor::{Floor, Testimony, latest_voters},
+    log::Log,
+    machine::Machine,
+    network::{Message, Network, receive, receive_image},
+    raft_config,
+};
+use crate::{Snapshot, node::Node};
+
+const FILE: &str = "voter.redb";
+
+/// How long a voter is given to testify. All are waited for that long, even when fewer would do: one that holds the
+/// only other copy of an entry still on its way to a majority makes the floor safer.
+const TESTIMONY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The pause between rounds of asking, and between looks at the running Raft.
+const PAUSE: Duration = Duration::from_millis(250);
+
+/// Raft stops on a node that the catalog does not list as a voter, once no leader has called on it for this long.
+const RETIRE_AFTER: Duration = Duration::from_secs(30);
+
+/// After this long without a leader the floor is learned again: its entry may never have been committed, and have
+/// been lost with its only holder.
+const RELEARN_AFTER: Duration = Duration::from_secs(4);
+
+/// The pause before a voter whose disk failed tries again.
+const RECOVER_AFTER: Duration = Duration::from_secs(5);
+
+/// Every node's place in the Raft group. It stays empty, and costs nothing, until a leader calls on the node.
+pub struct Seat {
+    dir: PathBuf,
+    disk: Mutex<Option<Disk>>,
+    voter: watch::Sender<Option<Arc<Voter>>>,
+    /// The voter that last called on this node, and when.
+    called: watch::Sender<Option<(NodeId, Instant)>>,
+}
+
+impl Seat {
+    pub fn new(dir: PathBuf) -> Self {
+        Self { dir, disk: Mutex::new(None), voter: watch::Sender::new(None), called: watch::Sender::new(None) }
+    }
+
+    pub fn voter(&self) -> Option<Arc<Voter>> {
+        self.voter.borrow().clone()
+    }
+
+    /// Runs Raft whenever this node has a part in it.
+    pub async fn run(&self, node: &Node, founding: bool) -> Infallible {
+        let mut wanted = founding || self.dir.join(FILE).exists();
+        loop {
+            if !wanted {
+                let _ = self.called.subscribe().wait_for(Option::is_some).await;
+            }
+            let result = self.sit(node, founding).await;
+            self.leave().await;
+            self.called.send_replace(None);
+            wanted = result.is_err();
+            if let Err(error) = result {
+                tracing::error!("this node's catalog voter has stopped, and will start again: {error}");
+                sleep(RECOVER_AFTER).await;
+            }
+        }
+    }
+
+    pub async fn leave(&self) {
+        if let Some(voter) = self.voter.send_replace(None) {
+            let _ = voter.raft.shutdown().await;
+        }
+        self.disk.lock().take();
+    }
+
+    async fn sit(&self, node: &Node, founding: bool) -> Result<()> {
+        let path = self.dir.join(FILE);
+        let disk = blocking(move || Disk::open(&path)).await?;
+        *self.disk.lock() = Some(disk.clone());
+        let mut log = Log(disk.clone());
+        let machine = blocking(move || Machine::open(disk)).await?;
+        let stored = machine.read(|state, _| Ok(Snapshot::new(&state.records, state.records.version, None))).await?;
+        node.directory.remember(&stored);
+
+        let own = self.testify().await?;
+        let founding = founding && own.last_log.is_none();
+        let network = Network { transport: node.transport.clone(), floor: Arc::default() };
+        if !founding {
+            let floor = loop {
+                match self.learn_floor(node, &network).await? {
+                    Some(floor) => break floor,
+                    None => sleep(PAUSE).await,
+                }
+            };
+            if let Some(vote) = floor.raised(own.vote) {
+                log.save_vote(&vote).await?;
+            }
+            *network.floor.lock() = floor;
+        }
+
+        let raft = Raft::new(node.id, Arc::new(raft_config()), network.clone(), log, machine.clone()).await.map_err(Error::internal)?;
+        let voter = Arc::new(Voter { raft, machine, floor: network.floor.clone(), office: Mutex::default() });
+        self.voter.send_replace(Some(voter.clone()));
+        if founding {
+            voter.raft.initialize(BTreeSet::from([node.id])).await.map_err(Error::internal)?;
+        }
+        tokio::select! {
+            result = self.watch_over(node, &voter, &network) => result,
+            result = voter.lead_when_elected(node) => result,
+            () = pass_on_versions(node, &voter) => Ok(()),
+        }
+    }
+
+    /// Returns when the node has no part in Raft any more, or Raft has failed.
+    async fn watch_over(&self, node: &Node, voter: &Voter, network: &Network) -> Result<()> {
+        let started = Instant::now();
+        let mut learned = started;
+        loop {
+            let last_log = voter.raft.data_metrics().borrow_watched().last_log;
+            let may_stand = last_log >= voter.floor.lock().last_log;
+            voter.raft.runtime_config().elect(may_stand);
+            voter.raft.metrics().borrow_watched().running_state.clone().map_err(Error::internal)?;
+            if may_stand && !voter.is_leader() && voter.raft.voter_ids().eq([node.id]) {
+                voter.raft.trigger().elect(false).await.map_err(Error::internal)?;
+            }
+
+            let called = self.called.borrow().map_or(started, |(_, when)| when);
+            let listed = node.follower.latest();
+            if !listed.voters().is_empty() && !listed.voters().contains(&node.id) && called.elapsed() > RETIRE_AFTER {
+                return Ok(());
+            }
+            if !voter.is_leader() && called.max(learned).elapsed() > RELEARN_AFTER {
+                if let Some(floor) = self.learn_floor(node, network).await? {
+                    voter.floor.lock().last_log = floor.last_log;
+                }
+                learned = Instant::now();
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Asks every voter that it knows of, and every further one that their answers name.
+    async fn learn_floor(&self, node: &Node, network: &Network) -> Result<Option<Floor>> {
+        let own = self.testify().await?;
+        let mut others = BTreeMap::new();
+        let mut asked = BTreeSet::from([node.id]);
+        let caller = self.called.borrow().map(|(caller, _)| caller);
+        loop {
+            let named = latest_voters(&own, &others).voter_ids().chain(node.directory.voters()).chain(caller);
+            let ask = |voter| async move { (voter, timeout(TESTIMONY_TIMEOUT, network.peer(voter).call(Message::Testify)).await) };
+            let mut answers: FuturesUnordered<_> = named.filter(|&voter| asked.insert(voter)).map(ask).collect();
+            if answers.is_empty() {
+                return Ok(Floor::learn(node.id, &own, &others));
+            }
+            while let Some((voter, answer)) = answers.next().await {
+                if let Ok(Ok(testimony)) = answer {
+                    others.insert(voter, testimony);
+                }
+            }
+        }
+    }
+
+    async fn testify(&self) -> Result<Testimony> {
+        let disk = self.disk.lock().clone();
+        match disk {
+            Some(disk) => Ok(blocking(move || Testimony::read(&disk)).await?),
+            None if self.dir.join(FILE).exists() => Err(not_ready()),
+            None => Ok(Testimony::default()),
+        }
+    }
+
+    /// Answers another voter's messages, one after the other.
+    pub async fn serve(&self, from: NodeId, mut channel: Channel) -> Result<()> {
+        loop {
+            let message = receive(&mut channel).await?;
+            let answer = self.answer(from, message, &mut channel).await;
+            channel.send(answer.unwrap_or_else(|error| model::encode(&Err::<(), _>(error)))).await?;
+        }
+    }
+
+    async fn answer(&self, from: NodeId, message: Message, channel: &mut Channel) -> Result<Bytes> {
+        match message {
+            Message::Testify => sent(self.testify().await),
+            Message::Append(request) => sent(self.called_by(from).await?.raft.append_entries(request).await),
+            Message::Image(vote, meta) => {
+                let snapshot = receive_image(channel, &self.dir).await?;
+                sent(self.called_by(from).await?.raft.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot }).await)
+            }
+            Message::PreVote(request) => sent(self.willing(from, &request)?.raft.pre_vote(request).await),
+            Message::Vote(request) => sent(self.willing(from, &request)?.raft.vote(request).await),
+            Message::TransferLeader(request) => sent(self.voter().ok_or_else(not_ready)?.raft.handle_transfer_leader(request).await),
+        }
+    }
+
+    async fn called_by(&self, leader: NodeId) -> Result<Arc<Voter>> {
+        self.called.send_replace(Some((leader, Instant::now())));
+        let mut voter = self.voter.subscribe();
+        let _ = timeout(PAUSE, voter.wait_for(Option::is_some)).await;
+        self.voter().ok_or_else(not_ready)
+    }
+
+    fn willing(&self, candidate: NodeId, request: &openraft::raft::VoteRequest<super::Types>) -> Result<Arc<Voter>> {
+        let Some(voter) = self.voter() else {
+            // With a disk from before its promotion, the node learns only from a candidate that it is needed.
+            self.called.send_replace(Some((candidate, Instant::now())));
+            return Err(not_ready());
+        };
+        let allowed = voter.floor.lock().allows(&request.vote, request.last_log_id);
+        if allowed { Ok(voter) } else { Err(Error::new(SqlState::NODE_UNAVAILABLE, "the candidate is behind this voter's floor")) }
+    }
+}
+
+/// A voter follows the feed like any node, from itself.
+async fn pass_on_versions(node: &Node, voter: &Voter) {
+    let mut applied = voter.machine.applied();
+    while applied.changed().await.is_ok() {
+        node.follower.announce(applied.borrow_and_update().version);
+    }
+}
+
+fn sent<T: Serialize>(answer: Result<T, impl std::fmt::Display>) -> Result<Bytes> {
+    Ok(model::encode(&answer.map_err(Error::internal)))
+}
+
+fn not_ready() -> Error {
+    Error::new(SqlState::NODE_UNAVAILABLE, "this voter has not started yet")
+}
