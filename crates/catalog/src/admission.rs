@@ -1,12 +1,12 @@
 //! How a node gets into the cluster, the first time and after every restart, over `Service::Join`.
 
-use std::{convert::Infallible, net::SocketAddr, path::Path, time::Duration};
+use std::{net::SocketAddr, path::Path, time::Duration};
 
 use futures::future::join_all;
 use model::{Error, NodeId, Result, SqlState, Version};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
-use transport::{Channel, Service, Transport};
+use transport::{Service, Transport};
 
 use crate::{
     Start,
@@ -28,7 +28,7 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 const FOUNDER: NodeId = NodeId(1);
 
 #[derive(Serialize, Deserialize)]
-enum Knock {
+pub enum Knock {
     /// From a node with an empty directory. Any member passes it on to the leader.
     Join { token: u128, profile: Profile },
     /// From a member that has started again, and may have moved.
@@ -36,7 +36,7 @@ enum Knock {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Welcome {
+pub struct Welcome {
     badge: Badge,
     voters: Vec<(NodeId, SocketAddr)>,
 }
@@ -84,10 +84,7 @@ pub async fn identify(dir: &Path, transport: &Transport, start: &Start, profile:
 }
 
 async fn knock(transport: &Transport, address: SocketAddr, knock: &Knock) -> Result<Welcome> {
-    let mut channel = transport.open_address(address, Service::Join);
-    channel.send(model::encode(knock)).await?;
-    let answer = channel.recv().await?.ok_or_else(|| Error::new(SqlState::NODE_UNAVAILABLE, "it is not ready"))?;
-    model::decode(&answer)?
+    transport.call_address(address, Service::Join, knock).await
 }
 
 impl Node {
@@ -106,15 +103,17 @@ impl Node {
                 sleep(pause).await;
                 pause = LONGEST_PAUSE.min(pause * 2);
                 let voters = self.directory.voter_addresses(false).into_iter().map(|(_, address)| address);
+                let voters: Vec<_> = voters.filter(|address| !seeds.contains(address)).collect();
                 // A voter's old address may have gone to a stranger, which is no fault of this node's.
-                let strangers = self.greet(voters.filter(|address| !seeds.contains(address))).await.err();
-                strangers.inspect(|error| tracing::debug!("{error}"));
-                self.greet(seeds.iter().copied()).await?;
+                let _ = self.greet(&voters).await;
+                if let Err(refusal) = self.greet(seeds).await {
+                    return refusal;
+                }
             }
         };
         tokio::select! {
             version = report => version,
-            refused = keep_greeting => refused.map(|never: Infallible| match never {}),
+            refusal = keep_greeting => Err(refusal),
         }
     }
 
@@ -128,11 +127,12 @@ impl Node {
     }
 
     /// Tells them where this node is now, and learns where the voters are. Fails only if one is of another cluster.
-    pub async fn greet(&self, addresses: impl Iterator<Item = SocketAddr>) -> Result<()> {
+    pub async fn greet(&self, addresses: &[SocketAddr]) -> Result<()> {
         let greeting = Knock::Greet { badge: Badge { cluster: self.cluster, node: self.id }, address: self.profile.address };
-        let others = addresses.filter(|&address| address != self.profile.address);
+        let others = addresses.iter().filter(|&&address| address != self.profile.address);
+        let greetings: Vec<_> = others.map(|&address| timeout(GREETING_TIMEOUT, knock(&self.transport, address, &greeting))).collect();
         let mut result = Ok(());
-        for answer in join_all(others.map(|address| timeout(GREETING_TIMEOUT, knock(&self.transport, address, &greeting)))).await {
+        for answer in join_all(greetings).await {
             match answer {
                 Ok(Ok(welcome)) => self.directory.hear_of_voters(&welcome.voters),
                 Ok(Err(error)) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => result = Err(error),
@@ -142,13 +142,7 @@ impl Node {
         result
     }
 
-    pub async fn answer_knock(&self, mut channel: Channel) -> Result<()> {
-        let Some(knock) = channel.recv().await? else { return Ok(()) };
-        let welcome = self.welcome(model::decode(&knock)?).await;
-        channel.send(model::encode(&welcome)).await
-    }
-
-    async fn welcome(&self, knock: Knock) -> Result<Welcome> {
+    pub async fn welcome(&self, knock: Knock) -> Result<Welcome> {
         let node = match knock {
             // A founder must be the first to get an id, so nobody is let in before this node is in.
             Knock::Join { .. } if self.follower.latest().member(self.id).is_none() => {

@@ -177,3 +177,12 @@ impl Catalog {
         self.node.client.ask(Request::Propose(command)).await
     }
 }
+
+#[cfg(test)]
+impl Catalog {
+    /// Whether this node's own voter, and not just its replica, has the version.
+    pub(crate) async fn own_state_reaches(&self, version: Version) -> bool {
+        let Some(voter) = self.node.seat.voter() else { return false };
+        voter.reach(version).await.is_some()
+    }
+}

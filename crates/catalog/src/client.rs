@@ -4,7 +4,7 @@ use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
-use transport::{Service, Transport};
+use transport::Transport;
 
 use crate::{
     directory::Directory,
@@ -60,7 +60,7 @@ impl Client {
                     continue;
                 }
                 tried.push(voter);
-                let result = match timeout(ATTEMPT_TIMEOUT, self.transport.call(voter, Service::Catalog, &request)).await {
+                let result = match timeout(ATTEMPT_TIMEOUT, self.transport.call(voter, request.service(), &request)).await {
                     Ok(Ok(Answer::Done(bytes))) => model::decode(&bytes),
                     Ok(Ok(Answer::Refused(error))) => Err(error),
                     Ok(Ok(Answer::AskAnother { leader })) => {

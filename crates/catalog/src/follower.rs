@@ -29,10 +29,12 @@ impl Follower {
     pub async fn run(&self, client: &Client, directory: &Directory) -> Infallible {
         let mut heard_of = self.heard_of.subscribe();
         loop {
+            let through = *heard_of.borrow_and_update();
+            if through <= self.version() {
+                let _ = heard_of.changed().await;
+                continue;
+            }
             let position = self.replica.lock().position();
-            let Ok(through) = heard_of.wait_for(|version| *version > position.version).await.map(|version| *version) else {
-                unreachable!("the sender is ours")
-            };
             match client.ask::<Update>(Request::Pull { position, through }).await {
                 Ok(update) => {
                     self.replica.lock().apply(update);

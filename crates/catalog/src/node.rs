@@ -70,7 +70,7 @@ impl Node {
         });
         node.serve();
         // This comes first, so that a voter whose disk is older than the present voters hears of them in time.
-        node.greet(start.seeds().iter().copied()).await?;
+        node.greet(start.seeds()).await?;
 
         let (this, founding) = (node.clone(), identity.founding);
         tokio::spawn(async move {
@@ -98,19 +98,20 @@ impl Node {
 
     /// The handlers hold the node weakly, since the node holds the transport that holds them.
     fn serve(self: &Arc<Self>) {
+        for service in [Service::Catalog, Service::Heartbeat] {
         let node = Arc::downgrade(self);
-        self.transport.serve_calls(Service::Catalog, move |from, request| {
+        self.transport.serve_calls(service, move |from, request| {
             while_open(node.clone(), async move |node| Ok(node.answer(from, request).await))
         });
+        }
         let node = Arc::downgrade(self);
         self.transport.serve(Service::Raft, move |from, channel| {
             let served = while_open(node.clone(), async move |node| node.seat.serve(from, channel).await);
             async { drop(served.await) }
         });
         let node = Arc::downgrade(self);
-        self.transport.serve(Service::Join, move |_, channel| {
-            let served = while_open(node.clone(), async move |node| node.answer_knock(channel).await);
-            async { drop(served.await) }
+        self.transport.serve_calls(Service::Join, move |_, knock| {
+            while_open(node.clone(), async move |node| node.welcome(knock).await)
         });
     }
 
@@ -134,7 +135,8 @@ impl Node {
 
     /// Whether the other node answered.
     pub async fn compare_with(&self, other: NodeId) -> bool {
-        let answer = self.transport.call(other, Service::Catalog, &Request::Compare(self.follower.version())).await;
+        let request = Request::Compare(self.follower.version());
+        let answer = self.transport.call(other, request.service(), &request).await;
         let Ok(Answer::Done(version)) = answer else { return false };
         model::decode(&version).map(|version| self.follower.announce(version)).is_ok()
     }
@@ -159,11 +161,11 @@ impl Node {
             let snapshot = self.follower.latest();
             let (before, after) = snapshot.members().split_at(snapshot.members().partition_point(|member| member.id < self.id));
             let others = after.iter().chain(before).filter(|member| member.id != self.id && member.state != MemberState::Superseded);
-            let mut ring = others.map(|member| member.id).peekable();
+            let ring: Vec<_> = others.map(|member| member.id).collect();
             let mut silent = Vec::new();
             // A lost machine takes a whole stretch of the ring with it, so each round tries as many again.
-            while ring.peek().is_some() {
-                let stretch: Vec<_> = ring.by_ref().take(silent.len() + 1).collect();
+            while silent.len() < ring.len() {
+                let stretch = &ring[silent.len()..ring.len().min(2 * silent.len() + 1)];
                 let answers = join_all(stretch.iter().map(|&other| self.compare_with(other))).await;
                 silent.extend(stretch.iter().zip(&answers).filter(|(_, answered)| !**answered).map(|(other, _)| *other));
                 if answers.contains(&true) {

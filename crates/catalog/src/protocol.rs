@@ -1,8 +1,9 @@
-//! What nodes ask of the catalog over `Service::Catalog`.
+//! What nodes ask of the catalog.
 
 use bytes::Bytes;
 use model::{Error, NodeId, Result, TableId, Version};
 use serde::{Deserialize, Serialize};
+use transport::Service;
 
 use crate::{
     IntentId,
@@ -50,6 +51,16 @@ pub struct Writes {
     pub version: Version,
     pub horizon: Version,
     pub intents: Intents,
+}
+
+impl Request {
+    /// What is small and urgent takes the connection on which no data is ever queued.
+    pub fn service(&self) -> Service {
+        match self {
+            Self::Pin | Self::Renew { .. } | Self::Suspect(_) | Self::Compare(_) => Service::Heartbeat,
+            Self::Propose(_) | Self::Writes | Self::Pull { .. } | Self::Segments { .. } => Service::Catalog,
+        }
+    }
 }
 
 impl Answer {

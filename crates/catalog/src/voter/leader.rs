@@ -14,6 +14,9 @@ use crate::{Member, MemberState, Snapshot, Step, node::Node, state::Command};
 
 const TICK: Duration = Duration::from_secs(1);
 
+/// A leader that no majority has answered for this long takes itself for cut off.
+const MAJORITY_LOST_AFTER: Duration = Duration::from_secs(5);
+
 /// Raising the horizon is a write to the log, so it waits until this many ticks have passed since the last time.
 const COLLECT_EVERY_TICKS: usize = 10;
 
@@ -97,8 +100,8 @@ impl Voter {
             let applied = self.machine.applied().borrow().clone();
             let lapsed = self.office.lock().leases.tick(applied.version, &applied.intents.open);
             // Without a majority nobody can renew, so the leases start over.
-            let heard = self.raft.data_metrics().borrow_watched().millis_since_quorum_ack;
-            if self.raft.voter_ids().count() > 1 && heard.is_none_or(|millis| millis > 5000) {
+            let heard = self.raft.data_metrics().borrow_watched().last_quorum_acked;
+            if self.raft.voter_ids().count() > 1 && heard.is_none_or(|heard| openraft::Instant::elapsed(&*heard) > MAJORITY_LOST_AFTER) {
                 self.office.lock().leases = Leases::default();
             } else if !lapsed.intents.is_empty() {
                 self.propose(Command::Abort(lapsed.intents)).await;
@@ -167,7 +170,10 @@ impl Voter {
                 if let Ok(Err(error)) = timeout(APPOINT_TIMEOUT, self.appoint_voters(&snapshot)).await {
                     tracing::debug!("the voters could not be changed just now: {error}");
                 }
-                self.remove_superseded(&snapshot).await;
+                let removals = removals(&snapshot);
+                if !removals.is_empty() {
+                    self.propose(Command::Move(removals)).await;
+                }
             }
             let _ = timeout(TICK, changes.changed()).await;
         }
@@ -177,13 +183,12 @@ impl Voter {
         let membership = self.raft.server_metrics().borrow_watched().membership_config.membership().clone();
         let current: BTreeSet<_> = membership.voter_ids().collect();
         let wanted = self.wanted_voters(snapshot, &current);
-        let change = async |change| self.raft.change_membership(change, false).await.map(drop).map_err(Error::internal);
         if let [_, goal] = &membership.get_joint_config()[..] {
-            return change(ChangeMembers::ReplaceAllVoters(goal.clone())).await;
+            return self.change(ChangeMembers::ReplaceAllVoters(goal.clone())).await;
         }
-        let needless: BTreeSet<_> = membership.learner_ids().filter(|learner| !wanted.contains(learner)).collect();
+        let needless: BTreeSet<_> = membership.non_write_voter_ids().filter(|learner| !wanted.contains(learner)).collect();
         if !needless.is_empty() {
-            change(ChangeMembers::RemoveNodes(needless)).await?;
+            self.change(ChangeMembers::RemoveNodes(needless)).await?;
         }
         if wanted.is_empty() || wanted == current {
             return Ok(());
@@ -191,7 +196,7 @@ impl Voter {
         let new = wanted.iter().filter(|&node| membership.get_node(node).is_none());
         let new: BTreeMap<_, _> = new.map(|&node| (node, EmptyNode::default())).collect();
         if !new.is_empty() {
-            change(ChangeMembers::AddNodes(new)).await?;
+            self.change(ChangeMembers::AddNodes(new)).await?;
         }
         // A node gets its vote only once it has caught up, and so has shown that it is there.
         let goal = self.raft.data_metrics().borrow_watched().last_log;
@@ -200,7 +205,11 @@ impl Voter {
             wanted.difference(&current).all(has_goal)
         };
         self.raft.wait(Some(TICK)).metrics(caught_up, "new voters catch up").await.map_err(Error::internal)?;
-        change(ChangeMembers::ReplaceAllVoters(wanted)).await
+        self.change(ChangeMembers::ReplaceAllVoters(wanted)).await
+    }
+
+    async fn change(&self, change: ChangeMembers<NodeId, EmptyNode>) -> Result<()> {
+        self.raft.change_membership(change, false).await.map(drop).map_err(Error::internal)
     }
 
     fn wanted_voters(&self, snapshot: &Snapshot, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
@@ -218,20 +227,20 @@ impl Voter {
         wanted
     }
 
-    async fn remove_superseded(&self, snapshot: &Snapshot) {
-        for member in snapshot.members().iter().filter(|member| member.state == MemberState::Superseded) {
-            let shards = snapshot.shard_map().shards.iter();
-            let mut copies = shards.flat_map(|shard| shard.copies.iter().chain(snapshot.incoming(shard.id)));
-            if !snapshot.voters().contains(&member.id) && copies.all(|copy| copy.node != member.id) {
-                self.propose(Command::Move(vec![Step::Remove(member.id)])).await;
-            }
-        }
-    }
-
     /// For upkeep, which is simply tried again on a later tick if it fails.
     async fn propose(&self, command: Command) {
         if let Err(error) = self.raft.client_write(command).await {
             tracing::debug!("the catalog's upkeep must wait: {error}");
         }
     }
+}
+
+/// A superseded member is forgotten once nothing names it.
+fn removals(snapshot: &Snapshot) -> Vec<Step> {
+    let has_copies = |node| {
+        let shards = snapshot.shard_map().shards.iter();
+        shards.flat_map(|shard| shard.copies.iter().chain(snapshot.incoming(shard.id))).any(|copy| copy.node == node)
+    };
+    let superseded = snapshot.members().iter().filter(|member| member.state == MemberState::Superseded).map(|member| member.id);
+    superseded.filter(|node| !snapshot.voters().contains(node) && !has_copies(*node)).map(Step::Remove).collect()
 }

@@ -5,7 +5,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use model::Version;
 use openraft::{
     EntryPayload, RaftSnapshotBuilder,
-    alias::SnapshotOf,
+    type_config::alias::SnapshotOf,
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::RwLock;

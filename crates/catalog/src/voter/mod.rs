@@ -12,7 +12,7 @@ mod seat;
 use std::{sync::Arc, time::Duration};
 
 use model::{NodeId, Version};
-use openraft::{EmptyNode, ReadPolicy, SnapshotPolicy, alias};
+use openraft::{EmptyNode, ReadPolicy, SnapshotPolicy, type_config::alias};
 use parking_lot::Mutex;
 pub use seat::Seat;
 
@@ -121,7 +121,7 @@ impl Voter {
         })
     }
 
-    async fn reach(&self, version: Version) -> Option<()> {
+    pub async fn reach(&self, version: Version) -> Option<()> {
         let mut applied = self.machine.applied();
         tokio::time::timeout(CATCH_UP_TIMEOUT, applied.wait_for(|applied| applied.version >= version)).await.ok()?.ok().map(drop)
     }

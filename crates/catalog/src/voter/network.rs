@@ -9,11 +9,11 @@ use std::{
 use model::{Error, NodeId, Result};
 use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
-    alias::SnapshotOf,
+    type_config::alias::SnapshotOf,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::RPCOption,
     raft::{
-        AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+        AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use transport::{Channel, Service, Transport};
 
 use super::{
-    Progress, Types, Vote,
+    LogId, Progress, Types, Vote,
     disk::blocking,
     floor::Floor,
     machine::{Image, Piece},
@@ -42,6 +42,24 @@ pub enum Message {
     Image(Vote, Progress),
     /// Asks for the `Testimony`, which a voter gives even before its Raft has started.
     Testify,
+}
+
+/// `AppendResult`, which has no form for the wire of its own.
+#[derive(Serialize, Deserialize)]
+pub enum Appended {
+    Through(Option<LogId>),
+    Conflict(LogId),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(last) => Self::Through(last),
+            Err(AppendError::Conflict { log_id, .. }) => Self::Conflict(log_id),
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -108,7 +126,11 @@ impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = Image;
 
     async fn append_entries(&mut self, request: AppendEntriesRequest<Types>, _: RPCOption) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self.call(Message::Append(request)).await.map_err(unreachable)?)
+        Ok(match self.call(Message::Append(request)).await.map_err(unreachable)? {
+            Appended::Through(last) => Ok(last),
+            Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        })
     }
 
     async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {

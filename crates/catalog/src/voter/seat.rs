@@ -24,7 +24,7 @@ use super::{
     floor::{Floor, Testimony, latest_voters},
     log::Log,
     machine::Machine,
-    network::{Message, Network, receive, receive_image},
+    network::{Appended, Message, Network, receive, receive_image},
     raft_config,
 };
 use crate::{Snapshot, node::Node};
@@ -70,8 +70,9 @@ impl Seat {
     pub async fn run(&self, node: &Node, founding: bool) -> Infallible {
         let mut wanted = founding || self.dir.join(FILE).exists();
         loop {
-            if !wanted {
-                let _ = self.called.subscribe().wait_for(Option::is_some).await;
+            let mut called = self.called.subscribe();
+            while !wanted && called.borrow_and_update().is_none() {
+                let _ = called.changed().await;
             }
             let result = self.sit(node, founding).await;
             self.leave().await;
@@ -164,9 +165,10 @@ impl Seat {
         let mut asked = BTreeSet::from([node.id]);
         let caller = self.called.borrow().map(|(caller, _)| caller);
         loop {
-            let named = latest_voters(&own, &others).voter_ids().chain(node.directory.voters()).chain(caller);
+            let named: BTreeSet<_> = latest_voters(&own, &others).voter_ids().chain(node.directory.voters()).chain(caller).collect();
             let ask = |voter| async move { (voter, timeout(TESTIMONY_TIMEOUT, network.peer(voter).call(Message::Testify)).await) };
-            let mut answers: FuturesUnordered<_> = named.filter(|&voter| asked.insert(voter)).map(ask).collect();
+            let mut answers: FuturesUnordered<_> = named.difference(&asked).copied().map(ask).collect();
+asked.extend(named);
             if answers.is_empty() {
                 return Ok(Floor::learn(node.id, &own, &others));
             }
@@ -199,7 +201,7 @@ impl Seat {
     async fn answer(&self, from: NodeId, message: Message, channel: &mut Channel) -> Result<Bytes> {
         match message {
             Message::Testify => sent(self.testify().await),
-            Message::Append(request) => sent(self.called_by(from).await?.raft.append_entries(request).await),
+            Message::Append(request) => sent(self.called_by(from).await?.raft.append_entries(request).await.map(Appended::from)),
             Message::Image(vote, meta) => {
                 let snapshot = receive_image(channel, &self.dir).await?;
                 sent(self.called_by(from).await?.raft.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot }).await)
@@ -213,7 +215,9 @@ impl Seat {
     async fn called_by(&self, leader: NodeId) -> Result<Arc<Voter>> {
         self.called.send_replace(Some((leader, Instant::now())));
         let mut voter = self.voter.subscribe();
-        let _ = timeout(PAUSE, voter.wait_for(Option::is_some)).await;
+        if voter.borrow_and_update().is_none() {
+            let _ = timeout(PAUSE, voter.changed()).await;
+        }
         self.voter().ok_or_else(not_ready)
     }
 

@@ -1,0 +1,172 @@
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use model::{Distribution, NodeId, Result, Shard, Table, TableId, Version};
+use tempfile::TempDir;
+use transport::Transport;
+
+use crate::{Catalog, Change, Config, IntentId, Segment, SegmentId, Start};
+
+/// Only a test that has failed waits this long.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
+
+/// Nodes go by their position, which stays when they are stopped, wiped or moved.
+pub struct Cluster {
+    dir: TempDir,
+    addresses: Vec<SocketAddr>,
+    transports: Vec<Option<Transport>>,
+    catalogs: Vec<Option<Catalog>>,
+}
+
+impl Cluster {
+    pub async fn start(count: usize) -> Self {
+        let mut cluster = Self {
+            dir: TempDir::new().unwrap(),
+            addresses: (0..count).map(|_| unused_address()).collect(),
+            transports: vec![None; count],
+            catalogs: vec![None; count],
+        };
+        cluster.restart(&(0..count).collect::<Vec<_>>()).await;
+        cluster
+    }
+
+    /// Starts them side by side: the first node with `Init` if it has its directory or all start, the others with `Join`.
+    pub async fn restart(&mut self, nodes: &[usize]) {
+        let opening: Vec<_> = nodes.iter().map(|&node| self.begin_opening(node, nodes.len() == self.addresses.len())).collect();
+        for (&node, catalog) in nodes.iter().zip(patiently(join_all(opening)).await) {
+            self.catalogs[node] = Some(catalog.unwrap().unwrap());
+        }
+    }
+
+    pub fn begin_opening(&mut self, node: usize, all_start: bool) -> tokio::task::JoinHandle<Result<Catalog>> {
+        let start = match (all_start, node) {
+            (true, 0) => Start::Init,
+            (true, _) => Start::Join(vec![self.address(0)]),
+            (false, _) => Start::Join(self.addresses.clone()),
+        };
+        tokio::spawn(Catalog::open(self.config(node, start)))
+    }
+
+    pub async fn open(&mut self, node: usize, start: Start) -> Result<Catalog> {
+        patiently(Catalog::open(self.config(node, start))).await
+    }
+
+    fn config(&mut self, node: usize, start: Start) -> Config {
+        let address = self.address(node);
+        let transport = self.transports[node].insert(Transport::bind(address).unwrap()).clone();
+        Config { dir: self.dir(node), transport, start, name: format!("n{node}"), address, sql_address: address, domain: "here".into() }
+    }
+
+    pub async fn stop(&mut self, node: usize) {
+        if let Some(catalog) = self.catalogs[node].take() {
+            catalog.close().await;
+        }
+        self.transports[node].take().unwrap().close();
+        let file = self.dir(node).join("voter.redb");
+        let is_released = || !file.exists() || redb::Database::open(&file).is_ok();
+        eventually(async || std::net::TcpListener::bind(self.address(node)).is_ok() && is_released()).await;
+    }
+
+    pub fn move_elsewhere(&mut self, node: usize) {
+        self.addresses[node] = unused_address();
+    }
+
+    pub fn dir(&self, node: usize) -> PathBuf {
+        self.dir.path().join(node.to_string())
+    }
+
+    pub fn copy_disk(&self, node: usize) -> Vec<(PathBuf, Vec<u8>)> {
+        let files = fs::read_dir(self.dir(node)).unwrap().map(|file| file.unwrap().path());
+        files.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+
+    pub fn restore_disk(&self, node: usize, files: &[(PathBuf, Vec<u8>)]) {
+        fs::remove_dir_all(self.dir(node)).unwrap();
+        fs::create_dir(self.dir(node)).unwrap();
+        files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    }
+
+    pub fn node(&self, node: usize) -> &Catalog {
+        self.catalogs[node].as_ref().unwrap()
+    }
+
+    pub fn adopt(&mut self, node: usize, catalog: Catalog) {
+        self.catalogs[node] = Some(catalog);
+    }
+
+    pub fn address(&self, node: usize) -> SocketAddr {
+        self.addresses[node]
+    }
+
+    pub async fn leader(&self) -> usize {
+        let find = || self.catalogs.iter().position(|catalog| catalog.as_ref().is_some_and(Catalog::is_leader));
+        eventually(async || find().is_some()).await;
+        find().unwrap()
+    }
+
+    /// A node that does not vote.
+    pub fn follower(&self) -> usize {
+        let snapshot = self.node(0).latest();
+        (0..self.catalogs.len()).find(|&node| !snapshot.voters().contains(&self.node(node).me())).unwrap()
+    }
+
+    pub async fn create_table(&self, node: usize, name: &str) -> Table {
+        let catalog = self.node(node);
+        let table = table(catalog.reserve_table_id().await.unwrap(), name);
+        catalog.commit(&catalog.begin_write().await.unwrap(), vec![Change::CreateTable(table.clone())]).await.unwrap();
+        table
+    }
+
+    /// Adds a segment of one row to every shard.
+    pub async fn load(&self, node: usize, table: &Table) -> Result<Version> {
+        let catalog = self.node(node);
+        let (intent, pin) = (catalog.begin_write().await?, catalog.pin().await?);
+        let segments = pin.snapshot().shard_map().shards.iter().map(|shard| segment(intent.id(), table.id, shard));
+        catalog.commit(&intent, vec![Change::AddSegments(segments.collect())]).await
+    }
+
+    /// The table's rows by its manifests, which must agree with its row count.
+    pub async fn count(&self, node: usize, table: &Table) -> Result<usize> {
+        let pin = self.node(node).pin().await?;
+        let mut rows = 0;
+        for shard in &pin.snapshot().shard_map().shards {
+            rows += self.node(node).segments(pin.snapshot(), table.id, shard.id).await?.len();
+        }
+        assert_eq!(rows as u64, pin.snapshot().rows(table.id));
+        Ok(rows)
+    }
+}
+
+/// All of 127/8 is loopback, so tests that run side by side never meet, even while a node's port lies unused.
+fn unused_address() -> SocketAddr {
+    let [a, b, c]: [u8; 3] = rand::random();
+    (Ipv4Addr::new(127, a.max(1), b, c.clamp(1, 254)), 29_001).into()
+}
+
+pub fn table(id: TableId, name: &str) -> Table {
+    Table { id, name: name.into(), columns: Vec::new(), distribution: Distribution::Hashed(Vec::new()) }
+}
+
+pub fn segment(intent: IntentId, table: TableId, shard: &Shard) -> Segment {
+    let id = SegmentId { intent, writer: NodeId(1), number: shard.id.0.into() };
+    Segment { id, table, shard: shard.id, rows: 1, bytes: 100, checksum: 0, holders: shard.copies.clone(), summary: Bytes::new() }
+}
+
+pub async fn patiently<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(GIVE_UP_AFTER, work).await.expect("it never happened")
+}
+
+pub async fn eventually(mut condition: impl AsyncFnMut() -> bool) {
+    patiently(async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+}

@@ -1,0 +1,170 @@
+use std::time::Duration;
+
+use model::SqlState;
+
+use super::cluster::{Cluster, eventually, patiently};
+use crate::{MemberState, state::Command};
+
+#[tokio::test]
+async fn the_whole_cluster_restarts_at_new_addresses() {
+    let mut cluster = Cluster::start(7).await;
+    let table = cluster.create_table(0, "orders").await;
+    cluster.load(3, &table).await.unwrap();
+    let ids: Vec<_> = (0..7).map(|node| cluster.node(node).me()).collect();
+    for node in 0..7 {
+        cluster.stop(node).await;
+        cluster.move_elsewhere(node);
+    }
+    cluster.restart(&[0, 1, 2, 3, 4, 5, 6]).await;
+    cluster.load(6, &table).await.unwrap();
+    for (node, id) in ids.into_iter().enumerate() {
+        assert_eq!(cluster.node(node).me(), id);
+        assert_eq!(cluster.count(node, &table).await.unwrap(), 56);
+        assert_eq!(cluster.node(0).pin().await.unwrap().snapshot().member(id).unwrap().address, cluster.address(node));
+    }
+}
+
+#[tokio::test]
+async fn losing_the_leader_under_load_loses_and_doubles_nothing() {
+    let mut cluster = Cluster::start(6).await;
+    let table = cluster.create_table(0, "orders").await;
+    let writer = cluster.node(cluster.follower()).clone();
+    let (id, stop) = (table.id, tokio_util::sync::CancellationToken::new());
+    let stopped = stop.clone();
+    let writing = tokio::spawn(async move {
+        let mut acknowledged = 0;
+        while !stopped.is_cancelled() {
+            let intent = writer.begin_write().await.unwrap();
+            let segment = super::segment(intent.id(), id, &writer.latest().shard_map().shards[0]);
+            writer.commit(&intent, vec![crate::Change::AddSegments(vec![segment])]).await.unwrap();
+            acknowledged += 1;
+        }
+        acknowledged
+    });
+    for _ in 0..3 {
+        let leader = cluster.leader().await;
+        let before = cluster.node(leader).latest().rows(id);
+        eventually(async || cluster.node(leader).latest().rows(id) > before + 20).await;
+        cluster.stop(leader).await;
+        cluster.leader().await;
+        cluster.restart(&[leader]).await;
+    }
+    stop.cancel();
+    let acknowledged = writing.await.unwrap();
+    for node in 0..6 {
+        assert_eq!(cluster.count(node, &table).await.unwrap(), acknowledged);
+    }
+}
+
+#[tokio::test]
+async fn a_leader_without_its_majority_serves_no_snapshot_and_acknowledges_no_write() {
+    let mut cluster = Cluster::start(3).await;
+    let leader = cluster.leader().await;
+    let intent = cluster.node(leader).begin_write().await.unwrap();
+    cluster.stop((leader + 1) % 3).await;
+    cluster.stop((leader + 2) % 3).await;
+    let (pin, commit) = tokio::join!(cluster.node(leader).pin(), cluster.node(leader).commit(&intent, Vec::new()));
+    assert_eq!(pin.unwrap_err().state, SqlState::NODE_UNAVAILABLE);
+    assert_eq!(commit.unwrap_err().state, SqlState::COMPLETION_UNKNOWN);
+    cluster.restart(&[(leader + 1) % 3, (leader + 2) % 3]).await;
+    cluster.node(leader).commit(&intent, Vec::new()).await.unwrap();
+}
+
+#[tokio::test]
+async fn nodes_that_missed_much_catch_up_from_the_state() {
+    let mut cluster = Cluster::start(6).await;
+    let table = cluster.create_table(0, "orders").await;
+    let (leader, follower) = (cluster.leader().await, cluster.follower());
+    let voter = (0..6).find(|node| ![leader, follower].contains(node)).unwrap();
+    cluster.stop(voter).await;
+    cluster.stop(follower).await;
+    for _ in 0..100 {
+        let version = cluster.load(leader, &table).await.unwrap();
+        cluster.node(leader).propose(Command::Collect(version)).await.unwrap();
+    }
+    cluster.restart(&[voter, follower]).await;
+    assert_eq!(cluster.count(follower, &table).await.unwrap(), 2400);
+    let version = cluster.node(leader).latest().version();
+    eventually(async || cluster.node(voter).own_state_reaches(version).await).await;
+    assert_eq!(cluster.count(voter, &table).await.unwrap(), 2400);
+}
+
+#[tokio::test]
+async fn a_wiped_voter_comes_back_as_a_new_node() {
+    let mut cluster = Cluster::start(3).await;
+    let table = cluster.create_table(0, "orders").await;
+    cluster.load(0, &table).await.unwrap();
+    let old = cluster.node(0).me();
+    cluster.stop(0).await;
+    cluster.restore_disk(0, &[]);
+    cluster.restart(&[0]).await;
+    let new = cluster.node(0).me();
+    assert_ne!(new, old);
+    let pin = cluster.node(0).pin().await.unwrap();
+    assert_eq!(pin.snapshot().member(old).unwrap().state, MemberState::Superseded);
+    assert!(pin.down().contains(&old));
+    eventually(async || cluster.node(0).latest().voters().contains(&new) && !cluster.node(0).latest().voters().contains(&old)).await;
+    cluster.stop(1).await;
+    assert_eq!(cluster.count(0, &table).await.unwrap(), 12);
+}
+
+/// Only the leader and one other voter have a write. That voter forgets it, and meets the voter that never had it.
+#[tokio::test]
+async fn a_rolled_back_voter_and_a_lagging_one_elect_nobody() {
+    let mut cluster = Cluster::start(3).await;
+    let table = cluster.create_table(0, "orders").await;
+    let leader = cluster.leader().await;
+    let (forgetful, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.stop(forgetful).await;
+    let old_disk = cluster.copy_disk(forgetful);
+    cluster.restart(&[forgetful]).await;
+    cluster.stop(lagging).await;
+    cluster.load(leader, &table).await.unwrap();
+    cluster.stop(leader).await;
+    cluster.stop(forgetful).await;
+    cluster.restore_disk(forgetful, &old_disk);
+
+    let mut opening = Box::pin(futures::future::join_all([forgetful, lagging].map(|node| cluster.begin_opening(node, false))));
+    assert!(tokio::time::timeout(Duration::from_secs(10), &mut opening).await.is_err(), "they formed a majority");
+    cluster.restart(&[leader]).await;
+    for (node, catalog) in [forgetful, lagging].into_iter().zip(patiently(opening).await) {
+        cluster.adopt(node, catalog.unwrap().unwrap());
+        assert_eq!(cluster.count(node, &table).await.unwrap(), 12);
+    }
+}
+
+#[tokio::test]
+async fn a_rolled_back_leader_catches_up_under_its_successor() {
+    let mut cluster = Cluster::start(5).await;
+    let table = cluster.create_table(0, "orders").await;
+    let leader = cluster.leader().await;
+    cluster.stop(leader).await;
+    let old_disk = cluster.copy_disk(leader);
+    cluster.restart(&[leader]).await;
+    for loads in 1..=2 {
+        cluster.load(leader, &table).await.unwrap();
+        cluster.stop(leader).await;
+        cluster.restore_disk(leader, &old_disk);
+        cluster.restart(&[leader]).await;
+        assert_eq!(cluster.count(leader, &table).await.unwrap(), loads * 20);
+        let version = cluster.node(leader).latest().version();
+        eventually(async || cluster.node(leader).own_state_reaches(version).await).await;
+    }
+}
+
+#[tokio::test]
+async fn lost_nodes_are_listed_as_down_and_a_lost_voter_is_replaced() {
+    let mut cluster = Cluster::start(9).await;
+    let leader = cluster.leader().await;
+    let catalog = cluster.node(leader).clone();
+    let position = |id| (0..9).find(|&node| cluster.node(node).me().0 == id).unwrap();
+    let lost = [5, 6, 7].map(position);
+    let ids = lost.map(|node| cluster.node(node).me());
+    for node in lost {
+        cluster.stop(node).await;
+    }
+    eventually(async || catalog.pin().await.unwrap().down() == ids).await;
+    eventually(async || catalog.latest().voters().len() == 5 && ids.iter().all(|id| !catalog.latest().voters().contains(id))).await;
+    cluster.restart(&lost).await;
+    eventually(async || catalog.pin().await.unwrap().down().is_empty()).await;
+}
