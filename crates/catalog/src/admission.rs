@@ -42,7 +42,12 @@ pub struct Welcome {
 }
 
 /// The identity on the disk, or a new one: founded, or given by the cluster however long that takes.
-pub async fn identify(dir: &Path, transport: &Transport, start: &Start, profile: &Profile) -> Result<(Identity, Badge)> {
+pub async fn identify(
+    dir: &Path,
+    transport: &Transport,
+    start: &Start,
+    profile: &Profile,
+) -> Result<(Identity, Badge)> {
     let mut identity = match Identity::load(dir)? {
         Some(identity) => identity,
         None => {
@@ -61,7 +66,8 @@ pub async fn identify(dir: &Path, transport: &Transport, start: &Start, profile:
     }
     if start.seeds().is_empty() {
         let message = format!("{} belongs to a node that has yet to join a cluster", dir.display());
-        return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint("Give it an address to join, or empty it to found a cluster."));
+        return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+            .with_hint("Give it an address to join, or empty it to found a cluster."));
     }
     let join = Knock::Join { token: identity.token, profile: profile.clone() };
     let mut pause = FIRST_PAUSE;
@@ -120,7 +126,9 @@ impl Node {
     async fn insist(&self, command: Command) -> Result<u64> {
         loop {
             match self.client.ask(Request::Propose(command.clone())).await {
-                Err(error) if error.state == SqlState::NODE_UNAVAILABLE => tracing::warn!("waiting for a majority of the catalog's voters"),
+                Err(error) if error.state == SqlState::NODE_UNAVAILABLE => {
+                    tracing::warn!("waiting for a majority of the catalog's voters")
+                }
                 outcome => return outcome,
             }
         }
@@ -128,9 +136,11 @@ impl Node {
 
     /// Tells them where this node is now, and learns where the voters are. Fails only if one is of another cluster.
     pub async fn greet(&self, addresses: &[SocketAddr]) -> Result<()> {
-        let greeting = Knock::Greet { badge: Badge { cluster: self.cluster, node: self.id }, address: self.profile.address };
+        let greeting =
+            Knock::Greet { badge: Badge { cluster: self.cluster, node: self.id }, address: self.profile.address };
         let others = addresses.iter().filter(|&&address| address != self.profile.address);
-        let greetings: Vec<_> = others.map(|&address| timeout(GREETING_TIMEOUT, knock(&self.transport, address, &greeting))).collect();
+        let greetings: Vec<_> =
+            others.map(|&address| timeout(GREETING_TIMEOUT, knock(&self.transport, address, &greeting))).collect();
         let mut result = Ok(());
         for answer in join_all(greetings).await {
             match answer {
@@ -148,10 +158,14 @@ impl Node {
             Knock::Join { .. } if self.follower.latest().member(self.id).is_none() => {
                 return Err(Error::new(SqlState::NODE_UNAVAILABLE, "it is still starting"));
             }
-            Knock::Join { token, profile } => NodeId(self.client.ask(Request::Propose(Command::Join { token, profile })).await?),
+            Knock::Join { token, profile } => {
+                NodeId(self.client.ask(Request::Propose(Command::Join { token, profile })).await?)
+            }
             Knock::Greet { badge, .. } if badge.cluster != self.cluster => {
-                let message = format!("this directory belongs to another cluster than the node at {}", self.profile.address);
-                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint("Check the address to join, or use an empty directory."));
+                let message =
+                    format!("this directory belongs to another cluster than the node at {}", self.profile.address);
+                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+                    .with_hint("Check the address to join, or use an empty directory."));
             }
             Knock::Greet { badge, address } => {
                 self.directory.hear(badge.node, address);

@@ -79,7 +79,9 @@ impl Catalog {
     pub async fn pin(&self) -> Result<Pin> {
         let Pinned { version, mut down } = self.node.client.ask(Request::Pin).await?;
         let snapshot = self.at(version).await?;
-        down.extend(snapshot.members().iter().filter(|member| member.state == MemberState::Superseded).map(|member| member.id));
+        down.extend(
+            snapshot.members().iter().filter(|member| member.state == MemberState::Superseded).map(|member| member.id),
+        );
         down.sort_unstable();
         down.dedup();
         Ok(Pin::new(self.node.clone(), snapshot, down))
@@ -106,7 +108,8 @@ impl Catalog {
     pub async fn segments(&self, snapshot: &Snapshot, table: TableId, shard: ShardId) -> Result<Vec<Segment>> {
         let version = snapshot.version();
         let missing = |what: String| Error::internal(format!("version {version} has no {what}"));
-        let manifest = ManifestId::of(snapshot.table_by_id(table).ok_or_else(|| missing(format!("table {table}")))?, shard);
+        let manifest =
+            ManifestId::of(snapshot.table_by_id(table).ok_or_else(|| missing(format!("table {table}")))?, shard);
         if manifest != ManifestId::Replicated && snapshot.shard(shard).is_none() {
             return Err(missing(format!("shard {shard}")));
         }

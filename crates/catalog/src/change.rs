@@ -12,14 +12,25 @@ pub enum Change {
     DropTable(TableId),
     /// Removes all segments, and the statistics.
     Truncate(TableId),
-    CreateView { name: String, sql: String, replace: bool },
+    CreateView {
+        name: String,
+        sql: String,
+        replace: bool,
+    },
     DropView(String),
     /// Each must be held by a majority of its shard's copies, or the commit fails with `STALE_HOLDERS`.
     AddSegments(Vec<Segment>),
     /// Names segments that the writer read and now replaces. If one is already gone, the commit fails with 40001.
-    RemoveSegments { table: TableId, shard: ShardId, ids: Vec<SegmentId> },
+    RemoveSegments {
+        table: TableId,
+        shard: ShardId,
+        ids: Vec<SegmentId>,
+    },
     /// Replaces the table's statistics, if it still exists. They go to every node: send only a material change.
-    SetStatistics { table: TableId, statistics: Bytes },
+    SetStatistics {
+        table: TableId,
+        statistics: Bytes,
+    },
 }
 
 /// One step in moving or repairing copies.

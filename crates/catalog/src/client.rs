@@ -60,18 +60,19 @@ impl Client {
                     continue;
                 }
                 tried.push(voter);
-                let result = match timeout(ATTEMPT_TIMEOUT, self.transport.call(voter, request.service(), &request)).await {
-                    Ok(Ok(Answer::Done(bytes))) => model::decode(&bytes),
-                    Ok(Ok(Answer::Refused(error))) => Err(error),
-                    Ok(Ok(Answer::AskAnother { leader })) => {
-                        untried.extend(leader);
-                        continue;
-                    }
-                    Ok(Err(_)) | Err(_) => {
-                        answered.lock().take_if(|last| *last == voter);
-                        continue;
-                    }
-                };
+                let result =
+                    match timeout(ATTEMPT_TIMEOUT, self.transport.call(voter, request.service(), &request)).await {
+                        Ok(Ok(Answer::Done(bytes))) => model::decode(&bytes),
+                        Ok(Ok(Answer::Refused(error))) => Err(error),
+                        Ok(Ok(Answer::AskAnother { leader })) => {
+                            untried.extend(leader);
+                            continue;
+                        }
+                        Ok(Err(_)) | Err(_) => {
+                            answered.lock().take_if(|last| *last == voter);
+                            continue;
+                        }
+                    };
                 *answered.lock() = Some(voter);
                 return result;
             }

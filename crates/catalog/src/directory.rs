@@ -49,7 +49,10 @@ impl Directory {
     pub fn voter_addresses(&self, only_fresh: bool) -> Vec<(NodeId, SocketAddr)> {
         let known = self.known.lock();
         let addresses = known.voters.iter().filter_map(|voter| Some((*voter, known.addresses.get(voter)?)));
-        addresses.filter(|(_, address)| address.is_fresh || !only_fresh).map(|(voter, address)| (voter, address.socket)).collect()
+        addresses
+            .filter(|(_, address)| address.is_fresh || !only_fresh)
+            .map(|(voter, address)| (voter, address.socket))
+            .collect()
     }
 
     /// Fills in what is unknown from a snapshot that may be old.

@@ -59,7 +59,10 @@ impl Follower {
     pub async fn reach(&self, version: Version) -> Result<()> {
         if self.version() < version {
             self.announce(version);
-            timeout(PATIENCE, self.changes().wait_for(|reached| *reached >= version)).await.map(drop).map_err(|_| no_majority())?;
+            timeout(PATIENCE, self.changes().wait_for(|reached| *reached >= version))
+                .await
+                .map(drop)
+                .map_err(|_| no_majority())?;
         }
         Ok(())
     }

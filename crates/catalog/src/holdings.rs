@@ -31,7 +31,8 @@ pub struct Holdings {
 impl Holdings {
     pub fn renewal(&self) -> Option<Request> {
         let oldest_pin = self.pins.keys().next().copied();
-        (oldest_pin.is_some() || !self.intents.is_empty()).then(|| Request::Renew { oldest_pin, intents: self.intents.iter().copied().collect() })
+        (oldest_pin.is_some() || !self.intents.is_empty())
+            .then(|| Request::Renew { oldest_pin, intents: self.intents.iter().copied().collect() })
     }
 }
 

@@ -36,7 +36,9 @@ impl Identity {
             bytes => bytes?,
         };
         match bytes.split_last_chunk() {
-            Some((body, checksum)) if crc32fast::hash(body) == u32::from_le_bytes(*checksum) => Ok(Some(model::decode(body)?)),
+            Some((body, checksum)) if crc32fast::hash(body) == u32::from_le_bytes(*checksum) => {
+                Ok(Some(model::decode(body)?))
+            }
             _ => Err(Error::new(SqlState::DATA_CORRUPTED, format!("{} is damaged", path.display()))
                 .with_hint("Start the node with an empty directory, and it will join as a new node.")),
         }

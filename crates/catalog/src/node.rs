@@ -99,10 +99,10 @@ impl Node {
     /// The handlers hold the node weakly, since the node holds the transport that holds them.
     fn serve(self: &Arc<Self>) {
         for service in [Service::Catalog, Service::Heartbeat] {
-        let node = Arc::downgrade(self);
-        self.transport.serve_calls(service, move |from, request| {
-            while_open(node.clone(), async move |node| Ok(node.answer(from, request).await))
-        });
+            let node = Arc::downgrade(self);
+            self.transport.serve_calls(service, move |from, request| {
+                while_open(node.clone(), async move |node| Ok(node.answer(from, request).await))
+            });
         }
         let node = Arc::downgrade(self);
         self.transport.serve(Service::Raft, move |from, channel| {
@@ -159,15 +159,20 @@ impl Node {
         loop {
             sleep(NEIGHBOUR_EVERY).await;
             let snapshot = self.follower.latest();
-            let (before, after) = snapshot.members().split_at(snapshot.members().partition_point(|member| member.id < self.id));
-            let others = after.iter().chain(before).filter(|member| member.id != self.id && member.state != MemberState::Superseded);
+            let (before, after) =
+                snapshot.members().split_at(snapshot.members().partition_point(|member| member.id < self.id));
+            let others = after
+                .iter()
+                .chain(before)
+                .filter(|member| member.id != self.id && member.state != MemberState::Superseded);
             let ring: Vec<_> = others.map(|member| member.id).collect();
             let mut silent = Vec::new();
             // A lost machine takes a whole stretch of the ring with it, so each round tries as many again.
             while silent.len() < ring.len() {
                 let stretch = &ring[silent.len()..ring.len().min(2 * silent.len() + 1)];
                 let answers = join_all(stretch.iter().map(|&other| self.compare_with(other))).await;
-                silent.extend(stretch.iter().zip(&answers).filter(|(_, answered)| !**answered).map(|(other, _)| *other));
+                silent
+                    .extend(stretch.iter().zip(&answers).filter(|(_, answered)| !**answered).map(|(other, _)| *other));
                 if answers.contains(&true) {
                     break;
                 }
@@ -207,7 +212,10 @@ impl Node {
     }
 }
 
-async fn while_open<T, F: Future<Output = Result<T>>>(node: Weak<Node>, work: impl FnOnce(Arc<Node>) -> F) -> Result<T> {
+async fn while_open<T, F: Future<Output = Result<T>>>(
+    node: Weak<Node>,
+    work: impl FnOnce(Arc<Node>) -> F,
+) -> Result<T> {
     let closed = || Error::new(SqlState::NODE_UNAVAILABLE, "the node is shutting down");
     let node = node.upgrade().ok_or_else(closed)?;
     node.closed.clone().run_until_cancelled_owned(work(node)).await.ok_or_else(closed)?

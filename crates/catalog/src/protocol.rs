@@ -37,7 +37,9 @@ pub enum Answer {
     Done(Bytes),
     Refused(Error),
     /// This node cannot answer. If it was a proposal, it may yet take effect.
-    AskAnother { leader: Option<NodeId> },
+    AskAnother {
+        leader: Option<NodeId>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -103,7 +103,12 @@ impl Replica {
     pub fn needed(&self, node: NodeId, intents: Intents) -> Needed {
         let tables = self.manifests.values().flat_map(BTreeMap::values);
         let listed = tables.flat_map(BTreeMap::values).map(|listing| (listing.segment.id, listing.segment.shard));
-        Needed { version: self.version(), intents, copies: self.records.copies_on(node).collect(), listed: listed.collect() }
+        Needed {
+            version: self.version(),
+            intents,
+            copies: self.records.copies_on(node).collect(),
+            listed: listed.collect(),
+        }
     }
 }
 
@@ -121,11 +126,14 @@ impl Needed {
     pub fn segment(&self, shard: ShardId, generation: u64, id: SegmentId) -> bool {
         // A generation is the version that made the copy, so a later one is a copy that we have yet to hear of.
         let unheard_of = generation > self.version.0;
-        unheard_of || !self.intents.is_over(id.intent) || self.copies.contains(&(shard, generation)) && self.listed.contains(&(id, shard))
+        unheard_of
+            || !self.intents.is_over(id.intent)
+            || self.copies.contains(&(shard, generation)) && self.listed.contains(&(id, shard))
     }
 
     /// Whether some snapshot can still see this segment of a replicated table.
     pub fn replicated_segment(&self, id: SegmentId) -> bool {
-        !self.intents.is_over(id.intent) || self.listed.range((id, ShardId(0))..=(id, ShardId(u32::MAX))).next().is_some()
+        !self.intents.is_over(id.intent)
+            || self.listed.range((id, ShardId(0))..=(id, ShardId(u32::MAX))).next().is_some()
     }
 }

@@ -5,10 +5,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use model::{
-    NodeId, Shard, ShardCopy, ShardId, ShardMap, Table, TableId, Version,
-    hash::remix,
-};
+use model::{NodeId, Shard, ShardCopy, ShardId, ShardMap, Table, TableId, Version, hash::remix};
 
 use crate::{
     Member,
@@ -45,7 +42,8 @@ impl Snapshot {
             Some(other) => other.cluster.clone(),
             None => Arc::new(Cluster::new(records, version)),
         };
-        let (mut tables, mut sizes, mut statistics, mut views) = <(BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>)>::default();
+        let (mut tables, mut sizes, mut statistics, mut views) =
+            <(BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>)>::default();
         for (key, made, record) in records.at(version) {
             match (key, record) {
                 (Key::Table(id), Record::Table(table)) => tables.extend([(*id, table.clone())]),

@@ -200,7 +200,9 @@ impl Node {
             connection.state.lock().failure = Some(connection.error(why));
             return false;
         };
-        let hello = Hello { cluster: state.cluster, from: state.me, to: connection.peer, urgent: connection.urgent };
+        // A call to an address is anonymous, so that a node of another cluster can answer that it is one.
+        let from = if connection.peer == UNIDENTIFIED { UNIDENTIFIED } else { state.me };
+        let hello = Hello { cluster: state.cluster, from, to: connection.peer, urgent: connection.urgent };
         state.all.push(connection.clone());
         self.io.spawn(socket::dial(address, hello, connection.clone()));
         true

@@ -32,10 +32,18 @@ impl State {
 
     pub(super) fn commit(&mut self, rows: &mut Rows, intent: IntentId, changes: Vec<Change>) -> Result<u64, Fault> {
         if !self.ledger.intents.open.contains(&intent) {
-            let forgotten = || Err(Error::new(SqlState::COMPLETION_UNKNOWN, "the outcome of this write is no longer known"));
+            let forgotten =
+                || Err(Error::new(SqlState::COMPLETION_UNKNOWN, "the outcome of this write is no longer known"));
             return Ok(rows.read::<Outcome>(&Space::Outcome.key([intent.0]))?.unwrap_or_else(forgotten)?);
         }
-        let mut commit = Commit { base: &self.records, rows, intent, draft: Draft::default(), named: BTreeSet::new(), cleared: BTreeSet::new() };
+        let mut commit = Commit {
+            base: &self.records,
+            rows,
+            intent,
+            draft: Draft::default(),
+            named: BTreeSet::new(),
+            cleared: BTreeSet::new(),
+        };
         let outcome = match Fault::sort(changes.into_iter().try_for_each(|change| commit.add(change)))? {
             Ok(()) => {
                 let draft = commit.draft;
@@ -101,7 +109,9 @@ impl Commit<'_, '_> {
                 self.draft.remove(self.base, Key::View(name));
             }
             Change::AddSegments(segments) => segments.into_iter().try_for_each(|segment| self.add_segment(segment))?,
-            Change::RemoveSegments { table, shard, ids } => ids.into_iter().try_for_each(|id| self.remove_segment(table, shard, id))?,
+            Change::RemoveSegments { table, shard, ids } => {
+                ids.into_iter().try_for_each(|id| self.remove_segment(table, shard, id))?
+            }
             Change::SetStatistics { table, statistics } => {
                 if self.table(table).is_ok() {
                     self.draft.put(Key::Statistics(table), Record::Statistics(statistics));
@@ -126,7 +136,8 @@ impl Commit<'_, '_> {
 
     fn clear(&mut self, id: TableId) -> Result<()> {
         let table = self.table(id)?;
-        let mut manifests: Vec<_> = self.draft.shards(self.base).map(|placed| ManifestId::of(table, placed.shard.id)).collect();
+        let mut manifests: Vec<_> =
+            self.draft.shards(self.base).map(|placed| ManifestId::of(table, placed.shard.id)).collect();
         manifests.dedup();
         self.draft.edits.push(Edit::Clear(manifests, id));
         self.draft.put(Key::Size(id), Record::Size(Size::default()));
@@ -150,10 +161,16 @@ impl Commit<'_, '_> {
         segment.holders = placed.all_copies().filter(|copy| segment.holders.contains(copy)).copied().collect();
         let copies = &placed.shard.copies;
         if copies.iter().filter(|copy| segment.holders.contains(copy)).count() <= copies.len().min(COPIES) / 2 {
-            return Err(Error::new(SqlState::STALE_HOLDERS, format!("too few copies of shard {} hold the new rows", segment.shard)));
+            return Err(Error::new(
+                SqlState::STALE_HOLDERS,
+                format!("too few copies of shard {} hold the new rows", segment.shard),
+            ));
         }
         let Size { rows, bytes } = self.size(segment.table);
-        self.draft.put(Key::Size(segment.table), Record::Size(Size { rows: rows + segment.rows, bytes: bytes + segment.bytes }));
+        self.draft.put(
+            Key::Size(segment.table),
+            Record::Size(Size { rows: rows + segment.rows, bytes: bytes + segment.bytes }),
+        );
         self.draft.edits.push(Edit::Add(manifest, segment));
         Ok(())
     }
@@ -161,7 +178,8 @@ impl Commit<'_, '_> {
     fn remove_segment(&mut self, table: TableId, shard: ShardId, id: SegmentId) -> Result<(), Fault> {
         let manifest = ManifestId::of(self.table(table)?, shard);
         let untouched = !self.cleared.contains(&table) && self.named.insert((table, id));
-        let listing = manifests::find(self.rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
+        let listing =
+            manifests::find(self.rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
         let listing = listing.ok_or_else(|| conflict("could not serialize access due to concurrent update"))?;
         let Size { rows, bytes } = self.size(table);
         let size = Size { rows: rows - listing.segment.rows, bytes: bytes - listing.segment.bytes };

@@ -52,7 +52,12 @@ impl Moving<'_, '_> {
             Step::Complete { shard, copy } => self.complete(shard, copy)?,
             Step::MakeFirst { shard, copy } => {
                 let mut placed = self.shard(shard)?;
-                let place = placed.shard.copies.iter().position(|&other| other == copy).ok_or_else(|| no_such_copy(shard, copy))?;
+                let place = placed
+                    .shard
+                    .copies
+                    .iter()
+                    .position(|&other| other == copy)
+                    .ok_or_else(|| no_such_copy(shard, copy))?;
                 placed.shard.copies[..=place].rotate_right(1);
                 self.put(placed);
             }
@@ -63,7 +68,13 @@ impl Moving<'_, '_> {
         Ok(())
     }
 
-    fn set_holder(&mut self, shard: ShardId, copy: ShardCopy, mut segments: Vec<(TableId, SegmentId)>, holds: bool) -> Result<(), Fault> {
+    fn set_holder(
+        &mut self,
+        shard: ShardId,
+        copy: ShardCopy,
+        mut segments: Vec<(TableId, SegmentId)>,
+        holds: bool,
+    ) -> Result<(), Fault> {
         if self.shard(shard)?.all_copies().all(|&other| other != copy) {
             return Err(no_such_copy(shard, copy).into());
         }
@@ -101,7 +112,9 @@ impl Moving<'_, '_> {
             let members = self.draft.members(&self.state.records).filter(|member| member.state == MemberState::Active);
             let active: Vec<_> = members.map(|member| member.id).collect();
             let staying: Vec<_> = placed.shard.copies.iter().filter(|other| active.contains(&other.node)).collect();
-            let enough = |holders: &[ShardCopy]| staying.iter().filter(|other| holders.contains(other)).count() >= COPIES.min(active.len());
+            let enough = |holders: &[ShardCopy]| {
+                staying.iter().filter(|other| holders.contains(other)).count() >= COPIES.min(active.len())
+            };
             if !enough(&placed.shard.copies) || !listings.iter().all(|(_, listing)| enough(&listing.segment.holders)) {
                 let message = format!("shard {shard} cannot spare its copy on node {}", copy.node);
                 return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
@@ -136,7 +149,8 @@ impl Moving<'_, '_> {
     }
 
     fn shard(&self, id: ShardId) -> Result<Placed> {
-        let gone = || Error::new(SqlState::SERIALIZATION_FAILURE, format!("shard {id} is gone, or has never been written to"));
+        let gone =
+            || Error::new(SqlState::SERIALIZATION_FAILURE, format!("shard {id} is gone, or has never been written to"));
         self.draft.shard(&self.state.records, id).cloned().ok_or_else(gone)
     }
 

@@ -49,7 +49,13 @@ impl State {
     }
 
     /// For a node that does not follow the manifest. The state must have reached `version`.
-    pub fn segments(&self, rows: &impl ReadRows, version: Version, manifest: ManifestId, table: TableId) -> io::Result<Result<Vec<Segment>>> {
+    pub fn segments(
+        &self,
+        rows: &impl ReadRows,
+        version: Version,
+        manifest: ManifestId,
+        table: TableId,
+    ) -> io::Result<Result<Vec<Segment>>> {
         if version < self.records.horizon {
             return Ok(Err(too_old(version)));
         }

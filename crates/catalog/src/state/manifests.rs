@@ -44,7 +44,8 @@ pub fn edit(rows: &mut Rows, edit: Edit, version: Version) -> io::Result<u64> {
         Edit::Rewrite(manifest, listing) => write(rows, manifest, &listing, version)?,
         Edit::Clear(manifests, table) => {
             for manifest in manifests {
-                for listing in of_table(rows, manifest, table)?.into_iter().filter(|listing| listing.removed.is_none()) {
+                for listing in of_table(rows, manifest, table)?.into_iter().filter(|listing| listing.removed.is_none())
+                {
                     write(rows, manifest, &removed(listing), version)?;
                 }
             }

@@ -24,7 +24,8 @@ impl State {
         let node = NodeId(self.ledger.last_node);
         rows.write(&token, &node)?;
         let mut draft = Draft::default();
-        let replaced: Vec<_> = draft.members(&self.records).filter(|old| old.address == profile.address).cloned().collect();
+        let replaced: Vec<_> =
+            draft.members(&self.records).filter(|old| old.address == profile.address).cloned().collect();
         for old in replaced {
             self.put_member(&mut draft, Member { state: MemberState::Superseded, ..old });
         }
@@ -39,7 +40,10 @@ impl State {
             Some(MemberState::Draining) => MemberState::Draining,
             Some(MemberState::Active | MemberState::Superseded) => MemberState::Active,
             None => {
-                let removed = Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, format!("node {node} was removed from the cluster"));
+                let removed = Error::new(
+                    SqlState::NOT_IN_PREREQUISITE_STATE,
+                    format!("node {node} was removed from the cluster"),
+                );
                 return Err(removed.with_hint("Start it with an empty directory to add it as a new node.").into());
             }
         };
@@ -75,7 +79,8 @@ impl State {
     /// While there is nothing to move and no write under way, a change of members simply lays the shards out afresh.
     fn put_member(&self, draft: &mut Draft, member: Member) {
         let base = &self.records;
-        let moved = draft.member(base, member.id).is_none_or(|old| (old.state, &old.domain) != (member.state, &member.domain));
+        let moved =
+            draft.member(base, member.id).is_none_or(|old| (old.state, &old.domain) != (member.state, &member.domain));
         draft.put_if_new(base, Key::Member(member.id), Record::Member(member));
         if moved && self.ledger.listings == 0 && self.ledger.intents.open.is_empty() {
             let shards: Vec<_> = draft.shards(base).map(|placed| placed.shard.id).collect();

@@ -60,13 +60,22 @@ impl Intents {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Answers with the new node's id. The token, which the node keeps on its disk, makes asking twice harmless.
-    Join { token: u128, profile: Profile },
+    Join {
+        token: u128,
+        profile: Profile,
+    },
     /// A member has started again. Like all commands that make no id, it answers with the version.
-    Return { node: NodeId, profile: Profile },
+    Return {
+        node: NodeId,
+        profile: Profile,
+    },
     SetVoters(Vec<NodeId>),
     ReserveTableId,
     BeginWrite,
-    Commit { intent: IntentId, changes: Vec<Change> },
+    Commit {
+        intent: IntentId,
+        changes: Vec<Change>,
+    },
     Abort(Vec<IntentId>),
     Move(Vec<Step>),
     /// Raises the horizon, and forgets all that only earlier versions saw.

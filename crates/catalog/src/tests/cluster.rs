@@ -38,7 +38,8 @@ impl Cluster {
 
     /// Starts them side by side: the first node with `Init` if it has its directory or all start, the others with `Join`.
     pub async fn restart(&mut self, nodes: &[usize]) {
-        let opening: Vec<_> = nodes.iter().map(|&node| self.begin_opening(node, nodes.len() == self.addresses.len())).collect();
+        let opening: Vec<_> =
+            nodes.iter().map(|&node| self.begin_opening(node, nodes.len() == self.addresses.len())).collect();
         for (&node, catalog) in nodes.iter().zip(patiently(join_all(opening)).await) {
             self.catalogs[node] = Some(catalog.unwrap().unwrap());
         }
@@ -60,7 +61,15 @@ impl Cluster {
     fn config(&mut self, node: usize, start: Start) -> Config {
         let address = self.address(node);
         let transport = self.transports[node].insert(Transport::bind(address).unwrap()).clone();
-        Config { dir: self.dir(node), transport, start, name: format!("n{node}"), address, sql_address: address, domain: "here".into() }
+        Config {
+            dir: self.dir(node),
+            transport,
+            start,
+            name: format!("n{node}"),
+            address,
+            sql_address: address,
+            domain: "here".into(),
+        }
     }
 
     pub async fn stop(&mut self, node: usize) {
@@ -155,7 +164,16 @@ pub fn table(id: TableId, name: &str) -> Table {
 
 pub fn segment(intent: IntentId, table: TableId, shard: &Shard) -> Segment {
     let id = SegmentId { intent, writer: NodeId(1), number: shard.id.0.into() };
-    Segment { id, table, shard: shard.id, rows: 1, bytes: 100, checksum: 0, holders: shard.copies.clone(), summary: Bytes::new() }
+    Segment {
+        id,
+        table,
+        shard: shard.id,
+        rows: 1,
+        bytes: 100,
+        checksum: 0,
+        holders: shard.copies.clone(),
+        summary: Bytes::new(),
+    }
 }
 
 pub async fn patiently<T>(work: impl Future<Output = T>) -> T {

@@ -103,7 +103,10 @@ async fn a_wiped_voter_comes_back_as_a_new_node() {
     let pin = cluster.node(0).pin().await.unwrap();
     assert_eq!(pin.snapshot().member(old).unwrap().state, MemberState::Superseded);
     assert!(pin.down().contains(&old));
-    eventually(async || cluster.node(0).latest().voters().contains(&new) && !cluster.node(0).latest().voters().contains(&old)).await;
+    eventually(async || {
+        cluster.node(0).latest().voters().contains(&new) && !cluster.node(0).latest().voters().contains(&old)
+    })
+    .await;
     cluster.stop(1).await;
     assert_eq!(cluster.count(0, &table).await.unwrap(), 12);
 }
@@ -124,7 +127,8 @@ async fn a_rolled_back_voter_and_a_lagging_one_elect_nobody() {
     cluster.stop(forgetful).await;
     cluster.restore_disk(forgetful, &old_disk);
 
-    let mut opening = Box::pin(futures::future::join_all([forgetful, lagging].map(|node| cluster.begin_opening(node, false))));
+    let mut opening =
+        Box::pin(futures::future::join_all([forgetful, lagging].map(|node| cluster.begin_opening(node, false))));
     assert!(tokio::time::timeout(Duration::from_secs(10), &mut opening).await.is_err(), "they formed a majority");
     cluster.restart(&[leader]).await;
     for (node, catalog) in [forgetful, lagging].into_iter().zip(patiently(opening).await) {
@@ -164,7 +168,10 @@ async fn lost_nodes_are_listed_as_down_and_a_lost_voter_is_replaced() {
         cluster.stop(node).await;
     }
     eventually(async || catalog.pin().await.unwrap().down() == ids).await;
-    eventually(async || catalog.latest().voters().len() == 5 && ids.iter().all(|id| !catalog.latest().voters().contains(id))).await;
+    eventually(async || {
+        catalog.latest().voters().len() == 5 && ids.iter().all(|id| !catalog.latest().voters().contains(id))
+    })
+    .await;
     cluster.restart(&lost).await;
     eventually(async || catalog.pin().await.unwrap().down().is_empty()).await;
 }

@@ -39,7 +39,10 @@ async fn many_nodes_join_at_once_and_get_even_shares() {
     let pin = cluster.node(39).pin().await.unwrap();
     assert_eq!(pin.snapshot().members().len(), 40);
     for member in pin.snapshot().members() {
-        assert_eq!(pin.snapshot().shard_map().shards.iter().filter(|shard| shard.copies[0].node == member.id).count(), 4);
+        assert_eq!(
+            pin.snapshot().shard_map().shards.iter().filter(|shard| shard.copies[0].node == member.id).count(),
+            4
+        );
     }
 }
 
@@ -57,7 +60,11 @@ async fn the_feed_comes_unasked_and_then_serves_without_the_voters() {
     }
     for (version, loads) in [(first, 1), (second, 2)] {
         let snapshot = catalog.at(version).await.unwrap();
-        let own = snapshot.shard_map().shards.iter().filter(|shard| shard.copies.iter().any(|copy| copy.node == catalog.me()));
+        let own = snapshot
+            .shard_map()
+            .shards
+            .iter()
+            .filter(|shard| shard.copies.iter().any(|copy| copy.node == catalog.me()));
         assert_eq!(own.clone().count(), 12);
         for shard in own {
             assert_eq!(catalog.segments(&snapshot, table.id, shard.id).await.unwrap().len(), loads);
@@ -71,7 +78,11 @@ async fn a_commit_that_is_sent_twice_applies_once() {
     let cluster = Cluster::start(3).await;
     let table = cluster.create_table(0, "orders").await;
     let intent = cluster.node(1).begin_write().await.unwrap();
-    let changes = vec![Change::AddSegments(vec![segment(intent.id(), table.id, &cluster.node(1).latest().shard_map().shards[0])])];
+    let changes = vec![Change::AddSegments(vec![segment(
+        intent.id(),
+        table.id,
+        &cluster.node(1).latest().shard_map().shards[0],
+    )])];
     let version = cluster.node(1).commit(&intent, changes.clone()).await.unwrap();
     assert_eq!(cluster.node(2).commit(&intent, changes).await.unwrap(), version);
     assert_eq!(cluster.count(0, &table).await.unwrap(), 1);
@@ -93,7 +104,8 @@ async fn files_are_needed_while_a_write_or_a_snapshot_can_use_them() {
     eventually(async || !is_needed(orphan.id).await).await;
 
     let old = catalog.at(loaded).await.unwrap();
-    let truncated = catalog.commit(&catalog.begin_write().await.unwrap(), vec![Change::Truncate(table.id)]).await.unwrap();
+    let truncated =
+        catalog.commit(&catalog.begin_write().await.unwrap(), vec![Change::Truncate(table.id)]).await.unwrap();
     assert!(is_needed(committed.id).await);
     catalog.propose(Command::Collect(truncated)).await.unwrap();
     assert!(!is_needed(committed.id).await);

@@ -15,7 +15,8 @@ pub struct Disk(Arc<Database>);
 
 impl Disk {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let disk = Self(Arc::new(Database::builder().set_cache_size(CACHE_BYTES).create(path).map_err(io::Error::other)?));
+        let disk =
+            Self(Arc::new(Database::builder().set_cache_size(CACHE_BYTES).create(path).map_err(io::Error::other)?));
         disk.write(Durability::Immediate, |transaction| {
             transaction.open_table(ROWS)?;
             transaction.open_table(LOG)?;
@@ -30,7 +31,11 @@ impl Disk {
         work(&self.0.begin_read().map_err(io::Error::other)?).map_err(io::Error::other)
     }
 
-    pub fn write<T>(&self, durability: Durability, work: impl FnOnce(&WriteTransaction) -> Result<T, redb::Error>) -> io::Result<T> {
+    pub fn write<T>(
+        &self,
+        durability: Durability,
+        work: impl FnOnce(&WriteTransaction) -> Result<T, redb::Error>,
+    ) -> io::Result<T> {
         let mut transaction = self.0.begin_write().map_err(io::Error::other)?;
         transaction.set_durability(durability).map_err(io::Error::other)?;
         let result = work(&transaction).map_err(io::Error::other)?;

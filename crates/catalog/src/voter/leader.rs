@@ -101,7 +101,9 @@ impl Voter {
             let lapsed = self.office.lock().leases.tick(applied.version, &applied.intents.open);
             // Without a majority nobody can renew, so the leases start over.
             let heard = self.raft.data_metrics().borrow_watched().last_quorum_acked;
-            if self.raft.voter_ids().count() > 1 && heard.is_none_or(|heard| openraft::Instant::elapsed(&*heard) > MAJORITY_LOST_AFTER) {
+            if self.raft.voter_ids().count() > 1
+                && heard.is_none_or(|heard| openraft::Instant::elapsed(&*heard) > MAJORITY_LOST_AFTER)
+            {
                 self.office.lock().leases = Leases::default();
             } else if !lapsed.intents.is_empty() {
                 self.propose(Command::Abort(lapsed.intents)).await;
@@ -123,7 +125,9 @@ impl Voter {
             let snapshot = node.follower.latest();
             let down = self.office.lock().down();
             let listens = |member: &&Member| {
-                member.state != MemberState::Superseded && !snapshot.voters().contains(&member.id) && !down.contains(&member.id)
+                member.state != MemberState::Superseded
+                    && !snapshot.voters().contains(&member.id)
+                    && !down.contains(&member.id)
             };
             let listeners: Vec<_> = snapshot.members().iter().filter(listens).map(|member| member.id).collect();
             let rest = ANNOUNCE_REST * listeners.len() as u32;
@@ -186,7 +190,8 @@ impl Voter {
         if let [_, goal] = &membership.get_joint_config()[..] {
             return self.change(ChangeMembers::ReplaceAllVoters(goal.clone())).await;
         }
-        let needless: BTreeSet<_> = membership.non_write_voter_ids().filter(|learner| !wanted.contains(learner)).collect();
+        let needless: BTreeSet<_> =
+            membership.non_write_voter_ids().filter(|learner| !wanted.contains(learner)).collect();
         if !needless.is_empty() {
             self.change(ChangeMembers::RemoveNodes(needless)).await?;
         }
@@ -201,7 +206,13 @@ impl Voter {
         // A node gets its vote only once it has caught up, and so has shown that it is there.
         let goal = self.raft.data_metrics().borrow_watched().last_log;
         let caught_up = |metrics: &openraft::RaftMetrics<super::Types>| {
-            let has_goal = |node| metrics.replication.as_ref().and_then(|matched| matched.get(node)).is_some_and(|matched| *matched >= goal);
+            let has_goal = |node| {
+                metrics
+                    .replication
+                    .as_ref()
+                    .and_then(|matched| matched.get(node))
+                    .is_some_and(|matched| *matched >= goal)
+            };
             wanted.difference(&current).all(has_goal)
         };
         self.raft.wait(Some(TICK)).metrics(caught_up, "new voters catch up").await.map_err(Error::internal)?;
@@ -222,7 +233,8 @@ impl Voter {
         let fit: Vec<_> = active.iter().copied().filter(|node| is_fit(&node.id)).collect();
         let mut wanted = placement::choose_voters(&fit, current);
         // A voter that is down keeps its vote while nobody can take it: it may return, and it has the log.
-        let waited_for: Vec<_> = active.iter().map(|node| node.id).filter(|node| current.contains(node) && !is_fit(node)).collect();
+        let waited_for: Vec<_> =
+            active.iter().map(|node| node.id).filter(|node| current.contains(node) && !is_fit(node)).collect();
         wanted.extend(waited_for.into_iter().take(placement::MAX_VOTERS - wanted.len()));
         wanted
     }
@@ -241,6 +253,7 @@ fn removals(snapshot: &Snapshot) -> Vec<Step> {
         let shards = snapshot.shard_map().shards.iter();
         shards.flat_map(|shard| shard.copies.iter().chain(snapshot.incoming(shard.id))).any(|copy| copy.node == node)
     };
-    let superseded = snapshot.members().iter().filter(|member| member.state == MemberState::Superseded).map(|member| member.id);
+    let superseded =
+        snapshot.members().iter().filter(|member| member.state == MemberState::Superseded).map(|member| member.id);
     superseded.filter(|node| !snapshot.voters().contains(node) && !has_copies(*node)).map(Step::Remove).collect()
 }

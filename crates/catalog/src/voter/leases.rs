@@ -44,8 +44,10 @@ impl Leases {
             horizon = self.oldest.iter().copied().fold(latest, Version::min);
             self.oldest.pop_front();
         }
-        self.silent = open.iter().map(|intent| (*intent, self.silent.get(intent).map_or(0, |ticks| ticks + 1))).collect();
-        let intents = self.silent.iter().filter(|(_, ticks)| **ticks >= LEASE_TICKS).map(|(intent, _)| *intent).collect();
+        self.silent =
+            open.iter().map(|intent| (*intent, self.silent.get(intent).map_or(0, |ticks| ticks + 1))).collect();
+        let intents =
+            self.silent.iter().filter(|(_, ticks)| **ticks >= LEASE_TICKS).map(|(intent, _)| *intent).collect();
         Lapsed { horizon, intents }
     }
 }

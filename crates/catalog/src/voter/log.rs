@@ -35,8 +35,9 @@ impl Log {
     }
 
     pub fn state(&self) -> io::Result<LogState<Types>> {
-        let last: Option<LogEntry> =
-            self.0.read(|transaction| Ok(transaction.open_table(LOG)?.last()?.map(|(_, entry)| decode(entry.value())).transpose()?))?;
+        let last: Option<LogEntry> = self.0.read(|transaction| {
+            Ok(transaction.open_table(LOG)?.last()?.map(|(_, entry)| decode(entry.value())).transpose()?)
+        })?;
         let last_purged_log_id = self.mark(PURGED)?;
         Ok(LogState { last_purged_log_id, last_log_id: last.map(|entry| entry.log_id).or(last_purged_log_id) })
     }
@@ -63,17 +64,25 @@ impl Log {
     }
 
     fn mark<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
-        self.0.read(|transaction| Ok(transaction.open_table(MARKS)?.get(name)?.map(|mark| decode(mark.value())).transpose()?))
+        self.0.read(|transaction| {
+            Ok(transaction.open_table(MARKS)?.get(name)?.map(|mark| decode(mark.value())).transpose()?)
+        })
     }
 
-    async fn write(&self, work: impl FnOnce(&redb::WriteTransaction) -> Result<(), redb::Error> + Send + 'static) -> io::Result<()> {
+    async fn write(
+        &self,
+        work: impl FnOnce(&redb::WriteTransaction) -> Result<(), redb::Error> + Send + 'static,
+    ) -> io::Result<()> {
         let disk = self.0.clone();
         blocking(move || disk.write(Durability::Immediate, work)).await
     }
 }
 
 impl RaftLogReader<Types> for Log {
-    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(&mut self, range: R) -> io::Result<Vec<LogEntry>> {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<LogEntry>> {
         let (log, range) = (self.clone(), (range.start_bound().cloned(), range.end_bound().cloned()));
         blocking(move || log.entries(range, usize::MAX)).await
     }

@@ -5,8 +5,8 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use model::Version;
 use openraft::{
     EntryPayload, RaftSnapshotBuilder,
-    type_config::alias::SnapshotOf,
     storage::{EntryResponder, RaftStateMachine},
+    type_config::alias::SnapshotOf,
 };
 use parking_lot::RwLock;
 use redb::Durability;
@@ -62,7 +62,10 @@ impl Machine {
     }
 
     /// Runs `work` on the state and its rows as they are at one moment.
-    pub async fn read<T: Send + 'static>(&self, work: impl FnOnce(&State, &FrozenRows) -> io::Result<T> + Send + 'static) -> io::Result<T> {
+    pub async fn read<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&State, &FrozenRows) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
         let this = self.clone();
         blocking(move || work(this.state.read().as_ref().ok_or_else(broken)?, &this.disk.rows()?)).await
     }
@@ -76,7 +79,9 @@ impl Machine {
         blocking(move || {
             let mut slot = this.state.write();
             let mut state = slot.take().ok_or_else(broken)?;
-            let result = this.disk.write(durability, |transaction| Ok(work(&mut state, &mut Rows(transaction.open_table(ROWS)?))?))?;
+            let result = this
+                .disk
+                .write(durability, |transaction| Ok(work(&mut state, &mut Rows(transaction.open_table(ROWS)?))?))?;
             this.applied.send_replace(Applied::of(&state));
             *slot = Some(state);
             Ok(result)

@@ -86,7 +86,9 @@ impl Voter {
             }
             Request::Segments { version, manifest, table } => {
                 self.reach(version).await?;
-                Answer::of(self.machine.read(move |state, rows| state.segments(rows, version, manifest, table)).await.ok()?)
+                Answer::of(
+                    self.machine.read(move |state, rows| state.segments(rows, version, manifest, table)).await.ok()?,
+                )
             }
             _ if !self.is_leader() => return None,
             Request::Pin => {
@@ -123,6 +125,10 @@ impl Voter {
 
     pub async fn reach(&self, version: Version) -> Option<()> {
         let mut applied = self.machine.applied();
-        tokio::time::timeout(CATCH_UP_TIMEOUT, applied.wait_for(|applied| applied.version >= version)).await.ok()?.ok().map(drop)
+        tokio::time::timeout(CATCH_UP_TIMEOUT, applied.wait_for(|applied| applied.version >= version))
+            .await
+            .ok()?
+            .ok()
+            .map(drop)
     }
 }

@@ -9,12 +9,13 @@ use std::{
 use model::{Error, NodeId, Result};
 use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
-    type_config::alias::SnapshotOf,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::RPCOption,
     raft::{
-        AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+        AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
+        TransferLeaderResponse, VoteRequest, VoteResponse,
     },
+    type_config::alias::SnapshotOf,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -99,10 +100,16 @@ impl Peer {
         answer
     }
 
-    async fn canvass(&mut self, request: VoteRequest<Types>, message: fn(VoteRequest<Types>) -> Message) -> Result<VoteResponse<Types>> {
+    async fn canvass(
+        &mut self,
+        request: VoteRequest<Types>,
+        message: fn(VoteRequest<Types>) -> Message,
+    ) -> Result<VoteResponse<Types>> {
         // A candidate has voted for itself, so the floor applies to it too.
         if !self.network.floor.lock().allows(&request.vote, request.last_log_id) {
-            return Err(Error::internal("this voter may have forgotten entries, and cannot lead before it has caught up"));
+            return Err(Error::internal(
+                "this voter may have forgotten entries, and cannot lead before it has caught up",
+            ));
         }
         self.call(message(request)).await
     }
@@ -125,7 +132,11 @@ impl Peer {
 impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = Image;
 
-    async fn append_entries(&mut self, request: AppendEntriesRequest<Types>, _: RPCOption) -> Result<AppendResult<Types>, RPCError<Types>> {
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
         Ok(match self.call(Message::Append(request)).await.map_err(unreachable)? {
             Appended::Through(last) => Ok(last),
             Appended::Conflict(log_id) => Err(AppendError::Conflict { log_id, hint: None }),
@@ -133,15 +144,27 @@ impl RaftNetworkV2<Types> for Peer {
         })
     }
 
-    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         Ok(self.canvass(request, Message::PreVote).await.map_err(unreachable)?)
     }
 
-    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         Ok(self.canvass(request, Message::Vote).await.map_err(unreachable)?)
     }
 
-    async fn transfer_leader(&mut self, request: TransferLeaderRequest<Types>, _: RPCOption) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
         Ok(self.call(Message::TransferLeader(request)).await.map_err(unreachable)?)
     }
 

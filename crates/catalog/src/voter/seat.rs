@@ -117,7 +117,9 @@ impl Seat {
             *network.floor.lock() = floor;
         }
 
-        let raft = Raft::new(node.id, Arc::new(raft_config()), network.clone(), log, machine.clone()).await.map_err(Error::internal)?;
+        let raft = Raft::new(node.id, Arc::new(raft_config()), network.clone(), log, machine.clone())
+            .await
+            .map_err(Error::internal)?;
         let voter = Arc::new(Voter { raft, machine, floor: network.floor.clone(), office: Mutex::default() });
         self.voter.send_replace(Some(voter.clone()));
         if founding {
@@ -165,10 +167,13 @@ impl Seat {
         let mut asked = BTreeSet::from([node.id]);
         let caller = self.called.borrow().map(|(caller, _)| caller);
         loop {
-            let named: BTreeSet<_> = latest_voters(&own, &others).voter_ids().chain(node.directory.voters()).chain(caller).collect();
-            let ask = |voter| async move { (voter, timeout(TESTIMONY_TIMEOUT, network.peer(voter).call(Message::Testify)).await) };
+            let named: BTreeSet<_> =
+                latest_voters(&own, &others).voter_ids().chain(node.directory.voters()).chain(caller).collect();
+            let ask = |voter| async move {
+                (voter, timeout(TESTIMONY_TIMEOUT, network.peer(voter).call(Message::Testify)).await)
+            };
             let mut answers: FuturesUnordered<_> = named.difference(&asked).copied().map(ask).collect();
-asked.extend(named);
+            asked.extend(named);
             if answers.is_empty() {
                 return Ok(Floor::learn(node.id, &own, &others));
             }
@@ -201,14 +206,24 @@ asked.extend(named);
     async fn answer(&self, from: NodeId, message: Message, channel: &mut Channel) -> Result<Bytes> {
         match message {
             Message::Testify => sent(self.testify().await),
-            Message::Append(request) => sent(self.called_by(from).await?.raft.append_entries(request).await.map(Appended::from)),
+            Message::Append(request) => {
+                sent(self.called_by(from).await?.raft.append_entries(request).await.map(Appended::from))
+            }
             Message::Image(vote, meta) => {
                 let snapshot = receive_image(channel, &self.dir).await?;
-                sent(self.called_by(from).await?.raft.install_full_snapshot(vote, openraft::Snapshot { meta, snapshot }).await)
+                sent(
+                    self.called_by(from)
+                        .await?
+                        .raft
+                        .install_full_snapshot(vote, openraft::Snapshot { meta, snapshot })
+                        .await,
+                )
             }
             Message::PreVote(request) => sent(self.willing(from, &request)?.raft.pre_vote(request).await),
             Message::Vote(request) => sent(self.willing(from, &request)?.raft.vote(request).await),
-            Message::TransferLeader(request) => sent(self.voter().ok_or_else(not_ready)?.raft.handle_transfer_leader(request).await),
+            Message::TransferLeader(request) => {
+                sent(self.voter().ok_or_else(not_ready)?.raft.handle_transfer_leader(request).await)
+            }
         }
     }
 
@@ -228,7 +243,11 @@ asked.extend(named);
             return Err(not_ready());
         };
         let allowed = voter.floor.lock().allows(&request.vote, request.last_log_id);
-        if allowed { Ok(voter) } else { Err(Error::new(SqlState::NODE_UNAVAILABLE, "the candidate is behind this voter's floor")) }
+        if allowed {
+            Ok(voter)
+        } else {
+            Err(Error::new(SqlState::NODE_UNAVAILABLE, "the candidate is behind this voter's floor"))
+        }
     }
 }
 
