@@ -1,0 +1,216 @@
+//! One attempt's exchanges on one node.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::{Arc, OnceLock},
+};
+
+use futures::{FutureExt, StreamExt};
+use memory::Account;
+use model::{Assignment, AttemptId, Batches, Column, Error, ExchangeId, NodeId, Result, SqlState, plan::Exchange};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Sent,
+    inbox::{Inbox, Reader},
+    message::{Answer, Head, Message, Payload, ReaderKind, StreamId},
+    node::{Attempts, Node},
+    relay::{self, Tree},
+    route,
+};
+
+/// Dropping it frees everything, and later frames are discarded. It must outlive the other nodes' reading: frames
+/// leave its outboxes, and pass through its relays, after its own work is done.
+pub struct Attempt {
+    traffic: Arc<Traffic>,
+    account: Account,
+    assignment: Arc<Assignment>,
+    attempts: Arc<Mutex<Attempts>>,
+}
+
+impl Attempt {
+    pub(crate) fn new(
+        traffic: Arc<Traffic>,
+        account: Account,
+        assignment: Arc<Assignment>,
+        attempts: Arc<Mutex<Attempts>>,
+    ) -> Self {
+        Self { traffic, account, assignment, attempts }
+    }
+
+    /// Polls each lane in a task of its own, and returns when all rows are queued, or when no receiver wants any more.
+    /// It finishes whether or not the receivers are reading, by spilling if it must.
+    pub async fn send(&self, exchange: &Exchange, columns: &[Column], lanes: Vec<Batches>) -> Result<Sent> {
+        tokio::select! {
+            sent = route::send(&self.traffic, &self.account, &self.assignment, exchange, columns, lanes) => sent,
+            error = self.failed() => Err(error),
+        }
+    }
+
+    /// The rows for this node. Every receiver must call it once, even if it will not read them, and then drop the
+    /// stream: that is what lets the senders finish, and what passes a broadcast on to other nodes.
+    pub fn receive(&self, exchange: &Exchange, columns: &[Column]) -> Batches {
+        let types: Vec<_> = columns.iter().map(|column| column.ty).collect();
+        let reader = |reader| Reader::new(self.traffic.clone(), StreamId { exchange: exchange.id, reader });
+        match Tree::of(self.traffic.id, exchange, &self.assignment) {
+            Some(tree) => {
+                self.traffic.depend_on(tree.sources(self.traffic.me));
+                self.traffic.spawn(relay::run(tree, reader(ReaderKind::Relay), types.clone(), self.account.clone()));
+            }
+            None => self.traffic.depend_on(exchange.senders.resolve(&self.assignment).iter().copied()),
+        }
+        reader(ReaderKind::Consumer).batches(types).boxed()
+    }
+
+    /// Says how many rows all senders together sent to this node. Only this ends the stream.
+    pub fn expect(&self, exchange: ExchangeId, rows: u64) {
+        for reader in [ReaderKind::Relay, ReaderKind::Consumer] {
+            self.traffic.inbox(StreamId { exchange, reader }).expect(rows);
+        }
+    }
+
+    /// The bytes of rows that have come from other nodes. Once the stream has ended, that is all of them.
+    pub fn received_bytes(&self, exchange: ExchangeId) -> u64 {
+        let bytes = |reader| self.traffic.inbox(StreamId { exchange, reader }).wire_bytes;
+        bytes(ReaderKind::Relay) + bytes(ReaderKind::Consumer)
+    }
+
+    /// Returns when a frame may have been lost, or a node that we send to or wait for is unreachable.
+    pub async fn failed(&self) -> Error {
+        self.traffic.failed().await
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        self.attempts.lock().end(self.traffic.id);
+    }
+}
+
+/// The part of an attempt that the network and the attempt's tasks share. It may exist before the attempt does.
+pub(crate) struct Traffic {
+    pub node: Arc<Node>,
+    pub id: AttemptId,
+    pub me: NodeId,
+    inboxes: Mutex<HashMap<StreamId, Inbox>>,
+    /// Our asks that are not answered yet, by stream and receiver.
+    asks: Mutex<HashMap<(StreamId, NodeId), oneshot::Sender<Answer>>>,
+    /// The nodes whose loss fails the attempt.
+    peers: Mutex<HashSet<NodeId>>,
+    failure: OnceLock<Error>,
+    stopped: CancellationToken,
+}
+
+impl Traffic {
+    pub fn new(node: Arc<Node>, id: AttemptId) -> Arc<Self> {
+        Arc::new(Self {
+            me: node.transport.me(),
+            node,
+            id,
+            inboxes: Mutex::default(),
+            asks: Mutex::default(),
+            peers: Mutex::default(),
+            failure: OnceLock::new(),
+            stopped: CancellationToken::new(),
+        })
+    }
+
+    pub fn inbox(&self, stream: StreamId) -> MappedMutexGuard<'_, Inbox> {
+        MutexGuard::map(self.inboxes.lock(), |all| all.entry(stream).or_insert_with(|| Inbox::new(&self.node.pool)))
+    }
+
+    /// Takes a post of `wire_bytes` from another node.
+    pub fn receive(&self, from: NodeId, stream: StreamId, message: Message, frame: Payload, wire_bytes: usize) {
+        if let Message::Eager | Message::Granted = message {
+            let (cost_bytes, mut inbox) = (frame.cost_bytes(), self.inbox(stream));
+            inbox.wire_bytes += wire_bytes as u64;
+            inbox.arrived(frame, cost_bytes, message);
+        } else {
+            self.hear(from, stream, message);
+        }
+    }
+
+    fn hear(&self, from: NodeId, stream: StreamId, message: Message) {
+        if let Message::Ask { bytes } = message {
+            let open = self.inbox(stream).asked(from, bytes);
+            if !open {
+                self.tell(from, stream, Message::Answer(Answer::Close));
+            }
+        } else if let Message::Answer(answer) = message
+            && let Some(asker) = self.asks.lock().remove(&(stream, from))
+        {
+            // The asker is gone only if the attempt has stopped.
+            let _ = asker.send(answer);
+        }
+    }
+
+    /// Sends a message that has no rows.
+    pub fn tell(&self, to: NodeId, stream: StreamId, message: Message) {
+        if to == self.me {
+            self.hear(to, stream, message);
+        } else if let Err(error) = self.node.transport.link(to).note(self.head(stream, message)) {
+            self.fail(error);
+        }
+    }
+
+    pub fn ask(&self, to: NodeId, stream: StreamId, bytes: usize) -> oneshot::Receiver<Answer> {
+        let (asker, answer) = oneshot::channel();
+        self.asks.lock().insert((stream, to), asker);
+        self.tell(to, stream, Message::Ask { bytes });
+        answer
+    }
+
+    pub fn head(&self, stream: StreamId, message: Message) -> bytes::Bytes {
+        model::encode(&Head { attempt: self.id, stream, message })
+    }
+
+    /// To be called before anything is sent to `peers`, or awaited from them.
+    pub fn depend_on(&self, peers: impl IntoIterator<Item = NodeId>) {
+        self.peers.lock().extend(peers);
+    }
+
+    pub fn lost(&self, peer: NodeId, error: &Error) {
+        if self.peers.lock().contains(&peer) {
+            self.fail(error.clone());
+        }
+    }
+
+    /// Runs `task` until the attempt stops. Its error or panic fails the attempt.
+    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
+        let (traffic, task) = (self.clone(), std::panic::AssertUnwindSafe(task).catch_unwind());
+        tokio::spawn(async move {
+            match traffic.stopped.run_until_cancelled(task).await {
+                Some(Ok(Err(error))) => traffic.fail(error),
+                Some(Err(_)) => traffic.fail(Error::internal("a task of an exchange panicked")),
+                Some(Ok(Ok(()))) | None => {}
+            }
+        });
+    }
+
+    pub fn fail(&self, error: Error) {
+        self.failure.get_or_init(|| error);
+        self.stopped.cancel();
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub async fn failed(&self) -> Error {
+        self.stopped.cancelled().await;
+        self.failure.wait().clone()
+    }
+
+    pub fn close(&self, stream: StreamId) {
+        let waiting = self.inbox(stream).close();
+        waiting.for_each(|sender| self.tell(sender, stream, Message::Answer(Answer::Close)));
+    }
+
+    pub fn end(&self) {
+        self.fail(Error::new(SqlState::QUERY_CANCELED, "the attempt has ended"));
+        let streams: Vec<_> = self.inboxes.lock().keys().copied().collect();
+        streams.into_iter().for_each(|stream| self.close(stream));
+    }
+}

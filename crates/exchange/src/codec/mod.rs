@@ -1,0 +1,220 @@
+//! A batch as bytes: its row count and then each column, with no schema. `journal/011-wire-encoding.md` has the figures.
+//!
+//! Nearly everything is turned into series of integers, so that one encoder, `integers`, does most of the work.
+
+mod bits;
+mod integers;
+mod order;
+mod strings;
+
+use std::sync::Arc;
+
+use arrow::{
+    array::*,
+    buffer::{BooleanBuffer, NullBuffer},
+    compute::{filter, take_record_batch},
+    datatypes::*,
+};
+use bytes::Bytes;
+use model::{Error, Result, SqlState, Type, schema_of};
+
+use bits::{Input, write_varint};
+
+/// Keeps a garbled row count from becoming an allocation. No batch comes near it.
+const MAX_ROWS: usize = 1 << 26;
+
+/// Enough rows to show how well a column compresses, and few enough to cost next to nothing.
+const SAMPLE_ROWS: usize = 512;
+
+/// Encodes the rows in their order.
+pub fn encode(batch: &RecordBatch) -> Bytes {
+    let mut out = Vec::new();
+    write_varint(batch.num_rows() as u64, &mut out);
+    batch.columns().iter().for_each(|column| write_column(column, &mut out));
+    out.into_boxed_slice().into()
+}
+
+/// Encodes the rows in whichever order is likely to take the fewest bytes.
+pub fn encode_in_any_order(batch: &RecordBatch) -> Result<Bytes> {
+    Ok(match order::best(batch) {
+        Some(order) => encode(&take_record_batch(batch, &order)?),
+        None => encode(batch),
+    })
+}
+
+/// About what `batch` takes on the wire, judged by its first rows.
+pub fn estimate_bytes(batch: &RecordBatch) -> usize {
+    let sample = batch.slice(0, batch.num_rows().min(SAMPLE_ROWS));
+    let bytes = encode_in_any_order(&sample).map_or(memory::batch_bytes(&sample), |frame| frame.len());
+    bytes * batch.num_rows() / sample.num_rows().max(1)
+}
+
+pub fn decode(frame: &[u8], types: &[Type]) -> Result<RecordBatch> {
+    let mut input = Input(frame);
+    let rows = input.count(MAX_ROWS)?;
+    let columns = types.iter().map(|ty| read_column(&mut input, ty.arrow(), rows)).collect::<Result<_>>()?;
+    if !input.0.is_empty() {
+        return Err(garbled("it has bytes left over"));
+    }
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    Ok(RecordBatch::try_new_with_options(schema_of(types.iter().copied()), columns, &options)?)
+}
+
+pub fn rows(frame: &[u8]) -> Result<usize> {
+    Input(frame).count(MAX_ROWS)
+}
+
+fn garbled(why: impl std::fmt::Display) -> Error {
+    Error::new(SqlState::PROTOCOL_VIOLATION, format!("a frame is garbled: {why}"))
+}
+
+/// Which rows are not NULL, and then the values of only those.
+fn write_column(column: &ArrayRef, out: &mut Vec<u8>) {
+    let column = match column.nulls().filter(|nulls| nulls.null_count() > 0) {
+        Some(nulls) => {
+            write_flags(nulls.inner(), out);
+            filter(column, &BooleanArray::new(nulls.inner().clone(), None)).expect("the lengths are equal")
+        }
+        None => {
+            write_varint(0, out);
+            column.clone()
+        }
+    };
+    if let Some(values) = as_integers(&column) {
+        return integers::write(&values, out);
+    }
+    match column.data_type() {
+        DataType::Boolean => write_flags(column.as_boolean().values(), out),
+        DataType::Float32 => {
+            integers::write_floats(column.as_primitive::<Float32Type>().values(), f32::to_le_bytes, out)
+        }
+        DataType::Float64 => {
+            integers::write_floats(column.as_primitive::<Float64Type>().values(), f64::to_le_bytes, out)
+        }
+        DataType::Decimal128(..) => write_wide(column.as_primitive::<Decimal128Type>().values(), out),
+        DataType::FixedSizeBinary(16) => {
+            let uuids = column.as_fixed_size_binary().iter().flatten();
+            let words = uuids.map(|uuid| i128::from_be_bytes(uuid.try_into().expect("it has 16 bytes")));
+            write_wide(&words.collect::<Vec<_>>(), out);
+        }
+        DataType::Interval(_) => {
+            let intervals = column.as_primitive::<IntervalMonthDayNanoType>().values();
+            let parts: [fn(&IntervalMonthDayNano) -> i64; 3] =
+                [|v| v.months.into(), |v| v.days.into(), |v| v.nanoseconds];
+            parts.iter().for_each(|part| integers::write(&intervals.iter().map(part).collect::<Vec<_>>(), out));
+        }
+        DataType::Utf8 => strings::write(&BinaryArray::from(column.as_string::<i32>().clone()), out),
+        DataType::Binary => strings::write(column.as_binary(), out),
+        other => panic!("{other} is not the Arrow form of any SQL type"),
+    }
+}
+
+fn read_column(input: &mut Input, ty: DataType, rows: usize) -> Result<ArrayRef> {
+    let nulls = Some(NullBuffer::new(read_flags(input, rows)?)).filter(|nulls| nulls.null_count() > 0);
+    let count = rows - nulls.as_ref().map_or(0, NullBuffer::null_count);
+    let mut series = || integers::read(input, count);
+    Ok(match ty {
+        DataType::Int16 => primitive::<Int16Type>(series()?.iter().map(|&v| v as i16).collect(), nulls, ty),
+        DataType::Int32 => primitive::<Int32Type>(series()?.iter().map(|&v| v as i32).collect(), nulls, ty),
+        DataType::Date32 => primitive::<Date32Type>(series()?.iter().map(|&v| v as i32).collect(), nulls, ty),
+        DataType::Int64 => primitive::<Int64Type>(series()?, nulls, ty),
+        DataType::Timestamp(..) => primitive::<TimestampMicrosecondType>(series()?, nulls, ty),
+        DataType::Interval(_) => {
+            let (months, days, nanos) = (series()?, series()?, series()?);
+            let interval = |at: usize| IntervalMonthDayNano::new(months[at] as i32, days[at] as i32, nanos[at]);
+            primitive::<IntervalMonthDayNanoType>((0..count).map(interval).collect(), nulls, ty)
+        }
+        DataType::Float32 => {
+            primitive::<Float32Type>(integers::read_floats(input, count, f32::from_le_bytes)?, nulls, ty)
+        }
+        DataType::Float64 => {
+            primitive::<Float64Type>(integers::read_floats(input, count, f64::from_le_bytes)?, nulls, ty)
+        }
+        DataType::Decimal128(..) => primitive::<Decimal128Type>(read_wide(input, count)?, nulls, ty),
+        DataType::Boolean => {
+            let values = spread(read_flags(input, count)?.iter().collect(), nulls.as_ref());
+            Arc::new(BooleanArray::new(values.into(), nulls))
+        }
+        DataType::FixedSizeBinary(16) => {
+            let words = spread(read_wide(input, count)?, nulls.as_ref());
+            let bytes: Vec<_> = words.into_iter().flat_map(i128::to_be_bytes).collect();
+            Arc::new(FixedSizeBinaryArray::try_new(16, bytes.into(), nulls)?)
+        }
+        DataType::Utf8 => Arc::new(StringArray::try_from_binary(strings::read(input, count, nulls)?)?),
+        DataType::Binary => Arc::new(strings::read(input, count, nulls)?),
+        other => return Err(Error::internal(format!("{other} is not the Arrow form of any SQL type"))),
+    })
+}
+
+/// The values, if the type is an integer of at most 64 bits. Those of NULL rows are arbitrary.
+fn as_integers(column: &ArrayRef) -> Option<Vec<i64>> {
+    fn widen<T: ArrowPrimitiveType<Native: Into<i64>>>(column: &ArrayRef) -> Option<Vec<i64>> {
+        Some(column.as_primitive::<T>().values().iter().map(|&value| value.into()).collect())
+    }
+    match column.data_type() {
+        DataType::Int16 => widen::<Int16Type>(column),
+        DataType::Int32 => widen::<Int32Type>(column),
+        DataType::Date32 => widen::<Date32Type>(column),
+        DataType::Int64 => widen::<Int64Type>(column),
+        DataType::Timestamp(..) => widen::<TimestampMicrosecondType>(column),
+        _ => None,
+    }
+}
+
+fn primitive<T: ArrowPrimitiveType>(values: Vec<T::Native>, nulls: Option<NullBuffer>, ty: DataType) -> ArrayRef {
+    Arc::new(PrimitiveArray::<T>::new(spread(values, nulls.as_ref()).into(), nulls).with_data_type(ty))
+}
+
+/// Puts the values at the rows that are not NULL.
+fn spread<T: Copy + Default>(values: Vec<T>, nulls: Option<&NullBuffer>) -> Vec<T> {
+    let Some(nulls) = nulls else { return values };
+    let mut all = vec![T::default(); nulls.len()];
+    nulls.valid_indices().zip(values).for_each(|(row, value)| all[row] = value);
+    all
+}
+
+/// The signed low words and then what remains, which for nearly all decimals is a series of zeros.
+fn write_wide(values: &[i128], out: &mut Vec<u8>) {
+    let high = |&value: &i128| (value.wrapping_sub((value as i64).into()) >> 64) as i64;
+    integers::write(&values.iter().map(|&value| value as i64).collect::<Vec<_>>(), out);
+    integers::write(&values.iter().map(high).collect::<Vec<_>>(), out);
+}
+
+fn read_wide(input: &mut Input, count: usize) -> Result<Vec<i128>> {
+    let (low, high) = (integers::read(input, count)?, integers::read(input, count)?);
+    Ok(low.into_iter().zip(high).map(|(low, high)| (i128::from(high) << 64).wrapping_add(low.into())).collect())
+}
+
+/// How many are false, and then where the rarer kind is: as positions if it is rare enough, or else as a bitmap.
+fn write_flags(flags: &BooleanBuffer, out: &mut Vec<u8>) {
+    let unset = flags.len() - flags.count_set_bits();
+    write_varint(unset as u64, out);
+    match rare_flag(flags.len(), unset) {
+        Some((rare, _)) => {
+            let rare = if rare { flags.clone() } else { !flags };
+            integers::write(&rare.set_indices().map(|row| row as i64).collect::<Vec<_>>(), out);
+        }
+        None => out.extend_from_slice(&flags.sliced()[..flags.len().div_ceil(8)]),
+    }
+}
+
+fn read_flags(input: &mut Input, count: usize) -> Result<BooleanBuffer> {
+    let Some((rare, rare_count)) = rare_flag(count, input.count(count)?) else {
+        return Ok(BooleanBuffer::new(input.take(count.div_ceil(8))?.into(), 0, count));
+    };
+    let mut flags = BooleanBufferBuilder::new(count);
+    flags.append_n(count, !rare);
+    for row in integers::read(input, rare_count)? {
+        if row as usize >= count {
+            return Err(garbled("a flag is beyond the last row"));
+        }
+        flags.set_bit(row as usize, rare);
+    }
+    Ok(flags.finish())
+}
+
+/// The flag whose positions are smaller than a bitmap, if any, and how often it occurs.
+fn rare_flag(count: usize, unset: usize) -> Option<(bool, usize)> {
+    let (rare, rare_count) = if unset <= count / 2 { (false, unset) } else { (true, count - unset) };
+    (rare_count == 0 || rare_count * 5 + 32 < count).then_some((rare, rare_count))
+}

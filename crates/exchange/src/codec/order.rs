@@ -1,0 +1,101 @@
+//! Choosing the order of a frame's rows.
+//!
+//! The order of n rows is worth up to log2(n) bits a row, and sorting by one column saves them, since that column then
+//! travels as small gaps. But the order that the rows came in may be saving as much in other columns already.
+
+use arrow::{
+    array::{Array, AsArray, RecordBatch, UInt32Array},
+    datatypes::Decimal128Type,
+};
+
+use super::{as_integers, integers::significant_bits};
+
+/// Sorting fewer rows cannot save a byte.
+const MIN_ROWS: usize = 8;
+
+/// Pairs of neighbouring rows by which an order is judged.
+const SAMPLE_PAIRS: usize = 256;
+
+/// A sort has to save this much of a row to be worth its time.
+const MIN_GAIN_BITS: f64 = 0.75;
+
+/// The rows in a better order, if there is one.
+pub fn best(batch: &RecordBatch) -> Option<UInt32Array> {
+    let rows = batch.num_rows();
+    if rows < MIN_ROWS {
+        return None;
+    }
+    let columns: Vec<_> = batch.columns().iter().filter_map(Numbers::new).collect();
+    let gain = |column: &Numbers| column.bits(|row| row) - column.bits_if_sorted();
+    let (key, gain) = columns.iter().map(|column| (column, gain(column))).max_by(|a, b| a.1.total_cmp(&b.1))?;
+    if gain < MIN_GAIN_BITS {
+        return None;
+    }
+    let order = key.order();
+    let saved: f64 = columns.iter().map(|column| column.bits(|row| row) - column.bits(|row| order[row] as usize)).sum();
+    (saved >= MIN_GAIN_BITS).then(|| order.into())
+}
+
+/// A column's values, counted from the smallest. NULLs count as the smallest.
+struct Numbers {
+    offsets: Vec<u64>,
+    range: u64,
+}
+
+impl Numbers {
+    fn new(column: &arrow::array::ArrayRef) -> Option<Self> {
+        let decimals =
+            || Some(column.as_primitive_opt::<Decimal128Type>()?.values().iter().map(|&v| v as i64).collect());
+        let mut values = as_integers(column).or_else(decimals)?;
+        if let Some(nulls) = column.nulls() {
+            let min = nulls.valid_indices().map(|row| values[row]).min()?;
+            (!nulls.inner()).set_indices().for_each(|row| values[row] = min);
+        }
+        let (min, max) = (*values.iter().min()?, *values.iter().max()?);
+        Some(Self { offsets: values.into_iter().map(|value| value.abs_diff(min)).collect(), range: max.abs_diff(min) })
+    }
+
+    /// About what a value takes when the rows are in this order: packed as it is, or as a difference.
+    fn bits(&self, row_at: impl Fn(usize) -> usize) -> f64 {
+        let positions = (1..self.offsets.len()).step_by((self.offsets.len() / SAMPLE_PAIRS) | 1);
+        let pairs = positions.len() as f64;
+        let gap = |at| self.offsets[row_at(at)].abs_diff(self.offsets[row_at(at - 1)]) as f64;
+        gap_bits(positions.map(gap).sum::<f64>() / pairs).min((self.range as f64 + 1.0).log2())
+    }
+
+    fn bits_if_sorted(&self) -> f64 {
+        gap_bits(self.range as f64 / self.offsets.len() as f64)
+    }
+
+    /// A stable sort, so that rows with equal keys keep what order they had.
+    fn order(&self) -> Vec<u32> {
+        /// Its counts fit the processor's first cache, and two passes cover the usual range of keys.
+        const DIGIT_BITS: u32 = 11;
+        /// Below this, clearing the counts takes longer than comparing.
+        const RADIX_MIN_ROWS: usize = 256;
+        let mut order: Vec<_> = (0..self.offsets.len() as u32).collect();
+        if order.len() < RADIX_MIN_ROWS {
+            order.sort_by_key(|&row| self.offsets[row as usize]);
+            return order;
+        }
+        let mut next_order = order.clone();
+        for shift in (0..significant_bits(self.range)).step_by(DIGIT_BITS as usize) {
+            let digit = |offset: u64| (offset >> shift) as usize % (1 << DIGIT_BITS);
+            let mut starts = [0_u32; 1 << DIGIT_BITS];
+            self.offsets.iter().for_each(|&offset| starts[digit(offset)] += 1);
+            starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+            for &row in &order {
+                let start = &mut starts[digit(self.offsets[row as usize])];
+                next_order[*start as usize] = row;
+                *start += 1;
+            }
+            std::mem::swap(&mut order, &mut next_order);
+        }
+        order
+    }
+}
+
+/// The entropy of the gaps between randomly placed values, given their mean.
+fn gap_bits(mean: f64) -> f64 {
+    if mean == 0.0 { 0.0 } else { (mean + 1.0).log2() + mean * mean.recip().ln_1p() / std::f64::consts::LN_2 }
+}

@@ -1,0 +1,166 @@
+//! The credit protocol, without any I/O.
+//!
+//! A sender may send a little unasked. After that it asks for the exact cost of some frames that it has ready, one ask
+//! at a time, and the receiver grants whole asks out of the node's one pool. So credit is never lying unused at a
+//! sender with nothing to send, and nothing ever has to be taken back.
+
+use std::collections::VecDeque;
+
+use model::NodeId;
+
+/// What all senders of an exchange together may send to one receiver unasked. With 400 senders that is 2.6 KB each,
+/// beyond which the four packets of an ask and a grant add less than a tenth.
+const EAGER_BYTES: usize = 1 << 20;
+
+/// One ask covers this much, or one larger frame. Smaller asks would share the pool more finely and cost more packets.
+const ASK_BYTES: usize = 256 << 10;
+
+/// One sender's side, towards one receiver.
+#[derive(Debug)]
+pub struct Asker {
+    eager_bytes: usize,
+    asked_frames: usize,
+    granted_frames: usize,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Step {
+    /// Send the first waiting frame.
+    SendEager,
+    SendGranted,
+    Ask {
+        bytes: usize,
+    },
+    /// Until there is a frame, or the ask is granted.
+    Wait,
+}
+
+impl Asker {
+    pub fn new(senders: usize) -> Self {
+        Self { eager_bytes: (EAGER_BYTES / senders.max(1)).min(ASK_BYTES), asked_frames: 0, granted_frames: 0 }
+    }
+
+    /// What to do next, given the costs of the waiting frames in order.
+    pub fn step(&mut self, mut waiting: impl Iterator<Item = usize>) -> Step {
+        let Some(mut bytes) = waiting.next().filter(|_| self.asked_frames == 0) else { return Step::Wait };
+        if self.granted_frames > 0 {
+            self.granted_frames -= 1;
+            return Step::SendGranted;
+        }
+        if bytes <= self.eager_bytes {
+            self.eager_bytes -= bytes;
+            return Step::SendEager;
+        }
+        self.asked_frames = 1;
+        while let Some(more) = waiting.next().filter(|more| bytes + more <= ASK_BYTES) {
+            self.asked_frames += 1;
+            bytes += more;
+        }
+        Step::Ask { bytes }
+    }
+
+    pub fn granted(&mut self) {
+        self.granted_frames = std::mem::take(&mut self.asked_frames);
+    }
+}
+
+/// One receiver's side, towards all senders of a stream.
+#[derive(Debug, Default)]
+pub struct Granter {
+    /// At most one from each sender.
+    asks: VecDeque<(NodeId, usize)>,
+    /// Frames that were granted or have arrived, and are not yet consumed.
+    held_bytes: usize,
+}
+
+impl Granter {
+    pub fn asked(&mut self, sender: NodeId, bytes: usize) {
+        self.asks.push_back((sender, bytes));
+    }
+
+    pub fn arrived_eagerly(&mut self, bytes: usize) {
+        self.held_bytes += bytes;
+    }
+
+    pub fn consumed(&mut self, bytes: usize) {
+        self.held_bytes = self.held_bytes.saturating_sub(bytes);
+    }
+
+    /// The next sender that may send, if any. To be called only while the consumer is pulling.
+    ///
+    /// A stream takes no more than it leaves of the pool, so that the next finds some too. A stream that holds nothing
+    /// gets one ask whatever the pool has left, and so no stream can ever be waiting for another.
+    pub fn grant(&mut self, pool_spare_bytes: usize) -> Option<NodeId> {
+        let &(sender, bytes) = self.asks.front()?;
+        (self.held_bytes == 0 || self.held_bytes + 2 * bytes <= pool_spare_bytes).then(|| {
+            self.asks.pop_front();
+            self.held_bytes += bytes;
+            sender
+        })
+    }
+
+    /// Gives all credit back, and returns the senders that still wait for an answer.
+    pub fn close(&mut self) -> impl Iterator<Item = NodeId> + use<> {
+        std::mem::take(self).asks.into_iter().map(|(sender, _)| sender)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Everything that a sender does with frames of these many KiB, if every ask is granted.
+    fn transcript(senders: usize, frames_kib: &[usize]) -> String {
+        let (mut asker, mut waiting, mut lines) =
+            (Asker::new(senders), VecDeque::from(frames_kib.to_vec()), Vec::new());
+        loop {
+            lines.push(match asker.step(waiting.iter().map(|kib| kib << 10)) {
+                Step::SendEager => format!("eager {}", waiting.pop_front().unwrap()),
+                Step::SendGranted => format!("send {}", waiting.pop_front().unwrap()),
+                Step::Ask { bytes } => {
+                    assert_eq!(asker.step(waiting.iter().copied()), Step::Wait);
+                    asker.granted();
+                    format!("ask {}", bytes >> 10)
+                }
+                Step::Wait => return lines.join(", "),
+            });
+        }
+    }
+
+    #[test]
+    fn a_small_pair_never_asks_and_an_empty_one_says_nothing() {
+        assert_eq!(transcript(400, &[]), "");
+        assert_eq!(transcript(400, &[2]), "eager 2");
+        assert_eq!(transcript(4, &[100, 100]), "eager 100, eager 100");
+    }
+
+    #[test]
+    fn beyond_its_allowance_a_sender_asks_for_exactly_what_it_has() {
+        assert_eq!(transcript(400, &[2, 2, 1]), "eager 2, ask 3, send 2, send 1");
+        assert_eq!(transcript(400, &[200, 50, 900, 9]), "ask 250, send 200, send 50, ask 900, send 900, ask 9, send 9");
+    }
+
+    #[test]
+    fn asks_are_granted_in_turn_while_the_pool_lasts() {
+        let mut granter = Granter::default();
+        (1..=4).for_each(|sender| granter.asked(NodeId(sender), 100));
+        let grant = |granter: &mut Granter| granter.grant(400 - granter.held_bytes()).map(|sender| sender.0);
+        assert_eq!([(); 3].map(|()| grant(&mut granter)), [Some(1), Some(2), None]);
+        granter.consumed(100);
+        assert_eq!([(); 2].map(|()| grant(&mut granter)), [Some(3), None]);
+        assert_eq!((granter.close().collect(), granter.held_bytes()), (vec![NodeId(4)], 0));
+    }
+
+    #[test]
+    fn a_stream_moves_even_when_others_have_the_whole_pool() {
+        let mut granter = Granter::default();
+        (1..=2).for_each(|sender| granter.asked(NodeId(sender), 100));
+        assert_eq!([granter.grant(0), granter.grant(0)], [Some(NodeId(1)), None]);
+        granter.consumed(100);
+        assert_eq!(granter.grant(0), Some(NodeId(2)));
+    }
+}

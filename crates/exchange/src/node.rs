@@ -1,0 +1,163 @@
+//! A node's exchanges: the credit pool, and finding the attempt that a post belongs to.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use memory::{Account, Governor};
+use model::{Assignment, AttemptId, Error, NodeId, SqlState};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use transport::{PostHandler, Transport};
+
+use crate::{
+    attempt::{Attempt, Traffic},
+    message::{Answer, Head, Message, Payload},
+};
+
+/// The credit pool is this part of the memory for work, within bounds: the lower one keeps a few senders busy, and the
+/// upper one fills any link.
+const POOL_DIVISOR: usize = 12;
+const POOL_BYTES: (usize, usize) = (1 << 20, 64 << 20);
+
+/// Eager frames can overtake the plan that they belong to. They are kept up to this much and this long. Beyond either,
+/// the oldest such attempt is given up, and fails if its plan does come.
+const EARLY_BYTES: usize = 8 << 20;
+const EARLY_LIFETIME: Duration = Duration::from_secs(30);
+
+/// Ended attempts that are remembered, so that their stragglers are not taken for early frames.
+const REMEMBERED_ATTEMPTS: usize = 1024;
+
+/// Receivers that are pinged at any one time while they keep us waiting. Pinging all would be 160,000 pings in a wide
+/// shuffle. They take turns, and one that is gone is soon the only one left.
+const WATCHED_RECEIVERS: usize = 8;
+
+/// One for the node.
+#[derive(Clone)]
+pub struct Exchanges(Arc<Switchboard>);
+
+struct Switchboard {
+    node: Arc<Node>,
+    attempts: Arc<Mutex<Attempts>>,
+}
+
+/// What all attempts on a node share.
+pub(crate) struct Node {
+    pub transport: Transport,
+    /// Holds what is granted or waits in inboxes.
+    pub pool: Account,
+    pub watches: Semaphore,
+    pool_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Attempts {
+    live: HashMap<AttemptId, Arc<Traffic>>,
+    /// The live ones whose plan has not come, oldest first, each with the cost of its posts.
+    early: Vec<(AttemptId, usize)>,
+    ended: VecDeque<AttemptId>,
+}
+
+impl Exchanges {
+    pub fn new(transport: Transport, governor: &Arc<Governor>) -> Self {
+        let pool_bytes = (governor.pool_bytes() / POOL_DIVISOR).clamp(POOL_BYTES.0, POOL_BYTES.1);
+        let node = Node { transport, pool: governor.account(), watches: Semaphore::new(WATCHED_RECEIVERS), pool_bytes };
+        let switchboard = Arc::new(Switchboard { node: Arc::new(node), attempts: Arc::default() });
+        switchboard.node.transport.serve_posts(Arc::<Switchboard>::downgrade(&switchboard));
+        Self(switchboard)
+    }
+
+    /// This node's part in an attempt. To be called once, and kept until the attempt has ended on all nodes.
+    pub fn attempt(&self, id: AttemptId, account: Account, assignment: Arc<Assignment>) -> Attempt {
+        let mut attempts = self.0.attempts.lock();
+        attempts.early.retain(|&(early, _)| early != id);
+        let traffic = attempts.find(&self.0.node, id).unwrap_or_else(|| {
+            let traffic = Traffic::new(self.0.node.clone(), id);
+            traffic.fail(Error::new(SqlState::NODE_UNAVAILABLE, "rows came long before their plan, and were dropped"));
+            traffic
+        });
+        Attempt::new(traffic, account, assignment, self.0.attempts.clone())
+    }
+}
+
+impl Node {
+    pub fn pool_spare_bytes(&self) -> usize {
+        self.pool_bytes.saturating_sub(self.pool.used_bytes())
+    }
+}
+
+impl Attempts {
+    /// The attempt's traffic, new if need be, unless it has ended.
+    fn find(&mut self, node: &Arc<Node>, id: AttemptId) -> Option<Arc<Traffic>> {
+        if !self.live.contains_key(&id) && self.ended.contains(&id) {
+            return None;
+        }
+        Some(self.live.entry(id).or_insert_with(|| Traffic::new(node.clone(), id)).clone())
+    }
+
+    pub fn end(&mut self, id: AttemptId) {
+        self.early.retain(|&(early, _)| early != id);
+        if let Some(traffic) = self.live.remove(&id) {
+            traffic.end();
+            if self.ended.len() == REMEMBERED_ATTEMPTS {
+                self.ended.pop_front();
+            }
+            self.ended.push_back(id);
+        }
+    }
+
+    fn is_early(&self, id: AttemptId) -> bool {
+        self.early.iter().any(|&(early, _)| early == id)
+    }
+}
+
+impl Switchboard {
+    fn traffic_for_post(&self, id: AttemptId, cost_bytes: usize) -> Option<Arc<Traffic>> {
+        let mut attempts = self.attempts.lock();
+        let known = attempts.live.contains_key(&id);
+        let traffic = attempts.find(&self.node, id)?;
+        if !known {
+            attempts.early.push((id, 0));
+            let attempts = self.attempts.clone();
+            self.node.transport.io_runtime().spawn(async move {
+                tokio::time::sleep(EARLY_LIFETIME).await;
+                let mut attempts = attempts.lock();
+                if attempts.is_early(id) {
+                    attempts.end(id);
+                }
+            });
+        }
+        attempts.early.iter_mut().filter(|(early, _)| *early == id).for_each(|(_, bytes)| *bytes += cost_bytes);
+        while attempts.early.iter().map(|(_, bytes)| bytes).sum::<usize>() > EARLY_BYTES {
+            let (oldest, _) = attempts.early[0];
+            attempts.end(oldest);
+        }
+        Some(traffic)
+    }
+}
+
+impl PostHandler for Switchboard {
+    fn receive(&self, from: NodeId, post: Bytes) {
+        let Ok((head, rest)) = postcard::take_from_bytes::<Head>(&post) else {
+            return self.lost(from, &Error::new(SqlState::PROTOCOL_VIOLATION, "a frame is garbled").blaming(from));
+        };
+        let frame = Payload::Frame(post.slice_ref(rest));
+        match (self.traffic_for_post(head.attempt, frame.cost_bytes()), head.message) {
+            (Some(traffic), message) => traffic.receive(from, head.stream, message, frame, post.len()),
+            (None, Message::Ask { .. }) => {
+                let close = Head { message: Message::Answer(Answer::Close), ..head };
+                // If this fails, so does the sender's end of the connection.
+                let _ = self.node.transport.link(from).note(model::encode(&close));
+            }
+            (None, _) => {}
+        }
+    }
+
+    fn lost(&self, peer: NodeId, error: &Error) {
+        let live: Vec<_> = self.attempts.lock().live.values().cloned().collect();
+        live.iter().for_each(|traffic| traffic.lost(peer, error));
+    }
+}

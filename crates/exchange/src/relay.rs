@@ -1,0 +1,110 @@
+//! A wide broadcast: the senders send to one receiver, the root, and the rows go down a tree from there.
+//!
+//! That takes two pairs for each node where sending directly takes hundreds. The root also merges small frames, and
+//! keys from all over the cluster are much closer together, once sorted, than those of one sender.
+
+use std::sync::Arc;
+
+use arrow::{array::RecordBatch, compute::concat_batches};
+use memory::Account;
+use model::{
+    Assignment, AttemptId, NodeId, Result, Type,
+    plan::{Exchange, Route},
+};
+
+use crate::{
+    codec,
+    inbox::Reader,
+    message::{Payload, ReaderKind, StreamId},
+    outbox::Outbox,
+    route::FRAME_ROWS_BYTES,
+};
+
+/// No link carries a broadcast more often than this. Four reaches 1,365 nodes in five hops.
+const FAN_OUT: usize = 4;
+
+/// Broadcasts take turns among this many trees. One would always load the same links, and a new one for every
+/// broadcast would always have to open new connections.
+const TREES: u64 = 4;
+
+/// The root passes a frame of this size on as it is, rather than become the cluster's one encoder.
+const LARGE_FRAME_BYTES: usize = 128 << 10;
+
+pub struct Tree {
+    senders: Vec<NodeId>,
+    /// The root first. The children of the node at `i` start at `i * FAN_OUT + 1`.
+    receivers: Vec<NodeId>,
+}
+
+impl Tree {
+    /// The tree, if the exchange has one. Every node works out the same.
+    pub fn of(attempt: AttemptId, exchange: &Exchange, assignment: &Assignment) -> Option<Self> {
+        let (senders, receivers) = (exchange.senders.resolve(assignment), exchange.receivers.resolve(assignment));
+        if exchange.route != Route::Broadcast || receivers.len() <= FAN_OUT {
+            return None;
+        }
+        let turn = attempt.query.0.wrapping_add(exchange.id.0.into()) % TREES;
+        let only_sender = receivers.iter().position(|&receiver| senders == [receiver]);
+        let mut receivers = receivers.to_vec();
+        let root = only_sender.unwrap_or(turn as usize * receivers.len() / TREES as usize);
+        receivers.rotate_left(root);
+        Some(Self { senders: senders.to_vec(), receivers })
+    }
+
+    pub fn root(&self) -> NodeId {
+        self.receivers[0]
+    }
+
+    /// The nodes that send to `node`.
+    pub fn sources(&self, node: NodeId) -> Vec<NodeId> {
+        match self.position(node) {
+            Some(position) if position > 0 => vec![self.receivers[(position - 1) / FAN_OUT]],
+            _ => self.senders.clone(),
+        }
+    }
+
+    fn children(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let first = self.position(node).map_or(usize::MAX, |position| position * FAN_OUT + 1);
+        self.receivers.iter().skip(first).take(FAN_OUT).copied()
+    }
+
+    fn position(&self, node: NodeId) -> Option<usize> {
+        self.receivers.iter().position(|&receiver| receiver == node)
+    }
+}
+
+/// Passes the rows on to this node's children and its own consumer. It does not depend on that consumer reading them.
+pub async fn run(tree: Tree, mut reader: Reader, types: Vec<Type>, account: Account) -> Result<()> {
+    let me = reader.traffic.me;
+    let consumer = (me, StreamId { reader: ReaderKind::Consumer, ..reader.stream });
+    let receivers: Vec<_> = tree.children(me).map(|child| (child, reader.stream)).chain([consumer]).collect();
+    let everyone = 0..receivers.len();
+    let outbox = Outbox::new(&reader.traffic, &account, receivers, 1);
+    let merges = me == tree.root() && tree.senders.len() > 1;
+
+    let (mut small, mut reservation) = (Vec::new(), account.reservation());
+    while outbox.is_wanted()
+        && let Some(payload) = reader.next().await?
+    {
+        match payload {
+            Payload::Frame(frame) if merges && frame.len() < LARGE_FRAME_BYTES => {
+                let batch = codec::decode(&frame, &types)?;
+                reservation.resize(reservation.bytes() + memory::held_bytes(&batch));
+                small.push(batch);
+            }
+            payload => outbox.push(payload, everyone.clone()).await?,
+        }
+        if reservation.bytes() >= FRAME_ROWS_BYTES {
+            push_merged(&outbox, std::mem::take(&mut small), everyone.clone()).await?;
+            reservation.resize(0);
+        }
+    }
+    push_merged(&outbox, small, everyone).await
+}
+
+async fn push_merged(outbox: &Arc<Outbox>, batches: Vec<RecordBatch>, to: std::ops::Range<usize>) -> Result<()> {
+    let Some(first) = batches.first() else { return Ok(()) };
+    let frame = codec::encode_in_any_order(&concat_batches(first.schema_ref(), &batches)?)?;
+    drop(batches);
+    outbox.push(Payload::Frame(frame), to).await
+}

@@ -1,0 +1,286 @@
+//! The sending end: which receiver gets a row, and gathering enough rows for each to make frames worth sending.
+//!
+//! There is one buffer, not one for each receiver. It holds the batches as they came, and is sorted by receiver when
+//! it is full, so 400 receivers need no more memory than four.
+
+use std::{ops::Range, sync::Arc};
+
+use arrow::{
+    array::{Array, RecordBatch, RecordBatchOptions},
+    compute::interleave,
+};
+use futures::TryStreamExt;
+use memory::{Account, Reservation};
+use model::{
+    Assignment, Batches, Column, Error, NodeId, Result,
+    hash::{key_hashes, range_of},
+    plan::{Exchange, Route},
+};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+
+use crate::{
+    RowCounts, Sent,
+    attempt::Traffic,
+    codec,
+    message::{Payload, ReaderKind, StreamId},
+    outbox::Outbox,
+    relay::Tree,
+};
+
+/// The rows of one frame take about this much in memory. Both ends hold one frame beyond their reservations.
+pub const FRAME_ROWS_BYTES: usize = 1 << 20;
+
+/// The buffer takes this part of the account's share, and never less than the minimum, which is not refused.
+const SHARE_DIVISOR: usize = 10;
+const MIN_BUFFER_BYTES: usize = 256 << 10;
+
+/// A buffered row's group, and its place in the sorted order.
+const ROW_OVERHEAD_BYTES: usize = 12;
+
+/// The last buffer is encoded by several tasks if each gets this many rows, because the query is waiting for it.
+const ROWS_WORTH_A_TASK: usize = 8192;
+
+/// The group of rows that go nowhere.
+const DROPPED: u32 = u32::MAX;
+
+pub async fn send(
+    traffic: &Arc<Traffic>,
+    account: &Account,
+    assignment: &Arc<Assignment>,
+    exchange: &Exchange,
+    columns: &[Column],
+    lanes: Vec<Batches>,
+) -> Result<Sent> {
+    let router = Arc::new(Router::new(traffic, account, assignment, exchange, columns)?);
+    let lane_count = lanes.len();
+    run_all(lanes.into_iter().map(|lane| router.clone().drain(lane))).await?;
+
+    let last = Arc::new(std::mem::replace(&mut *router.buffer.lock(), Buffer::new(account)).sort(router.groups));
+    let tasks = (last.rows.len() / ROWS_WORTH_A_TASK).min(lane_count).min(router.groups).max(1);
+    let flush_part = |task| {
+        let (router, last) = (router.clone(), last.clone());
+        async move { router.flush(&last, (task..router.groups).step_by(tasks)).await }
+    };
+    run_all((0..tasks).map(flush_part)).await?;
+    Ok(std::mem::take(&mut *router.sent.lock()))
+}
+
+/// The tasks die with the returned future.
+async fn run_all(tasks: impl Iterator<Item = impl Future<Output = Result<()>> + Send + 'static>) -> Result<()> {
+    let mut tasks: JoinSet<_> = tasks.collect();
+    while let Some(result) = tasks.join_next().await {
+        result.map_err(Error::internal)??;
+    }
+    Ok(())
+}
+
+/// Rows with the same receivers make a group. A shuffle has one for each receiver, and other exchanges only one.
+struct Router {
+    rule: Rule,
+    groups: usize,
+    me: NodeId,
+    /// The outbox's receivers: those of the exchange, or else only the root of its tree.
+    receivers: Vec<NodeId>,
+    /// How many nodes the root passes a frame on to, if there is a tree.
+    relayed_to: Option<usize>,
+    outbox: Arc<Outbox>,
+    account: Account,
+    buffer: Mutex<Buffer>,
+    buffer_limit_bytes: usize,
+    sent: Mutex<Sent>,
+}
+
+enum Rule {
+    Everyone,
+    Spread { keys: Vec<usize> },
+    ToShards { keys: Vec<usize>, assignment: Arc<Assignment>, group_of_shard: Vec<u32> },
+}
+
+impl Router {
+    fn new(
+        traffic: &Arc<Traffic>,
+        account: &Account,
+        assignment: &Arc<Assignment>,
+        exchange: &Exchange,
+        columns: &[Column],
+    ) -> Result<Self> {
+        let receivers = exchange.receivers.resolve(assignment);
+        let position = |key: &Column| {
+            let position = columns.iter().position(|column| column.id == key.id);
+            position.ok_or_else(|| Error::internal("an exchange's key is not among its columns"))
+        };
+        let positions = |keys: &[Column]| keys.iter().map(position).collect::<Result<_>>();
+        let (rule, groups) = match &exchange.route {
+            Route::Gather | Route::Broadcast => (Rule::Everyone, 1),
+            Route::Spread(keys) => (Rule::Spread { keys: positions(keys)? }, receivers.len()),
+            Route::ToShards(keys) => {
+                let group = |(_, owner): &(_, NodeId)| receivers.binary_search(owner).map_or(DROPPED, |at| at as u32);
+                let group_of_shard = assignment.shards().iter().map(group).collect();
+                let assignment = assignment.clone();
+                (Rule::ToShards { keys: positions(keys)?, assignment, group_of_shard }, receivers.len())
+            }
+        };
+        if !receivers.is_sorted() {
+            return Err(Error::internal("an exchange's receivers are not in order"));
+        }
+        let (reader, relayed_to, receivers) = match Tree::of(traffic.id, exchange, assignment) {
+            Some(tree) => (ReaderKind::Relay, Some(receivers.len() - 1), vec![tree.root()]),
+            None => (ReaderKind::Consumer, None, receivers.to_vec()),
+        };
+        let stream = StreamId { exchange: exchange.id, reader };
+        let senders = exchange.senders.resolve(assignment).len();
+        Ok(Self {
+            rule,
+            groups,
+            me: traffic.me,
+            outbox: Outbox::new(traffic, account, receivers.iter().map(|&to| (to, stream)), senders),
+            receivers,
+            relayed_to,
+            account: account.clone(),
+            buffer: Buffer::new(account).into(),
+            buffer_limit_bytes: (account.share_bytes() / SHARE_DIVISOR).min(groups * FRAME_ROWS_BYTES),
+            sent: Mutex::default(),
+        })
+    }
+
+    async fn drain(self: Arc<Self>, mut lane: Batches) -> Result<()> {
+        let stays_here =
+            matches!(self.rule, Rule::Everyone) && self.relayed_to.is_none() && self.receivers == [self.me];
+        while self.outbox.is_wanted()
+            && let Some(batch) = lane.try_next().await?
+        {
+            if batch.num_rows() == 0 {
+                continue;
+            }
+            if stays_here {
+                self.push(batch, 0).await?;
+            } else if let Some(full) = self.add(batch) {
+                self.flush(&full.sort(self.groups), 0..self.groups).await?;
+            }
+            // A lane may always be ready, and the pumps must still get to run.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Returns the buffer if it is full.
+    fn add(&self, batch: RecordBatch) -> Option<Buffer> {
+        let hashes = |keys: &[usize]| {
+            key_hashes(&keys.iter().map(|&key| batch.column(key).clone()).collect::<Vec<_>>(), batch.num_rows())
+        };
+        let groups = match &self.rule {
+            Rule::Everyone => vec![0; batch.num_rows()],
+            Rule::Spread { keys } => hashes(keys).iter().map(|&hash| range_of(hash, self.groups) as u32).collect(),
+            Rule::ToShards { keys, assignment, group_of_shard } => {
+                hashes(keys).iter().map(|&hash| group_of_shard[assignment.position_of(hash)]).collect()
+            }
+        };
+        let bytes = memory::held_bytes(&batch) + batch.num_rows() * ROW_OVERHEAD_BYTES;
+
+        let mut buffer = self.buffer.lock();
+        buffer.batches.push(batch);
+        buffer.groups.push(groups);
+        let total_bytes = buffer.reservation.bytes() + bytes;
+        let fits = total_bytes <= MIN_BUFFER_BYTES
+            || total_bytes <= self.buffer_limit_bytes && buffer.reservation.try_grow(bytes);
+        buffer.reservation.resize(total_bytes);
+        (!fits).then(|| std::mem::replace(&mut *buffer, Buffer::new(&self.account)))
+    }
+
+    async fn flush(&self, sorted: &Sorted, groups: impl Iterator<Item = usize>) -> Result<()> {
+        for group in groups {
+            let rows = &sorted.rows[sorted.starts[group]..sorted.starts[group + 1]];
+            if rows.is_empty() || !self.receivers_of(group).any(|receiver| self.outbox.is_wanted_by(receiver)) {
+                continue;
+            }
+            let frames = (rows.len() * sorted.row_bytes / FRAME_ROWS_BYTES).max(1);
+            for rows in rows.chunks(rows.len().div_ceil(frames)) {
+                self.push(sorted.take(rows)?, group).await?;
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    fn receivers_of(&self, group: usize) -> Range<usize> {
+        if let Rule::Everyone = self.rule { 0..self.receivers.len() } else { group..group + 1 }
+    }
+
+    async fn push(&self, batch: RecordBatch, group: usize) -> Result<()> {
+        let is_local = |&receiver: &usize| self.receivers[receiver] == self.me && self.relayed_to.is_none();
+        let (local, remote): (Vec<_>, Vec<_>) = self.receivers_of(group).partition(is_local);
+        let mut sent = Sent::default();
+        match self.rule {
+            Rule::Everyone => sent.rows = RowCounts::for_everyone(batch.num_rows() as u64),
+            _ => sent.rows.add(self.receivers[group], batch.num_rows() as u64),
+        }
+        if !remote.is_empty() {
+            let frame = codec::encode_in_any_order(&batch)?;
+            let crossings = remote.iter().filter(|&&receiver| self.receivers[receiver] != self.me).count();
+            sent.wire_bytes = (frame.len() * (crossings + self.relayed_to.unwrap_or(0))) as u64;
+            self.outbox.push(Payload::Frame(frame), remote).await?;
+        }
+        if !local.is_empty() {
+            self.outbox.push(Payload::Rows(batch), local).await?;
+        }
+        self.sent.lock().merge(&sent);
+        Ok(())
+    }
+}
+
+struct Buffer {
+    batches: Vec<RecordBatch>,
+    /// The group of each row of each batch.
+    groups: Vec<Vec<u32>>,
+    reservation: Reservation,
+}
+
+/// A buffer's rows in the order of their groups.
+struct Sorted {
+    buffer: Buffer,
+    /// Each is a batch, and a row in it.
+    rows: Vec<(u32, u32)>,
+    /// Where each group starts, and the last one ends.
+    starts: Vec<usize>,
+    row_bytes: usize,
+}
+
+impl Buffer {
+    fn new(account: &Account) -> Self {
+        Self { batches: Vec::new(), groups: Vec::new(), reservation: account.reservation() }
+    }
+
+    /// A counting sort. It keeps the order within a group, which often compresses well.
+    fn sort(self, group_count: usize) -> Sorted {
+        let mut starts = vec![0; group_count + 1];
+        self.groups
+            .iter()
+            .flatten()
+            .filter(|&&group| group != DROPPED)
+            .for_each(|&group| starts[group as usize + 1] += 1);
+        (0..group_count).for_each(|group| starts[group + 1] += starts[group]);
+        let (mut next, mut rows) = (starts.clone(), vec![(0, 0); starts[group_count]]);
+        for (batch, groups) in self.groups.iter().enumerate() {
+            for (row, &group) in groups.iter().enumerate().filter(|&(_, &group)| group != DROPPED) {
+                rows[next[group as usize]] = (batch as u32, row as u32);
+                next[group as usize] += 1;
+            }
+        }
+        let bytes: usize = self.batches.iter().map(memory::batch_bytes).sum();
+        let row_bytes = bytes.div_ceil(self.groups.iter().map(Vec::len).sum::<usize>().max(1));
+        Sorted { buffer: self, rows, starts, row_bytes }
+    }
+}
+
+impl Sorted {
+    fn take(&self, rows: &[(u32, u32)]) -> Result<RecordBatch> {
+        let batches = &self.buffer.batches;
+        let rows: Vec<_> = rows.iter().map(|&(batch, row)| (batch as usize, row as usize)).collect();
+        let column =
+            |at| interleave(&batches.iter().map(|batch| &**batch.column(at)).collect::<Vec<&dyn Array>>(), &rows);
+        let columns = (0..batches[0].num_columns()).map(column).collect::<Result<_, _>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+        Ok(RecordBatch::try_new_with_options(batches[0].schema(), columns, &options)?)
+    }
+}
