@@ -2,11 +2,13 @@
 //!
 //! It never knows what the memory is for.
 
+mod cache;
 mod governor;
 pub mod record;
 mod spill_file;
 mod spool;
 
+pub use cache::Cache;
 pub use governor::{Account, Governor, Reservation};
 pub use spill_file::{Extent, SpillFile};
 pub use spool::{Spool, Spooled};

@@ -1,1 +1,23 @@
+//! Segments on one disk: immutable, checksummed Parquet files, and the scan that reads them.
+//!
+//! A segment is ordinary Parquet that any tool can read. It uses only a few of the format's encodings, and carries an
+//! `Index` of its own with each page's place and checksum, so that a scan goes straight to the pages it needs.
+//!
+//! It must never know the network, or which segments count.
 
+mod chunk_reader;
+mod chunk_writer;
+mod disk;
+mod group_reader;
+mod index;
+mod packing;
+mod page;
+mod prune;
+mod scan;
+mod segment_writer;
+#[cfg(test)]
+mod tests;
+
+pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file};
+pub use scan::{ROW_NUMBER, Repair, Scanner, SegmentFile};
+pub use segment_writer::{FinishedSegment, SegmentWriter};

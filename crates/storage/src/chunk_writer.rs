@@ -1,0 +1,205 @@
+use std::cell::RefCell;
+
+use arrow::{
+    array::{Array, ArrayRef, BooleanArray},
+    compute::{concat, filter},
+};
+use bytes::Bytes;
+use hashbrown::HashMap;
+use model::Result;
+use statistics::Range;
+
+use crate::{
+    index::{Bounds, Encoding, Extent, Page},
+    packing::{pack_keys, put_varint},
+    page::{self, strings_of},
+};
+
+/// The strings in one page. Fetching a single wide value costs uncompressing this much.
+const PAGE_BYTES: usize = 128 << 10;
+
+/// A dictionary stops growing here, since every read of its chunk decodes all of it.
+const DICTIONARY_BYTES: usize = 64 << 10;
+
+/// Only strings that are this long on average are compressed. Shorter ones are what queries filter and group by.
+const WIDE_STRING_BYTES: usize = 32;
+
+/// An array costs about 200 bytes however few its rows, so this many are joined into one.
+const PENDING_ARRAYS: usize = 32;
+
+const ZSTD_LEVEL: i32 = 1;
+
+/// Turns one column of one row group into pages. Wide strings are compressed as they arrive, so it stays small.
+#[derive(Default)]
+pub(crate) struct ChunkWriter {
+    pending: Vec<ArrayRef>,
+    pending_string_bytes: usize,
+    pending_memory_bytes: usize,
+    dictionary: Dictionary,
+    bounds: Bounds,
+    pages: Vec<(Page, Bytes)>,
+    pages_bytes: usize,
+}
+
+/// Pages with their bodies. They do not know their place in the file yet.
+pub(crate) struct FinishedChunk {
+    pub bounds: Bounds,
+    pub dictionary: Option<(Page, Bytes)>,
+    pub pages: Vec<(Page, Bytes)>,
+}
+
+impl ChunkWriter {
+    pub fn push(&mut self, array: &ArrayRef) -> Result<()> {
+        let mut start = 0;
+        while let Some((offsets, _)) = strings_of(array).filter(|_| start < array.len()) {
+            let bytes_until = |end: i32| (end - offsets[start]) as usize;
+            let room = PAGE_BYTES.saturating_sub(self.pending_string_bytes);
+            let rows = offsets[start + 1..].partition_point(|&end| bytes_until(end) <= room);
+            // A value that is larger than a page gets one to itself.
+            let rows = rows.max(usize::from(self.pending.is_empty()));
+            self.pending_string_bytes += bytes_until(offsets[start + rows]);
+            self.hold(array.slice(start, rows))?;
+            start += rows;
+            if start < array.len() || self.pending_string_bytes >= PAGE_BYTES {
+                self.seal_page()?;
+            }
+        }
+        if start < array.len() { self.hold(array.clone()) } else { Ok(()) }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.pending_memory_bytes + self.dictionary.memory_bytes() + self.pages_bytes
+    }
+
+    pub fn finish(mut self) -> Result<FinishedChunk> {
+        self.seal_page()?;
+        let Dictionary { page: mut body, keys, .. } = self.dictionary;
+        let mut dictionary = None;
+        if self.pages.iter().any(|(page, _)| page.encoding == Encoding::Keys) {
+            let mut page = new_page(keys.len(), Encoding::Plain, body.len());
+            // Parquet lets a data page opt out of its chunk's compression, but not a dictionary.
+            if self.pages.iter().any(|(page, _)| page.uncompressed_bytes.is_some()) {
+                page.uncompressed_bytes = Some(body.len() as u32);
+                body = compress(&body)?;
+            }
+            dictionary = Some((page, body.into()));
+        }
+        Ok(FinishedChunk { bounds: self.bounds, dictionary, pages: self.pages })
+    }
+
+    fn hold(&mut self, array: ArrayRef) -> Result<()> {
+        self.pending_memory_bytes += array.get_array_memory_size();
+        self.pending.push(array);
+        if self.pending.len() == PENDING_ARRAYS {
+            let joined = self.take_pending()?;
+            self.hold(joined)?;
+        }
+        Ok(())
+    }
+
+    fn take_pending(&mut self) -> Result<ArrayRef> {
+        self.pending_memory_bytes = 0;
+        let pending = std::mem::take(&mut self.pending);
+        Ok(concat(&pending.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+    }
+
+    fn seal_page(&mut self) -> Result<()> {
+        if self.pending.is_empty() {
+            return Ok(());
+        }
+        let rows = self.take_pending()?;
+        let string_bytes = std::mem::take(&mut self.pending_string_bytes);
+
+        // Parquet's definition levels: one bit-packed run, which is Arrow's bitmap, or one run of ones.
+        let mut body = Vec::new();
+        let values = match rows.nulls().filter(|nulls| nulls.null_count() > 0) {
+            Some(nulls) => {
+                put_varint((rows.len().div_ceil(8) as u64) << 1 | 1, &mut body);
+                body.extend(page::bitmap(nulls.inner()));
+                filter(&rows, &BooleanArray::new(nulls.inner().clone(), None))?
+            }
+            None => {
+                put_varint((rows.len() as u64) << 1, &mut body);
+                body.push(1);
+                rows.clone()
+            }
+        };
+        let (has_nulls, has_values) = (values.len() < rows.len(), !values.is_empty());
+        self.bounds.widen(Bounds { has_nulls, has_values, range: Range::of(&values) });
+
+        let (encoding, mut encoded) = match self.dictionary.keys_of(&values) {
+            Some(keys) => (Encoding::Keys, pack_keys(keys)),
+            None => page::encode(&values),
+        };
+        let width_bytes = rows.data_type().primitive_width().unwrap_or(if strings_of(&rows).is_some() { 4 } else { 16 });
+        let mut page = new_page(rows.len(), encoding, rows.len() * width_bytes + string_bytes);
+        (page.nulls, page.levels_bytes) = (rows.null_count() as u32, body.len() as u32);
+        if encoding == Encoding::Lengths && string_bytes > values.len() * WIDE_STRING_BYTES {
+            let compressed = compress(&encoded)?;
+            if compressed.len() <= encoded.len() * 3 / 4 {
+                page.uncompressed_bytes = Some(encoded.len() as u32);
+                encoded = compressed;
+            }
+        }
+        let body = [body, encoded].concat();
+        self.pages_bytes += body.len();
+        self.pages.push((page, body.into()));
+        Ok(())
+    }
+}
+
+fn new_page(rows: usize, encoding: Encoding, memory_bytes: usize) -> Page {
+    let (rows, memory_bytes) = (rows as u32, memory_bytes as u32);
+    Page { body: Extent::default(), rows, nulls: 0, levels_bytes: 0, encoding, uncompressed_bytes: None, memory_bytes }
+}
+
+fn compress(bytes: &[u8]) -> Result<Vec<u8>> {
+    thread_local!(static COMPRESSOR: RefCell<zstd::bulk::Compressor<'static>> = RefCell::default());
+    Ok(COMPRESSOR.with_borrow_mut(|compressor| {
+        compressor.set_compression_level(ZSTD_LEVEL)?;
+        compressor.compress(bytes)
+    })?)
+}
+
+#[derive(Default)]
+struct Dictionary {
+    keys: HashMap<Box<[u8]>, u32>,
+    /// Each string behind its length, in the order of the keys.
+    page: Vec<u8>,
+    /// It did not pay for one page, so it is not tried for the chunk's later ones.
+    closed: bool,
+}
+
+impl Dictionary {
+    /// None if these are not strings, or too many of them differ.
+    fn keys_of(&mut self, values: &dyn Array) -> Option<Vec<u32>> {
+        let (offsets, bytes) = strings_of(values).filter(|_| !self.closed && !values.is_empty())?;
+        let (entries_before, bytes_before) = (self.keys.len(), self.page.len());
+        let mut keys = Vec::with_capacity(values.len());
+        for pair in offsets.windows(2) {
+            let string = &bytes[pair[0] as usize..pair[1] as usize];
+            if let Some(&key) = self.keys.get(string) {
+                keys.push(key);
+                continue;
+            }
+            let key = self.keys.len();
+            if key - entries_before > values.len() / 2 || self.page.len() + string.len() > DICTIONARY_BYTES {
+                self.keys.retain(|_, key| (*key as usize) < entries_before);
+                self.keys.shrink_to_fit();
+                self.page.truncate(bytes_before);
+                self.page.shrink_to_fit();
+                self.closed = true;
+                return None;
+            }
+            self.keys.insert(string.into(), key as u32);
+            self.page.extend((string.len() as u32).to_le_bytes());
+            self.page.extend_from_slice(string);
+            keys.push(key as u32);
+        }
+        Some(keys)
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.keys.allocation_size() + self.page.len() + self.page.capacity()
+    }
+}

@@ -1,0 +1,142 @@
+use std::{
+    fmt,
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use model::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+
+/// Files are written here and then renamed, so a file under its real name is always whole.
+const PARTIAL_FOLDER: &str = "partial";
+
+/// A directory of folders of immutable files.
+#[derive(Clone)]
+pub struct Disk {
+    dir: Arc<Path>,
+    next_partial: Arc<AtomicU64>,
+}
+
+/// Tells a file's contents from any other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fingerprint {
+    pub bytes: u64,
+    pub checksum: u64,
+}
+
+impl Disk {
+    /// Clears what a crash left half written.
+    pub fn open(dir: PathBuf) -> Result<Self> {
+        let partial = dir.join(PARTIAL_FOLDER);
+        if partial.exists() {
+            fs::remove_dir_all(&partial)?;
+        }
+        fs::create_dir_all(&partial)?;
+        let dir = dir.canonicalize()?;
+        dir.ancestors().take(2).try_for_each(sync_dir)?;
+        Ok(Self { dir: dir.into(), next_partial: Arc::default() })
+    }
+
+    pub fn path(&self, folder: &str, name: &str) -> PathBuf {
+        self.dir.join(folder).join(name)
+    }
+
+    pub fn create(&self) -> Result<NewFile> {
+        let path = self.path(PARTIAL_FOLDER, &self.next_partial.fetch_add(1, Relaxed).to_string());
+        Ok(NewFile { file: File::create_new(&path)?, path, hasher: Box::default(), bytes: 0 })
+    }
+
+    /// The folder and name of every whole file.
+    pub fn list(&self) -> Result<Vec<(String, String)>> {
+        let name = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+        let mut files = Vec::new();
+        for folder in fs::read_dir(&self.dir)? {
+            let folder = folder?;
+            if folder.file_name() != PARTIAL_FOLDER && folder.file_type()?.is_dir() {
+                for file in fs::read_dir(folder.path())? {
+                    files.push((name(&folder), name(&file?)));
+                }
+            }
+        }
+        Ok(files)
+    }
+}
+
+/// A file that is being written. Unless it is given its name, it goes away when dropped.
+pub struct NewFile {
+    file: File,
+    path: PathBuf,
+    hasher: Box<Xxh3Default>,
+    bytes: u64,
+}
+
+impl NewFile {
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint { bytes: self.bytes, checksum: self.hasher.digest() }
+    }
+
+    /// Opens what has been written so far. The handle stays good when the file gets its name.
+    pub fn reader(&self) -> Result<File> {
+        Ok(File::open(&self.path)?)
+    }
+
+    /// Gives the file its name, a `Disk::path`. Once this returns, it survives a loss of power.
+    pub async fn persist(self, path: PathBuf) -> Result<()> {
+        let persist = move || {
+            self.file.sync_all()?;
+            self.rename(&path)?;
+            // The folder may be new, and whoever made it may not have synced the directory above it yet.
+            Ok(path.ancestors().skip(1).take(2).try_for_each(sync_dir)?)
+        };
+        tokio::task::spawn_blocking(persist).await.map_err(Error::internal)?
+    }
+
+    /// Gives the file its name without waiting for the disk. It is for files that can be fetched again.
+    pub fn rename(self, path: &Path) -> Result<()> {
+        path.parent().map(fs::create_dir_all).transpose()?;
+        Ok(fs::rename(&self.path, path)?)
+    }
+}
+
+impl Write for NewFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.file.write(bytes)?;
+        self.hasher.update(&bytes[..written]);
+        self.bytes += written as u64;
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Drop for NewFile {
+    fn drop(&mut self) {
+        // After a rename there is nothing to remove, and whatever else stays behind goes at the next start.
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+/// Opens a file that should be there. A missing file is damage, never an empty segment.
+pub fn open_file(path: &Path) -> Result<File> {
+    File::open(path).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => damaged(path, "the file is missing"),
+        _ => error.into(),
+    })
+}
+
+/// The error that another copy of the file can cure.
+pub fn damaged(path: &Path, why: impl fmt::Display) -> Error {
+    Error::new(SqlState::DATA_CORRUPTED, format!("segment {} is damaged: {why}", path.display()))
+}
+
+fn sync_dir(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}

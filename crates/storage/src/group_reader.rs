@@ -1,0 +1,187 @@
+use std::{ops::Range, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch, RecordBatchOptions},
+    buffer::BooleanBuffer,
+    datatypes::SchemaRef,
+};
+use expression::Compiled;
+use model::{BATCH_BYTES, Column, Error, Expr, Result, Type, plan::Scan, schema_of};
+
+use crate::{
+    ROW_NUMBER,
+    chunk_reader::{ChunkReader, PageSource, Selection},
+    index::{Bounds, Chunk, Group},
+    prune::{Holds, Test},
+};
+
+/// With fewer than one row in this many left, a condition runs on those alone. Picking them out costs more than a
+/// comparison on every row does.
+const SPARSE_ONE_IN: usize = 8;
+
+/// Reads one row group: the filter's conditions one by one, and then the delivered columns of the rows that are left.
+pub(crate) struct GroupReader<'a> {
+    request: &'a Request,
+    group: &'a Group,
+    /// One for each of the request's columns. The row number has none.
+    chunks: Vec<Option<ChunkReader<'a>>>,
+    /// The conditions that the group's bounds leave open, with their answer for each entry of a dictionary once known.
+    open: Vec<(&'a Condition, Option<Vec<bool>>)>,
+}
+
+/// What a scan wants of every row group.
+pub(crate) struct Request {
+    /// The position in the table and the type of each column that is read. The rest refer to these by their index.
+    columns: Vec<(usize, Type)>,
+    conditions: Vec<Condition>,
+    delivered: Vec<usize>,
+    pub schema: SchemaRef,
+}
+
+struct Condition {
+    compiled: Compiled,
+    test: Test,
+    inputs: Vec<usize>,
+    schema: SchemaRef,
+    /// It must run once for each row that the conditions before it kept, and for no other value.
+    guarded: bool,
+    reads_strings: bool,
+}
+
+impl Request {
+    pub fn new(scan: &Scan, delivered: &[Column]) -> Result<Self> {
+        let find = |column: Column| scan.columns.iter().position(|(_, listed)| listed.id == column.id);
+        let indexes = |columns: &[Column]| {
+            let unlisted = || Error::internal("a scan uses a column that it does not list");
+            columns.iter().map(|&column| find(column).ok_or_else(unlisted)).collect::<Result<Vec<_>>>()
+        };
+        let stored_at = |column| find(column).map(|at| scan.columns[at].0).filter(|&position| position != ROW_NUMBER);
+        let condition = |expr: Expr| {
+            let columns = expr.columns();
+            Ok(Condition {
+                compiled: Compiled::new(&expr, &columns)?,
+                test: Test::new(&expr, &stored_at),
+                inputs: indexes(&columns)?,
+                schema: schema_of(columns.iter().map(|column| column.ty)),
+                guarded: expression::can_fail(&expr) || expression::is_volatile(&expr),
+                reads_strings: columns.iter().any(|c| matches!(c.ty, Type::Text | Type::Varchar(_) | Type::Bytea)),
+            })
+        };
+        let mut conditions = scan.filter.clone().conjuncts().into_iter().map(condition).collect::<Result<Vec<_>>>()?;
+        // Cheap conditions go first. Guarded ones keep their order, since each may be what makes the next one safe.
+        conditions.sort_by_key(|condition| (condition.guarded, !condition.guarded && condition.reads_strings));
+        Ok(Self {
+            columns: scan.columns.iter().map(|&(position, column)| (position, column.ty)).collect(),
+            conditions,
+            delivered: indexes(delivered)?,
+            schema: schema_of(delivered.iter().map(|column| column.ty)),
+        })
+    }
+
+    /// Whether rows within these bounds could pass the filter.
+    pub fn may_match<'a>(&self, bounds_of: impl Fn(usize) -> &'a Bounds) -> bool {
+        self.conditions.iter().all(|condition| condition.test.holds(&bounds_of) != Holds::Never)
+    }
+}
+
+impl<'a> GroupReader<'a> {
+    /// None if the group's bounds rule out all of its rows.
+    pub fn new(request: &'a Request, group: &'a Group) -> Option<Self> {
+        let mut open = Vec::new();
+        for condition in &request.conditions {
+            match condition.test.holds(&|position| &group.chunks[position].bounds) {
+                Holds::Never => return None,
+                Holds::Perhaps => open.push((condition, None)),
+                Holds::Always => {}
+            }
+        }
+        let reader = |&(position, ty)| (position != ROW_NUMBER).then(|| ChunkReader::new(ty, &group.chunks[position]));
+        Some(Self { request, group, chunks: request.columns.iter().map(reader).collect(), open })
+    }
+
+    /// The rows to read at once, so that even the widest of them make a batch of at most `BATCH_BYTES`.
+    pub fn step_rows(&self) -> usize {
+        let widest = |chunk: &Chunk| chunk.pages.iter().map(|page| page.memory_bytes.div_ceil(page.rows) as usize).max();
+        let row_bytes: usize = self.stored().filter_map(widest).sum();
+        let steps = (self.group.rows * row_bytes).div_ceil(BATCH_BYTES).max(1);
+        self.group.rows.div_ceil(steps)
+    }
+
+    /// What it holds while it works: a page and a dictionary of each column, and a batch made from them.
+    pub fn memory_bytes(&self) -> usize {
+        let held = |chunk: &Chunk| {
+            let page = chunk.pages.iter().map(|page| page.memory_bytes).max().unwrap_or(0);
+            page as usize + chunk.dictionary.map_or(0, |dictionary| dictionary.memory_bytes as usize)
+        };
+        2 * self.stored().map(held).sum::<usize>()
+    }
+
+    /// The rows in `range` that pass the filter, if any do.
+    pub fn read(&mut self, range: Range<usize>, source: &mut PageSource) -> Result<Option<RecordBatch>> {
+        let mut selection = Selection::new(range.clone(), None);
+        for at in 0..self.open.len() {
+            selection = Selection::new(range.clone(), Some(self.narrow(at, &selection, source)?));
+            if selection.rows == 0 {
+                return Ok(None);
+            }
+        }
+        self.batch(&self.request.delivered, &self.request.schema, &selection, source).map(Some)
+    }
+
+    /// The mask of the selected rows that also pass the open condition at `at`.
+    fn narrow(&mut self, at: usize, selection: &Selection, source: &mut PageSource) -> Result<BooleanBuffer> {
+        let condition = self.open[at].0;
+        let all = Selection::new(selection.range.clone(), None);
+        let on_all_rows = |passed: BooleanBuffer| selection.mask.as_ref().map_or(passed.clone(), |mask| mask & &passed);
+
+        if let (&[input], false) = (&condition.inputs[..], condition.guarded)
+            && let Some(chunk) = &mut self.chunks[input]
+            && let Some(dictionary) = chunk.dictionary_of_all_rows(source)?
+        {
+            let answers = match &mut self.open[at].1 {
+                Some(answers) => answers,
+                none => {
+                    let entries = RecordBatch::try_new(condition.schema.clone(), vec![dictionary])?;
+                    none.insert(condition.compiled.select(&entries)?.values().iter().collect())
+                }
+            };
+            let keys = chunk.keys(&all, source)?;
+            let keys = keys.values();
+            return Ok(on_all_rows(BooleanBuffer::collect_bool(keys.len(), |row| answers[keys[row] as usize])));
+        }
+
+        let only_selected = condition.guarded || condition.reads_strings || selection.rows * SPARSE_ONE_IN < all.rows;
+        let rows = if only_selected { selection } else { &all };
+        let batch = self.batch(&condition.inputs, &condition.schema, rows, source)?;
+        let passed = condition.compiled.select(&batch)?.values().clone();
+        let Some(mask) = &rows.mask else { return Ok(on_all_rows(passed)) };
+        let mut kept = BooleanBufferBuilder::new(mask.len());
+        kept.append_n(mask.len(), false);
+        mask.set_indices().zip(&passed).for_each(|(row, passed)| kept.set_bit(row, passed));
+        Ok(kept.finish())
+    }
+
+    fn batch(
+        &mut self,
+        columns: &[usize],
+        schema: &SchemaRef,
+        selection: &Selection,
+        source: &mut PageSource,
+    ) -> Result<RecordBatch> {
+        let first = self.group.first_row as i64 + selection.range.start as i64;
+        let read = |&column: &usize| match (&mut self.chunks[column], &selection.mask) {
+            (Some(chunk), _) => chunk.read(selection, source),
+            (None, None) => Ok(Arc::new(Int64Array::from_iter_values(first..first + selection.rows as i64)) as ArrayRef),
+            (None, Some(mask)) => {
+                Ok(Arc::new(Int64Array::from_iter_values(mask.set_indices().map(|row| first + row as i64))) as ArrayRef)
+            }
+        };
+        let arrays = columns.iter().map(read).collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(selection.rows));
+        Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
+    }
+
+    fn stored(&self) -> impl Iterator<Item = &Chunk> {
+        self.request.columns.iter().filter_map(|&(position, _)| self.group.chunks.get(position))
+    }
+}

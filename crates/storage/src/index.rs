@@ -1,0 +1,118 @@
+//! What a scan knows of a segment before it reads any rows.
+//!
+//! The checksums form a chain: the catalog keeps the `Summary`, which vouches for the `Index`, which vouches for
+//! each page. So no byte is used unchecked, and a whole file in the wrong place is noticed too.
+
+use std::{fs::File, os::unix::fs::FileExt, path::Path};
+
+use model::Result;
+use serde::{Deserialize, Serialize};
+use statistics::Range;
+
+use crate::damaged;
+
+/// A segment's entry in the manifest.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub index: Extent,
+    pub groups: usize,
+    pub columns: Vec<Bounds>,
+}
+
+/// Lies between the last row group and Parquet's footer, where other readers never look.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Index {
+    pub groups: Vec<Group>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Group {
+    pub first_row: u64,
+    pub rows: usize,
+    pub chunks: Vec<Chunk>,
+}
+
+/// One column of one row group.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Chunk {
+    pub bounds: Bounds,
+    pub dictionary: Option<Page>,
+    pub pages: Vec<Page>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Page {
+    /// What follows the page's header: first which rows are NULL, and then the other rows' values.
+    pub body: Extent,
+    pub rows: u32,
+    pub nulls: u32,
+    pub levels_bytes: u32,
+    pub encoding: Encoding,
+    /// If the values are compressed, their size before that.
+    pub uncompressed_bytes: Option<u32>,
+    /// The size of its rows in a batch.
+    pub memory_bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Encoding {
+    Plain,
+    /// Integers, as bit-packed differences.
+    Deltas,
+    /// Strings, as their lengths in `Deltas` and then all of their bytes.
+    Lengths,
+    /// Strings, as bit-packed positions in the chunk's dictionary.
+    Keys,
+}
+
+/// What is known of a column's values in some rows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Bounds {
+    pub has_nulls: bool,
+    pub has_values: bool,
+    /// None if there are no values, or their type has no ranges.
+    pub range: Option<Range>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub offset: u64,
+    pub bytes: u32,
+    pub checksum: u32,
+}
+
+impl Index {
+    pub fn memory_bytes(&self) -> usize {
+        // A string range has two short strings beside it.
+        let chunk = |chunk: &Chunk| size_of::<Chunk>() + 32 + chunk.pages.len() * size_of::<Page>();
+        self.groups.iter().flat_map(|group| &group.chunks).map(chunk).sum()
+    }
+}
+
+impl Bounds {
+    pub fn widen(&mut self, other: Self) {
+        self.has_nulls |= other.has_nulls;
+        self.has_values |= other.has_values;
+        Range::widen(&mut self.range, other.range);
+    }
+}
+
+impl Extent {
+    pub fn of(bytes: &[u8], offset: u64) -> Self {
+        Self { offset, bytes: bytes.len() as u32, checksum: crc32fast::hash(bytes) }
+    }
+
+    /// Reads into `buffer`, which is used again and again so that it need not be allocated and cleared.
+    pub fn read<'a>(self, file: &File, path: &Path, buffer: &'a mut Vec<u8>) -> Result<&'a [u8]> {
+        let length = self.bytes as usize;
+        if buffer.len() < length {
+            buffer.resize(length, 0);
+        }
+        let bytes = &mut buffer[..length];
+        file.read_exact_at(bytes, self.offset).map_err(|error| damaged(path, error))?;
+        if crc32fast::hash(bytes) != self.checksum {
+            return Err(damaged(path, format!("wrong checksum at byte {}", self.offset)));
+        }
+        Ok(bytes)
+    }
+}

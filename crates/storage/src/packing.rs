@@ -1,0 +1,126 @@
+//! Parquet's two ways to pack integers into few bits, in the one shape of each that decodes with no branches.
+
+use bitpacking::{BitPacker, BitPacker1x};
+
+/// Differences that share a least value and a width. It is the smallest block that Parquet allows.
+const BLOCK: usize = 128;
+
+/// The values that the bit packer takes at once.
+const RUN: usize = BitPacker1x::BLOCK_LEN;
+
+/// DELTA_BINARY_PACKED, with one miniblock a block. None if a difference does not fit in 32 bits.
+pub(crate) fn pack_deltas(values: &[i64]) -> Option<Vec<u8>> {
+    let mut out = Vec::with_capacity(values.len() * 2);
+    for word in [BLOCK as u64, 1, values.len() as u64, zigzag(values.first().copied().unwrap_or(0))] {
+        put_varint(word, &mut out);
+    }
+    for start in (1..values.len()).step_by(BLOCK) {
+        let mut deltas = [0; BLOCK];
+        let deltas = &mut deltas[..BLOCK.min(values.len() - start)];
+        for (delta, pair) in deltas.iter_mut().zip(values[start - 1..].windows(2)) {
+            *delta = i32::try_from(pair[1].checked_sub(pair[0])?).ok()?;
+        }
+        let least = *deltas.iter().min()?;
+        let mut above = [0; BLOCK];
+        above.iter_mut().zip(deltas).for_each(|(above, delta)| *above = delta.abs_diff(least));
+        put_varint(zigzag(least.into()), &mut out);
+        let width = width_of(&above);
+        out.push(width);
+        pack(&above, width, &mut out);
+    }
+    Some(out)
+}
+
+/// Takes what `pack_deltas` made from the front of `input`.
+#[inline]
+pub(crate) fn unpack_deltas<T>(input: &mut &[u8], mut convert: impl FnMut(i64) -> T) -> Vec<T> {
+    let [_, _, count, first] = [(); 4].map(|()| take_varint(input));
+    let (count, mut value) = (count as usize, unzigzag(first));
+    let mut values = Vec::with_capacity(count);
+    values.extend((count > 0).then(|| convert(value)));
+    let mut above = [0; BLOCK];
+    while values.len() < count {
+        let least = unzigzag(take_varint(input));
+        let width = input[0];
+        *input = &input[1..];
+        for run in above.chunks_exact_mut(RUN) {
+            *input = &input[BitPacker1x::new().decompress(input, run, width)..];
+        }
+        let deltas = above[..BLOCK.min(count - values.len())].iter().map(|&above| least + i64::from(above));
+        values.extend(deltas.map(|delta| {
+            value += delta;
+            convert(value)
+        }));
+    }
+    values
+}
+
+/// RLE_DICTIONARY, as a single bit-packed run.
+pub(crate) fn pack_keys(mut keys: Vec<u32>) -> Vec<u8> {
+    let (width, eights) = (width_of(&keys).max(1), keys.len().div_ceil(8));
+    let mut out = vec![width];
+    put_varint((eights as u64) << 1 | 1, &mut out);
+    let end = out.len() + eights * usize::from(width);
+    keys.resize(keys.len().next_multiple_of(RUN), 0);
+    pack(&keys, width, &mut out);
+    out.truncate(end);
+    out
+}
+
+pub(crate) fn unpack_keys(input: &[u8], count: usize) -> Vec<u32> {
+    let (width, mut input) = (input[0], &input[1..]);
+    take_varint(&mut input);
+    let mut keys = vec![0; count.next_multiple_of(RUN)];
+    let run_bytes = BitPacker1x::compressed_block_size(width);
+    for (run, packed) in keys.chunks_exact_mut(RUN).zip(input.chunks(run_bytes)) {
+        if packed.len() == run_bytes {
+            BitPacker1x::new().decompress(packed, run, width);
+        } else {
+            BitPacker1x::new().decompress(&[packed, &[0; 4 * RUN]].concat(), run, width);
+        }
+    }
+    keys.truncate(count);
+    keys
+}
+
+pub(crate) fn put_varint(mut word: u64, out: &mut Vec<u8>) {
+    while word >= 0x80 {
+        out.push(word as u8 | 0x80);
+        word >>= 7;
+    }
+    out.push(word as u8);
+}
+
+#[inline]
+fn take_varint(input: &mut &[u8]) -> u64 {
+    let (mut word, mut shift) = (0, 0);
+    loop {
+        let byte = input[0];
+        *input = &input[1..];
+        word |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return word;
+        }
+        shift += 7;
+    }
+}
+
+fn pack(values: &[u32], width: u8, out: &mut Vec<u8>) {
+    let mut packed = [0; 4 * RUN];
+    for run in values.chunks_exact(RUN) {
+        let bytes = BitPacker1x::new().compress(run, &mut packed, width);
+        out.extend_from_slice(&packed[..bytes]);
+    }
+}
+
+fn width_of(values: &[u32]) -> u8 {
+    (32 - values.iter().fold(0, |bits, value| bits | value).leading_zeros()) as u8
+}
+
+fn zigzag(value: i64) -> u64 {
+    (value << 1 ^ value >> 63) as u64
+}
+
+fn unzigzag(word: u64) -> i64 {
+    (word >> 1) as i64 ^ -((word & 1) as i64)
+}

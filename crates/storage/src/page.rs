@@ -1,0 +1,214 @@
+//! How each SQL type is laid out in Parquet, and the way from an array to a page's values and back.
+//!
+//! A page holds only the values that are not NULL.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::*,
+    buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
+    datatypes::*,
+};
+use model::{Result, Type};
+use parquet::{
+    basic::{LogicalType, Repetition, TimeUnit::MICROS, Type as Physical},
+    schema::types::Type as ParquetType,
+};
+
+use crate::{
+    index::Encoding,
+    packing::{pack_deltas, unpack_deltas},
+};
+
+/// A decimal of at most this many digits is stored as a 64-bit integer.
+const INT64_DIGITS: u8 = 18;
+
+pub(crate) fn parquet_type(name: &str, ty: Type) -> parquet::errors::Result<ParquetType> {
+    let (physical, logical) = match ty {
+        Type::Boolean => (Physical::BOOLEAN, None),
+        Type::SmallInt => (Physical::INT32, Some(LogicalType::integer(16, true))),
+        Type::Integer => (Physical::INT32, None),
+        Type::Date => (Physical::INT32, Some(LogicalType::Date)),
+        Type::BigInt => (Physical::INT64, None),
+        Type::Timestamp => (Physical::INT64, Some(LogicalType::timestamp(false, MICROS))),
+        Type::TimestampTz => (Physical::INT64, Some(LogicalType::timestamp(true, MICROS))),
+        Type::Numeric(numeric) => (
+            if numeric.precision <= INT64_DIGITS { Physical::INT64 } else { Physical::FIXED_LEN_BYTE_ARRAY },
+            Some(LogicalType::decimal(numeric.scale.into(), numeric.precision.into())),
+        ),
+        Type::Real => (Physical::FLOAT, None),
+        Type::Double => (Physical::DOUBLE, None),
+        Type::Text | Type::Varchar(_) | Type::Unknown => (Physical::BYTE_ARRAY, Some(LogicalType::String)),
+        Type::Bytea => (Physical::BYTE_ARRAY, None),
+        Type::Uuid => (Physical::FIXED_LEN_BYTE_ARRAY, Some(LogicalType::Uuid)),
+        // Parquet's own interval is unsigned and counts milliseconds, so ours are plain bytes.
+        Type::Interval => (Physical::FIXED_LEN_BYTE_ARRAY, None),
+    };
+    let mut builder = ParquetType::primitive_type_builder(name, physical)
+        .with_repetition(Repetition::OPTIONAL)
+        .with_logical_type(logical);
+    if physical == Physical::FIXED_LEN_BYTE_ARRAY {
+        builder = builder.with_length(16);
+    }
+    if let Type::Numeric(numeric) = ty {
+        builder = builder.with_precision(numeric.precision.into()).with_scale(numeric.scale.into());
+    }
+    builder.build()
+}
+
+/// The offsets and bytes of a text or bytea array.
+pub(crate) fn strings_of(array: &dyn Array) -> Option<(&[i32], &[u8])> {
+    let text = array.as_string_opt::<i32>().map(|text| (text.value_offsets(), text.value_data()));
+    text.or_else(|| array.as_binary_opt::<i32>().map(|bytes| (bytes.value_offsets(), bytes.value_data())))
+}
+
+/// Encodes an array that has no NULLs.
+pub(crate) fn encode(array: &dyn Array) -> (Encoding, Vec<u8>) {
+    if let Some((offsets, bytes)) = strings_of(array) {
+        let lengths: Vec<_> = offsets.windows(2).map(|pair| i64::from(pair[1] - pair[0])).collect();
+        let mut out = pack_deltas(&lengths).expect("two lengths differ by less than 2^31");
+        out.extend_from_slice(&bytes[offsets[0] as usize..offsets[array.len()] as usize]);
+        return (Encoding::Lengths, out);
+    }
+    match array.data_type() {
+        DataType::Int16 => encode_integers::<Int16Type, 4>(array, i64::from),
+        DataType::Int32 => encode_integers::<Int32Type, 4>(array, i64::from),
+        DataType::Date32 => encode_integers::<Date32Type, 4>(array, i64::from),
+        DataType::Int64 => encode_integers::<Int64Type, 8>(array, |v| v),
+        DataType::Timestamp(..) => encode_integers::<TimestampMicrosecondType, 8>(array, |v| v),
+        DataType::Decimal128(..=INT64_DIGITS, _) => encode_integers::<Decimal128Type, 8>(array, |v| v as i64),
+        DataType::Decimal128(..) => encode_plain::<Decimal128Type, 16>(array, i128::to_be_bytes),
+        DataType::Float32 => encode_plain::<Float32Type, 4>(array, f32::to_le_bytes),
+        DataType::Float64 => encode_plain::<Float64Type, 8>(array, f64::to_le_bytes),
+        DataType::Interval(_) => encode_plain::<IntervalMonthDayNanoType, 16>(array, |v| {
+            (i128::from(v.months) << 96 | i128::from(v.days as u32) << 64 | i128::from(v.nanoseconds as u64))
+                .to_be_bytes()
+        }),
+        DataType::Boolean => (Encoding::Plain, bitmap(array.as_boolean().values())),
+        _ => (Encoding::Plain, array.as_fixed_size_binary().iter().flatten().flatten().copied().collect()),
+    }
+}
+
+pub(crate) fn bitmap(bits: &BooleanBuffer) -> Vec<u8> {
+    bits.sliced()[..bits.len().div_ceil(8)].to_vec()
+}
+
+fn encode_integers<T: ArrowPrimitiveType, const BYTES: usize>(
+    array: &dyn Array,
+    widen: impl Fn(T::Native) -> i64,
+) -> (Encoding, Vec<u8>) {
+    let values: Vec<_> = array.as_primitive::<T>().values().iter().map(|&value| widen(value)).collect();
+    match pack_deltas(&values) {
+        // Plain values decode faster, so differences must save something to be worth it.
+        Some(packed) if packed.len() <= values.len() * BYTES * 3 / 4 => (Encoding::Deltas, packed),
+        _ => (Encoding::Plain, values.iter().flat_map(|value| value.to_le_bytes().into_iter().take(BYTES)).collect()),
+    }
+}
+
+fn encode_plain<T: ArrowPrimitiveType, const BYTES: usize>(
+    array: &dyn Array,
+    bytes: impl Fn(T::Native) -> [u8; BYTES],
+) -> (Encoding, Vec<u8>) {
+    (Encoding::Plain, array.as_primitive::<T>().values().iter().flat_map(|&value| bytes(value)).collect())
+}
+
+/// A page's values, checked and uncompressed, and the rows that they belong in.
+pub(crate) struct Encoded<'a> {
+    pub ty: Type,
+    pub encoding: Encoding,
+    pub bytes: &'a [u8],
+    pub rows: usize,
+    pub nulls: Option<NullBuffer>,
+}
+
+impl Encoded<'_> {
+    pub fn decode(mut self) -> Result<ArrayRef> {
+        let (int32, int64) = (|bytes| i64::from(i32::from_le_bytes(bytes)), i64::from_le_bytes);
+        Ok(match self.ty {
+            Type::SmallInt => self.integers::<Int16Type, 4>(int32, |v| v as i16),
+            Type::Integer => self.integers::<Int32Type, 4>(int32, |v| v as i32),
+            Type::Date => self.integers::<Date32Type, 4>(int32, |v| v as i32),
+            Type::BigInt => self.integers::<Int64Type, 8>(int64, |v| v),
+            Type::Timestamp | Type::TimestampTz => self.integers::<TimestampMicrosecondType, 8>(int64, |v| v),
+            Type::Numeric(numeric) if numeric.precision <= INT64_DIGITS => {
+                self.integers::<Decimal128Type, 8>(int64, i128::from)
+            }
+            Type::Numeric(_) => self.plain::<Decimal128Type, 16>(i128::from_be_bytes),
+            Type::Real => self.plain::<Float32Type, 4>(f32::from_le_bytes),
+            Type::Double => self.plain::<Float64Type, 8>(f64::from_le_bytes),
+            Type::Interval => self.plain::<IntervalMonthDayNanoType, 16>(|bytes| {
+                let word = i128::from_be_bytes(bytes);
+                IntervalMonthDayNano::new((word >> 96) as i32, (word >> 64) as i32, word as i64)
+            }),
+            Type::Boolean => {
+                let values = self.spread(BooleanBuffer::new(self.bytes.into(), 0, self.values()).iter().collect(), false);
+                Arc::new(BooleanArray::new(values.into(), self.nulls))
+            }
+            Type::Uuid => {
+                let values = self.spread(self.bytes.as_chunks::<16>().0.to_vec(), [0; 16]).into_flattened();
+                Arc::new(FixedSizeBinaryArray::try_new(16, values.into(), self.nulls)?)
+            }
+            Type::Text | Type::Varchar(_) | Type::Unknown | Type::Bytea => {
+                let lengths = unpack_deltas(&mut self.bytes, |length| length as usize);
+                let offsets = OffsetBuffer::from_lengths(self.spread(lengths, 0));
+                string_array(self.ty, offsets, self.bytes.into(), self.nulls)?
+            }
+        })
+    }
+
+    /// How many rows are not NULL.
+    pub fn values(&self) -> usize {
+        self.rows - self.nulls.as_ref().map_or(0, NullBuffer::null_count)
+    }
+
+    /// Gives each value its row, and each NULL the `filler`.
+    pub fn spread<T: Copy>(&self, values: Vec<T>, filler: T) -> Vec<T> {
+        let Some(nulls) = &self.nulls else { return values };
+        let mut rows = vec![filler; self.rows];
+        nulls.valid_indices().zip(values).for_each(|(row, value)| rows[row] = value);
+        rows
+    }
+
+    fn integers<T: ArrowPrimitiveType, const BYTES: usize>(
+        mut self,
+        read: impl Fn([u8; BYTES]) -> i64,
+        narrow: impl Fn(i64) -> T::Native,
+    ) -> ArrayRef {
+        if self.encoding == Encoding::Plain {
+            return self.plain::<T, BYTES>(|bytes| narrow(read(bytes)));
+        }
+        let values = unpack_deltas(&mut self.bytes, narrow);
+        self.array::<T>(values)
+    }
+
+    fn plain<T: ArrowPrimitiveType, const BYTES: usize>(self, read: impl Fn([u8; BYTES]) -> T::Native) -> ArrayRef {
+        let values = self.bytes.as_chunks().0.iter().map(|&bytes| read(bytes)).collect();
+        self.array::<T>(values)
+    }
+
+    fn array<T: ArrowPrimitiveType>(self, values: Vec<T::Native>) -> ArrayRef {
+        let values = self.spread(values, T::Native::default());
+        Arc::new(PrimitiveArray::<T>::new(values.into(), self.nulls).with_data_type(self.ty.arrow()))
+    }
+}
+
+/// Decodes a dictionary page, in which each string follows its length. If asked, a NULL is added as the last entry.
+pub(crate) fn decode_dictionary(ty: Type, mut page: &[u8], with_null: bool) -> Result<ArrayRef> {
+    let (mut lengths, mut bytes) = (Vec::new(), Vec::with_capacity(page.len()));
+    while let Some((length, rest)) = page.split_first_chunk() {
+        let string;
+        (string, page) = rest.split_at(u32::from_le_bytes(*length) as usize);
+        lengths.push(string.len());
+        bytes.extend_from_slice(string);
+    }
+    let nulls = with_null.then(|| (0..=lengths.len()).map(|entry| entry < lengths.len()).collect());
+    lengths.extend(with_null.then_some(0));
+    string_array(ty, OffsetBuffer::from_lengths(lengths), bytes.into(), nulls)
+}
+
+fn string_array(ty: Type, offsets: OffsetBuffer<i32>, bytes: Buffer, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    Ok(match ty {
+        Type::Bytea => Arc::new(BinaryArray::try_new(offsets, bytes, nulls)?),
+        _ => Arc::new(StringArray::try_new(offsets, bytes, nulls)?),
+    })
+}

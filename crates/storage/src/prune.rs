@@ -1,0 +1,154 @@
+use model::{Column, Comparison, Expr, Function, Type, Value};
+
+use crate::index::Bounds;
+
+const MICROS_PER_DAY: i64 = 86_400_000_000;
+
+/// The part of a condition that bounds can answer. Columns go by their position in the table.
+#[derive(Debug)]
+pub(crate) enum Test {
+    All(Vec<Test>),
+    Any(Vec<Test>),
+    Null(Operand),
+    NotNull(Operand),
+    Compare(Operand, Comparison, Value),
+    /// The values are in order, and none is NULL.
+    In(Operand, Vec<Value>),
+    Constant(Holds),
+}
+
+/// For how many of some rows a condition is true. A NULL result is not true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Holds {
+    Never,
+    Perhaps,
+    Always,
+}
+
+/// A column, perhaps cast in a way that keeps its order and multiplies its stored numbers by `factor`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Operand {
+    position: usize,
+    factor: i128,
+    to_numeric: bool,
+}
+
+impl Test {
+    /// `position_of` has no answer for a column that is not stored.
+    pub fn new(condition: &Expr, position_of: &impl Fn(Column) -> Option<usize>) -> Self {
+        Self::parse(condition, position_of).unwrap_or(Self::Constant(Holds::Perhaps))
+    }
+
+    fn parse(condition: &Expr, position_of: &impl Fn(Column) -> Option<usize>) -> Option<Self> {
+        let operand = |expr| Operand::parse(expr, position_of);
+        let (function, args) = match condition {
+            Expr::Literal(Value::Boolean(true), _) => return Some(Self::Constant(Holds::Always)),
+            Expr::Literal(..) => return Some(Self::Constant(Holds::Never)),
+            Expr::Column(_) => return Some(Self::Compare(operand(condition)?, Comparison::Equal, Value::Boolean(true))),
+            Expr::Call { function, args, .. } => (function, args),
+        };
+        let parts = || args.iter().map(|arg| Self::new(arg, position_of)).collect();
+        Some(match (function, &args[..]) {
+            (Function::And, _) => Self::All(parts()),
+            (Function::Or, _) => Self::Any(parts()),
+            (Function::IsNull, [arg]) => Self::Null(operand(arg)?),
+            (Function::Not, [Expr::Call { function: Function::IsNull, args, .. }]) => Self::NotNull(operand(&args[0])?),
+            (Function::Compare(comparison), [left, right]) => {
+                Self::Compare(operand(left).or_else(|| operand(right))?, facing(*comparison, left), {
+                    literal(right, left.ty()).or_else(|| literal(left, right.ty()))?.clone()
+                })
+            }
+            (Function::In, [first, list @ ..]) => {
+                let mut values = list.iter().map(|item| literal(item, first.ty()).cloned()).collect::<Option<Vec<_>>>()?;
+                values.sort_unstable();
+                Self::In(operand(first)?, values)
+            }
+            _ => return None,
+        })
+    }
+
+    pub fn holds<'a>(&self, bounds_of: &impl Fn(usize) -> &'a Bounds) -> Holds {
+        let answer = |never, always| match (never, always) {
+            (true, _) => Holds::Never,
+            (_, true) => Holds::Always,
+            _ => Holds::Perhaps,
+        };
+        let by_range = |operand: &Operand, judge: &dyn Fn(&Value, &Value) -> (bool, bool)| {
+            let bounds = bounds_of(operand.position);
+            let (never, always) = operand.range(bounds).map_or((false, false), |(min, max)| judge(&min, &max));
+            answer(never || !bounds.has_values, always && !bounds.has_nulls)
+        };
+        match self {
+            Self::Constant(holds) => *holds,
+            Self::All(parts) => parts.iter().map(|part| part.holds(bounds_of)).min().unwrap_or(Holds::Always),
+            Self::Any(parts) => parts.iter().map(|part| part.holds(bounds_of)).max().unwrap_or(Holds::Never),
+            Self::Null(of) => answer(!bounds_of(of.position).has_nulls, !bounds_of(of.position).has_values),
+            Self::NotNull(of) => answer(!bounds_of(of.position).has_values, !bounds_of(of.position).has_nulls),
+            Self::Compare(operand, comparison, value) => by_range(operand, &|min, max| {
+                let (outside, only) = (value < min || value > max, value == min && value == max);
+                match comparison {
+                    Comparison::Equal | Comparison::NotDistinct => (outside, only),
+                    Comparison::NotEqual => (only, outside),
+                    Comparison::Less => (min >= value, max < value),
+                    Comparison::LessOrEqual => (min > value, max <= value),
+                    Comparison::Greater => (max <= value, min > value),
+                    Comparison::GreaterOrEqual => (max < value, min >= value),
+                }
+            }),
+            Self::In(operand, values) => by_range(operand, &|min, max| {
+                let first_inside = values.get(values.partition_point(|value| value < min)).filter(|value| *value <= max);
+                (first_inside.is_none(), min == max)
+            }),
+        }
+    }
+}
+
+impl Operand {
+    fn parse(expr: &Expr, position_of: &impl Fn(Column) -> Option<usize>) -> Option<Self> {
+        let (column, to) = match expr {
+            Expr::Column(column) => (column, column.ty),
+            Expr::Call { function: Function::Cast, args, ty } => match &args[..] {
+                [Expr::Column(column)] if column.ty.widens_to(*ty) => (column, *ty),
+                _ => return None,
+            },
+            _ => return None,
+        };
+        let factor = match (column.ty, to) {
+            (Type::Date, Type::Timestamp) => MICROS_PER_DAY.into(),
+            (Type::Numeric(from), Type::Numeric(to)) => 10_i128.checked_pow((to.scale - from.scale).into())?,
+            (_, Type::Numeric(to)) => 10_i128.checked_pow(to.scale.into())?,
+            _ => 1,
+        };
+        Some(Self { position: position_of(*column)?, factor, to_numeric: matches!(to, Type::Numeric(_)) })
+    }
+
+    fn range(self, bounds: &Bounds) -> Option<(Value, Value)> {
+        let cast = |value: &Value| match *value {
+            Value::Int(number) if self.to_numeric => self.factor.checked_mul(number.into()).map(Value::Numeric),
+            Value::Int(number) => (self.factor * i128::from(number)).try_into().ok().map(Value::Int),
+            Value::Numeric(digits) => digits.checked_mul(self.factor).map(Value::Numeric),
+            _ => Some(value.clone()),
+        };
+        let range = bounds.range.as_ref()?;
+        Some((cast(&range.min)?, cast(&range.max)?))
+    }
+}
+
+/// The value of a literal that is not NULL and can be compared with values of type `ty`.
+fn literal(expr: &Expr, ty: Type) -> Option<&Value> {
+    match expr {
+        Expr::Literal(value, of) if *value != Value::Null && of.arrow() == ty.arrow() => Some(value),
+        _ => None,
+    }
+}
+
+/// The comparison as it reads with the literal on the right.
+fn facing(comparison: Comparison, left: &Expr) -> Comparison {
+    match (left, comparison) {
+        (Expr::Literal(..), Comparison::Less) => Comparison::Greater,
+        (Expr::Literal(..), Comparison::LessOrEqual) => Comparison::GreaterOrEqual,
+        (Expr::Literal(..), Comparison::Greater) => Comparison::Less,
+        (Expr::Literal(..), Comparison::GreaterOrEqual) => Comparison::LessOrEqual,
+        _ => comparison,
+    }
+}

@@ -1,0 +1,241 @@
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use model::{BATCH_ROWS, Error, Result, Table};
+use parquet::{
+    basic::{Compression, Encoding as ParquetEncoding},
+    column::{
+        page::{CompressedPage, Page as ParquetPage, PageWriter},
+        writer::ColumnCloseResult,
+    },
+    errors::ParquetError,
+    file::{
+        metadata::ColumnChunkMetaData,
+        properties::{WriterProperties, WriterVersion},
+        writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite},
+    },
+    schema::types::{ColumnDescPtr, Type as ParquetType},
+};
+
+use crate::{
+    Disk, NewFile,
+    chunk_writer::{ChunkWriter, FinishedChunk},
+    index::{Bounds, Chunk, Encoding, Extent, Group, Index, Page, Summary},
+    page::parquet_type,
+};
+
+/// A row group is what a scan prunes, decodes and hands to a lane at once, so it is one batch.
+const GROUP_ROWS: usize = BATCH_ROWS;
+
+/// A segment is copied and repaired whole, which should take a second or two.
+const SEGMENT_BYTES: usize = 64 << 20;
+
+/// The writer holds a description of each column chunk until the end, and a scan loads them all at once.
+const SEGMENT_CHUNKS: usize = 1024;
+
+/// What Parquet's writer and our index keep for each chunk.
+const CHUNK_MEMORY_BYTES: usize = 800;
+
+/// Writes one segment, keeping the order of the rows. It holds no more than one row group, and no file until that is full.
+pub struct SegmentWriter {
+    disk: Disk,
+    table: Arc<Table>,
+    file: Option<SerializedFileWriter<NewFile>>,
+    index: Index,
+    rows: u64,
+    chunks: Vec<ChunkWriter>,
+    group_rows: usize,
+}
+
+/// A whole segment, which is not yet durable and has no name.
+pub struct FinishedSegment {
+    pub file: NewFile,
+    pub rows: u64,
+    /// For the manifest. A scan needs it back.
+    pub summary: Bytes,
+}
+
+impl SegmentWriter {
+    pub fn new(disk: Disk, table: Arc<Table>) -> Self {
+        Self { disk, table, file: None, index: Index::default(), rows: 0, chunks: Vec::new(), group_rows: 0 }
+    }
+
+    /// `batch` has all of the table's columns, in order.
+    pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        let types = batch.columns().iter().map(|column| column.data_type().clone());
+        if !types.eq(self.table.columns.iter().map(|column| column.ty.arrow())) {
+            return Err(Error::internal(format!("rows for table {} have the wrong types", self.table.name)));
+        }
+        let mut start = 0;
+        while start < batch.num_rows() {
+            let rows = (GROUP_ROWS - self.group_rows).min(batch.num_rows() - start);
+            self.chunks.resize_with(batch.num_columns(), ChunkWriter::default);
+            for (chunk, column) in self.chunks.iter_mut().zip(batch.columns()) {
+                chunk.push(&column.slice(start, rows))?;
+            }
+            start += rows;
+            self.group_rows += rows;
+            if self.group_rows == GROUP_ROWS {
+                self.flush()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The memory that `flush` would free.
+    pub fn buffered_bytes(&self) -> usize {
+        self.chunks.iter().map(|chunk| size_of::<ChunkWriter>() + chunk.memory_bytes()).sum()
+    }
+
+    /// The memory that `finish` would free.
+    pub fn memory_bytes(&self) -> usize {
+        self.buffered_bytes() + self.written_chunks() * CHUNK_MEMORY_BYTES
+    }
+
+    pub fn has_file(&self) -> bool {
+        self.file.is_some()
+    }
+
+    pub fn is_full(&self) -> bool {
+        let written_bytes = self.file.as_ref().map_or(0, SerializedFileWriter::bytes_written);
+        written_bytes + self.buffered_bytes() >= SEGMENT_BYTES || self.written_chunks() >= SEGMENT_CHUNKS
+    }
+
+    /// Ends the row group, full or not.
+    pub fn flush(&mut self) -> Result<()> {
+        let rows = std::mem::take(&mut self.group_rows);
+        let chunks = std::mem::take(&mut self.chunks).into_iter().map(ChunkWriter::finish).collect::<Result<_>>()?;
+        if rows > 0 {
+            let chunks = self.write_group(chunks, rows).map_err(from_parquet)?;
+            self.index.groups.push(Group { first_row: self.rows, rows, chunks });
+            self.rows += rows as u64;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<FinishedSegment> {
+        self.flush()?;
+        let mut file = self.file.ok_or_else(|| Error::internal("a segment has no rows"))?;
+        let encoded = model::encode(&self.index);
+        let index = Extent::of(&encoded, file.bytes_written() as u64);
+        file.write_all(&encoded)?;
+        // Flushing first keeps the kind of an I/O error, which `into_inner` would turn into text.
+        file.flush()?;
+
+        let mut columns = vec![Bounds::default(); self.table.columns.len()];
+        let groups = self.index.groups.len();
+        for group in self.index.groups {
+            columns.iter_mut().zip(group.chunks).for_each(|(bounds, chunk)| bounds.widen(chunk.bounds));
+        }
+        let summary = model::encode(&Summary { index, groups, columns });
+        Ok(FinishedSegment { file: file.into_inner().map_err(from_parquet)?, rows: self.rows, summary })
+    }
+
+    fn written_chunks(&self) -> usize {
+        self.index.groups.len() * self.table.columns.len()
+    }
+
+    fn write_group(&mut self, finished: Vec<FinishedChunk>, rows: usize) -> Result<Vec<Chunk>, ParquetError> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(start_file(&self.disk, &self.table)?),
+        };
+        let columns = file.schema_descr().columns().to_vec();
+        let mut offset = file.bytes_written() as u64;
+        let mut group = file.next_row_group()?;
+        let mut chunks = Vec::with_capacity(columns.len());
+        for (finished, column) in finished.into_iter().zip(columns) {
+            let (chunk, bytes, description) = lay_out(finished, column, rows, offset)?;
+            group.append_column(&bytes, description)?;
+            offset += bytes.len() as u64;
+            chunks.push(chunk);
+        }
+        group.close()?;
+        Ok(chunks)
+    }
+}
+
+fn start_file(disk: &Disk, table: &Table) -> Result<SerializedFileWriter<NewFile>, ParquetError> {
+    let fields = table.columns.iter().map(|column| parquet_type(&column.name, column.ty).map(Arc::new));
+    let schema = ParquetType::group_type_builder("segment").with_fields(fields.collect::<Result<_, _>>()?).build()?;
+    let properties = WriterProperties::builder().set_writer_version(WriterVersion::PARQUET_2_0).build();
+    let file = disk.create().map_err(|error| ParquetError::External(error.into()))?;
+    SerializedFileWriter::new(file, Arc::new(schema), Arc::new(properties))
+}
+
+/// Puts Parquet's headers before the pages of a chunk that will start at `offset`, and describes it both ways.
+fn lay_out(
+    finished: FinishedChunk,
+    column: ColumnDescPtr,
+    rows: usize,
+    offset: u64,
+) -> Result<(Chunk, Bytes, ColumnCloseResult), ParquetError> {
+    let mut sink = TrackedWrite::new(Vec::new());
+    let mut writer = SerializedPageWriter::new(&mut sink);
+    let (mut uncompressed_bytes, mut encodings) = (0, vec![ParquetEncoding::RLE]);
+    let mut write = |(page, body): (Page, Bytes), is_dictionary: bool| {
+        let page_bytes = page.uncompressed_bytes.map_or(body.len(), |bytes| (page.levels_bytes + bytes) as usize);
+        let parquet_page = parquet_page(&page, body.clone(), is_dictionary);
+        encodings.push(parquet_page.encoding());
+        let written = writer.write_page(CompressedPage::new(parquet_page, page_bytes))?;
+        uncompressed_bytes += written.uncompressed_size;
+        let body_offset = offset + written.offset + written.bytes_written - body.len() as u64;
+        Ok::<_, ParquetError>(Page { body: Extent::of(&body, body_offset), ..page })
+    };
+    let dictionary = finished.dictionary.map(|page| write(page, true)).transpose()?;
+    let pages = finished.pages.into_iter().map(|page| write(page, false)).collect::<Result<Vec<_>, _>>()?;
+    let bytes = Bytes::from(sink.into_inner()?);
+
+    let compressed = pages.iter().any(|page| page.uncompressed_bytes.is_some());
+    let metadata = ColumnChunkMetaData::builder(column)
+        .set_compression(if compressed { Compression::ZSTD(Default::default()) } else { Compression::UNCOMPRESSED })
+        .set_encodings(encodings)
+        .set_num_values(rows as i64)
+        .set_total_compressed_size(bytes.len() as i64)
+        .set_total_uncompressed_size(uncompressed_bytes as i64)
+        .set_dictionary_page_offset(dictionary.map(|_| 0))
+        .set_data_page_offset(dictionary.map_or(0, |page| page.body.offset + u64::from(page.body.bytes) - offset) as i64)
+        .build()?;
+    let description = ColumnCloseResult {
+        bytes_written: bytes.len() as u64,
+        rows_written: rows as u64,
+        metadata,
+        bloom_filter: None,
+        column_index: None,
+        offset_index: None,
+    };
+    Ok((Chunk { bounds: finished.bounds, dictionary, pages }, bytes, description))
+}
+
+fn parquet_page(page: &Page, buf: Bytes, is_dictionary: bool) -> ParquetPage {
+    let encoding = match page.encoding {
+        Encoding::Plain => ParquetEncoding::PLAIN,
+        Encoding::Deltas => ParquetEncoding::DELTA_BINARY_PACKED,
+        Encoding::Lengths => ParquetEncoding::DELTA_LENGTH_BYTE_ARRAY,
+        Encoding::Keys => ParquetEncoding::RLE_DICTIONARY,
+    };
+    if is_dictionary {
+        return ParquetPage::DictionaryPage { buf, num_values: page.rows, encoding, is_sorted: false };
+    }
+    ParquetPage::DataPageV2 {
+        buf,
+        num_values: page.rows,
+        encoding,
+        num_nulls: page.nulls,
+        num_rows: page.rows,
+        def_levels_byte_len: page.levels_bytes,
+        rep_levels_byte_len: 0,
+        is_compressed: page.uncompressed_bytes.is_some(),
+        statistics: None,
+    }
+}
+
+/// Keeps the SQLSTATE of a full disk.
+fn from_parquet(error: ParquetError) -> Error {
+    let ParquetError::External(error) = error else { return Error::internal(error) };
+    match error.downcast::<std::io::Error>() {
+        Ok(error) => (*error).into(),
+        Err(other) => other.downcast().map_or_else(Error::internal, |ours| *ours),
+    }
+}
