@@ -1,7 +1,7 @@
 use std::{
     fmt,
     fs::{self, File},
-    io::{self, Write},
+    io::{self, Read, Write},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -16,6 +16,9 @@ use xxhash_rust::xxh3::Xxh3Default;
 /// Files are written here and then renamed, so a file under its real name is always whole.
 const PARTIAL_FOLDER: &str = "partial";
 
+/// Enough to hide the cost of a system call.
+const READ_BYTES: usize = 64 << 10;
+
 /// A directory of folders of immutable files.
 #[derive(Clone)]
 pub struct Disk {
@@ -28,6 +31,23 @@ pub struct Disk {
 pub struct Fingerprint {
     pub bytes: u64,
     pub checksum: u64,
+}
+
+impl Fingerprint {
+    /// Reads the whole file.
+    pub fn of(path: &Path) -> Result<Self> {
+        let (mut file, mut hasher, mut bytes) = (open_file(path)?, Xxh3Default::new(), 0);
+        let mut buffer = vec![0; READ_BYTES];
+        loop {
+            match file.read(&mut buffer)? {
+                0 => return Ok(Self { bytes, checksum: hasher.digest() }),
+                read => {
+                    hasher.update(&buffer[..read]);
+                    bytes += read as u64;
+                }
+            }
+        }
+    }
 }
 
 impl Disk {

@@ -1,0 +1,123 @@
+use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
+
+use catalog::{Catalog, Snapshot};
+use futures::FutureExt;
+use memory::{Account, Governor};
+use model::{Batches, Column, Distribution, Error, NodeId, Result, ShardId, plan::Scan};
+use parking_lot::Mutex;
+use storage::{Disk, Scanner, SegmentFile};
+use tokio::time::Instant;
+use transport::{Service, Transport};
+
+use crate::{
+    place::{FileId, fingerprint},
+    stats::Statistics,
+    transfer::FETCHES,
+    upkeep,
+};
+
+/// The share of the pool that keeps segments' indexes. At 250 bytes for a column of 8,192 rows, little goes a long way.
+const INDEX_CACHE_ONE_IN: usize = 16;
+
+/// After this long, a node that failed us is waited for like any other.
+const SUSPECT_FOR: Duration = Duration::from_secs(20);
+
+/// The segments on this node's disk, and the way to those on others.
+#[derive(Clone)]
+pub struct Shards(pub(crate) Arc<Node>);
+
+pub(crate) struct Node {
+    pub me: NodeId,
+    pub catalog: Catalog,
+    pub transport: Transport,
+    pub disk: Disk,
+    pub statistics: Statistics,
+    /// A fetch holds the lock that its segment falls on, so that the scans that miss one file fetch it once.
+    pub fetching: [tokio::sync::Mutex<()>; FETCHES],
+    scanner: Scanner,
+    /// When each node last could not be reached.
+    suspects: Mutex<HashMap<NodeId, Instant>>,
+}
+
+impl Shards {
+    /// `dir` is for segments alone. Serving and upkeep run on the caller's runtime, until the last clone is dropped.
+    pub async fn open(dir: PathBuf, catalog: Catalog, transport: Transport, governor: &Arc<Governor>) -> Result<Self> {
+        let account = governor.account();
+        let node = Arc::new(Node {
+            me: catalog.me(),
+            catalog,
+            transport,
+            disk: Disk::open(dir)?,
+            statistics: Statistics::new(governor.pool_bytes(), &account),
+            fetching: Default::default(),
+            scanner: Scanner::new(governor.pool_bytes() / INDEX_CACHE_ONE_IN, &account),
+            suspects: Mutex::default(),
+        });
+        let weak = Arc::downgrade(&node);
+        node.transport.serve(Service::Shards, move |_, channel| {
+            let shards = weak.upgrade().map(Self);
+            async move {
+                if let Some(shards) = shards {
+                    shards.serve(channel).await;
+                }
+            }
+        });
+        upkeep::start(&node);
+        Ok(Self(node))
+    }
+
+    /// The rows of exactly these shards at the snapshot's version, in at most `lanes` lanes, or else an error.
+    /// A replicated table is read whole, whatever `shards` is.
+    pub async fn scan(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        scan: &Scan,
+        delivered: &[Column],
+        mut shards: Vec<ShardId>,
+        lanes: usize,
+        account: &Account,
+    ) -> Result<Vec<Batches>> {
+        let unknown = || Error::internal(format!("version {} has no table {}", snapshot.version(), scan.table));
+        if snapshot.table_by_id(scan.table).ok_or_else(unknown)?.distribution == Distribution::Replicated {
+            shards = vec![snapshot.home_shard(scan.table).id];
+        } else if let Some(wanted) = &scan.shards {
+            shards.retain(|shard| wanted.contains(shard));
+        }
+
+        let (mut files, mut listed) = (Vec::new(), Vec::new());
+        for shard in shards {
+            for segment in self.0.catalog.segments(snapshot, scan.table, shard).await? {
+                let file = FileId::on(self.0.me, &segment, snapshot);
+                let (path, summary) = (file.path(&self.0.disk), segment.summary.clone());
+                files.push(SegmentFile { path, fingerprint: fingerprint(&segment), rows: segment.rows, summary });
+                listed.push((file, segment));
+            }
+        }
+        let shards = self.clone();
+        let repair = move |position: usize| {
+            let (shards, (file, segment)) = (shards.clone(), listed[position].clone());
+            async move { shards.repair(file, &segment).await }.boxed()
+        };
+        self.0.scanner.scan(files, scan, delivered, lanes, account, Box::new(repair))
+    }
+}
+
+impl Node {
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.suspects.lock().get(&node).is_some_and(|since| since.elapsed() < SUSPECT_FOR)
+    }
+
+    /// Takes note of whether `node` could be reached.
+    pub fn observe<T>(&self, node: NodeId, outcome: Result<T>) -> Result<T> {
+        match &outcome {
+            Err(error) if error.culprit == Some(node) => {
+                if !self.is_suspect(node) {
+                    self.catalog.suspect(node);
+                }
+                self.suspects.lock().insert(node, Instant::now());
+            }
+            _ => drop(self.suspects.lock().remove(&node)),
+        }
+        outcome
+    }
+}

@@ -1,0 +1,66 @@
+use std::path::PathBuf;
+
+use catalog::{IntentId, Segment, SegmentId, Snapshot};
+use model::{NodeId, ShardCopy, ShardId};
+use serde::{Deserialize, Serialize};
+use storage::{Disk, Fingerprint};
+
+const CACHE_FOLDER: &str = "cache";
+
+/// Names a segment's file on some node's disk, such as `17.903/52-4-9f3c.parquet`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FileId {
+    pub place: Place,
+    pub segment: SegmentId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Place {
+    /// Each generation has its own folder, so a late delete cannot hit a shard that came back.
+    Copy { shard: ShardId, generation: u64 },
+    /// Segments that the node reads but does not keep, as those of replicated tables. They can be fetched again.
+    Cache,
+}
+
+impl FileId {
+    pub fn in_copy(segment: &Segment, copy: ShardCopy) -> Self {
+        Self { place: Place::Copy { shard: segment.shard, generation: copy.generation }, segment: segment.id }
+    }
+
+    /// Where `node` has the segment, or should put it.
+    pub fn on(node: NodeId, segment: &Segment, snapshot: &Snapshot) -> Self {
+        let is_ours = |copy: &&ShardCopy| copy.node == node;
+        let copy = || snapshot.shard(segment.shard)?.copies.iter().find(is_ours);
+        match segment.holders.iter().find(is_ours).or_else(copy) {
+            Some(&copy) => Self::in_copy(segment, copy),
+            None => Self { place: Place::Cache, segment: segment.id },
+        }
+    }
+
+    pub fn path(self, disk: &Disk) -> PathBuf {
+        let SegmentId { intent, writer, number } = self.segment;
+        let name = format!("{intent}-{writer}-{number:x}.parquet");
+        match self.place {
+            Place::Copy { shard, generation } => disk.path(&format!("{shard}.{generation}"), &name),
+            Place::Cache => disk.path(CACHE_FOLDER, &name),
+        }
+    }
+
+    /// None for a file that is not ours.
+    pub fn parse(folder: &str, name: &str) -> Option<Self> {
+        let place = match folder.split_once('.') {
+            Some((shard, generation)) => {
+                Place::Copy { shard: ShardId(shard.parse().ok()?), generation: generation.parse().ok()? }
+            }
+            None => (folder == CACHE_FOLDER).then_some(Place::Cache)?,
+        };
+        let (intent, rest) = name.strip_suffix(".parquet")?.split_once('-')?;
+        let (writer, number) = rest.split_once('-')?;
+        let (intent, writer) = (IntentId(intent.parse().ok()?), NodeId(writer.parse().ok()?));
+        Some(Self { place, segment: SegmentId { intent, writer, number: u64::from_str_radix(number, 16).ok()? } })
+    }
+}
+
+pub(crate) fn fingerprint(segment: &Segment) -> Fingerprint {
+    Fingerprint { bytes: segment.bytes, checksum: segment.checksum }
+}

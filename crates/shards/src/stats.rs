@@ -1,0 +1,172 @@
+//! Keeping statistics fresh without sending them to every node after every write.
+//!
+//! Each table has a keeper: the first reachable copy of its home shard. Commits report their rows to it, and it adds
+//! them to the published statistics once they matter. What a keeper has gathered is lost if it crashes, and that is
+//! less than a tenth of the table: statistics decide costs and never answers.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use catalog::{Change, Snapshot};
+use memory::{Account, Cache};
+use model::{ColumnStats, Result, TableId, TableStats, Value, Version};
+use statistics::Collector;
+use tokio::{
+    sync::{Mutex, Semaphore},
+    time::{Instant, timeout},
+};
+
+use crate::{Shards, transfer::Request};
+
+/// New rows are published at once when they are one in this many of the table's.
+const MATERIAL_ONE_IN: u64 = 10;
+
+/// Fewer are published after `SETTLE_TIME`, down to this share, since new rows have the dates that queries ask for.
+const NOTICEABLE_ONE_IN: u64 = 200;
+const SETTLE_TIME: Duration = Duration::from_secs(20);
+
+/// Tables for which one keeper gathers rows. Those of any more are published as they come.
+const GATHERED_TABLES: usize = 16;
+
+/// How long a commit that changed a table materially waits, so that the next query is planned with its rows.
+const PUBLISH_WAIT: Duration = Duration::from_secs(2);
+
+/// Reports on their way to keepers. Any more are dropped.
+const REPORTS: usize = 64;
+
+/// The share of the pool that keeps decoded statistics. A wide table's take about half a megabyte.
+const CACHE_ONE_IN: usize = 16;
+
+pub(crate) struct Statistics {
+    decoded: Cache<(TableId, Version), Arc<TableStats>>,
+    gathered: Mutex<HashMap<TableId, Gathered>>,
+    reports: Arc<Semaphore>,
+    account: Account,
+}
+
+/// Rows that the published statistics do not have yet.
+struct Gathered {
+    /// If other statistics than these are published, ANALYZE has counted the rows or TRUNCATE has removed them.
+    published: Option<Version>,
+    rows: Collector,
+    since: Instant,
+    reservation: memory::Reservation,
+}
+
+impl Statistics {
+    pub fn new(pool_bytes: usize, account: &Account) -> Self {
+        let (decoded, reports) = (Cache::new(pool_bytes / CACHE_ONE_IN, account), Arc::new(Semaphore::new(REPORTS)));
+        Self { decoded, gathered: Mutex::default(), reports, account: account.clone() }
+    }
+}
+
+impl Shards {
+    /// The row count is exact at the snapshot's version. The rest is as last published, and takes no network.
+    pub fn table_stats(&self, snapshot: &Snapshot, table: TableId) -> Arc<TableStats> {
+        let rows = snapshot.rows(table);
+        let published = snapshot.stats_version(table).zip(snapshot.stats(table)).and_then(|(version, bytes)| {
+            let decode = || {
+                let stats = model::decode::<Collector>(&bytes)?.finish();
+                let bytes = memory_bytes(&stats);
+                Result::<_>::Ok((Arc::new(stats), bytes))
+            };
+            self.0.statistics.decoded.get_or_make((table, version), decode).ok()
+        });
+        match published {
+            Some(stats) if stats.rows == rows => stats,
+            Some(stats) if stats.rows > 0 => Arc::new(scaled(&stats, rows)),
+            _ => Arc::new(TableStats { rows, ..TableStats::default() }),
+        }
+    }
+
+    /// Replaces the table's statistics, as ANALYZE does with those of all its rows.
+    pub async fn publish_statistics(&self, table: TableId, statistics: Collector) -> Result<()> {
+        let intent = self.0.catalog.begin_write().await?;
+        let change = Change::SetStatistics { table, statistics: model::encode(&statistics) };
+        self.0.catalog.commit(&intent, vec![change]).await.map(drop)
+    }
+
+    /// Tells the table's keeper of rows that were committed. The write is saved whatever becomes of this.
+    pub(crate) async fn report_load(&self, table: TableId, version: Version, rows: Collector) {
+        let Ok(permit) = self.0.statistics.reports.clone().try_acquire_owned() else { return };
+        let (shards, latest) = (self.clone(), self.0.catalog.latest());
+        let is_material = rows.rows() * MATERIAL_ONE_IN >= latest.rows(table);
+        let report = tokio::spawn(async move {
+            let _permit = permit;
+            let mut keepers = latest.home_shard(table).copies.clone();
+            keepers.sort_by_cached_key(|copy| shards.0.is_suspect(copy.node));
+            let request = Request::Loaded(table, version, Box::new(rows));
+            for keeper in keepers {
+                match shards.ask(keeper.node, &request).await {
+                    Ok(()) => break,
+                    Err(error) => tracing::debug!(%error, %table, "statistics were not brought up to date"),
+                }
+            }
+        });
+        if is_material {
+            let _ = timeout(PUBLISH_WAIT, report).await;
+        }
+    }
+
+    /// The keeper's side of `report_load`.
+    pub(crate) async fn keep_statistics(&self, table: TableId, version: Version, rows: Collector) -> Result<()> {
+        if self.0.catalog.latest().version() < version {
+            self.0.catalog.at(version).await?;
+        }
+        let mut gathered = self.0.statistics.gathered.lock().await;
+        let latest = self.0.catalog.latest();
+        let published = latest.stats_version(table);
+        let mut new = match gathered.remove(&table).filter(|earlier| earlier.published == published) {
+            Some(mut earlier) => {
+                earlier.rows.merge(rows);
+                earlier
+            }
+            None => {
+                Gathered { published, rows, since: Instant::now(), reservation: self.0.statistics.account.reservation() }
+            }
+        };
+        let is_material = published.is_none() || new.rows.rows() * MATERIAL_ONE_IN >= latest.rows(table);
+        if is_material || gathered.len() >= GATHERED_TABLES {
+            return self.add_to_published(&latest, table, new.rows).await;
+        }
+        new.reservation.resize(new.rows.memory_bytes());
+        gathered.insert(table, new);
+        Ok(())
+    }
+
+    /// Publishes the rows that have waited long enough.
+    pub(crate) async fn settle_statistics(&self) -> Result<()> {
+        let mut gathered = self.0.statistics.gathered.lock().await;
+        let latest = self.0.catalog.latest();
+        gathered.retain(|&table, new| new.published == latest.stats_version(table));
+        let is_due = |table: &TableId, new: &mut Gathered| {
+            new.since.elapsed() >= SETTLE_TIME && new.rows.rows() * NOTICEABLE_ONE_IN >= latest.rows(*table)
+        };
+        for (table, new) in gathered.extract_if(is_due).collect::<Vec<_>>() {
+            self.add_to_published(&latest, table, new.rows).await?;
+        }
+        Ok(())
+    }
+
+    async fn add_to_published(&self, latest: &Snapshot, table: TableId, mut rows: Collector) -> Result<()> {
+        if let Some(published) = latest.stats(table) {
+            rows.merge(model::decode(&published)?);
+        }
+        self.publish_statistics(table, rows).await
+    }
+}
+
+/// Supposes that the rows that came or went are like the rest: a key stays a key, and other columns gain no values.
+fn scaled(stats: &TableStats, rows: u64) -> TableStats {
+    let mut scaled = TableStats { rows, ..stats.clone() };
+    for column in &mut scaled.columns {
+        let values = |rows: u64| rows as f64 * (1.0 - column.null_share);
+        let is_key = column.distinct >= 0.9 * values(stats.rows);
+        column.distinct = if is_key { values(rows) } else { column.distinct.min(values(rows)) };
+    }
+    scaled
+}
+
+fn memory_bytes(stats: &TableStats) -> usize {
+    let column = |column: &ColumnStats| size_of::<ColumnStats>() + column.frequent.len() * 2 * size_of::<Value>();
+    stats.sample.as_ref().map_or(0, |sample| sample.get_array_memory_size()) + stats.columns.iter().map(column).sum::<usize>()
+}

@@ -1,0 +1,162 @@
+//! Files on their way between nodes. A file gets its name only once all of it has arrived and matches its checksum.
+
+use std::{fs::File, io::Write, os::unix::fs::FileExt};
+
+use catalog::Segment;
+use model::{Error, NodeId, Result, ShardCopy, SqlState, TableId, Version, hash::range_of};
+use serde::{Deserialize, Serialize};
+use statistics::Collector;
+use storage::{Fingerprint, NewFile, open_file};
+use transport::{Channel, Service};
+
+use crate::{
+    Shards,
+    place::{FileId, Place, fingerprint},
+};
+
+/// What a transfer holds at a time, beside its channel's window.
+const CHUNK_BYTES: u64 = 32 << 10;
+
+/// Files that a node fetches at once.
+pub(crate) const FETCHES: usize = 16;
+
+/// The first message of a channel. The answer is a `Result<()>`.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// The file's bytes follow. It is answered once they are durable.
+    Store(FileId, Fingerprint),
+    /// The file's bytes follow the answer.
+    Fetch(FileId, Fingerprint),
+    /// Make the segment durable in this copy of yours, by fetching it from a holder.
+    TopUp(Segment, ShardCopy),
+    /// To the node that keeps a table's statistics: these rows were committed at this version.
+    Loaded(TableId, Version, Box<Collector>),
+}
+
+impl Shards {
+    pub(crate) async fn serve(&self, mut channel: Channel) {
+        let Ok(Some(message)) = channel.recv().await else { return };
+        let mut wanted = None;
+        let answer = async {
+            match model::decode(&message)? {
+                Request::Store(file, fingerprint) => {
+                    self.name(self.receive(&mut channel, fingerprint).await?, file).await
+                }
+                Request::Fetch(file, fingerprint) => {
+                    wanted = Some((open_file(&file.path(&self.0.disk))?, fingerprint.bytes));
+                    Ok(())
+                }
+                Request::TopUp(segment, copy) => self.fetch(FileId::in_copy(&segment, copy), &segment).await,
+                Request::Loaded(table, version, rows) => self.keep_statistics(table, version, *rows).await,
+            }
+        };
+        let answer: Result<()> = answer.await;
+        // If sending fails, the other end sees the channel end early.
+        if channel.send(model::encode(&answer)).await.is_ok()
+            && let Some((file, bytes)) = wanted
+        {
+            let _ = send_file(&mut channel, &file, bytes).await;
+        }
+    }
+
+    pub(crate) async fn ask(&self, node: NodeId, request: &Request) -> Result<()> {
+        self.0.observe(node, self.0.transport.call(node, Service::Shards, request).await)
+    }
+
+    /// Returns once the segment is durable in the copy.
+    pub(crate) async fn store(&self, segment: &Segment, source: &File, copy: ShardCopy) -> Result<()> {
+        let mut channel = self.0.transport.open(copy.node, Service::Shards);
+        let sending = async {
+            channel.send(model::encode(&Request::Store(FileId::in_copy(segment, copy), fingerprint(segment)))).await?;
+            send_file(&mut channel, source, segment.bytes).await
+        };
+        let sent = sending.await;
+        // A receiver that gave up, as on a full disk, has said why. Ending our side makes sure that it does not wait.
+        let (_, mut answers) = channel.split();
+        let outcome = match answers.recv().await {
+            Ok(Some(answer)) => model::decode(&answer)?,
+            ended => sent.and(ended).and(Err(hung_up(copy.node))),
+        };
+        self.0.observe(copy.node, outcome)
+    }
+
+    /// Makes sure that the file is there and sound.
+    pub(crate) async fn repair(&self, file: FileId, segment: &Segment) -> Result<()> {
+        let _turn = self.0.fetching[range_of(segment.checksum, FETCHES)].lock().await;
+        let path = file.path(&self.0.disk);
+        let found = tokio::task::spawn_blocking(move || Fingerprint::of(&path)).await.map_err(Error::internal)?;
+        if found == Ok(fingerprint(segment)) {
+            return Ok(());
+        }
+        if file.place != Place::Cache {
+            tracing::warn!(path = %file.path(&self.0.disk).display(), "a segment is missing or damaged: fetching it");
+        }
+        self.fetch(file, segment).await
+    }
+
+    async fn fetch(&self, file: FileId, segment: &Segment) -> Result<()> {
+        let mut sources = segment.holders.clone();
+        // When all nodes fill their caches at once, they share out the holders.
+        let first = self.0.me.0 as usize % sources.len().max(1);
+        sources.rotate_left(first);
+        // The shard may have moved since the manifest was read.
+        let latest = self.0.catalog.latest();
+        let copies = latest.shard(segment.shard).into_iter().flat_map(|shard| &shard.copies);
+        sources.extend(copies.filter(|copy| !segment.holders.contains(copy)));
+        sources.retain(|&copy| copy.node != self.0.me || FileId::in_copy(segment, copy) != file);
+        sources.sort_by_cached_key(|copy| self.0.is_suspect(copy.node));
+
+        let mut failures = Vec::new();
+        for source in sources {
+            match self.0.observe(source.node, self.fetch_from(source, segment).await) {
+                Ok(fetched) => return self.name(fetched, file).await,
+                Err(error) => failures.push((source.node, error)),
+            }
+        }
+        let detail: Vec<_> = failures.iter().map(|(node, error)| format!("From node {node}: {}.", error.message)).collect();
+        // While some holder may yet have it, the segment is not lost.
+        let mut states = failures.iter().map(|(_, error)| error.state);
+        let state = states.find(|&state| state != SqlState::DATA_CORRUPTED).unwrap_or(SqlState::DATA_CORRUPTED);
+        let message = format!("node {} cannot get a sound copy of a segment of shard {}", self.0.me, segment.shard);
+        Err(Error::new(state, message).with_detail(detail.join(" ")).blaming(self.0.me))
+    }
+
+    async fn fetch_from(&self, source: ShardCopy, segment: &Segment) -> Result<NewFile> {
+        let mut channel = self.0.transport.open(source.node, Service::Shards);
+        channel.send(model::encode(&Request::Fetch(FileId::in_copy(segment, source), fingerprint(segment)))).await?;
+        model::decode::<Result<()>>(&channel.recv().await?.ok_or_else(|| hung_up(source.node))?)??;
+        self.receive(&mut channel, fingerprint(segment)).await
+    }
+
+    async fn receive(&self, channel: &mut Channel, expected: Fingerprint) -> Result<NewFile> {
+        let (mut file, mut bytes) = (self.0.disk.create()?, 0);
+        while bytes < expected.bytes
+            && let Some(chunk) = channel.recv().await?
+        {
+            file.write_all(&chunk)?;
+            bytes += chunk.len() as u64;
+        }
+        if file.fingerprint() != expected {
+            return Err(Error::new(SqlState::DATA_CORRUPTED, "the segment that arrived does not match its checksum"));
+        }
+        Ok(file)
+    }
+
+    pub(crate) async fn name(&self, new: NewFile, file: FileId) -> Result<()> {
+        let path = file.path(&self.0.disk);
+        if file.place == Place::Cache { new.rename(&path) } else { new.persist(path).await }
+    }
+}
+
+async fn send_file(channel: &mut Channel, file: &File, bytes: u64) -> Result<()> {
+    for offset in (0..bytes).step_by(CHUNK_BYTES as usize) {
+        let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
+        file.read_exact_at(&mut chunk, offset)?;
+        channel.send(chunk.into()).await?;
+    }
+    Ok(())
+}
+
+fn hung_up(node: NodeId) -> Error {
+    Error::unreachable(node, "it ended a transfer without an answer")
+}

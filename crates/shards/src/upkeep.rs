@@ -1,0 +1,101 @@
+//! What a node does for its segments unasked.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use model::{Distribution, Error, Result, TableId, Version};
+use tokio::{sync::watch, time::sleep};
+
+use crate::{
+    Shards,
+    node::Node,
+    place::{FileId, Place},
+};
+
+/// A sweep costs a call to the catalog's leader, which 1,000 nodes then make 33 times a second.
+const SWEEP_EVERY: Duration = Duration::from_secs(30);
+
+/// How long the filling of caches rests after it has failed. Meanwhile scans fetch what they need.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+pub(crate) fn start(node: &Arc<Node>) {
+    tokio::spawn(fill_caches(Arc::downgrade(node), node.catalog.changes()));
+    let node = Arc::downgrade(node);
+    tokio::spawn(async move {
+        loop {
+            // Nodes that started together must not all ask together.
+            sleep(SWEEP_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
+            let Some(shards) = node.upgrade().map(Shards) else { return };
+            if let Err(error) = shards.sweep().await.and(shards.settle_statistics().await) {
+                tracing::debug!(%error, "upkeep is put off");
+            }
+        }
+    });
+}
+
+/// Fetches replicated tables' segments as their commits arrive, so that a query finds them there.
+async fn fill_caches(node: Weak<Node>, mut changes: watch::Receiver<Version>) {
+    let mut filled = HashMap::new();
+    loop {
+        changes.mark_unchanged();
+        let Some(shards) = node.upgrade().map(Shards) else { return };
+        let outcome = shards.fill_cache(&mut filled).await;
+        drop(shards);
+        if let Err(error) = outcome {
+            tracing::debug!(%error, "a replicated table is not cached yet");
+            sleep(RETRY_AFTER).await;
+        } else if changes.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+impl Shards {
+    /// Deletes the files of aborted writes, and those that no snapshot can see.
+    pub(crate) async fn sweep(&self) -> Result<()> {
+        let disk = self.0.disk.clone();
+        let names = tokio::task::spawn_blocking(move || disk.list()).await.map_err(Error::internal)??;
+        let mut files: Vec<_> = names.iter().filter_map(|(folder, name)| FileId::parse(folder, name)).collect();
+        if files.is_empty() {
+            return Ok(());
+        }
+        // Asked only now, so that the answer knows the intent of every file that was listed.
+        let needed = self.0.catalog.needed().await?;
+        files.retain(|file| match file.place {
+            Place::Copy { shard, generation } => !needed.segment(shard, generation, file.segment),
+            Place::Cache => !needed.replicated_segment(file.segment),
+        });
+        let disk = self.0.disk.clone();
+        let delete = move || files.into_iter().try_for_each(|file| std::fs::remove_file(file.path(&disk)));
+        Ok(tokio::task::spawn_blocking(delete).await.map_err(Error::internal)??)
+    }
+
+    /// `filled` has the version of each table's segments that is known to be here.
+    async fn fill_cache(&self, filled: &mut HashMap<TableId, Version>) -> Result<()> {
+        let latest = self.0.catalog.latest();
+        filled.retain(|&table, version| latest.segments_version(table) == *version);
+        let mut outcome = Ok(());
+        for table in latest.tables().filter(|table| table.distribution == Distribution::Replicated) {
+            if filled.contains_key(&table.id) || latest.rows(table.id) == 0 {
+                continue;
+            }
+            let fill = async {
+                for segment in self.0.catalog.segments(&latest, table.id, latest.home_shard(table.id).id).await? {
+                    let file = FileId::on(self.0.me, &segment, &latest);
+                    if !file.path(&self.0.disk).exists() {
+                        self.repair(file, &segment).await?;
+                    }
+                }
+                Ok(())
+            };
+            match fill.await {
+                Ok(()) => drop(filled.insert(table.id, latest.segments_version(table.id))),
+                Err(error) => outcome = Err(error),
+            }
+        }
+        outcome
+    }
+}
