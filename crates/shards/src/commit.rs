@@ -54,7 +54,9 @@ impl Shards {
         let requests: Vec<_> = lacking.iter().map(|&copy| Request::TopUp(segment.clone(), copy)).collect();
         let answers = join_all(lacking.iter().zip(&requests).map(|(copy, request)| self.ask(copy.node, request))).await;
         // Whether those that answered are enough is for the catalog to say.
-        segment.holders.extend(lacking.into_iter().zip(answers).filter_map(|(copy, answer)| answer.ok().map(|()| copy)));
+        segment
+            .holders
+            .extend(lacking.into_iter().zip(answers).filter_map(|(copy, answer)| answer.ok().map(|()| copy)));
         segment
     }
 }

@@ -120,9 +120,12 @@ impl Shards {
                 earlier.rows.merge(rows);
                 earlier
             }
-            None => {
-                Gathered { published, rows, since: Instant::now(), reservation: self.0.statistics.account.reservation() }
-            }
+            None => Gathered {
+                published,
+                rows,
+                since: Instant::now(),
+                reservation: self.0.statistics.account.reservation(),
+            },
         };
         let is_material = published.is_none() || new.rows.rows() * MATERIAL_ONE_IN >= latest.rows(table);
         if is_material || gathered.len() >= GATHERED_TABLES {
@@ -168,5 +171,6 @@ fn scaled(stats: &TableStats, rows: u64) -> TableStats {
 
 fn memory_bytes(stats: &TableStats) -> usize {
     let column = |column: &ColumnStats| size_of::<ColumnStats>() + column.frequent.len() * 2 * size_of::<Value>();
-    stats.sample.as_ref().map_or(0, |sample| sample.get_array_memory_size()) + stats.columns.iter().map(column).sum::<usize>()
+    stats.sample.as_ref().map_or(0, |sample| sample.get_array_memory_size())
+        + stats.columns.iter().map(column).sum::<usize>()
 }

@@ -113,7 +113,8 @@ impl Shards {
                 Err(error) => failures.push((source.node, error)),
             }
         }
-        let detail: Vec<_> = failures.iter().map(|(node, error)| format!("From node {node}: {}.", error.message)).collect();
+        let detail: Vec<_> =
+            failures.iter().map(|(node, error)| format!("From node {node}: {}.", error.message)).collect();
         // While some holder may yet have it, the segment is not lost.
         let mut states = failures.iter().map(|(_, error)| error.state);
         let state = states.find(|&state| state != SqlState::DATA_CORRUPTED).unwrap_or(SqlState::DATA_CORRUPTED);

@@ -76,7 +76,8 @@ impl<'a> ChunkReader<'a> {
             if wanted.is_empty() {
                 continue;
             }
-            let mask = selection.mask.as_ref().map(|mask| mask.slice(wanted.start - selection.range.start, wanted.len()));
+            let mask =
+                selection.mask.as_ref().map(|mask| mask.slice(wanted.start - selection.range.start, wanted.len()));
             if mask.as_ref().is_some_and(|mask| wanted != selection.range && mask.count_set_bits() == 0) {
                 continue;
             }

@@ -131,7 +131,8 @@ impl ChunkWriter {
             Some(keys) => (Encoding::Keys, pack_keys(keys)),
             None => page::encode(&values),
         };
-        let width_bytes = rows.data_type().primitive_width().unwrap_or(if strings_of(&rows).is_some() { 4 } else { 16 });
+        let width_bytes =
+            rows.data_type().primitive_width().unwrap_or(if strings_of(&rows).is_some() { 4 } else { 16 });
         let mut page = new_page(rows.len(), encoding, rows.len() * width_bytes + string_bytes);
         (page.nulls, page.levels_bytes) = (rows.null_count() as u32, body.len() as u32);
         if encoding == Encoding::Lengths && string_bytes > values.len() * WIDE_STRING_BYTES {

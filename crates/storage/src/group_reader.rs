@@ -101,7 +101,8 @@ impl<'a> GroupReader<'a> {
 
     /// The rows to read at once, so that even the widest of them make a batch of at most `BATCH_BYTES`.
     pub fn step_rows(&self) -> usize {
-        let widest = |chunk: &Chunk| chunk.pages.iter().map(|page| page.memory_bytes.div_ceil(page.rows) as usize).max();
+        let widest =
+            |chunk: &Chunk| chunk.pages.iter().map(|page| page.memory_bytes.div_ceil(page.rows) as usize).max();
         let row_bytes: usize = self.stored().filter_map(widest).sum();
         let steps = (self.group.rows * row_bytes).div_ceil(BATCH_BYTES).max(1);
         self.group.rows.div_ceil(steps)
@@ -171,7 +172,9 @@ impl<'a> GroupReader<'a> {
         let first = self.group.first_row as i64 + selection.range.start as i64;
         let read = |&column: &usize| match (&mut self.chunks[column], &selection.mask) {
             (Some(chunk), _) => chunk.read(selection, source),
-            (None, None) => Ok(Arc::new(Int64Array::from_iter_values(first..first + selection.rows as i64)) as ArrayRef),
+            (None, None) => {
+                Ok(Arc::new(Int64Array::from_iter_values(first..first + selection.rows as i64)) as ArrayRef)
+            }
             (None, Some(mask)) => {
                 Ok(Arc::new(Int64Array::from_iter_values(mask.set_indices().map(|row| first + row as i64))) as ArrayRef)
             }

@@ -141,7 +141,8 @@ impl Encoded<'_> {
                 IntervalMonthDayNano::new((word >> 96) as i32, (word >> 64) as i32, word as i64)
             }),
             Type::Boolean => {
-                let values = self.spread(BooleanBuffer::new(self.bytes.into(), 0, self.values()).iter().collect(), false);
+                let values =
+                    self.spread(BooleanBuffer::new(self.bytes.into(), 0, self.values()).iter().collect(), false);
                 Arc::new(BooleanArray::new(values.into(), self.nulls))
             }
             Type::Uuid => {

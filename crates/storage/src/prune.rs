@@ -44,7 +44,9 @@ impl Test {
         let (function, args) = match condition {
             Expr::Literal(Value::Boolean(true), _) => return Some(Self::Constant(Holds::Always)),
             Expr::Literal(..) => return Some(Self::Constant(Holds::Never)),
-            Expr::Column(_) => return Some(Self::Compare(operand(condition)?, Comparison::Equal, Value::Boolean(true))),
+            Expr::Column(_) => {
+                return Some(Self::Compare(operand(condition)?, Comparison::Equal, Value::Boolean(true)));
+            }
             Expr::Call { function, args, .. } => (function, args),
         };
         let parts = || args.iter().map(|arg| Self::new(arg, position_of)).collect();
@@ -59,7 +61,8 @@ impl Test {
                 })
             }
             (Function::In, [first, list @ ..]) => {
-                let mut values = list.iter().map(|item| literal(item, first.ty()).cloned()).collect::<Option<Vec<_>>>()?;
+                let mut values =
+                    list.iter().map(|item| literal(item, first.ty()).cloned()).collect::<Option<Vec<_>>>()?;
                 values.sort_unstable();
                 Self::In(operand(first)?, values)
             }
@@ -96,7 +99,8 @@ impl Test {
                 }
             }),
             Self::In(operand, values) => by_range(operand, &|min, max| {
-                let first_inside = values.get(values.partition_point(|value| value < min)).filter(|value| *value <= max);
+                let first_inside =
+                    values.get(values.partition_point(|value| value < min)).filter(|value| *value <= max);
                 (first_inside.is_none(), min == max)
             }),
         }

@@ -188,15 +188,18 @@ fn lay_out(
     let bytes = Bytes::from(sink.into_inner()?);
 
     let compressed = pages.iter().any(|page| page.uncompressed_bytes.is_some());
-    let metadata = ColumnChunkMetaData::builder(column)
-        .set_compression(if compressed { Compression::ZSTD(Default::default()) } else { Compression::UNCOMPRESSED })
-        .set_encodings(encodings)
-        .set_num_values(rows as i64)
-        .set_total_compressed_size(bytes.len() as i64)
-        .set_total_uncompressed_size(uncompressed_bytes as i64)
-        .set_dictionary_page_offset(dictionary.map(|_| 0))
-        .set_data_page_offset(dictionary.map_or(0, |page| page.body.offset + u64::from(page.body.bytes) - offset) as i64)
-        .build()?;
+    let metadata =
+        ColumnChunkMetaData::builder(column)
+            .set_compression(if compressed { Compression::ZSTD(Default::default()) } else { Compression::UNCOMPRESSED })
+            .set_encodings(encodings)
+            .set_num_values(rows as i64)
+            .set_total_compressed_size(bytes.len() as i64)
+            .set_total_uncompressed_size(uncompressed_bytes as i64)
+            .set_dictionary_page_offset(dictionary.map(|_| 0))
+            .set_data_page_offset(
+                dictionary.map_or(0, |page| page.body.offset + u64::from(page.body.bytes) - offset) as i64
+            )
+            .build()?;
     let description = ColumnCloseResult {
         bytes_written: bytes.len() as u64,
         rows_written: rows as u64,

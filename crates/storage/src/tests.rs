@@ -1,1 +1,314 @@
+use std::{
+    fs::{self, File},
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
+use arrow::{
+    array::{AsArray, RecordBatch},
+    compute::{concat_batches, filter_record_batch},
+    datatypes::Int64Type,
+};
+use bytes::Bytes;
+use expression::Compiled;
+use futures::{FutureExt, TryStreamExt, future::try_join_all};
+use memory::Governor;
+use model::{Comparison::*, hash::remix, plan::Scan, *};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use tempfile::TempDir;
+
+use crate::{index::Index, index::Summary, *};
+
+const TYPES: [Type; 15] = [
+    Type::Boolean,
+    Type::SmallInt,
+    Type::Integer,
+    Type::BigInt,
+    Type::numeric(12, 2),
+    Type::numeric(38, 4),
+    Type::Real,
+    Type::Double,
+    Type::Text,
+    Type::Bytea,
+    Type::Date,
+    Type::Timestamp,
+    Type::TimestampTz,
+    Type::Uuid,
+    Type::Interval,
+];
+
+/// One segment on a disk of its own.
+struct Stored {
+    _dir: TempDir,
+    governor: Arc<Governor>,
+    types: Vec<Type>,
+    rows: RecordBatch,
+    path: PathBuf,
+    sound: Bytes,
+    summary: Bytes,
+    repairs: Arc<AtomicUsize>,
+}
+
+impl Stored {
+    async fn new(types: &[Type], rows: usize, value: impl Fn(usize, usize) -> Value) -> Self {
+        let array =
+            |(at, ty): (usize, &Type)| Value::to_array(*ty, &Vec::from_iter((0..rows).map(|row| value(at, row))));
+        let arrays = types.iter().enumerate().map(array).collect();
+        let batch = RecordBatch::try_new(schema_of(types.iter().copied()), arrays).unwrap();
+        let column = |(at, &ty)| TableColumn { name: format!("c{at}"), ty, not_null: false };
+        let columns = types.iter().enumerate().map(column).collect();
+        let table = Table { id: TableId(1), name: "t".into(), columns, distribution: Distribution::Replicated };
+
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(dir.path().join("segments")).unwrap();
+        let mut writer = SegmentWriter::new(disk.clone(), Arc::new(table));
+        let mut start = 0;
+        for length in [1; 40].into_iter().chain([3001, 0, 9000]).cycle() {
+            let length = length.min(rows - start);
+            writer.push(&batch.slice(start, length)).unwrap();
+            start += length;
+            if start == rows {
+                break;
+            }
+        }
+        let FinishedSegment { file, summary, .. } = writer.finish().unwrap();
+        let (path, fingerprint) = (disk.path("folder", "segment"), file.fingerprint());
+        file.persist(path.clone()).await.unwrap();
+        assert_eq!(Fingerprint::of(&path), Ok(fingerprint));
+        let governor = Governor::new(64 << 20, dir.path().join("spill")).unwrap();
+        let sound = fs::read(&path).unwrap().into();
+        Self { _dir: dir, governor, types: types.into(), rows: batch, path, sound, summary, repairs: Arc::default() }
+    }
+
+    fn column(&self, position: usize) -> Column {
+        Column { id: ColumnId(position as u32), ty: self.types.get(position).copied().unwrap_or(Type::BigInt) }
+    }
+
+    fn compare(&self, position: usize, comparison: Comparison, value: Value) -> Expr {
+        Expr::from(self.column(position)).compare(comparison, Expr::Literal(value, self.types[position]))
+    }
+
+    async fn scan(&self, filter: Expr, positions: &[usize], lanes: usize) -> Result<Vec<RecordBatch>> {
+        let delivered: Vec<_> = positions.iter().map(|&position| self.column(position)).collect();
+        let read = positions.iter().copied().chain(filter.columns().into_iter().map(|column| column.id.0 as usize));
+        let columns = read.map(|position| (position, self.column(position))).collect();
+        let scan = Scan { table: TableId(1), columns, filter, shards: None };
+        let fingerprint = Fingerprint { bytes: self.sound.len() as u64, checksum: 0 };
+        let rows = self.rows.num_rows() as u64;
+        let file = SegmentFile { path: self.path.clone(), fingerprint, rows, summary: self.summary.clone() };
+        let (path, sound, repairs) = (self.path.clone(), self.sound.clone(), self.repairs.clone());
+        let repair = move |_| {
+            repairs.fetch_add(1, Relaxed);
+            futures::future::ready(fs::write(&path, &sound).map_err(Error::from)).boxed()
+        };
+        let account = self.governor.account();
+        let lanes =
+            Scanner::new(1 << 20, &account).scan(vec![file], &scan, &delivered, lanes, &account, Box::new(repair))?;
+        Ok(try_join_all(lanes.into_iter().map(|lane| lane.try_collect::<Vec<_>>())).await?.concat())
+    }
+
+    /// Compares a scan of all columns with the same filter on the rows that were written.
+    async fn check(&self, filter: Expr) {
+        let positions = Vec::from_iter(0..self.types.len());
+        let columns: Vec<_> = positions.iter().map(|&position| self.column(position)).collect();
+        let kept = Compiled::new(&filter, &columns).unwrap().select(&self.rows).unwrap();
+        let batches = self.scan(filter.clone(), &positions, 1).await.unwrap();
+        let found = concat_batches(self.rows.schema_ref(), &batches).unwrap();
+        assert!(found == filter_record_batch(&self.rows, &kept).unwrap(), "{filter:?}");
+    }
+
+    /// Damages every page but those of one row group.
+    fn damage_all_groups_but(&self, spared: usize) {
+        let summary: Summary = decode(&self.summary).unwrap();
+        let index: Index = decode(&self.sound[summary.index.offset as usize..]).unwrap();
+        let mut bytes = self.sound.to_vec();
+        for (_, group) in index.groups.iter().enumerate().filter(|&(at, _)| at != spared) {
+            group.chunks.iter().flat_map(|chunk| &chunk.pages).for_each(|page| bytes[page.body.offset as usize] ^= 1);
+        }
+        fs::write(&self.path, bytes).unwrap();
+    }
+}
+
+/// Each row group has another character: rising, few values with NULLs, all NULL, constant, and extreme.
+fn varied(ty: Type, row: usize) -> Value {
+    let random = remix(row as u64, 1) as i64;
+    let (number, padding) = match row / BATCH_ROWS {
+        0 => (row as i64, 40),
+        1 if random % 3 == 0 => return Value::Null,
+        // The dictionary fills up part of the way through.
+        1 => (if row < 14_000 { random % 5 } else { random % 30_000 }, 50),
+        2 => return Value::Null,
+        3 => (7, 0),
+        _ if random % 5 == 0 => return Value::Null,
+        _ => ([i64::MIN, i64::MAX, i32::MIN.into(), i32::MAX.into(), 0, random][row % 6], row % 3),
+    };
+    let text = format!("{}é{number}", "x".repeat(padding));
+    match ty {
+        Type::Boolean => Value::Boolean(number % 2 == 0),
+        Type::SmallInt => Value::Int((number as i16).into()),
+        Type::Integer | Type::Date => Value::Int((number as i32).into()),
+        Type::Numeric(Numeric { precision: 12, .. }) => Value::Numeric((number % 1_000_000_000_000).into()),
+        Type::Numeric(_) => Value::Numeric(i128::from(number) * 1_000_003),
+        Type::Real | Type::Double => Value::Float(Float(match number {
+            i64::MIN | -1 => -f64::NAN,
+            i64::MAX => f64::INFINITY,
+            -2 => -0.0,
+            _ => (number as f32).into(),
+        })),
+        Type::Text => Value::Text(if number == 0 { String::new() } else { text }),
+        Type::Bytea => Value::Bytes(text.into()),
+        Type::Uuid => Value::Bytes(i128::from(number).to_be_bytes().into()),
+        Type::Interval => {
+            Value::Interval { months: number as i32 % 99, days: -(number as i32 % 50), nanos: number / 4000 * 1000 }
+        }
+        _ => Value::Int(number),
+    }
+}
+
+const VARIED_ROWS: usize = 4 * BATCH_ROWS + 1001;
+
+#[tokio::test]
+async fn every_type_comes_back_as_written_and_the_parquet_library_reads_the_same() {
+    for rows in [1, 2, 129, 130, VARIED_ROWS] {
+        let stored = Stored::new(&TYPES, rows, |at, row| varied(TYPES[at], row)).await;
+        let batches = stored.scan(Expr::TRUE, &Vec::from_iter(0..TYPES.len()), 1).await.unwrap();
+        assert!(concat_batches(stored.rows.schema_ref(), &batches).unwrap() == stored.rows);
+        assert_eq!(stored.governor.used_bytes(), 0);
+
+        let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(&stored.path).unwrap()).unwrap();
+        let theirs = reader.with_batch_size(rows).build().unwrap().next().unwrap().unwrap();
+        for at in (0..TYPES.len()).filter(|&at| TYPES[at] != Type::Interval) {
+            let theirs = arrow::compute::cast(theirs.column(at), &TYPES[at].arrow()).unwrap();
+            assert!(&theirs == stored.rows.column(at), "{}", TYPES[at]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn pruning_never_changes_what_a_filter_keeps() {
+    let call = |function, args: Vec<Expr>| Expr::call(function, args, Type::Boolean);
+    for ty in TYPES {
+        let value = |at, row| if at == 0 { varied(ty, row) } else { Value::Int((row % 100) as i64) };
+        let stored = Stored::new(&[ty, Type::Integer], VARIED_ROWS, value).await;
+        let column = Expr::from(stored.column(0));
+        let is_null = call(Function::IsNull, vec![column.clone()]);
+        stored.check(is_null.clone()).await;
+        stored.check(call(Function::Not, vec![is_null.clone()])).await;
+
+        let rows = [0, 7, BATCH_ROWS - 1, 2 * BATCH_ROWS].into_iter().chain(9000..9006).chain(33_000..33_006);
+        for value in rows.map(|row| varied(ty, row)) {
+            let literal = Expr::Literal(value.clone(), ty);
+            for comparison in [Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual, NotDistinct] {
+                stored.check(stored.compare(0, comparison, value.clone())).await;
+                stored.check(literal.clone().compare(comparison, column.clone())).await;
+            }
+            let is_in = call(Function::In, vec![column.clone(), Expr::Literal(varied(ty, 5000), ty), literal]);
+            stored.check(is_in.clone()).await;
+            stored.check(call(Function::Or, vec![is_in, is_null.clone()])).await;
+            for kept_percent in [3, 60] {
+                let first = stored.compare(1, Less, Value::Int(kept_percent));
+                stored.check(Expr::all([first, stored.compare(0, GreaterOrEqual, value.clone())])).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_filter_on_a_rising_column_reads_one_row_group_even_through_a_cast() {
+    let value = |at, row| if at < 2 { Value::Int(row as i64) } else { Value::Text(format!("{row:08}")) };
+    let stored = Stored::new(&[Type::Integer, Type::Date, Type::Text], 40_000, value).await;
+    stored.damage_all_groups_but(2);
+    let cast = |at, ty, value| {
+        Expr::call(Function::Cast, [stored.column(at).into()], ty).compare(Equal, Expr::Literal(value, ty))
+    };
+    let list = [stored.column(0).into()]
+        .into_iter()
+        .chain([-5, 20_000, 50_000].map(|v| Expr::Literal(Value::Int(v), Type::Integer)));
+    for filter in [
+        Expr::all([stored.compare(1, Greater, Value::Int(19_999)), stored.compare(1, Less, Value::Int(20_001))]),
+        stored.compare(2, Equal, Value::Text("00020000".into())),
+        Expr::call(Function::In, list.collect::<Vec<_>>(), Type::Boolean),
+        cast(0, Type::BigInt, Value::Int(20_000)),
+        cast(0, Type::numeric(14, 2), Value::Numeric(2_000_000)),
+        cast(1, Type::Timestamp, Value::Int(20_000 * 86_400_000_000)),
+    ] {
+        let batches = stored.scan(filter, &[ROW_NUMBER, 2], 4).await.unwrap();
+        assert_eq!(batches.len(), 1);
+        assert_eq!(batches[0].column(0).as_primitive::<Int64Type>().values(), &[20_000]);
+    }
+    fs::remove_file(&stored.path).unwrap();
+    assert!(stored.scan(stored.compare(0, Greater, Value::Int(39_999)), &[0], 4).await.unwrap().is_empty());
+    assert_eq!(stored.repairs.load(Relaxed), 0);
+}
+
+#[tokio::test]
+async fn a_condition_that_can_fail_sees_only_the_rows_that_the_others_kept() {
+    let stored = Stored::new(&[Type::Integer], 20_000, |_, row| Value::Int(row as i64 % 10)).await;
+    let nine = Expr::Literal(Value::Int(9), Type::Integer);
+    let quotient = Expr::call(Function::Divide, [nine.clone(), stored.column(0).into()], Type::Integer);
+    let risky = quotient.compare(Equal, nine);
+    let guarded = Expr::all([stored.compare(0, NotEqual, Value::Int(0)), risky.clone()]);
+    let batches = stored.scan(guarded, &[], 2).await.unwrap();
+    assert_eq!(batches.iter().map(RecordBatch::num_rows).sum::<usize>(), 2000);
+    assert_eq!(stored.scan(risky, &[], 2).await.unwrap_err().state, SqlState::DIVISION_BY_ZERO);
+}
+
+#[tokio::test]
+async fn no_damage_changes_an_answer() {
+    let types = [Type::BigInt, Type::Text, Type::Text];
+    let stored = Stored::new(&types, 50, |at, row| varied(types[at], if at == 1 { row } else { 9000 + row })).await;
+    let flipped = (0..stored.sound.len()).map(|at| {
+        let mut bytes = stored.sound.to_vec();
+        bytes[at] ^= 0x10;
+        bytes
+    });
+    for bytes in flipped.chain([Vec::new(), stored.sound[..100].to_vec()]) {
+        fs::write(&stored.path, bytes).unwrap();
+        assert!(stored.scan(Expr::TRUE, &[0, 1, 2], 1).await.unwrap() == [stored.rows.clone()]);
+    }
+    assert!(stored.repairs.swap(0, Relaxed) > stored.sound.len() / 2);
+    fs::remove_file(&stored.path).unwrap();
+    assert_eq!(stored.scan(Expr::TRUE, &[], 1).await.unwrap()[0].num_rows(), 50);
+    assert_eq!(stored.repairs.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_repair_in_the_middle_of_a_scan_neither_loses_nor_doubles_a_row() {
+    let mut stored = Stored::new(&[Type::BigInt], 50_000, |_, row| Value::Int(row as i64)).await;
+    stored.damage_all_groups_but(0);
+    let batches = stored.scan(Expr::TRUE, &[0], 3).await.unwrap();
+    let mut found: Vec<_> =
+        batches.iter().flat_map(|b| b.column(0).as_primitive::<Int64Type>().values().to_vec()).collect();
+    found.sort_unstable();
+    assert!(found == Vec::from_iter(0..50_000));
+
+    stored.damage_all_groups_but(0);
+    stored.sound = fs::read(&stored.path).unwrap().into();
+    assert_eq!(stored.scan(Expr::TRUE, &[0], 3).await.unwrap_err().state, SqlState::DATA_CORRUPTED);
+}
+
+#[tokio::test]
+async fn wide_rows_come_in_bounded_batches() {
+    // The first column compresses, and the second is a dictionary of one entry.
+    let text = |at, row| Value::Text(format!("{:03000}", if at == 0 { row } else { 0 }));
+    let stored = Stored::new(&[Type::Text, Type::Text], 9000, text).await;
+    assert!(stored.sound.len() < 200_000, "{}", stored.sound.len());
+    let batches = stored.scan(Expr::TRUE, &[0, 1], 1).await.unwrap();
+    assert!(batches.iter().all(|batch| memory::held_bytes(batch) < BATCH_BYTES * 5 / 4));
+    assert!(concat_batches(stored.rows.schema_ref(), &batches).unwrap() == stored.rows);
+}
+
+#[test]
+fn a_file_without_a_name_does_not_outlive_its_writer_or_a_crash() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = Disk::open(dir.path().into()).unwrap();
+    let partial_files = || fs::read_dir(dir.path().join("partial")).unwrap().count();
+    drop(disk.create().unwrap());
+    std::mem::forget(disk.create().unwrap());
+    assert_eq!((partial_files(), disk.list().unwrap()), (1, vec![]));
+    Disk::open(dir.path().into()).unwrap();
+    assert_eq!(partial_files(), 0);
+}
