@@ -1,0 +1,89 @@
+//! Functions of bytea and uuid, and digests.
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use md5::{Digest, Md5};
+use model::{Error, Result, SqlState};
+use sha2::{Sha224, Sha256, Sha384, Sha512};
+
+use super::{Builtin, fallible, kinds::*, text::negative_length, total};
+use crate::formats::{read_bytea, read_hex, write_hex};
+
+/// PostgreSQL breaks base64 into lines, each of which encodes this much.
+const BASE64_LINE_BYTES: usize = 57;
+
+#[rustfmt::skip]
+pub const ALL: &[Builtin] = &[
+    total!("||", (a: Bytea, b: Bytea) -> Bytea, [a, b].concat()),
+    total!("length octet_length", (bytes: Bytea) -> Int, bytes.len() as i32),
+    total!("bit_length", (bytes: Bytea) -> Int, (bytes.len() as i32).saturating_mul(8)),
+    total!("substring substr", (bytes: Bytea, from: Int) -> Bytea, between(bytes, from, i64::MAX)),
+    fallible!("substring substr", (bytes: Bytea, from: Int, count: Int) -> Bytea,
+        between(bytes, from, i64::from(from) + i64::from(u32::try_from(count).map_err(|_| negative_length())?))),
+    total!("position", (needle: Bytea, bytes: Bytea) -> Int,
+        (0..=bytes.len()).position(|at| bytes[at..].starts_with(needle)).map_or(0, |at| at as i32 + 1)),
+    fallible!("get_byte", (bytes: Bytea, at: Int) -> Int, get_byte(bytes, at)?),
+    fallible!("encode", (bytes: Bytea, format: Text) -> Text, encode(bytes, format)?),
+    fallible!("decode", (text: Text, format: Text) -> Bytea, decode(text, format)?),
+    total!("md5", (text: Text) -> Text, hex(&Md5::digest(text))),
+    total!("md5", (bytes: Bytea) -> Text, hex(&Md5::digest(bytes))),
+    total!("sha224", (bytes: Bytea) -> Bytea, &Sha224::digest(bytes)[..]),
+    total!("sha256", (bytes: Bytea) -> Bytea, &Sha256::digest(bytes)[..]),
+    total!("sha384", (bytes: Bytea) -> Bytea, &Sha384::digest(bytes)[..]),
+    total!("sha512", (bytes: Bytea) -> Bytea, &Sha512::digest(bytes)[..]),
+    total!("gen_random_uuid", () -> Uuid, random_uuid()).volatile(),
+];
+
+/// Positions count from one, and `end` is not included.
+fn between(bytes: &[u8], from: i32, end: i64) -> &[u8] {
+    let index = |position: i64| (position - 1).clamp(0, bytes.len() as i64) as usize;
+    &bytes[index(from.into())..index(end)]
+}
+
+fn get_byte(bytes: &[u8], at: i32) -> Result<i32> {
+    let missing = || format!("index {at} out of valid range, 0..{}", bytes.len() as i64 - 1);
+    bytes.get(at as usize).map(|&byte| byte.into()).ok_or_else(|| Error::new(SqlState::SUBSCRIPT_ERROR, missing()))
+}
+
+fn hex(bytes: &[u8]) -> String {
+    let mut text = Vec::with_capacity(bytes.len() * 2);
+    write_hex(bytes, &mut text);
+    String::from_utf8(text).expect("hexadecimal digits are ASCII")
+}
+
+fn encode(bytes: &[u8], format: &str) -> Result<String> {
+    let line = |line: &[u8]| STANDARD.encode(line) + if line.len() == BASE64_LINE_BYTES { "\n" } else { "" };
+    let escaped = |&byte: &u8| match byte {
+        b'\\' => "\\\\".into(),
+        0 | 128.. => format!("\\{byte:03o}"),
+        _ => char::from(byte).to_string(),
+    };
+    match format.to_ascii_lowercase().as_str() {
+        "hex" => Ok(hex(bytes)),
+        "base64" => Ok(bytes.chunks(BASE64_LINE_BYTES).map(line).collect()),
+        "escape" => Ok(bytes.iter().map(escaped).collect()),
+        _ => Err(invalid(format!("unrecognized encoding: \"{format}\""))),
+    }
+}
+
+fn decode(text: &str, format: &str) -> Result<Vec<u8>> {
+    match format.to_ascii_lowercase().as_str() {
+        "hex" => read_hex(text.as_bytes()),
+        "base64" => {
+            let packed: String = text.split_ascii_whitespace().collect();
+            STANDARD.decode(packed).map_err(|_| invalid("invalid base64 sequence"))
+        }
+        "escape" if text.starts_with("\\x") => {
+            Err(Error::new(SqlState::INVALID_TEXT, "invalid input syntax for type bytea"))
+        }
+        "escape" => read_bytea(text.as_bytes()),
+        _ => Err(invalid(format!("unrecognized encoding: \"{format}\""))),
+    }
+}
+
+/// Version 4, variant 1.
+fn random_uuid() -> [u8; 16] {
+    let mut uuid: [u8; 16] = rand::random();
+    uuid[6] = uuid[6] & 0x0f | 0x40;
+    uuid[8] = uuid[8] & 0x3f | 0x80;
+    uuid
+}

@@ -1,0 +1,191 @@
+//! `extract`, `date_part`, `date_trunc` and `date_bin`.
+
+use chrono::Datelike;
+use model::{Error, Expr, Result, Type, Value};
+
+use super::{Builtin, fallible, kinds::*, time::named};
+use crate::{
+    ANY_NUMERIC, TimeZone,
+    calendar::{self, DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, SECOND_MICROS, Unit, midnight, named_year},
+    decimal::Decimal,
+};
+
+const JULIAN_DAY_OF_1970: i64 = 2_440_588;
+
+type Name<'a> = (&'a str, Option<Unit>);
+
+#[rustfmt::skip]
+pub const ALL: &[Builtin] = &[
+    fallible!("extract", (unit: UnitName, date: Date) -> Numeric, with(unit, Type::Date, |unit| of_date(unit, date))?)
+        .returning(field_type).failing(can_fail),
+    fallible!("extract", (unit: UnitName, time: Timestamp) -> Numeric, of_timestamp(unit, time)?)
+        .returning(field_type).failing(can_fail),
+    fallible!("extract", (unit: UnitName, time: Instant, zone: Zone) -> Numeric, of_instant(unit, time, zone)?)
+        .returning(field_type).failing(can_fail),
+    fallible!("extract", (unit: UnitName, span: Interval) -> Numeric, with(unit, Type::Interval, |unit| of_interval(unit, span))?)
+        .returning(field_type).failing(can_fail),
+    fallible!("date_part", (unit: UnitName, date: Date) -> Double, of_timestamp(unit, midnight(date))?.to_float()).failing(can_fail),
+    fallible!("date_part", (unit: UnitName, time: Timestamp) -> Double, of_timestamp(unit, time)?.to_float()).failing(can_fail),
+    fallible!("date_part", (unit: UnitName, time: Instant, zone: Zone) -> Double, of_instant(unit, time, zone)?.to_float())
+        .failing(can_fail),
+    fallible!("date_part", (unit: UnitName, span: Interval) -> Double,
+        with(unit, Type::Interval, |unit| of_interval(unit, span))?.to_float()).failing(can_fail),
+    fallible!("date_trunc", (unit: UnitName, time: Timestamp) -> Timestamp, with(unit, Type::Timestamp, |unit| truncated(unit, time))?)
+        .failing(can_fail),
+    fallible!("date_trunc", (unit: UnitName, time: Instant, zone: Zone) -> Instant, truncated_instant(unit, time, zone)?)
+        .failing(can_fail),
+    fallible!("date_trunc", (unit: UnitName, time: Instant, zone: ZoneName) -> Instant, truncated_instant(unit, time, named(zone)?)?),
+    fallible!("date_trunc", (unit: UnitName, span: Interval) -> Interval, with(unit, Type::Interval, |unit| truncated_interval(unit, span))?),
+    fallible!("date_bin", (stride: Interval, time: Timestamp, origin: Timestamp) -> Timestamp, binned(stride, time, origin)?),
+    fallible!("date_bin", (stride: Interval, time: Instant, origin: Instant) -> Instant, binned(stride, time, origin)?),
+];
+
+fn constant_unit(args: &[Expr]) -> Option<Unit> {
+    if let Expr::Literal(Value::Text(name), _) = &args[0] { Unit::parse(name) } else { None }
+}
+
+/// Every type has the units from a day to a year.
+fn can_fail(args: &[Expr]) -> bool {
+    constant_unit(args).is_none_or(|unit| unit < Unit::Day || unit > Unit::Year || args[1].ty() == Type::Interval)
+}
+
+fn field_type(args: &[Expr]) -> Type {
+    match constant_unit(args) {
+        Some(_) if args[1].ty() == Type::Date => Type::numeric(14, 0),
+        None | Some(Unit::Julian) => ANY_NUMERIC,
+        Some(Unit::Epoch) => Type::numeric(23, 6),
+        Some(Unit::Second) => Type::numeric(8, 6),
+        Some(Unit::Millisecond) => Type::numeric(8, 3),
+        Some(_) => Type::numeric(10, 0),
+    }
+}
+
+/// `apply` has no answer for a unit that the type lacks.
+#[inline]
+fn with<T>((name, unit): Name, ty: Type, apply: impl FnOnce(Unit) -> Option<T>) -> Result<T> {
+    let unit = unit.ok_or_else(|| invalid(format!("unit \"{name}\" not recognized for type {ty}")))?;
+    apply(unit).ok_or_else(|| Error::unsupported(format_args!("unit \"{name}\" of type {ty}")))
+}
+
+#[inline]
+fn of_date(unit: Unit, days: i32) -> Option<Decimal> {
+    let date = calendar::date(days);
+    let year = date.year();
+    // Centuries begin with year 1, and there is no century 0.
+    let period = |years: i32| named_year((year - 1).div_euclid(years) + 1);
+    let value = match unit {
+        Unit::Day => date.day() as i32,
+        Unit::Week => date.iso_week().week() as i32,
+        Unit::Month => date.month() as i32,
+        Unit::Quarter => date.quarter() as i32,
+        Unit::Year => named_year(year),
+        Unit::Decade => year.div_euclid(10),
+        Unit::Century => period(100),
+        Unit::Millennium => period(1000),
+        Unit::DayOfWeek => date.weekday().num_days_from_sunday() as i32,
+        Unit::IsoDayOfWeek => date.weekday().number_from_monday() as i32,
+        Unit::DayOfYear => date.ordinal() as i32,
+        Unit::IsoYear => named_year(date.iso_week().year()),
+        Unit::Julian => days + JULIAN_DAY_OF_1970 as i32,
+        Unit::Epoch => return Some(Decimal::new(i64::from(days) * 86_400, 0)),
+        _ => return None,
+    };
+    Some(Decimal::new(value, 0))
+}
+
+fn of_clock(unit: Unit, micros: i64) -> Option<Decimal> {
+    Some(match unit {
+        Unit::Microsecond => Decimal::new(micros % MINUTE_MICROS, 0),
+        Unit::Millisecond => Decimal::new(micros % MINUTE_MICROS, 3),
+        Unit::Second => Decimal::new(micros % MINUTE_MICROS, 6),
+        Unit::Minute => Decimal::new(micros / MINUTE_MICROS % 60, 0),
+        Unit::Hour => Decimal::new(micros / HOUR_MICROS, 0),
+        _ => return None,
+    })
+}
+
+fn of_timestamp(name: Name, time: i64) -> Result<Decimal> {
+    with(name, Type::Timestamp, |unit| match unit {
+        Unit::Epoch => Some(Decimal::new(time, 6)),
+        Unit::Julian => {
+            let micros = Decimal::new(time + JULIAN_DAY_OF_1970 * DAY_MICROS, 0);
+            micros.over(Decimal::new(DAY_MICROS, 0), 18).map(|days| Decimal::new(days, 18))
+        }
+        _ => of_clock(unit, time.rem_euclid(DAY_MICROS)).or_else(|| of_date(unit, calendar::day_of(time))),
+    })
+}
+
+fn of_instant(name: Name, time: i64, zone: TimeZone) -> Result<Decimal> {
+    match name.1 {
+        Some(Unit::Epoch) => of_timestamp(name, time),
+        Some(Unit::Zone) => Ok(Decimal::new(zone.east_seconds(time), 0)),
+        Some(Unit::ZoneHour) => Ok(Decimal::new(zone.east_seconds(time) / 3600, 0)),
+        Some(Unit::ZoneMinute) => Ok(Decimal::new(zone.east_seconds(time) / 60 % 60, 0)),
+        _ => of_timestamp(name, zone.to_local(time)),
+    }
+}
+
+fn of_interval(unit: Unit, interval: calendar::Interval) -> Option<Decimal> {
+    let (months, days, micros) = interval.parts();
+    match unit {
+        Unit::Day => Some(Decimal::new(days, 0)),
+        Unit::Month => Some(Decimal::new(months % 12, 0)),
+        Unit::Quarter => Some(Decimal::new(months % 12 / 3 + 1, 0)),
+        Unit::Epoch => {
+            // A year counts as 365.25 days here, and any other month as 30.
+            let seconds = months / 12 * 31_557_600 + (months % 12 * 30 + days) * 86_400;
+            Some(Decimal::new(i128::from(seconds) * i128::from(SECOND_MICROS) + i128::from(micros), 6))
+        }
+        _ => unit.months().map(|length| Decimal::new(months / i64::from(length), 0)).or_else(|| of_clock(unit, micros)),
+    }
+}
+
+#[inline]
+fn truncated(unit: Unit, time: i64) -> Option<i64> {
+    if let Some(length) = unit.micros() {
+        return Some(time - time.rem_euclid(length));
+    }
+    let days = calendar::day_of(time);
+    let date = calendar::date(days);
+    let january = |year| chrono::NaiveDate::from_yo_opt(year, 1).map(calendar::days);
+    Some(midnight(match unit {
+        Unit::Day => days,
+        Unit::Week => days - date.weekday().num_days_from_monday() as i32,
+        Unit::Month => days - date.day0() as i32,
+        Unit::Quarter => calendar::days_from_parts(date.year(), date.quarter() * 3 - 2, 1)?,
+        Unit::Year => days - date.ordinal0() as i32,
+        Unit::Decade => january(date.year().div_euclid(10) * 10)?,
+        Unit::Century => january((date.year() - 1).div_euclid(100) * 100 + 1)?,
+        Unit::Millennium => january((date.year() - 1).div_euclid(1000) * 1000 + 1)?,
+        _ => return None,
+    }))
+}
+
+/// Within a day it keeps the instant's own offset. A day or more starts at the local midnight, whatever its offset.
+#[inline]
+fn truncated_instant(name: Name, time: i64, zone: TimeZone) -> Result<i64> {
+    let local = zone.to_local(time);
+    with(name, Type::TimestampTz, |unit| {
+        truncated(unit, local)
+            .map(|start| if unit < Unit::Day { time - (local - start) } else { zone.to_instant(start) })
+    })
+}
+
+fn truncated_interval(unit: Unit, interval: calendar::Interval) -> Option<calendar::Interval> {
+    let calendar::Interval { months, micros, .. } = interval;
+    match (unit.micros(), unit.months()) {
+        (Some(length), _) => Some(calendar::Interval { micros: micros - micros % length, ..interval }),
+        (_, Some(length)) => Some(calendar::Interval { months: months - months % length, days: 0, micros: 0 }),
+        _ => (unit == Unit::Day).then_some(calendar::Interval { micros: 0, ..interval }),
+    }
+}
+
+fn binned(stride: calendar::Interval, time: i64, origin: i64) -> Result<i64> {
+    if stride.months != 0 {
+        return Err(Error::unsupported("a stride of months or years"));
+    }
+    match midnight(stride.days).saturating_add(stride.micros) {
+        ..=0 => Err(Error::new(model::SqlState::DATETIME_OVERFLOW, "stride must be greater than zero")),
+        length => Ok(time.saturating_sub((time - origin).rem_euclid(length))),
+    }
+}

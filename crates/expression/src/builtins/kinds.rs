@@ -1,0 +1,206 @@
+//! How a function of one row reads its arguments and writes its result.
+
+use std::marker::PhantomData;
+
+use arrow::{array::*, buffer::NullBuffer, datatypes::*};
+use model::{Error, Result, SqlState, Type};
+
+use crate::{
+    ANY_NUMERIC, TimeZone,
+    calendar::{self, Unit},
+    decimal::{self, Decimal},
+    run::Call,
+};
+
+/// The most text that one call may make for one batch. It keeps `repeat` and its kin from exhausting a node.
+pub const MAX_RESULT_BYTES: usize = 64 << 20;
+
+/// A SQL type, as a function of one row sees it.
+pub trait Kind {
+    const TYPE: Type;
+    type Array: Array + 'static;
+    type Builder: ArrayBuilder;
+    type Item<'a>: Copy;
+
+    fn read(array: &Self::Array, row: usize) -> Self::Item<'_>;
+    fn builder(call: &Call) -> Self::Builder;
+    fn append_null(builder: &mut Self::Builder);
+}
+
+macro_rules! kinds {
+    ($($(#[$doc:meta])* $name:ident: $ty:expr, $array:ty, $builder:ty = $new:expr, $item:ty = $read:expr;)*) => {$(
+        $(#[$doc])*
+        pub struct $name;
+
+        impl Kind for $name {
+            const TYPE: Type = $ty;
+            type Array = $array;
+            type Builder = $builder;
+            type Item<'a> = $item;
+
+            #[inline]
+            fn read<'a>(array: &'a $array, row: usize) -> $item {
+                let read: fn(&'a $array, usize) -> $item = $read;
+                read(array, row)
+            }
+
+            fn builder(call: &Call) -> $builder {
+                let new: fn(&Call) -> $builder = $new;
+                new(call)
+            }
+
+            fn append_null(builder: &mut $builder) {
+                builder.append_null();
+            }
+        }
+    )*};
+}
+
+fn fixed<T: ArrowPrimitiveType>(call: &Call) -> PrimitiveBuilder<T> {
+    PrimitiveBuilder::with_capacity(call.rows).with_data_type(call.ty.arrow())
+}
+
+fn varying<T: ByteArrayType>(call: &Call) -> GenericByteBuilder<T> {
+    GenericByteBuilder::with_capacity(call.rows, 0)
+}
+
+kinds! {
+    Bool: Type::Boolean, BooleanArray, BooleanBuilder = |call| BooleanBuilder::with_capacity(call.rows),
+        bool = BooleanArray::value;
+    Small: Type::SmallInt, Int16Array, Int16Builder = fixed, i16 = Int16Array::value;
+    Int: Type::Integer, Int32Array, Int32Builder = fixed, i32 = Int32Array::value;
+    Big: Type::BigInt, Int64Array, Int64Builder = fixed, i64 = Int64Array::value;
+    Real: Type::Real, Float32Array, Float32Builder = fixed, f32 = Float32Array::value;
+    Double: Type::Double, Float64Array, Float64Builder = fixed, f64 = Float64Array::value;
+    Numeric: ANY_NUMERIC, Decimal128Array, Decimal128Builder = fixed,
+        Decimal = |array, row| Decimal::new(array.value(row), array.scale() as u8);
+    Text: Type::Text, StringArray, StringBuilder = varying, &'a str = StringArray::value;
+    Bytea: Type::Bytea, BinaryArray, BinaryBuilder = varying, &'a [u8] = BinaryArray::value;
+    Uuid: Type::Uuid, FixedSizeBinaryArray, FixedSizeBinaryBuilder = |call| FixedSizeBinaryBuilder::with_capacity(call.rows, 16),
+        &'a [u8] = FixedSizeBinaryArray::value;
+    Date: Type::Date, Date32Array, Date32Builder = fixed, i32 = Date32Array::value;
+    Timestamp: Type::Timestamp, TimestampMicrosecondArray, TimestampMicrosecondBuilder = fixed,
+        i64 = TimestampMicrosecondArray::value;
+    Instant: Type::TimestampTz, TimestampMicrosecondArray, TimestampMicrosecondBuilder = fixed,
+        i64 = TimestampMicrosecondArray::value;
+    Interval: Type::Interval, IntervalMonthDayNanoArray, IntervalMonthDayNanoBuilder = fixed,
+        calendar::Interval = |array, row| array.value(row).into();
+    /// The connection's time zone.
+    Zone: Type::Unknown, StringArray, StringBuilder = varying,
+        TimeZone = |array, row| TimeZone::parse(array.value(row)).expect("a zone reads back from its own name");
+    /// A text that should name a time zone, and else the text.
+    ZoneName: Type::Text, StringArray, StringBuilder = varying,
+        Result<TimeZone, &'a str> = |array, row| TimeZone::in_value(array.value(row)).ok_or(array.value(row));
+    /// A text that should name a unit of time, with that unit.
+    UnitName: Type::Text, StringArray, StringBuilder = varying,
+        (&'a str, Option<Unit>) = |array, row| (array.value(row), Unit::parse(array.value(row)));
+}
+
+/// An argument. A constant is read once, which matters for those that must be parsed.
+pub struct Input<'a, K: Kind> {
+    array: &'a K::Array,
+    nulls: Option<&'a NullBuffer>,
+    constant: Option<K::Item<'a>>,
+}
+
+impl<'a, K: Kind> Input<'a, K> {
+    /// A constant is not NULL: strict functions are not called then.
+    pub fn new(array: &'a ArrayRef) -> Self {
+        let array: &K::Array = array.as_any().downcast_ref().expect("typing gave each argument its parameter's type");
+        let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
+        Self { array, nulls, constant: (array.len() == 1).then(|| K::read(array, 0)) }
+    }
+
+    #[inline]
+    pub fn is_null(&self, row: usize) -> bool {
+        self.nulls.is_some_and(|nulls| nulls.is_null(row))
+    }
+
+    #[inline]
+    pub fn get(&self, row: usize) -> K::Item<'a> {
+        self.constant.unwrap_or_else(|| K::read(self.array, row))
+    }
+}
+
+pub struct Output<K: Kind> {
+    builder: K::Builder,
+    ty: Type,
+    kind: PhantomData<K>,
+}
+
+impl<K: Kind> Output<K> {
+    pub fn new(call: &Call) -> Self {
+        Self { builder: K::builder(call), ty: call.ty, kind: PhantomData }
+    }
+
+    pub fn push_null(&mut self) {
+        K::append_null(&mut self.builder);
+    }
+
+    pub fn finish(mut self) -> ArrayRef {
+        self.builder.finish()
+    }
+}
+
+pub trait Push<V> {
+    fn push(&mut self, value: V) -> Result<()>;
+}
+
+macro_rules! pushes {
+    ($($kind:ty: $($value:ty),* => |$output:ident, $name:ident| $body:expr;)*) => {$(
+        pushes!(@each $kind, $output, $name, $body; $($value),*);
+    )*};
+    (@each $kind:ty, $output:ident, $name:ident, $body:expr; $($value:ty),*) => {$(
+        impl Push<$value> for Output<$kind> {
+            #[inline]
+            fn push(&mut self, $name: $value) -> Result<()> {
+                let $output = self;
+                $body;
+                Ok(())
+            }
+        }
+    )*};
+}
+
+pushes! {
+    Bool: bool => |out, value| out.builder.append_value(value);
+    Small: i16 => |out, value| out.builder.append_value(value);
+    Int: i32 => |out, value| out.builder.append_value(value);
+    Big: i64 => |out, value| out.builder.append_value(value);
+    Real: f32 => |out, value| out.builder.append_value(value);
+    Double: f64 => |out, value| out.builder.append_value(value);
+    Double: Option<f64> => |out, value| out.builder.append_option(value);
+    Date: i32 => |out, value| out.builder.append_value(value);
+    Timestamp: i64 => |out, value| out.builder.append_value(calendar::checked_timestamp(value)?);
+    Instant: i64 => |out, value| out.builder.append_value(calendar::checked_timestamp(value)?);
+    Interval: calendar::Interval => |out, value| out.builder.append_value(value.into());
+    Uuid: [u8; 16] => |out, value| out.builder.append_value(value)?;
+    Numeric: Decimal => |out, value| {
+        let digits = decimal::shape(out.ty).and_then(|shape| value.rounded_to(shape));
+        out.builder.append_value(digits.ok_or_else(decimal::overflow)?)
+    };
+    Text: &str, String => |out, value| {
+        within_limit(out.builder.values_slice().len() + value.len())?;
+        out.builder.append_value(value)
+    };
+    Text: Option<&str>, Option<String> => |out, value| match value {
+        Some(value) => out.push(value)?,
+        None => out.push_null(),
+    };
+    Bytea: &[u8], Vec<u8> => |out, value| {
+        within_limit(out.builder.values_slice().len() + value.len())?;
+        out.builder.append_value(value)
+    };
+}
+
+pub fn within_limit(bytes: usize) -> Result<()> {
+    if bytes <= MAX_RESULT_BYTES {
+        return Ok(());
+    }
+    let detail = format!("A function may make {} MiB of text for one batch of rows.", MAX_RESULT_BYTES >> 20);
+    Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "requested length too large").with_detail(detail))
+}
+
+pub fn invalid(message: impl Into<String>) -> Error {
+    Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}

@@ -1,0 +1,228 @@
+//! Functions of numbers.
+
+use std::f64::consts::PI;
+
+use model::{Error, Expr, Result, SqlState, Type, Value};
+
+use super::{Builtin, fallible, kinds::*, total};
+use crate::{
+    decimal::{self, Decimal, MAX_DIGITS},
+    run::Fault,
+    typing::numeric::{sized, whole},
+};
+
+/// The scale of numeric results that have no exact value.
+const INEXACT: model::Numeric = model::Numeric { precision: MAX_DIGITS, scale: 18, floating: true };
+
+#[rustfmt::skip]
+pub const ALL: &[Builtin] = &[
+    fallible!("abs @", (x: Small) -> Small, fitting(x.checked_abs(), Type::SmallInt)?),
+    fallible!("abs @", (x: Int) -> Int, fitting(x.checked_abs(), Type::Integer)?),
+    fallible!("abs @", (x: Big) -> Big, fitting(x.checked_abs(), Type::BigInt)?),
+    total!("abs @", (x: Real) -> Real, x.abs()),
+    total!("&", (a: Small, b: Small) -> Small, a & b),
+    total!("&", (a: Int, b: Int) -> Int, a & b),
+    total!("&", (a: Big, b: Big) -> Big, a & b),
+    total!("|", (a: Small, b: Small) -> Small, a | b),
+    total!("|", (a: Int, b: Int) -> Int, a | b),
+    total!("|", (a: Big, b: Big) -> Big, a | b),
+    total!("#", (a: Small, b: Small) -> Small, a ^ b),
+    total!("#", (a: Int, b: Int) -> Int, a ^ b),
+    total!("#", (a: Big, b: Big) -> Big, a ^ b),
+    total!("~", (x: Small) -> Small, !x),
+    total!("~", (x: Int) -> Int, !x),
+    total!("~", (x: Big) -> Big, !x),
+    total!("<<", (x: Small, by: Int) -> Small, i32::from(x).wrapping_shl(by as u32) as i16),
+    total!("<<", (x: Int, by: Int) -> Int, x.wrapping_shl(by as u32)),
+    total!("<<", (x: Big, by: Int) -> Big, x.wrapping_shl(by as u32)),
+    total!(">>", (x: Small, by: Int) -> Small, i32::from(x).wrapping_shr(by as u32) as i16),
+    total!(">>", (x: Int, by: Int) -> Int, x.wrapping_shr(by as u32)),
+    total!(">>", (x: Big, by: Int) -> Big, x.wrapping_shr(by as u32)),
+
+    total!("abs @", (x: Double) -> Double, x.abs()),
+    total!("round", (x: Double) -> Double, x.round_ties_even()),
+    total!("trunc", (x: Double) -> Double, x.trunc()),
+    total!("ceil ceiling", (x: Double) -> Double, x.ceil()),
+    total!("floor", (x: Double) -> Double, x.floor()),
+    total!("sign", (x: Double) -> Double, f64::from(x > 0.0) - f64::from(x < 0.0)),
+    fallible!("sqrt |/", (x: Double) -> Double, if x < 0.0 { return Err(negative_root()) } else { x.sqrt() }),
+    total!("cbrt ||/", (x: Double) -> Double, x.cbrt()),
+    fallible!("^ power pow", (x: Double, y: Double) -> Double, power(x, y)?),
+    fallible!("exp", (x: Double) -> Double, in_range(x.exp(), x.is_finite())?),
+    fallible!("ln", (x: Double) -> Double, positive(x)?.ln()),
+    fallible!("log log10", (x: Double) -> Double, positive(x)?.log10()),
+    total!("pi", () -> Double, PI),
+    total!("degrees", (x: Double) -> Double, x / (PI / 180.0)),
+    total!("radians", (x: Double) -> Double, x * (PI / 180.0)),
+    fallible!("sin", (x: Double) -> Double, defined(x, f64::sin)?),
+    fallible!("cos", (x: Double) -> Double, defined(x, f64::cos)?),
+    fallible!("tan", (x: Double) -> Double, defined(x, f64::tan)?),
+    fallible!("cot", (x: Double) -> Double, 1.0 / defined(x, f64::tan)?),
+    fallible!("asin", (x: Double) -> Double, defined(x, f64::asin)?),
+    fallible!("acos", (x: Double) -> Double, defined(x, f64::acos)?),
+    total!("atan", (x: Double) -> Double, x.atan()),
+    total!("atan2", (y: Double, x: Double) -> Double, y.atan2(x)),
+    total!("sinh", (x: Double) -> Double, x.sinh()),
+    total!("cosh", (x: Double) -> Double, x.cosh()),
+    total!("tanh", (x: Double) -> Double, x.tanh()),
+    total!("random", () -> Double, rand::random::<f64>()).volatile(),
+    fallible!("width_bucket", (x: Double, low: Double, high: Double, count: Int) -> Int, float_bucket(x, low, high, count)?),
+
+    total!("abs @", (x: Numeric) -> Numeric, Decimal::new(x.digits.abs(), x.scale)).returning(|args| args[0].ty()),
+    total!("sign", (x: Numeric) -> Numeric, Decimal::new(x.digits.signum(), 0)).returning(|_| Type::numeric(1, 0)),
+    total!("round", (x: Numeric) -> Numeric, exact(x.cut(0, true))?).returning(cut_type),
+    total!("trunc", (x: Numeric) -> Numeric, exact(x.cut(0, false))?).returning(cut_type),
+    total!("floor", (x: Numeric) -> Numeric, Decimal::new(floor(x.digits, x.scale), 0)).returning(cut_type),
+    total!("ceil ceiling", (x: Numeric) -> Numeric, Decimal::new(-floor(-x.digits, x.scale), 0)).returning(cut_type),
+    fallible!("round", (x: Numeric, places: Int) -> Numeric, exact(x.cut(places, true))?).returning(cut_type),
+    fallible!("trunc", (x: Numeric, places: Int) -> Numeric, exact(x.cut(places, false))?).returning(cut_type),
+    fallible!("div", (x: Numeric, y: Numeric) -> Numeric, Decimal::new(exact(x.whole_quotient(divisor(y)?))?, 0))
+        .returning(|_| Type::numeric(MAX_DIGITS, 0)),
+    fallible!("sqrt", (x: Numeric) -> Numeric, square_root(x)?).returning(root_type),
+    fallible!("^ power pow", (x: Numeric, y: Numeric) -> Numeric, decimal_power(x, y)?),
+    fallible!("exp", (x: Numeric) -> Numeric, inexact(x.to_float().exp())?),
+    fallible!("ln", (x: Numeric) -> Numeric, inexact(positive(x.to_float())?.ln())?),
+    fallible!("log log10", (x: Numeric) -> Numeric, inexact(positive(x.to_float())?.log10())?),
+    fallible!("log", (base: Numeric, x: Numeric) -> Numeric, logarithm(base, x)?),
+    fallible!("width_bucket", (x: Numeric, low: Numeric, high: Numeric, count: Int) -> Int, bucket(x, low, high, count)?),
+];
+
+fn fitting<T>(value: Option<T>, ty: Type) -> Result<T> {
+    value.ok_or_else(|| Fault::Overflow.error(ty))
+}
+
+fn exact<T>(value: Option<T>) -> Result<T> {
+    value.ok_or_else(decimal::overflow)
+}
+
+fn divisor(value: Decimal) -> Result<Decimal> {
+    if value.digits == 0 { Err(Fault::DivisionByZero.error(value.ty())) } else { Ok(value) }
+}
+
+fn negative_root() -> Error {
+    Error::new(SqlState::INVALID_POWER, "cannot take square root of a negative number")
+}
+
+fn positive(x: f64) -> Result<f64> {
+    let what = if x == 0.0 { "zero" } else { "a negative number" };
+    if x <= 0.0 {
+        Err(Error::new(SqlState::INVALID_LOGARITHM, format!("cannot take logarithm of {what}")))
+    } else {
+        Ok(x)
+    }
+}
+
+fn defined(x: f64, function: fn(f64) -> f64) -> Result<f64> {
+    match function(x) {
+        y if y.is_nan() && !x.is_nan() => Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, "input is out of range")),
+        y => Ok(y),
+    }
+}
+
+/// Ordinary operands must not give infinity or zero.
+fn in_range(result: f64, ordinary_operands: bool) -> Result<f64> {
+    match result {
+        _ if ordinary_operands && result.is_infinite() => Err(Fault::Overflow.error(Type::Double)),
+        0.0 if ordinary_operands => Err(Fault::Underflow.error(Type::Double)),
+        _ => Ok(result),
+    }
+}
+
+fn real_power(x: f64, y: f64) -> Result<f64> {
+    let undefined = |message| Err(Error::new(SqlState::INVALID_POWER, message));
+    match x {
+        0.0 if y < 0.0 => undefined("zero raised to a negative power is undefined"),
+        ..0.0 if y.floor() < y => undefined("a negative number raised to a non-integer power yields a complex result"),
+        _ => Ok(x.powf(y)),
+    }
+}
+
+fn power(x: f64, y: f64) -> Result<f64> {
+    in_range(real_power(x, y)?, x.is_finite() && y.is_finite() && x != 0.0)
+}
+
+fn floor(digits: i128, scale: u8) -> i128 {
+    digits.div_euclid(decimal::pow10(scale))
+}
+
+fn shape(expr: &Expr) -> model::Numeric {
+    decimal::shape(expr.ty()).unwrap_or(INEXACT)
+}
+
+/// Rounding may carry into one more digit. Only a constant number of places can become the type's scale.
+fn cut_type(args: &[Expr]) -> Type {
+    let from = shape(&args[0]);
+    Type::Numeric(match args.get(1) {
+        None => sized(whole(from) + 1, 0, false),
+        Some(&Expr::Literal(Value::Int(places @ ..=38), _)) => sized(whole(from) + 1, places.max(0) as u8, false),
+        Some(_) => sized(whole(from) + 1, from.scale, true),
+    })
+}
+
+fn root_scale(scale: u8) -> u8 {
+    INEXACT.scale.max(scale.div_ceil(2))
+}
+
+fn root_type(args: &[Expr]) -> Type {
+    Type::Numeric(sized(whole(shape(&args[0])) / 2 + 1, root_scale(shape(&args[0]).scale), true))
+}
+
+fn square_root(x: Decimal) -> Result<Decimal> {
+    let scale = root_scale(x.scale);
+    if x.digits < 0 { Err(negative_root()) } else { Ok(Decimal::new(exact(x.square_root(scale))?, scale)) }
+}
+
+/// A result that was computed in doubles, with the digits that can be trusted.
+fn inexact(value: f64) -> Result<Decimal> {
+    let value = exact(value.is_finite().then_some(value))?;
+    Ok(Decimal::new(decimal::from_float(value, f64::DIGITS as usize, INEXACT)?, INEXACT.scale))
+}
+
+/// A whole exponent gives the exact power where that fits in 38 digits.
+fn decimal_power(x: Decimal, y: Decimal) -> Result<Decimal> {
+    let (x, y) = (x.trimmed(), y.trimmed());
+    let whole_power = || {
+        let times = u32::try_from(y.digits.unsigned_abs()).ok().filter(|_| y.scale == 0 && x.digits != 0)?;
+        let scale = u8::try_from(times.checked_mul(x.scale.into())?).ok().filter(|&scale| scale <= MAX_DIGITS)?;
+        let power = Decimal::new(x.digits.checked_pow(times)?, scale);
+        if y.digits >= 0 {
+            Some(power)
+        } else {
+            Some(Decimal::new(Decimal::new(1, 0).over(power, INEXACT.scale)?, INEXACT.scale))
+        }
+    };
+    whole_power().map_or_else(|| inexact(real_power(x.to_float(), y.to_float())?), Ok)
+}
+
+fn logarithm(base: Decimal, x: Decimal) -> Result<Decimal> {
+    match (positive(base.to_float())?.ln(), positive(x.to_float())?.ln()) {
+        (0.0, _) => Err(Fault::DivisionByZero.error(Type::Double)),
+        (below, above) => inexact(above / below),
+    }
+}
+
+fn bucket_error(message: &str) -> Error {
+    Error::new(SqlState::INVALID_WIDTH_BUCKET, message)
+}
+
+/// `inside` is the number of whole buckets between the lower bound and the operand.
+fn bucket_number(inside: Option<i128>, count: i32) -> Result<i32> {
+    let inside = inside.ok_or_else(|| bucket_error("the bounds must be finite and must differ"))?;
+    if count <= 0 {
+        return Err(bucket_error("count must be greater than zero"));
+    }
+    fitting((inside.clamp(-1, count.into()) + 1).try_into().ok(), Type::Integer)
+}
+
+fn float_bucket(x: f64, low: f64, high: f64, count: i32) -> Result<i32> {
+    let valid = !x.is_nan() && low.is_finite() && high.is_finite() && low != high;
+    bucket_number(valid.then(|| (f64::from(count) * (x - low) / (high - low)).floor() as i128), count)
+}
+
+fn bucket(x: Decimal, low: Decimal, high: Decimal, count: i32) -> Result<i32> {
+    let scale = x.scale.max(low.scale).max(high.scale);
+    let above_low = |value: Decimal| exact(value.plus(Decimal::new(-low.digits, low.scale), scale));
+    let (distance, width) = (above_low(x)?, above_low(high)?);
+    let scaled = exact((distance * width.signum()).checked_mul(count.into()))?;
+    bucket_number(scaled.checked_div_euclid(width.abs()), count)
+}

@@ -1,0 +1,128 @@
+//! Functions that take arguments of any type, and those that only typing inserts.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Scalar},
+    compute::{self, kernels::zip::zip},
+    datatypes::{Decimal128Type, TimestampMicrosecondType},
+};
+use model::{Comparison, Error, Result, Type};
+
+use super::{
+    Builtin, CAST_IN_ZONE, SATURATE,
+    kinds::{Bool, Bytea, Double, Input, Output, Push, Text, Zone, invalid},
+    text::quote_literal,
+    total,
+};
+use crate::{
+    ColumnWriter, TimeZone, calendar,
+    decimal::{self, Decimal, MAX_DIGITS},
+    run::{self, Call},
+    typing::is_text,
+};
+
+pub const ALL: &[Builtin] = &[
+    Builtin::new("nullif", &[], null_if).seeing_nulls(),
+    Builtin::new("greatest", &[], |call| extreme(call, Comparison::Greater)).seeing_nulls(),
+    Builtin::new("least", &[], |call| extreme(call, Comparison::Less)).seeing_nulls(),
+    Builtin::new("concat", &[], |call| printing(call, |parts| Ok(Some(joined(parts, ""))))).seeing_nulls(),
+    Builtin::new("concat_ws", &[], |call| printing(call, |parts| Ok(parts[0].map(|glue| joined(&parts[1..], glue)))))
+        .seeing_nulls(),
+    Builtin::new("format", &[], |call| printing(call, format)).seeing_nulls().failing(|_| true),
+    Builtin::new(CAST_IN_ZONE, &[], cast_in_zone).failing(|args| is_text(args[0].ty())),
+    Builtin::new(SATURATE, &[], saturate),
+    total!("variance_from_moments", (moments: Bytea, of_sample: Bool) -> Double, variance(moments, of_sample)),
+];
+
+fn null_if(call: &Call) -> Result<ArrayRef> {
+    let value = run::spread(call.args[0].clone(), call.rows)?;
+    Ok(compute::nullif(&value, &run::compare(Comparison::Equal, &value, &call.args[1])?)?)
+}
+
+/// NULLs are passed over.
+fn extreme(call: &Call, beats: Comparison) -> Result<ArrayRef> {
+    let mut best = run::spread(call.args[0].clone(), call.rows)?;
+    for next in &call.args[1..] {
+        let wins = compute::or_kleene(&run::compare(beats, next, &best)?, &compute::is_null(&best)?)?;
+        let wins =
+            BooleanArray::new(wins.nulls().map_or(wins.values().clone(), |known| wins.values() & known.inner()), None);
+        best = if next.len() == 1 { zip(&wins, &Scalar::new(next), &best)? } else { zip(&wins, next, &best)? };
+    }
+    Ok(best)
+}
+
+/// Gives `combine` each row's arguments in their text format.
+fn printing(call: &Call, combine: fn(&[Option<&str>]) -> Result<Option<String>>) -> Result<ArrayRef> {
+    let writer = |(arg, &ty): (&ArrayRef, &Type)| (ColumnWriter::new(arg, ty, TimeZone::default()), arg.len() - 1);
+    let writers: Vec<_> = call.args.iter().zip(call.types).map(writer).collect();
+    let mut fields = vec![Vec::new(); writers.len()];
+    let mut out = Output::<Text>::new(call);
+    for row in 0..call.rows {
+        let parts = writers.iter().zip(&mut fields).map(|((writer, last), field)| {
+            let row = row.min(*last);
+            field.clear();
+            (!writer.is_null(row)).then(|| writer.write_text(row, field))?;
+            str::from_utf8(field).ok()
+        });
+        out.push(combine(&parts.collect::<Vec<_>>())?)?;
+    }
+    Ok(out.finish())
+}
+
+fn joined(parts: &[Option<&str>], glue: &str) -> String {
+    parts.iter().flatten().copied().collect::<Vec<_>>().join(glue)
+}
+
+fn format(parts: &[Option<&str>]) -> Result<Option<String>> {
+    let Some(mut rest) = parts[0] else { return Ok(None) };
+    let mut args = parts[1..].iter().copied();
+    let mut next = || args.next().ok_or_else(|| invalid("too few arguments for format()"));
+    let mut text = String::new();
+    while let Some((before, after)) = rest.split_once('%') {
+        text.push_str(before);
+        match after.chars().next() {
+            Some('%') => text.push('%'),
+            Some('s') => text.push_str(next()?.unwrap_or_default()),
+            Some('L') => text.push_str(&next()?.map_or("NULL".into(), quote_literal)),
+            Some('I' | '-' | '*' | '0'..='9') => {
+                return Err(Error::unsupported("format() with %I, positions or widths"));
+            }
+            _ => return Err(invalid("unrecognized format() type specifier")),
+        }
+        rest = &after[1..];
+    }
+    Ok(Some(text + rest))
+}
+
+/// To or from a timestamp with time zone.
+fn cast_in_zone(call: &Call) -> Result<ArrayRef> {
+    let (array, from, zone) = (&call.args[0], call.types[0], Input::<Zone>::new(&call.args[1]).get(0));
+    let shifted = |array: &ArrayRef, ty: Type, shift: fn(TimeZone, i64) -> i64| -> ArrayRef {
+        let times = array.as_primitive::<TimestampMicrosecondType>();
+        let shift = |time| calendar::clamped_timestamp(shift(zone, time));
+        Arc::new(times.unary::<_, TimestampMicrosecondType>(shift).with_data_type(ty.arrow()))
+    };
+    match call.ty {
+        Type::TimestampTz if is_text(from) => run::from_text(array, call.ty, zone),
+        Type::TimestampTz => Ok(shifted(&run::cast(array, from, Type::Timestamp)?, call.ty, TimeZone::to_instant)),
+        Type::Text => Ok(run::to_text(array, from, zone)),
+        to => run::cast(&shifted(array, Type::Timestamp, TimeZone::to_local), Type::Timestamp, to),
+    }
+}
+
+/// Raises a numeric's scale for a comparison. A value that does not fit becomes ±10^38, beyond every true one.
+fn saturate(call: &Call) -> Result<ArrayRef> {
+    let array = call.args[0].as_primitive::<Decimal128Type>();
+    let (from, to) = (array.scale() as u8, decimal::shape(call.ty).ok_or_else(decimal::overflow)?);
+    let beyond = decimal::pow10(MAX_DIGITS);
+    let raised: Decimal128Array =
+        array.unary(|digits| Decimal::new(digits, from).rounded_to(to).unwrap_or(digits.signum() * beyond));
+    Ok(Arc::new(raised.with_data_type(call.ty.arrow())))
+}
+
+fn variance(moments: &[u8], of_sample: bool) -> Option<f64> {
+    let &[count, _mean, squares] = moments.as_chunks().0 else { return None };
+    let degrees = f64::from_le_bytes(count) - f64::from(of_sample);
+    (degrees > 0.0).then(|| f64::from_le_bytes(squares) / degrees)
+}

@@ -1,0 +1,141 @@
+//! Functions of text. Positions count characters from one. Only ASCII letters have a case, as under the C collation.
+
+use model::{Error, Expr, Result, SqlState, Value};
+
+use super::{Builtin, fallible, kinds::*, total};
+
+#[rustfmt::skip]
+pub const ALL: &[Builtin] = &[
+    total!("|| textcat", (a: Text, b: Text) -> Text, [a, b].concat()),
+    total!("length char_length character_length", (text: Text) -> Int, text.chars().count() as i32),
+    total!("octet_length", (text: Text) -> Int, text.len() as i32),
+    total!("bit_length", (text: Text) -> Int, (text.len() as i32).saturating_mul(8)),
+    total!("lower", (text: Text) -> Text, text.to_ascii_lowercase()),
+    total!("upper", (text: Text) -> Text, text.to_ascii_uppercase()),
+    total!("initcap", (text: Text) -> Text, initcap(text)),
+    total!("reverse", (text: Text) -> Text, text.chars().rev().collect::<String>()),
+    total!("ascii", (text: Text) -> Int, text.chars().next().map_or(0, |first| first as i32)),
+    fallible!("chr", (code: Int) -> Text, character(code)?.to_string()),
+    total!("substring substr", (text: Text, from: Int) -> Text, split(text, i64::from(from) - 1).1),
+    fallible!("substring substr", (text: Text, from: Int, count: Int) -> Text, substring(text, from, count)?)
+        .failing(|args| !matches!(args[2], Expr::Literal(Value::Int(0..), _))),
+    total!("left", (text: Text, count: Int) -> Text, split(text, from_either_end(text, count.into(), count < 0)).0),
+    total!("right", (text: Text, count: Int) -> Text, split(text, from_either_end(text, -i64::from(count), count >= 0)).1),
+    fallible!("overlay", (text: Text, new: Text, from: Int) -> Text, overlay(text, new, from, new.chars().count() as i32)?),
+    fallible!("overlay", (text: Text, new: Text, from: Int, count: Int) -> Text, overlay(text, new, from, count)?),
+    total!("strpos", (text: Text, needle: Text) -> Int, position(text, needle)),
+    total!("position", (needle: Text, text: Text) -> Int, position(text, needle)),
+    total!("starts_with ^@", (text: Text, start: Text) -> Bool, text.starts_with(start)),
+    total!("btrim trim", (text: Text) -> Text, text.trim_matches(' ')),
+    total!("ltrim", (text: Text) -> Text, text.trim_start_matches(' ')),
+    total!("rtrim", (text: Text) -> Text, text.trim_end_matches(' ')),
+    total!("btrim trim", (text: Text, set: Text) -> Text, text.trim_matches(|c| set.contains(c))),
+    total!("ltrim", (text: Text, set: Text) -> Text, text.trim_start_matches(|c| set.contains(c))),
+    total!("rtrim", (text: Text, set: Text) -> Text, text.trim_end_matches(|c| set.contains(c))),
+    total!("lpad", (text: Text, width: Int) -> Text, pad(text, width, " ", true)?),
+    total!("rpad", (text: Text, width: Int) -> Text, pad(text, width, " ", false)?),
+    total!("lpad", (text: Text, width: Int, fill: Text) -> Text, pad(text, width, fill, true)?),
+    total!("rpad", (text: Text, width: Int, fill: Text) -> Text, pad(text, width, fill, false)?),
+    fallible!("repeat", (text: Text, times: Int) -> Text, repeat(text, times.max(0) as usize)?),
+    total!("replace", (text: Text, old: Text, new: Text) -> Text, replace(text, old, new)?),
+    total!("translate", (text: Text, old: Text, new: Text) -> Text, translate(text, old, new)),
+    fallible!("split_part", (text: Text, separator: Text, nth: Int) -> Text, split_part(text, separator, nth)?)
+        .failing(|args| !matches!(args[2], Expr::Literal(Value::Int(nth), _) if nth != 0)),
+    total!("quote_literal", (text: Text) -> Text, quote_literal(text)),
+    total!("to_hex", (number: Int) -> Text, format!("{number:x}")),
+    total!("to_hex", (number: Big) -> Text, format!("{number:x}")),
+];
+
+/// Splits after this many characters, or at the nearer end.
+#[inline]
+pub fn split(text: &str, characters: i64) -> (&str, &str) {
+    let at = characters.clamp(0, text.len() as i64) as usize;
+    if text.as_bytes()[..at].is_ascii() {
+        return text.split_at(at);
+    }
+    text.split_at(text.char_indices().nth(at).map_or(text.len(), |(at, _)| at))
+}
+
+fn from_either_end(text: &str, offset: i64, from_end: bool) -> i64 {
+    if from_end { text.chars().count() as i64 + offset } else { offset }
+}
+
+pub fn negative_length() -> Error {
+    Error::new(SqlState::SUBSTRING_ERROR, "negative substring length not allowed")
+}
+
+fn substring(text: &str, from: i32, count: i32) -> Result<&str> {
+    let start = i64::from(from) - 1;
+    if count < 0 { Err(negative_length()) } else { Ok(split(split(text, start + i64::from(count)).0, start).1) }
+}
+
+fn overlay(text: &str, new: &str, from: i32, count: i32) -> Result<String> {
+    let start = i64::from(from) - 1;
+    if from < 1 {
+        Err(negative_length())
+    } else {
+        Ok([split(text, start).0, new, split(text, start + i64::from(count)).1].concat())
+    }
+}
+
+fn position(text: &str, needle: &str) -> i32 {
+    text.find(needle).map_or(0, |at| text[..at].chars().count() as i32 + 1)
+}
+
+fn initcap(text: &str) -> String {
+    let mut in_word = false;
+    let cased = |c: char| match std::mem::replace(&mut in_word, c.is_ascii_alphanumeric()) {
+        true => c.to_ascii_lowercase(),
+        false => c.to_ascii_uppercase(),
+    };
+    text.chars().map(cased).collect()
+}
+
+fn character(code: i32) -> Result<char> {
+    let code = u32::try_from(code).map_err(|_| invalid("character number must be positive"))?;
+    let message = || format!("requested character not valid for encoding: {code}");
+    char::from_u32(code).filter(|_| code != 0).ok_or_else(|| Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message()))
+}
+
+fn pad(text: &str, width: i32, fill: &str, on_left: bool) -> Result<String> {
+    let width = width.max(0) as usize;
+    within_limit(width)?;
+    let kept = split(text, width as i64).0;
+    let padding: String = fill.chars().cycle().take(width - kept.chars().count()).collect();
+    Ok(if on_left { padding + kept } else { [kept, &padding].concat() })
+}
+
+fn repeat(text: &str, times: usize) -> Result<String> {
+    within_limit(text.len() * times).map(|()| text.repeat(times))
+}
+
+fn replace(text: &str, old: &str, new: &str) -> Result<String> {
+    if old.is_empty() {
+        return Ok(text.into());
+    }
+    if text.len() * new.len() > MAX_RESULT_BYTES {
+        within_limit(text.matches(old).count() * new.len())?;
+    }
+    Ok(text.replace(old, new))
+}
+
+fn translate(text: &str, old: &str, new: &str) -> String {
+    text.chars()
+        .filter_map(|c| old.chars().position(|known| known == c).map_or(Some(c), |at| new.chars().nth(at)))
+        .collect()
+}
+
+/// A negative `nth` counts from the end.
+fn split_part<'a>(text: &'a str, separator: &str, nth: i32) -> Result<&'a str> {
+    let skipped = nth.unsigned_abs().checked_sub(1).ok_or_else(|| invalid("field position must not be zero"))? as usize;
+    let part = match nth {
+        _ if separator.is_empty() => (skipped == 0).then_some(text),
+        1.. => text.split(separator).nth(skipped),
+        _ => text.split(separator).collect::<Vec<_>>().into_iter().rev().nth(skipped),
+    };
+    Ok(part.unwrap_or_default())
+}
+
+pub fn quote_literal(text: &str) -> String {
+    format!("{}'{}'", if text.contains('\\') { "E" } else { "" }, text.replace('\\', "\\\\").replace('\'', "''"))
+}

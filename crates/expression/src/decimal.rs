@@ -1,0 +1,250 @@
+//! Arithmetic on single decimals. Rounding is half away from zero, and `None` means overflow.
+
+use std::fmt;
+
+use arrow::datatypes::i256;
+use model::{Error, Numeric, Result, SqlState, Type};
+
+pub const MAX_DIGITS: u8 = 38;
+
+/// Every number of this many digits fits in 64 bits.
+pub const NARROW_DIGITS: u8 = 18;
+
+const POWERS: [i128; MAX_DIGITS as usize + 1] = {
+    let mut powers = [1; MAX_DIGITS as usize + 1];
+    let mut at = 1;
+    while at < powers.len() {
+        powers[at] = powers[at - 1] * 10;
+        at += 1;
+    }
+    powers
+};
+
+/// `digits` over ten to the power of `scale`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Decimal {
+    pub digits: i128,
+    pub scale: u8,
+}
+
+#[inline]
+pub fn pow10(exponent: u8) -> i128 {
+    POWERS[usize::from(exponent)]
+}
+
+#[inline]
+pub fn fits(digits: i128, precision: u8) -> bool {
+    digits.unsigned_abs() < pow10(precision) as u128
+}
+
+pub fn overflow() -> Error {
+    Error::new(SqlState::NUMERIC_OUT_OF_RANGE, "numeric field overflow")
+        .with_detail("The value has more digits than its type holds. No numeric holds more than 38.")
+}
+
+/// The shape of a numeric, or the narrowest that holds every value of an integer type.
+pub fn shape(ty: Type) -> Option<Numeric> {
+    let precision = match ty {
+        Type::Numeric(numeric) => return Some(numeric),
+        Type::SmallInt => 5,
+        Type::Integer => 10,
+        Type::BigInt => 19,
+        _ => return None,
+    };
+    Some(Numeric { precision, scale: 0, floating: false })
+}
+
+/// A checked 128-bit product is several times dearer than a widening one, and most values are small.
+#[inline]
+pub fn checked_mul(a: i128, b: i128) -> Option<i128> {
+    match (i64::try_from(a), i64::try_from(b)) {
+        (Ok(a), Ok(b)) => Some(i128::from(a) * i128::from(b)),
+        _ => a.checked_mul(b),
+    }
+}
+
+#[inline]
+fn divide_rounding(dividend: i128, divisor: i128) -> i128 {
+    let (top, bottom) = (dividend.unsigned_abs(), divisor.unsigned_abs());
+    let quotient = ((top + bottom / 2) / bottom) as i128;
+    if (dividend < 0) == (divisor < 0) { quotient } else { quotient.wrapping_neg() }
+}
+
+fn divide_rounding_wide(dividend: i256, divisor: i256) -> Option<i128> {
+    let (top, bottom) = (dividend.checked_abs()?, divisor.checked_abs()?);
+    let quotient = top.checked_add(bottom >> 1_u8)?.checked_div(bottom)?.to_i128()?;
+    Some(if dividend.is_negative() == divisor.is_negative() { quotient } else { -quotient })
+}
+
+fn shifted_wide(digits: i128, places: u8) -> Option<i256> {
+    let first = places.min(MAX_DIGITS);
+    let product = i256::from_i128(digits).wrapping_mul(i256::from_i128(pow10(first)));
+    product.checked_mul(i256::from_i128(pow10(places - first)))
+}
+
+impl Decimal {
+    #[inline]
+    pub fn new(digits: impl Into<i128>, scale: u8) -> Self {
+        Self { digits: digits.into(), scale }
+    }
+
+    /// The narrowest type that holds it.
+    pub fn ty(self) -> Type {
+        let digits = self.digits.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1;
+        Type::numeric(digits.max(self.scale), self.scale)
+    }
+
+    #[inline]
+    pub fn at_scale(self, scale: u8) -> Option<i128> {
+        match scale.checked_sub(self.scale) {
+            Some(0) => Some(self.digits),
+            Some(more) => checked_mul(self.digits, pow10(more)),
+            None => Some(divide_rounding(self.digits, pow10(self.scale - scale))),
+        }
+    }
+
+    #[inline]
+    pub fn rounded_to(self, to: Numeric) -> Option<i128> {
+        self.at_scale(to.scale).filter(|&digits| fits(digits, to.precision))
+    }
+
+    pub fn exactly_as(self, to: Numeric) -> Option<i128> {
+        self.rounded_to(to).filter(|_| self.digits % pow10(self.scale.saturating_sub(to.scale)) == 0)
+    }
+
+    /// A declared scale rounds, as in PostgreSQL. A scale of our own choosing must not.
+    #[inline]
+    pub fn assigned_to(self, to: Numeric) -> Option<i128> {
+        if to.floating { self.exactly_as(to) } else { self.rounded_to(to) }
+    }
+
+    pub fn trimmed(mut self) -> Self {
+        while self.scale > 0 && self.digits % 10 == 0 {
+            self = Self::new(self.digits / 10, self.scale - 1);
+        }
+        self
+    }
+
+    /// Rounds or truncates to `places` after the point, which may be negative.
+    pub fn cut(self, places: i32, round: bool) -> Option<Self> {
+        let dropped = i64::from(self.scale) - i64::from(places);
+        if dropped <= 0 {
+            return Some(self);
+        }
+        let Some(&unit) = POWERS.get(dropped as usize) else { return Some(Self::new(0, 0)) };
+        let kept = if round { divide_rounding(self.digits, unit) } else { self.digits / unit };
+        Some(Self::new(kept.checked_mul(pow10((-places).max(0) as u8))?, places.max(0) as u8))
+    }
+
+    /// Each of these gives digits at `scale`.
+    #[inline]
+    pub fn plus(self, other: Self, scale: u8) -> Option<i128> {
+        match (self.at_scale(scale), other.at_scale(scale)) {
+            (Some(a), Some(b)) => a.checked_add(b),
+            _ => self.wide_at(scale)?.checked_add(other.wide_at(scale)?)?.to_i128(),
+        }
+    }
+
+    #[inline]
+    pub fn times(self, other: Self, scale: u8) -> Option<i128> {
+        let dropped = (self.scale + other.scale).checked_sub(scale)?;
+        match checked_mul(self.digits, other.digits) {
+            product if dropped == 0 => product,
+            Some(product) if dropped <= MAX_DIGITS => Some(divide_rounding(product, pow10(dropped))),
+            _ => {
+                let product = i256::from_i128(self.digits).wrapping_mul(i256::from_i128(other.digits));
+                divide_rounding_wide(product, shifted_wide(1, dropped)?)
+            }
+        }
+    }
+
+    /// The divisor is not zero.
+    #[inline]
+    pub fn over(self, divisor: Self, scale: u8) -> Option<i128> {
+        let up = (scale + divisor.scale).saturating_sub(self.scale);
+        let down = self.scale.saturating_sub(scale + divisor.scale);
+        match POWERS.get(usize::from(up)).and_then(|&power| checked_mul(self.digits, power)) {
+            Some(dividend) if down == 0 => Some(divide_rounding(dividend, divisor.digits)),
+            _ => divide_rounding_wide(shifted_wide(self.digits, up)?, shifted_wide(divisor.digits, down)?),
+        }
+    }
+
+    /// The divisor is not zero, and `scale` is the greater of the two.
+    #[inline]
+    pub fn remainder(self, divisor: Self, scale: u8) -> Option<i128> {
+        match (self.at_scale(scale), divisor.at_scale(scale)) {
+            (Some(a), Some(b)) => a.checked_rem(b),
+            _ => self.wide_at(scale)?.checked_rem(divisor.wide_at(scale)?)?.to_i128(),
+        }
+    }
+
+    /// The quotient with its fraction dropped.
+    pub fn whole_quotient(self, divisor: Self) -> Option<i128> {
+        shifted_wide(self.digits, divisor.scale)?.checked_div(shifted_wide(divisor.digits, self.scale)?)?.to_i128()
+    }
+
+    /// It is not negative, and `scale` is at least half its own.
+    pub fn square_root(self, scale: u8) -> Option<i128> {
+        if self.digits == 0 {
+            return Some(0);
+        }
+        let square = self.wide_at(2 * scale)?;
+        // A double gives 15 digits, and each of Newton's steps doubles them.
+        let mut root = i256::from_f64((self.to_float().sqrt() * pow10(scale) as f64).max(1.0))?;
+        for _ in 0..3 {
+            root = (root + square / root) >> 1_u8;
+        }
+        let above = root.checked_mul(root)? > square;
+        let floor = if above { root - i256::ONE } else { root };
+        (if square - floor * floor > floor { floor + i256::ONE } else { floor }).to_i128()
+    }
+
+    fn wide_at(self, scale: u8) -> Option<i256> {
+        match scale.checked_sub(self.scale) {
+            Some(more) => shifted_wide(self.digits, more),
+            None => self.at_scale(scale).map(i256::from_i128),
+        }
+    }
+
+    /// The nearest double. One division gives it when both of its operands are exact as doubles.
+    #[inline]
+    pub fn to_float(self) -> f64 {
+        if self.digits.unsigned_abs() < 1 << 53 && self.scale <= 22 {
+            return self.digits as i64 as f64 / pow10(self.scale) as f64;
+        }
+        self.to_string().parse().expect("a decimal reads as a float")
+    }
+
+    pub fn write(self, out: &mut Vec<u8>) {
+        let mut buffer = itoa::Buffer::new();
+        let digits = match u64::try_from(self.digits.unsigned_abs()) {
+            Ok(narrow) => buffer.format(narrow),
+            Err(_) => buffer.format(self.digits.unsigned_abs()),
+        };
+        let scale = usize::from(self.scale);
+        let (whole, fraction) = digits.as_bytes().split_at(digits.len().saturating_sub(scale));
+        if self.digits < 0 {
+            out.push(b'-');
+        }
+        out.extend_from_slice(if whole.is_empty() { b"0" } else { whole });
+        if scale > 0 {
+            out.push(b'.');
+            out.resize(out.len() + scale - fraction.len(), b'0');
+            out.extend_from_slice(fraction);
+        }
+    }
+}
+
+impl fmt::Display for Decimal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut text = Vec::new();
+        self.write(&mut text);
+        f.write_str(&String::from_utf8_lossy(&text))
+    }
+}
+
+/// A float's first `significant` digits, which is all that PostgreSQL trusts, rounded to fit `to`.
+pub fn from_float(value: f64, significant: usize, to: Numeric) -> Result<i128> {
+    let text = format!("{value:.*e}", significant - 1);
+    crate::formats::Written::parse(text.as_bytes())?.assigned_to(Numeric { floating: false, ..to })
+}

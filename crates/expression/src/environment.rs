@@ -1,0 +1,130 @@
+//! The connection's clock and time zone.
+
+use std::fmt;
+
+use chrono::{Offset, TimeZone as _};
+use chrono_tz::{TZ_VARIANTS, Tz};
+use model::{Error, Result, SqlState};
+
+use crate::calendar::{self, DAY_MICROS, SECOND_MICROS};
+
+/// What a statement's expressions may know of their connection.
+#[derive(Clone, Debug, Default)]
+pub struct Environment {
+    /// Microseconds since 1970, UTC.
+    pub now: i64,
+    pub time_zone: TimeZone,
+    pub user: String,
+    pub database: String,
+}
+
+/// The default is UTC. It prints as text that `parse` reads back.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct TimeZone(Rules);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rules {
+    Fixed { east_seconds: i32 },
+    Named(Tz),
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self::Fixed { east_seconds: 0 }
+    }
+}
+
+/// In hours east of Greenwich. They win over zones of the same name: `CET` has no summer time.
+#[rustfmt::skip]
+const ABBREVIATIONS: &[(&str, i32)] = &[
+    ("z", 0), ("utc", 0), ("gmt", 0), ("wet", 0), ("bst", 1), ("cet", 1), ("met", 1), ("cest", 2), ("eet", 2),
+    ("eest", 3), ("msk", 3), ("jst", 9), ("kst", 9), ("aest", 10), ("aedt", 11), ("edt", -4), ("est", -5),
+    ("cdt", -5), ("cst", -6), ("mdt", -6), ("mst", -7), ("pdt", -7), ("pst", -8), ("hst", -10),
+];
+
+/// PostgreSQL's limit on a fixed offset.
+const MAX_OFFSET_SECONDS: i32 = 167 * 3600;
+
+impl TimeZone {
+    /// Reads the value of `SET TIME ZONE`: a name, a number of hours east, or a POSIX offset such as `UTC+3`.
+    pub fn parse(name: &str) -> Result<Self> {
+        let hours = name.parse::<f64>().ok().filter(|hours| hours.abs() * 3600.0 <= MAX_OFFSET_SECONDS.into());
+        let zone = hours.map(|hours| Self::fixed((hours * 3600.0) as i32));
+        zone.or_else(|| Self::named(name)).or_else(|| Self::posix(name)).ok_or_else(|| {
+            Error::new(
+                SqlState::INVALID_PARAMETER_VALUE,
+                format!("invalid value for parameter \"TimeZone\": \"{name}\""),
+            )
+        })
+    }
+
+    /// Reads a zone inside a timestamp or after `AT TIME ZONE`.
+    pub(crate) fn in_value(name: &str) -> Option<Self> {
+        let known = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
+        known.map(|(_, hours)| Self::fixed(hours * 3600)).or_else(|| Self::named(name)).or_else(|| Self::posix(name))
+    }
+
+    pub(crate) fn fixed(east_seconds: i32) -> Self {
+        Self(Rules::Fixed { east_seconds })
+    }
+
+    fn named(name: &str) -> Option<Self> {
+        if name.eq_ignore_ascii_case("utc") {
+            return Some(Self::default());
+        }
+        let any_case = || TZ_VARIANTS.iter().copied().find(|zone| zone.name().eq_ignore_ascii_case(name));
+        name.parse().ok().or_else(any_case).map(|zone| Self(Rules::Named(zone)))
+    }
+
+    /// POSIX counts westwards: `UTC+3` is three hours behind Greenwich.
+    fn posix(name: &str) -> Option<Self> {
+        let offset = match name.split_once('>') {
+            Some((_, offset)) => offset,
+            None => name.trim_start_matches(|c: char| c.is_ascii_alphabetic()),
+        };
+        let (sign, digits) = match offset.strip_prefix('-') {
+            Some(digits) => (1, digits),
+            None => (-1, offset.strip_prefix('+').unwrap_or(offset)),
+        };
+        let mut seconds = 0;
+        for (part, unit) in digits.splitn(3, ':').zip([3600, 60, 1]) {
+            seconds += i32::from(part.parse::<u8>().ok()?) * unit;
+        }
+        (seconds <= MAX_OFFSET_SECONDS).then(|| Self::fixed(sign * seconds))
+    }
+
+    /// How far the local clock is ahead of UTC at an instant.
+    #[inline]
+    pub(crate) fn east_seconds(self, instant: i64) -> i32 {
+        match self.0 {
+            Rules::Fixed { east_seconds } => east_seconds,
+            Rules::Named(zone) => zone.offset_from_utc_datetime(&calendar::civil(instant)).fix().local_minus_utc(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn to_local(self, instant: i64) -> i64 {
+        instant.saturating_add(i64::from(self.east_seconds(instant)) * SECOND_MICROS)
+    }
+
+    /// A local time that the clocks skipped takes the offset from before the change, and one that they showed
+    /// twice takes the offset from after it.
+    #[inline]
+    pub(crate) fn to_instant(self, local: i64) -> i64 {
+        let with_offset_at = |instant| local.saturating_sub(i64::from(self.east_seconds(instant)) * SECOND_MICROS);
+        let later = with_offset_at(local.saturating_add(DAY_MICROS));
+        if self.to_local(later) == local { later } else { with_offset_at(local.saturating_sub(DAY_MICROS)) }
+    }
+}
+
+impl fmt::Display for TimeZone {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Rules::Named(zone) => f.write_str(zone.name()),
+            Rules::Fixed { east_seconds: 0 } => f.write_str("UTC"),
+            Rules::Fixed { east_seconds } => {
+                write!(f, "<{}>{}", calendar::Offset(east_seconds), calendar::Offset(-east_seconds))
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What the planner must know before it moves, copies or drops an expression.
+
+use model::{Expr, Function, Type};
+
+use crate::{
+    builtins, decimal,
+    typing::{
+        is_text,
+        numeric::{always_fits, holds, literal_value, whole},
+    },
+};
+
+/// Whether it may give another value each time that it is evaluated.
+pub fn is_volatile(expr: &Expr) -> bool {
+    matches!(expr, Expr::Call { function, args, .. } if call_is_volatile(*function) || args.iter().any(is_volatile))
+}
+
+/// Whether some row could make it raise an error.
+pub fn can_fail(expr: &Expr) -> bool {
+    matches!(expr, Expr::Call { function, args, ty } if call_can_fail(*function, args, *ty) || args.iter().any(can_fail))
+}
+
+/// Whether a NULL in any argument makes the result NULL.
+pub fn is_strict(function: Function) -> bool {
+    use Function::*;
+    match function {
+        Not | Cast | Add | Subtract | Multiply | Divide | Modulo | Negate => true,
+        Compare(comparison) => comparison != model::Comparison::NotDistinct,
+        And | Or | IsNull | In | Case | Coalesce | OnlyRow => false,
+        Builtin(id) => builtins::get(id).strict,
+    }
+}
+
+pub(crate) fn call_is_volatile(function: Function) -> bool {
+    matches!(function, Function::Builtin(id) if builtins::get(id).volatile)
+}
+
+/// Leaves aside whether the arguments themselves can fail.
+pub(crate) fn call_can_fail(function: Function, args: &[Expr], ty: Type) -> bool {
+    use Function::*;
+    match function {
+        And | Or | Not | Compare(_) | IsNull | In | Case | Coalesce => false,
+        OnlyRow => true,
+        Builtin(id) => (builtins::get(id).can_fail)(args),
+        Cast => cast_can_fail(args[0].ty(), ty),
+        Negate => matches!(ty, Type::SmallInt | Type::Integer | Type::BigInt),
+        Add | Subtract | Multiply => match (args[0].ty(), args[1].ty(), ty) {
+            (Type::Numeric(left), Type::Numeric(right), Type::Numeric(ty)) => !always_fits(function, left, right, ty),
+            _ => true,
+        },
+        Divide if matches!(ty, Type::Numeric(_)) => true,
+        Divide | Modulo => literal_value(&args[1]).is_none_or(|divisor| divisor.digits <= 0),
+    }
+}
+
+fn cast_can_fail(from: Type, to: Type) -> bool {
+    match (from, to) {
+        _ if from == to => false,
+        (_, Type::Varchar(Some(limit))) => !matches!(from, Type::Varchar(Some(own)) if own <= limit),
+        (_, Type::Text | Type::Varchar(None)) => false,
+        _ if is_text(from) || from == Type::Unknown => true,
+        (_, Type::Double | Type::Boolean | Type::Date | Type::Timestamp) | (Type::Boolean, _) => false,
+        (_, Type::Real) => from == Type::Double,
+        (Type::Numeric(from), Type::SmallInt | Type::Integer | Type::BigInt) => {
+            decimal::shape(to).is_none_or(|to| whole(from) >= to.precision)
+        }
+        _ => decimal::shape(from).zip(decimal::shape(to)).is_none_or(|(from, to)| !holds(to, from)),
+    }
+}

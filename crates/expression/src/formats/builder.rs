@@ -1,0 +1,144 @@
+//! Fields in, a column out.
+
+use arrow::array::*;
+use model::{Error, Numeric, Result, SqlState, Type};
+
+use super::{
+    DAYS_FROM_1970_TO_2000, Written, bytes, interval::read_interval, invalid_binary, number, read_utf8, time::Moment,
+};
+use crate::{
+    TimeZone,
+    calendar::{self, Interval},
+};
+
+/// Builds a column from fields in PostgreSQL's text or binary format. A failed append adds nothing.
+pub struct ColumnBuilder(Values);
+
+enum Values {
+    Boolean(BooleanBuilder),
+    SmallInt(Int16Builder),
+    Integer(Int32Builder),
+    BigInt(Int64Builder),
+    Numeric(Decimal128Builder, Numeric),
+    Real(Float32Builder),
+    Double(Float64Builder),
+    Text(StringBuilder, Option<u32>),
+    Bytea(BinaryBuilder),
+    Date(Date32Builder),
+    Timestamp(TimestampMicrosecondBuilder),
+    TimestampTz(TimestampMicrosecondBuilder, TimeZone),
+    Interval(IntervalMonthDayNanoBuilder),
+    Uuid(FixedSizeBinaryBuilder),
+}
+
+macro_rules! with_builder {
+    ($values:expr, $builder:ident => $body:expr) => {
+        with_builder!($values, $builder => $body; Boolean SmallInt Integer BigInt Numeric Real Double Text Bytea Date
+            Timestamp TimestampTz Interval Uuid)
+    };
+    ($values:expr, $builder:ident => $body:expr; $($variant:ident)*) => {
+        match $values { $(Values::$variant($builder, ..) => $body,)* }
+    };
+}
+
+impl ColumnBuilder {
+    pub fn new(ty: Type, time_zone: TimeZone) -> Self {
+        fn empty<T: ArrowPrimitiveType>(ty: Type) -> PrimitiveBuilder<T> {
+            PrimitiveBuilder::with_capacity(0).with_data_type(ty.arrow())
+        }
+        Self(match ty {
+            Type::Boolean => Values::Boolean(BooleanBuilder::with_capacity(0)),
+            Type::SmallInt => Values::SmallInt(empty(ty)),
+            Type::Integer => Values::Integer(empty(ty)),
+            Type::BigInt => Values::BigInt(empty(ty)),
+            Type::Numeric(numeric) => Values::Numeric(empty(ty), numeric),
+            Type::Real => Values::Real(empty(ty)),
+            Type::Double => Values::Double(empty(ty)),
+            Type::Text | Type::Unknown => Values::Text(StringBuilder::with_capacity(0, 0), None),
+            Type::Varchar(limit) => Values::Text(StringBuilder::with_capacity(0, 0), limit),
+            Type::Bytea => Values::Bytea(BinaryBuilder::with_capacity(0, 0)),
+            Type::Date => Values::Date(empty(ty)),
+            Type::Timestamp => Values::Timestamp(empty(ty)),
+            Type::TimestampTz => Values::TimestampTz(empty(ty), time_zone),
+            Type::Interval => Values::Interval(empty(ty)),
+            Type::Uuid => Values::Uuid(FixedSizeBinaryBuilder::with_capacity(0, 16)),
+        })
+    }
+
+    pub fn append_null(&mut self) {
+        with_builder!(&mut self.0, builder => builder.append_null());
+    }
+
+    /// Checks UTF-8 itself.
+    pub fn append_text(&mut self, field: &[u8]) -> Result<()> {
+        match &mut self.0 {
+            Values::Boolean(column) => column.append_value(number::read_boolean(field)?),
+            Values::SmallInt(column) => column.append_value(number::read_integer(field, Type::SmallInt)?),
+            Values::Integer(column) => column.append_value(number::read_integer(field, Type::Integer)?),
+            Values::BigInt(column) => column.append_value(number::read_integer(field, Type::BigInt)?),
+            Values::Numeric(column, numeric) => column.append_value(Written::parse(field)?.assigned_to(*numeric)?),
+            Values::Real(column) => column.append_value(number::read_float(field, Type::Real)?),
+            Values::Double(column) => column.append_value(number::read_float(field, Type::Double)?),
+            Values::Text(column, limit) => column.append_value(within(read_utf8(field)?, *limit)?),
+            Values::Bytea(column) => column.append_value(bytes::read_bytea(field)?),
+            Values::Date(column) => column.append_value(Moment::parse(field, Type::Date)?.days),
+            Values::Timestamp(column) => column.append_value(Moment::parse(field, Type::Timestamp)?.local()?),
+            Values::TimestampTz(column, zone) => {
+                column.append_value(Moment::parse(field, Type::TimestampTz)?.instant(*zone)?);
+            }
+            Values::Interval(column) => column.append_value(read_interval(field)?.into()),
+            Values::Uuid(column) => column.append_value(bytes::read_uuid(field)?)?,
+        }
+        Ok(())
+    }
+
+    pub fn append_binary(&mut self, field: &[u8]) -> Result<()> {
+        match &mut self.0 {
+            Values::Boolean(column) => column.append_value(exactly(field)? != [0]),
+            Values::SmallInt(column) => column.append_value(i16::from_be_bytes(exactly(field)?)),
+            Values::Integer(column) => column.append_value(i32::from_be_bytes(exactly(field)?)),
+            Values::BigInt(column) => column.append_value(i64::from_be_bytes(exactly(field)?)),
+            Values::Numeric(..) => self.append_text(&number::numeric_binary_to_text(field)?)?,
+            Values::Real(column) => column.append_value(f32::from_be_bytes(exactly(field)?)),
+            Values::Double(column) => column.append_value(f64::from_be_bytes(exactly(field)?)),
+            Values::Text(..) => self.append_text(field)?,
+            Values::Bytea(column) => column.append_value(field),
+            Values::Date(column) => {
+                let days = i64::from(i32::from_be_bytes(exactly(field)?)) + i64::from(DAYS_FROM_1970_TO_2000);
+                column.append_value(calendar::checked_date(days)?);
+            }
+            Values::Timestamp(column) | Values::TimestampTz(column, _) => {
+                let micros = i64::from_be_bytes(exactly(field)?);
+                let micros = micros.saturating_add(calendar::midnight(DAYS_FROM_1970_TO_2000));
+                column.append_value(calendar::checked_timestamp(micros)?);
+            }
+            Values::Interval(column) => {
+                let bits = i128::from_be_bytes(exactly(field)?);
+                let (micros, days, months) = ((bits >> 64) as i64, (bits >> 32) as i32, bits as i32);
+                column.append_value(Interval::new(months.into(), days.into(), micros)?.into());
+            }
+            Values::Uuid(column) => column.append_value(exactly::<16>(field)?)?,
+        }
+        Ok(())
+    }
+
+    /// Leaves the builder empty and ready for more.
+    pub fn finish(&mut self) -> ArrayRef {
+        with_builder!(&mut self.0, builder => ArrayBuilder::finish(builder))
+    }
+}
+
+fn exactly<const BYTES: usize>(field: &[u8]) -> Result<[u8; BYTES]> {
+    field.try_into().map_err(|_| invalid_binary())
+}
+
+/// Spaces beyond a varchar's limit are dropped. Anything else there is an error.
+fn within(text: &str, limit: Option<u32>) -> Result<&str> {
+    let Some(limit) = limit.filter(|&limit| text.len() > limit as usize) else { return Ok(text) };
+    let (kept, excess) = text.split_at(text.char_indices().nth(limit as usize).map_or(text.len(), |(at, _)| at));
+    if excess.bytes().all(|byte| byte == b' ') {
+        Ok(kept)
+    } else {
+        Err(Error::new(SqlState::STRING_TOO_LONG, format!("value too long for type character varying({limit})")))
+    }
+}

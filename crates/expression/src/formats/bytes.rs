@@ -1,0 +1,71 @@
+//! Bytea and uuid.
+
+use model::{Error, Result, SqlState, Type};
+
+use super::invalid;
+
+fn hex_pair(high: u8, low: u8) -> Option<u8> {
+    Some((char::from(high).to_digit(16)? * 16 + char::from(low).to_digit(16)?) as u8)
+}
+
+pub fn read_hex(text: &[u8]) -> Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(text.len() / 2);
+    let mut rest = text.trim_ascii_start();
+    while !rest.is_empty() {
+        let byte = rest.first_chunk().and_then(|&[high, low]| hex_pair(high, low));
+        bytes.push(byte.ok_or_else(|| Error::new(SqlState::INVALID_PARAMETER_VALUE, "invalid hexadecimal data"))?);
+        rest = rest[2..].trim_ascii_start();
+    }
+    Ok(bytes)
+}
+
+pub fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {
+    let digit = |half: u8| b"0123456789abcdef"[usize::from(half)];
+    out.extend(bytes.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]));
+}
+
+/// In hexadecimal after `\x`, or else as they are, with octal escapes.
+pub fn read_bytea(field: &[u8]) -> Result<Vec<u8>> {
+    if let Some(hex) = field.strip_prefix(b"\\x") {
+        return read_hex(hex);
+    }
+    let mut bytes = Vec::with_capacity(field.len());
+    let mut rest = field;
+    loop {
+        let (byte, after) = match rest {
+            [] => return Ok(bytes),
+            [b'\\', b'\\', after @ ..] => (b'\\', after),
+            [b'\\', a @ b'0'..=b'3', b @ b'0'..=b'7', c @ b'0'..=b'7', after @ ..] => {
+                ((a - b'0') << 6 | (b - b'0') << 3 | (c - b'0'), after)
+            }
+            [b'\\', ..] => return Err(invalid(field, Type::Bytea)),
+            [byte, after @ ..] => (*byte, after),
+        };
+        bytes.push(byte);
+        rest = after;
+    }
+}
+
+/// It may stand in braces, and a hyphen may follow any group of four digits.
+pub fn read_uuid(field: &[u8]) -> Result<[u8; 16]> {
+    let mut rest = field.strip_prefix(b"{").and_then(|rest| rest.strip_suffix(b"}")).unwrap_or(field);
+    let mut uuid = [0; 16];
+    for (at, byte) in uuid.iter_mut().enumerate() {
+        if at > 0 && at % 2 == 0 {
+            rest = rest.strip_prefix(b"-").unwrap_or(rest);
+        }
+        let pair = rest.first_chunk().and_then(|&[high, low]| hex_pair(high, low));
+        *byte = pair.ok_or_else(|| invalid(field, Type::Uuid))?;
+        rest = &rest[2..];
+    }
+    if rest.is_empty() { Ok(uuid) } else { Err(invalid(field, Type::Uuid)) }
+}
+
+pub fn write_uuid(uuid: &[u8], out: &mut Vec<u8>) {
+    for group in [0..4, 4..6, 6..8, 8..10, 10..16] {
+        if group.start > 0 {
+            out.push(b'-');
+        }
+        write_hex(&uuid[group], out);
+    }
+}

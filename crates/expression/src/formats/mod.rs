@@ -1,0 +1,96 @@
+//! PostgreSQL's text and binary formats, in and out.
+
+mod builder;
+mod bytes;
+mod interval;
+mod number;
+mod time;
+mod writer;
+
+pub use builder::ColumnBuilder;
+pub use bytes::{read_bytea, read_hex, write_hex};
+use model::{Error, Result, SqlState, Type, Value};
+pub use number::Written;
+pub use writer::ColumnWriter;
+
+use crate::{
+    Environment, TimeZone,
+    calendar::{self, DAY_MICROS},
+};
+
+/// The binary formats count from the year 2000.
+const DAYS_FROM_1970_TO_2000: i32 = 10_957;
+
+/// A literal or a parameter in text format. A numeric comes back with the precision and scale of its own digits.
+pub fn parse_text(field: &[u8], ty: Type, environment: &Environment) -> Result<(Value, Type)> {
+    if let Type::Numeric(_) = ty {
+        return own_numeric(&Written::parse(field)?);
+    }
+    if let Some(value) = relative_time(field, ty, environment) {
+        return Ok((Value::Int(value), ty));
+    }
+    let mut builder = ColumnBuilder::new(ty, environment.time_zone);
+    builder.append_text(field)?;
+    Ok((Value::from_array(&builder.finish(), 0), ty))
+}
+
+/// A parameter in binary format. A numeric comes back with the precision and scale of its own digits.
+pub fn parse_binary(field: &[u8], ty: Type) -> Result<(Value, Type)> {
+    if let Type::Numeric(_) = ty {
+        return own_numeric(&Written::parse(&number::numeric_binary_to_text(field)?)?);
+    }
+    let mut builder = ColumnBuilder::new(ty, TimeZone::default());
+    builder.append_binary(field)?;
+    Ok((Value::from_array(&builder.finish(), 0), ty))
+}
+
+fn own_numeric(written: &Written) -> Result<(Value, Type)> {
+    let decimal = written.exact()?;
+    Ok((Value::Numeric(decimal.digits), decimal.ty()))
+}
+
+/// The words that stand for a time near the statement's own.
+fn relative_time(field: &[u8], ty: Type, environment: &Environment) -> Option<i64> {
+    let now = environment.time_zone.to_local(environment.now);
+    let today = calendar::midnight(calendar::day_of(now));
+    let words = [("now", now), ("today", today), ("yesterday", today - DAY_MICROS), ("tomorrow", today + DAY_MICROS)];
+    let (word, local) = words.into_iter().find(|(word, _)| field.trim_ascii().eq_ignore_ascii_case(word.as_bytes()))?;
+    match ty {
+        Type::Date => Some(calendar::day_of(local).into()),
+        Type::Timestamp => Some(local),
+        Type::TimestampTz if word == "now" => Some(environment.now),
+        Type::TimestampTz => Some(environment.time_zone.to_instant(local)),
+        _ => None,
+    }
+}
+
+fn invalid(field: &[u8], ty: Type) -> Error {
+    let state = match ty {
+        Type::Date | Type::Timestamp | Type::TimestampTz | Type::Interval => SqlState::INVALID_DATETIME_FORMAT,
+        _ => SqlState::INVALID_TEXT,
+    };
+    Error::new(state, format!("invalid input syntax for type {ty}: \"{}\"", String::from_utf8_lossy(field)))
+}
+
+fn invalid_binary() -> Error {
+    Error::new(SqlState::INVALID_BINARY, "incorrect binary data format")
+}
+
+/// PostgreSQL's text holds no zero bytes.
+pub fn read_utf8(field: &[u8]) -> Result<&str> {
+    let at = match str::from_utf8(field) {
+        Ok(text) if !field.contains(&0) => return Ok(text),
+        Ok(text) => text.find('\0').unwrap_or(0),
+        Err(error) => error.valid_up_to(),
+    };
+    let message = format!("invalid byte sequence for encoding \"UTF8\": 0x{:02x}", field[at]);
+    Err(Error::new(SqlState::INVALID_ENCODING, message))
+}
+
+/// Appends formatted text to a `Vec<u8>`, which cannot fail.
+macro_rules! put {
+    ($out:expr, $($format:tt)*) => {
+        std::io::Write::write_fmt($out, format_args!($($format)*)).expect("a vector takes any bytes")
+    };
+}
+use put;

@@ -1,0 +1,199 @@
+//! Booleans, integers, floats and numerics.
+
+use std::{fmt, str::FromStr};
+
+use model::{Error, Numeric, Result, SqlState, Type};
+
+use super::{invalid, invalid_binary, put};
+use crate::{
+    ANY_NUMERIC,
+    decimal::{self, Decimal, MAX_DIGITS, NARROW_DIGITS},
+};
+
+/// The binary format's signs. Any other stands for NaN or an infinity.
+const POSITIVE: u16 = 0;
+const NEGATIVE: u16 = 0x4000;
+
+pub fn read_boolean(field: &[u8]) -> Result<bool> {
+    let text = field.trim_ascii();
+    let begins = |word: &str, least: usize| {
+        text.len() >= least && word.as_bytes().get(..text.len()).is_some_and(|start| start.eq_ignore_ascii_case(text))
+    };
+    if begins("true", 1) || begins("yes", 1) || begins("on", 2) || text == b"1" {
+        Ok(true)
+    } else if begins("false", 1) || begins("no", 1) || begins("off", 2) || text == b"0" {
+        Ok(false)
+    } else {
+        Err(invalid(field, Type::Boolean))
+    }
+}
+
+#[inline]
+fn split_sign(text: &[u8]) -> (bool, &[u8]) {
+    match text {
+        [b'-', rest @ ..] => (true, rest),
+        [b'+', rest @ ..] => (false, rest),
+        _ => (false, text),
+    }
+}
+
+#[inline]
+pub fn read_integer<T: TryFrom<i128>>(field: &[u8], ty: Type) -> Result<T> {
+    let (negative, digits) = split_sign(field.trim_ascii());
+    if digits.is_empty() || !digits.iter().all(u8::is_ascii_digit) {
+        return Err(invalid(field, ty));
+    }
+    let size = digits.iter().try_fold(0_u64, |size, digit| size.checked_mul(10)?.checked_add((digit - b'0').into()));
+    let value = size.map(i128::from).and_then(|size| T::try_from(if negative { -size } else { size }).ok());
+    value.ok_or_else(|| out_of_range(field, ty))
+}
+
+pub fn read_float<T: FromStr + Into<f64> + Copy>(field: &[u8], ty: Type) -> Result<T> {
+    let text = field.trim_ascii();
+    let value: T = str::from_utf8(text).ok().and_then(|text| text.parse().ok()).ok_or_else(|| invalid(field, ty))?;
+    let has_size =
+        || text.iter().take_while(|byte| !matches!(byte, b'e' | b'E')).any(|byte| matches!(byte, b'1'..=b'9'));
+    let wide: f64 = value.into();
+    if (wide.is_infinite() || wide == 0.0) && has_size() { Err(out_of_range(field, ty)) } else { Ok(value) }
+}
+
+fn out_of_range(field: &[u8], ty: Type) -> Error {
+    let message = format!("value \"{}\" is out of range for type {ty}", String::from_utf8_lossy(field));
+    Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message)
+}
+
+/// The fewest digits that read back as the same value, with an exponent from `plain_below` up.
+pub fn write_float<T>(value: T, plain_below: T, out: &mut Vec<u8>)
+where
+    T: fmt::Display + fmt::LowerExp + Into<f64> + Copy,
+{
+    let wide: f64 = value.into();
+    if wide.is_nan() {
+        return out.extend_from_slice(b"NaN");
+    } else if wide.is_infinite() {
+        return put!(out, "{}Infinity", if wide < 0.0 { "-" } else { "" });
+    } else if wide == 0.0 || (1e-4..plain_below.into()).contains(&wide.abs()) {
+        return put!(out, "{value}");
+    }
+    let text = format!("{value:e}");
+    let (digits, exponent) = text.split_once('e').expect("it was printed with an exponent");
+    match exponent.parse::<i32>().expect("an exponent is an integer") {
+        // The real nearest to 0.0001 lies just below it.
+        -4 => put!(out, "{value}"),
+        exponent => put!(out, "{digits}e{exponent:+03}"),
+    }
+}
+
+/// A decimal as it was written, of any length.
+pub struct Written<'a> {
+    negative: bool,
+    whole: &'a [u8],
+    fraction: &'a [u8],
+    exponent: i64,
+}
+
+impl<'a> Written<'a> {
+    #[inline]
+    pub fn parse(field: &'a [u8]) -> Result<Self> {
+        let digits = |text: &'a [u8]| text.split_at(text.iter().take_while(|byte| byte.is_ascii_digit()).count());
+        let (negative, unsigned) = split_sign(field.trim_ascii());
+        let (whole, rest) = digits(unsigned);
+        let (fraction, rest) = rest.strip_prefix(b".").map_or((&[][..], rest), digits);
+        let exponent = match rest {
+            _ if whole.is_empty() && fraction.is_empty() => None,
+            [] => Some(0),
+            [b'e' | b'E', exponent @ ..] => read_integer::<i32>(exponent, Type::Integer).ok(),
+            _ => None,
+        };
+        match exponent {
+            Some(exponent) => Ok(Self { negative, whole, fraction, exponent: exponent.into() }),
+            None if ["nan", "inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word.as_bytes())) => {
+                Err(not_finite())
+            }
+            None => Err(invalid(field, ANY_NUMERIC)),
+        }
+    }
+
+    /// With the scale that it was written with, less any trailing zeros for which there is no room.
+    pub fn exact(&self) -> Result<Decimal> {
+        let written_scale = (self.fraction.len() as i64 - self.exponent).clamp(0, MAX_DIGITS.into()) as u8;
+        let at = |scale| {
+            let digits = self.assigned_to(Numeric { precision: MAX_DIGITS, scale, floating: true }).ok()?;
+            Some(Decimal::new(digits, scale))
+        };
+        (0..=written_scale).rev().find_map(at).ok_or_else(decimal::overflow)
+    }
+
+    /// A declared scale rounds, as in PostgreSQL. A scale of our own choosing must not.
+    #[inline]
+    pub fn assigned_to(&self, to: Numeric) -> Result<i128> {
+        let written = self.whole.len() + self.fraction.len();
+        let wanted = self.whole.len() as i64 + self.exponent + i64::from(to.scale);
+        let kept = wanted.clamp(0, written as i64) as usize;
+        let mut digits = self.whole.iter().chain(self.fraction).map(|digit| digit - b'0');
+        let mut size = if kept <= NARROW_DIGITS.into() {
+            i128::from(digits.by_ref().take(kept).fold(0, |size, digit| size * 10 + u64::from(digit)))
+        } else {
+            let push = |size: i128, digit| size.checked_mul(10)?.checked_add(i128::from(digit));
+            digits.by_ref().take(kept).try_fold(0, push).ok_or_else(decimal::overflow)?
+        };
+        if to.floating && digits.clone().any(|digit| digit != 0) {
+            let message = format!("a numeric with no declared scale holds {} digits after the point", to.scale);
+            return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message).with_hint("Declare numeric(p, s)."));
+        }
+        if wanted >= 0 && digits.next().is_some_and(|digit| digit >= 5) {
+            size = size.saturating_add(1);
+        }
+        if wanted > written as i64 {
+            let zeros = (wanted - written as i64).min(MAX_DIGITS.into()) as u8;
+            size = decimal::checked_mul(size, decimal::pow10(zeros)).ok_or_else(decimal::overflow)?;
+        }
+        if decimal::fits(size, to.precision) {
+            Ok(if self.negative { -size } else { size })
+        } else {
+            Err(decimal::overflow())
+        }
+    }
+}
+
+fn not_finite() -> Error {
+    Error::unsupported("a numeric that is NaN or infinite")
+}
+
+/// The binary format is a count, a weight, a sign and a scale, then digits in base 10,000.
+pub fn numeric_binary_to_text(field: &[u8]) -> Result<Vec<u8>> {
+    let (words, []) = field.as_chunks::<2>() else { return Err(invalid_binary()) };
+    let words: Vec<_> = words.iter().copied().map(u16::from_be_bytes).collect();
+    let [count, weight, sign, scale, ref groups @ ..] = words[..] else { return Err(invalid_binary()) };
+    if groups.len() != usize::from(count) || groups.iter().any(|&group| group > 9999) {
+        return Err(invalid_binary());
+    }
+    let mut text = match sign {
+        POSITIVE => b"+0".to_vec(),
+        NEGATIVE => b"-0".to_vec(),
+        _ => return Err(not_finite()),
+    };
+    groups.iter().for_each(|group| put!(&mut text, "{group:04}"));
+    // Pads or cuts the digits so that exactly `scale` of them stand after the point.
+    let length = 2 + 4 * (i64::from(weight as i16) + 1) + i64::from(scale);
+    text.resize(length.max(2) as usize, b'0');
+    put!(&mut text, "e-{scale}");
+    Ok(text)
+}
+
+pub fn write_numeric_binary(value: Decimal, out: &mut Vec<u8>) {
+    let fraction_groups = value.scale.div_ceil(4);
+    let padding = decimal::pow10(fraction_groups * 4 - value.scale) as u128;
+    let mut rest = value.digits.unsigned_abs();
+    let mut groups = vec![(rest % (10_000 / padding) * padding) as u16];
+    rest /= 10_000 / padding;
+    while rest > 0 {
+        groups.push((rest % 10_000) as u16);
+        rest /= 10_000;
+    }
+    let weight = if value.digits == 0 { 0 } else { groups.len() as i16 - 1 - i16::from(fraction_groups) };
+    let groups = &groups[groups.iter().take_while(|&&group| group == 0).count()..];
+    let sign = if value.digits < 0 { NEGATIVE } else { POSITIVE };
+    let head = [groups.len() as u16, weight as u16, sign, value.scale.into()];
+    out.extend(head.iter().chain(groups.iter().rev()).flat_map(|word| word.to_be_bytes()));
+}

@@ -1,0 +1,225 @@
+//! Dates and timestamps as text, in the style `ISO, MDY`.
+
+use chrono::Datelike;
+use model::{Error, Result, SqlState, Type};
+
+use super::{invalid, put};
+use crate::{
+    TimeZone,
+    calendar::{self, DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, MONTHS, Offset, SECOND_MICROS, WEEKDAYS},
+};
+
+/// What a text says. Each type takes the parts that it needs.
+#[derive(Default)]
+pub struct Moment {
+    pub days: i32,
+    micros: i64,
+    zone: Option<TimeZone>,
+}
+
+enum Flaw {
+    Syntax,
+    Range,
+    Zone,
+}
+
+impl Moment {
+    #[inline]
+    pub fn parse(field: &[u8], ty: Type) -> Result<Self> {
+        plain(field).map_or_else(|| Self::parse_slowly(field, ty), Ok)
+    }
+
+    pub fn local(&self) -> Result<i64> {
+        calendar::checked_timestamp(calendar::midnight(self.days) + self.micros)
+    }
+
+    pub fn instant(&self, default_zone: TimeZone) -> Result<i64> {
+        calendar::checked_timestamp(self.zone.unwrap_or(default_zone).to_instant(self.local()?))
+    }
+
+    fn parse_slowly(field: &[u8], ty: Type) -> Result<Self> {
+        let text = String::from_utf8_lossy(field);
+        match text.trim().to_ascii_lowercase().as_str() {
+            "epoch" => Ok(Self { zone: Some(TimeZone::default()), ..Self::default() }),
+            word @ ("infinity" | "-infinity" | "now" | "today" | "tomorrow" | "yesterday") => {
+                Err(Error::unsupported(format_args!("\"{word}\" as a value of type {ty}")))
+            }
+            lower => free_form(lower).map_err(|flaw| match flaw {
+                Flaw::Syntax => invalid(field, ty),
+                Flaw::Range => {
+                    Error::new(SqlState::DATETIME_OVERFLOW, format!("date/time field value out of range: \"{text}\""))
+                }
+                Flaw::Zone => {
+                    Error::new(SqlState::INVALID_PARAMETER_VALUE, format!("time zone not recognized in \"{text}\""))
+                }
+            }),
+        }
+    }
+}
+
+/// `2024-03-09` and `2024-03-09 17:05:00.25`, which are nearly all that loads contain.
+#[inline]
+fn plain(field: &[u8]) -> Option<Moment> {
+    let number = |digits: &[u8]| {
+        digits.iter().try_fold(0, |number, digit| digit.is_ascii_digit().then(|| number * 10 + u32::from(digit - b'0')))
+    };
+    let (date @ [_, _, _, _, b'-', _, _, b'-', _, _], rest) = field.split_first_chunk::<10>()? else { return None };
+    let year = number(&date[..4]).filter(|&year| year > 0)?;
+    let days = calendar::days_from_parts(year as i32, number(&date[5..7])?, number(&date[8..])?)?;
+    if rest.is_empty() {
+        return Some(Moment { days, micros: 0, zone: None });
+    }
+    let (time @ [b' ' | b'T', _, _, b':', _, _, b':', _, _], rest) = rest.split_first_chunk::<9>()? else {
+        return None;
+    };
+    let (rest, zone) = match rest {
+        [rest @ .., b'+', b'0', b'0'] | [rest @ .., b'Z'] => (rest, Some(TimeZone::default())),
+        _ => (rest, None),
+    };
+    let fraction = match rest {
+        [] => 0,
+        [b'.', digits @ ..] if digits.len() <= 6 => number(digits)? * 10_u32.pow(6 - digits.len() as u32),
+        _ => return None,
+    };
+    let (hour, minute, second) = (number(&time[1..3])?, number(&time[4..6])?, number(&time[7..])?);
+    let micros = i64::from(hour * 3600 + minute * 60 + second) * SECOND_MICROS + i64::from(fraction);
+    (hour < 24 && minute < 60 && second < 60).then_some(Moment { days, micros, zone })
+}
+
+fn free_form(text: &str) -> Result<Moment, Flaw> {
+    let names = |word: &str, name: &str| name.eq_ignore_ascii_case(word) || name[..3].eq_ignore_ascii_case(word);
+    let month_named = |word: &str| MONTHS.iter().position(|month| names(word, month)).map(|at| at as u32 + 1);
+    let is_number = |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_digit());
+    let (mut numbers, mut month, mut micros, mut zone, mut before_christ) = (Vec::new(), None, None, None, false);
+    let mut words: Vec<_> = text.split([' ', '\t', '\n', ',']).rev().collect();
+    while let Some(word) = words.pop() {
+        let starts_with_digit = word.starts_with(|c: char| c.is_ascii_digit());
+        let date_parts = || word.split(['-', '/', '.']);
+        if word.is_empty() || word == "ad" || WEEKDAYS.iter().any(|day| names(word, day)) {
+            continue;
+        } else if word == "bc" {
+            before_christ = true;
+        } else if let ("am" | "pm", Some(time)) = (word, micros) {
+            if time >= 13 * HOUR_MICROS {
+                return Err(Flaw::Range);
+            }
+            micros = Some(time % (12 * HOUR_MICROS) + if word == "pm" { 12 * HOUR_MICROS } else { 0 });
+        } else if date_parts().all(|part| is_number(part) || month_named(part).is_some()) {
+            for part in date_parts() {
+                match month_named(part) {
+                    Some(named) if month.replace(named).is_some() => return Err(Flaw::Syntax),
+                    Some(_) => {}
+                    None => numbers.push(part),
+                }
+            }
+        } else if let Some((date, time)) = word.split_once('t').filter(|_| starts_with_digit && numbers.is_empty()) {
+            words.extend([time, date]);
+        } else if starts_with_digit && word.contains(':') && micros.is_none() {
+            let (time, rest) =
+                word.split_at(word.find(|c: char| !matches!(c, '0'..='9' | ':' | '.')).unwrap_or(word.len()));
+            micros = Some(time_of_day(time)?);
+            words.push(rest);
+        } else if zone.is_some() || starts_with_digit {
+            return Err(Flaw::Syntax);
+        } else if word.starts_with(['+', '-']) {
+            zone = Some(iso_offset(word).ok_or(Flaw::Syntax)?);
+        } else {
+            zone = Some(TimeZone::in_value(word).ok_or(if word.contains('/') { Flaw::Zone } else { Flaw::Syntax })?);
+        }
+    }
+    Ok(Moment { days: date_from(&numbers, month, before_christ)?, micros: micros.unwrap_or(0), zone })
+}
+
+/// A first number of three digits or more is the year. Otherwise the year comes last.
+fn date_from(numbers: &[&str], month: Option<u32>, before_christ: bool) -> Result<i32, Flaw> {
+    let read = |digits: &str| digits.parse::<u32>().map_err(|_| Flaw::Range);
+    let (year, month, day) = match (numbers, month) {
+        (&[all], None) if all.len() == 8 || all.len() == 6 => {
+            let (year, rest) = all.split_at(all.len() - 4);
+            (year, read(&rest[..2])?, &rest[2..])
+        }
+        (&[year, month, day], None) if year.len() > 2 => (year, read(month)?, day),
+        (&[month, day, year], None) => (year, read(month)?, day),
+        (&[year, day], Some(month)) if year.len() > 2 => (year, month, day),
+        (&[day, year], Some(month)) => (year, month, day),
+        _ => return Err(Flaw::Syntax),
+    };
+    let year = match i32::try_from(read(year)?).map_err(|_| Flaw::Range)? {
+        short if year.len() <= 2 && !before_christ => short + if short < 70 { 2000 } else { 1900 },
+        0 => return Err(Flaw::Range),
+        year if before_christ => 1 - year,
+        year => year,
+    };
+    calendar::days_from_parts(year, month, read(day)?).ok_or(Flaw::Range)
+}
+
+fn time_of_day(text: &str) -> Result<i64, Flaw> {
+    let mut parts = text.splitn(3, ':');
+    let mut whole = || parts.next().and_then(|part| part.parse::<u16>().ok()).map(i64::from).ok_or(Flaw::Syntax);
+    let (hour, minute) = (whole()?, whole()?);
+    let second: f64 = parts.next().unwrap_or("0").parse().map_err(|_| Flaw::Syntax)?;
+    let micros = hour * HOUR_MICROS + minute * MINUTE_MICROS + (second.min(61.0) * 1e6).round_ties_even() as i64;
+    if minute < 60 && second < 61.0 && micros <= DAY_MICROS { Ok(micros) } else { Err(Flaw::Range) }
+}
+
+/// `+02`, `-0330` or `+05:45`, counted eastwards.
+fn iso_offset(word: &str) -> Option<TimeZone> {
+    let (sign, digits) = word.split_at(1);
+    let parts: Vec<_> = match digits.len() {
+        3 | 4 if !digits.contains(':') => vec![digits.get(..digits.len() - 2)?, digits.get(digits.len() - 2..)?],
+        _ => digits.splitn(3, ':').collect(),
+    };
+    let mut seconds = 0;
+    for (part, (unit, limit)) in parts.iter().zip([(3600, 16), (60, 60), (1, 60)]) {
+        seconds += i32::from(part.parse::<u8>().ok().filter(|&number| number < limit)?) * unit;
+    }
+    Some(TimeZone::fixed(if sign == "-" { -seconds } else { seconds }))
+}
+
+pub fn write_date(days: i32, out: &mut Vec<u8>) {
+    let era = write_day(days, out);
+    out.extend_from_slice(era);
+}
+
+/// With a zone, it is an instant, which is shown on that zone's clock.
+pub fn write_timestamp(timestamp: i64, zone: Option<TimeZone>, out: &mut Vec<u8>) {
+    let local = zone.map_or(timestamp, |zone| zone.to_local(timestamp));
+    let era = write_day(calendar::day_of(local), out);
+    out.push(b' ');
+    write_clock(local.rem_euclid(DAY_MICROS), out);
+    if let Some(zone) = zone {
+        put!(out, "{}", Offset(zone.east_seconds(timestamp)));
+    }
+    out.extend_from_slice(era);
+}
+
+/// Returns the era, which goes after all else.
+fn write_day(days: i32, out: &mut Vec<u8>) -> &'static [u8] {
+    let date = calendar::date(days);
+    write_padded(calendar::named_year(date.year()).abs().into(), 4, out);
+    for part in [date.month(), date.day()] {
+        out.push(b'-');
+        write_padded(part.into(), 2, out);
+    }
+    if date.year() > 0 { b"" } else { b" BC" }
+}
+
+pub fn write_clock(micros: i64, out: &mut Vec<u8>) {
+    write_padded(micros / HOUR_MICROS, 2, out);
+    for part in [micros / MINUTE_MICROS % 60, micros / SECOND_MICROS % 60] {
+        out.push(b':');
+        write_padded(part, 2, out);
+    }
+    if micros % SECOND_MICROS != 0 {
+        out.push(b'.');
+        write_padded(micros % SECOND_MICROS, 6, out);
+        while out.pop_if(|digit| *digit == b'0').is_some() {}
+    }
+}
+
+fn write_padded(number: i64, width: usize, out: &mut Vec<u8>) {
+    let mut buffer = itoa::Buffer::new();
+    let digits = buffer.format(number);
+    out.resize(out.len() + width.saturating_sub(digits.len()), b'0');
+    out.extend_from_slice(digits.as_bytes());
+}

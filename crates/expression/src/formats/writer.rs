@@ -1,0 +1,110 @@
+//! A column in, fields out.
+
+use arrow::{array::*, buffer::NullBuffer};
+use model::{Numeric, Type};
+
+use super::{DAYS_FROM_1970_TO_2000, bytes, interval::write_interval, number, time};
+use crate::{
+    TimeZone,
+    calendar::{self, Interval},
+    decimal::Decimal,
+};
+
+/// Appends a column's values to a buffer in PostgreSQL's text or binary format, with no length and no escaping.
+pub struct ColumnWriter {
+    values: Values,
+    nulls: Option<NullBuffer>,
+}
+
+enum Values {
+    Boolean(BooleanArray),
+    SmallInt(Int16Array),
+    Integer(Int32Array),
+    BigInt(Int64Array),
+    Numeric(Decimal128Array, Numeric),
+    Real(Float32Array),
+    Double(Float64Array),
+    Text(StringArray),
+    Bytea(BinaryArray),
+    Date(Date32Array),
+    Timestamp(TimestampMicrosecondArray, Option<TimeZone>),
+    Interval(IntervalMonthDayNanoArray),
+    Uuid(FixedSizeBinaryArray),
+}
+
+impl ColumnWriter {
+    /// Panics if the array is not of type `ty`.
+    pub fn new(array: &ArrayRef, ty: Type, time_zone: TimeZone) -> Self {
+        let values = match ty {
+            Type::Boolean => Values::Boolean(array.as_boolean().clone()),
+            Type::SmallInt => Values::SmallInt(array.as_primitive().clone()),
+            Type::Integer => Values::Integer(array.as_primitive().clone()),
+            Type::BigInt => Values::BigInt(array.as_primitive().clone()),
+            Type::Numeric(numeric) => Values::Numeric(array.as_primitive().clone(), numeric),
+            Type::Real => Values::Real(array.as_primitive().clone()),
+            Type::Double => Values::Double(array.as_primitive().clone()),
+            Type::Text | Type::Varchar(_) | Type::Unknown => Values::Text(array.as_string().clone()),
+            Type::Bytea => Values::Bytea(array.as_binary().clone()),
+            Type::Date => Values::Date(array.as_primitive().clone()),
+            Type::Timestamp => Values::Timestamp(array.as_primitive().clone(), None),
+            Type::TimestampTz => Values::Timestamp(array.as_primitive().clone(), Some(time_zone)),
+            Type::Interval => Values::Interval(array.as_primitive().clone()),
+            Type::Uuid => Values::Uuid(array.as_fixed_size_binary().clone()),
+        };
+        Self { values, nulls: array.nulls().cloned() }
+    }
+
+    pub fn is_null(&self, row: usize) -> bool {
+        self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
+    }
+
+    pub fn write_text(&self, row: usize, out: &mut Vec<u8>) {
+        let mut integer = |value: i64| out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
+        match &self.values {
+            Values::SmallInt(column) => integer(column.value(row).into()),
+            Values::Integer(column) => integer(column.value(row).into()),
+            Values::BigInt(column) => integer(column.value(row)),
+            Values::Boolean(column) => out.push(if column.value(row) { b't' } else { b'f' }),
+            Values::Numeric(column, numeric) => shown(column.value(row), *numeric).write(out),
+            Values::Real(column) => number::write_float(column.value(row), 1e6, out),
+            Values::Double(column) => number::write_float(column.value(row), 1e15, out),
+            Values::Text(column) => out.extend_from_slice(column.value(row).as_bytes()),
+            Values::Bytea(column) => {
+                out.extend_from_slice(b"\\x");
+                bytes::write_hex(column.value(row), out);
+            }
+            Values::Date(column) => time::write_date(column.value(row), out),
+            Values::Timestamp(column, zone) => time::write_timestamp(column.value(row), *zone, out),
+            Values::Interval(column) => write_interval(column.value(row).into(), out),
+            Values::Uuid(column) => bytes::write_uuid(column.value(row), out),
+        }
+    }
+
+    pub fn write_binary(&self, row: usize, out: &mut Vec<u8>) {
+        match &self.values {
+            Values::Boolean(column) => out.push(column.value(row).into()),
+            Values::SmallInt(column) => out.extend(column.value(row).to_be_bytes()),
+            Values::Integer(column) => out.extend(column.value(row).to_be_bytes()),
+            Values::BigInt(column) => out.extend(column.value(row).to_be_bytes()),
+            Values::Numeric(column, numeric) => number::write_numeric_binary(shown(column.value(row), *numeric), out),
+            Values::Real(column) => out.extend(column.value(row).to_be_bytes()),
+            Values::Double(column) => out.extend(column.value(row).to_be_bytes()),
+            Values::Text(column) => out.extend_from_slice(column.value(row).as_bytes()),
+            Values::Bytea(column) => out.extend_from_slice(column.value(row)),
+            Values::Date(column) => out.extend((column.value(row) - DAYS_FROM_1970_TO_2000).to_be_bytes()),
+            Values::Timestamp(column, _) => {
+                out.extend((column.value(row) - calendar::midnight(DAYS_FROM_1970_TO_2000)).to_be_bytes());
+            }
+            Values::Interval(column) => {
+                let Interval { months, days, micros } = column.value(row).into();
+                out.extend(micros.to_be_bytes().into_iter().chain(days.to_be_bytes()).chain(months.to_be_bytes()));
+            }
+            Values::Uuid(column) => out.extend_from_slice(column.value(row)),
+        }
+    }
+}
+
+fn shown(digits: i128, numeric: Numeric) -> Decimal {
+    let value = Decimal::new(digits, numeric.scale);
+    if numeric.floating { value.trimmed() } else { value }
+}

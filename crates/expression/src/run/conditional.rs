@@ -1,0 +1,151 @@
+//! AND, OR, CASE and COALESCE: an argument raises no error for a row that earlier arguments have decided.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder},
+    buffer::{BooleanBuffer, NullBuffer},
+    compute::interleave,
+};
+use model::{Function, Result};
+
+use super::{Node, Rows, Step};
+
+/// Picking out rows costs more for each than a comparison does, so it pays only when this few of them remain.
+const PICK_BELOW_ONE_IN: usize = 8;
+
+/// The rows for which a condition is true, and those for which it is false. For the rest it is NULL.
+struct Truth {
+    yes: BooleanBuffer,
+    no: BooleanBuffer,
+}
+
+pub fn select(condition: &Node, rows: &Rows) -> Result<BooleanBuffer> {
+    select_among(condition, rows, BooleanBuffer::new_set(rows.count))
+}
+
+/// Unlike the value of an AND, a selection is done with a row at its first NULL.
+fn select_among(condition: &Node, rows: &Rows, open: BooleanBuffer) -> Result<BooleanBuffer> {
+    match condition.step {
+        Step::Call(Function::And, _) => condition.args.iter().try_fold(open, |open, arg| select_among(arg, rows, open)),
+        _ => Ok(&open & &truth(condition, rows, &open)?.yes),
+    }
+}
+
+/// AND, which one false argument decides, or OR, which one true argument decides.
+pub fn connective(args: &[Node], deciding: bool, rows: &Rows) -> Result<ArrayRef> {
+    let mut open = BooleanBuffer::new_set(rows.count);
+    let mut all_other = open.clone();
+    for arg in args {
+        let Truth { yes, no } = truth(arg, rows, &open)?;
+        let (decided, other) = if deciding { (yes, no) } else { (no, yes) };
+        open = &open & &!&decided;
+        all_other = &all_other & &other;
+    }
+    let decided = !&open;
+    let known = Some(NullBuffer::new(&decided | &all_other)).filter(|known| known.null_count() > 0);
+    Ok(Arc::new(BooleanArray::new(if deciding { decided } else { open }, known)))
+}
+
+pub fn case(args: &[Node], rows: &Rows) -> Result<ArrayRef> {
+    let mut open = BooleanBuffer::new_set(rows.count);
+    let mut pieces = Pieces::new(rows.count);
+    for branch in args.chunks(2) {
+        let (taken, result) = match branch {
+            [condition, result] => (select_among(condition, rows, open.clone())?, result),
+            _ => (open.clone(), &branch[0]),
+        };
+        open = &open ^ &taken;
+        pieces.add(result, rows, &taken)?;
+    }
+    pieces.finish()
+}
+
+pub fn coalesce(args: &[Node], rows: &Rows) -> Result<ArrayRef> {
+    let mut open = BooleanBuffer::new_set(rows.count);
+    let mut pieces = Pieces::new(rows.count);
+    for arg in args {
+        pieces.add(arg, rows, &open)?;
+        if pieces.arrays.last().is_none_or(|array| array.null_count() == 0) {
+            break;
+        }
+        open = BooleanBuffer::collect_bool(rows.count, |row| pieces.is_null(row));
+    }
+    pieces.finish()
+}
+
+/// It is right for the `open` rows, and says anything about the others.
+fn truth(condition: &Node, rows: &Rows, open: &BooleanBuffer) -> Result<Truth> {
+    let wanted = open.count_set_bits();
+    let pick = wanted < rows.count && (condition.can_fail || wanted * PICK_BELOW_ONE_IN < rows.count);
+    let array = if pick { condition.evaluate(&rows.among(open))? } else { condition.evaluate(rows)? };
+    let place = |bits: BooleanBuffer| match bits.len() {
+        1 if bits.value(0) => open.clone(),
+        0 | 1 => BooleanBuffer::new_unset(rows.count),
+        _ if pick => scatter(&bits, open),
+        _ => bits,
+    };
+    let values = array.as_boolean().values();
+    let (yes, no) = match array.nulls() {
+        Some(known) => (values & known.inner(), &!values & known.inner()),
+        None => (values.clone(), !values),
+    };
+    Ok(Truth { yes: place(yes), no: place(no) })
+}
+
+fn scatter(bits: &BooleanBuffer, places: &BooleanBuffer) -> BooleanBuffer {
+    let mut scattered = BooleanBufferBuilder::new(places.len());
+    scattered.append_n(places.len(), false);
+    places.set_indices().zip(bits).filter(|&(_, bit)| bit).for_each(|(row, _)| scattered.set_bit(row, true));
+    scattered.finish()
+}
+
+impl Rows<'_> {
+    fn among(&self, wanted: &BooleanBuffer) -> Self {
+        let picks: Vec<u32> = match &self.picks {
+            None => wanted.set_indices_u32().collect(),
+            Some(picks) => wanted.set_indices().map(|row| picks.value(row)).collect(),
+        };
+        Self { columns: self.columns, count: picks.len(), picks: Some(picks.into()) }
+    }
+}
+
+/// A result whose rows come from several arrays.
+struct Pieces {
+    arrays: Vec<ArrayRef>,
+    /// For each row, an array and a place in it.
+    sources: Vec<(usize, usize)>,
+}
+
+impl Pieces {
+    fn new(rows: usize) -> Self {
+        Self { arrays: Vec::new(), sources: vec![(0, 0); rows] }
+    }
+
+    fn add(&mut self, node: &Node, rows: &Rows, wanted: &BooleanBuffer) -> Result<()> {
+        let count = wanted.count_set_bits();
+        if count == 0 {
+            return Ok(());
+        }
+        let pick = count < rows.count && !node.args.is_empty();
+        let array = if pick { node.evaluate(&rows.among(wanted))? } else { node.evaluate(rows)? };
+        let step = usize::from(array.len() > 1);
+        for (nth, row) in wanted.set_indices().enumerate() {
+            self.sources[row] = (self.arrays.len(), step * if pick { nth } else { row });
+        }
+        self.arrays.push(array);
+        Ok(())
+    }
+
+    fn is_null(&self, row: usize) -> bool {
+        let (array, at) = self.sources[row];
+        self.arrays[array].is_null(at)
+    }
+
+    fn finish(self) -> Result<ArrayRef> {
+        match &self.arrays[..] {
+            [only] => Ok(only.clone()),
+            arrays => Ok(interleave(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>(), &self.sources)?),
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Evaluation over Arrow batches.
+//!
+//! An array of one value stands for that value in every row, so a constant is never spread out until the end.
+
+mod arithmetic;
+mod cast;
+mod compare;
+mod conditional;
+mod kernel;
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array, new_empty_array, new_null_array},
+    compute::{self, take},
+    datatypes::Int64Type,
+};
+pub use cast::{cast, from_text, to_text};
+use compare::ValueSet;
+pub use compare::{canonical, compare};
+pub use kernel::{Call, Fault};
+use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value};
+
+use crate::{builtins, facts};
+
+/// An expression that is ready to run.
+#[derive(Clone)]
+pub struct Compiled(Arc<Node>);
+
+struct Node {
+    step: Step,
+    args: Vec<Node>,
+    ty: Type,
+    can_fail: bool,
+}
+
+enum Step {
+    Column(usize),
+    Literal(ArrayRef),
+    In(ValueSet),
+    Call(Function, Vec<Type>),
+}
+
+/// Some or all of a batch's rows. A column is narrowed to them only when it is read.
+struct Rows<'a> {
+    columns: &'a [ArrayRef],
+    picks: Option<UInt32Array>,
+    count: usize,
+}
+
+impl Compiled {
+    pub fn new(expr: &Expr, input: &[Column]) -> Result<Self> {
+        Node::new(expr, input).map(|node| Self(Arc::new(node)))
+    }
+
+    pub fn evaluate(&self, batch: &RecordBatch) -> Result<ArrayRef> {
+        let rows = Rows::of(batch);
+        spread(self.0.evaluate(&rows)?, rows.count)
+    }
+
+    /// The rows for which the condition is true. The result has no nulls.
+    pub fn select(&self, batch: &RecordBatch) -> Result<BooleanArray> {
+        Ok(BooleanArray::new(conditional::select(&self.0, &Rows::of(batch))?, None))
+    }
+}
+
+/// The value of an expression that reads no column.
+pub fn evaluate_constant(expr: &Expr) -> Result<Value> {
+    let array = Node::new(expr, &[])?.evaluate(&Rows { columns: &[], picks: None, count: 1 })?;
+    Ok(Value::from_array(&array, 0))
+}
+
+impl Node {
+    fn new(expr: &Expr, input: &[Column]) -> Result<Self> {
+        let leaf = |step| Ok(Self { step, args: Vec::new(), ty: expr.ty(), can_fail: false });
+        let (function, args, ty) = match expr {
+            Expr::Column(column) => {
+                let at = input.iter().position(|known| known.id == column.id);
+                return leaf(Step::Column(at.ok_or_else(|| Error::internal(format!("{column:?} is not an input")))?));
+            }
+            Expr::Literal(value, ty) => return leaf(Step::Literal(Value::to_array(*ty, [value]))),
+            Expr::Call { function, args, ty } => (*function, args, *ty),
+        };
+        let (step, operands) = match function {
+            Function::In => (Step::In(ValueSet::new(args[0].ty(), &args[1..])?), &args[..1]),
+            _ => (Step::Call(function, args.iter().map(Expr::ty).collect()), &args[..]),
+        };
+        let mut nodes = operands.iter().map(|arg| Self::new(arg, input)).collect::<Result<Vec<_>>>()?;
+        if matches!(function, Function::And | Function::Or) {
+            // A guard then protects what can fail, in whichever order the planner left the two.
+            nodes.sort_by_key(|node| node.can_fail);
+        }
+        let can_fail = facts::call_can_fail(function, args, ty) || nodes.iter().any(|node| node.can_fail);
+        Ok(Self { step, args: nodes, ty, can_fail })
+    }
+
+    /// A value for each row, or one for all.
+    fn evaluate(&self, rows: &Rows) -> Result<ArrayRef> {
+        if rows.count == 0 {
+            return Ok(new_empty_array(&self.ty.arrow()));
+        }
+        match (&self.step, &rows.picks) {
+            (Step::Column(at), None) => Ok(rows.columns[*at].clone()),
+            (Step::Column(at), Some(picks)) => Ok(take(&rows.columns[*at], picks, None)?),
+            (Step::Literal(value), _) => Ok(value.clone()),
+            (Step::In(set), _) => Ok(Arc::new(set.find(&self.args[0].evaluate(rows)?))),
+            (Step::Call(Function::And, _), _) => conditional::connective(&self.args, false, rows),
+            (Step::Call(Function::Or, _), _) => conditional::connective(&self.args, true, rows),
+            (Step::Call(Function::Case, _), _) => conditional::case(&self.args, rows),
+            (Step::Call(Function::Coalesce, _), _) => conditional::coalesce(&self.args, rows),
+            (Step::Call(function, types), _) => {
+                let args = self.args.iter().map(|arg| arg.evaluate(rows)).collect::<Result<Vec<_>>>()?;
+                let constant = args.iter().all(|arg| arg.len() == 1) && !facts::call_is_volatile(*function);
+                apply(*function, &Call { args: &args, types, ty: self.ty, rows: if constant { 1 } else { rows.count } })
+            }
+        }
+    }
+}
+
+/// Runs a function that needs all of its arguments.
+fn apply(function: Function, call: &Call) -> Result<ArrayRef> {
+    let args = call.args;
+    if facts::is_strict(function) && args.iter().any(|arg| arg.null_count() == arg.len()) {
+        return Ok(new_null_array(&call.ty.arrow(), 1));
+    }
+    match function {
+        Function::Not => Ok(Arc::new(compute::not(args[0].as_boolean())?)),
+        Function::IsNull => Ok(Arc::new(compute::is_null(&args[0])?)),
+        Function::Compare(comparison) => Ok(Arc::new(compare::compare(comparison, &args[0], &args[1])?)),
+        Function::Cast => cast::cast(&args[0], call.types[0], call.ty),
+        Function::Add | Function::Subtract | Function::Multiply | Function::Divide | Function::Modulo => {
+            arithmetic::binary(function, call)
+        }
+        Function::Negate => arithmetic::negate(call),
+        Function::OnlyRow if args[1].as_primitive::<Int64Type>().iter().flatten().any(|count| count > 1) => {
+            let message = "more than one row returned by a subquery used as an expression";
+            Err(Error::new(SqlState::CARDINALITY_VIOLATION, message))
+        }
+        Function::OnlyRow => Ok(args[0].clone()),
+        Function::Builtin(id) => (builtins::get(id).kernel)(call),
+        Function::And | Function::Or | Function::In | Function::Case | Function::Coalesce => {
+            Err(Error::internal(format!("{function:?} chooses which arguments to evaluate")))
+        }
+    }
+}
+
+impl<'a> Rows<'a> {
+    fn of(batch: &'a RecordBatch) -> Self {
+        Self { columns: batch.columns(), picks: None, count: batch.num_rows() }
+    }
+}
+
+/// Repeats a constant for each row.
+pub fn spread(array: ArrayRef, rows: usize) -> Result<ArrayRef> {
+    if array.len() == rows { Ok(array) } else { Ok(take(&array, &UInt32Array::from(vec![0; rows]), None)?) }
+}

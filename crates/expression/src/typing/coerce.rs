@@ -1,0 +1,140 @@
+//! Which casts exist, and which type several values meet in.
+
+use model::{Error, Expr, Function, Result, SqlState, Type, Value};
+
+use super::{ANY_NUMERIC, call, is_number, is_text, numeric, text};
+use crate::{Environment, builtins, decimal, evaluate_constant, parse_text};
+
+/// How much the user has asked for a cast. Each allows more than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Coercion {
+    Implicit,
+    Assignment,
+    Explicit,
+}
+
+/// A quoted literal is `Literal(Text, Unknown)` and is parsed here. Any other expression of type `Unknown`, such as a
+/// stand-in for a parameter, is wrapped in a `Function::Cast` to the type that its context wants.
+pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment) -> Result<Expr> {
+    let from = expr.ty();
+    if from == to {
+        return Ok(expr);
+    }
+    if least_coercion(from, to).is_none_or(|least| coercion < least) {
+        return Err(match coercion {
+            Coercion::Explicit => Error::new(SqlState::CANNOT_COERCE, format!("cannot cast type {from} to {to}")),
+            _ => {
+                Error::new(SqlState::DATATYPE_MISMATCH, format!("expected type {to} but expression is of type {from}"))
+                    .with_hint("You will need to rewrite or cast the expression.")
+            }
+        });
+    }
+    let is_quoted = matches!(expr, Expr::Literal(Value::Text(_), _));
+    let explicit = coercion == Coercion::Explicit;
+    let converted = match (expr, to) {
+        (expr, ANY_NUMERIC) if explicit && (is_quoted || decimal::shape(from).is_some()) => {
+            return numeric::own(expr, environment);
+        }
+        (Expr::Literal(Value::Null, _), _) => return Ok(Expr::Literal(Value::Null, to)),
+        (expr, Type::Varchar(Some(limit))) if explicit && (is_quoted || from != Type::Unknown) => {
+            let limit = Expr::Literal(Value::Int(limit.into()), Type::Integer);
+            let cut = call("left", vec![cast(expr, Type::Text, coercion, environment)?, limit], environment)?;
+            Expr::call(Function::Cast, [cut], to)
+        }
+        (Expr::Literal(Value::Text(text), Type::Unknown), _) => {
+            return match to {
+                Type::Numeric(_) => evaluate_constant(&Expr::call(Function::Cast, [super::text(text)], to)),
+                _ => parse_text(text.as_bytes(), to, environment).map(|(value, _)| value),
+            }
+            .map(|value| Expr::Literal(value, to));
+        }
+        (expr, Type::Varchar(_)) if from == Type::TimestampTz => {
+            Expr::call(Function::Cast, [cast(expr, Type::Text, coercion, environment)?], to)
+        }
+        (expr, _) if from != Type::Unknown && (from == Type::TimestampTz || to == Type::TimestampTz) => {
+            builtins::special(builtins::CAST_IN_ZONE, vec![expr, text(environment.time_zone)], to)
+        }
+        (expr, _) => Expr::call(Function::Cast, [expr], to),
+    };
+    Ok(crate::fold::fold_call(converted))
+}
+
+pub fn implicit(expr: Expr, to: Type, environment: &Environment) -> Result<Expr> {
+    cast(expr, to, Coercion::Implicit, environment)
+}
+
+/// Types of one family convert among themselves, upwards without being asked.
+fn rank(ty: Type) -> Option<(&'static str, u8)> {
+    Some(match ty {
+        Type::SmallInt => ("number", 0),
+        Type::Integer => ("number", 1),
+        Type::BigInt => ("number", 2),
+        Type::Numeric(_) => ("number", 3),
+        Type::Real => ("number", 4),
+        Type::Double => ("number", 5),
+        Type::Date => ("time", 0),
+        Type::Timestamp => ("time", 1),
+        Type::TimestampTz => ("time", 2),
+        Type::Text | Type::Varchar(_) => ("text", 0),
+        _ => return None,
+    })
+}
+
+pub fn least_coercion(from: Type, to: Type) -> Option<Coercion> {
+    match (rank(from), rank(to)) {
+        _ if from == to || from == Type::Unknown => Some(Coercion::Implicit),
+        (Some(from), Some(to)) if from.0 == to.0 => {
+            Some(if from <= to { Coercion::Implicit } else { Coercion::Assignment })
+        }
+        _ if is_text(to) => Some(Coercion::Assignment),
+        _ if is_text(from) => Some(Coercion::Explicit),
+        _ => matches!((from, to), (Type::Boolean, Type::Integer) | (Type::Integer, Type::Boolean))
+            .then_some(Coercion::Explicit),
+    }
+}
+
+fn wider(a: Type, b: Type) -> Option<Type> {
+    match (a, b) {
+        _ if a == b => Some(a),
+        (Type::Unknown, known) | (known, Type::Unknown) => Some(known),
+        (Type::Varchar(_), Type::Varchar(_)) => Some(Type::Varchar(None)),
+        _ if is_text(a) && is_text(b) => Some(Type::Text),
+        _ => match (rank(a)?, rank(b)?) {
+            (first, second) if first.0 != second.0 => None,
+            (first, second) => match (if first < second { b } else { a }, decimal::shape(a), decimal::shape(b)) {
+                (Type::Numeric(_), Some(a), Some(b)) => Some(Type::Numeric(numeric::common(a, b))),
+                (ty, ..) => Some(ty),
+            },
+        },
+    }
+}
+
+/// The type in which an operator takes both sides. A real meets any other number as a double.
+pub fn operand_type(a: Type, b: Type) -> Option<Type> {
+    wider(a, b).map(|ty| if ty == Type::Real && a != b && is_number(a) && is_number(b) { Type::Double } else { ty })
+}
+
+/// The type of a UNION, CASE or VALUES column. Text if all are unknown.
+pub fn common_type(types: &[Type]) -> Result<Type> {
+    let common = types.iter().try_fold(Type::Unknown, |a, &b| {
+        wider(a, b)
+            .ok_or_else(|| Error::new(SqlState::DATATYPE_MISMATCH, format!("types {a} and {b} cannot be matched")))
+    })?;
+    Ok(match common {
+        Type::Unknown => Type::Text,
+        // A quoted literal may be longer than the others' limit.
+        Type::Varchar(_) if types.contains(&Type::Unknown) => Type::Varchar(None),
+        ty => ty,
+    })
+}
+
+/// Casts all to their common type. Among numerics, a literal counts with its own digits.
+pub fn unify(mut exprs: Vec<Expr>, environment: &Environment) -> Result<Vec<Expr>> {
+    let common = |exprs: &[Expr]| common_type(&exprs.iter().map(Expr::ty).collect::<Vec<_>>());
+    if let Type::Numeric(_) = common(&exprs)? {
+        let narrowed = |expr| if let Expr::Literal(..) = expr { numeric::own(expr, environment) } else { Ok(expr) };
+        exprs = exprs.into_iter().map(narrowed).collect::<Result<_>>()?;
+    }
+    let ty = common(&exprs)?;
+    exprs.into_iter().map(|expr| implicit(expr, ty, environment)).collect()
+}

@@ -1,0 +1,61 @@
+//! AND, OR, NOT, CASE, COALESCE and NULLIF.
+
+use model::{Error, Expr, Function, Result, SqlState, Type, Value};
+
+use super::{coerce::operand_type, compare::comparable, implicit, unify};
+use crate::{Environment, builtins};
+
+pub fn logical(function: Function, word: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
+    let mut flat = Vec::new();
+    for arg in args {
+        match condition(arg, word, environment)? {
+            Expr::Call { function: inner, args, .. } if inner == function && inner != Function::Not => {
+                flat.extend(args)
+            }
+            arg => flat.push(arg),
+        }
+    }
+    Ok(Expr::call(function, flat, Type::Boolean))
+}
+
+fn condition(expr: Expr, word: &str, environment: &Environment) -> Result<Expr> {
+    match expr.ty() {
+        Type::Boolean | Type::Unknown => implicit(expr, Type::Boolean, environment),
+        ty => Err(Error::new(
+            SqlState::DATATYPE_MISMATCH,
+            format!("argument of {word} must be type boolean, not type {ty}"),
+        )),
+    }
+}
+
+pub fn case(branches: Vec<(Expr, Expr)>, otherwise: Option<Expr>, environment: &Environment) -> Result<Expr> {
+    let (conditions, mut results): (Vec<_>, Vec<_>) = branches.into_iter().unzip();
+    results.push(otherwise.unwrap_or(Expr::Literal(Value::Null, Type::Unknown)));
+    let results = unify(results, environment)?;
+    let ty = results[0].ty();
+    let mut conditions = conditions.into_iter().map(|when| condition(when, "CASE/WHEN", environment));
+    let mut args = Vec::new();
+    for result in results {
+        args.extend(conditions.next().transpose()?);
+        args.push(result);
+    }
+    Ok(Expr::call(Function::Case, args, ty))
+}
+
+pub fn coalesce(args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
+    let args = unify(args, environment)?;
+    let ty = args.first().map_or(Type::Text, Expr::ty);
+    Ok(Expr::call(Function::Coalesce, args, ty))
+}
+
+/// Not a CASE, which would evaluate a volatile first argument twice.
+pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
+    let args = match operand_type(args[0].ty(), args[1].ty()) {
+        // The first argument is also the result, so it must keep its value.
+        Some(Type::Numeric(_)) => unify(args, environment)?,
+        _ if matches!(args[0], Expr::Literal(..)) => unify(args, environment)?,
+        _ => comparable("=", args.remove(0), args.remove(0), environment)?.into(),
+    };
+    let ty = args[0].ty();
+    Ok(builtins::special("nullif", args, ty))
+}

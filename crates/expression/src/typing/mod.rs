@@ -1,0 +1,177 @@
+//! From names and arguments to expressions in which every cast is explicit.
+
+mod aggregate;
+mod coerce;
+mod compare;
+mod conditional;
+pub mod numeric;
+mod overload;
+
+pub use aggregate::{Spread, average, spread, sum_type};
+pub use coerce::{Coercion, cast, common_type};
+use coerce::{implicit, unify};
+pub use compare::in_list;
+pub use conditional::{case, coalesce};
+use model::{Comparison, Error, Expr, Function, Result, SqlState, Type, Value};
+pub use numeric::{ANY_NUMERIC, number_literal};
+
+use crate::{Environment, builtins, calendar, decimal};
+
+/// Drivers read the version out of this, to learn what they may send.
+const VERSION: &str = concat!("PostgreSQL 15.0 (Shardline ", env!("CARGO_PKG_VERSION"), ")");
+
+/// Calls a function or an operator by PostgreSQL's own name for it, in lower case.
+///
+/// Operators: `+ - * / % ^ || = <> != < <= > >= ~ ~* !~ !~* ~~ ~~* !~~ !~~* & | # << >> @ |/ ||/ ^@`, and the words
+/// `and`, `or`, `not`, `is null`, `is not null`, `is distinct from`, `is not distinct from`.
+///
+/// Special syntax: `extract(field_as_text, x)`, `position(needle, text)`, `substring(text, from [, count])`,
+/// `btrim`/`ltrim`/`rtrim(text [, characters])`, `overlay(text, new, from [, count])`, `timezone(zone, x)` for AT TIME
+/// ZONE, `x ~~ like_escape(pattern, escape)`, `x ~ similar_to_escape(pattern [, escape])`, and `current_date` and its
+/// kin with no arguments. `coalesce`, `nullif`, `greatest` and `least` go through here too.
+pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
+    let negated = |name, args| Ok(Expr::call(Function::Not, [call(name, args, environment)?], Type::Boolean));
+    if let Some(comparison) = comparison_named(name).filter(|_| args.len() == 2) {
+        let (right, left) = (args.remove(1), args.remove(0));
+        let [left, right] = compare::comparable(name, left, right, environment)?;
+        return Ok(left.compare(comparison, right));
+    }
+    if let Some(constant) = connection_value(name, environment).filter(|_| args.is_empty()) {
+        return Ok(constant);
+    }
+    match (name, args.len()) {
+        ("and", _) => conditional::logical(Function::And, "AND", args, environment),
+        ("or", _) => conditional::logical(Function::Or, "OR", args, environment),
+        ("not", 1) => conditional::logical(Function::Not, "NOT", args, environment),
+        ("is null", 1) => Ok(Expr::call(Function::IsNull, unify(args, environment)?, Type::Boolean)),
+        ("is not null", 1) => negated("is null", args),
+        ("is distinct from", 2) => negated("is not distinct from", args),
+        ("!~" | "!~*" | "!~~" | "!~~*", 2) => negated(&name[1..], args),
+        ("coalesce", 1..) => coalesce(args, environment),
+        ("nullif", 2) => conditional::null_if(args, environment),
+        ("greatest" | "least", 1..) => {
+            let args = unify(args, environment)?;
+            let ty = args[0].ty();
+            Ok(builtins::special(name, args, ty))
+        }
+        ("concat" | "concat_ws" | "format", 1..) => printing(name, args, environment),
+        ("||", 2) => overload::resolve(name, concatenated(args, environment)?, environment),
+        ("pg_typeof", 1) => Ok(text(args[0].ty())),
+        ("+" | "-", 1) if is_number(args[0].ty()) => {
+            let ty = args[0].ty();
+            Ok(if name == "+" { args.remove(0) } else { Expr::call(Function::Negate, args, ty) })
+        }
+        ("age", 1) => {
+            let today = call("current_date", Vec::new(), environment)?;
+            overload::resolve(name, vec![today, args.remove(0)], environment)
+        }
+        _ => match arithmetic_named(name, &args) {
+            Some((function, ty)) => arithmetic(function, args, ty, environment),
+            None => overload::resolve(name, args, environment),
+        },
+    }
+}
+
+fn comparison_named(name: &str) -> Option<Comparison> {
+    Some(match name {
+        "=" => Comparison::Equal,
+        "<>" | "!=" => Comparison::NotEqual,
+        "<" => Comparison::Less,
+        "<=" => Comparison::LessOrEqual,
+        ">" => Comparison::Greater,
+        ">=" => Comparison::GreaterOrEqual,
+        "is not distinct from" => Comparison::NotDistinct,
+        _ => return None,
+    })
+}
+
+/// These become literals, so every node and every stage of a statement sees the same value.
+fn connection_value(name: &str, environment: &Environment) -> Option<Expr> {
+    let local = || environment.time_zone.to_local(environment.now);
+    Some(match name {
+        "now" | "current_timestamp" | "transaction_timestamp" | "statement_timestamp" => {
+            Expr::Literal(Value::Int(environment.now), Type::TimestampTz)
+        }
+        "localtimestamp" => Expr::Literal(Value::Int(local()), Type::Timestamp),
+        "current_date" => Expr::Literal(Value::Int(calendar::day_of(local()).into()), Type::Date),
+        "current_user" | "session_user" | "current_role" | "user" => text(&environment.user),
+        "current_database" | "current_catalog" => text(&environment.database),
+        "current_schema" => text("public"),
+        "version" => text(VERSION),
+        _ => return None,
+    })
+}
+
+fn arithmetic_named(name: &str, args: &[Expr]) -> Option<(Function, Type)> {
+    let function = match name {
+        "+" => Function::Add,
+        "-" => Function::Subtract,
+        "*" => Function::Multiply,
+        "/" => Function::Divide,
+        "%" | "mod" => Function::Modulo,
+        _ => return None,
+    };
+    let [left, right] = args else { return None };
+    let ty = coerce::operand_type(left.ty(), right.ty())?;
+    let defined = if function == Function::Modulo { decimal::shape(ty).is_some() } else { is_number(ty) };
+    defined.then_some((function, ty))
+}
+
+fn arithmetic(function: Function, args: Vec<Expr>, ty: Type, environment: &Environment) -> Result<Expr> {
+    if let Type::Numeric(_) = ty {
+        let args = args.into_iter().map(|arg| numeric::own(arg, environment)).collect::<Result<Vec<_>>>()?;
+        return numeric::arithmetic(function, args);
+    }
+    let args = args.into_iter().map(|arg| implicit(arg, ty, environment)).collect::<Result<Vec<_>>>()?;
+    Ok(Expr::call(function, args, ty))
+}
+
+/// Beside a text, `||` takes a value of any type as text.
+fn concatenated(args: Vec<Expr>, environment: &Environment) -> Result<Vec<Expr>> {
+    let has = |wanted: fn(Type) -> bool| args.iter().any(|arg| wanted(arg.ty()));
+    if has(is_text) || has(|ty| ty == Type::Unknown) && !has(|ty| ty == Type::Bytea) {
+        return args.into_iter().map(|arg| cast(arg, Type::Text, Coercion::Explicit, environment)).collect();
+    }
+    Ok(args)
+}
+
+/// The functions that print arguments of any type.
+fn printing(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
+    let printable = |(at, arg): (usize, Expr)| match arg.ty() {
+        _ if at == 0 && name != "concat" => implicit(arg, Type::Text, environment),
+        Type::Unknown | Type::TimestampTz => cast(arg, Type::Text, Coercion::Explicit, environment),
+        _ => Ok(arg),
+    };
+    Ok(builtins::special(name, args.into_iter().enumerate().map(printable).collect::<Result<_>>()?, Type::Text))
+}
+
+fn text(value: impl ToString) -> Expr {
+    Expr::Literal(Value::Text(value.to_string()), Type::Text)
+}
+
+fn is_number(ty: Type) -> bool {
+    decimal::shape(ty).is_some() || matches!(ty, Type::Real | Type::Double)
+}
+
+pub fn is_text(ty: Type) -> bool {
+    matches!(ty, Type::Text | Type::Varchar(_))
+}
+
+/// Describes a call as PostgreSQL's errors do.
+fn undefined(name: &str, types: &[Type]) -> Error {
+    let (message, kind) = match signature(name, types) {
+        operator if builtins::is_operator(name) => (format!("operator does not exist: {operator}"), "operator"),
+        function => (format!("function {function} does not exist"), "function"),
+    };
+    let hint =
+        format!("No {kind} matches the given name and argument types. You might need to add explicit type casts.");
+    Error::new(SqlState::UNDEFINED_FUNCTION, message).with_hint(hint)
+}
+
+fn signature(name: &str, types: &[Type]) -> String {
+    match types {
+        [left, right] if builtins::is_operator(name) => format!("{left} {name} {right}"),
+        [operand] if builtins::is_operator(name) => format!("{name} {operand}"),
+        _ => format!("{name}({})", types.iter().map(Type::to_string).collect::<Vec<_>>().join(", ")),
+    }
+}

@@ -1,0 +1,130 @@
+//! The precision and scale of numeric results.
+//!
+//! A scale belongs to the type, not to the value. Sums, differences, products and remainders of declared numerics
+//! are exact and have PostgreSQL's scale. A quotient, and whatever is computed from one, is `floating`: it is
+//! rounded to a scale of our choosing.
+
+use model::{Error, Expr, Function, Numeric, Result, Type, Value};
+
+use super::implicit;
+use crate::{
+    Environment,
+    decimal::{self, Decimal, MAX_DIGITS},
+    formats::Written,
+    parse_text,
+};
+
+/// It leaves 20 digits before the point: room for any bigint.
+const LEAST_FLOATING_SCALE: u8 = 18;
+
+/// What PostgreSQL gives a quotient below one.
+const MOST_FLOATING_SCALE: u8 = 20;
+
+/// `numeric` with no precision. An explicit cast of an integer or a numeric to it keeps the value's own scale.
+pub const ANY_NUMERIC: Type =
+    Type::Numeric(Numeric { precision: MAX_DIGITS, scale: LEAST_FLOATING_SCALE, floating: true });
+
+/// An integer, bigint or numeric. It may have a sign.
+pub fn number_literal(text: &str) -> Result<Expr> {
+    if let Ok(integer) = text.parse::<i64>() {
+        let ty = if i32::try_from(integer).is_ok() { Type::Integer } else { Type::BigInt };
+        return Ok(Expr::Literal(Value::Int(integer), ty));
+    }
+    Ok(literal(Written::parse(text.as_bytes())?.exact()?))
+}
+
+fn literal(value: Decimal) -> Expr {
+    Expr::Literal(Value::Numeric(value.digits), value.ty())
+}
+
+/// The value of an integer or numeric literal.
+pub fn literal_value(expr: &Expr) -> Option<Decimal> {
+    let Expr::Literal(value, ty) = expr else { return None };
+    match *value {
+        Value::Int(integer) => Some(Decimal::new(integer, decimal::shape(*ty)?.scale)),
+        Value::Numeric(digits) => Some(Decimal::new(digits, decimal::shape(*ty)?.scale)),
+        _ => None,
+    }
+}
+
+/// An integer, numeric or unknown, as the narrowest numeric that keeps its value.
+pub fn own(expr: Expr, environment: &Environment) -> Result<Expr> {
+    match expr {
+        Expr::Literal(Value::Int(integer), _) => Ok(literal(Decimal::new(integer, 0))),
+        Expr::Literal(Value::Null, Type::Unknown) => Ok(Expr::Literal(Value::Null, Type::numeric(1, 0))),
+        Expr::Literal(Value::Text(text), _) => {
+            parse_text(text.as_bytes(), ANY_NUMERIC, environment).map(|(value, ty)| Expr::Literal(value, ty))
+        }
+        _ => {
+            let ty = decimal::shape(expr.ty()).map_or(ANY_NUMERIC, Type::Numeric);
+            implicit(expr, ty, environment)
+        }
+    }
+}
+
+/// Digits before the point.
+pub fn whole(numeric: Numeric) -> u8 {
+    numeric.precision - numeric.scale
+}
+
+/// Whether `wide` holds every value of `narrow` exactly.
+pub fn holds(wide: Numeric, narrow: Numeric) -> bool {
+    wide.scale >= narrow.scale && whole(wide) >= whole(narrow)
+}
+
+/// Whether no operands of these types can overflow the result, or need rounding.
+pub fn always_fits(function: Function, left: Numeric, right: Numeric, result: Numeric) -> bool {
+    match function {
+        Function::Add | Function::Subtract => {
+            result.scale >= left.scale.max(right.scale) && whole(result) > whole(left).max(whole(right))
+        }
+        Function::Multiply => {
+            result.scale == left.scale + right.scale && result.precision >= left.precision + right.precision
+        }
+        _ => false,
+    }
+}
+
+pub fn sized(whole_digits: u8, scale: u8, floating: bool) -> Numeric {
+    Numeric { precision: (whole_digits + scale).clamp(1, MAX_DIGITS), scale, floating }
+}
+
+/// The scale of a rounded result. It never drops digits of a declared operand.
+fn floating_scale(whole_digits: u8, operands: [Numeric; 2]) -> u8 {
+    let room = MAX_DIGITS.saturating_sub(whole_digits).clamp(LEAST_FLOATING_SCALE, MOST_FLOATING_SCALE);
+    operands.iter().filter(|operand| !operand.floating).map(|operand| operand.scale).fold(room, u8::max)
+}
+
+/// A type for the values of both.
+pub fn common(a: Numeric, b: Numeric) -> Numeric {
+    let whole_digits = whole(a).max(whole(b));
+    let scale = a.scale.max(b.scale).min(floating_scale(whole_digits, [a, b]));
+    if a == b { a } else { sized(whole_digits, scale, a.floating || b.floating) }
+}
+
+pub fn quotient(whole_digits: u8, operands: [Numeric; 2]) -> Numeric {
+    sized(whole_digits, floating_scale(whole_digits, operands), true)
+}
+
+/// Both arguments are numerics.
+pub fn arithmetic(function: Function, args: Vec<Expr>) -> Result<Expr> {
+    let (Type::Numeric(a), Type::Numeric(b)) = (args[0].ty(), args[1].ty()) else {
+        return Err(Error::internal("numeric arithmetic on another type"));
+    };
+    let floating = a.floating || b.floating;
+    let result = match function {
+        Function::Add | Function::Subtract => sized(whole(a).max(whole(b)) + 1, common(a, b).scale, floating),
+        Function::Multiply => match (whole(a) + whole(b), a.scale + b.scale) {
+            (digits, scale) if floating => sized(digits, scale.min(floating_scale(digits, [a, b])), true),
+            (digits, scale) if scale <= MAX_DIGITS => sized(digits, scale, false),
+            _ => return Err(Error::unsupported("a product with more than 38 digits after the point")),
+        },
+        Function::Divide => {
+            // Dividing by a number below one adds digits before the point, unless a constant says that it is not.
+            let shrinks = literal_value(&args[1]).is_some_and(|divisor| !decimal::fits(divisor.digits, divisor.scale));
+            quotient(whole(a) + if shrinks { 0 } else { b.scale }, [a, Numeric { floating: true, ..b }])
+        }
+        _ => sized(whole(a).min(whole(b)), a.scale.max(b.scale), floating),
+    };
+    Ok(Expr::call(function, args, Type::Numeric(result)))
+}

@@ -1,0 +1,73 @@
+//! Chooses among the functions of one name, by the rules of chapter 10 of PostgreSQL's manual.
+
+use model::{Error, Expr, Function, Result, SqlState, Type};
+
+use super::{Coercion, coerce::least_coercion, implicit, is_text, numeric, signature, text, undefined};
+use crate::{
+    Environment,
+    builtins::{self, Builtin},
+};
+
+/// Names of PostgreSQL's functions and operators that we lack, in all their forms or in some. A name that ends in `*`
+/// stands for all that begin so.
+const LACKING: &str = include_str!("lacking.txt");
+
+pub fn resolve(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
+    let types: Vec<_> = args.iter().map(Expr::ty).collect();
+    let mut candidates: Vec<_> = builtins::overloads(name)
+        .filter_map(|(id, builtin)| Some((fitness(name, builtin.visible_params(), &types)?, id, builtin)))
+        .collect();
+    candidates.sort_by_key(|&(fitness, ..)| fitness);
+    match candidates[..] {
+        [.., (second, ..), (best, ..)] if second == best => {
+            let kind = if builtins::is_operator(name) { "operator" } else { "function" };
+            Err(Error::new(SqlState::AMBIGUOUS_FUNCTION, format!("{kind} {} is not unique", signature(name, &types)))
+                .with_hint("You might need to add explicit type casts."))
+        }
+        [.., (_, id, builtin)] => bind(id, builtin, args, environment),
+        [] if is_lacking(name) => Err(Error::unsupported(signature(name, &types))),
+        [] => Err(undefined(name, &types)),
+    }
+}
+
+fn is_lacking(name: &str) -> bool {
+    let covers = |entry: &str| entry == name || entry.strip_suffix('*').is_some_and(|start| name.starts_with(start));
+    LACKING.split_whitespace().any(covers)
+}
+
+/// Greater is better, and an earlier count outweighs all later ones. `None` if the arguments cannot be passed.
+fn fitness(name: &str, params: &[Type], args: &[Type]) -> Option<[usize; 5]> {
+    let pairs = || args.iter().copied().zip(params.iter().copied());
+    if params.len() != args.len() || pairs().any(|(arg, param)| least_coercion(arg, param) != Some(Coercion::Implicit))
+    {
+        return None;
+    }
+    let same = |arg: Type, param: Type| {
+        arg == param || is_text(arg) && is_text(param) || matches!((arg, param), (Type::Numeric(_), Type::Numeric(_)))
+    };
+    let preferred = |param| matches!(param, Type::Double | Type::TimestampTz);
+    let known = || pairs().filter(|&(arg, _)| arg != Type::Unknown);
+    let unknown = || pairs().filter(|&(arg, _)| arg == Type::Unknown).map(|(_, param)| param);
+    let is_infix = builtins::is_operator(name) && args.len() == 2;
+    Some([
+        known().filter(|&(arg, param)| same(arg, param)).count(),
+        known().filter(|&(arg, param)| !same(arg, param) && preferred(param)).count(),
+        unknown().filter(|&param| is_infix && known().any(|(arg, _)| same(arg, param))).count(),
+        unknown().filter(|&param| is_text(param)).count(),
+        unknown().filter(|&param| preferred(param)).count(),
+    ])
+}
+
+fn bind(id: u16, builtin: &Builtin, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
+    let pass = |(arg, &param): (Expr, &Type)| match param {
+        Type::Numeric(_) => numeric::own(arg, environment),
+        Type::Text if is_text(arg.ty()) => Ok(arg),
+        _ => implicit(arg, param, environment),
+    };
+    let mut args = args.into_iter().zip(builtin.params).map(pass).collect::<Result<Vec<_>>>()?;
+    if args.len() < builtin.params.len() {
+        args.push(text(environment.time_zone));
+    }
+    let ty = (builtin.returns)(&args);
+    Ok(Expr::call(Function::Builtin(id), args, ty))
+}
