@@ -107,21 +107,21 @@ impl Catalog {
     /// no copy on this node costs a call.
     pub async fn segments(&self, snapshot: &Snapshot, table: TableId, shard: ShardId) -> Result<Vec<Segment>> {
         let version = snapshot.version();
-        let missing = |what: String| Error::internal(format!("version {version} has no {what}"));
-        let manifest =
-            ManifestId::of(snapshot.table_by_id(table).ok_or_else(|| missing(format!("table {table}")))?, shard);
+        let manifest = snapshot.manifest(table, shard)?;
         if manifest != ManifestId::Replicated && snapshot.shard(shard).is_none() {
-            return Err(missing(format!("shard {shard}")));
+            return Err(Error::internal(format!("version {version} has no shard {shard}")));
         }
-        if !snapshot.is_settled() {
-            return Ok(Vec::new());
+        let mut segments = Vec::new();
+        if snapshot.has_committed_segments(table) {
+            self.node.follower.reach(version).await?;
+            let followed = self.node.follower.replica.lock().segments(version, manifest, table)?;
+            segments = match followed {
+                Some(segments) => segments,
+                None => self.node.client.ask(Request::Segments { version, manifest, table }).await?,
+            };
         }
-        self.node.follower.reach(version).await?;
-        let followed = self.node.follower.replica.lock().segments(version, manifest, table)?;
-        match followed {
-            Some(segments) => Ok(segments),
-            None => self.node.client.ask(Request::Segments { version, manifest, table }).await,
-        }
+        snapshot.amend(table, manifest, &mut segments);
+        Ok(segments)
     }
 
     /// Call it before `pin`: the shard map of an empty cluster holds still only while an intent is open.

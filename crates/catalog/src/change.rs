@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use model::{NodeId, ShardCopy, ShardId, Table, TableId};
+use model::{Error, NodeId, ShardCopy, ShardId, SqlState, Table, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Segment, SegmentId};
@@ -58,4 +58,16 @@ pub enum Step {
     Drain(NodeId),
     /// Forgets a member that is not active and has neither a copy nor a vote. Its directory is refused from then on.
     Remove(NodeId),
+}
+
+pub fn name_taken(name: &str) -> Error {
+    Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
+}
+
+pub fn no_such_view(name: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_TABLE, format!("view \"{name}\" does not exist"))
+}
+
+pub fn table_dropped() -> Error {
+    Error::new(SqlState::UNDEFINED_TABLE, "the table was dropped by another statement")
 }

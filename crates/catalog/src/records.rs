@@ -71,6 +71,13 @@ pub struct Size {
     pub bytes: u64,
 }
 
+impl Key {
+    /// Whether it is about nodes and shards, as opposed to tables and views.
+    pub fn is_of_cluster(&self) -> bool {
+        matches!(self, Self::Layout | Self::Voters | Self::Member(_) | Self::Shard(_))
+    }
+}
+
 impl Records {
     pub fn extend(&mut self, entries: impl IntoIterator<Item = Entry>) {
         self.entries.extend(entries);
@@ -102,8 +109,8 @@ impl Records {
 
     /// Whether two versions have the same members, voters and shards.
     pub fn same_cluster(&self, one: Version, other: Version) -> bool {
-        let mut cluster = self.entries.range(..(Key::Table(TableId(0)), Version(0)));
-        cluster.all(|((_, made), _)| *made <= one.min(other) || *made > one.max(other))
+        let mut cluster = self.entries.keys().filter(|(key, _)| key.is_of_cluster());
+        cluster.all(|(_, made)| *made <= one.min(other) || *made > one.max(other))
     }
 
     /// The node's copies in any version from the horizon on. Some come more than once.

@@ -11,6 +11,7 @@ use super::{
 };
 use crate::{
     Change, IntentId, Segment, SegmentId,
+    change::{name_taken, no_such_view, table_dropped},
     records::{Key, Record, Records, Size},
     segment::ManifestId,
 };
@@ -104,7 +105,7 @@ impl Commit<'_, '_> {
             }
             Change::DropView(name) => {
                 if self.draft.get(self.base, &Key::View(name.clone())).is_none() {
-                    return Err(Error::new(SqlState::UNDEFINED_TABLE, format!("view \"{name}\" does not exist")).into());
+                    return Err(no_such_view(&name).into());
                 }
                 self.draft.remove(self.base, Key::View(name));
             }
@@ -124,14 +125,13 @@ impl Commit<'_, '_> {
     fn claim_name(&self, name: &str, replace_view: bool) -> Result<()> {
         let is_view = self.draft.get(self.base, &Key::View(name.to_owned())).is_some();
         if is_view && !replace_view || self.draft.tables(self.base).any(|table| table.name == name) {
-            return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
+            return Err(name_taken(name));
         }
         Ok(())
     }
 
     fn table(&self, id: TableId) -> Result<&Arc<Table>> {
-        let dropped = || Error::new(SqlState::UNDEFINED_TABLE, "the table was dropped by another statement");
-        self.draft.table(self.base, id).ok_or_else(dropped)
+        self.draft.table(self.base, id).ok_or_else(table_dropped)
     }
 
     fn clear(&mut self, id: TableId) -> Result<()> {

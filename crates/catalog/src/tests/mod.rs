@@ -1,6 +1,6 @@
 //! Whole catalogs in one process, over real sockets and disks.
 
-mod cluster;
+pub mod cluster;
 mod faults;
 
 use model::{SqlState, Version};
@@ -161,4 +161,29 @@ async fn a_name_is_taken_once() {
     let again = Change::CreateTable(table(cluster.node(1).reserve_table_id().await.unwrap(), "orders"));
     let error = cluster.node(1).commit(&cluster.node(1).begin_write().await.unwrap(), vec![again]).await.unwrap_err();
     assert_eq!(error.state, SqlState::DUPLICATE_TABLE);
+}
+
+#[tokio::test]
+async fn a_transaction_sees_its_own_changes_and_nobody_else_does() {
+    let cluster = Cluster::start(1).await;
+    let catalog = cluster.node(0);
+    let orders = cluster.create_table(0, "orders").await;
+    cluster.load(0, &orders).await.unwrap();
+    let (intent, pin) = (catalog.begin_write().await.unwrap(), catalog.pin().await.unwrap());
+    let (base, shard) = (pin.snapshot(), &pin.snapshot().shard_map().shards[0]);
+    let fresh = table(catalog.reserve_table_id().await.unwrap(), "fresh");
+    let add = |table| Change::AddSegments(vec![segment(intent.id(), table, shard)]);
+    let seen = async |changes: &[Change], table| {
+        let snapshot = base.with_uncommitted(changes).unwrap();
+        (catalog.segments(&snapshot, table, shard.id).await.unwrap().len(), snapshot.rows(table))
+    };
+    assert_eq!(seen(&[add(orders.id)], orders.id).await, (2, 5));
+    assert_eq!(seen(&[Change::Truncate(orders.id), add(orders.id)], orders.id).await, (1, 1));
+    assert_eq!(seen(&[add(orders.id), Change::Truncate(orders.id)], orders.id).await, (0, 0));
+    assert_eq!(seen(&[Change::CreateTable(fresh.clone()), add(fresh.id)], fresh.id).await, (1, 1));
+    let ids = vec![catalog.segments(base, orders.id, shard.id).await.unwrap()[0].id];
+    assert_eq!(seen(&[Change::RemoveSegments { table: orders.id, shard: shard.id, ids }], orders.id).await.0, 0);
+    assert_eq!(seen(&[], orders.id).await, (1, 4));
+    let taken = base.with_uncommitted(&[Change::CreateTable(table(fresh.id, "orders"))]);
+    assert_eq!(taken.unwrap_err().state, SqlState::DUPLICATE_TABLE);
 }

@@ -1,3 +1,5 @@
+mod uncommitted;
+
 use std::{
     collections::{BTreeMap, HashMap},
     fmt,
@@ -7,12 +9,14 @@ use std::{
 use bytes::Bytes;
 use model::{NodeId, Shard, ShardCopy, ShardId, ShardMap, Table, TableId, Version, hash::remix};
 
+use self::uncommitted::Uncommitted;
 use crate::{
     Member,
     records::{Key, Layout, Record, Records, Size},
 };
 
 /// The catalog at one version, but for the manifests. It never changes.
+#[derive(Clone, Default)]
 pub struct Snapshot {
     version: Version,
     tables: BTreeMap<TableId, Arc<Table>>,
@@ -20,6 +24,7 @@ pub struct Snapshot {
     statistics: BTreeMap<TableId, (Version, Bytes)>,
     views: BTreeMap<String, String>,
     cluster: Arc<Cluster>,
+    uncommitted: BTreeMap<TableId, Uncommitted>,
 }
 
 /// The part that grows with the cluster and seldom changes, which successive snapshots share.
@@ -29,8 +34,7 @@ struct Cluster {
     voters: Vec<NodeId>,
     layout: Layout,
     incoming: BTreeMap<ShardId, Vec<ShardCopy>>,
-    /// False while the map is only implied by the members, as it is until the first write.
-    settled: bool,
+    /// Until the first write it is only implied by the members, and is worked out if somebody asks.
     map: OnceLock<Arc<ShardMap>>,
     positions: OnceLock<HashMap<ShardId, usize>>,
 }
@@ -42,18 +46,19 @@ impl Snapshot {
             Some(other) => other.cluster.clone(),
             None => Arc::new(Cluster::new(records, version)),
         };
-        let (mut tables, mut sizes, mut statistics, mut views) =
-            <(BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>)>::default();
-        for (key, made, record) in records.at(version) {
-            match (key, record) {
-                (Key::Table(id), Record::Table(table)) => tables.extend([(*id, table.clone())]),
-                (Key::Size(id), Record::Size(size)) => sizes.extend([(*id, (made, *size))]),
-                (Key::Statistics(id), Record::Statistics(bytes)) => statistics.extend([(*id, (made, bytes.clone()))]),
-                (Key::View(name), Record::View(sql)) => views.extend([(name.clone(), sql.clone())]),
+        let mut snapshot = Self { version, cluster, ..Self::default() };
+        for (key, made, record) in records.at(version).filter(|(key, ..)| !key.is_of_cluster()) {
+            match (key, record.clone()) {
+                (Key::Table(id), Record::Table(table)) => drop(snapshot.tables.insert(*id, table)),
+                (Key::Size(id), Record::Size(size)) => drop(snapshot.sizes.insert(*id, (made, size))),
+                (Key::Statistics(id), Record::Statistics(bytes)) => {
+                    drop(snapshot.statistics.insert(*id, (made, bytes)))
+                }
+                (Key::View(name), Record::View(sql)) => drop(snapshot.views.insert(name.clone(), sql)),
                 _ => {}
             }
         }
-        Self { version, tables, sizes, statistics, views, cluster }
+        snapshot
     }
 
     pub fn version(&self) -> Version {
@@ -143,10 +148,6 @@ impl Snapshot {
     pub fn voters(&self) -> &[NodeId] {
         &self.cluster.voters
     }
-
-    pub(crate) fn is_settled(&self) -> bool {
-        self.cluster.settled
-    }
 }
 
 impl Cluster {
@@ -169,7 +170,6 @@ impl Cluster {
         }
         if !shards.is_empty() {
             shards.sort_unstable_by_key(|shard| shard.start);
-            cluster.settled = true;
             cluster.map = Arc::new(ShardMap { shards }).into();
         }
         cluster

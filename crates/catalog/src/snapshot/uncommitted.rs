@@ -1,0 +1,108 @@
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use model::{Result, ShardId, TableId};
+
+use super::Snapshot;
+use crate::{
+    Change, Segment, SegmentId,
+    change::{name_taken, no_such_view, table_dropped},
+    segment::ManifestId,
+};
+
+/// What an open transaction has done to one table's segments.
+#[derive(Clone, Default)]
+pub struct Uncommitted {
+    /// None of the committed segments count any more.
+    is_cleared: bool,
+    removed: BTreeSet<SegmentId>,
+    added: BTreeMap<ManifestId, Vec<Segment>>,
+}
+
+impl Snapshot {
+    /// This snapshot as a transaction sees it after its own changes, which fail here as their commit would.
+    ///
+    /// It keeps the version and the published statistics, so nothing that is cached by version may come from it. Its
+    /// sizes still count the committed segments that the changes remove one by one.
+    pub fn with_uncommitted(self: &Arc<Self>, changes: &[Change]) -> Result<Arc<Self>> {
+        if changes.is_empty() {
+            return Ok(self.clone());
+        }
+        let mut snapshot = Self::clone(self);
+        changes.iter().try_for_each(|change| snapshot.overlay(change))?;
+        Ok(Arc::new(snapshot))
+    }
+
+    fn overlay(&mut self, change: &Change) -> Result<()> {
+        match change {
+            Change::CreateTable(table) => {
+                self.claim_name(&table.name, false)?;
+                self.tables.insert(table.id, Arc::new(table.clone()));
+                self.clear(table.id)?;
+            }
+            Change::DropTable(table) => {
+                self.clear(*table)?;
+                self.tables.remove(table);
+            }
+            Change::Truncate(table) => self.clear(*table)?,
+            Change::CreateView { name, sql, replace } => {
+                self.claim_name(name, *replace)?;
+                self.views.insert(name.clone(), sql.clone());
+            }
+            Change::DropView(name) => drop(self.views.remove(name).ok_or_else(|| no_such_view(name))?),
+            Change::AddSegments(segments) => {
+                for segment in segments {
+                    let manifest = self.manifest(segment.table, segment.shard)?;
+                    let (_, size) = self.sizes.entry(segment.table).or_default();
+                    (size.rows, size.bytes) = (size.rows + segment.rows, size.bytes + segment.bytes);
+                    self.uncommitted
+                        .entry(segment.table)
+                        .or_default()
+                        .added
+                        .entry(manifest)
+                        .or_default()
+                        .push(segment.clone());
+                }
+            }
+            Change::RemoveSegments { table, shard, ids } => {
+                self.manifest(*table, *shard)?;
+                self.uncommitted.entry(*table).or_default().removed.extend(ids);
+            }
+            Change::SetStatistics { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn claim_name(&self, name: &str, replace_view: bool) -> Result<()> {
+        let is_taken = self.table(name).is_some() || self.view(name).is_some() && !replace_view;
+        if is_taken { Err(name_taken(name)) } else { Ok(()) }
+    }
+
+    fn clear(&mut self, table: TableId) -> Result<()> {
+        self.table_by_id(table).ok_or_else(table_dropped)?;
+        self.sizes.remove(&table);
+        self.statistics.remove(&table);
+        self.uncommitted.insert(table, Uncommitted { is_cleared: true, ..Uncommitted::default() });
+        Ok(())
+    }
+
+    pub(crate) fn manifest(&self, table: TableId, shard: ShardId) -> Result<ManifestId> {
+        Ok(ManifestId::of(self.table_by_id(table).ok_or_else(table_dropped)?, shard))
+    }
+
+    /// False if it is plain without looking at a manifest that no committed segment of the table counts.
+    pub(crate) fn has_committed_segments(&self, table: TableId) -> bool {
+        self.sizes.contains_key(&table) && !self.uncommitted.get(&table).is_some_and(|changed| changed.is_cleared)
+    }
+
+    /// Turns a manifest's committed segments into those that this snapshot sees.
+    pub(crate) fn amend(&self, table: TableId, manifest: ManifestId, segments: &mut Vec<Segment>) {
+        if let Some(Uncommitted { removed, added, .. }) = self.uncommitted.get(&table) {
+            segments.extend(added.get(&manifest).into_iter().flatten().cloned());
+            segments.retain(|segment| !removed.contains(&segment.id));
+            segments.sort_unstable_by_key(|segment| segment.id);
+        }
+    }
+}
