@@ -1,1 +1,73 @@
+//! A statement's life on the node that the client reached: snapshot, plan, run, plan again, retry, commit.
+//!
+//! It never knows the client's wire protocol.
 
+mod copy;
+mod history;
+mod query;
+mod session;
+mod settings;
+mod statement;
+mod system;
+mod transaction;
+
+use std::sync::Arc;
+
+use catalog::Catalog;
+pub use copy::CopyIn;
+use executor::Executor;
+use history::History;
+use memory::Governor;
+use model::{Batches, Type};
+pub use session::{Canceller, Session, TransactionStatus};
+use shards::Shards;
+use transport::Transport;
+
+/// One for the node. Every client connection has a `Session` of it.
+pub struct Coordinator {
+    catalog: Catalog,
+    shards: Shards,
+    executor: Executor,
+    governor: Arc<Governor>,
+    history: Arc<History>,
+}
+
+impl Coordinator {
+    pub fn new(
+        transport: Transport,
+        catalog: Catalog,
+        shards: Shards,
+        executor: Executor,
+        governor: Arc<Governor>,
+    ) -> Arc<Self> {
+        let history = History::start(transport, catalog.me());
+        Arc::new(Self { catalog, shards, executor, governor, history })
+    }
+
+    pub fn session(self: &Arc<Self>, user: &str, database: &str) -> Session {
+        Session::new(self.clone(), user, database)
+    }
+}
+
+/// What a statement gives its client.
+pub enum Outcome {
+    /// The whole answer has been computed. `batches` reads it from the spool.
+    Rows { columns: Vec<(String, Type)>, batches: Batches },
+    /// `tag` is PostgreSQL's name for the command, such as `INSERT` or `CREATE TABLE`.
+    Done { tag: &'static str, rows: Option<u64> },
+    /// The client is to send rows now. `Session::finish_copy` ends the statement.
+    CopyIn(CopyIn),
+}
+
+impl Outcome {
+    fn done(tag: &'static str) -> Self {
+        Self::Done { tag, rows: None }
+    }
+}
+
+/// What a statement takes and gives.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Description {
+    pub parameters: Vec<Type>,
+    pub columns: Option<Vec<(String, Type)>>,
+}

@@ -1,1 +1,61 @@
+//! Runs stages: sends each down a tree of nodes, runs this node's fragments, and brings the reports back up.
+//!
+//! It never knows how a plan was chosen.
 
+mod attempt;
+mod branch;
+mod fragments;
+mod hold;
+mod message;
+mod participant;
+mod pipeline;
+mod report;
+mod worker;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+};
+
+pub use attempt::{Attempt, Finished};
+use catalog::Catalog;
+use exchange::Exchanges;
+use memory::Governor;
+pub use message::Terms;
+use model::AttemptId;
+use parking_lot::Mutex;
+use participant::Participant;
+use shards::Shards;
+use transport::{Service, Transport};
+
+/// One for the node. It serves other nodes' queries, and starts this node's own.
+#[derive(Clone)]
+pub struct Executor(Arc<Node>);
+
+struct Node {
+    transport: Transport,
+    catalog: Catalog,
+    shards: Shards,
+    exchanges: Exchanges,
+    governor: Arc<Governor>,
+    /// How many streams of one operator run side by side.
+    lanes: usize,
+    participants: Mutex<HashMap<AttemptId, Weak<Participant>>>,
+}
+
+impl Executor {
+    /// Fragments run on the runtime on which this is called.
+    pub fn start(
+        transport: Transport,
+        catalog: Catalog,
+        shards: Shards,
+        exchanges: Exchanges,
+        governor: Arc<Governor>,
+        lanes: usize,
+    ) -> Self {
+        let node = Arc::new(Node { transport, catalog, shards, exchanges, governor, lanes, participants: Mutex::default() });
+        let served = node.clone();
+        node.transport.serve(Service::Query, move |_, channel| worker::serve(served.clone(), channel));
+        Self(node)
+    }
+}

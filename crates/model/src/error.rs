@@ -152,6 +152,8 @@ states! {
     INVALID_BINARY = b"22P03",
     BAD_COPY_FORMAT = b"22P04",
     NOT_NULL_VIOLATION = b"23502",
+    READ_ONLY_TRANSACTION = b"25006",
+    IN_FAILED_TRANSACTION = b"25P02",
     /// The write did not happen, and may be tried again.
     SERIALIZATION_FAILURE = b"40001",
     /// Too few current copies hold a segment. The writer tops them up and commits again.

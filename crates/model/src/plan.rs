@@ -34,6 +34,8 @@ pub enum Sink {
     /// The rows, with all of the table's columns in order, become segments. Rows of a hashed table must be on their
     /// shard's owner; rows of a replicated table must be on one node.
     Write,
+    /// The rows, with all of a table's columns in order, are summed up as its statistics.
+    Analyze,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -185,6 +187,35 @@ impl Plan {
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
         visit(self);
         self.inputs.iter().for_each(|input| input.walk(visit));
+    }
+
+    /// As `walk`, but it does not go below exchanges.
+    pub fn walk_fragment<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        visit(self);
+        if !matches!(self.operator, Operator::Exchange(_)) {
+            self.inputs.iter().for_each(|input| input.walk_fragment(visit));
+        }
+    }
+}
+
+impl Stage {
+    /// Each exchange, with the fragment that sends to it.
+    pub fn exchanges(&self) -> Vec<(&Exchange, &Plan)> {
+        let mut exchanges = Vec::new();
+        for job in &self.jobs {
+            job.plan.walk(&mut |plan| {
+                if let Operator::Exchange(exchange) = &plan.operator {
+                    exchanges.push((exchange, &plan.inputs[0]));
+                }
+            });
+        }
+        exchanges
+    }
+
+    /// The top operator of each fragment, with the nodes that run it.
+    pub fn fragments(&self) -> impl Iterator<Item = (&Plan, &Nodes)> {
+        let senders = self.exchanges().into_iter().map(|(exchange, input)| (input, &exchange.senders));
+        self.jobs.iter().map(|job| (&job.plan, &job.nodes)).chain(senders)
     }
 }
 

@@ -39,10 +39,11 @@ pub enum Service {
     Query,
     /// Catalog traffic that must not wait behind data, such as leases. It shares Raft's connection.
     Heartbeat,
+    History,
 }
 
 impl Service {
-    const ALL: [Self; 6] = [Self::Raft, Self::Catalog, Self::Join, Self::Shards, Self::Query, Self::Heartbeat];
+    const ALL: [Self; 7] = [Self::Raft, Self::Catalog, Self::Join, Self::Shards, Self::Query, Self::Heartbeat, Self::History];
 
     fn is_urgent(self) -> bool {
         matches!(self, Self::Raft | Self::Heartbeat)

@@ -1,0 +1,63 @@
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::{StreamExt, stream};
+use model::{Error, Result, Table, TableColumn, logical::Query};
+use shards::Written;
+use sql::CopyOptions;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{history::Record, query::Run};
+
+/// Lets the next batch be parsed while this one is routed. More would only hold memory.
+const QUEUED_BATCHES: usize = 2;
+
+/// A COPY in progress: an ordinary write whose rows come from the client. Dropping it undoes the COPY.
+pub struct CopyIn {
+    pub table: Arc<Table>,
+    /// The columns that the client sends, in order.
+    pub columns: Vec<TableColumn>,
+    pub options: CopyOptions,
+    rows: mpsc::Sender<RecordBatch>,
+    write: Option<AbortOnDropHandle<Result<Written>>>,
+}
+
+impl CopyIn {
+    pub(crate) fn start(
+        mut run: Run,
+        mut record: Record,
+        table: Arc<Table>,
+        columns: Vec<TableColumn>,
+        options: CopyOptions,
+        query: Query,
+    ) -> Self {
+        let (rows, mut received) = mpsc::channel(QUEUED_BATCHES);
+        let input = stream::poll_fn(move |context| received.poll_recv(context)).map(Ok).boxed();
+        let target = table.clone();
+        let write = tokio::spawn(async move {
+            let scope = run.scope.clone();
+            let written = scope.canceller.guard(scope.deadline, run.write(query, target, Some(input))).await;
+            record.end(run.totals, written.as_ref().err());
+            written
+        });
+        Self { table, columns, options, rows, write: Some(AbortOnDropHandle::new(write)) }
+    }
+
+    pub async fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        if self.rows.send(batch).await.is_ok() {
+            return Ok(());
+        }
+        join(self.write.take()).await?;
+        Err(Error::internal("a COPY ended before its rows did"))
+    }
+
+    pub(crate) async fn finish(self) -> Result<(Arc<Table>, Written)> {
+        drop(self.rows);
+        Ok((self.table, join(self.write).await?))
+    }
+}
+
+async fn join(write: Option<AbortOnDropHandle<Result<Written>>>) -> Result<Written> {
+    write.ok_or_else(|| Error::internal("the COPY has already failed"))?.await.map_err(Error::internal)?
+}

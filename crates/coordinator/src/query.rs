@@ -1,0 +1,201 @@
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use executor::{Attempt, Finished, Terms};
+use memory::Account;
+use model::{
+    Assignment, AttemptId, Batches, Distribution, Error, Expr, NodeId, QueryId, Result, Table, TableId,
+    logical::{Logical, Names, Query},
+    plan::{Job, Nodes, Operator, Plan, Scan, Sink, Stage},
+};
+use planner::{Context, Goal, Planner};
+use shards::Written;
+use tokio::time::Instant;
+
+use crate::{statement::Scope, transaction::View};
+
+/// For this long after a failure we go on trying other copies. A node that restarts is back well within it, and
+/// the client hears of a lasting failure in under 30 seconds.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// When every copy of some shard has failed us, we wait this long and then give them all another chance.
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// Runs one statement's plans on the cluster, and runs them again on other copies when a node fails.
+pub struct Run {
+    pub scope: Scope,
+    pub view: View,
+    /// Whether to profile every operator and fill in `explanation`.
+    pub explain: bool,
+    pub explanation: Vec<String>,
+    pub totals: Totals,
+    id: QueryId,
+    account: Account,
+}
+
+/// Over all stages that ended.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Totals {
+    pub attempts: u8,
+    /// The most that took part in one stage.
+    pub nodes: usize,
+    pub wire_bytes: u64,
+    pub spilled_bytes: u64,
+}
+
+/// The nodes that attempts avoid, and when to give up.
+struct Retries {
+    avoided: Vec<NodeId>,
+    give_up: Option<Instant>,
+}
+
+impl Run {
+    pub fn new(scope: Scope, view: View, id: QueryId) -> Self {
+        let account = scope.node.governor.account();
+        Self { scope, view, explain: false, explanation: Vec::new(), totals: Totals::default(), id, account }
+    }
+
+    pub async fn answer(&mut self, query: Query) -> Result<Batches> {
+        let answer = self.query(query, Goal::Answer, None).await?.answer;
+        Ok(answer.ok_or_else(|| Error::internal("the last stage gave no answer"))?.read())
+    }
+
+    /// Makes the rows durable. Nobody sees them before the transaction commits.
+    pub async fn write(&mut self, query: Query, table: Arc<Table>, input: Option<Batches>) -> Result<Written> {
+        Ok(self.query(query, Goal::Write(table), input).await?.written)
+    }
+
+    pub fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
+        let assignment = Assignment::new(self.view.snapshot.shard_map(), self.view.down())?;
+        self.explanation = self.planner(query, goal, Arc::new(assignment))?.explain()?;
+        Ok(())
+    }
+
+    pub async fn analyze(&mut self, table: &Table) -> Result<()> {
+        let mut names = Names::default();
+        let columns: Vec<_> = table.columns.iter().map(|column| names.column(&column.name, column.ty)).collect();
+        let scan =
+            Scan { table: table.id, columns: columns.iter().copied().enumerate().collect(), filter: Expr::TRUE, shards: None };
+        let nodes = match table.distribution {
+            Distribution::Hashed(_) => Nodes::Owners,
+            Distribution::Replicated => Nodes::Listed(vec![self.scope.node.catalog.me()]),
+        };
+        let plan = Plan { operator: Operator::Scan(scan), inputs: Vec::new(), columns };
+        let stage = Stage { jobs: vec![Job { plan, nodes, sink: Sink::Analyze }] };
+
+        let mut retries = self.retries();
+        let statistics = loop {
+            let finished = async { self.start_attempt(&retries.avoided, None, &[table.id])?.run(&stage).await }.await;
+            match finished {
+                Ok(finished) => break finished.statistics,
+                Err(error) => self.prepare_retry(&mut retries, error).await?,
+            }
+        };
+        let statistics = statistics.ok_or_else(|| Error::internal("no node reported statistics"))?;
+        self.scope.node.shards.publish_statistics(table.id, statistics).await
+    }
+
+    async fn query(&mut self, query: Query, goal: Goal, input: Option<Batches>) -> Result<Finished> {
+        let mut retries = self.retries();
+        if input.is_some() {
+            // The client sends its rows only once.
+            return self.attempt(query, goal, input, &retries.avoided).await;
+        }
+        loop {
+            match self.attempt(query.clone(), goal.clone(), None, &retries.avoided).await {
+                Ok(finished) => return Ok(finished),
+                Err(error) => self.prepare_retry(&mut retries, error).await?,
+            }
+        }
+    }
+
+    /// Measure, then move: after every stage the planner hears what it found, and plans the rest again.
+    async fn attempt(&mut self, query: Query, goal: Goal, input: Option<Batches>, avoided: &[NodeId]) -> Result<Finished> {
+        let target = if let Goal::Write(table) = &goal { Some(&**table) } else { None };
+        let mut attempt = self.start_attempt(avoided, target, &tables_read(&query))?;
+        attempt.set_input(input);
+        let mut planner = self.planner(query, goal, attempt.assignment().clone())?;
+        let mut last = None;
+        while let Some(stage) = planner.next_stage()? {
+            let mut finished = attempt.run(&stage).await?;
+            self.totals.nodes = self.totals.nodes.max(finished.nodes);
+            self.totals.wire_bytes += finished.wire_bytes;
+            self.totals.spilled_bytes += finished.profile.spilled_bytes;
+            planner.ran(std::mem::take(&mut finished.measurements), std::mem::take(&mut finished.profile));
+            last = Some(finished);
+        }
+        if self.explain {
+            self.explanation = planner.explain()?;
+        }
+        last.ok_or_else(|| Error::internal("a plan has no stage"))
+    }
+
+    fn start_attempt(&mut self, avoided: &[NodeId], target: Option<&Table>, read: &[TableId]) -> Result<Attempt> {
+        self.totals.attempts = self.totals.attempts.wrapping_add(1);
+        let terms = Terms {
+            id: AttemptId { query: self.id, number: self.totals.attempts },
+            version: self.view.snapshot.version(),
+            uncommitted: self.view.uncommitted_in(read),
+            avoided: avoided.to_vec(),
+            write: target.cloned().zip(self.view.intent),
+            profile: self.explain,
+        };
+        self.scope.node.executor.attempt(terms, self.view.snapshot.clone(), self.account.clone())
+    }
+
+    fn planner(&self, query: Query, goal: Goal, assignment: Arc<Assignment>) -> Result<Planner> {
+        let node = &self.scope.node;
+        let stats = |table| (table, node.shards.table_stats(&self.view.snapshot, table));
+        let context = Context {
+            assignment,
+            coordinator: node.catalog.me(),
+            stats: tables_read(&query).into_iter().map(stats).collect::<HashMap<_, _>>(),
+            settings: self.scope.settings,
+            memory_bytes: self.account.share_bytes() as u64,
+            seed: self.id.0,
+        };
+        Planner::new(query, goal, context)
+    }
+
+    /// Nodes that are said to be down may be back: if we cannot do without them, we try them.
+    fn retries(&self) -> Retries {
+        let mut avoided = self.view.down().to_vec();
+        if !self.can_avoid(&avoided) {
+            avoided.clear();
+        }
+        Retries { avoided, give_up: None }
+    }
+
+    /// Gives the error back, unless another attempt may do better.
+    async fn prepare_retry(&self, retries: &mut Retries, error: Error) -> Result<()> {
+        let Some(culprit) = error.culprit else { return Err(error) };
+        tracing::warn!(query = %self.id, %error, "an attempt failed");
+        self.scope.node.catalog.suspect(culprit);
+        let failed_before = retries.avoided.contains(&culprit);
+        retries.avoided.push(culprit);
+        if Instant::now() >= *retries.give_up.get_or_insert(Instant::now() + PATIENCE) {
+            let no_copy = Assignment::new(self.view.snapshot.shard_map(), &retries.avoided).err();
+            return Err(no_copy.map_or(error.clone(), |no_copy| no_copy.with_detail(&error.message)));
+        }
+        if failed_before || !self.can_avoid(&retries.avoided) {
+            retries.avoided.clear();
+            tokio::time::sleep(PAUSE).await;
+        }
+        Ok(())
+    }
+
+    fn can_avoid(&self, nodes: &[NodeId]) -> bool {
+        nodes.is_empty() || Assignment::new(self.view.snapshot.shard_map(), nodes).is_ok()
+    }
+}
+
+fn tables_read(query: &Query) -> Vec<TableId> {
+    let mut tables = Vec::new();
+    let mut unvisited: Vec<_> = query.shared.iter().chain([&query.root]).collect();
+    while let Some(logical) = unvisited.pop() {
+        match logical {
+            Logical::Scan { table, .. } if !tables.contains(&table.id) => tables.push(table.id),
+            _ => unvisited.extend(logical.inputs()),
+        }
+    }
+    tables
+}

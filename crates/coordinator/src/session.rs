@@ -1,0 +1,286 @@
+use std::{mem, sync::Arc};
+
+use expression::Environment;
+use model::{Error, Result, SqlState, Type, Value};
+use sql::{Isolation, Parameters, Parsed, SessionCommand, TransactionModes};
+use tokio::{sync::Notify, time::Instant};
+
+use crate::{
+    Coordinator, CopyIn, Description, Outcome,
+    settings::Settings,
+    statement::{self, Scope, text_columns, text_rows},
+    transaction::Transaction,
+};
+
+/// One client connection: its settings and its transaction. Dropping it, or a call in progress, undoes its work.
+pub struct Session {
+    node: Arc<Coordinator>,
+    user: String,
+    database: String,
+    settings: Settings,
+    /// As they were given at connection time, which is what RESET goes back to.
+    startup: Settings,
+    block: Block,
+    transaction: Transaction,
+    canceller: Canceller,
+}
+
+/// What ends the transaction.
+enum Block {
+    /// The end of the statement.
+    Statement,
+    /// The end of the batch of statements.
+    Batch,
+    /// COMMIT or ROLLBACK, which each leave the settings as given here.
+    Explicit { on_commit: Settings, on_rollback: Settings, failed: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    Idle,
+    Open,
+    Failed,
+}
+
+/// Stops the statement that a session is running, if there is one.
+#[derive(Clone, Default)]
+pub struct Canceller(Arc<Notify>);
+
+impl Canceller {
+    pub fn cancel(&self) {
+        self.0.notify_waiters();
+    }
+
+    /// Runs `work` until it ends, the client cancels it or the deadline passes.
+    pub(crate) async fn guard<T>(&self, deadline: Option<Instant>, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let reason = tokio::select! {
+            biased;
+            () = self.0.notified() => "user request",
+            () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => "statement timeout",
+            result = work => return result,
+        };
+        Err(Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {reason}")))
+    }
+}
+
+impl Session {
+    pub(crate) fn new(node: Arc<Coordinator>, user: &str, database: &str) -> Self {
+        Self {
+            node,
+            user: user.into(),
+            database: database.into(),
+            settings: Settings::default(),
+            startup: Settings::default(),
+            block: Block::Statement,
+            transaction: Transaction::default(),
+            canceller: Canceller::default(),
+        }
+    }
+
+    /// A setting that arrives with the connection.
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        self.startup.set(name, value)?;
+        self.settings.set(name, value)
+    }
+
+    pub fn show(&self, name: &str) -> Result<&str> {
+        Ok(self.settings.show(name)?.1)
+    }
+
+    pub fn canceller(&self) -> Canceller {
+        self.canceller.clone()
+    }
+
+    pub fn environment(&self) -> Environment {
+        Environment {
+            now: self.transaction.now(),
+            time_zone: self.settings.time_zone,
+            user: self.user.clone(),
+            database: self.database.clone(),
+        }
+    }
+
+    pub fn transaction_status(&self) -> TransactionStatus {
+        match self.block {
+            Block::Statement | Block::Batch => TransactionStatus::Idle,
+            Block::Explicit { failed: false, .. } => TransactionStatus::Open,
+            Block::Explicit { failed: true, .. } => TransactionStatus::Failed,
+        }
+    }
+
+    pub async fn describe(&mut self, parsed: &Parsed, declared: &[Option<Type>]) -> Result<Description> {
+        if let Some(command) = parsed.session_command() {
+            let columns = match command {
+                SessionCommand::Show { name: Some(name) } => Some(text_columns(&[self.settings.show(name)?.0])),
+                SessionCommand::Show { name: None } => Some(text_columns(&["name", "setting"])),
+                _ => None,
+            };
+            return Ok(Description { parameters: declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), columns });
+        }
+        self.check_not_failed()?;
+        let scope = self.scope();
+        let work = statement::describe(&scope, &self.transaction, parsed, declared);
+        scope.canceller.guard(scope.deadline, work).await.inspect_err(|_| self.fail())
+    }
+
+    pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
+        self.run(parsed, parameters).await.inspect_err(|_| self.fail())
+    }
+
+    /// Saves the rows of a COPY, and gives their number. To undo it instead, drop it and call `fail`.
+    pub async fn finish_copy(&mut self, copy: CopyIn) -> Result<u64> {
+        let (table, written) = copy.finish().await.inspect_err(|_| self.fail())?;
+        let rows = self.transaction.add_rows(table, written);
+        self.end_statement().await?;
+        Ok(rows)
+    }
+
+    /// Makes the statements up to `end_batch` one transaction, unless they say otherwise.
+    pub fn start_batch(&mut self) {
+        if let Block::Statement = self.block {
+            self.block = Block::Batch;
+        }
+    }
+
+    pub async fn end_batch(&mut self) -> Result<()> {
+        if let Block::Batch = self.block {
+            self.block = Block::Statement;
+        }
+        self.end_statement().await
+    }
+
+    /// Undoes the transaction after an error. An explicit one then waits for its ROLLBACK.
+    pub fn fail(&mut self) {
+        self.transaction = Transaction::default();
+        match &mut self.block {
+            Block::Explicit { failed, .. } => *failed = true,
+            block => *block = Block::Statement,
+        }
+    }
+
+    async fn run(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
+        if let Some(command) = parsed.session_command() {
+            return self.command(command).await;
+        }
+        self.check_not_failed()?;
+        self.transaction.start();
+        let scope = self.scope();
+        let work = statement::execute(&scope, &mut self.transaction, parsed, Parameters::Values(parameters));
+        let outcome = scope.canceller.guard(scope.deadline, work).await?;
+        // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
+        if !matches!(outcome, Outcome::CopyIn(_)) {
+            self.end_statement().await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn end_statement(&mut self) -> Result<()> {
+        match self.block {
+            Block::Statement => mem::take(&mut self.transaction).commit(&self.node).await,
+            Block::Batch | Block::Explicit { .. } => Ok(()),
+        }
+    }
+
+    async fn command(&mut self, command: &SessionCommand) -> Result<Outcome> {
+        if !matches!(command, SessionCommand::Commit | SessionCommand::Rollback) {
+            self.check_not_failed()?;
+        }
+        let tag = match command {
+            SessionCommand::Show { name: Some(name) } => {
+                let (name, value) = self.settings.show(name)?;
+                return text_rows(&[name], [vec![value.into()]]);
+            }
+            SessionCommand::Show { name: None } => {
+                let rows = self.settings.all().map(|(name, value)| vec![name.into(), value.into()]);
+                return text_rows(&["name", "setting"], rows);
+            }
+            SessionCommand::Set { name, value, local } => {
+                self.change_settings(*local, |settings| settings.set(name, value))?;
+                "SET"
+            }
+            SessionCommand::Reset { name } => {
+                let startup = self.startup.clone();
+                self.change_settings(false, |settings| match name {
+                    Some(name) => settings.set(name, startup.show(name)?.1),
+                    None => startup.all().try_for_each(|(name, value)| settings.set(name, value)),
+                })?;
+                "RESET"
+            }
+            SessionCommand::DiscardAll => {
+                self.settings = self.startup.clone();
+                "DISCARD ALL"
+            }
+            SessionCommand::Deallocate { name: Some(_) } => "DEALLOCATE",
+            SessionCommand::Deallocate { name: None } => "DEALLOCATE ALL",
+            SessionCommand::Begin(modes) => {
+                self.set_modes(modes)?;
+                if !matches!(self.block, Block::Explicit { .. }) {
+                    let (on_commit, on_rollback) = (self.settings.clone(), self.settings.clone());
+                    self.block = Block::Explicit { on_commit, on_rollback, failed: false };
+                }
+                self.transaction.start();
+                "BEGIN"
+            }
+            SessionCommand::SetTransaction(modes) => {
+                if !matches!(self.block, Block::Statement) {
+                    self.set_modes(modes)?;
+                }
+                "SET"
+            }
+            SessionCommand::Commit if self.transaction_status() != TransactionStatus::Failed => {
+                let block = mem::replace(&mut self.block, Block::Statement);
+                let committed = self.end_statement().await;
+                if let Block::Explicit { on_commit, on_rollback, .. } = block {
+                    self.settings = if committed.is_ok() { on_commit } else { on_rollback };
+                }
+                committed?;
+                "COMMIT"
+            }
+            SessionCommand::Commit | SessionCommand::Rollback => {
+                self.transaction = Transaction::default();
+                if let Block::Explicit { on_rollback, .. } = mem::replace(&mut self.block, Block::Statement) {
+                    self.settings = on_rollback;
+                }
+                "ROLLBACK"
+            }
+        };
+        Ok(Outcome::done(tag))
+    }
+
+    /// A `local` change lasts only until the end of the transaction.
+    fn change_settings(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
+        match &mut self.block {
+            Block::Explicit { on_commit, .. } if !local => change(on_commit)?,
+            Block::Statement | Block::Batch if local => return change(&mut self.settings.clone()),
+            _ => {}
+        }
+        change(&mut self.settings)
+    }
+
+    /// Every transaction reads one snapshot, which is at least what the weaker levels ask for.
+    fn set_modes(&mut self, modes: &TransactionModes) -> Result<()> {
+        if modes.isolation == Some(Isolation::Serializable) {
+            return Err(Error::unsupported("SERIALIZABLE isolation").with_hint("Use REPEATABLE READ."));
+        }
+        self.transaction.read_only = modes.read_only.unwrap_or(self.transaction.read_only);
+        Ok(())
+    }
+
+    fn check_not_failed(&self) -> Result<()> {
+        if self.transaction_status() == TransactionStatus::Failed {
+            let message = "current transaction is aborted, commands ignored until end of transaction block";
+            return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
+        }
+        Ok(())
+    }
+
+    fn scope(&self) -> Scope {
+        Scope {
+            node: self.node.clone(),
+            environment: self.environment(),
+            settings: self.settings.planner,
+            canceller: self.canceller(),
+            deadline: self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
+        }
+    }
+}

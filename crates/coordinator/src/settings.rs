@@ -1,0 +1,197 @@
+use std::{collections::BTreeMap, time::Duration};
+
+use expression::TimeZone;
+use model::{Error, Result, SqlState};
+use planner::JoinStrategy;
+
+/// What SET changes and SHOW returns.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    pub planner: planner::Settings,
+    pub time_zone: TimeZone,
+    pub statement_timeout: Option<Duration>,
+    /// Those that were set, as SHOW prints them.
+    texts: BTreeMap<&'static str, String>,
+}
+
+struct Setting {
+    name: &'static str,
+    default: &'static str,
+    /// Takes a value, and gives it back as SHOW prints it, or nothing if it is not valid.
+    apply: fn(&mut Settings, &str) -> Option<String>,
+    expected: &'static str,
+}
+
+const SETTINGS: &[Setting] = &[
+    Setting {
+        name: "shardline.join_strategy",
+        default: "auto",
+        expected: "auto, broadcast or shuffle",
+        apply: |settings, value| {
+            let value = value.to_lowercase();
+            settings.planner.join_strategy = match value.as_str() {
+                "auto" => JoinStrategy::Auto,
+                "broadcast" => JoinStrategy::Broadcast,
+                "shuffle" => JoinStrategy::Shuffle,
+                _ => return None,
+            };
+            Some(value)
+        },
+    },
+    Setting {
+        name: "shardline.adaptive",
+        default: "on",
+        expected: "on or off",
+        apply: |settings, value| switch(&mut settings.planner.adaptive, value),
+    },
+    Setting {
+        name: "shardline.estimate_scale",
+        default: "1",
+        expected: "a number above zero",
+        apply: |settings, value| {
+            settings.planner.estimate_scale = value.parse().ok().filter(|scale: &f64| scale.is_normal() && *scale > 0.0)?;
+            Some(settings.planner.estimate_scale.to_string())
+        },
+    },
+    Setting {
+        name: "statement_timeout",
+        default: "0",
+        expected: "a time in ms, s, min or h",
+        apply: |settings, value| {
+            settings.statement_timeout = Some(duration(value)?).filter(|timeout| !timeout.is_zero());
+            Some(settings.statement_timeout.map_or("0".into(), show_duration))
+        },
+    },
+    Setting {
+        name: "TimeZone",
+        default: "UTC",
+        expected: "a time zone such as UTC or Europe/Paris",
+        apply: |settings, value| {
+            settings.time_zone = TimeZone::parse(value).ok()?;
+            Some(settings.time_zone.to_string())
+        },
+    },
+    Setting {
+        name: "client_encoding",
+        default: "UTF8",
+        expected: "UTF8",
+        apply: |_, value| one_of(value, &["utf8", "utf-8", "unicode", "sql_ascii"], "UTF8"),
+    },
+    Setting {
+        name: "DateStyle",
+        default: "ISO, MDY",
+        expected: "ISO, MDY",
+        apply: |_, value| one_of(value, &["iso", "iso, mdy", "iso,mdy"], "ISO, MDY"),
+    },
+    Setting {
+        name: "search_path",
+        default: "public",
+        expected: "public",
+        apply: |_, value| one_of(value, &["public", "\"$user\", public", "$user, public"], "public"),
+    },
+    Setting {
+        name: "extra_float_digits",
+        default: "1",
+        expected: "1, 2 or 3",
+        apply: |_, value| one_of(value, &["1", "2", "3"], value),
+    },
+    Setting { name: "application_name", default: "", expected: "any text", apply: |_, value| Some(value.into()) },
+    // We send no notices, so every level is honoured.
+    Setting { name: "client_min_messages", default: "notice", expected: "a level", apply: |_, value| Some(value.into()) },
+    fixed("IntervalStyle", "postgres"),
+    fixed("bytea_output", "hex"),
+    fixed("default_transaction_isolation", "repeatable read"),
+    fixed("integer_datetimes", "on"),
+    fixed("max_identifier_length", "63"),
+    fixed("server_encoding", "UTF8"),
+    fixed("server_version", "15.0"),
+    fixed("server_version_num", "150000"),
+    fixed("standard_conforming_strings", "on"),
+    fixed("transaction_isolation", "repeatable read"),
+];
+
+/// A setting that clients ask about, and that has only one value here.
+const fn fixed(name: &'static str, value: &'static str) -> Setting {
+    Setting { name, default: value, expected: value, apply: |_, _| None }
+}
+
+impl Settings {
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let setting = find(name)?;
+        let text = (setting.apply)(self, value).or_else(|| one_of(value, &[setting.default], setting.default));
+        let text = text.ok_or_else(|| {
+            let message = format!("invalid value for parameter \"{}\": \"{value}\"", setting.name);
+            Error::new(SqlState::INVALID_PARAMETER_VALUE, message).with_hint(format!("Expected {}.", setting.expected))
+        })?;
+        self.texts.insert(setting.name, text);
+        Ok(())
+    }
+
+    /// The setting's proper name, and its value.
+    pub fn show(&self, name: &str) -> Result<(&'static str, &str)> {
+        find(name).map(|setting| self.entry(setting))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        SETTINGS.iter().map(|setting| self.entry(setting))
+    }
+
+    fn entry(&self, setting: &Setting) -> (&'static str, &str) {
+        (setting.name, self.texts.get(setting.name).map_or(setting.default, String::as_str))
+    }
+}
+
+fn find(name: &str) -> Result<&'static Setting> {
+    let unknown = || Error::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""));
+    SETTINGS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name)).ok_or_else(unknown)
+}
+
+fn one_of(value: &str, spellings: &[&str], shown: &str) -> Option<String> {
+    spellings.iter().any(|spelling| spelling.eq_ignore_ascii_case(value)).then(|| shown.into())
+}
+
+fn switch(flag: &mut bool, value: &str) -> Option<String> {
+    let shown = one_of(value, &["on", "true", "yes", "1"], "on").or(one_of(value, &["off", "false", "no", "0"], "off"))?;
+    *flag = shown == "on";
+    Some(shown)
+}
+
+const MILLIS_PER_UNIT: [(&str, u64); 5] = [("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1), ("", 1)];
+
+fn duration(value: &str) -> Option<Duration> {
+    let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
+    let (_, millis) = MILLIS_PER_UNIT.iter().find(|(name, _)| *name == unit)?;
+    let millis = number.trim().parse::<f64>().ok()? * *millis as f64;
+    (0.0..=f64::from(i32::MAX)).contains(&millis).then(|| Duration::from_millis(millis.round() as u64))
+}
+
+fn show_duration(duration: Duration) -> String {
+    let millis = duration.as_millis() as u64;
+    let (unit, size) = MILLIS_PER_UNIT.into_iter().find(|(_, size)| millis.is_multiple_of(*size)).unwrap_or(("ms", 1));
+    format!("{}{unit}", millis / size)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bad_value_changes_nothing() {
+        let mut settings = Settings::default();
+        settings.set("Shardline.Estimate_Scale", "0.50").unwrap();
+        for bad in ["0", "-1", "NaN", "inf", "much"] {
+            assert_eq!(settings.set("shardline.estimate_scale", bad).unwrap_err().state, SqlState::INVALID_PARAMETER_VALUE);
+        }
+        assert_eq!((settings.planner.estimate_scale, settings.show("shardline.estimate_scale").unwrap().1), (0.5, "0.5"));
+    }
+
+    #[test]
+    fn timeouts_take_units() {
+        let mut settings = Settings::default();
+        for (value, shown) in [("1500", "1500ms"), ("1.5 min", "90s"), ("120s", "2min"), ("0", "0")] {
+            settings.set("statement_timeout", value).unwrap();
+            assert_eq!(settings.show("statement_timeout").unwrap().1, shown);
+        }
+        assert_eq!(settings.statement_timeout, None);
+    }
+}

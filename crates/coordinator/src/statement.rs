@@ -1,0 +1,165 @@
+//! What each kind of statement does.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use catalog::Change;
+use expression::Environment;
+use futures::{StreamExt, stream};
+use model::{Distribution, Error, Result, Table, TableColumn, Type, logical::Query, schema_of};
+use planner::Goal;
+use sql::{Parameters, Parsed, Statement};
+use tokio::time::Instant;
+
+use crate::{Canceller, Coordinator, CopyIn, Description, Outcome, query::{Run, Totals}, system, transaction::Transaction};
+
+const PLAN_COLUMN: &str = "QUERY PLAN";
+
+/// What a statement takes from its session.
+#[derive(Clone)]
+pub struct Scope {
+    pub node: Arc<Coordinator>,
+    pub environment: Environment,
+    pub settings: planner::Settings,
+    pub canceller: Canceller,
+    pub deadline: Option<Instant>,
+}
+
+pub async fn describe(
+    scope: &Scope,
+    transaction: &Transaction,
+    parsed: &Parsed,
+    declared: &[Option<Type>],
+) -> Result<Description> {
+    let view = transaction.peek(&scope.node).await?;
+    let bound = system::bind(scope, &view, parsed, Parameters::Declared(declared)).await?;
+    let columns = match bound.statement {
+        Statement::Query { query, names } => Some(answer_columns(&query, names)),
+        Statement::Explain { .. } => Some(text_columns(&[PLAN_COLUMN])),
+        _ => None,
+    };
+    Ok(Description { parameters: bound.parameter_types, columns })
+}
+
+pub async fn execute(
+    scope: &Scope,
+    transaction: &mut Transaction,
+    parsed: &Parsed,
+    parameters: Parameters<'_>,
+) -> Result<Outcome> {
+    let mut record = scope.node.history.begin(&scope.environment.user, parsed.text());
+    let bound = async {
+        let view = transaction.view(&scope.node, parsed.writes()).await?;
+        Ok((system::bind(scope, &view, parsed, parameters).await?.statement, view))
+    };
+    let (statement, view) = bound.await.inspect_err(|error| record.end(Totals::default(), Some(error)))?;
+    let mut run = Run::new(scope.clone(), view, record.id());
+    let outcome = match statement {
+        Statement::Copy { table, columns, options, query } => {
+            return Ok(Outcome::CopyIn(CopyIn::start(run, record, table, columns, options, query)));
+        }
+        Statement::Explain { analyze, statement } => explain(&mut run, transaction, *statement, analyze).await,
+        statement => perform(&mut run, transaction, statement).await,
+    };
+    record.end(run.totals, outcome.as_ref().err());
+    outcome
+}
+
+async fn explain(run: &mut Run, transaction: &mut Transaction, statement: Statement, analyze: bool) -> Result<Outcome> {
+    if analyze {
+        run.explain = true;
+        perform(run, transaction, statement).await?;
+    } else {
+        run.plan_only(match statement {
+            Statement::Query { query, .. } => (query, Goal::Answer),
+            Statement::Insert { table, query } => (query, Goal::Write(table)),
+            Statement::CreateTable { name, columns, distribution, query: Some(query), .. } => {
+                (query, Goal::Write(Arc::new(Table { id: Default::default(), name, columns, distribution })))
+            }
+            _ => return Err(Error::unsupported("EXPLAIN of this statement")),
+        })?;
+    }
+    text_rows(&[PLAN_COLUMN], run.explanation.drain(..).map(|line| vec![line]))
+}
+
+async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statement) -> Result<Outcome> {
+    let mut change_all = |changes: Vec<Change>, tag| {
+        changes.into_iter().for_each(|change| transaction.change(change));
+        Ok(Outcome::done(tag))
+    };
+    match statement {
+        Statement::Query { query, names } => {
+            let columns = answer_columns(&query, names);
+            Ok(Outcome::Rows { columns, batches: run.answer(query).await? })
+        }
+        Statement::Insert { table, query } => {
+            let written = run.write(query, table.clone(), None).await?;
+            Ok(Outcome::Done { tag: "INSERT", rows: Some(transaction.add_rows(table, written)) })
+        }
+        Statement::CreateTable { name, if_not_exists: true, .. }
+            if run.view.snapshot.table(&name).is_some() || run.view.snapshot.view(&name).is_some() =>
+        {
+            Ok(Outcome::done("CREATE TABLE"))
+        }
+        Statement::CreateTable { name, columns, distribution, query, .. } => {
+            create_table(run, transaction, name, columns, distribution, query).await
+        }
+        Statement::DropTable { tables } => {
+            change_all(tables.iter().map(|table| Change::DropTable(table.id)).collect(), "DROP TABLE")
+        }
+        Statement::Truncate { tables } => {
+            change_all(tables.iter().map(|table| Change::Truncate(table.id)).collect(), "TRUNCATE TABLE")
+        }
+        Statement::CreateView { name, text, or_replace } => {
+            let change = Change::CreateView { name, sql: text, replace: or_replace };
+            run.view.snapshot.with_uncommitted(std::slice::from_ref(&change))?;
+            change_all(vec![change], "CREATE VIEW")
+        }
+        Statement::DropView { names } => change_all(names.into_iter().map(Change::DropView).collect(), "DROP VIEW"),
+        Statement::Analyze { mut tables } => {
+            if tables.is_empty() {
+                tables.extend(run.view.snapshot.tables().cloned());
+            }
+            for table in tables {
+                run.analyze(&table).await?;
+            }
+            Ok(Outcome::done("ANALYZE"))
+        }
+        Statement::Copy { .. } | Statement::Explain { .. } | Statement::Session(_) => {
+            Err(Error::unsupported("EXPLAIN of this statement"))
+        }
+    }
+}
+
+async fn create_table(
+    run: &mut Run,
+    transaction: &mut Transaction,
+    name: String,
+    columns: Vec<TableColumn>,
+    distribution: Distribution,
+    query: Option<Query>,
+) -> Result<Outcome> {
+    let id = run.scope.node.catalog.reserve_table_id().await?;
+    let table = Arc::new(Table { id, name, columns, distribution });
+    transaction.change(Change::CreateTable(Table::clone(&table)));
+    // Fails if the name is taken, before any row is computed.
+    run.view = transaction.peek(&run.scope.node).await?;
+    let Some(query) = query else { return Ok(Outcome::done("CREATE TABLE")) };
+    let written = run.write(query, table.clone(), None).await?;
+    Ok(Outcome::Done { tag: "SELECT", rows: Some(transaction.add_rows(table, written)) })
+}
+
+fn answer_columns(query: &Query, names: Vec<String>) -> Vec<(String, Type)> {
+    names.into_iter().zip(query.output.iter().map(|column| column.ty)).collect()
+}
+
+pub fn text_columns(names: &[&str]) -> Vec<(String, Type)> {
+    names.iter().map(|name| (name.to_string(), Type::Text)).collect()
+}
+
+pub fn text_rows(names: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> Result<Outcome> {
+    let rows: Vec<_> = rows.into_iter().collect();
+    let column = |at: usize| Arc::new(StringArray::from_iter_values(rows.iter().map(|row| &row[at]))) as ArrayRef;
+    let batch = RecordBatch::try_new(schema_of(vec![Type::Text; names.len()]), (0..names.len()).map(column).collect())?;
+    Ok(Outcome::Rows { columns: text_columns(names), batches: stream::iter([Ok(batch)]).boxed() })
+}

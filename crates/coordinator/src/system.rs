@@ -1,0 +1,172 @@
+//! The names that a statement may use: the snapshot's tables and views, and the views in schema `shardline`.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use catalog::MemberState;
+use model::{Float, NodeId, Result, Table, TableColumn, Type, Value};
+use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
+
+use crate::{
+    history::{Entry, State},
+    statement::Scope,
+    transaction::View,
+};
+
+pub async fn bind(scope: &Scope, view: &View, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Bound> {
+    let mut names = Visible { view, queries: Vec::new(), queries_wanted: AtomicBool::new(false) };
+    let bound = sql::bind(parsed, &names, &scope.environment, parameters)?;
+    if !names.queries_wanted.load(Relaxed) || matches!(parameters, Parameters::Declared(_)) {
+        return Ok(bound);
+    }
+    // This view alone needs word from every node, so we ask only once we know that it is read.
+    let members = view.snapshot.members().iter().map(|member| member.id);
+    names.queries = scope.node.history.gather(members.filter(|node| !view.down().contains(node)).collect()).await;
+    sql::bind(parsed, &names, &scope.environment, parameters)
+}
+
+struct Visible<'a> {
+    view: &'a View,
+    queries: Vec<Entry>,
+    queries_wanted: AtomicBool,
+}
+
+impl Schema for Visible<'_> {
+    fn table(&self, name: &str) -> Option<Arc<Table>> {
+        self.view.snapshot.table(name).cloned()
+    }
+
+    fn view(&self, name: &str) -> Option<String> {
+        self.view.snapshot.view(name).map(str::to_owned)
+    }
+
+    fn system_table(&self, name: &str) -> Option<SystemTable> {
+        match name {
+            "shards" => Some(self.shards()),
+            "nodes" => Some(self.nodes()),
+            "moves" => Some(self.moves()),
+            "queries" => Some(self.queries()),
+            _ => None,
+        }
+    }
+}
+
+impl Visible<'_> {
+    /// One row for each copy.
+    fn shards(&self) -> SystemTable {
+        let snapshot = &self.view.snapshot;
+        let rows = snapshot.shard_map().shards.iter().flat_map(|shard| {
+            let owner = shard.copies.iter().find(|copy| !self.view.down().contains(&copy.node));
+            let complete = shard.copies.iter().map(|copy| (copy, if self.is_down(copy.node) { "down" } else { "ready" }));
+            let incoming = snapshot.incoming(shard.id).iter().map(|copy| (copy, "copying"));
+            complete.chain(incoming).map(move |(copy, state)| {
+                [Value::Int(shard.id.0.into()), self.name(copy.node), text(state), Value::Boolean(owner == Some(copy))]
+            })
+        });
+        table([("shard", Type::Integer), ("node", Type::Text), ("state", Type::Text), ("is_owner", Type::Boolean)], rows)
+    }
+
+    fn nodes(&self) -> SystemTable {
+        let snapshot = &self.view.snapshot;
+        let columns = [
+            ("node", Type::Text),
+            ("id", Type::Integer),
+            ("state", Type::Text),
+            ("domain", Type::Text),
+            ("address", Type::Text),
+            ("sql_address", Type::Text),
+            ("is_voter", Type::Boolean),
+            ("copies", Type::Integer),
+        ];
+        let rows = snapshot.members().iter().map(|member| {
+            let copies = snapshot.shard_map().shards.iter().flat_map(|shard| &shard.copies);
+            let state = match member.state {
+                MemberState::Superseded => "replaced",
+                _ if self.is_down(member.id) => "down",
+                MemberState::Draining => "draining",
+                MemberState::Active => "up",
+            };
+            [
+                text(&member.name),
+                Value::Int(member.id.0.into()),
+                text(state),
+                text(&member.domain),
+                text(member.address),
+                text(member.sql_address),
+                Value::Boolean(snapshot.voters().contains(&member.id)),
+                Value::Int(copies.filter(|copy| copy.node == member.id).count() as i64),
+            ]
+        });
+        table(columns, rows)
+    }
+
+    fn moves(&self) -> SystemTable {
+        let snapshot = &self.view.snapshot;
+        let rows = snapshot.shard_map().shards.iter().flat_map(|shard| {
+            snapshot.incoming(shard.id).iter().map(|copy| [Value::Int(shard.id.0.into()), self.name(copy.node)])
+        });
+        table([("shard", Type::Integer), ("to_node", Type::Text)], rows)
+    }
+
+    fn queries(&self) -> SystemTable {
+        self.queries_wanted.store(true, Relaxed);
+        let columns = [
+            ("id", Type::BigInt),
+            ("node", Type::Text),
+            ("username", Type::Text),
+            ("state", Type::Text),
+            ("started_at", Type::TimestampTz),
+            ("seconds", Type::Double),
+            ("attempts", Type::Integer),
+            ("nodes", Type::Integer),
+            ("bytes_moved", Type::BigInt),
+            ("bytes_spilled", Type::BigInt),
+            ("error", Type::Text),
+            ("query", Type::Text),
+        ];
+        let rows = self.queries.iter().map(|entry| {
+            let (state, error) = match &entry.state {
+                State::Running => ("running", Value::Null),
+                State::Done => ("done", Value::Null),
+                State::Canceled => ("canceled", Value::Null),
+                State::Failed(error) => ("failed", text(error)),
+            };
+            [
+                Value::Int(entry.id.0 as i64),
+                self.name(entry.node),
+                text(&entry.user),
+                text(state),
+                Value::Int(entry.started_micros),
+                Value::Float(Float(entry.seconds)),
+                Value::Int(entry.totals.attempts.into()),
+                Value::Int(entry.totals.nodes as i64),
+                Value::Int(entry.totals.wire_bytes as i64),
+                Value::Int(entry.totals.spilled_bytes as i64),
+                error,
+                text(&entry.text),
+            ]
+        });
+        table(columns, rows)
+    }
+
+    fn name(&self, node: NodeId) -> Value {
+        self.view.snapshot.member(node).map_or(Value::Null, |member| text(&member.name))
+    }
+
+    fn is_down(&self, node: NodeId) -> bool {
+        self.view.down().contains(&node)
+    }
+}
+
+fn table<const N: usize>(columns: [(&str, Type); N], rows: impl Iterator<Item = [Value; N]>) -> SystemTable {
+    let columns = columns.map(|(name, ty)| TableColumn { name: name.into(), ty, not_null: false });
+    SystemTable { columns: columns.into(), rows: rows.map(Vec::from).collect() }
+}
+
+fn text(value: impl ToString) -> Value {
+    Value::Text(value.to_string())
+}

@@ -1,0 +1,109 @@
+use std::{sync::Arc, time::SystemTime};
+
+use catalog::{Change, Intent, IntentId, Pin, Snapshot};
+use model::{Error, NodeId, Result, SqlState, Table, TableId};
+use shards::Written;
+
+use crate::Coordinator;
+
+/// One snapshot, and the changes that will be committed together. Dropping it undoes them.
+#[derive(Default)]
+pub struct Transaction {
+    pub read_only: bool,
+    started_micros: Option<i64>,
+    pin: Option<Arc<Pin>>,
+    intent: Option<Intent>,
+    changes: Vec<Change>,
+    /// Rows for tables as they are after `changes`.
+    writes: Vec<(Arc<Table>, Written)>,
+}
+
+/// What a statement sees: the pinned snapshot, and its transaction's earlier changes.
+#[derive(Clone)]
+pub struct View {
+    pub snapshot: Arc<Snapshot>,
+    pub intent: Option<IntentId>,
+    uncommitted: Vec<Change>,
+    pin: Arc<Pin>,
+}
+
+impl View {
+    /// The nodes that were down when the snapshot was taken.
+    pub fn down(&self) -> &[NodeId] {
+        self.pin.down()
+    }
+
+    /// The transaction's changes that a node must know of to read these tables.
+    pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
+        let matters = |change: &&Change| match change {
+            Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
+            _ => !tables.is_empty(),
+        };
+        self.uncommitted.iter().filter(matters).cloned().collect()
+    }
+}
+
+impl Transaction {
+    /// Fixes `now()`.
+    pub fn start(&mut self) {
+        self.started_micros = Some(self.now());
+    }
+
+    pub fn now(&self) -> i64 {
+        self.started_micros.unwrap_or_else(now_micros)
+    }
+
+    /// Takes the snapshot if this is the first statement.
+    pub async fn view(&mut self, node: &Coordinator, writes: bool) -> Result<View> {
+        if writes && self.read_only {
+            return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
+        }
+        // The intent comes first, because it holds the shard map of an empty cluster still.
+        if writes && self.intent.is_none() {
+            self.intent = Some(node.catalog.begin_write().await?);
+        }
+        let view = self.peek(node).await?;
+        self.pin = Some(view.pin.clone());
+        Ok(view)
+    }
+
+    /// What the next statement would see, without fixing the transaction's snapshot.
+    pub async fn peek(&self, node: &Coordinator) -> Result<View> {
+        let pin = match &self.pin {
+            Some(pin) => pin.clone(),
+            None => Arc::new(node.catalog.pin().await?),
+        };
+        let added = self.writes.iter().map(|(_, written)| Change::AddSegments(written.segments.clone()));
+        let uncommitted: Vec<_> = self.changes.iter().cloned().chain(added).collect();
+        let snapshot = pin.snapshot().with_uncommitted(&uncommitted)?;
+        Ok(View { snapshot, uncommitted, intent: self.intent.as_ref().map(Intent::id), pin })
+    }
+
+    pub fn change(&mut self, change: Change) {
+        if let Change::DropTable(id) | Change::Truncate(id) = change {
+            self.writes.retain(|(table, _)| table.id != id);
+        }
+        self.changes.push(change);
+    }
+
+    /// Gives the number of rows.
+    pub fn add_rows(&mut self, table: Arc<Table>, written: Written) -> u64 {
+        let rows = written.rows;
+        match self.writes.iter_mut().find(|(earlier, _)| earlier.id == table.id) {
+            Some((_, earlier)) => earlier.merge(written),
+            None => self.writes.push((table, written)),
+        }
+        rows
+    }
+
+    pub async fn commit(self, node: &Coordinator) -> Result<()> {
+        match &self.intent {
+            Some(intent) => node.shards.commit(intent, self.writes, self.changes).await.map(drop),
+            None => Ok(()),
+        }
+    }
+}
+
+pub fn now_micros() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
+}

@@ -1,0 +1,140 @@
+use std::{collections::HashMap, sync::Arc, time::Instant};
+
+use catalog::Snapshot;
+use memory::{Account, Spooled};
+use model::{
+    Assignment, Batches, Error, HeldId, NodeId, Result,
+    plan::{Measurement, Nodes, Operator, Profile, Sink, Stage},
+};
+use shards::Written;
+use statistics::Collector;
+
+use crate::{
+    Executor, Terms,
+    branch::Branch,
+    message::{Orders, Up},
+    participant::Participant,
+    report::{Coverage, Report},
+};
+
+/// One try at a query, seen from its coordinator: the root of every stage's tree. Dropping it ends it on every node.
+pub struct Attempt {
+    participant: Arc<Participant>,
+    held: HashMap<HeldId, Nodes>,
+    /// Their open channels keep the held results alive on the other nodes.
+    past_stages: Vec<Branch>,
+}
+
+/// A stage that is proved complete.
+pub struct Finished {
+    pub measurements: Vec<Measurement>,
+    pub profile: Profile,
+    pub nodes: usize,
+    /// Rows, plans and reports.
+    pub wire_bytes: u64,
+    pub answer: Option<Arc<Spooled>>,
+    pub written: Written,
+    pub statistics: Option<Collector>,
+}
+
+impl Executor {
+    /// `snapshot` is the one that `terms` describe.
+    pub fn attempt(&self, terms: Terms, snapshot: Arc<Snapshot>, account: Account) -> Result<Attempt> {
+        let participant = Participant::new(&self.0, terms, snapshot, account)?;
+        Ok(Attempt { participant, held: HashMap::new(), past_stages: Vec::new() })
+    }
+}
+
+impl Attempt {
+    pub fn assignment(&self) -> &Arc<Assignment> {
+        &self.participant.assignment
+    }
+
+    /// The rows for `Operator::Input`.
+    pub fn set_input(&mut self, input: Option<Batches>) {
+        *self.participant.input.lock() = input;
+    }
+
+    pub async fn run(&mut self, stage: &Stage) -> Result<Finished> {
+        let started = Instant::now();
+        let orders = Orders { terms: self.participant.terms.clone(), stage: stage.clone(), held: self.held_read_by(stage)? };
+        let (others, expected) = self.survey(stage)?;
+        let packed = if others.is_empty() { Default::default() } else { orders.pack()? };
+
+        let mut branch = Branch::start(self.participant.clone(), &orders, packed, &others).await?;
+        let mut exchange_bytes = HashMap::new();
+        let report = loop {
+            match branch.next().await? {
+                Up::Sent(exchange, sent) => {
+                    exchange_bytes.insert(exchange, sent.wire_bytes);
+                    let rows: Vec<_> = branch.nodes().iter().map(|&node| sent.rows.of(node)).collect();
+                    branch.expect(exchange, &rows).await?;
+                }
+                Up::Done(report) => break *report,
+                Up::Failed(error) => return Err(error),
+            }
+        };
+        self.past_stages.push(branch);
+        if report.coverage != expected {
+            let detail = format!("Expected {expected:?}, and got {:?}.", report.coverage);
+            return Err(Error::internal("a stage did not read every shard exactly once").with_detail(detail));
+        }
+
+        let Report { mut holds, written, statistics, mut operators, control_bytes, spilled_bytes, .. } = report;
+        let (mut measurements, mut profiles) = (Vec::new(), operators.iter_mut());
+        for job in &stage.jobs {
+            if let Sink::Hold(hold) = &job.sink {
+                let part = holds.remove(&hold.id).ok_or_else(|| Error::internal("a held result was not measured"))?;
+                measurements.push(part.measurement(hold));
+                self.held.insert(hold.id, job.nodes.clone());
+            }
+            job.plan.walk(&mut |plan| {
+                if let (Some(profile), Operator::Exchange(exchange)) = (profiles.next(), &plan.operator) {
+                    profile.wire_bytes = exchange_bytes.get(&exchange.id).copied().unwrap_or(0);
+                }
+            });
+        }
+        Ok(Finished {
+            measurements,
+            profile: Profile { operators, control_bytes, spilled_bytes, elapsed: started.elapsed() },
+            nodes: others.len() + 1,
+            wire_bytes: control_bytes + exchange_bytes.values().sum::<u64>(),
+            answer: self.participant.answer.lock().take(),
+            written,
+            statistics,
+        })
+    }
+
+    /// The other nodes that the stage needs, and what they and this one must cover between them.
+    fn survey(&self, stage: &Stage) -> Result<(Vec<NodeId>, Coverage)> {
+        let (mut others, mut expected) = (Vec::new(), Coverage::default());
+        for (plan, nodes) in stage.fragments() {
+            let nodes = nodes.resolve(self.assignment());
+            if nodes.is_empty() || !nodes.is_sorted_by(|a, b| a < b) {
+                return Err(Error::internal(format!("a fragment is to run on the nodes {nodes:?}")));
+            }
+            others.extend(nodes.iter().filter(|&&node| node != self.participant.me()));
+            expected.fragments += nodes.len() as u64;
+            plan.walk_fragment(&mut |plan| {
+                if let Operator::Scan(scan) = &plan.operator {
+                    expected.add_scan(&self.participant.shards_of(scan, nodes));
+                }
+            });
+        }
+        others.sort_unstable();
+        others.dedup();
+        Ok((others, expected))
+    }
+
+    fn held_read_by(&self, stage: &Stage) -> Result<Vec<(HeldId, Nodes)>> {
+        let mut read = Vec::new();
+        for job in &stage.jobs {
+            job.plan.walk(&mut |plan| match plan.operator {
+                Operator::Held { id, .. } if !read.contains(&id) => read.push(id),
+                _ => {}
+            });
+        }
+        let made_on = |id| self.held.get(&id).cloned().ok_or_else(|| Error::internal(format!("result {id} was never held")));
+        read.into_iter().map(|id| Ok((id, made_on(id)?))).collect()
+    }
+}

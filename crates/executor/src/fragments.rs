@@ -1,0 +1,93 @@
+//! This node's fragments of a stage, each running as a task into its exchange or its sink.
+
+use std::sync::Arc;
+
+use futures::{TryStreamExt, stream::BoxStream};
+use memory::Spool;
+use model::{
+    Batches, Column, Error, Result,
+    plan::Sink,
+};
+use statistics::Collector;
+use tokio::task::JoinSet;
+
+use crate::{
+    hold::hold,
+    message::{Orders, Up},
+    participant::Participant,
+    pipeline::Pipelines,
+    report::Report,
+};
+
+/// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
+pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'static, Result<Up>>> {
+    let spilled_before = participant.account.spilled_bytes();
+    let mut pipelines = Pipelines::new(participant, orders);
+    let mut tasks = JoinSet::new();
+    for job in &orders.stage.jobs {
+        if participant.is_among(&job.nodes) {
+            let rows = operators::merge(pipelines.fragment(&job.plan)?);
+            tasks.spawn(finish_job(participant.clone(), job.sink.clone(), job.plan.columns.clone(), rows));
+        }
+    }
+    for (exchange, input) in orders.stage.exchanges() {
+        if participant.is_among(&exchange.senders) {
+            let (participant, exchange, columns) = (participant.clone(), exchange.clone(), input.columns.clone());
+            let lanes = pipelines.fragment(input)?;
+            tasks.spawn(async move {
+                Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, lanes).await?))
+            });
+        }
+    }
+
+    let (coverage, meters) = pipelines.finish();
+    let participant = participant.clone();
+    Ok(Box::pin(async_stream::try_stream! {
+        let mut report = Report { coverage, ..Report::default() };
+        while let Some(ended) = tasks.join_next().await {
+            match ended.map_err(Error::internal)?? {
+                Up::Done(part) => report.merge(*part),
+                sent => yield sent,
+            }
+        }
+        report.operators = meters.iter().map(|meter| meter.profile(participant.me())).collect();
+        report.spilled_bytes = participant.account.spilled_bytes() - spilled_before;
+        yield Up::Done(Box::new(report));
+    }))
+}
+
+async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Column>, mut rows: Batches) -> Result<Up> {
+    let account = &participant.account;
+    let mut report = Report::default();
+    match sink {
+        Sink::Hold(spec) => {
+            let (held, part) = hold(&spec, &columns, rows, account).await?;
+            // An incomplete result is never read.
+            if part.is_complete() {
+                participant.held.lock().insert(spec.id, held);
+            }
+            report.holds.insert(spec.id, part);
+        }
+        Sink::Answer => {
+            let mut spool = Spool::new(account);
+            while let Some(batch) = rows.try_next().await? {
+                spool.push(batch)?;
+            }
+            *participant.answer.lock() = Some(spool.finish());
+        }
+        Sink::Write => {
+            let (table, intent) = participant.terms.write.as_ref().ok_or_else(|| Error::internal("a write has no intent"))?;
+            report.written = participant.node.shards.write(&participant.snapshot, table, *intent, rows, account).await?;
+        }
+        Sink::Analyze => {
+            let mut collector = Collector::new(columns.iter().map(|column| column.ty), participant.me().0.into());
+            let mut reservation = account.reservation();
+            while let Some(batch) = rows.try_next().await? {
+                collector.add(&batch);
+                reservation.resize(collector.memory_bytes());
+            }
+            report.statistics = Some(collector);
+        }
+    }
+    Ok(Up::Done(Box::new(report)))
+}

@@ -1,0 +1,73 @@
+//! What passes between a parent and a child in a stage's tree.
+//!
+//! Each stage opens one channel to each child, and the channels stay open until the attempt ends. A node forgets the
+//! attempt when its last one closes, so success, failure, a cancel and a dead coordinator all clean up the same way.
+
+use bytes::Bytes;
+use catalog::{Change, IntentId};
+use exchange::Sent;
+use model::{
+    AttemptId, Error, ExchangeId, HeldId, NodeId, Result, Table, Version,
+    plan::{Nodes, Stage},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::report::Report;
+
+/// A stage with a huge list of values or keys fits, and garbage cannot make us allocate more.
+const MAX_ORDERS_BYTES: usize = 64 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub enum Down {
+    /// The first message. `orders` is packed once, by the coordinator. `below` are the nodes to pass it on to.
+    Start { orders: Bytes, below: Vec<NodeId> },
+    /// All senders are done, and sent this many rows to the child and to each node below it, in the order of `below`.
+    Expect { exchange: ExchangeId, rows: Vec<u64> },
+}
+
+/// Each speaks for the child and all nodes below it.
+#[derive(Serialize, Deserialize)]
+pub enum Up {
+    Sent(ExchangeId, Sent),
+    Done(Box<Report>),
+    /// It can follow `Done`, because rows that were sent can still be lost.
+    Failed(Error),
+}
+
+/// What holds for all stages of an attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    pub id: AttemptId,
+    pub version: Version,
+    /// What the transaction has done so far, and sees on top of `version`.
+    pub uncommitted: Vec<Change>,
+    /// Nodes that own no shard in this attempt.
+    pub avoided: Vec<NodeId>,
+    /// Where a `Sink::Write` puts its rows.
+    pub write: Option<(Table, IntentId)>,
+    /// Whether to report on every operator.
+    pub profile: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Orders {
+    pub terms: Terms,
+    pub stage: Stage,
+    /// Where each held result that the stage reads was made, so that a node that lost its part cannot take it for empty.
+    pub held: Vec<(HeldId, Nodes)>,
+}
+
+impl Orders {
+    pub fn pack(&self) -> Result<Bytes> {
+        let plain = model::encode(self);
+        if plain.len() > MAX_ORDERS_BYTES {
+            return Err(Error::new(model::SqlState::STATEMENT_TOO_COMPLEX, "the plan is too large to send"));
+        }
+        Ok(zstd::bulk::compress(&plain, 1)?.into())
+    }
+
+    pub fn unpack(packed: &[u8]) -> Result<Self> {
+        let bytes = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten().unwrap_or(0) as usize;
+        model::decode(&zstd::bulk::decompress(packed, bytes.min(MAX_ORDERS_BYTES))?)
+    }
+}

@@ -1,0 +1,162 @@
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    task::Poll,
+    time::Instant,
+};
+
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use model::{
+    Batches, Column, Error, Expr, HeldId, NodeId, Result, ShardId,
+    logical::JoinKind,
+    plan::{Operator, OperatorProfile, Plan, Scan, Side},
+};
+use operators::ProbeFilter;
+use parking_lot::Mutex;
+
+use crate::{message::Orders, participant::Participant, report::Coverage};
+
+/// Turns fragments into streams. Nothing runs until a stream is polled.
+pub struct Pipelines<'a> {
+    participant: &'a Arc<Participant>,
+    orders: &'a Orders,
+    context: operators::Context,
+    coverage: Coverage,
+    /// In the order of the profile, if there is to be one, and found by the operator's address.
+    meters: Vec<Arc<Meter>>,
+    numbers: HashMap<*const Plan, usize>,
+}
+
+impl<'a> Pipelines<'a> {
+    pub fn new(participant: &'a Arc<Participant>, orders: &'a Orders) -> Self {
+        let (mut meters, mut numbers, started) = (Vec::new(), HashMap::new(), Instant::now());
+        for job in orders.stage.jobs.iter().filter(|_| orders.terms.profile) {
+            job.plan.walk(&mut |plan| {
+                numbers.insert(std::ptr::from_ref(plan), meters.len());
+                meters.push(Arc::new(Meter { started, rows: 0.into(), micros: 0.into() }));
+            });
+        }
+        let context = operators::Context { account: participant.account.clone(), lanes: participant.node.lanes };
+        Self { participant, orders, context, coverage: Coverage::default(), meters, numbers }
+    }
+
+    /// The lanes of the fragment whose top operator is `plan`.
+    pub fn fragment(&mut self, plan: &Plan) -> Result<Vec<Batches>> {
+        self.coverage.fragments += 1;
+        self.lanes(plan, &[])
+    }
+
+    pub fn finish(self) -> (Coverage, Vec<Arc<Meter>>) {
+        (self.coverage, self.meters)
+    }
+
+    /// `filters` come from joins above, which have no use for rows that fail them.
+    fn lanes(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
+        let lanes = match &plan.operator {
+            Operator::Scan(scan) => self.scan(scan, &plan.columns, filters),
+            Operator::Held { id, positions } => self.share(self.held(*id, positions.clone())?),
+            Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),
+            Operator::Input => {
+                vec![self.participant.input.lock().take().ok_or_else(|| Error::internal("the client's rows are not here"))?]
+            }
+            Operator::Join(join) => {
+                // Only a probe side waits for the build sides above it, so only there are their filters ready in time.
+                // They stop at a join that keeps unmatched build rows: without a probe row, it would keep more.
+                let passes = join.kind == JoinKind::Inner || (join.build == Side::Right && join.kind != JoinKind::Full);
+                let filter = ProbeFilter::default();
+                let for_probe = [if passes { filters } else { &[] }, std::slice::from_ref(&filter)].concat();
+                let (left, right) = if join.build == Side::Left { (&[][..], &*for_probe) } else { (&*for_probe, &[][..]) };
+                let inputs = vec![self.lanes(&plan.inputs[0], left)?, self.lanes(&plan.inputs[1], right)?];
+                operators::run_join(plan, inputs, &self.context, filter)?
+            }
+            operator => {
+                let filters = if matches!(operator, Operator::Filter(_) | Operator::Map(_)) { filters } else { &[] };
+                let inputs = plan.inputs.iter().map(|input| self.lanes(input, filters)).collect::<Result<_>>()?;
+                operators::run(plan, inputs, &self.context)?
+            }
+        };
+        Ok(match self.numbers.get(&std::ptr::from_ref(plan)) {
+            Some(&number) => lanes.into_iter().map(|lane| self.meters[number].clone().watch(lane)).collect(),
+            None => lanes,
+        })
+    }
+
+    /// The scan starts when the first of its lanes is polled, by when the joins above know their build sides' keys.
+    fn scan(&mut self, scan: &Scan, delivered: &[Column], filters: &[ProbeFilter]) -> Vec<Batches> {
+        let shards = self.participant.shards_of(scan, &[self.participant.me()]);
+        self.coverage.add_scan(&shards);
+        let started = start_scan(self.participant.clone(), scan.clone(), delivered.to_vec(), shards, filters.to_vec());
+        let started = started.map_ok(|lanes| Arc::new(Mutex::new(lanes))).boxed().shared();
+        let lane = |_| {
+            let claim = |unclaimed: Arc<Mutex<Vec<Batches>>>| stream::iter(std::iter::from_fn(move || unclaimed.lock().pop()));
+            started.clone().map_ok(move |unclaimed| claim(unclaimed).flatten()).try_flatten_stream().boxed()
+        };
+        (0..self.context.lanes).map(lane).collect()
+    }
+
+    fn held(&self, id: HeldId, positions: Vec<usize>) -> Result<Batches> {
+        if let Some(held) = self.participant.held.lock().get(&id) {
+            return Ok(held.read().map(move |batch| Ok(batch?.project(&positions)?)).boxed());
+        }
+        match self.orders.held.iter().find(|(held, _)| *held == id) {
+            Some((_, made_on)) if !self.participant.is_among(made_on) => Ok(stream::empty().boxed()),
+            _ => Err(Error::unreachable(self.participant.me(), "it has lost a held result")),
+        }
+    }
+
+    /// Lanes that take turns at one stream.
+    fn share(&self, batches: Batches) -> Vec<Batches> {
+        if self.context.lanes == 1 {
+            return vec![batches];
+        }
+        let shared = Arc::new(tokio::sync::Mutex::new(batches.fuse()));
+        let take_turn = |shared: Arc<tokio::sync::Mutex<stream::Fuse<Batches>>>| async move {
+            let batch = shared.lock().await.try_next().await?;
+            Ok(batch.map(|batch| (batch, shared)))
+        };
+        (0..self.context.lanes).map(|_| stream::try_unfold(shared.clone(), take_turn).boxed()).collect()
+    }
+}
+
+async fn start_scan(
+    participant: Arc<Participant>,
+    mut scan: Scan,
+    delivered: Vec<Column>,
+    shards: Vec<ShardId>,
+    filters: Vec<ProbeFilter>,
+) -> Result<Vec<Batches>> {
+    let is_ours = |condition: &Expr| condition.columns().iter().all(|column| delivered.contains(column));
+    let conditions = filters.iter().flat_map(ProbeFilter::conditions).filter(is_ours);
+    scan.filter = Expr::all([scan.filter].into_iter().chain(conditions));
+    let Participant { node, snapshot, account, .. } = &*participant;
+    node.shards.scan(snapshot, &scan, &delivered, shards, node.lanes, account).await
+}
+
+/// Counts what one operator delivers on this node.
+pub struct Meter {
+    started: Instant,
+    rows: AtomicU64,
+    micros: AtomicU64,
+}
+
+impl Meter {
+    fn watch(self: Arc<Self>, mut lane: Batches) -> Batches {
+        let watched = stream::poll_fn(move |context| {
+            let next = lane.poll_next_unpin(context);
+            if let Poll::Ready(batch) = &next {
+                self.rows.fetch_add(batch.iter().flatten().map(|batch| batch.num_rows() as u64).sum(), Relaxed);
+                self.micros.fetch_max(self.started.elapsed().as_micros() as u64, Relaxed);
+            }
+            next
+        });
+        watched.boxed()
+    }
+
+    pub fn profile(&self, me: NodeId) -> OperatorProfile {
+        let rows = self.rows.load(Relaxed);
+        OperatorProfile { rows, busiest: (me, rows), wire_bytes: 0, micros: self.micros.load(Relaxed) }
+    }
+}

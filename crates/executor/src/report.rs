@@ -1,0 +1,69 @@
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use model::{HeldId, ShardId, hash::remix, plan::OperatorProfile};
+use serde::{Deserialize, Serialize};
+use shards::Written;
+use statistics::Collector;
+
+use crate::hold::HeldPart;
+
+/// What some nodes did in a stage. Reports merge on their way up the tree, so no node reads more than a few.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Report {
+    pub coverage: Coverage,
+    pub holds: BTreeMap<HeldId, HeldPart>,
+    pub written: Written,
+    pub statistics: Option<Collector>,
+    /// Empty unless the attempt is profiled.
+    pub operators: Vec<OperatorProfile>,
+    pub control_bytes: u64,
+    pub spilled_bytes: u64,
+}
+
+/// The fragments that ran to their end, and the shards that they answered for.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Coverage {
+    pub fragments: u64,
+    shards: u64,
+    /// A sum of hashes, so that one shard read twice cannot make up for another that was missed.
+    checksum: u32,
+}
+
+impl Coverage {
+    pub fn add_scan(&mut self, shards: &[ShardId]) {
+        for shard in shards {
+            self.merge(&Self { fragments: 0, shards: 1, checksum: remix(shard.0.into(), 0) as u32 });
+        }
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.fragments += other.fragments;
+        self.shards += other.shards;
+        self.checksum = self.checksum.wrapping_add(other.checksum);
+    }
+}
+
+impl Report {
+    pub fn merge(&mut self, other: Self) {
+        self.coverage.merge(&other.coverage);
+        for (id, part) in other.holds {
+            match self.holds.entry(id) {
+                Entry::Occupied(mut ours) => ours.get_mut().merge(part),
+                Entry::Vacant(none) => drop(none.insert(part)),
+            }
+        }
+        self.written.merge(other.written);
+        match (&mut self.statistics, other.statistics) {
+            (Some(ours), Some(theirs)) => ours.merge(theirs),
+            (ours, theirs) => *ours = ours.take().or(theirs),
+        }
+        self.operators.resize(self.operators.len().max(other.operators.len()), OperatorProfile::default());
+        for (ours, theirs) in self.operators.iter_mut().zip(other.operators) {
+            ours.rows += theirs.rows;
+            ours.micros = ours.micros.max(theirs.micros);
+            ours.busiest = std::cmp::max_by_key(ours.busiest, theirs.busiest, |&(_, rows)| rows);
+        }
+        self.control_bytes += other.control_bytes;
+        self.spilled_bytes += other.spilled_bytes;
+    }
+}

@@ -1,0 +1,50 @@
+//! A node's side of a stage that another node coordinates.
+
+use std::sync::Arc;
+
+use model::{Error, Result};
+use transport::{Channel, Receiver, Sender};
+
+use crate::{
+    Node,
+    branch::Branch,
+    message::{Down, Orders, Up},
+    participant::Participant,
+};
+
+pub async fn serve(node: Arc<Node>, channel: Channel) {
+    let (mut to_parent, mut from_parent) = channel.split();
+    // The branch outlives the report of its failure. Else our children's peers could report the loss of their
+    // exchanges first, and hide the cause.
+    let mut branch = None;
+    if let Err(error) = relay(&node, &mut branch, &mut to_parent, &mut from_parent).await {
+        // If the parent cannot hear this, it finds that out by itself.
+        let _ = to_parent.send(model::encode(&Up::Failed(error))).await;
+        while let Ok(Some(_)) = from_parent.recv().await {}
+    }
+}
+
+async fn relay(
+    node: &Arc<Node>,
+    branch: &mut Option<Branch>,
+    to_parent: &mut Sender,
+    from_parent: &mut Receiver,
+) -> Result<()> {
+    let Some(first) = from_parent.recv().await? else { return Ok(()) };
+    let Down::Start { orders: packed, below } = model::decode(&first)? else {
+        return Err(Error::internal("a stage did not begin with its orders"));
+    };
+    let orders = Orders::unpack(&packed)?;
+    let participant = Participant::join(node, &orders.terms).await?;
+    let branch = branch.insert(Branch::start(participant, &orders, packed, &below).await?);
+    loop {
+        tokio::select! {
+            up = branch.next() => to_parent.send(model::encode(&up?)).await?,
+            down = from_parent.recv() => match down?.map(|down| model::decode(&down)).transpose()? {
+                Some(Down::Expect { exchange, rows }) => branch.expect(exchange, &rows).await?,
+                Some(Down::Start { .. }) => return Err(Error::internal("a stage began twice")),
+                None => return Ok(()),
+            },
+        }
+    }
+}
