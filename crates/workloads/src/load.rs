@@ -1,0 +1,106 @@
+use std::{ops::Range, pin::pin, str::FromStr, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::{Workload, connect};
+
+/// Every COPY makes a segment in every shard, so a table is not cut into more of them than speed calls for.
+const MIN_CHUNKS_PER_COPY: u64 = 128;
+
+/// Part `index` of `count`, from one. The parts of a workload can be loaded at once, from different machines.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    index: u64,
+    count: u64,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { index: 1, count: 1 };
+
+    fn of(self, chunks: Range<u64>) -> Range<u64> {
+        let edge = |index: u64| chunks.start + (chunks.end - chunks.start) * index / self.count;
+        edge(self.index - 1)..edge(self.index)
+    }
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (index, count) = text.split_once('/').context("expected something like 2/8")?;
+        let part = Self { index: index.parse()?, count: count.parse()? };
+        ensure!((1..=part.count).contains(&part.index), "parts are counted from 1 to {count}");
+        Ok(part)
+    }
+}
+
+pub async fn create_tables(workload: &dyn Workload, dsn: &str) -> Result<()> {
+    connect(dsn).await?.batch_execute(workload.schema()).await.context("cannot create the tables")
+}
+
+/// Loads through several of the nodes at once, with a progress bar on a terminal. Gives the bytes of CSV sent.
+pub async fn load(workload: &Arc<dyn Workload>, part: Part, dsns: &[String]) -> Result<u64> {
+    let streams = dsns.len().min(std::thread::available_parallelism()?.get().div_ceil(2));
+    let mut copies = Vec::new();
+    for (table, chunks) in workload.tables() {
+        let chunks = part.of(0..chunks);
+        let count = (chunks.end - chunks.start).div_ceil(MIN_CHUNKS_PER_COPY).min(streams as u64);
+        copies.extend((1..=count).map(|index| (table, Part { index, count }.of(chunks.clone()))));
+    }
+    let progress = progress_bar("loading", copies.iter().map(|(_, chunks)| chunks.end - chunks.start).sum());
+    let copies = copies.into_iter().zip(dsns.iter().cycle()).map(|((table, chunks), dsn)| {
+        let (chunks, dsn, progress) = (generate(workload.clone(), table, chunks), dsn.clone(), progress.clone());
+        async move { tokio::spawn(copy(dsn, table, chunks, progress)).await?.with_context(|| format!("cannot load {table}")) }
+    });
+    let sent: Vec<u64> = stream::iter(copies).buffer_unordered(streams).try_collect().await?;
+    progress.finish_and_clear();
+    Ok(sent.iter().sum())
+}
+
+async fn copy(dsn: String, table: &str, chunks: impl Stream<Item = Result<Bytes>>, progress: ProgressBar) -> Result<u64> {
+    /// A node holds a whole message in memory.
+    const MESSAGE_BYTES: usize = 64 << 10;
+
+    let client = connect(&dsn).await?;
+    let mut sink = pin!(client.copy_in(&format!("COPY {table} FROM STDIN (FORMAT csv)")).await?);
+    let (mut chunks, mut sent_bytes) = (pin!(chunks), 0);
+    while let Some(mut chunk) = chunks.try_next().await? {
+        sent_bytes += chunk.len() as u64;
+        while !chunk.is_empty() {
+            sink.send(chunk.split_to(chunk.len().min(MESSAGE_BYTES))).await?;
+        }
+        progress.inc(1);
+    }
+    sink.finish().await?;
+    Ok(sent_bytes)
+}
+
+/// The chunks in order, each made while the one before it is being sent.
+fn generate(workload: Arc<dyn Workload>, table: &'static str, chunks: Range<u64>) -> impl Stream<Item = Result<Bytes>> {
+    let make = move |chunk| {
+        let workload = workload.clone();
+        tokio::task::spawn_blocking(move || Bytes::from(workload.chunk(table, chunk)))
+    };
+    stream::iter(chunks).map(make).buffered(2).err_into()
+}
+
+pub fn progress_bar(what: &'static str, steps: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {bar:40} {percent}% {elapsed}").expect("the template is valid");
+    ProgressBar::new(steps).with_style(style).with_message(what)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_cover_every_chunk_once() {
+        for (chunks, count) in [(1, 4), (7, 3), (100, 7)] {
+            let covered: Vec<_> = (1..=count).flat_map(|index| Part { index, count }.of(0..chunks)).collect();
+            assert_eq!(covered, (0..chunks).collect::<Vec<_>>());
+        }
+    }
+}
