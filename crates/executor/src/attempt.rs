@@ -62,11 +62,9 @@ impl Attempt {
         let packed = if others.is_empty() { Default::default() } else { orders.pack()? };
 
         let mut branch = Branch::start(self.participant.clone(), &orders, packed, &others).await?;
-        let mut exchange_bytes = HashMap::new();
         let report = loop {
             match branch.next().await? {
                 Up::Sent(exchange, sent) => {
-                    exchange_bytes.insert(exchange, sent.wire_bytes);
                     let rows: Vec<_> = branch.nodes().iter().map(|&node| sent.rows.of(node)).collect();
                     branch.expect(exchange, &rows).await?;
                 }
@@ -80,7 +78,7 @@ impl Attempt {
             return Err(Error::internal("a stage did not read every shard exactly once").with_detail(detail));
         }
 
-        let Report { mut holds, written, statistics, mut operators, control_bytes, spilled_bytes, .. } = report;
+        let Report { mut holds, written, statistics, mut operators, exchange_bytes, control_bytes, spilled_bytes, .. } = report;
         let (mut measurements, mut profiles) = (Vec::new(), operators.iter_mut());
         for job in &stage.jobs {
             if let Sink::Hold(hold) = &job.sink {

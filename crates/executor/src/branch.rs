@@ -82,7 +82,7 @@ impl Branch {
                 Up::Failed(error) => return Err(error),
                 Up::Sent(exchange, sent) => {
                     let tally = self.tally(exchange)?;
-                    tally.sent.merge(sent);
+                    tally.sent.merge(&sent);
                     if count_down(&mut tally.unfinished)? {
                         return Ok(Up::Sent(exchange, std::mem::take(&mut tally.sent)));
                     }

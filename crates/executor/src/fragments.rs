@@ -41,6 +41,7 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
     }
 
     let (coverage, meters) = pipelines.finish();
+    let exchanges: Vec<_> = orders.stage.exchanges().iter().map(|(exchange, _)| exchange.id).collect();
     let participant = participant.clone();
     Ok(Box::pin(async_stream::try_stream! {
         let mut report = Report { coverage, ..Report::default() };
@@ -51,6 +52,8 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
             }
         }
         report.operators = meters.iter().map(|meter| meter.profile(participant.me())).collect();
+        let received = exchanges.into_iter().map(|id| (id, participant.exchanges.received_bytes(id)));
+        report.exchange_bytes = received.filter(|&(_, bytes)| bytes > 0).collect();
         report.spilled_bytes = participant.account.spilled_bytes() - spilled_before;
         yield Up::Done(Box::new(report));
     }))

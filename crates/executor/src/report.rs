@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 
-use model::{HeldId, ShardId, hash::remix, plan::OperatorProfile};
+use model::{ExchangeId, HeldId, ShardId, hash::remix, plan::OperatorProfile};
 use serde::{Deserialize, Serialize};
 use shards::Written;
 use statistics::Collector;
@@ -16,6 +16,8 @@ pub struct Report {
     pub statistics: Option<Collector>,
     /// Empty unless the attempt is profiled.
     pub operators: Vec<OperatorProfile>,
+    /// What each exchange's receivers got from other nodes.
+    pub exchange_bytes: BTreeMap<ExchangeId, u64>,
     pub control_bytes: u64,
     pub spilled_bytes: u64,
 }
@@ -63,6 +65,7 @@ impl Report {
             ours.micros = ours.micros.max(theirs.micros);
             ours.busiest = std::cmp::max_by_key(ours.busiest, theirs.busiest, |&(_, rows)| rows);
         }
+        other.exchange_bytes.into_iter().for_each(|(id, bytes)| *self.exchange_bytes.entry(id).or_default() += bytes);
         self.control_bytes += other.control_bytes;
         self.spilled_bytes += other.spilled_bytes;
     }
