@@ -22,3 +22,17 @@ pub fn run(plan: &Plan, _inputs: Vec<Vec<Batches>>, _context: &Context) -> Resul
 pub fn merge(lanes: Vec<Batches>) -> Batches {
     Box::pin(futures::stream::select_all(lanes))
 }
+
+/// What a join's build side says of the probe rows that can match.
+#[derive(Clone, Default)]
+pub struct ProbeFilter(());
+
+impl ProbeFilter {
+    pub fn conditions(&self) -> Vec<model::Expr> {
+        Vec::new()
+    }
+}
+
+pub fn run_join(plan: &Plan, inputs: Vec<Vec<Batches>>, context: &Context, _: ProbeFilter) -> Result<Vec<Batches>> {
+    run(plan, inputs, context)
+}
