@@ -13,10 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use transport::{Service, Transport};
 
-use crate::{
-    query::Totals,
-    transaction::now_micros,
-};
+use crate::{query::Totals, transaction::now_micros};
 
 /// With `MAX_TEXT_BYTES`, this keeps the history of 400 nodes small enough for one of them to gather.
 const RECENT_STATEMENTS: usize = 32;
@@ -72,7 +69,8 @@ impl History {
     }
 
     pub fn begin(self: &Arc<Self>, user: &str, text: &str) -> Record {
-        let id = QueryId(u64::from(self.me.0) << COUNTER_BITS | (self.counter.fetch_add(1, Relaxed) % (1 << COUNTER_BITS)));
+        let id =
+            QueryId(u64::from(self.me.0) << COUNTER_BITS | (self.counter.fetch_add(1, Relaxed) % (1 << COUNTER_BITS)));
         let entry = Entry {
             id,
             node: self.me,
@@ -90,13 +88,15 @@ impl History {
     /// The entries of those of `nodes` that answer.
     pub async fn gather(&self, nodes: Vec<NodeId>) -> Vec<Entry> {
         let ask = |node| self.transport.call(node, Service::History, &());
-        let answers: Vec<Result<Vec<Entry>>> = stream::iter(nodes).map(ask).buffered(NODES_ASKED_AT_ONCE).collect().await;
+        let answers: Vec<Result<Vec<Entry>>> =
+            stream::iter(nodes).map(ask).buffered(NODES_ASKED_AT_ONCE).collect().await;
         answers.into_iter().flatten().flatten().collect()
     }
 
     fn entries(&self) -> Vec<Entry> {
         let mut entries: Vec<_> = self.recent.lock().iter().cloned().collect();
-        let so_far = |(entry, start): &(Entry, Instant)| Entry { seconds: start.elapsed().as_secs_f64(), ..entry.clone() };
+        let so_far =
+            |(entry, start): &(Entry, Instant)| Entry { seconds: start.elapsed().as_secs_f64(), ..entry.clone() };
         entries.extend(self.running.lock().values().map(so_far));
         entries
     }

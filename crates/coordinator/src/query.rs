@@ -73,8 +73,12 @@ impl Run {
     pub async fn analyze(&mut self, table: &Table) -> Result<()> {
         let mut names = Names::default();
         let columns: Vec<_> = table.columns.iter().map(|column| names.column(&column.name, column.ty)).collect();
-        let scan =
-            Scan { table: table.id, columns: columns.iter().copied().enumerate().collect(), filter: Expr::TRUE, shards: None };
+        let scan = Scan {
+            table: table.id,
+            columns: columns.iter().copied().enumerate().collect(),
+            filter: Expr::TRUE,
+            shards: None,
+        };
         let nodes = match table.distribution {
             Distribution::Hashed(_) => Nodes::Owners,
             Distribution::Replicated => Nodes::Listed(vec![self.scope.node.catalog.me()]),
@@ -109,7 +113,13 @@ impl Run {
     }
 
     /// Measure, then move: after every stage the planner hears what it found, and plans the rest again.
-    async fn attempt(&mut self, query: Query, goal: Goal, input: Option<Batches>, avoided: &[NodeId]) -> Result<Finished> {
+    async fn attempt(
+        &mut self,
+        query: Query,
+        goal: Goal,
+        input: Option<Batches>,
+        avoided: &[NodeId],
+    ) -> Result<Finished> {
         let target = if let Goal::Write(table) = &goal { Some(&**table) } else { None };
         let mut attempt = self.start_attempt(avoided, target, &tables_read(&query))?;
         attempt.set_input(input);

@@ -115,7 +115,10 @@ impl Session {
                 SessionCommand::Show { name: None } => Some(text_columns(&["name", "setting"])),
                 _ => None,
             };
-            return Ok(Description { parameters: declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), columns });
+            return Ok(Description {
+                parameters: declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(),
+                columns,
+            });
         }
         self.check_not_failed()?;
         let scope = self.scope();

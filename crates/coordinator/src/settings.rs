@@ -49,7 +49,8 @@ const SETTINGS: &[Setting] = &[
         default: "1",
         expected: "a number above zero",
         apply: |settings, value| {
-            settings.planner.estimate_scale = value.parse().ok().filter(|scale: &f64| scale.is_normal() && *scale > 0.0)?;
+            settings.planner.estimate_scale =
+                value.parse().ok().filter(|scale: &f64| scale.is_normal() && *scale > 0.0)?;
             Some(settings.planner.estimate_scale.to_string())
         },
     },
@@ -97,7 +98,12 @@ const SETTINGS: &[Setting] = &[
     },
     Setting { name: "application_name", default: "", expected: "any text", apply: |_, value| Some(value.into()) },
     // We send no notices, so every level is honoured.
-    Setting { name: "client_min_messages", default: "notice", expected: "a level", apply: |_, value| Some(value.into()) },
+    Setting {
+        name: "client_min_messages",
+        default: "notice",
+        expected: "a level",
+        apply: |_, value| Some(value.into()),
+    },
     fixed("IntervalStyle", "postgres"),
     fixed("bytea_output", "hex"),
     fixed("default_transaction_isolation", "repeatable read"),
@@ -151,7 +157,8 @@ fn one_of(value: &str, spellings: &[&str], shown: &str) -> Option<String> {
 }
 
 fn switch(flag: &mut bool, value: &str) -> Option<String> {
-    let shown = one_of(value, &["on", "true", "yes", "1"], "on").or(one_of(value, &["off", "false", "no", "0"], "off"))?;
+    let shown =
+        one_of(value, &["on", "true", "yes", "1"], "on").or(one_of(value, &["off", "false", "no", "0"], "off"))?;
     *flag = shown == "on";
     Some(shown)
 }
@@ -180,9 +187,15 @@ mod tests {
         let mut settings = Settings::default();
         settings.set("Shardline.Estimate_Scale", "0.50").unwrap();
         for bad in ["0", "-1", "NaN", "inf", "much"] {
-            assert_eq!(settings.set("shardline.estimate_scale", bad).unwrap_err().state, SqlState::INVALID_PARAMETER_VALUE);
+            assert_eq!(
+                settings.set("shardline.estimate_scale", bad).unwrap_err().state,
+                SqlState::INVALID_PARAMETER_VALUE
+            );
         }
-        assert_eq!((settings.planner.estimate_scale, settings.show("shardline.estimate_scale").unwrap().1), (0.5, "0.5"));
+        assert_eq!(
+            (settings.planner.estimate_scale, settings.show("shardline.estimate_scale").unwrap().1),
+            (0.5, "0.5")
+        );
     }
 
     #[test]

@@ -11,7 +11,12 @@ use planner::Goal;
 use sql::{Parameters, Parsed, Statement};
 use tokio::time::Instant;
 
-use crate::{Canceller, Coordinator, CopyIn, Description, Outcome, query::{Run, Totals}, system, transaction::Transaction};
+use crate::{
+    Canceller, Coordinator, CopyIn, Description, Outcome,
+    query::{Run, Totals},
+    system,
+    transaction::Transaction,
+};
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 

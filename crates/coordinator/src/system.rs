@@ -1,10 +1,8 @@
 //! The names that a statement may use: the snapshot's tables and views, and the views in schema `shardline`.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use catalog::MemberState;
@@ -61,13 +59,17 @@ impl Visible<'_> {
         let snapshot = &self.view.snapshot;
         let rows = snapshot.shard_map().shards.iter().flat_map(|shard| {
             let owner = shard.copies.iter().find(|copy| !self.view.down().contains(&copy.node));
-            let complete = shard.copies.iter().map(|copy| (copy, if self.is_down(copy.node) { "down" } else { "ready" }));
+            let complete =
+                shard.copies.iter().map(|copy| (copy, if self.is_down(copy.node) { "down" } else { "ready" }));
             let incoming = snapshot.incoming(shard.id).iter().map(|copy| (copy, "copying"));
             complete.chain(incoming).map(move |(copy, state)| {
                 [Value::Int(shard.id.0.into()), self.name(copy.node), text(state), Value::Boolean(owner == Some(copy))]
             })
         });
-        table([("shard", Type::Integer), ("node", Type::Text), ("state", Type::Text), ("is_owner", Type::Boolean)], rows)
+        table(
+            [("shard", Type::Integer), ("node", Type::Text), ("state", Type::Text), ("is_owner", Type::Boolean)],
+            rows,
+        )
     }
 
     fn nodes(&self) -> SystemTable {

@@ -57,7 +57,8 @@ impl Attempt {
 
     pub async fn run(&mut self, stage: &Stage) -> Result<Finished> {
         let started = Instant::now();
-        let orders = Orders { terms: self.participant.terms.clone(), stage: stage.clone(), held: self.held_read_by(stage)? };
+        let orders =
+            Orders { terms: self.participant.terms.clone(), stage: stage.clone(), held: self.held_read_by(stage)? };
         let (others, expected) = self.survey(stage)?;
         let packed = if others.is_empty() { Default::default() } else { orders.pack()? };
 
@@ -78,7 +79,9 @@ impl Attempt {
             return Err(Error::internal("a stage did not read every shard exactly once").with_detail(detail));
         }
 
-        let Report { mut holds, written, statistics, mut operators, exchange_bytes, control_bytes, spilled_bytes, .. } = report;
+        let Report {
+            mut holds, written, statistics, mut operators, exchange_bytes, control_bytes, spilled_bytes, ..
+        } = report;
         let (mut measurements, mut profiles) = (Vec::new(), operators.iter_mut());
         for job in &stage.jobs {
             if let Sink::Hold(hold) = &job.sink {
@@ -132,7 +135,8 @@ impl Attempt {
                 _ => {}
             });
         }
-        let made_on = |id| self.held.get(&id).cloned().ok_or_else(|| Error::internal(format!("result {id} was never held")));
+        let made_on =
+            |id| self.held.get(&id).cloned().ok_or_else(|| Error::internal(format!("result {id} was never held")));
         read.into_iter().map(|id| Ok((id, made_on(id)?))).collect()
     }
 }

@@ -44,7 +44,12 @@ struct Tally {
 }
 
 impl Branch {
-    pub async fn start(participant: Arc<Participant>, orders: &Orders, packed: Bytes, below: &[NodeId]) -> Result<Self> {
+    pub async fn start(
+        participant: Arc<Participant>,
+        orders: &Orders,
+        packed: Bytes,
+        below: &[NodeId],
+    ) -> Result<Self> {
         let watched = participant.clone();
         let failure = async move { Err(watched.exchanges.failed().await) };
         let mut branch = Self {
@@ -121,11 +126,14 @@ impl Branch {
         let senders = exchange.senders.resolve(&self.participant.assignment);
         let parts = self.children.iter().map(|(_, part)| part.clone()).chain(std::iter::once(0..1));
         let unfinished = parts.filter(|part| overlap(&self.nodes[part.clone()], senders)).count();
-        self.exchanges.insert(exchange.id, Tally { receivers: exchange.receivers.clone(), unfinished, sent: Sent::default() });
+        self.exchanges
+            .insert(exchange.id, Tally { receivers: exchange.receivers.clone(), unfinished, sent: Sent::default() });
     }
 
     fn tally(&mut self, exchange: ExchangeId) -> Result<&mut Tally> {
-        self.exchanges.get_mut(&exchange).ok_or_else(|| Error::internal(format!("exchange {exchange} is not in the stage")))
+        self.exchanges
+            .get_mut(&exchange)
+            .ok_or_else(|| Error::internal(format!("exchange {exchange} is not in the stage")))
     }
 }
 

@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use futures::{TryStreamExt, stream::BoxStream};
 use memory::Spool;
-use model::{
-    Batches, Column, Error, Result,
-    plan::Sink,
-};
+use model::{Batches, Column, Error, Result, plan::Sink};
 use statistics::Collector;
 use tokio::task::JoinSet;
 
@@ -79,8 +76,10 @@ async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Colu
             *participant.answer.lock() = Some(spool.finish());
         }
         Sink::Write => {
-            let (table, intent) = participant.terms.write.as_ref().ok_or_else(|| Error::internal("a write has no intent"))?;
-            report.written = participant.node.shards.write(&participant.snapshot, table, *intent, rows, account).await?;
+            let (table, intent) =
+                participant.terms.write.as_ref().ok_or_else(|| Error::internal("a write has no intent"))?;
+            report.written =
+                participant.node.shards.write(&participant.snapshot, table, *intent, rows, account).await?;
         }
         Sink::Analyze => {
             let mut collector = Collector::new(columns.iter().map(|column| column.ty), participant.me().0.into());

@@ -53,7 +53,8 @@ impl Executor {
         governor: Arc<Governor>,
         lanes: usize,
     ) -> Self {
-        let node = Arc::new(Node { transport, catalog, shards, exchanges, governor, lanes, participants: Mutex::default() });
+        let node =
+            Arc::new(Node { transport, catalog, shards, exchanges, governor, lanes, participants: Mutex::default() });
         let served = node.clone();
         node.transport.serve(Service::Query, move |_, channel| worker::serve(served.clone(), channel));
         Self(node)

@@ -62,7 +62,10 @@ impl Participant {
     /// The shards that `nodes`, which are in order, read for a scan.
     pub fn shards_of(&self, scan: &Scan, nodes: &[NodeId]) -> Vec<ShardId> {
         let owned = self.assignment.shards().iter().filter(|(_, owner)| nodes.binary_search(owner).is_ok());
-        owned.map(|&(shard, _)| shard).filter(|shard| scan.shards.as_ref().is_none_or(|only| only.contains(shard))).collect()
+        owned
+            .map(|&(shard, _)| shard)
+            .filter(|shard| scan.shards.as_ref().is_none_or(|only| only.contains(shard)))
+            .collect()
     }
 }
 

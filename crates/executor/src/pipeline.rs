@@ -60,7 +60,13 @@ impl<'a> Pipelines<'a> {
             Operator::Held { id, positions } => self.share(self.held(*id, positions.clone())?),
             Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),
             Operator::Input => {
-                vec![self.participant.input.lock().take().ok_or_else(|| Error::internal("the client's rows are not here"))?]
+                vec![
+                    self.participant
+                        .input
+                        .lock()
+                        .take()
+                        .ok_or_else(|| Error::internal("the client's rows are not here"))?,
+                ]
             }
             Operator::Join(join) => {
                 // Only a probe side waits for the build sides above it, so only there are their filters ready in time.
@@ -68,7 +74,8 @@ impl<'a> Pipelines<'a> {
                 let passes = join.kind == JoinKind::Inner || (join.build == Side::Right && join.kind != JoinKind::Full);
                 let filter = ProbeFilter::default();
                 let for_probe = [if passes { filters } else { &[] }, std::slice::from_ref(&filter)].concat();
-                let (left, right) = if join.build == Side::Left { (&[][..], &*for_probe) } else { (&*for_probe, &[][..]) };
+                let (left, right) =
+                    if join.build == Side::Left { (&[][..], &*for_probe) } else { (&*for_probe, &[][..]) };
                 let inputs = vec![self.lanes(&plan.inputs[0], left)?, self.lanes(&plan.inputs[1], right)?];
                 operators::run_join(plan, inputs, &self.context, filter)?
             }
@@ -91,7 +98,8 @@ impl<'a> Pipelines<'a> {
         let started = start_scan(self.participant.clone(), scan.clone(), delivered.to_vec(), shards, filters.to_vec());
         let started = started.map_ok(|lanes| Arc::new(Mutex::new(lanes))).boxed().shared();
         let lane = |_| {
-            let claim = |unclaimed: Arc<Mutex<Vec<Batches>>>| stream::iter(std::iter::from_fn(move || unclaimed.lock().pop()));
+            let claim =
+                |unclaimed: Arc<Mutex<Vec<Batches>>>| stream::iter(std::iter::from_fn(move || unclaimed.lock().pop()));
             started.clone().map_ok(move |unclaimed| claim(unclaimed).flatten()).try_flatten_stream().boxed()
         };
         (0..self.context.lanes).map(lane).collect()

@@ -18,6 +18,10 @@ pub use statement::{
 pub struct Parsed {}
 
 impl Parsed {
+    pub fn writes(&self) -> bool {
+        todo!()
+    }
+
     /// The statement as the client wrote it.
     pub fn text(&self) -> &str {
         todo!()

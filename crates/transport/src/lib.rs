@@ -43,7 +43,8 @@ pub enum Service {
 }
 
 impl Service {
-    const ALL: [Self; 7] = [Self::Raft, Self::Catalog, Self::Join, Self::Shards, Self::Query, Self::Heartbeat, Self::History];
+    const ALL: [Self; 7] =
+        [Self::Raft, Self::Catalog, Self::Join, Self::Shards, Self::Query, Self::Heartbeat, Self::History];
 
     fn is_urgent(self) -> bool {
         matches!(self, Self::Raft | Self::Heartbeat)

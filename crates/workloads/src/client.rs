@@ -5,7 +5,8 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 pub type Rows = Vec<Vec<Option<String>>>;
 
 pub async fn connect(dsn: &str) -> Result<Client> {
-    let (client, connection) = tokio_postgres::connect(dsn, NoTls).await.with_context(|| format!("cannot reach {dsn}"))?;
+    let (client, connection) =
+        tokio_postgres::connect(dsn, NoTls).await.with_context(|| format!("cannot reach {dsn}"))?;
     tokio::spawn(connection);
     Ok(client)
 }

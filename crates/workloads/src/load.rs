@@ -53,14 +53,21 @@ pub async fn load(workload: &Arc<dyn Workload>, part: Part, dsns: &[String]) -> 
     let progress = progress_bar("loading", copies.iter().map(|(_, chunks)| chunks.end - chunks.start).sum());
     let copies = copies.into_iter().zip(dsns.iter().cycle()).map(|((table, chunks), dsn)| {
         let (chunks, dsn, progress) = (generate(workload.clone(), table, chunks), dsn.clone(), progress.clone());
-        async move { tokio::spawn(copy(dsn, table, chunks, progress)).await?.with_context(|| format!("cannot load {table}")) }
+        async move {
+            tokio::spawn(copy(dsn, table, chunks, progress)).await?.with_context(|| format!("cannot load {table}"))
+        }
     });
     let sent: Vec<u64> = stream::iter(copies).buffer_unordered(streams).try_collect().await?;
     progress.finish_and_clear();
     Ok(sent.iter().sum())
 }
 
-async fn copy(dsn: String, table: &str, chunks: impl Stream<Item = Result<Bytes>>, progress: ProgressBar) -> Result<u64> {
+async fn copy(
+    dsn: String,
+    table: &str,
+    chunks: impl Stream<Item = Result<Bytes>>,
+    progress: ProgressBar,
+) -> Result<u64> {
     /// A node holds a whole message in memory.
     const MESSAGE_BYTES: usize = 64 << 10;
 

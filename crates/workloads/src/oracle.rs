@@ -73,10 +73,12 @@ impl Oracle {
         for (table, chunks) in workload.tables() {
             for round in (0..chunks).collect::<Vec<_>>().chunks(CHUNKS_PER_ROUND) {
                 let files = TempDir::new_in(self.dir.path())?;
-                let write = |chunk: &u64| fs::write(files.path().join(format!("{chunk:09}")), workload.chunk(table, *chunk));
+                let write =
+                    |chunk: &u64| fs::write(files.path().join(format!("{chunk:09}")), workload.chunk(table, *chunk));
                 thread::scope(|scope| {
                     let shares = round.chunks(round.len().div_ceil(threads));
-                    let writers: Vec<_> = shares.map(|share| scope.spawn(|| share.iter().try_for_each(write))).collect();
+                    let writers: Vec<_> =
+                        shares.map(|share| scope.spawn(|| share.iter().try_for_each(write))).collect();
                     writers.into_iter().try_for_each(|writer| writer.join().expect("a generator panicked"))
                 })?;
                 let options = "FORMAT csv, AUTO_DETECT false, HEADER false, ALLOW_QUOTED_NULLS false";

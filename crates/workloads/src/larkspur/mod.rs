@@ -59,7 +59,8 @@ impl Workload for Larkspur {
     }
 
     fn chunk(&self, table: &str, chunk: u64) -> Vec<u8> {
-        let (_, ticks, write) = self.recipes().into_iter().find(|recipe| recipe.0 == table).expect("a table of Larkspur");
+        let (_, ticks, write) =
+            self.recipes().into_iter().find(|recipe| recipe.0 == table).expect("a table of Larkspur");
         let mut csv = String::new();
         for tick in chunk * TICKS_PER_CHUNK + 1..=ticks.min((chunk + 1) * TICKS_PER_CHUNK) {
             write(self, tick, &mut csv).expect("a string takes any text");
@@ -86,7 +87,8 @@ mod tests {
         let larkspur = Larkspur::new(0.05, 1);
         let (orders, lines) = (csv(&larkspur, "orders"), csv(&larkspur, "line_items"));
         assert!((45e6..55e6).contains(&((orders.len() + lines.len()) as f64)), "{} + {}", orders.len(), lines.len());
-        let share = |customer| orders.lines().filter(|line| line.split(',').nth(1) == Some(customer)).count() as f64 / 43_500.0;
+        let share =
+            |customer| orders.lines().filter(|line| line.split(',').nth(1) == Some(customer)).count() as f64 / 43_500.0;
         assert!((0.075..0.085).contains(&share("42")) && (0.035..0.045).contains(&share("")));
         assert!((2.95..3.05).contains(&(lines.lines().count() as f64 / 43_500.0)));
     }

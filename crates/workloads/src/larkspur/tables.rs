@@ -96,7 +96,8 @@ impl Larkspur {
     fn order(&self, i: u64, csv: &mut String) -> Result {
         let (d, date) = (self.dice(i), day(self.order_day(i)));
         let second = d.uniform(21, 86_399);
-        let event = format!(r#"{{""step"":""{}"",""page"":""/shop/{}/{}"",""ok"":true}},"#, d.word(33), d.word(34), d.word(35));
+        let event =
+            format!(r#"{{""step"":""{}"",""page"":""/shop/{}/{}"",""ok"":true}},"#, d.word(33), d.word(34), d.word(35));
         let (system, version, build, app) = (d.word(28), d.uniform(29, 18), d.uniform(30, 140), d.uniform(31, 9));
         row!(
             csv,
@@ -117,7 +118,11 @@ impl Larkspur {
             d.money(23, 900),
             d.sometimes(24, 0.1, d.phrase(25)),
             format_args!("Mozilla/5.0 ({system} OS {version}; rv:{build}.0) LarkspurShop/7.{app} Mobile"),
-            format_args!(r#""{{""cart"":""{:016X}"",""events"":[{}{{""step"":""paid""}}]}}""#, d.bits(32), event.repeat(12)),
+            format_args!(
+                r#""{{""cart"":""{:016X}"",""events"":[{}{{""step"":""paid""}}]}}""#,
+                d.bits(32),
+                event.repeat(12)
+            ),
         )
     }
 
