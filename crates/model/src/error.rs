@@ -131,6 +131,7 @@ macro_rules! states {
 }
 
 states! {
+    CONNECTION_FAILURE = b"08006",
     PROTOCOL_VIOLATION = b"08P01",
     FEATURE_NOT_SUPPORTED = b"0A000",
     CARDINALITY_VIOLATION = b"21000",
@@ -154,6 +155,8 @@ states! {
     NOT_NULL_VIOLATION = b"23502",
     READ_ONLY_TRANSACTION = b"25006",
     IN_FAILED_TRANSACTION = b"25P02",
+    UNDEFINED_PREPARED_STATEMENT = b"26000",
+    UNDEFINED_CURSOR = b"34000",
     /// The write did not happen, and may be tried again.
     SERIALIZATION_FAILURE = b"40001",
     /// Too few current copies hold a segment. The writer tops them up and commits again.
@@ -171,10 +174,13 @@ states! {
     CANNOT_COERCE = b"42846",
     UNDEFINED_FUNCTION = b"42883",
     UNDEFINED_TABLE = b"42P01",
+    DUPLICATE_CURSOR = b"42P03",
+    DUPLICATE_PREPARED_STATEMENT = b"42P05",
     DUPLICATE_TABLE = b"42P07",
     INSUFFICIENT_RESOURCES = b"53000",
     DISK_FULL = b"53100",
     OUT_OF_MEMORY = b"53200",
+    TOO_MANY_CONNECTIONS = b"53300",
     PROGRAM_LIMIT_EXCEEDED = b"54000",
     STATEMENT_TOO_COMPLEX = b"54001",
     NOT_IN_PREREQUISITE_STATE = b"55000",

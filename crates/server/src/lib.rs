@@ -1,1 +1,9 @@
+//! One node put together, and the front door through which PostgreSQL clients reach it.
+//!
+//! It never knows how a join runs.
 
+mod node;
+mod postgres;
+
+pub use catalog::Start;
+pub use node::{Config, Node};

@@ -1,0 +1,105 @@
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use catalog::{Catalog, Start};
+use coordinator::Coordinator;
+use exchange::Exchanges;
+use executor::Executor;
+use memory::Governor;
+use model::{Error, Result, SqlState};
+use shards::Shards;
+use tokio::net::TcpSocket;
+use transport::Transport;
+
+use crate::postgres::FrontDoor;
+
+/// The part of the budget that work may reserve. The rest is for what nobody counts: stacks, the catalog, batches
+/// in flight, and pages that the allocator has not yet given back.
+const POOL_PERCENT: usize = 50;
+
+/// Clients that may wait to be accepted: all of a large team, reconnecting at once.
+const SQL_BACKLOG: u32 = 1024;
+
+/// A node that has caught up with its cluster, and takes part in other nodes' queries.
+pub struct Node {
+    door: FrontDoor,
+    sql_socket: TcpSocket,
+    _lock: File,
+}
+
+pub struct Config {
+    pub name: String,
+    /// Holds `catalog/`, `shards/`, `spill/` and `lock`.
+    pub data_dir: PathBuf,
+    /// Where other nodes reach this one.
+    pub address: SocketAddr,
+    pub sql_address: SocketAddr,
+    pub start: Start,
+    pub domain: String,
+    pub memory_bytes: usize,
+    /// The worker threads of the runtime on which the node is started.
+    pub threads: usize,
+}
+
+impl Node {
+    /// Waits for as long as a majority of the catalog's voters is down.
+    pub async fn start(config: Config) -> Result<Self> {
+        let Config { name, data_dir, address, sql_address, start, domain, memory_bytes, threads } = config;
+        if address.ip().is_unspecified() || address.port() == 0 {
+            let message = format!("other nodes cannot reach this one at {address}");
+            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+                .with_hint("Give --listen one of this machine's own addresses, and a fixed port."));
+        }
+        tracing::info!(%name, %address, memory_bytes, threads, "starting");
+        let lock = lock(&data_dir)?;
+        let sql_socket = bind(sql_address).map_err(|error| failed(format!("cannot listen on {sql_address}"), error))?;
+
+        let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
+        let transport = Transport::bind(address)?;
+        let dir = data_dir.join("catalog");
+        let catalog = catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain };
+        let catalog = Catalog::open(catalog).await?;
+        let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
+        let exchanges = Exchanges::new(transport.clone(), &governor);
+        let executor =
+            Executor::start(transport.clone(), catalog.clone(), shards.clone(), exchanges, governor.clone(), threads);
+        let coordinator = Coordinator::new(transport, catalog, shards, executor, governor.clone());
+        Ok(Self { door: FrontDoor::new(coordinator, governor, threads), sql_socket, _lock: lock })
+    }
+
+    /// Only now does the SQL port accept, so a client or a load balancer that gets through can be served.
+    pub async fn serve(self) -> Result<()> {
+        let listener = self.sql_socket.listen(SQL_BACKLOG)?;
+        tracing::info!(sql = %listener.local_addr()?, "serving");
+        self.door.serve(listener).await
+    }
+}
+
+/// Two processes on one directory would vote twice as one node. The lock ends with the process, however it ends.
+fn lock(dir: &Path) -> Result<File> {
+    let file = fs::create_dir_all(dir).and_then(|()| File::create(dir.join("lock")));
+    let file = file.map_err(|error| failed(format!("cannot use {}", dir.display()), error))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => {
+            Err(Error::new(SqlState::IO_ERROR, format!("another node is running in {}", dir.display())))
+        }
+        Err(TryLockError::Error(error)) => Err(failed(format!("cannot lock {}", dir.display()), error)),
+    }
+}
+
+/// Binds without listening, so that a port that is taken shows before the node has joined a cluster.
+fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
+fn failed(what: String, why: io::Error) -> Error {
+    Error::new(SqlState::IO_ERROR, format!("{what}: {why}"))
+}

@@ -1,0 +1,217 @@
+use coordinator::{Outcome, Session, TransactionStatus};
+use memory::Account;
+use model::{Error, Result, SqlState, Type, Value};
+use pgwire::messages::{
+    PgWireFrontendMessage as Request,
+    response::{self, CommandComplete, EmptyQueryResponse, ReadyForQuery},
+    startup::ParameterStatus,
+};
+use sql::{Parsed, SessionCommand};
+
+use super::{
+    Admission, copy,
+    extended::Prepared,
+    rows::{Cursor, Formats},
+    types,
+    wire::Wire,
+};
+
+/// The settings that PostgreSQL tells its clients of, at the start and whenever they change.
+const REPORTED: [&str; 9] = [
+    "application_name",
+    "client_encoding",
+    "DateStyle",
+    "integer_datetimes",
+    "IntervalStyle",
+    "server_encoding",
+    "server_version",
+    "standard_conforming_strings",
+    "TimeZone",
+];
+
+/// One client's conversation, after its opening.
+pub struct Connection {
+    pub(super) wire: Wire,
+    pub(super) session: Session,
+    pub(super) prepared: Prepared,
+    account: Account,
+    admission: Admission,
+    /// What the client was last told of each of `REPORTED`.
+    reported: [Option<String>; REPORTED.len()],
+    /// After an error in the extended protocol, all that the client has sent ahead is void up to its next Sync.
+    skipping: bool,
+    /// The last statement's CommandComplete. Clients take it to mean "saved", so it waits for the next message to
+    /// show whether the statement's transaction commits here.
+    completed: Option<String>,
+}
+
+/// A statement's rows, with their columns' names and types.
+pub struct Answer {
+    pub columns: Vec<(String, Type)>,
+    pub cursor: Cursor,
+}
+
+impl Connection {
+    pub(super) fn new(wire: Wire, session: Session, admission: Admission, account: Account) -> Self {
+        let prepared = Prepared::new(&account, wire.message_limit_bytes());
+        Self {
+            wire,
+            session,
+            prepared,
+            account,
+            admission,
+            reported: Default::default(),
+            skipping: false,
+            completed: None,
+        }
+    }
+
+    pub async fn converse(mut self) {
+        if let Err(error) = self.answer_until_terminated().await {
+            self.wire.close(&error).await;
+        }
+    }
+
+    async fn answer_until_terminated(&mut self) -> Result<()> {
+        self.ready().await?;
+        loop {
+            let outcome = match self.wire.receive().await {
+                Ok(Request::Terminate(_)) => return Ok(()),
+                Ok(Request::Sync(_)) => self.commit_and_ready().await,
+                Ok(_) if self.skipping => continue,
+                Err(_) if self.skipping && !self.wire.is_broken() => continue,
+                Ok(Request::Query(query)) => {
+                    if let Err(error) = self.simple_query(&query.query).await {
+                        self.report(error)?;
+                    }
+                    self.commit_and_ready().await
+                }
+                // Boxed, so that an idle connection does not hold room for a running statement.
+                Ok(request) => Box::pin(self.extended(request)).await,
+                Err(error) if self.wire.last_was_simple_query() => {
+                    self.report(error)?;
+                    self.ready().await
+                }
+                Err(error) => Err(error),
+            };
+            if let Err(error) = outcome {
+                self.report(error)?;
+                self.skipping = true;
+                self.wire.flush().await?;
+            } else if self.wire.is_full() {
+                self.wire.flush().await?;
+            }
+        }
+    }
+
+    /// Gives the error back if it ends the connection.
+    fn report(&mut self, error: Error) -> Result<()> {
+        if self.wire.is_broken() {
+            return Err(error);
+        }
+        if error.state == SqlState::INTERNAL_ERROR {
+            tracing::error!(%error, detail = error.detail, "a statement failed");
+        }
+        self.session.fail();
+        self.send_completed()?;
+        self.wire.send_error(&error)
+    }
+
+    async fn commit_and_ready(&mut self) -> Result<()> {
+        if let Err(error) = Box::pin(self.wire.while_connected(self.session.end_batch())).await {
+            self.completed = None;
+            self.report(error)?;
+        }
+        self.send_completed()?;
+        self.ready().await
+    }
+
+    pub(super) fn send_completed(&mut self) -> Result<()> {
+        self.completed.take().map_or(Ok(()), |tag| self.wire.send(CommandComplete::new(tag)))
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        self.skipping = false;
+        for (name, reported) in REPORTED.into_iter().zip(&mut self.reported) {
+            if let Ok(value) = self.session.show(name)
+                && reported.as_deref() != Some(value)
+            {
+                self.wire.send(ParameterStatus::new(name.into(), value.into()))?;
+                *reported = Some(value.into());
+            }
+        }
+        let status = match self.session.transaction_status() {
+            TransactionStatus::Idle => response::TransactionStatus::Idle,
+            TransactionStatus::Open => response::TransactionStatus::Transaction,
+            TransactionStatus::Failed => response::TransactionStatus::Error,
+        };
+        if status != response::TransactionStatus::Transaction {
+            self.prepared.close_portals();
+        }
+        self.wire.send(ReadyForQuery::new(status))?;
+        self.wire.flush().await
+    }
+
+    /// The statements are one transaction, unless they say otherwise.
+    async fn simple_query(&mut self, text: &str) -> Result<()> {
+        self.send_completed()?;
+        let statements = sql::parse(text)?;
+        if statements.is_empty() {
+            self.wire.send(EmptyQueryResponse::new())?;
+        }
+        for statement in &statements {
+            self.send_completed()?;
+            if let Some(mut answer) = Box::pin(self.execute(statement, &[], Formats::TEXT)).await? {
+                self.wire.send(types::row_description(&answer.columns, &Formats::TEXT))?;
+                answer.cursor.send(&mut self.wire, None).await?;
+            } else if self.wire.is_full() {
+                self.wire.flush().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs a statement. One that has no rows is left in `completed`.
+    pub(super) async fn execute(
+        &mut self,
+        statement: &Parsed,
+        parameters: &[(Value, Type)],
+        formats: Formats,
+    ) -> Result<Option<Answer>> {
+        self.session.start_batch();
+        let outcome = self.wire.while_connected(self.session.execute(statement, parameters)).await?;
+        let time_zone = self.session.environment().time_zone;
+        let tag = match outcome {
+            Outcome::Rows { columns, batches } => {
+                let tag = rows_tag(statement);
+                let types = columns.iter().map(|(_, ty)| *ty).collect();
+                return Ok(Some(Answer { cursor: Cursor::new(tag, batches, types, formats, time_zone), columns }));
+            }
+            Outcome::Done { tag, rows: None } => tag.to_string(),
+            // The zero was once the id of the inserted row.
+            Outcome::Done { tag: "INSERT", rows: Some(rows) } => format!("INSERT 0 {rows}"),
+            Outcome::Done { tag, rows: Some(rows) } => format!("{tag} {rows}"),
+            Outcome::CopyIn(mut copy) => {
+                let threads = self.admission.door.threads;
+                copy::receive(&mut self.wire, &mut copy, time_zone, &self.account, threads).await?;
+                format!("COPY {}", self.wire.while_connected(self.session.finish_copy(copy)).await?)
+            }
+        };
+        match statement.session_command() {
+            Some(SessionCommand::Deallocate { name }) => self.prepared.deallocate(name.as_deref())?,
+            Some(SessionCommand::DiscardAll) => self.prepared.deallocate(None)?,
+            Some(SessionCommand::Commit | SessionCommand::Rollback) => self.prepared.close_portals(),
+            _ => {}
+        }
+        self.completed = Some(tag);
+        Ok(None)
+    }
+}
+
+fn rows_tag(statement: &Parsed) -> &'static str {
+    match statement.session_command() {
+        Some(_) => "SHOW",
+        None if statement.text().get(..7).is_some_and(|word| word.eq_ignore_ascii_case("explain")) => "EXPLAIN",
+        None => "SELECT",
+    }
+}

@@ -1,0 +1,146 @@
+//! Cuts the bytes of a COPY, which arrive in pieces of any size, into chunks of whole lines.
+
+use std::ops::Range;
+
+use bytes::{Bytes, BytesMut};
+use memchr::{memchr_iter, memchr2};
+use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState};
+use sql::{CopyFormat, CopyOptions};
+
+/// A line must be held whole. The limit also catches a quote that is never closed, before it swallows the file.
+const LINE_LIMIT_BYTES: usize = 8 << 20;
+
+/// This is the only part of a COPY that must see the bytes in order, so it does no more than find where lines end.
+pub struct Lines {
+    options: CopyOptions,
+    buffer: BytesMut,
+    /// The lines found so far in `buffer`.
+    lines: Vec<Range<usize>>,
+    /// Where the unfinished line starts, how far it has been searched, and whether that is inside quotes.
+    start: usize,
+    searched: usize,
+    quoted: bool,
+    /// Newlines before `buffer`, counting those inside values, as an editor would.
+    newlines: usize,
+    in_header: bool,
+    /// The end marker has been seen, and the rest is ignored.
+    ended: bool,
+}
+
+/// The lines of about one batch.
+pub struct Chunk {
+    pub bytes: Bytes,
+    /// Without their line ends.
+    pub lines: Vec<Range<usize>>,
+    newlines_before: usize,
+}
+
+impl Chunk {
+    /// The number, within the whole COPY, of the line that holds the byte at `offset`.
+    pub fn line_number(&self, offset: usize) -> usize {
+        self.newlines_before + newlines(&self.bytes[..offset]) + 1
+    }
+}
+
+impl Lines {
+    pub fn new(options: &CopyOptions) -> Self {
+        Self {
+            options: options.clone(),
+            buffer: BytesMut::new(),
+            lines: Vec::new(),
+            start: 0,
+            searched: 0,
+            quoted: false,
+            newlines: 0,
+            in_header: options.header,
+            ended: false,
+        }
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) {
+        if !self.ended {
+            self.buffer.extend_from_slice(bytes);
+        }
+    }
+
+    /// A full chunk, if there is one. To be called after every `push` until there is none.
+    pub fn next_chunk(&mut self) -> Result<Option<Chunk>> {
+        while !self.ended {
+            let Some(newline) = self.find_newline() else { break };
+            self.end_line(newline, newline + 1);
+            if self.lines.len() == BATCH_ROWS || self.start >= BATCH_BYTES {
+                return Ok(Some(self.cut()));
+            }
+        }
+        if !self.ended && self.buffer.len() - self.start > LINE_LIMIT_BYTES {
+            let line = self.newlines + newlines(&self.buffer[..self.start]) + 1;
+            let message = format!("line {line} is longer than {} MiB", LINE_LIMIT_BYTES >> 20);
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Look for an unclosed quote."));
+        }
+        Ok(None)
+    }
+
+    /// What is left when the client has sent everything. The last line needs no line end.
+    pub fn finish(&mut self) -> Chunk {
+        if !self.ended && self.start < self.buffer.len() {
+            self.end_line(self.buffer.len(), self.buffer.len());
+        }
+        self.cut()
+    }
+
+    fn find_newline(&mut self) -> Option<usize> {
+        let CopyOptions { format, quote, escape, .. } = self.options;
+        loop {
+            let rest = &self.buffer[self.searched..];
+            let found = match (format, self.quoted) {
+                (CopyFormat::Csv, true) => memchr2(quote, escape, rest),
+                (CopyFormat::Csv, false) => memchr2(quote, b'\n', rest),
+                _ => memchr2(b'\\', b'\n', rest),
+            };
+            let Some(found) = found else {
+                self.searched = self.buffer.len();
+                return None;
+            };
+            self.searched += found;
+            match self.buffer[self.searched] {
+                b'\n' => return Some(self.searched),
+                // A doubled quote closes and opens again, which comes to the same.
+                byte if format == CopyFormat::Csv && byte == quote => self.quoted = !self.quoted,
+                // An escape hides the next byte, which may not have come yet.
+                _ if self.searched + 1 == self.buffer.len() => return None,
+                _ => self.searched += 1,
+            }
+            self.searched += 1;
+        }
+    }
+
+    fn end_line(&mut self, end: usize, next: usize) {
+        let line = &self.buffer[self.start..end];
+        let line = match line.strip_suffix(b"\r") {
+            Some(rest) if self.options.format == CopyFormat::Csv || !ends_in_escape(rest) => rest,
+            _ => line,
+        };
+        if line == b"\\." {
+            self.ended = true;
+        } else if !std::mem::take(&mut self.in_header) {
+            self.lines.push(self.start..self.start + line.len());
+        }
+        (self.start, self.searched) = (next, next);
+    }
+
+    fn cut(&mut self) -> Chunk {
+        let bytes = self.buffer.split_to(self.start).freeze();
+        let newlines_before = self.newlines;
+        self.newlines += newlines(&bytes);
+        (self.start, self.searched) = (0, 0);
+        Chunk { bytes, lines: std::mem::take(&mut self.lines), newlines_before }
+    }
+}
+
+fn newlines(bytes: &[u8]) -> usize {
+    memchr_iter(b'\n', bytes).count()
+}
+
+fn ends_in_escape(bytes: &[u8]) -> bool {
+    bytes.iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
+}

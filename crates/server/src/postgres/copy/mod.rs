@@ -1,0 +1,99 @@
+//! COPY FROM STDIN. The connection's task cuts the bytes into chunks of whole lines, other tasks parse the chunks,
+//! and the batches go to the coordinator in their order. So the first bad line is the one that is named.
+
+mod fields;
+mod lines;
+mod parser;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use arrow::array::RecordBatch;
+use coordinator::CopyIn;
+use expression::TimeZone;
+use lines::{Chunk, Lines};
+use memory::Account;
+use model::{BATCH_BYTES, Error, Result, SqlState};
+use parser::Parser;
+use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};
+use sql::CopyFormat;
+use tokio::task::JoinHandle;
+
+use super::wire::Wire;
+
+/// Beyond a few parsers, the one task that reads the socket and finds the line ends cannot keep them fed.
+const PARSER_LIMIT: usize = 4;
+
+/// A chunk that is being parsed: its text, and the batch that it becomes.
+const CHUNK_BYTES: usize = 3 * BATCH_BYTES;
+
+/// Pushes all of the client's rows into `copy`.
+pub async fn receive(
+    wire: &mut Wire,
+    copy: &mut CopyIn,
+    time_zone: TimeZone,
+    account: &Account,
+    threads: usize,
+) -> Result<()> {
+    if copy.options.format == CopyFormat::Binary {
+        return Err(Error::unsupported("COPY in binary format"));
+    }
+    wire.send(CopyInResponse::new(0, copy.columns.len() as i16, vec![0; copy.columns.len()]))?;
+    wire.flush().await?;
+
+    let mut memory = account.reservation();
+    memory.resize(CHUNK_BYTES);
+    let mut parsers = 1;
+    while parsers < threads.min(PARSER_LIMIT) && memory.try_grow(CHUNK_BYTES) {
+        parsers += 1;
+    }
+    let mut lines = Lines::new(&copy.options);
+    let (table, columns, options) = (copy.table.name.clone(), copy.columns.clone(), copy.options.clone());
+    let parser = Arc::new(Parser { table, columns, options, time_zone });
+    let mut load = Load { copy, parser, parsing: VecDeque::new() };
+    loop {
+        match wire.receive().await? {
+            Request::CopyData(piece) => {
+                lines.push(&piece.data);
+                while let Some(chunk) = lines.next_chunk()? {
+                    load.parse(chunk);
+                    load.deliver_down_to(parsers - 1).await?;
+                }
+            }
+            Request::CopyDone(_) => break,
+            Request::CopyFail(fail) => {
+                return Err(Error::new(SqlState::QUERY_CANCELED, format!("COPY from stdin failed: {}", fail.message)));
+            }
+            // A client may send these behind its Execute, before it knows that the statement is a COPY.
+            Request::Flush(_) | Request::Sync(_) => {}
+            _ => return Err(wire.violation("unexpected message type during COPY from stdin")),
+        }
+    }
+    load.parse(lines.finish());
+    load.deliver_down_to(0).await
+}
+
+struct Load<'a> {
+    copy: &'a mut CopyIn,
+    parser: Arc<Parser>,
+    parsing: VecDeque<JoinHandle<Result<RecordBatch>>>,
+}
+
+impl Load<'_> {
+    fn parse(&mut self, chunk: Chunk) {
+        if !chunk.lines.is_empty() {
+            let parser = self.parser.clone();
+            self.parsing.push_back(tokio::spawn(async move { parser.parse(&chunk) }));
+        }
+    }
+
+    async fn deliver_down_to(&mut self, parsing: usize) -> Result<()> {
+        while self.parsing.len() > parsing
+            && let Some(oldest) = self.parsing.pop_front()
+        {
+            self.copy.push(oldest.await.map_err(Error::internal)??).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,64 @@
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use expression::{ColumnBuilder, TimeZone};
+use model::{Error, Result, SqlState, TableColumn, schema_of};
+use sql::CopyOptions;
+
+use super::{
+    fields::{Field, Fields, bad_format},
+    lines::Chunk,
+};
+
+/// An error quotes this much of the line or value, as PostgreSQL does.
+const QUOTED_BYTES: usize = 100;
+
+/// Turns the lines of one COPY into batches.
+pub struct Parser {
+    pub table: String,
+    pub columns: Vec<TableColumn>,
+    pub options: CopyOptions,
+    pub time_zone: TimeZone,
+}
+
+impl Parser {
+    pub fn parse(&self, chunk: &Chunk) -> Result<RecordBatch> {
+        let mut builders: Vec<_> =
+            self.columns.iter().map(|column| ColumnBuilder::new(column.ty, self.time_zone)).collect();
+        let mut fields = Fields::new(&self.options);
+        for range in &chunk.lines {
+            let line = &chunk.bytes[range.clone()];
+            let place = || format!("COPY {}, line {}", self.table, chunk.line_number(range.start));
+            let in_line = |error: Error| error.with_context(format!("{}: {}", place(), quote(line)));
+            fields.start(line);
+            for (column, builder) in self.columns.iter().zip(&mut builders) {
+                let name = &column.name;
+                match fields.next().map_err(in_line)? {
+                    Some(Field::Text(text)) => builder
+                        .append_text(text)
+                        .map_err(|error| error.with_context(format!("{}, column {name}: {}", place(), quote(text))))?,
+                    // The writer checks this too, but no longer knows the line.
+                    Some(Field::Null) if column.not_null => {
+                        let table = &self.table;
+                        let message = format!(
+                            "null value in column \"{name}\" of relation \"{table}\" violates not-null constraint"
+                        );
+                        return Err(in_line(Error::new(SqlState::NOT_NULL_VIOLATION, message)));
+                    }
+                    Some(Field::Null) => builder.append_null(),
+                    None => return Err(in_line(bad_format(format!("missing data for column \"{name}\"")))),
+                }
+            }
+            if fields.next().map_err(in_line)?.is_some() {
+                return Err(in_line(bad_format("extra data after last expected column")));
+            }
+        }
+        let schema = schema_of(self.columns.iter().map(|column| column.ty));
+        let arrays = builders.iter_mut().map(ColumnBuilder::finish).collect();
+        let rows = RecordBatchOptions::new().with_row_count(Some(chunk.lines.len()));
+        Ok(RecordBatch::try_new_with_options(schema, arrays, &rows)?)
+    }
+}
+
+fn quote(bytes: &[u8]) -> String {
+    let (shown, more) = if bytes.len() > QUOTED_BYTES { (&bytes[..QUOTED_BYTES], "...") } else { (bytes, "") };
+    format!("\"{}{more}\"", String::from_utf8_lossy(shown))
+}

@@ -1,0 +1,99 @@
+use arrow::array::AsArray;
+use model::{BATCH_ROWS, TableColumn, Type};
+use sql::CopyOptions;
+
+use super::*;
+
+fn csv() -> CopyOptions {
+    CopyOptions { format: CopyFormat::Csv, delimiter: b',', null: "".into(), header: false, quote: b'"', escape: b'"' }
+}
+
+fn text() -> CopyOptions {
+    CopyOptions { format: CopyFormat::Text, delimiter: b'\t', null: "\\N".into(), ..csv() }
+}
+
+/// Reads rows of two text columns, shown as `a|b`, from `input` cut into pieces of this size.
+fn read_in_pieces(options: &CopyOptions, input: &[u8], piece_bytes: usize) -> Result<Vec<String>> {
+    let columns = ["a", "b"].map(|name| TableColumn { name: name.into(), ty: Type::Text, not_null: false }).into();
+    let parser = Parser { table: "t".into(), columns, options: options.clone(), time_zone: TimeZone::default() };
+    let (mut lines, mut batches) = (Lines::new(options), Vec::new());
+    for piece in input.chunks(piece_bytes) {
+        lines.push(piece);
+        while let Some(chunk) = lines.next_chunk()? {
+            batches.push(parser.parse(&chunk)?);
+        }
+    }
+    batches.push(parser.parse(&lines.finish())?);
+    let rows = batches.iter().flat_map(|batch| {
+        let rows = batch.column(0).as_string::<i32>().iter().zip(batch.column(1).as_string::<i32>());
+        rows.map(|(a, b)| format!("{}|{}", a.unwrap_or("NULL"), b.unwrap_or("NULL")))
+    });
+    Ok(rows.collect())
+}
+
+/// Where the client cuts its messages must make no difference.
+fn read(options: &CopyOptions, input: impl AsRef<[u8]>) -> Result<Vec<String>> {
+    let whole = read_in_pieces(options, input.as_ref(), usize::MAX);
+    for piece_bytes in [1, 2, 3, 7] {
+        assert_eq!(read_in_pieces(options, input.as_ref(), piece_bytes), whole);
+    }
+    whole
+}
+
+#[test]
+fn a_quoted_field_is_never_null() {
+    assert_eq!(read(&csv(), ",\"\"\n\"\",\n").unwrap(), ["NULL|", "|NULL"]);
+    let options = CopyOptions { null: "nil".into(), ..csv() };
+    assert_eq!(read(&options, "nil,\"nil\"\n,n\"i\"l").unwrap(), ["NULL|nil", "|nil"]);
+}
+
+#[test]
+fn quotes_hide_delimiters_and_line_ends() {
+    let input = "\"a,b\",\"c\r\nd\"\r\n\"say \"\"é\"\"\", x\"y,\"z \n\"\\.\",\"\n\\.\n\"\n";
+    assert_eq!(read(&csv(), input).unwrap(), ["a,b|c\r\nd", "say \"é\"| xy,z ", "\\.|\n\\.\n"]);
+}
+
+#[test]
+fn the_escape_may_differ_from_the_quote() {
+    let options = CopyOptions { delimiter: b';', quote: b'\'', escape: b'\\', ..csv() };
+    assert_eq!(read(&options, "'it\\'s\n';'\\\\'\n\\x;'a\\b''c'\n").unwrap(), ["it's\n|\\", "\\x|a\\bc"]);
+}
+
+#[test]
+fn text_undoes_backslashes() {
+    let input = "\\N\t\\\\N\r\n\ta\\tb\\nc\\\td\\\ne\n\\101\\x42\\xg\\303\\251\t\"\\\\\n";
+    assert_eq!(read(&text(), input).unwrap(), ["NULL|\\N", "|a\tb\nc\td\ne", "ABxgé|\"\\"]);
+}
+
+#[test]
+fn the_header_and_all_after_the_end_marker_are_passed_over() {
+    let options = CopyOptions { header: true, ..csv() };
+    assert_eq!(read(&options, "\"a\nb\",c\n1,2\n\\.\n3,4\n\"").unwrap(), ["1|2"]);
+    assert!(read(&options, "").unwrap().is_empty());
+}
+
+#[test]
+fn a_bad_line_is_named_by_its_number() {
+    let good = "\"two\nlines\",x\n".repeat(BATCH_ROWS + 1);
+    let line = 2 * (BATCH_ROWS + 1) + 1;
+    for (bad, message, context) in [
+        (&b"1\n"[..], "missing data for column \"b\"", ": \"1\""),
+        (b"\n", "missing data for column \"b\"", ": \"\""),
+        (b"1,2,\n", "extra data after last expected column", ": \"1,2,\""),
+        (b"1,\"2", "unterminated CSV quoted field", ": \"1,\"2\""),
+        (b"1,2\r3\n", "unquoted carriage return found in data", ": \"1,2\r3\""),
+        (b"1,\xff\n", "invalid byte sequence", ", column b: \"\u{fffd}\""),
+        (b"1,\0\n", "invalid byte sequence", ", column b: \"\0\""),
+    ] {
+        let error = read(&csv(), [good.as_bytes(), bad].concat()).unwrap_err();
+        assert!(error.message.starts_with(message), "{error}");
+        assert_eq!(error.context, Some(format!("COPY t, line {line}{context}")));
+    }
+}
+
+#[test]
+fn an_unclosed_quote_cannot_swallow_memory() {
+    let input = format!("1,2\n\"{}", "3,4\n".repeat(4 << 20));
+    let error = read_in_pieces(&csv(), input.as_bytes(), 1 << 16).unwrap_err();
+    assert_eq!((error.state, error.message.starts_with("line 2 ")), (SqlState::PROGRAM_LIMIT_EXCEEDED, true));
+}

@@ -1,0 +1,257 @@
+//! The extended protocol: prepared statements, and portals that are bound to them and fetched in parts.
+
+use std::{collections::HashMap, sync::Arc};
+
+use memory::{Account, Reservation};
+use model::{Error, Result, SqlState, Type, Value};
+use pgwire::messages::{
+    PgWireFrontendMessage as Request,
+    data::{NoData, ParameterDescription},
+    extendedquery::{
+        Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT,
+    },
+    response::EmptyQueryResponse,
+};
+
+use super::{
+    connection::Connection,
+    rows::{Cursor, Formats},
+    types,
+};
+
+/// Each open portal may hold a spooled result. Drivers use a handful.
+const PORTAL_LIMIT: usize = 128;
+
+/// What a prepared statement is taken to hold beside its text and its columns.
+const STATEMENT_BYTES: usize = 256;
+
+/// A connection's statements and portals, by name. The unnamed ones have the empty name.
+pub struct Prepared {
+    statements: HashMap<String, Arc<Statement>>,
+    portals: HashMap<String, Portal>,
+    account: Account,
+    /// For all named statements together, and for all named portals together.
+    limit_bytes: usize,
+}
+
+/// It is kept as text, which is far smaller than its syntax tree, and bound anew at each execution's snapshot.
+struct Statement {
+    text: String,
+    /// Each with the OID under which the client knows it.
+    parameters: Vec<(u32, Type)>,
+    columns: Option<Vec<(String, Type)>>,
+    memory: Reservation,
+}
+
+struct Portal {
+    statement: Arc<Statement>,
+    parameters: Vec<(Value, Type)>,
+    formats: Formats,
+    progress: Progress,
+    memory: Reservation,
+}
+
+enum Progress {
+    NotRun,
+    Rows(Cursor),
+    Done,
+}
+
+impl Prepared {
+    pub fn new(account: &Account, limit_bytes: usize) -> Self {
+        Self { statements: HashMap::new(), portals: HashMap::new(), account: account.clone(), limit_bytes }
+    }
+
+    pub fn close_portals(&mut self) {
+        self.portals.clear();
+    }
+
+    /// No name means all named statements.
+    pub fn deallocate(&mut self, name: Option<&str>) -> Result<()> {
+        match name {
+            Some(name) => drop(self.statements.remove(name).ok_or_else(|| no_statement(name))?),
+            None => self.statements.retain(|name, _| name.is_empty()),
+        }
+        Ok(())
+    }
+
+    fn statement(&self, name: &str) -> Result<&Arc<Statement>> {
+        self.statements.get(name).ok_or_else(|| no_statement(name))
+    }
+
+    fn reserve(&self, bytes: usize) -> Reservation {
+        let mut reservation = self.account.reservation();
+        reservation.resize(bytes);
+        reservation
+    }
+}
+
+impl Connection {
+    pub(super) async fn extended(&mut self, request: Request) -> Result<()> {
+        self.send_completed()?;
+        match request {
+            Request::Parse(parse) => self.parse(parse).await,
+            Request::Bind(bind) => self.bind(bind),
+            Request::Describe(describe) => self.describe(describe),
+            Request::Execute(execute) => self.fetch(execute).await,
+            Request::Close(close) => self.close(close),
+            Request::Flush(_) => self.wire.flush().await,
+            // The rest of a COPY that has already failed.
+            Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => Ok(()),
+            _ => Err(self.wire.violation("unexpected message type")),
+        }
+    }
+
+    async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let Parse { name, query: text, type_oids, .. } = parse;
+        let name = name.unwrap_or_default();
+        if name.is_empty() {
+            self.prepared.statements.remove("");
+        } else if self.prepared.statements.contains_key(&name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(Error::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+        } else if self.prepared.statements.values().map(|kept| kept.memory.bytes()).sum::<usize>()
+            > self.prepared.limit_bytes
+        {
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many prepared statements")
+                .with_hint("DEALLOCATE those that are no longer needed."));
+        }
+
+        let declared = type_oids.iter().map(|&oid| types::declared(oid)).collect::<Result<Vec<_>>>()?;
+        let (types, columns) = match &sql::parse(&text)?[..] {
+            [] => (declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), None),
+            [statement] => {
+                let described = self.wire.while_connected(self.session.describe(statement, &declared)).await?;
+                (described.parameters, described.columns)
+            }
+            _ => {
+                let message = "cannot insert multiple commands into a prepared statement";
+                return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+            }
+        };
+        let with_oid = |(at, ty): (usize, Type)| match declared.get(at) {
+            Some(Some(declared)) => (type_oids[at], *declared),
+            _ => (types::oid(ty), types::without_modifier(ty)),
+        };
+        let parameters: Vec<_> = types.into_iter().enumerate().map(with_oid).collect();
+
+        let columns_bytes: usize = columns.iter().flatten().map(|column| size_of_val(column) + column.0.len()).sum();
+        let bytes = STATEMENT_BYTES + name.len() + text.len() + size_of_val(&parameters[..]) + columns_bytes;
+        let memory = self.prepared.reserve(bytes);
+        self.prepared.statements.insert(name, Arc::new(Statement { text, parameters, columns, memory }));
+        self.wire.send(ParseComplete::new())
+    }
+
+    fn bind(&mut self, bind: Bind) -> Result<()> {
+        let statement = self.prepared.statement(bind.statement_name.as_deref().unwrap_or(""))?.clone();
+        let name = bind.portal_name.unwrap_or_default();
+        let portals = &self.prepared.portals;
+        if !name.is_empty() {
+            if portals.contains_key(&name) {
+                return Err(Error::new(SqlState::DUPLICATE_CURSOR, format!("portal \"{name}\" already exists")));
+            }
+            let held_bytes: usize = portals.values().map(|portal| portal.memory.bytes()).sum();
+            if portals.len() >= PORTAL_LIMIT || held_bytes > self.prepared.limit_bytes {
+                return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many open portals"));
+            }
+        }
+        let (supplied, required) = (bind.parameters.len(), statement.parameters.len());
+        if supplied != required {
+            let message = format!("bind message supplies {supplied} parameters, but the statement requires {required}");
+            return Err(Error::new(SqlState::PROTOCOL_VIOLATION, message));
+        }
+
+        let given = Formats::new(bind.parameter_format_codes, supplied)?;
+        let environment = self.session.environment();
+        let parameters =
+            bind.parameters.iter().zip(&statement.parameters).enumerate().map(|(at, (bytes, &(_, ty)))| {
+                let value = match bytes {
+                    None => Ok((Value::Null, ty)),
+                    Some(bytes) if given.is_binary(at) => expression::parse_binary(bytes, ty),
+                    Some(bytes) => expression::parse_text(bytes, ty, &environment),
+                };
+                value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))
+            });
+        let parameters = parameters.collect::<Result<_>>()?;
+        let formats = match &statement.columns {
+            Some(columns) => Formats::new(bind.result_column_format_codes, columns.len())?,
+            None => Formats::TEXT,
+        };
+        let parameters_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
+        let memory = self.prepared.reserve(name.len() + statement.text.len() + parameters_bytes);
+        let portal = Portal { statement, parameters, formats, progress: Progress::NotRun, memory };
+        self.prepared.portals.insert(name, portal);
+        self.wire.send(BindComplete::new())
+    }
+
+    fn describe(&mut self, describe: Describe) -> Result<()> {
+        let name = describe.name.unwrap_or_default();
+        let (statement, formats) = if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            let statement = self.prepared.statement(&name)?;
+            self.wire.send(ParameterDescription::new(statement.parameters.iter().map(|(oid, _)| *oid).collect()))?;
+            (statement, &Formats::TEXT)
+        } else {
+            let portal = self.prepared.portals.get(&name).ok_or_else(|| no_portal(&name))?;
+            (&portal.statement, &portal.formats)
+        };
+        match &statement.columns {
+            Some(columns) => self.wire.send(types::row_description(columns, formats)),
+            None => self.wire.send(NoData::new()),
+        }
+    }
+
+    /// A portal that fails is gone: fetching from it again could only skip rows.
+    async fn fetch(&mut self, execute: Execute) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let mut portal = self.prepared.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
+        match portal.progress {
+            Progress::NotRun => {
+                portal.progress = self.run(&portal.statement, &portal.parameters, portal.formats.clone()).await?
+            }
+            Progress::Rows(_) => {}
+            Progress::Done => {
+                return Err(Error::new(
+                    SqlState::NOT_IN_PREREQUISITE_STATE,
+                    format!("portal \"{name}\" cannot be run"),
+                ));
+            }
+        }
+        if let Progress::Rows(cursor) = &mut portal.progress {
+            cursor.send(&mut self.wire, u64::try_from(execute.max_rows).ok().filter(|&rows| rows > 0)).await?;
+        }
+        self.prepared.portals.insert(name, portal);
+        Ok(())
+    }
+
+    async fn run(&mut self, statement: &Statement, parameters: &[(Value, Type)], formats: Formats) -> Result<Progress> {
+        let Some(parsed) = sql::parse(&statement.text)?.pop() else {
+            self.wire.send(EmptyQueryResponse::new())?;
+            return Ok(Progress::NotRun);
+        };
+        let Some(answer) = self.execute(&parsed, parameters, formats).await? else { return Ok(Progress::Done) };
+        // The client will read the rows by the description that it was given, perhaps of a table since dropped.
+        let oid = |(_, ty): &(String, Type)| types::oid(*ty);
+        if !answer.columns.iter().map(oid).eq(statement.columns.iter().flatten().map(oid)) {
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
+        }
+        Ok(Progress::Rows(answer.cursor))
+    }
+
+    fn close(&mut self, close: Close) -> Result<()> {
+        let name = close.name.unwrap_or_default();
+        if close.target_type == TARGET_TYPE_BYTE_STATEMENT {
+            self.prepared.statements.remove(&name);
+        } else {
+            self.prepared.portals.remove(&name);
+        }
+        self.wire.send(CloseComplete::new())
+    }
+}
+
+fn no_statement(name: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_PREPARED_STATEMENT, format!("prepared statement \"{name}\" does not exist"))
+}
+
+fn no_portal(name: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_CURSOR, format!("portal \"{name}\" does not exist"))
+}

@@ -1,0 +1,123 @@
+//! The opening of a connection, up to its first ReadyForQuery.
+
+use std::{sync::Arc, time::Duration};
+
+use coordinator::Session;
+use model::{Error, Result, SqlState};
+use pgwire::messages::{
+    PgWireFrontendMessage as Request, SslNegotiationMetaMessage as Negotiation,
+    response::SslResponse,
+    startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup},
+};
+use tokio::net::TcpStream;
+
+use super::{Admission, FrontDoor, connection::Connection, wire::Wire};
+
+/// A connection that says nothing keeps its place for no longer than this.
+const STARTUP_WAIT: Duration = Duration::from_secs(30);
+
+/// A client may ask for GSSAPI and then for TLS before it gets to the point.
+const OPENING_MESSAGES: usize = 3;
+
+const PROTOCOL_3_0: i32 = 3 << 16;
+
+/// None if the client was refused, or only came to cancel another connection's statement.
+pub async fn greet(door: Arc<FrontDoor>, socket: TcpStream) -> Option<Connection> {
+    let account = door.governor.account();
+    let mut wire = Wire::new(socket, &account, door.governor.pool_bytes());
+    match tokio::time::timeout(STARTUP_WAIT, negotiate(door, &mut wire)).await.ok()? {
+        Ok(opened) => opened.map(|(session, admission)| Connection::new(wire, session, admission, account)),
+        Err(error) => {
+            wire.close(&error).await;
+            None
+        }
+    }
+}
+
+async fn negotiate(door: Arc<FrontDoor>, wire: &mut Wire) -> Result<Option<(Session, Admission)>> {
+    for _ in 0..OPENING_MESSAGES {
+        match wire.receive_opening().await? {
+            // Both are refused with the same byte.
+            Request::SslNegotiation(Negotiation::PostgresSsl(_) | Negotiation::PostgresGss(_)) => {
+                wire.send(SslResponse::Refuse)?;
+                wire.flush().await?;
+            }
+            Request::CancelRequest(request) => {
+                if let Some(secret) = request.secret_key.as_i32() {
+                    door.cancel((request.pid, secret));
+                }
+                return Ok(None);
+            }
+            Request::Startup(startup) => return open_session(door, wire, &startup).map(Some),
+            _ => break,
+        }
+    }
+    Err(wire.violation("expected a startup message"))
+}
+
+fn open_session(door: Arc<FrontDoor>, wire: &mut Wire, startup: &Startup) -> Result<(Session, Admission)> {
+    let parameter = |name| startup.parameters.get(name).map(String::as_str);
+    let is_extension = |name: &String| name.starts_with("_pq_.");
+    let extensions: Vec<_> = startup.parameters.keys().filter(|name| is_extension(name)).cloned().collect();
+    if startup.protocol_number_minor > 0 || !extensions.is_empty() {
+        wire.send(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions))?;
+    }
+    let user = parameter("user").ok_or_else(|| wire.violation("the startup message names no user"))?;
+
+    let mut settings = settings_in_options(parameter("options").unwrap_or(""))?;
+    let is_setting = |name: &String| !["user", "database", "options"].contains(&name.as_str()) && !is_extension(name);
+    settings.extend(startup.parameters.clone().into_iter().filter(|(name, _)| is_setting(name)));
+    let mut session = door.coordinator.session(user, parameter("database").unwrap_or(user));
+    for (name, value) in settings {
+        session.set(&name, &value)?;
+    }
+
+    let admission = door.admit(session.canceller())?;
+    wire.send(Authentication::Ok)?;
+    wire.send(BackendKeyData::new(admission.key.0, SecretKey::I32(admission.key.1)))?;
+    Ok((session, admission))
+}
+
+/// Reads `-c name=value` and `--name=value`. A backslash keeps a space within a word.
+fn settings_in_options(options: &str) -> Result<Vec<(String, String)>> {
+    let mut words = vec![String::new()];
+    let mut characters = options.chars();
+    while let Some(character) = characters.next() {
+        let last = words.len() - 1;
+        match character {
+            '\\' => words[last].extend(characters.next()),
+            _ if character.is_ascii_whitespace() => words.push(String::new()),
+            _ => words[last].push(character),
+        }
+    }
+    let mut words = words.iter().map(String::as_str).filter(|word| !word.is_empty());
+    let mut settings = Vec::new();
+    while let Some(word) = words.next() {
+        let setting = if word == "-c" { words.next() } else { word.strip_prefix("-c").or(word.strip_prefix("--")) };
+        let Some((name, value)) = setting.and_then(|setting| setting.split_once('=')) else {
+            return Err(Error::new(SqlState::SYNTAX_ERROR, format!("invalid options: \"{options}\""))
+                .with_hint("Write each setting as -c name=value."));
+        };
+        settings.push((name.replace('-', "_"), value.to_owned()));
+    }
+    Ok(settings)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn options_come_in_three_spellings() {
+        let settings = settings_in_options(r" -c a.b=1  -cc=x\ y\\ --d-e=f=g").unwrap();
+        let settings: Vec<_> = settings.iter().map(|(name, value)| (name.as_str(), value.as_str())).collect();
+        assert_eq!(settings, [("a.b", "1"), ("c", r"x y\"), ("d_e", "f=g")]);
+    }
+
+    #[test]
+    fn anything_else_is_refused() {
+        for options in ["-c", "-c name", "name=value", "-B 16"] {
+            assert!(settings_in_options(options).is_err(), "{options}");
+        }
+    }
+}

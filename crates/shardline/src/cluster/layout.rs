@@ -1,0 +1,127 @@
+use std::{
+    fs::{self, File},
+    io::{ErrorKind, Write},
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::ports;
+use crate::{machine, size::Size};
+
+/// The default budget stays between these. The lower one is what a node is designed to work well in.
+const DEFAULT_MEMORY_MIB: (usize, usize) = (128, 8192);
+
+/// What `cluster.json` holds. Scripts rely on each node's `name`, `pid`, `dsn` and `data`.
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    pub nodes: Vec<Member>,
+    #[serde(rename = "memory_bytes")]
+    pub memory: Size,
+    pub threads: usize,
+    pub host: Ipv4Addr,
+    /// The first node's SQL port, or 0 for any free ports.
+    pub port: u16,
+    /// Once this is set no node is given `--init` again, so a wiped first node cannot found a second cluster.
+    pub founded: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    /// Of the process that was started last, which may have ended.
+    pub pid: u32,
+    pub dsn: String,
+    pub data: PathBuf,
+    pub log: PathBuf,
+    pub listen: SocketAddr,
+    pub sql: SocketAddr,
+}
+
+impl Layout {
+    /// Has no nodes yet, and the defaults that suit `nodes` of them on this machine.
+    pub fn new(nodes: usize, port: u16) -> Self {
+        let share_mib = (machine::memory().0 / 2 / nodes) >> 20;
+        Self {
+            nodes: Vec::new(),
+            memory: Size(share_mib.clamp(DEFAULT_MEMORY_MIB.0, DEFAULT_MEMORY_MIB.1) << 20),
+            threads: machine::cores().div_ceil(nodes),
+            host: if port == 0 { ports::private_loopback() } else { Ipv4Addr::LOCALHOST },
+            port,
+            founded: false,
+        }
+    }
+
+    pub fn grow_to(&mut self, nodes: usize, directory: &Directory) -> Result<()> {
+        let mut free = ports::free(self);
+        for at in self.nodes.len()..nodes {
+            let mut next_free = || free.next().context("this machine has no free ports left");
+            let sql = if self.port == 0 { next_free()? } else { ports::counted(self, at)? };
+            let name = format!("n{}", at + 1);
+            let (data, log) = (directory.path.join(&name), directory.path.join(format!("{name}.log")));
+            self.nodes.push(Member { name, pid: 0, dsn: dsn(sql), data, log, listen: next_free()?, sql });
+        }
+        Ok(())
+    }
+
+    pub fn move_sql_ports(&mut self, port: u16) -> Result<()> {
+        self.port = port;
+        for at in 0..self.nodes.len() {
+            let sql = ports::counted(self, at)?;
+            (self.nodes[at].sql, self.nodes[at].dsn) = (sql, dsn(sql));
+        }
+        Ok(())
+    }
+}
+
+fn dsn(sql: SocketAddr) -> String {
+    format!("postgresql://shardline@{sql}/shardline")
+}
+
+/// A cluster's directory, which no other launcher changes for as long as this lives.
+pub struct Directory {
+    pub path: PathBuf,
+    _lock: File,
+}
+
+impl Directory {
+    pub fn create(path: &Path) -> Result<Self> {
+        fs::create_dir_all(path.join("locks")).with_context(|| format!("cannot create {}", path.display()))?;
+        let lock = File::create(path.join("locks/launcher"))?;
+        lock.lock()?;
+        Ok(Self { path: path.canonicalize()?, _lock: lock })
+    }
+
+    pub fn open(path: &Path) -> Result<(Self, Layout)> {
+        let missing = || format!("there is no cluster in {}", path.display());
+        fs::metadata(path.join("cluster.json")).with_context(missing)?;
+        let directory = Self::create(path)?;
+        let layout = directory.read()?.with_context(missing)?;
+        Ok((directory, layout))
+    }
+
+    pub fn read(&self) -> Result<Option<Layout>> {
+        let file = self.path.join("cluster.json");
+        let mut layout: Layout = match fs::read(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            text => serde_json::from_slice(&text?).with_context(|| format!("{} is damaged", file.display()))?,
+        };
+        // The directory may have been moved or copied, and a copy must not run on the original's data.
+        for node in &mut layout.nodes {
+            (node.data, node.log) = (self.path.join(&node.name), self.path.join(format!("{}.log", node.name)));
+        }
+        Ok(Some(layout))
+    }
+
+    /// A script that reads the file meanwhile sees the old one or the new one, whole.
+    pub fn write(&self, layout: &Layout) -> Result<()> {
+        let draft = self.path.join("cluster.json.new");
+        let mut file = File::create(&draft)?;
+        file.write_all((serde_json::to_string_pretty(layout)? + "\n").as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join("cluster.json"))?;
+        Ok(File::open(&self.path)?.sync_all()?)
+    }
+}

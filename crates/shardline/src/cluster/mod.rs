@@ -1,0 +1,167 @@
+//! The launcher: a cluster of node processes on this machine, all kept in one directory.
+
+mod layout;
+mod ports;
+mod process;
+mod readiness;
+
+use std::{
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use layout::{Directory, Layout};
+use process::Started;
+
+use crate::{node::budget, size::Size};
+
+const USUAL_PORT: u16 = 5433;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a cluster, or reopen the one in DIR, and return once it serves
+    Up(Up),
+    /// Start more nodes
+    Add {
+        #[arg(long)]
+        dir: PathBuf,
+        /// How many to add
+        #[arg(long, value_name = "K")]
+        nodes: NonZeroUsize,
+    },
+    /// Stop one node if it is running, and start it again
+    Restart {
+        #[arg(long)]
+        dir: PathBuf,
+        #[arg(long, value_name = "NAME")]
+        node: String,
+    },
+    /// Stop all nodes. Their data stays
+    Down {
+        #[arg(long)]
+        dir: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct Up {
+    /// Holds every node's data and log, and cluster.json
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// Needed for a new cluster. An existing one grows to this size, and never shrinks
+    #[arg(long, value_name = "N")]
+    pub nodes: Option<NonZeroUsize>,
+    /// Each node's budget [default: an equal share of half the machine's memory, from 128MiB to 8GiB]
+    #[arg(long, value_name = "SIZE", value_parser = budget)]
+    pub memory: Option<Size>,
+    /// Each node's threads [default: an equal share of the machine's cores]
+    #[arg(long, value_name = "T")]
+    pub threads: Option<NonZeroUsize>,
+    /// The first node's SQL port, from which the others count up. 0 picks free ones [default: 5433]
+    #[arg(long)]
+    pub port: Option<u16>,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        match command {
+            Command::Up(arguments) => print_summary(&up(arguments).await?),
+            Command::Add { dir, nodes } => print_summary(&add(&dir, nodes.get()).await?),
+            Command::Restart { dir, node } => restart(&dir, &node).await?,
+            Command::Down { dir } => println!("Stopped {} nodes.", down(&dir).await?),
+        }
+        Ok(())
+    })
+}
+
+fn print_summary(layout: &Layout) {
+    let nodes = if layout.nodes.len() == 1 { "1 node is".into() } else { format!("{} nodes are", layout.nodes.len()) };
+    println!("{nodes} serving (--memory {} --threads {}). To connect:", layout.memory, layout.threads);
+    println!("  psql {}", layout.nodes[0].dsn);
+}
+
+pub async fn up(arguments: Up) -> Result<Layout> {
+    let directory = Directory::create(&arguments.dir)?;
+    // A cluster that was never founded has nothing to keep, least of all the ports on which it failed.
+    let mut layout = match directory.read()?.filter(|layout| layout.founded) {
+        Some(layout) => layout,
+        None => {
+            let nodes = arguments.nodes.context("a new cluster needs --nodes")?;
+            Layout::new(nodes.get(), arguments.port.unwrap_or(USUAL_PORT))
+        }
+    };
+    layout.memory = arguments.memory.unwrap_or(layout.memory);
+    layout.threads = arguments.threads.map_or(layout.threads, usize::from);
+    if let Some(port) = arguments.port.filter(|&port| port != 0 && port != layout.port) {
+        process::stop(&directory, &layout.nodes).await?;
+        layout.move_sql_ports(port)?;
+    }
+    layout.grow_to(arguments.nodes.map_or(0, usize::from), &directory)?;
+
+    let stopped: Vec<_> = (0..layout.nodes.len()).filter(|&at| !process::runs(&directory, &layout.nodes[at])).collect();
+    launch(&directory, &mut layout, stopped).await?;
+    Ok(layout)
+}
+
+async fn add(dir: &Path, nodes: usize) -> Result<Layout> {
+    let (directory, mut layout) = Directory::open(dir)?;
+    let added = layout.nodes.len()..layout.nodes.len() + nodes;
+    layout.grow_to(added.end, &directory)?;
+    launch(&directory, &mut layout, added.collect()).await?;
+    Ok(layout)
+}
+
+/// Starts the nodes at these positions and waits for them. If that fails, none of them is left running.
+async fn launch(directory: &Directory, layout: &mut Layout, positions: Vec<usize>) -> Result<()> {
+    let outcome = async {
+        let mut rest = &positions[..];
+        if !layout.founded {
+            process::stop(directory, &layout.nodes).await?;
+            readiness::serving(start(directory, layout, &rest[..1])?).await?;
+            layout.founded = true;
+            rest = &rest[1..];
+        }
+        readiness::serving(start(directory, layout, rest)?).await?;
+        readiness::settled(layout, positions.last().copied().unwrap_or(0)).await
+    }
+    .await;
+    if outcome.is_err() {
+        process::stop(directory, positions.iter().map(|&at| &layout.nodes[at])).await?;
+    }
+    outcome
+}
+
+/// The pids are recorded even if a later node cannot be started.
+fn start(directory: &Directory, layout: &mut Layout, positions: &[usize]) -> Result<Vec<Started>> {
+    let started = positions.iter().map(|&at| process::start(directory, layout, at)).collect();
+    directory.write(layout)?;
+    started
+}
+
+async fn restart(dir: &Path, name: &str) -> Result<()> {
+    let (directory, mut layout) = Directory::open(dir)?;
+    let at = layout.nodes.iter().position(|node| node.name == name);
+    let at = at.with_context(|| format!("there is no node {name}: they are n1 to n{}", layout.nodes.len()))?;
+    process::stop(&directory, [&layout.nodes[at]]).await?;
+    let started = start(&directory, &mut layout, &[at])?;
+    let others_are_down = !layout.nodes.iter().all(|node| process::runs(&directory, node));
+    // This node may need the others back before it can serve, and their restarts need the directory.
+    drop(directory);
+    if !others_are_down {
+        readiness::serving(started).await?;
+    } else if !readiness::serving_soon(started).await? {
+        println!("{name} is running, and waits for nodes that are down.");
+        return Ok(());
+    }
+    println!("{name} is serving.");
+    Ok(())
+}
+
+/// Returns how many nodes were running.
+pub async fn down(dir: &Path) -> Result<usize> {
+    let (directory, layout) = Directory::open(dir)?;
+    process::stop(&directory, &layout.nodes).await
+}

@@ -1,0 +1,118 @@
+//! Starting and stopping node processes.
+//!
+//! A pid in `cluster.json` may by now belong to anybody. So each node is handed a locked file as its standard
+//! input: the lock lasts exactly as long as the process, and a pid is signalled only while its lock is held.
+
+use std::{
+    env,
+    fs::{self, File, TryLockError},
+    net::{SocketAddr, TcpListener},
+    path::PathBuf,
+    process::{Child, Command},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+
+use super::layout::{Directory, Layout, Member};
+
+/// A node is told of this many others: one more than the catalog has voters.
+const SEEDS: usize = 6;
+
+/// How long nodes get to end after each signal.
+const STOP_WAIT: Duration = Duration::from_secs(20);
+
+const STOP_POLL: Duration = Duration::from_millis(10);
+
+/// Enough of a log to show why a node ended.
+const LOG_TAIL_LINES: usize = 20;
+
+/// A node that this launcher has just started.
+pub struct Started {
+    pub name: String,
+    pub sql: SocketAddr,
+    log: PathBuf,
+    child: Child,
+}
+
+impl Started {
+    pub fn check_alive(&mut self) -> Result<()> {
+        match self.child.try_wait()? {
+            Some(status) => bail!("{} ended while starting ({status}). {}", self.name, self.log_tail()),
+            None => Ok(()),
+        }
+    }
+
+    pub fn log_tail(&self) -> String {
+        let log = fs::read(&self.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n  ");
+        format!("{} ends with:\n  {tail}", self.log.display())
+    }
+}
+
+/// Starts the node at position `at`, which must not be running, and notes its pid in `layout`.
+pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<Started> {
+    let node = &layout.nodes[at];
+    // Whoever else listened there would be taken for the node.
+    TcpListener::bind(node.sql).with_context(|| format!("{} cannot have its SQL port, {}", node.name, node.sql))?;
+    let lock = File::create(lock_path(directory, node))?;
+    lock.lock()?;
+    let log = File::options().create(true).append(true).open(&node.log)?;
+
+    let mut command = Command::new(env::current_exe()?);
+    command.args(["node", "--detach", "--name", &node.name]).arg("--data").arg(&node.data);
+    command.args(["--listen", &node.listen.to_string(), "--sql", &node.sql.to_string()]);
+    command.args(["--memory", &layout.memory.to_string(), "--threads", &layout.threads.to_string()]);
+    if layout.founded {
+        let others = layout.nodes.iter().filter(|other| other.name != node.name || layout.nodes.len() == 1);
+        let seeds: Vec<_> = others.take(SEEDS).map(|other| other.listen.to_string()).collect();
+        command.args(["--join", &seeds.join(",")]);
+    } else {
+        command.arg("--init");
+    }
+    command.stdin(lock).stdout(log.try_clone()?).stderr(log);
+    let child = command.spawn().with_context(|| format!("cannot start {}", node.name))?;
+
+    let started = Started { name: node.name.clone(), sql: node.sql, log: node.log.clone(), child };
+    layout.nodes[at].pid = started.child.id();
+    Ok(started)
+}
+
+pub fn runs(directory: &Directory, node: &Member) -> bool {
+    File::open(lock_path(directory, node)).is_ok_and(|lock| matches!(lock.try_lock(), Err(TryLockError::WouldBlock)))
+}
+
+/// Returns, once all have ended, how many were running.
+pub async fn stop(directory: &Directory, nodes: impl IntoIterator<Item = &Member>) -> Result<usize> {
+    // A signal to pid 0 would go to the launcher's whole process group.
+    let mut running: Vec<_> = nodes.into_iter().filter(|node| node.pid != 0 && runs(directory, node)).collect();
+    let count = running.len();
+    // A paused node must be woken to hear the request.
+    for signals in [&[Signal::SIGTERM, Signal::SIGCONT][..], &[Signal::SIGKILL]] {
+        for node in &running {
+            for &signal in signals {
+                // It fails if the node has just ended, and the lock will say so.
+                kill(Pid::from_raw(node.pid as i32), signal).ok();
+            }
+        }
+        let deadline = Instant::now() + STOP_WAIT;
+        while !running.is_empty() && Instant::now() < deadline {
+            tokio::time::sleep(STOP_POLL).await;
+            running.retain(|node| runs(directory, node));
+        }
+    }
+    match running.first() {
+        Some(node) => bail!("cannot stop {} (pid {})", node.name, node.pid),
+        None => Ok(count),
+    }
+}
+
+fn lock_path(directory: &Directory, node: &Member) -> PathBuf {
+    directory.path.join("locks").join(&node.name)
+}

@@ -1,0 +1,46 @@
+//! The command line: one node, or a whole cluster of them on this machine.
+//!
+//! It never knows how anything works.
+
+mod allocator;
+mod cluster;
+mod machine;
+mod node;
+mod size;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// A distributed SQL engine that joins sharded tables while moving as few bytes as it can.
+#[derive(Parser)]
+#[command(name = "shardline", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run one node in the foreground
+    Node(node::Arguments),
+    /// Start, grow and stop a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+}
+
+fn main() -> ExitCode {
+    let command = Arguments::parse().command;
+    machine::raise_open_files_limit();
+    let outcome = match command {
+        Command::Node(arguments) => node::run(arguments),
+        Command::Cluster(command) => cluster::run(command),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

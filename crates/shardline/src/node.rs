@@ -1,0 +1,127 @@
+//! `shardline node`.
+
+use std::{
+    io::{self, IsTerminal},
+    net::{Ipv4Addr, SocketAddr, ToSocketAddrs},
+    num::NonZeroUsize,
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use clap::{ArgGroup, Args};
+use server::{Config, Node, Start};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::{machine, size::Size};
+
+/// Below this, an idle node and its fixed buffers leave nothing for a query.
+pub const LEAST_MEMORY: Size = Size(64 << 20);
+
+/// Threads that wait for the disk, beyond one for each working thread. Each costs a stack and an allocator cache.
+const SPARE_BLOCKING_THREADS: usize = 3;
+
+/// An idle thread for disk work ends after this long, and its memory goes back.
+const BLOCKING_THREAD_IDLE: Duration = Duration::from_secs(5);
+
+/// Binding and planning recurse through a query. Only the part of a stack that is used takes memory.
+const STACK_BYTES: usize = 16 << 20;
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("start").required(true)))]
+pub struct Arguments {
+    /// The node's own directory
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Where other nodes reach this one: HOST:PORT, or a port on loopback
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7433", value_parser = address)]
+    listen: SocketAddr,
+    /// Where PostgreSQL clients connect: HOST:PORT, or a port on loopback
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:5433", value_parser = address)]
+    sql: SocketAddr,
+    /// Found a new cluster. Give this to one node, once
+    #[arg(long, group = "start")]
+    init: bool,
+    /// The --listen addresses of some nodes of the cluster to join
+    #[arg(long, group = "start", value_name = "ADDR,...", value_delimiter = ',', value_parser = address)]
+    join: Vec<SocketAddr>,
+    /// The most memory that the process may use
+    #[arg(long, value_name = "SIZE", default_value = "8GiB", value_parser = budget)]
+    memory: Size,
+    /// Threads that run queries [default: the machine's cores]
+    #[arg(long, value_name = "T")]
+    threads: Option<NonZeroUsize>,
+    /// Nodes that can fail together share a domain, and copies are spread over domains [default: the host's name]
+    #[arg(long, value_name = "NAME")]
+    domain: Option<String>,
+    /// What the node is called in plans and system tables [default: its --listen address]
+    #[arg(long)]
+    name: Option<String>,
+    /// Leave the terminal's session, so that closing the terminal does not stop the node.
+    #[arg(long, hide = true)]
+    detach: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    if arguments.detach {
+        nix::unistd::setsid().context("cannot leave the terminal's session")?;
+    }
+    let filter = EnvFilter::try_from_env("SHARDLINE_LOG").unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .init();
+
+    let config = Config {
+        name: arguments.name.unwrap_or_else(|| arguments.listen.to_string()),
+        data_dir: arguments.data,
+        address: arguments.listen,
+        sql_address: arguments.sql,
+        start: if arguments.init { Start::Init } else { Start::Join(arguments.join) },
+        domain: arguments.domain.unwrap_or_else(machine::host_name),
+        memory_bytes: arguments.memory.0,
+        threads: arguments.threads.map_or_else(machine::cores, usize::from),
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.threads)
+        .max_blocking_threads(config.threads + SPARE_BLOCKING_THREADS)
+        .thread_keep_alive(BLOCKING_THREAD_IDLE)
+        .thread_stack_size(STACK_BYTES)
+        .thread_name("work")
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(serve_until_stopped(config));
+    // Whatever was acknowledged is on disk already, so there is nothing to wait for.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve_until_stopped(config: Config) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let serve = async { Node::start(config).await?.serve().await };
+    tokio::select! {
+        Err(error) = serve => {
+            let lines = [Some(&error.message), error.detail.as_ref(), error.hint.as_ref()];
+            return Err(anyhow!(lines.into_iter().flatten().cloned().collect::<Vec<_>>().join("\n")));
+        }
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("stopping");
+    Ok(())
+}
+
+fn address(text: &str) -> Result<SocketAddr> {
+    match text.trim_start_matches(':').parse::<u16>() {
+        Ok(port) => Ok((Ipv4Addr::LOCALHOST, port).into()),
+        Err(_) => text.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the host has no address"),
+    }
+}
+
+pub fn budget(text: &str) -> Result<Size> {
+    let size = text.parse().map_err(anyhow::Error::msg)?;
+    ensure!(size >= LEAST_MEMORY, "a node needs at least {LEAST_MEMORY}");
+    Ok(size)
+}

@@ -1,0 +1,67 @@
+//! An acknowledged write is saved.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::future::join_all;
+
+use crate::harness::{Cluster, eventually};
+
+#[tokio::test]
+async fn a_cluster_that_is_stopped_and_started_has_all_its_data() {
+    for nodes in [1, 4] {
+        let cluster = Cluster::start(nodes).await;
+        let client = cluster.connect(1).await;
+        client.run("CREATE TABLE facts AS SELECT g AS id, g % 10 AS k FROM generate_series(1, 50000) g DISTRIBUTED BY (id)").await;
+        client.run("CREATE TABLE kinds AS SELECT g AS k FROM generate_series(0, 4) g DISTRIBUTED REPLICATED").await;
+        client.run("CREATE TABLE emptied AS SELECT 1 AS a; CREATE TABLE dropped AS SELECT 1 AS a").await;
+        client.run("TRUNCATE emptied; DROP TABLE dropped").await;
+
+        cluster.launcher("down").await;
+        cluster.launcher("up").await;
+        let client = cluster.connect(nodes).await;
+        assert_eq!(client.row("SELECT count(*), sum(id) FROM facts JOIN kinds USING (k)").await, "25000|624975000");
+        assert_eq!(client.row("SELECT count(*) FROM emptied").await, "0");
+        assert_eq!(client.state("SELECT * FROM dropped").await, "42P01");
+        client.run("INSERT INTO facts VALUES (0, 0)").await;
+    }
+}
+
+#[tokio::test]
+async fn killing_every_node_under_load_loses_no_acknowledged_write() {
+    const ROWS: usize = 100;
+    let cluster = Cluster::start(3).await;
+    cluster
+        .connect(1)
+        .await
+        .run("CREATE TABLE t (writer integer, write integer, id integer) DISTRIBUTED BY (id)")
+        .await;
+
+    for round in 0..3 {
+        let total = AtomicUsize::new(0);
+        let writers = [1, 2, 3].map(async |node| {
+            let (client, writer) = (cluster.connect(node).await, round * 10 + node);
+            let insert = |write| format!("INSERT INTO t SELECT {writer}, {write}, g FROM generate_series(1, {ROWS}) g");
+            let mut acknowledged = 0;
+            while client.simple_query(&insert(acknowledged)).await.is_ok() {
+                acknowledged += 1;
+                total.fetch_add(1, Relaxed);
+            }
+            (writer, acknowledged)
+        });
+        let crash = async {
+            eventually("writes are acknowledged", async || total.load(Relaxed) >= 20).await;
+            cluster.kill(1..=3).await;
+        };
+        let (writers, ()) = tokio::join!(join_all(writers), crash);
+
+        cluster.launcher("up").await;
+        let client = cluster.connect(round + 1).await;
+        for (writer, acknowledged) in writers {
+            let sql = format!("SELECT write, count(*) FROM t WHERE writer = {writer} GROUP BY write ORDER BY write");
+            let whole = |writes| (0..writes).map(|write| format!("{write}|{ROWS}")).collect::<Vec<_>>();
+            // The write that was in flight may be there or not, but never in part.
+            let found = client.rows(&sql).await;
+            assert!(found == whole(acknowledged) || found == whole(acknowledged + 1), "{acknowledged}: {found:?}");
+        }
+    }
+}

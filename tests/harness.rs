@@ -1,0 +1,196 @@
+//! Clusters that clean up after themselves, and clients that speak in rows of text.
+
+use std::{
+    fs,
+    ops::Deref,
+    path::{Path, PathBuf},
+    process::Output,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::SinkExt;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use serde::Deserialize;
+use tempfile::TempDir;
+use tokio::process::Command;
+use tokio_postgres::{NoTls, SimpleQueryMessage, error::DbError};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_shardline");
+
+/// No test asserts how long anything takes. This only keeps one that hangs from hanging for ever.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A local cluster that is stopped and deleted when dropped. Nodes are numbered from 1, as in their names.
+pub struct Cluster {
+    dir: TempDir,
+}
+
+/// A node's entry in `cluster.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub pid: i32,
+    pub dsn: String,
+    pub data: PathBuf,
+    pub sql: String,
+    pub log: PathBuf,
+}
+
+impl Cluster {
+    pub async fn start(nodes: usize) -> Self {
+        Self::start_with(nodes, "--memory 256MiB --threads 2").await
+    }
+
+    pub async fn start_with(nodes: usize, options: &str) -> Self {
+        let cluster = Self::unstarted();
+        cluster.launcher(&format!("up --port 0 --nodes {nodes} {options}")).await;
+        cluster
+    }
+
+    pub fn unstarted() -> Self {
+        Self { dir: TempDir::with_prefix("shardline-").unwrap() }
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// Runs `shardline cluster` with these arguments, which must succeed.
+    pub async fn launcher(&self, arguments: &str) {
+        if let Err(error) = self.try_launcher(arguments).await {
+            panic!("cluster {arguments}: {error}");
+        }
+    }
+
+    pub async fn try_launcher(&self, arguments: &str) -> Result<(), String> {
+        let mut command = shardline();
+        command.arg("cluster").args(arguments.split_whitespace()).arg("--dir").arg(self.dir());
+        let Output { status, stderr, .. } = command.output().await.unwrap();
+        if status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&stderr).into()) }
+    }
+
+    pub fn nodes(&self) -> Vec<Node> {
+        let Ok(text) = fs::read(self.dir().join("cluster.json")) else { return Vec::new() };
+        let mut layout: serde_json::Value = serde_json::from_slice(&text).unwrap();
+        serde_json::from_value(layout["nodes"].take()).unwrap()
+    }
+
+    pub fn node(&self, number: usize) -> Node {
+        self.nodes().swap_remove(number - 1)
+    }
+
+    pub async fn connect(&self, number: usize) -> Client {
+        Client::connect(&self.node(number).dsn).await.unwrap()
+    }
+
+    pub fn signal(&self, number: usize, signal: Signal) {
+        kill(Pid::from_raw(self.node(number).pid), signal).unwrap();
+    }
+
+    /// Kills these nodes at once with SIGKILL, and returns when they are gone.
+    pub async fn kill(&self, numbers: impl IntoIterator<Item = usize> + Clone) {
+        numbers.clone().into_iter().for_each(|number| self.signal(number, Signal::SIGKILL));
+        for node in numbers.into_iter().map(|number| self.node(number)) {
+            let lock = fs::File::open(self.dir().join("locks").join(&node.name)).unwrap();
+            eventually("the node is gone", async || lock.try_lock().is_ok()).await;
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in self.nodes() {
+                eprintln!("--- the log of {} ---\n{}", node.name, fs::read_to_string(node.log).unwrap_or_default());
+            }
+        }
+        std::process::Command::new(BINARY).args(["cluster", "down", "--dir"]).arg(self.dir()).output().ok();
+    }
+}
+
+pub fn shardline() -> Command {
+    let mut command = Command::new(BINARY);
+    command.kill_on_drop(true);
+    command
+}
+
+/// Dropping it closes its socket at once, even in the middle of a statement.
+pub struct Client {
+    pub postgres: tokio_postgres::Client,
+    _connection: tokio::task::JoinSet<Result<(), tokio_postgres::Error>>,
+}
+
+impl Client {
+    pub async fn connect(dsn: &str) -> Result<Self, tokio_postgres::Error> {
+        let (postgres, connection) = tokio_postgres::connect(dsn, NoTls).await?;
+        let mut task = tokio::task::JoinSet::new();
+        task.spawn(connection);
+        Ok(Self { postgres, _connection: task })
+    }
+
+    /// Runs statements that must succeed.
+    pub async fn run(&self, sql: &str) {
+        self.rows(sql).await;
+    }
+
+    /// Each row as its values in text, joined by `|`.
+    pub async fn rows(&self, sql: &str) -> Vec<String> {
+        let messages = patiently(self.simple_query(sql)).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+        let rows = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|at| row.get(at).unwrap_or("NULL"))),
+            _ => None,
+        });
+        rows.map(|values| values.collect::<Vec<_>>().join("|")).collect()
+    }
+
+    pub async fn row(&self, sql: &str) -> String {
+        let mut rows = self.rows(sql).await;
+        assert_eq!(rows.len(), 1, "{sql}: {rows:?}");
+        rows.remove(0)
+    }
+
+    /// Runs a statement that must fail, and gives its SQLSTATE.
+    pub async fn state(&self, sql: &str) -> String {
+        refusal(patiently(self.simple_query(sql)).await).code().code().into()
+    }
+
+    pub async fn copy(&self, sql: &str, data: impl Into<Bytes>) -> Result<u64, tokio_postgres::Error> {
+        patiently(async {
+            let mut sink = Box::pin(self.copy_in::<_, Bytes>(sql).await?);
+            sink.send(data.into()).await?;
+            sink.as_mut().finish().await
+        })
+        .await
+    }
+}
+
+impl Deref for Client {
+    type Target = tokio_postgres::Client;
+
+    fn deref(&self) -> &Self::Target {
+        &self.postgres
+    }
+}
+
+/// The error that the server sent.
+#[track_caller]
+pub fn refusal<T>(outcome: Result<T, tokio_postgres::Error>) -> DbError {
+    let Err(error) = outcome else { panic!("expected an error") };
+    error.as_db_error().unwrap_or_else(|| panic!("not an error from the server: {error:?}")).clone()
+}
+
+pub async fn patiently<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(PATIENCE, work).await.expect("no answer")
+}
+
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let start = Instant::now();
+    while !holds().await {
+        assert!(start.elapsed() < PATIENCE, "it never happened that {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}

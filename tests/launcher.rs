@@ -1,0 +1,82 @@
+//! The commands that scripts rely on.
+
+use std::{fs, net::TcpListener};
+
+use nix::sys::signal::Signal;
+use tokio::{net::TcpStream, process::Command};
+
+use crate::harness::{Cluster, patiently, shardline};
+
+const TABLE: &str = "CREATE TABLE t AS SELECT g AS id FROM generate_series(1, 1000) g DISTRIBUTED BY (id)";
+
+#[tokio::test]
+async fn a_cluster_grows_restarts_and_stops() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.connect(1).await;
+    assert_eq!(client.row("SELECT count(*) FROM shardline.nodes WHERE is_voter").await, "3");
+    client.run(TABLE).await;
+
+    let pids = || cluster.nodes().iter().map(|node| node.pid).collect::<Vec<_>>();
+    let before = pids();
+    cluster.launcher("up").await;
+    assert_eq!(pids(), before);
+
+    cluster.launcher("add --nodes 2").await;
+    cluster.signal(2, Signal::SIGSTOP);
+    cluster.launcher("restart --node n2").await;
+    assert_eq!(before.iter().zip(pids()).map(|(old, new)| *old == new).collect::<Vec<_>>(), [true, false, true]);
+    for node in 1..=5 {
+        assert_eq!(cluster.connect(node).await.row("SELECT count(*) FROM t").await, "1000");
+    }
+
+    cluster.launcher("down").await;
+    for node in cluster.nodes() {
+        assert!(TcpStream::connect(node.sql).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_first_node_with_an_empty_disk_rejoins_instead_of_founding() {
+    let cluster = Cluster::start(3).await;
+    cluster.connect(1).await.run(TABLE).await;
+    cluster.kill([1]).await;
+    fs::remove_dir_all(cluster.node(1).data).unwrap();
+    cluster.launcher("restart --node n1").await;
+    assert_eq!(cluster.connect(1).await.row("SELECT count(*) FROM t").await, "1000");
+}
+
+#[tokio::test]
+async fn a_pid_that_has_been_reused_is_left_alone() {
+    let cluster = Cluster::start(1).await;
+    cluster.kill([1]).await;
+    let mut stranger = Command::new("sleep").arg("600").kill_on_drop(true).spawn().unwrap();
+    let file = cluster.dir().join("cluster.json");
+    let mut layout: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    layout["nodes"][0]["pid"] = stranger.id().into();
+    fs::write(file, layout.to_string()).unwrap();
+
+    cluster.launcher("down").await;
+    cluster.launcher("restart --node n1").await;
+    assert_eq!(stranger.try_wait().unwrap(), None);
+}
+
+#[tokio::test]
+async fn what_keeps_a_node_from_starting_is_reported() {
+    let cluster = Cluster::unstarted();
+    let squatter = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = squatter.local_addr().unwrap().port();
+    let error = cluster.try_launcher(&format!("up --nodes 1 --port {port}")).await.unwrap_err();
+    assert!(error.contains(&format!("port {port} is not free")), "{error}");
+
+    fs::write(cluster.dir().join("n2"), "a file where the node's directory should be").unwrap();
+    let error = cluster.try_launcher("up --nodes 2 --port 0").await.unwrap_err();
+    assert!(error.contains("n2 ended while starting") && error.contains("cannot use"), "{error}");
+    assert!(TcpStream::connect(cluster.node(1).sql).await.is_err());
+}
+
+#[tokio::test]
+async fn a_directory_has_one_node_at_a_time() {
+    let cluster = Cluster::start(1).await;
+    let second = patiently(shardline().args(["node", "--init", "--data"]).arg(cluster.node(1).data).output()).await;
+    assert!(String::from_utf8_lossy(&second.unwrap().stderr).contains("another node is running"));
+}

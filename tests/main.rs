@@ -1,0 +1,11 @@
+//! Tests on real node processes, through a PostgreSQL client. They are one binary because each binary costs a link.
+
+mod copy;
+mod durability;
+mod harness;
+mod launcher;
+mod protocol;
+mod raw_client;
+mod routing;
+mod sql_files;
+mod types;

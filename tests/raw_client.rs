@@ -1,0 +1,110 @@
+//! What drivers do not let a test say: exact sequences of messages, and malformed ones.
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::harness::{Cluster, patiently};
+
+struct RawClient(TcpStream);
+
+impl RawClient {
+    async fn connect(cluster: &Cluster) -> Self {
+        let mut socket = TcpStream::connect(cluster.node(1).sql).await.unwrap();
+        socket.write_all(b"\0\0\0\x10\0\x03\0\0user\0x\0\0").await.unwrap();
+        let mut client = Self(socket);
+        client.ask(&[]).await;
+        client
+    }
+
+    /// Sends messages that are written as a type byte and a body. Gives the types of the replies up to ReadyForQuery,
+    /// with the first value of a row, the tag of a command and the SQLSTATE of an error.
+    async fn ask(&mut self, messages: &[&[u8]]) -> String {
+        for message in messages {
+            let length = (message.len() as u32 + 3).to_be_bytes();
+            self.0.write_all(&[&message[..1], &length, &message[1..]].concat()).await.unwrap();
+        }
+        let mut replies = Vec::new();
+        while let Ok(kind) = patiently(self.0.read_u8()).await {
+            let mut body = vec![0; self.0.read_u32().await.unwrap() as usize - 4];
+            self.0.read_exact(&mut body).await.unwrap();
+            let mut fields = body.split(|&byte| byte == 0);
+            let shown = match kind {
+                b'D' => &body[6..],
+                b'C' | b'Z' => fields.next().unwrap(),
+                b'E' => fields.find_map(|field| field.strip_prefix(b"C")).unwrap(),
+                _ => b"",
+            };
+            replies.push(format!(
+                "{}{}{}",
+                kind as char,
+                if shown.is_empty() { "" } else { ":" },
+                shown.escape_ascii()
+            ));
+            if kind == b'Z' {
+                break;
+            }
+        }
+        replies.join(" ")
+    }
+}
+
+const BIND: &[u8] = b"B\0\0\0\0\0\0\0\0";
+const EXECUTE: &[u8] = b"E\0\0\0\0\0";
+const SYNC: &[u8] = b"S";
+
+#[tokio::test]
+async fn conversations_go_as_with_postgres() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    let two_rows: &[u8] = b"E\0\0\0\0\x02";
+    let conversations: &[(&[&[u8]], &str)] = &[
+        (&[b"Q ; -- nothing\0"], "I Z:I"),
+        (&[b"P\0\0\0\0", BIND, b"DP\0", EXECUTE, SYNC], "1 2 n I Z:I"),
+        (&[b"QCREATE TABLE t (a integer); SELECT 1\0"], "C:CREATE TABLE T D:1 C:SELECT 1 Z:I"),
+        // A parameter in text, of a type that is left to the server.
+        (
+            &[b"P\0SELECT $1 + 1\0\0\0", b"B\0\0\0\0\0\x01\0\0\0\x0241\0\0", b"DP\0", EXECUTE, SYNC],
+            "1 2 T D:42 C:SELECT 1 Z:I",
+        ),
+        (&[BIND, EXECUTE, SYNC], "E:08P01 Z:I"),
+        (
+            &[b"P\0VALUES (1), (2), (3)\0\0\0", BIND, two_rows, two_rows, two_rows, SYNC],
+            "1 2 D:1 D:2 s D:3 C:SELECT 1 C:SELECT 0 Z:I",
+        ),
+        (&[EXECUTE, SYNC], "E:34000 Z:I"),
+        // An error voids what follows it up to the Sync, and undoes what came before.
+        (
+            &[b"P\0INSERT INTO t VALUES (1)\0\0\0", BIND, EXECUTE, b"P\0SELEC\0\0\0", BIND, EXECUTE, SYNC],
+            "1 2 C:INSERT 0 1 E:42601 Z:I",
+        ),
+        (&[b"QCOPY t FROM STDIN; SELECT sum(a) FROM t\0", b"d2", b"d0\n3\n", b"c"], "G C:COPY 2 T D:23 C:SELECT 1 Z:I"),
+        (&[b"QCOPY t FROM STDIN\0", b"d5\n", b"fno\0"], "G E:57014 Z:I"),
+        (&[b"QSELECT '\xff'\0"], "E:22021 Z:I"),
+        (&[b"QBEGIN\0"], "C:BEGIN Z:T"),
+        (&[b"QSELEC\0"], "E:42601 Z:E"),
+        (&[b"QCOMMIT\0"], "C:ROLLBACK Z:I"),
+        (&[b"QSET TimeZone = 'Europe/Paris'\0"], "C:SET S Z:I"),
+        (&[b"?"], "E:08P01"),
+    ];
+    for (messages, replies) in conversations {
+        assert_eq!(client.ask(messages).await, *replies, "{}", messages[0].escape_ascii());
+    }
+}
+
+#[tokio::test]
+async fn garbage_costs_only_its_own_connection() {
+    let cluster = Cluster::start(1).await;
+    let bystander = cluster.connect(1).await;
+    for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"\0\0\0\0", b"\0\0\0\x08\0\0\0\0", b"\xff\xff\xff\xff"] {
+        let mut socket = TcpStream::connect(cluster.node(1).sql).await.unwrap();
+        socket.write_all(garbage).await.unwrap();
+        assert_eq!(RawClient(socket).ask(&[]).await, "E:08P01");
+    }
+    let cut_short: &[u8] = b"B\0\0\0\0\0\x01\x7f\xff\xff\xff";
+    assert_eq!(RawClient::connect(&cluster).await.ask(&[cut_short]).await, "E:08P01");
+
+    assert_eq!(bystander.state(&format!("SELECT '{}'", "x".repeat(64 << 20))).await, "54000");
+    assert_eq!(bystander.row("SELECT 1").await, "1");
+}
