@@ -1,17 +1,42 @@
 //! Turns a bound query into stages of distributed plans: statistics and measurements in, plans out.
 //!
 //! It never knows of sockets, disks or clocks.
+//!
+//! Once for a query, `normalize` moves conditions down, and `tree` and `graph` drop unread columns and gather joins
+//! into graphs. Then, once for each stage (`stages`):
+//!
+//! 1. `search` finds the cheapest `candidate`s of every operator, one for each `partitioning`. For joins, `joins`
+//!    goes through the orders (`order`), `strategy` through the exchanges (`movement`), and `shrink` through the ways
+//!    to send less. `estimate`, `selectivity` and `cost` price them all.
+//! 2. If the best plan stakes much on an estimate, it has checkpoints. The stage computes only what is below them
+//!    (`held`), and the next search starts from those results and their true sizes.
+//! 3. `validate` proves the stage right, without trusting any of the above.
+
+mod candidate;
+mod conditions;
+mod cost;
+mod estimate;
+mod explain;
+mod graph;
+mod held;
+mod joins;
+mod movement;
+mod normalize;
+mod order;
+mod partitioning;
+mod prune;
+mod search;
+mod selectivity;
+mod shrink;
+mod stages;
+mod strategy;
+mod tree;
+mod validate;
 
 use std::{collections::HashMap, sync::Arc};
 
-use model::{
-    Assignment, NodeId, Result, Table, TableId, TableStats,
-    logical::Query,
-    plan::{Measurement, Profile, Stage},
-};
-
-/// Plans one attempt at a query, a stage at a time.
-pub struct Planner {}
+use model::{Assignment, NodeId, Table, TableId, TableStats};
+pub use stages::Planner;
 
 /// What becomes of the query's rows.
 #[derive(Clone, Debug)]
@@ -54,25 +79,4 @@ pub enum JoinStrategy {
     Auto,
     Broadcast,
     Shuffle,
-}
-
-impl Planner {
-    pub fn new(_query: Query, _goal: Goal, _context: Context) -> Result<Self> {
-        todo!()
-    }
-
-    /// The next stage to run, validated, or `None` once the stage with the answer or the write has been given out.
-    pub fn next_stage(&mut self) -> Result<Option<Stage>> {
-        todo!()
-    }
-
-    /// Reports on the stage last given out, with one measurement for each of its held results.
-    pub fn ran(&mut self, _measurements: Vec<Measurement>, _profile: Profile) {
-        todo!()
-    }
-
-    /// Before any stage has run, the plan on estimates. After the last, what happened.
-    pub fn explain(&self) -> Result<Vec<String>> {
-        todo!()
-    }
 }

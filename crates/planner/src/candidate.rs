@@ -1,0 +1,180 @@
+//! A plan that the search is weighing, with what it delivers, where, and at what price.
+
+use std::sync::Arc;
+
+use model::{
+    Column, Expr,
+    plan::{Join, Operator, Route, Side},
+};
+
+use crate::{conditions::hashes_as, cost, estimate::Estimate, graph::Set, partitioning::Partitioning};
+
+/// More partitionings than this are rarely all of use, and each multiplies the work of the joins above.
+const MAX_CHOICES: usize = 6;
+
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    pub step: Step,
+    pub inputs: Vec<Arc<Candidate>>,
+    pub estimate: Estimate,
+    pub partitioning: Partitioning,
+    /// With that of its inputs.
+    pub cost: f64,
+    /// If its rows are partial results of the aggregation above the joins: how many are left for each original row.
+    pub summarized: Option<f64>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    /// An operator without inputs, and what EXPLAIN calls it.
+    Source(Arc<Operator>, Arc<str>),
+    Local(Arc<Operator>),
+    /// With the side to build from.
+    Join(Arc<Join>, Side),
+    /// With the bytes that it is expected to move.
+    Exchange(Route, f64),
+    /// The input is to be held and measured, and the plan above made again, before anything above runs.
+    Checkpoint(Checkpoint),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Checkpoint {
+    pub origin: Origin,
+    /// The rows that the origin was thought to have when neither summarized nor reduced.
+    pub full_rows: f64,
+    /// Rows that will find no match later have been dropped already.
+    pub reduced: bool,
+}
+
+/// The part of the query that a held result stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Origin {
+    Shared(usize),
+    Relations { graph: usize, set: Set },
+}
+
+impl Candidate {
+    pub fn source(operator: Operator, name: &str, estimate: Estimate, partitioning: Partitioning) -> Self {
+        let step = Step::Source(Arc::new(operator), name.into());
+        let partitioning = partitioning.map(|column| estimate.has(column).then_some(column));
+        Self { step, inputs: vec![], estimate, partitioning, cost: 0.0, summarized: None }
+    }
+
+    /// How many nodes share its rows.
+    pub fn nodes(&self) -> f64 {
+        self.partitioning.nodes().len().max(1) as f64
+    }
+
+    pub fn rows(&self) -> f64 {
+        self.estimate.rows
+    }
+
+    /// A step that leaves the rows as they are.
+    pub fn wrapped(self: &Arc<Self>, step: Step, cost: f64) -> Self {
+        Self {
+            step,
+            inputs: vec![self.clone()],
+            estimate: self.estimate.clone(),
+            partitioning: self.partitioning.clone(),
+            cost: self.cost + cost,
+            summarized: self.summarized,
+        }
+    }
+
+    /// An operator that runs where the rows are, and leaves them there.
+    pub fn then(self: &Arc<Self>, operator: Operator, estimate: Estimate) -> Self {
+        let exprs = if let Operator::Map(exprs) = &operator { &exprs[..] } else { &[] };
+        let partitioning = self.partitioning.map(|column| {
+            let copies = exprs.iter().filter(move |(_, expr)| hashes_as(expr) == Some(column)).map(|it| it.0);
+            copies.chain([column]).filter(|&column| estimate.has(column))
+        });
+        Self {
+            step: Step::Local(Arc::new(operator)),
+            inputs: vec![self.clone()],
+            estimate,
+            partitioning,
+            cost: self.cost + cost::work(self.rows(), self.nodes()),
+            summarized: self.summarized,
+        }
+    }
+
+    /// Delivers exactly `columns`, some of which `exprs` may compute.
+    pub fn project(self: &Arc<Self>, columns: &[Column], exprs: Vec<(Column, Expr)>) -> Arc<Self> {
+        if exprs.is_empty() && self.estimate.delivered() == columns {
+            return self.clone();
+        }
+        let estimate = self.estimate.project(columns, &exprs);
+        Arc::new(self.then(Operator::Map(exprs), estimate))
+    }
+
+    /// The same plan, said to be partitioned otherwise: a replicated one that is run on one node is single.
+    pub fn placed(&self, partitioning: Partitioning) -> Arc<Self> {
+        Arc::new(Self { partitioning, ..self.clone() })
+    }
+
+    pub fn with_rows(&self, rows: f64) -> Arc<Self> {
+        Arc::new(Self { estimate: Estimate { rows, ..self.estimate.clone() }, ..self.clone() })
+    }
+
+    /// Its cost, and a little for its rows, since partial results of one set may be more or less merged.
+    pub fn score(&self) -> f64 {
+        self.cost + if self.summarized.is_some() { self.rows() } else { 0.0 }
+    }
+
+    pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        visit(self);
+        self.inputs.iter().for_each(|input| input.walk(visit));
+    }
+
+    pub fn any(&self, test: &impl Fn(&Self) -> bool) -> bool {
+        test(self) || self.inputs.iter().any(|input| input.any(test))
+    }
+}
+
+/// The cheapest plans of one result, one for each partitioning, cheapest first. A dearer one is kept because its
+/// partitioning may spare a later join, grouping or window its exchange. Keys that nothing above reads are no longer
+/// delivered, so only partitionings that may be of use differ.
+#[derive(Clone, Default)]
+pub struct Choices(Vec<Arc<Candidate>>);
+
+impl Choices {
+    pub fn add(&mut self, new: Arc<Candidate>) {
+        let alike = |old: &Arc<Candidate>| old.summarized.is_some() == new.summarized.is_some();
+        if let Some(at) = self.0.iter().position(|old| alike(old) && old.partitioning == new.partitioning) {
+            if self.0[at].score() <= new.score() {
+                return;
+            }
+            self.0.remove(at);
+        }
+        self.0.insert(self.0.partition_point(|old| old.score() <= new.score()), new.clone());
+        if self.0.iter().filter(|old| alike(old)).count() > MAX_CHOICES {
+            self.0.remove(self.0.iter().rposition(alike).expect("there are several"));
+        }
+    }
+
+    /// Drops the plans that cost more than `slack` beyond the cheapest of their form.
+    pub fn trim(&mut self, slack: impl Fn(&Candidate) -> f64) {
+        let limits = [false, true].map(|form| self.cheapest(form).map_or(0.0, |best| best.score() + slack(best)));
+        self.0.retain(|it| it.score() <= limits[usize::from(it.summarized.is_some())]);
+    }
+
+    pub fn cheapest(&self, summarized: bool) -> Option<&Arc<Candidate>> {
+        self.0.iter().find(|it| it.summarized.is_some() == summarized)
+    }
+
+    pub fn best(&self) -> &Arc<Candidate> {
+        self.0.first().expect("every result has a plan: at worst, all of its rows go to one node")
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Candidate>> {
+        self.0.iter()
+    }
+}
+
+impl FromIterator<Arc<Candidate>> for Choices {
+    fn from_iter<I: IntoIterator<Item = Arc<Candidate>>>(candidates: I) -> Self {
+        let mut choices = Self::default();
+        candidates.into_iter().for_each(|candidate| choices.add(candidate));
+        choices
+    }
+}

@@ -1,0 +1,189 @@
+//! What can be told of a condition from its text alone.
+
+use expression::{can_fail, fold, is_strict, is_volatile};
+use model::{Column, Comparison, Expr, Function, Type, Value};
+
+/// Whether it may be tried on rows that the query would have dropped before reaching it.
+///
+/// `WHERE b.y <> 0` must keep guarding `a.x / a.y` across a join on `y`, so divisions and casts may not. Arithmetic
+/// that can only overflow may, as in PostgreSQL: otherwise `WHERE price * 2 > 10` would never reach its scan.
+pub fn is_movable(expr: &Expr) -> bool {
+    !is_volatile(expr) && !can_fail(&without_overflow(expr))
+}
+
+/// A stand-in that can fail wherever `expr` can, except by overflow.
+fn without_overflow(expr: &Expr) -> Expr {
+    let Expr::Call { function, args, ty } = expr else { return expr.clone() };
+    let function = match function {
+        Function::Add | Function::Subtract | Function::Multiply | Function::Negate => Function::Coalesce,
+        Function::Cast if args[0].ty().widens_to(*ty) => Function::Coalesce,
+        other => *other,
+    };
+    Expr::call(function, args.iter().map(without_overflow).collect::<Vec<_>>(), *ty)
+}
+
+pub fn reads_only(expr: &Expr, columns: &[Column]) -> bool {
+    let mut only = true;
+    expr.walk(&mut |part| only &= !matches!(part, Expr::Column(column) if !columns.contains(column)));
+    only
+}
+
+pub fn substitute(expr: &Expr, definitions: &[(Column, Expr)]) -> Expr {
+    expr.replace(&mut |part| match part {
+        Expr::Column(column) => definitions.iter().find(|(defined, _)| defined == column).map(|(_, by)| by.clone()),
+        _ => None,
+    })
+}
+
+pub fn is_not_null(column: Column) -> Expr {
+    Expr::call(Function::Not, [Expr::call(Function::IsNull, [column.into()], Type::Boolean)], Type::Boolean)
+}
+
+/// The column whose key hash `expr` has in every row, if there is one.
+pub fn hashes_as(expr: &Expr) -> Option<Column> {
+    match expr {
+        Expr::Column(column) => Some(*column),
+        Expr::Call { function: Function::Cast, args, ty } if args[0].ty().widens_to(*ty) => hashes_as(&args[0]),
+        _ => None,
+    }
+}
+
+/// The two sides of `=` or of IS NOT DISTINCT FROM, and whether NULLs match.
+pub fn equality(condition: &Expr) -> Option<(&Expr, &Expr, bool)> {
+    match condition {
+        Expr::Call { function: Function::Compare(Comparison::Equal), args, .. } => Some((&args[0], &args[1], false)),
+        Expr::Call { function: Function::Compare(Comparison::NotDistinct), args, .. } => {
+            Some((&args[0], &args[1], true))
+        }
+        _ => None,
+    }
+}
+
+/// An equality that a hash join can use, with the side that reads `left` first.
+///
+/// Keys are computed for every row of their side, matched or not, as in every hash join. A scalar subquery's check
+/// for a second row must not be: it may fail only for the rows that ask.
+pub fn join_key<'a>(condition: &'a Expr, left: &[Column], right: &[Column]) -> Option<(&'a Expr, &'a Expr, bool)> {
+    let (a, b, nulls_match) = equality(condition)?;
+    let mut checks_rows = false;
+    condition.walk(&mut |part| checks_rows |= matches!(part, Expr::Call { function: Function::OnlyRow, .. }));
+    if checks_rows || is_volatile(condition) || a.columns().is_empty() || b.columns().is_empty() {
+        return None;
+    }
+    let (a, b) = [(a, b), (b, a)].into_iter().find(|(a, b)| reads_only(a, left) && reads_only(b, right))?;
+    Some((a, b, nulls_match))
+}
+
+/// A comparison of something with literals.
+pub struct Restriction<'a> {
+    pub subject: &'a Expr,
+    /// `Equal` also stands for IN.
+    pub comparison: Comparison,
+    pub values: Vec<&'a Value>,
+}
+
+pub fn restriction(condition: &Expr) -> Option<Restriction<'_>> {
+    let Expr::Call { function, args, .. } = condition else { return None };
+    let (subject, comparison, literals) = match (function, &args[..]) {
+        (Function::In, [subject, list @ ..]) => (subject, Comparison::Equal, list),
+        (Function::Compare(comparison), [subject, Expr::Literal(..)]) => (subject, *comparison, &args[1..]),
+        (Function::Compare(comparison), [Expr::Literal(..), subject]) => (subject, mirror(*comparison), &args[..1]),
+        _ => return None,
+    };
+    let values = literals.iter().map(|literal| if let Expr::Literal(value, _) = literal { Some(value) } else { None });
+    Some(Restriction { subject, comparison, values: values.collect::<Option<_>>()? })
+}
+
+fn mirror(comparison: Comparison) -> Comparison {
+    match comparison {
+        Comparison::Less => Comparison::Greater,
+        Comparison::LessOrEqual => Comparison::GreaterOrEqual,
+        Comparison::Greater => Comparison::Less,
+        Comparison::GreaterOrEqual => Comparison::LessOrEqual,
+        symmetric => symmetric,
+    }
+}
+
+impl Restriction<'_> {
+    /// The same restriction on `to`, given that `from = to` and that `from` is the subject or a widening of it.
+    pub fn transfer(&self, from: &Expr, to: &Expr) -> Option<Expr> {
+        let widened = matches!(self.subject, Expr::Column(column) if hashes_as(from) == Some(*column));
+        if !(from == self.subject || widened) || hashes_as(to).is_none() {
+            return None;
+        }
+        let mut args = vec![to.clone()];
+        for &value in &self.values {
+            let mut literal = Expr::Literal(value.clone(), self.subject.ty());
+            if from != self.subject {
+                literal = fold(Expr::call(Function::Cast, [literal], from.ty()));
+            }
+            args.push(matches!(literal, Expr::Literal(..)).then_some(literal)?);
+        }
+        let function = if args.len() == 2 { Function::Compare(self.comparison) } else { Function::In };
+        Some(Expr::call(function, args, Type::Boolean))
+    }
+}
+
+/// Whether it cannot be true of a row in which all of `columns` are NULL.
+pub fn rejects_nulls(condition: &Expr, columns: &[Column]) -> bool {
+    match condition {
+        Expr::Call { function: Function::And, args, .. } => args.iter().any(|arg| rejects_nulls(arg, columns)),
+        Expr::Call { function: Function::Or, args, .. } => args.iter().all(|arg| rejects_nulls(arg, columns)),
+        Expr::Call { function: Function::Not, args, .. } => match &args[0] {
+            Expr::Call { function: Function::IsNull, args, .. } => becomes_null(&args[0], columns),
+            other => becomes_null(other, columns),
+        },
+        other => becomes_null(other, columns),
+    }
+}
+
+fn becomes_null(expr: &Expr, columns: &[Column]) -> bool {
+    match expr {
+        Expr::Column(column) => columns.contains(column),
+        Expr::Literal(..) => false,
+        Expr::Call { function: Function::In, args, .. } => becomes_null(&args[0], columns),
+        Expr::Call { function, args, .. } => is_strict(*function) && args.iter().any(|arg| becomes_null(arg, columns)),
+    }
+}
+
+/// The conjuncts of a condition, folded, with `(a AND b) OR (a AND c)` written as `a AND (b OR c)`.
+pub fn split(condition: Expr) -> Vec<Expr> {
+    fold(condition).conjuncts().into_iter().flat_map(factor).collect()
+}
+
+fn factor(condition: Expr) -> Vec<Expr> {
+    let Some(arms) = arms(&condition) else { return vec![condition] };
+    let shared = |part: &&Expr| is_movable(part) && arms.iter().all(|arm| arm.contains(part));
+    let mut common: Vec<_> = arms[0].iter().filter(shared).cloned().collect();
+    if common.is_empty() {
+        return vec![condition];
+    }
+    let rest = arms.iter().map(|arm| Expr::all(arm.iter().filter(|part| !common.contains(part)).cloned()));
+    let rest = any(rest.collect());
+    common.extend(rest.conjuncts());
+    common
+}
+
+/// What a disjunction demands of `columns` alone: `(a.x = 1 AND b.y = 2) OR (a.x = 3 AND b.y = 4)` implies
+/// `a.x = 1 OR a.x = 3`. It is weaker than the disjunction, which must still be applied.
+pub fn implied(condition: &Expr, columns: &[Column]) -> Option<Expr> {
+    let narrow = |arm: Vec<Expr>| {
+        Expr::all(arm.into_iter().filter(|part| reads_only(part, columns) && !can_fail(part) && !is_volatile(part)))
+    };
+    Some(any(arms(condition)?.into_iter().map(narrow).collect())).filter(|implied| *implied != Expr::TRUE)
+}
+
+/// The conjuncts of each alternative of a disjunction.
+fn arms(condition: &Expr) -> Option<Vec<Vec<Expr>>> {
+    let Expr::Call { function: Function::Or, args, .. } = condition else { return None };
+    let of = |arg: &Expr| arms(arg).unwrap_or_else(|| vec![arg.clone().conjuncts()]);
+    Some(args.iter().flat_map(of).collect::<Vec<_>>()).filter(|arms| !arms.is_empty())
+}
+
+pub fn any(mut alternatives: Vec<Expr>) -> Expr {
+    match alternatives.len() {
+        _ if alternatives.contains(&Expr::TRUE) => Expr::TRUE,
+        1 => alternatives.remove(0),
+        _ => Expr::call(Function::Or, alternatives, Type::Boolean),
+    }
+}

@@ -1,0 +1,99 @@
+//! The price of moving and of working on rows. Its unit is one byte on the wire.
+
+use model::Column;
+
+use crate::estimate::{ColumnEstimate, Estimate, drawn};
+
+/// What two nodes spend on talking at all: packet headers, credit, acknowledgments.
+const PAIR_BYTES: f64 = 200.0;
+
+/// What a stage costs each node that takes part: its plan, and its report.
+pub const STAGE_BYTES: f64 = 600.0;
+
+/// All wait for the busiest node, so what it sends or receives counts this much more.
+const BUSIEST_WEIGHT: f64 = 0.25;
+
+/// Handling one row. It is set low, so that it decides only between plans that move about the same.
+const ROW: f64 = 0.02;
+
+/// The busiest node's rows count as those of this many others.
+const BUSIEST_ROWS_WEIGHT: f64 = 8.0;
+
+/// Putting a row into a hash table, as against looking one up.
+const BUILD_ROWS: f64 = 3.0;
+
+/// Writing a byte to disk and reading it back.
+const SPILL: f64 = 0.25;
+
+/// What a hash table adds to each row.
+const ENTRY_BYTES: f64 = 16.0;
+
+/// Rows are encoded in frames of about this many at most, which limits what sorting and dictionaries save.
+const FRAME_ROWS: f64 = 65_536.0;
+
+/// What is left of a text after compression.
+const TEXT_SHARE: f64 = 0.4;
+
+pub fn work(rows: f64, nodes: f64) -> f64 {
+    ROW * rows * (1.0 + BUSIEST_ROWS_WEIGHT / nodes)
+}
+
+/// Keeping this many rows on each of `nodes` nodes, for a join, a grouping or a sort.
+pub fn table(rows: f64, row_bytes: f64, nodes: f64, memory_bytes: f64) -> f64 {
+    let beyond = (rows * (row_bytes + ENTRY_BYTES) - memory_bytes).max(0.0);
+    work(BUILD_ROWS * rows * nodes, nodes) + SPILL * beyond * nodes
+}
+
+/// One exchange.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub wire_bytes: f64,
+    pub cost: f64,
+}
+
+impl Traffic {
+    pub fn broadcast(rows: &Estimate, senders: f64, receivers: f64) -> Self {
+        let senders = drawn(senders, rows.rows).max(1.0);
+        let once = rows.rows * encoded_row_bytes(rows, rows.rows / senders) + senders * PAIR_BYTES;
+        let wire_bytes = once * (receivers - 1.0).max(1.0);
+        Self::new(wire_bytes, (wire_bytes / senders).max(once), work(rows.rows * receivers, receivers))
+    }
+
+    /// `pairs` of nodes may have something to say to each other, and `skew` is the share of the commonest key.
+    pub fn shuffle(rows: &Estimate, senders: f64, receivers: f64, pairs: f64, skew: f64) -> Self {
+        let pairs = drawn(pairs, rows.rows).max(1.0);
+        let bytes = rows.rows * encoded_row_bytes(rows, rows.rows / pairs) + pairs * PAIR_BYTES;
+        let wire_bytes = bytes * (1.0 - 1.0 / senders.max(receivers).max(2.0));
+        let busiest = (1.0 / receivers + skew).max(1.0 / senders).min(1.0);
+        Self::new(wire_bytes, wire_bytes * busiest, work(rows.rows, 1.0 / busiest))
+    }
+
+    fn new(wire_bytes: f64, busiest_bytes: f64, work: f64) -> Self {
+        Self { wire_bytes, cost: wire_bytes + BUSIEST_WEIGHT * busiest_bytes + work }
+    }
+}
+
+/// The share of the rows that the commonest value of `key` sends to one node. NULL is such a value.
+pub fn skew(rows: &Estimate, key: &[Column]) -> f64 {
+    let commonest = |it: ColumnEstimate| it.hot_share.max(it.null_share).max(1.0 / it.distinct);
+    key.iter().map(|&column| commonest(rows.of(column))).fold(1.0, f64::min)
+}
+
+/// What a row takes on the wire in frames of `frame_rows`.
+pub fn encoded_row_bytes(rows: &Estimate, frame_rows: f64) -> f64 {
+    let frame_rows = frame_rows.clamp(1.0, FRAME_ROWS);
+    let (mut bits, mut widest_number) = (0.0, 0.0_f64);
+    for it in rows.columns.iter() {
+        let plain = it.range_bits.unwrap_or(it.width_bytes * 8.0 * TEXT_SHARE);
+        let entries = it.distinct.min(frame_rows);
+        let own = match entries < frame_rows {
+            true => plain.min(entries.log2() + plain * entries / frame_rows),
+            false => plain,
+        };
+        bits += own * (1.0 - it.null_share);
+        widest_number = widest_number.max(if it.range_bits.is_some() { own } else { 0.0 });
+    }
+    // A frame is sorted by one number, which then travels as differences.
+    let saved = (frame_rows.log2() - 1.5).min(widest_number - 0.5).max(0.0);
+    (bits - saved).max(0.5) / 8.0
+}

@@ -1,0 +1,284 @@
+//! How many rows a result has and what its columns look like, and how operators change that.
+
+use std::sync::Arc;
+
+use model::{Column, ColumnStats, Comparison, Expr, Function, Type, Value, logical::JoinKind, plan::JoinKey};
+
+use crate::conditions::hashes_as;
+
+/// What a text is taken to weigh when nothing is known of it.
+const TEXT_BYTES: f64 = 32.0;
+
+#[derive(Clone, Debug)]
+pub struct Estimate {
+    pub rows: f64,
+    /// No guess: the result cannot have more rows. It is infinite where nothing bounds them.
+    pub most_rows: f64,
+    /// The columns that are delivered, in order.
+    pub columns: Arc<[ColumnEstimate]>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ColumnEstimate {
+    pub column: Column,
+    pub distinct: f64,
+    /// How many values those are drawn from. A filter on another column thins out the values and leaves this.
+    pub domain: f64,
+    /// The rows of the table that it comes from, which bound the combinations of that table's columns.
+    pub source_rows: f64,
+    pub null_share: f64,
+    /// The share of the commonest value.
+    pub hot_share: f64,
+    pub width_bytes: f64,
+    /// The bits that tell a value from others in its range. Texts have no such range.
+    pub range_bits: Option<f64>,
+    /// Nothing above rests on statistics.
+    pub guessed: bool,
+}
+
+impl ColumnEstimate {
+    /// A column of which nothing is known is taken for a key.
+    pub fn guess(column: Column, rows: f64) -> Self {
+        let (width_bytes, range_bits) = match column.ty {
+            Type::Boolean => (0.125, Some(1.0)),
+            Type::SmallInt => (2.0, Some(12.0)),
+            Type::Date => (4.0, Some(12.0)),
+            Type::Integer => (4.0, Some(20.0)),
+            Type::Real => (4.0, Some(32.0)),
+            Type::BigInt => (8.0, Some(24.0)),
+            Type::Timestamp | Type::TimestampTz => (8.0, Some(48.0)),
+            Type::Double => (8.0, Some(64.0)),
+            Type::Numeric(_) | Type::Interval => (16.0, Some(28.0)),
+            Type::Uuid => (16.0, Some(128.0)),
+            Type::Text | Type::Varchar(_) | Type::Bytea | Type::Unknown => (TEXT_BYTES, None),
+        };
+        let source_rows = rows.max(1.0);
+        let distinct = source_rows.min(range_bits.map_or(f64::INFINITY, f64::exp2));
+        let (null_share, hot_share) = (0.0, 0.0);
+        Self {
+            column,
+            distinct,
+            domain: distinct,
+            source_rows,
+            null_share,
+            hot_share,
+            width_bytes,
+            range_bits,
+            guessed: true,
+        }
+    }
+
+    pub fn from_stats(column: Column, stats: &ColumnStats, rows: f64) -> Self {
+        let guess = Self::guess(column, rows);
+        let span = match &stats.range {
+            Some((Value::Int(low), Value::Int(high))) => Some(*high as f64 - *low as f64),
+            Some((Value::Numeric(low), Value::Numeric(high))) => Some(*high as f64 - *low as f64),
+            _ => None,
+        };
+        let distinct = stats.distinct.clamp(1.0, guess.source_rows);
+        Self {
+            distinct,
+            domain: distinct,
+            null_share: stats.null_share,
+            hot_share: stats.frequent.first().map_or(0.0, |commonest| commonest.1),
+            width_bytes: stats.width_bytes,
+            range_bits: span.map(|span| (span + 1.0).log2()).or(guess.range_bits),
+            guessed: false,
+            ..guess
+        }
+    }
+
+    /// After each of `rows` rows was kept with this chance.
+    fn thinned(self, rows: f64, chance: f64) -> Self {
+        if chance >= 1.0 {
+            return self;
+        }
+        let repeats = (rows / self.distinct).max(1.0);
+        Self { distinct: (self.distinct * -(repeats * (-chance).ln_1p()).exp_m1()).max(1.0), ..self }
+    }
+}
+
+/// How the keys of two sides match.
+#[derive(Clone, Copy)]
+pub struct Matching {
+    /// The share of all pairs of rows that match.
+    pub pairs: f64,
+    /// The share of the left rows that have a match.
+    pub left: f64,
+    pub right: f64,
+}
+
+impl Matching {
+    /// Takes each side's keys as drawn, independently, from the smaller of two nested domains.
+    pub fn new(left: &Estimate, right: &Estimate, keys: &[JoinKey], residual_share: f64) -> Self {
+        let (lefts, rights): (Vec<_>, Vec<_>) = keys.iter().map(|key| (key.left, key.right)).unzip();
+        let domain = left.combinations(&lefts, |it| it.domain).max(right.combinations(&rights, |it| it.domain));
+        let present = |side: &Estimate, columns: &[Column]| -> f64 {
+            let strict = columns.iter().zip(keys).filter(|(_, key)| !key.nulls_match);
+            strict.map(|(&column, _)| 1.0 - side.of(column).null_share).product()
+        };
+        let (left_present, right_present) = (present(left, &lefts), present(right, &rights));
+        let finds = |other: &Estimate, columns: &[Column]| {
+            let groups = other.groups(columns);
+            (groups / domain).min(1.0) * (residual_share * other.rows / groups).min(1.0)
+        };
+        Self {
+            pairs: left_present * right_present * residual_share / domain,
+            left: left_present * finds(right, &rights),
+            right: right_present * finds(left, &lefts),
+        }
+    }
+
+    pub fn rows(&self, kind: JoinKind, left_rows: f64, right_rows: f64) -> f64 {
+        let matches = left_rows * right_rows * self.pairs;
+        let (left_alone, right_alone) = (left_rows * (1.0 - self.left), right_rows * (1.0 - self.right));
+        match kind {
+            JoinKind::Inner => matches,
+            JoinKind::Left => (matches + left_alone).max(left_rows),
+            JoinKind::Full => (matches + left_alone + right_alone).max(left_rows).max(right_rows),
+            JoinKind::Semi => left_rows * self.left,
+            // Nobody asks for the rows without a match in the belief that there are none.
+            JoinKind::Anti => left_alone.max(left_rows * 0.05),
+            JoinKind::Mark(_) => left_rows,
+        }
+    }
+
+    /// Every column that the join has.
+    pub fn columns(&self, kind: JoinKind, keys: &[JoinKey], left: &Estimate, right: &Estimate) -> Vec<ColumnEstimate> {
+        let trims_left = matches!(kind, JoinKind::Inner | JoinKind::Semi);
+        let lefts = left.columns.iter().map(|it| it.thinned(left.rows, if trims_left { self.left } else { 1.0 }));
+        let mut columns: Vec<_> = lefts.collect();
+        match kind {
+            JoinKind::Inner => columns.extend(right.columns.iter().map(|it| it.thinned(right.rows, self.right))),
+            JoinKind::Left | JoinKind::Full => columns.extend(
+                right
+                    .columns
+                    .iter()
+                    .map(|&it| ColumnEstimate { null_share: 1.0 - (1.0 - it.null_share) * self.left, ..it }),
+            ),
+            JoinKind::Mark(mark) => columns.push(ColumnEstimate::guess(mark, left.rows)),
+            JoinKind::Semi | JoinKind::Anti => {}
+        }
+        for key in keys.iter().filter(|key| trims_left && !key.nulls_match) {
+            let (a, b) = (left.of(key.left), right.of(key.right));
+            for it in columns.iter_mut().filter(|it| it.column == key.left || it.column == key.right) {
+                it.distinct = (a.distinct * b.distinct / a.domain.max(b.domain)).max(1.0);
+                it.domain = a.domain.min(b.domain);
+                it.hot_share = a.hot_share.max(b.hot_share);
+                it.null_share = 0.0;
+            }
+        }
+        columns
+    }
+}
+
+impl Estimate {
+    pub fn guess(columns: &[Column], rows: f64, most_rows: f64) -> Self {
+        Self { rows, most_rows, columns: columns.iter().map(|&column| ColumnEstimate::guess(column, rows)).collect() }
+    }
+
+    pub fn of(&self, column: Column) -> ColumnEstimate {
+        let known = self.columns.iter().find(|it| it.column == column);
+        known.copied().unwrap_or_else(|| ColumnEstimate::guess(column, self.rows))
+    }
+
+    pub fn delivered(&self) -> Vec<Column> {
+        self.columns.iter().map(|it| it.column).collect()
+    }
+
+    pub fn has(&self, column: Column) -> bool {
+        self.columns.iter().any(|it| it.column == column)
+    }
+
+    pub fn row_bytes(&self) -> f64 {
+        self.columns.iter().map(|it| it.width_bytes).sum()
+    }
+
+    /// The same rows with these columns, some of which `exprs` may compute.
+    pub fn project(&self, columns: &[Column], exprs: &[(Column, Expr)]) -> Self {
+        let estimate = |&column: &Column| match exprs.iter().find(|(computed, _)| *computed == column) {
+            Some((_, expr)) => self.computed(column, expr),
+            None => self.of(column),
+        };
+        Self { columns: columns.iter().map(estimate).collect(), ..*self }
+    }
+
+    fn computed(&self, column: Column, expr: &Expr) -> ColumnEstimate {
+        let sources = expr.columns();
+        let guess = ColumnEstimate::guess(column, self.rows);
+        let distinct = match (expr, &sources[..]) {
+            (Expr::Call { function: Function::Modulo, args, .. }, _)
+                if let Expr::Literal(Value::Int(divisor), _) = args[1] =>
+            {
+                (divisor as f64).abs().max(1.0)
+            }
+            (Expr::Call { function: Function::Compare(Comparison::Equal) | Function::IsNull, .. }, _) => 2.0,
+            // A cast or a shift of one column looks much like it.
+            (_, &[source]) if hashes_as(expr).is_some() || source.ty == column.ty => {
+                return ColumnEstimate { column, ..self.of(source) };
+            }
+            (Expr::Call { function: Function::Coalesce, .. }, _) => {
+                sources.iter().map(|&source| self.of(source).distinct).fold(1.0, f64::max)
+            }
+            _ => self.groups(&sources).min(guess.distinct),
+        };
+        let guessed = sources.iter().any(|&source| self.of(source).guessed);
+        ColumnEstimate { distinct, domain: distinct, guessed, ..guess }
+    }
+
+    /// After a filter that keeps this share of the rows.
+    pub fn filtered(&self, share: f64) -> Self {
+        let columns = self.columns.iter().map(|it| it.thinned(self.rows, share)).collect();
+        Self { rows: (self.rows * share).max(self.rows.min(1.0)), most_rows: self.most_rows, columns }
+    }
+
+    /// The different values that `keys` take together.
+    pub fn groups(&self, keys: &[Column]) -> f64 {
+        let possible = self.combinations(keys, |it| it.distinct + f64::from(it.null_share > 0.0));
+        let most_of_one = keys.iter().map(|&key| self.of(key).distinct).fold(1.0, f64::max);
+        drawn(possible, self.rows).max(most_of_one.min(self.rows)).max(1.0)
+    }
+
+    /// The groups that `nodes` nodes find, each in its own share of the rows, together.
+    pub fn partial_groups(&self, keys: &[Column], nodes: f64) -> f64 {
+        let groups = self.groups(keys);
+        // A group is missed by a node only if all of its rows fell elsewhere.
+        let seen = 1.0 - (1.0 - 1.0 / nodes).powf((self.rows / groups).max(1.0));
+        (groups * nodes * seen).min(self.rows)
+    }
+
+    /// Columns that come from tables of one size are taken to come from one table.
+    fn combinations(&self, columns: &[Column], values: impl Fn(&ColumnEstimate) -> f64) -> f64 {
+        let mut tables: Vec<(f64, f64)> = vec![];
+        for it in columns.iter().map(|&column| self.of(column)) {
+            match tables.iter_mut().find(|(rows, _)| *rows == it.source_rows) {
+                Some((rows, combinations)) => *combinations = (*combinations * values(&it)).min(*rows),
+                None => tables.push((it.source_rows, values(&it))),
+            }
+        }
+        tables.iter().map(|table| table.1).product::<f64>().max(1.0)
+    }
+
+    /// The result of grouping by `keys` into this many rows. Other columns are the results of aggregates.
+    pub fn grouped(&self, keys: &[Column], columns: &[Column], rows: f64) -> Self {
+        let estimate = |&column: &Column| match self.of(column) {
+            it if keys.contains(&column) => ColumnEstimate { hot_share: it.hot_share.min(1.0 / it.distinct), ..it },
+            _ => {
+                // A count is about as large as its group.
+                let count_bits = (self.rows / rows.max(1.0)).max(1.0).log2() + 2.0;
+                let guess = ColumnEstimate { guessed: false, ..ColumnEstimate::guess(column, rows) };
+                if column.ty == Type::BigInt {
+                    ColumnEstimate { range_bits: Some(count_bits + 1.0), ..guess }
+                } else {
+                    guess
+                }
+            }
+        };
+        Self { rows, most_rows: self.most_rows, columns: columns.iter().map(estimate).collect() }
+    }
+}
+
+/// How many of `values` equally likely values turn up in `draws` draws.
+pub fn drawn(values: f64, draws: f64) -> f64 {
+    values * -(-draws / values).exp_m1()
+}

@@ -1,0 +1,184 @@
+//! What earlier stages have computed and measured, and which results the next one should hold.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use model::{
+    HeldId,
+    plan::{Hold, Measurement, Operator},
+};
+
+use crate::{
+    Context, JoinStrategy,
+    candidate::{Candidate, Checkpoint, Origin, Step},
+    estimate::{ColumnEstimate, Estimate},
+    graph::{Set, includes},
+    search::{Search, values},
+};
+
+/// A result this small comes back with its measurement, and goes out again within the plans.
+const INLINE_ROWS: u32 = 64;
+
+/// After this many held results, only those that a broadcast must wait for are added.
+const MAX_OPTIONAL_HOLDS: usize = 16;
+
+/// A node stops holding at half of its memory, or at this many times its expected share if that is more.
+const CAP_FACTOR: f64 = 4.0;
+
+/// A result that reached its cap, and that nothing else bounds, is taken to be this many times what was seen of it.
+const BEYOND_CAP_FACTOR: f64 = 8.0;
+
+#[derive(Default)]
+pub struct Knowledge {
+    held: Vec<(Origin, Held)>,
+    /// Results that reached their cap, with the rows that were seen.
+    too_large: Vec<(Origin, f64)>,
+}
+
+pub struct Held {
+    /// Reads it.
+    pub candidate: Arc<Candidate>,
+    /// As in `Checkpoint`, but corrected by the measurement.
+    pub full_rows: f64,
+    pub reduced: bool,
+}
+
+/// A result that a stage is to hold.
+#[derive(Clone)]
+pub struct Pending {
+    pub checkpoint: Checkpoint,
+    pub candidate: Arc<Candidate>,
+    pub hold: Hold,
+}
+
+impl Knowledge {
+    pub fn held(&self, origin: Origin) -> Option<&Held> {
+        self.held.iter().rev().find(|it| it.0 == origin).map(|it| &it.1)
+    }
+
+    /// The held results of a graph that are in no later one.
+    pub fn units(&self, of: usize) -> Vec<(Set, &Held)> {
+        let mut units: Vec<(Set, &Held)> = vec![];
+        for (origin, held) in self.held.iter().rev() {
+            match *origin {
+                Origin::Relations { graph, set } if graph == of && !units.iter().any(|it| includes(it.0, set)) => {
+                    units.push((set, held));
+                }
+                _ => {}
+            }
+        }
+        units
+    }
+
+    pub fn is_too_large(&self, origin: Origin) -> bool {
+        self.too_large.iter().any(|it| it.0 == origin)
+    }
+
+    pub fn has_stages_left(&self) -> bool {
+        self.held.len() + self.too_large.len() < MAX_OPTIONAL_HOLDS
+    }
+
+    /// The rows to plan with. An estimate that a capped hold has refuted gives way to the worst case.
+    pub fn corrected(&self, origin: Origin, estimate: &Estimate) -> f64 {
+        match self.too_large.iter().find(|it| it.0 == origin) {
+            Some(&(_, seen)) if estimate.most_rows.is_finite() => estimate.most_rows.max(seen),
+            Some(&(_, seen)) => estimate.rows.max(seen * BEYOND_CAP_FACTOR),
+            None => estimate.rows,
+        }
+    }
+
+    /// The checkpoints of `plan` that wait for no other, which can all be held in one stage.
+    pub fn next_holds(&self, plan: &Candidate, context: &Context) -> Vec<Pending> {
+        let mut pending: Vec<Pending> = vec![];
+        plan.walk(&mut |candidate| {
+            let Step::Checkpoint(checkpoint) = candidate.step else { return };
+            let input = &candidate.inputs[0];
+            let is_taken = pending.iter().any(|it| overlap(it.checkpoint.origin, checkpoint.origin));
+            if !is_taken && !input.any(&|it| matches!(it.step, Step::Checkpoint(_))) {
+                let id = HeldId((self.held.len() + self.too_large.len() + pending.len() + 1) as u16);
+                pending.push(Pending {
+                    checkpoint,
+                    candidate: input.clone(),
+                    hold: self.hold(id, checkpoint, input, context),
+                });
+            }
+        });
+        pending
+    }
+
+    fn hold(&self, id: HeldId, checkpoint: Checkpoint, input: &Candidate, context: &Context) -> Hold {
+        // Giving up must waste no bytes on the wire, and must not happen twice.
+        let may_give_up = !matches!(checkpoint.origin, Origin::Shared(_))
+            && !self.is_too_large(checkpoint.origin)
+            && !input.any(&|it| matches!(it.step, Step::Exchange(..)));
+        let expected_bytes = input.rows() * input.estimate.row_bytes() / input.nodes();
+        let cap_bytes = (context.memory_bytes / 2).max((expected_bytes * CAP_FACTOR) as u64);
+        let inlines = context.settings.adaptive && context.settings.join_strategy == JoinStrategy::Auto;
+        Hold {
+            id,
+            // A sketch costs bytes in every node's report, so it is asked for only where statistics are silent.
+            sketched: input.estimate.columns.iter().filter(|it| it.guessed).map(|it| it.column).collect(),
+            inline_rows: if inlines { INLINE_ROWS } else { 0 },
+            cap_bytes: may_give_up.then_some(cap_bytes),
+        }
+    }
+
+    pub fn learn(&mut self, pending: &Pending, measurement: &Measurement, name: &str) {
+        let Pending { checkpoint, candidate, hold } = pending;
+        let rows = measurement.rows as f64;
+        // A summarized or reduced result tells of the whole in proportion.
+        let full_rows = checkpoint.full_rows * rows / candidate.rows().max(f64::MIN_POSITIVE);
+        let full_rows = if full_rows.is_finite() { full_rows.max(rows) } else { rows };
+        if !measurement.complete {
+            return self.too_large.push((checkpoint.origin, full_rows));
+        }
+        let columns = candidate.estimate.delivered();
+        let mut leaf = match &measurement.inline {
+            Some(inline) if hold.inline_rows > 0 => values(inline.clone(), &columns, name),
+            _ => {
+                let operator = Operator::Held { id: hold.id, positions: (0..columns.len()).collect() };
+                Candidate::source(operator, name, measured(pending, measurement), candidate.partitioning.clone())
+            }
+        };
+        leaf.summarized = candidate.summarized;
+        let full_rows =
+            if leaf.partitioning.is_replicated() { rows / leaf.summarized.unwrap_or(1.0).max(1e-9) } else { full_rows };
+        self.held.push((checkpoint.origin, Held { candidate: Arc::new(leaf), full_rows, reduced: checkpoint.reduced }));
+    }
+}
+
+fn measured(pending: &Pending, measurement: &Measurement) -> Estimate {
+    let (expected, rows) = (&pending.candidate.estimate, measurement.rows as f64);
+    let sketches = pending.hold.sketched.iter().zip(&measurement.sketched).collect_vec();
+    let column = |&it: &ColumnEstimate| match sketches.iter().find(|sketch| *sketch.0 == it.column) {
+        Some((_, stats)) => ColumnEstimate::from_stats(it.column, stats, rows),
+        // More rows than expected bring more values, as far as the domain has them.
+        None => {
+            let distinct = it.distinct * (rows / expected.rows.max(1.0)).max(1.0);
+            ColumnEstimate { distinct: distinct.min(it.domain).min(rows).max(1.0), ..it }
+        }
+    };
+    Estimate { rows, most_rows: rows, columns: expected.columns.iter().map(column).collect() }
+}
+
+fn overlap(a: Origin, b: Origin) -> bool {
+    match (a, b) {
+        (Origin::Relations { graph, set }, Origin::Relations { graph: other, set: theirs }) => {
+            graph == other && set & theirs != 0
+        }
+        _ => a == b,
+    }
+}
+
+impl Search<'_> {
+    pub fn checkpoint(
+        &self,
+        input: &Arc<Candidate>,
+        origin: Origin,
+        full_rows: f64,
+        reduced: bool,
+        cost: f64,
+    ) -> Arc<Candidate> {
+        Arc::new(input.wrapped(Step::Checkpoint(Checkpoint { origin, full_rows, reduced }), cost))
+    }
+}

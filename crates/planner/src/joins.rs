@@ -1,0 +1,120 @@
+//! The search for a join order: dynamic programming over the sets of a graph, with the exchanges chosen as it goes.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+use model::{Column, Expr, Function, Type, Value, logical::JoinKind, plan::Operator};
+
+use crate::{
+    candidate::{Candidate, Choices, Origin, Step},
+    conditions::equality,
+    cost::{self, Traffic},
+    graph::{Graph, Set, members},
+    held::Held,
+    order::Units,
+    search::Search,
+    strategy::Pair,
+};
+
+/// All that the search knows of the join of one set of relations.
+pub struct Group {
+    pub set: Set,
+    /// Its rows when neither summarized nor reduced. All of its plans are priced by this one figure, so that none
+    /// wins by being underestimated.
+    pub rows: f64,
+    pub choices: Choices,
+}
+
+impl Search<'_> {
+    pub fn joins(&self, graph: &Graph) -> Choices {
+        let mut groups: HashMap<Set, Group> = self.units(graph).into_iter().map(|group| (group.set, group)).collect();
+        let mut sets = groups.keys().copied().sorted().collect_vec();
+        let neighbours = graph.neighbours();
+        loop {
+            let units = Units::new(graph, &neighbours, &sets);
+            if let Some(pairs) = units.pairs() {
+                pairs.into_iter().for_each(|(left, right)| self.join_sets(graph, &mut groups, left, right));
+                return groups.remove(&graph.all()).expect("every graph has a legal order").choices;
+            }
+            // Too many orders: settle the join that adds least, and try again with one unit fewer.
+            let adjacent = units.adjacent().collect_vec();
+            for &(left, right) in &adjacent {
+                if !groups.contains_key(&(left | right)) {
+                    self.join_sets(graph, &mut groups, left, right);
+                }
+            }
+            let added = |&(left, right): &(Set, Set)| {
+                let [left, right, both] = [left, right, left | right].map(|set| groups[&set].choices.best());
+                both.cost - left.cost - right.cost + both.rows() * cost::encoded_row_bytes(&both.estimate, both.rows())
+            };
+            let (left, right) =
+                adjacent.into_iter().min_by(|a, b| added(a).total_cmp(&added(b))).expect("they are many");
+            sets.retain(|&set| set != left && set != right);
+            sets.push(left | right);
+        }
+    }
+
+    fn join_sets(&self, graph: &Graph, groups: &mut HashMap<Set, Group>, left: Set, right: Set) {
+        let set = left | right;
+        let known = groups.remove(&set);
+        let pair = Pair::new(self, graph, &groups[&left], &groups[&right], known.as_ref().map(|group| group.rows));
+        let mut choices = known.map(|group| group.choices).unwrap_or_default();
+        pair.plan(&mut choices);
+        // A partitioning is worth no more than the shuffle that would bring it about.
+        let owners = self.owners.len() as f64;
+        choices.trim(|best| 2.0 * Traffic::shuffle(&best.estimate, owners, owners, owners * owners, 0.0).cost);
+        let rows = pair.rows;
+        groups.insert(set, Group { set, rows, choices });
+    }
+
+    /// What the search starts from: the largest held results, and the relations that are in none.
+    fn units(&self, graph: &Graph) -> Vec<Group> {
+        let held = self.knowledge.units(graph.id);
+        let rest = held.iter().fold(graph.all(), |rest, (set, _)| rest & !set);
+        let fresh = members(rest).map(|at| {
+            let learned = held.iter().flat_map(|&(set, held)| learned(graph, at, set, held)).collect_vec();
+            let mut choices = self.plan(&graph.relations[at].node, &learned);
+            let estimate = choices.best().estimate.clone();
+            let rows = self.knowledge.corrected(Origin::Relations { graph: graph.id, set: 1 << at }, &estimate);
+            if rows != estimate.rows {
+                choices = choices.iter().map(|it| it.with_rows(rows)).collect();
+            }
+            Group { set: 1 << at, rows, choices }
+        });
+        let unit = |&(set, held): &(Set, &Held)| Group {
+            set,
+            rows: held.full_rows,
+            choices: [held.candidate.clone()].into_iter().collect(),
+        };
+        held.iter().map(unit).chain(fresh).collect()
+    }
+}
+
+/// What the literal rows of a tiny held `set` tell of the rows of another `relation` that can matter: its keys must
+/// be among theirs. The scan below then reads only the shards that hold those keys.
+fn learned(graph: &Graph, relation: usize, set: Set, held: &Held) -> Vec<Expr> {
+    let Candidate { step: Step::Source(operator, _), estimate, .. } = &*held.candidate else { return vec![] };
+    let Operator::Values(rows) = &**operator else { return vec![] };
+    let own = &graph.relations[relation];
+    let mut pairs: Vec<(Column, Column)> = vec![];
+    for class in &graph.classes {
+        let columns = || class.iter().map(|member| member.1);
+        pairs.extend(columns().find(|&it| estimate.has(it)).zip(columns().find(|it| own.node.columns.contains(it))));
+    }
+    // The left rows tell which rows of an attached relation matter. Only a semi join works the other way too.
+    let down = own.attachment.as_ref().filter(|it| it.kind != JoinKind::Full && graph.attachment(set).is_none());
+    let up = graph.attachment(set).filter(|it| it.kind == JoinKind::Semi && own.attachment.is_none());
+    for condition in down.or(up).iter().flat_map(|attachment| &attachment.on) {
+        if let Some((&Expr::Column(a), &Expr::Column(b), false)) = equality(condition) {
+            pairs.extend([(a, b), (b, a)].into_iter().find(|(a, b)| estimate.has(*a) && own.node.columns.contains(b)));
+        }
+    }
+    let among = |(source, column): (Column, Column)| {
+        let at = estimate.columns.iter().position(|it| it.column == source).expect("it was found there");
+        let values = rows.iter().map(|row| &row[at]).filter(|value| **value != Value::Null).sorted().dedup();
+        let args =
+            [column.into()].into_iter().chain(values.map(|it| Expr::Literal(it.clone(), column.ty))).collect_vec();
+        if args.len() == 1 { Expr::FALSE } else { Expr::call(Function::In, args, Type::Boolean) }
+    };
+    pairs.into_iter().map(among).collect()
+}

@@ -1,0 +1,347 @@
+//! Finds the cheapest plans of each operator from those of its inputs. Joins are in `joins` and `strategy`.
+
+use std::sync::Arc;
+
+use expression::is_volatile;
+use itertools::Itertools;
+use model::{
+    Aggregate, AggregateCall, Column, Distribution, Expr, NodeId, SortKey, Table, Type, Value,
+    logical::Window,
+    plan::{self, Aggregation, Operator},
+};
+
+use crate::{
+    Context,
+    candidate::{Candidate, Choices, Origin, Step},
+    conditions::{is_movable, substitute},
+    cost,
+    estimate::{ColumnEstimate, Estimate},
+    held::Knowledge,
+    partitioning::{Partitioning, Place},
+    prune, selectivity,
+    tree::{Grouping, Kind, Node, Scan},
+};
+
+/// The rows of a COPY are not known until they have come. They are priced as a load worth spreading.
+const INPUT_ROWS: f64 = 1e8;
+
+/// A grouping on up to this many keys is also tried partitioned by each one alone, which a join above may want.
+const MAX_SINGLE_KEYS: usize = 4;
+
+pub struct Search<'a> {
+    pub context: &'a Context,
+    pub owners: Arc<[NodeId]>,
+    pub knowledge: &'a Knowledge,
+    /// For each shared result that has a reader, the result as its readers find it.
+    pub shared: Vec<Option<Arc<Candidate>>>,
+}
+
+impl Search<'_> {
+    /// `learned` are conditions that may be applied to the node's rows, where that is cheap, but need not be.
+    pub fn plan(&self, node: &Node, learned: &[Expr]) -> Choices {
+        let columns = &node.columns;
+        let each = |input: &Node, learned, step: &dyn Fn(&Arc<Candidate>) -> Arc<Candidate>| {
+            self.plan(input, learned).iter().map(step).collect()
+        };
+        let only = |candidate: Candidate| [Arc::new(candidate).project(columns, vec![])].into_iter().collect();
+        match &node.kind {
+            Kind::Scan(scan) => only(self.scan(scan, learned, columns)),
+            Kind::Shared(index, sources) => only(self.read_shared(*index, sources, columns)),
+            Kind::Values(rows) => only(values(rows.clone(), columns, "values")),
+            Kind::Series(series) => {
+                let rows = ((series.stop as f64 - series.start as f64) / series.step as f64 + 1.0).floor().max(0.0);
+                let estimate = Estimate::guess(&[series.column], rows, rows);
+                only(Candidate::source(Operator::Series(*series), "series", estimate, Partitioning::REPLICATED))
+            }
+            Kind::Input(all) => {
+                let estimate = Estimate::guess(all, INPUT_ROWS, f64::INFINITY);
+                only(Candidate::source(
+                    Operator::Input,
+                    "input",
+                    estimate,
+                    Partitioning::single(self.context.coordinator),
+                ))
+            }
+            Kind::Filter(input, condition) => each(input, learned, &|input| {
+                let estimate = selectivity::filter(&input.estimate, &condition.clone().conjuncts());
+                let input = if is_volatile(condition) { &self.pinned(input) } else { input };
+                Arc::new(input.then(Operator::Filter(condition.clone()), estimate.project(columns, &[])))
+            }),
+            Kind::Map(input, exprs) => {
+                let learned = learned.iter().map(|it| substitute(it, exprs));
+                each(input, &learned.filter(is_movable).collect_vec(), &|input| {
+                    let volatile = exprs.iter().any(|(_, expr)| is_volatile(expr));
+                    let input = if volatile { &self.pinned(input) } else { input };
+                    input.project(columns, exprs.clone())
+                })
+            }
+            Kind::Joins(graph) => self.joins(graph),
+            Kind::Aggregate(input, grouping) => {
+                self.plan(input, &[]).iter().flat_map(|input| self.aggregate(input, grouping, columns)).collect()
+            }
+            Kind::Window(input, window) => {
+                self.plan(input, &[]).iter().flat_map(|input| self.window(input, window, columns)).collect()
+            }
+            Kind::Limit { input, order, offset, count } => {
+                each(input, &[], &|input| self.limit(input, order, *offset, *count, columns))
+            }
+            Kind::Union(inputs) => only(self.union(inputs, columns)),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> f64 {
+        self.context.memory_bytes as f64
+    }
+
+    fn scan(&self, scan: &Scan, learned: &[Expr], delivered: &[Column]) -> Candidate {
+        let filter = [&scan.filter[..], learned].concat();
+        if filter.contains(&Expr::FALSE) {
+            return values(vec![], delivered, &scan.alias);
+        }
+        let (mut shards, mut partitioning) = (None, Partitioning::REPLICATED);
+        if let Distribution::Hashed(positions) = &scan.table.distribution {
+            let column = |position: &usize| scan.columns.iter().find(|it| it.0 == *position).map(|it| it.1);
+            let key = positions.iter().map(column).collect::<Option<Vec<_>>>().unwrap_or_default();
+            shards = prune::shards(&self.context.assignment, &key, &filter).filter(|shards| !shards.is_empty());
+            let nodes = shards.as_ref().map_or(self.owners.clone(), |shards| prune::owners(shards).into());
+            partitioning = Partitioning::hashed(Place::Owners(nodes), &key);
+        }
+        let operator = Operator::Scan(plan::Scan {
+            table: scan.table.id,
+            columns: scan.columns.clone(),
+            filter: Expr::all(filter),
+            shards: shards.map(|shards| shards.into_iter().map(|(shard, _)| shard).collect()),
+        });
+        let estimate = selectivity::filter(&scan.estimate, learned).project(delivered, &[]);
+        let Table { name, .. } = &*scan.table;
+        let name = if scan.alias == *name { name.clone() } else { format!("{name} {}", scan.alias) };
+        Candidate::source(operator, &name, estimate, partitioning)
+    }
+
+    fn read_shared(&self, index: usize, sources: &[Column], columns: &[Column]) -> Candidate {
+        let shared = self.shared[index].as_ref().expect("a shared result is planned before its readers");
+        let all = shared.estimate.delivered();
+        let position = |source| all.iter().position(|column| column == source).expect("it has what its readers read");
+        let positions = sources.iter().map(position).collect_vec();
+        let step = match &shared.step {
+            Step::Source(operator, name) => Step::Source(Arc::new(narrowed(operator, positions)), name.clone()),
+            pending => pending.clone(),
+        };
+        let renames = columns.iter().zip(sources).map(|(&column, &source)| (column, source.into())).collect_vec();
+        let readers = |key| columns.iter().zip(sources).filter(move |it| *it.1 == key).map(|it| *it.0);
+        Candidate {
+            step,
+            inputs: shared.inputs.clone(),
+            estimate: shared.estimate.project(columns, &renames),
+            partitioning: shared.partitioning.map(readers),
+            cost: 0.0,
+            summarized: None,
+        }
+    }
+
+    /// The result of `Origin::Shared(index)`: what was held, or else a checkpoint above its best plan.
+    pub fn plan_shared(&self, index: usize, node: &Node) -> Arc<Candidate> {
+        let origin = Origin::Shared(index);
+        match self.knowledge.held(origin) {
+            Some(held) => held.candidate.clone(),
+            None => {
+                let best = self.pinned(self.plan(node, &[]).best());
+                self.checkpoint(&best, origin, best.rows(), false, 0.0)
+            }
+        }
+    }
+
+    /// In one phase where each group is on one node already. Otherwise the rows move, or their partial results.
+    fn aggregate(&self, input: &Arc<Candidate>, grouping: &Grouping, columns: &[Column]) -> Vec<Arc<Candidate>> {
+        let (keys, merges) = (&grouping.keys, grouping.merges());
+        let calls = if input.summarized.is_some() { merges.as_ref().expect("it was split") } else { &grouping.calls };
+        let reads =
+            calls.iter().flat_map(|call| call.args.iter().copied().chain(call.order.iter().map(|it| it.column)));
+        let reads = keys.iter().copied().chain(reads).unique().collect_vec();
+        let input = input.project(&reads, grouping.exprs_for(&reads));
+        let groups = if keys.is_empty() { 1.0 } else { input.estimate.groups(keys) };
+        let finish = |input: &Arc<Candidate>, calls: &[AggregateCall]| {
+            let mut result = self.grouped(input, keys, calls.to_vec(), false, columns, groups);
+            result.estimate.most_rows = if keys.is_empty() { 1.0 } else { result.estimate.most_rows };
+            Arc::new(Candidate { summarized: None, ..result })
+        };
+        if input.partitioning.groups_by(keys) || input.partitioning.is_replicated() && is_repeatable(keys, calls) {
+            return vec![finish(&input, calls)];
+        }
+        if input.partitioning.nodes().len() <= 1 {
+            return vec![finish(&self.collect(&input), calls)];
+        }
+        let mut plans = self.regroup(&input, keys).iter().map(|moved| finish(moved, calls)).collect_vec();
+        if let Some(merges) = &merges {
+            let partial = Arc::new(self.partially_grouped(&input, keys, calls.clone()));
+            plans.extend(self.regroup(&partial, keys).iter().map(|moved| finish(moved, merges)));
+        }
+        plans
+    }
+
+    pub fn partially_grouped(&self, input: &Arc<Candidate>, keys: &[Column], calls: Vec<AggregateCall>) -> Candidate {
+        let nodes = if input.partitioning.groups_by(keys) { 1.0 } else { input.nodes() };
+        let columns = keys.iter().copied().chain(calls.iter().map(|call| call.output)).collect_vec();
+        self.grouped(input, keys, calls, true, &columns, input.estimate.partial_groups(keys, nodes))
+    }
+
+    fn grouped(
+        &self,
+        input: &Arc<Candidate>,
+        keys: &[Column],
+        calls: Vec<AggregateCall>,
+        partial: bool,
+        columns: &[Column],
+        rows: f64,
+    ) -> Candidate {
+        let estimate = input.estimate.grouped(keys, columns, rows);
+        let keeping = cost::table(rows / input.nodes(), estimate.row_bytes(), input.nodes(), self.memory_bytes());
+        let result = input.then(Operator::Aggregate(Aggregation { keys: keys.to_vec(), calls, partial }), estimate);
+        Candidate { cost: result.cost + keeping, ..result }
+    }
+
+    /// The ways to bring rows that agree in `keys` together.
+    fn regroup(&self, input: &Arc<Candidate>, keys: &[Column]) -> Vec<Arc<Candidate>> {
+        if keys.is_empty() {
+            return vec![self.collect(input)];
+        }
+        let places = self.destinations(&[(input, keys)]);
+        let mut plans = places.iter().map(|place| self.shuffle(input, keys, place)).collect_vec();
+        if (2..=MAX_SINGLE_KEYS).contains(&keys.len()) {
+            plans.extend(keys.iter().map(|&key| self.shuffle(input, &[key], &Place::Owners(self.owners.clone()))));
+        }
+        plans
+    }
+
+    fn window(&self, input: &Arc<Candidate>, window: &Window, columns: &[Column]) -> Vec<Arc<Candidate>> {
+        let inputs = match input.partitioning.nodes().len() {
+            _ if input.partitioning.groups_by(&window.partition) => vec![input.clone()],
+            // Ties may fall differently on each node, so a replicated input is read on one.
+            0 | 1 => vec![self.collect(input)],
+            _ => self.regroup(input, &window.partition),
+        };
+        let finish = |input: &Arc<Candidate>| {
+            let result = input.then(Operator::Window(window.clone()), input.estimate.project(columns, &[]));
+            let (rows, nodes) = (input.rows() / input.nodes(), input.nodes());
+            let keeping = cost::table(rows, input.estimate.row_bytes(), nodes, self.memory_bytes());
+            Arc::new(Candidate { cost: result.cost + keeping, ..result })
+        };
+        inputs.iter().map(finish).collect()
+    }
+
+    /// Each node keeps its own first rows, and one node chooses among those.
+    fn limit(
+        &self,
+        input: &Arc<Candidate>,
+        order: &[SortKey],
+        offset: u64,
+        count: Option<u64>,
+        columns: &[Column],
+    ) -> Arc<Candidate> {
+        let at_most = |input: &Candidate, rows: f64, columns: &[Column]| {
+            let Estimate { rows: before, most_rows, columns } = input.estimate.project(columns, &[]);
+            Estimate { rows: before.min(rows), most_rows: most_rows.min(rows), columns }
+        };
+        let (first, all) = (count.map(|count| count.saturating_add(offset)), input.estimate.delivered());
+        let rows = |count: Option<u64>| count.map_or(f64::INFINITY, |count| count as f64);
+        let sort = Operator::Sort { order: order.to_vec(), count: first };
+        let mut input = input.clone();
+        if first.is_some() && input.nodes() > 1.0 {
+            let trim = if order.is_empty() { Operator::Limit { offset: 0, count: first } } else { sort.clone() };
+            input = Arc::new(input.then(trim, at_most(&input, rows(first) * input.nodes(), &all)));
+        }
+        input = self.collect(&input);
+        if !order.is_empty() {
+            input = Arc::new(input.then(sort, at_most(&input, rows(first), if offset == 0 { columns } else { &all })));
+        }
+        if order.is_empty() || offset > 0 {
+            input = Arc::new(input.then(Operator::Limit { offset, count }, at_most(&input, rows(count), columns)));
+        }
+        input
+    }
+
+    /// Inputs that rest on the owners stay there, and the others join them.
+    fn union(&self, inputs: &[(Node, Vec<Column>)], columns: &[Column]) -> Candidate {
+        let best = |(node, own): &(Node, Vec<Column>)| self.plan(node, &[]).best().project(own, vec![]);
+        let mut inputs = inputs.iter().map(best).collect_vec();
+        let on_owners = |input: &Arc<Candidate>| matches!(input.partitioning.place, Place::Owners(_));
+        let everywhere = Place::Owners(self.owners.clone());
+        let place = if inputs.iter().all(|input| input.partitioning.is_replicated()) {
+            Place::Anywhere
+        } else if inputs.iter().any(|input| on_owners(input) && input.nodes() > 1.0) {
+            for input in inputs.iter_mut().filter(|input| !on_owners(input)) {
+                *input = self.shuffle(input, &input.estimate.delivered(), &everywhere);
+            }
+            Place::Owners(inputs.iter().flat_map(|it| it.partitioning.nodes()).copied().sorted().dedup().collect())
+        } else {
+            inputs = inputs.iter().map(|input| self.gather(input, self.context.coordinator)).collect();
+            Partitioning::single(self.context.coordinator).place
+        };
+        let total = |of: fn(&Candidate) -> f64| inputs.iter().map(|input| of(input)).sum::<f64>();
+        let mut estimate = Estimate::guess(columns, total(Candidate::rows), total(|it| it.estimate.most_rows));
+        if let Some(largest) = inputs.iter().max_by(|a, b| a.rows().total_cmp(&b.rows())) {
+            let like = largest.estimate.columns.iter().zip(columns);
+            estimate.columns = like.map(|(&it, &column)| ColumnEstimate { column, ..it }).collect();
+        }
+        let (step, cost) = (Step::Local(Arc::new(Operator::Union)), total(|it| it.cost));
+        Candidate { step, inputs, estimate, partitioning: Partitioning::hashed(place, &[]), cost, summarized: None }
+    }
+
+    /// The query's rows on the coordinator, in order.
+    pub fn answer(&self, input: &Arc<Candidate>, output: &[Column], order: &[SortKey]) -> Arc<Candidate> {
+        let input = self.gather(input, self.context.coordinator);
+        let is_sorted = |it: &Operator| matches!(it, Operator::Sort { order: done, .. } if done.starts_with(order));
+        if order.is_empty() || matches!(&input.step, Step::Local(operator) if is_sorted(operator)) {
+            return input.project(output, vec![]);
+        }
+        Arc::new(input.then(Operator::Sort { order: order.to_vec(), count: None }, input.estimate.project(output, &[])))
+    }
+
+    /// The query's rows on the nodes that write them.
+    pub fn write(&self, input: &Arc<Candidate>, output: &[Column], table: &Table) -> Arc<Candidate> {
+        let Distribution::Hashed(positions) = &table.distribution else {
+            return self.collect(input).project(output, vec![]);
+        };
+        let key = positions.iter().map(|&position| output[position]).collect_vec();
+        let (held, everywhere) = (&input.partitioning, Place::Owners(self.owners.clone()));
+        let has = |(part, column)| held.key.iter().any(|it| (it.part, it.column, it.padded) == (part, column, false));
+        if matches!(held.place, Place::Owners(_))
+            && held.parts() == key.len()
+            && key.iter().copied().enumerate().all(has)
+        {
+            return input.project(output, vec![]);
+        }
+        let mut moved = self.shuffle(input, &key, &everywhere);
+        if let Step::Source(operator, _) = &input.step
+            && let Operator::Values(rows) = &**operator
+            && !rows.is_empty()
+        {
+            let owners = prune::owners_of_rows(&self.context.assignment, &input.estimate.delivered(), rows, &key);
+            moved = moved.placed(Partitioning::hashed(Place::Owners(owners.into()), &key));
+        }
+        moved.project(output, vec![])
+    }
+}
+
+pub fn values(rows: Vec<Vec<Value>>, columns: &[Column], name: &str) -> Candidate {
+    let estimate = Estimate::guess(columns, rows.len() as f64, rows.len() as f64);
+    Candidate::source(Operator::Values(rows), name, estimate, Partitioning::REPLICATED)
+}
+
+/// A held result, or its literal rows, with only the columns at `positions`.
+fn narrowed(held: &Operator, positions: Vec<usize>) -> Operator {
+    match held {
+        Operator::Held { id, .. } => Operator::Held { id: *id, positions },
+        Operator::Values(rows) => {
+            Operator::Values(rows.iter().map(|row| positions.iter().map(|&at| row[at].clone()).collect()).collect())
+        }
+        other => unreachable!("{other:?} is no held result"),
+    }
+}
+
+/// Whether all nodes get the same bits from the same rows, in whatever order they meet them.
+pub fn is_repeatable(keys: &[Column], calls: &[AggregateCall]) -> bool {
+    let is_exact = |column: &Column| !matches!(column.ty, Type::Real | Type::Double | Type::Interval);
+    let is_orderless = |call: &AggregateCall| !matches!(call.function, Aggregate::StringAgg | Aggregate::MergeMoments);
+    keys.iter().all(is_exact) && calls.iter().all(|call| is_orderless(call) && call.args.iter().all(is_exact))
+}

@@ -1,0 +1,246 @@
+//! The ways to join two sets: in place, or after a broadcast, a shuffle of one side or a shuffle of both. Before a
+//! side moves, `shrink` offers smaller forms of it.
+
+use std::{cell::OnceCell, sync::Arc};
+
+use expression::is_volatile;
+use itertools::Itertools;
+use model::{
+    Column, Expr,
+    logical::JoinKind,
+    plan::{Join, Operator, Side},
+};
+
+use crate::{
+    JoinStrategy,
+    candidate::{Candidate, Choices, Origin, Step},
+    cost,
+    estimate::{ColumnEstimate, Estimate, Matching},
+    graph::Graph,
+    joins::Group,
+    partitioning::{Partitioning, Place, column_of, may_replicate, opposite},
+    search::Search,
+    selectivity,
+    shrink::Mover,
+};
+
+pub struct Pair<'a> {
+    pub search: &'a Search<'a>,
+    pub graph: &'a Graph,
+    left: &'a Group,
+    right: &'a Group,
+    pub join: Arc<Join>,
+    pub matching: Matching,
+    /// The condition on the result of an outer join, and the share that it keeps.
+    after: Option<(Expr, f64)>,
+    /// As `Group::rows`.
+    pub rows: f64,
+    /// What the join delivers when it is not summarized, and when it is.
+    columns: [OnceCell<Arc<[ColumnEstimate]>>; 2],
+}
+
+impl<'a> Pair<'a> {
+    pub fn new(search: &'a Search, graph: &'a Graph, left: &'a Group, right: &'a Group, rows: Option<f64>) -> Self {
+        let edge = graph.edge(left.set, right.set);
+        let [a, b] = [left, right].map(|side| Estimate { rows: side.rows, ..side.choices.best().estimate.clone() });
+        let share = |conditions: &[Expr]| {
+            if conditions.is_empty() {
+                return 1.0;
+            }
+            let columns = a.columns.iter().chain(b.columns.iter()).copied().collect();
+            selectivity::share(&Estimate { rows: a.rows.max(b.rows), most_rows: f64::INFINITY, columns }, conditions)
+        };
+        let matching = Matching::new(&a, &b, &edge.keys, share(&edge.residual));
+        let after_share = share(&edge.after).max(0.01);
+        let rows = rows.unwrap_or_else(|| {
+            let rows = (matching.rows(edge.kind, a.rows, b.rows) * after_share).max(1.0);
+            let origin = Origin::Relations { graph: graph.id, set: left.set | right.set };
+            search.knowledge.corrected(origin, &Estimate::guess(&[], rows, f64::INFINITY))
+        });
+        let join = Join { kind: edge.kind, build: Side::Right, keys: edge.keys, residual: Expr::all(edge.residual) };
+        let after = (!edge.after.is_empty()).then(|| (Expr::all(edge.after), after_share));
+        Self { search, graph, left, right, join: Arc::new(join), matching, after, rows, columns: Default::default() }
+    }
+
+    pub fn group(&self, side: Side) -> &Group {
+        if side == Side::Left { self.left } else { self.right }
+    }
+
+    pub fn key_columns(&self, side: Side) -> Vec<Column> {
+        self.join.keys.iter().map(|key| column_of(key, side)).collect()
+    }
+
+    pub fn plan(&self, choices: &mut Choices) {
+        let mut moves_nothing = false;
+        for (left, right) in self.left.choices.iter().cartesian_product(self.right.choices.iter().collect_vec()) {
+            let done = self.offer(choices, Side::Left, left, right);
+            moves_nothing |=
+                done && Arc::ptr_eq(left, self.left.choices.best()) && Arc::ptr_eq(right, self.right.choices.best());
+        }
+        // An exchange that a later operator wants can as well come then.
+        if moves_nothing {
+            return;
+        }
+        let (kind, has_keys) = (self.join.kind, !self.join.keys.is_empty());
+        let (broadcasts, shuffles) = match self.search.context.settings.join_strategy {
+            JoinStrategy::Broadcast if kind != JoinKind::Full => (true, false),
+            JoinStrategy::Shuffle if has_keys => (false, true),
+            _ => (true, true),
+        };
+        let movers = [Side::Left, Side::Right].map(|side| self.movers(side));
+        for (side, movers) in [Side::Left, Side::Right].into_iter().zip(&movers) {
+            for stays in self.group(opposite(side)).choices.iter() {
+                if broadcasts && may_replicate(kind, side) {
+                    self.broadcast(choices, side, movers, &self.search.pinned(stays));
+                }
+                if shuffles {
+                    self.shuffle_one(choices, side, movers, stays);
+                }
+            }
+        }
+        if shuffles {
+            let [lefts, rights] = movers.each_ref().map(|movers| cheapest(movers, 1.0));
+            lefts.iter().cartesian_product(&rights).for_each(|(left, right)| self.shuffle_both(choices, left, right));
+        }
+    }
+
+    fn broadcast(&self, choices: &mut Choices, side: Side, movers: &[Mover], stays: &Arc<Candidate>) {
+        for mover in cheapest(movers, stays.nodes()).into_iter().filter(|mover| mover.goes_with(stays)) {
+            let moved = match stays.partitioning.only_node() {
+                Some(node) => self.search.gather(&self.measured(side, mover, 1.0), node),
+                None => self.search.broadcast(&self.measured(side, mover, stays.nodes()), stays.nodes()),
+            };
+            self.offer(choices, side, &moved, stays);
+        }
+    }
+
+    /// Moves one side to where its matches are.
+    fn shuffle_one(&self, choices: &mut Choices, side: Side, movers: &[Mover], stays: &Arc<Candidate>) {
+        let key = stays.partitioning.meeting_key(&self.join.keys, opposite(side));
+        let (key, place) = match (key, stays.partitioning.only_node()) {
+            (Some(key), _) => (key, stays.partitioning.place.clone()),
+            (None, Some(node)) => (vec![], Partitioning::single(node).place),
+            (None, None) => return,
+        };
+        for mover in cheapest(movers, 1.0).into_iter().filter(|mover| mover.goes_with(stays)) {
+            let (moves, stays) = self.measure_smaller(side, mover, &Mover::plain(stays));
+            self.offer(choices, side, &self.search.shuffle(&moves, &key, &place), &stays);
+        }
+    }
+
+    /// Shuffles by all keys, which spreads best, or by one, which a later operator may share.
+    fn shuffle_both(&self, choices: &mut Choices, left: &Mover, right: &Mover) {
+        if !left.goes_with(&right.candidate) {
+            return;
+        }
+        let search = self.search;
+        let (left, right) = self.measure_smaller(Side::Left, left, right);
+        let (lefts, rights) = (self.key_columns(Side::Left), self.key_columns(Side::Right));
+        let mut shuffle = |a: &[Column], b: &[Column], place: &Place| {
+            self.offer(choices, Side::Left, &search.shuffle(&left, a, place), &search.shuffle(&right, b, place));
+        };
+        let everywhere = Place::Owners(search.owners.clone());
+        if lefts.is_empty() {
+            return shuffle(&[], &[], &Partitioning::single(search.context.coordinator).place);
+        }
+        if search.context.settings.join_strategy == JoinStrategy::Shuffle {
+            return shuffle(&lefts, &rights, &everywhere);
+        }
+        for place in search.destinations(&[(&left, &lefts), (&right, &rights)]) {
+            shuffle(&lefts, &rights, &place);
+        }
+        if lefts.len() > 1 {
+            lefts.iter().zip(&rights).for_each(|(&a, &b)| shuffle(&[a], &[b], &everywhere));
+        }
+    }
+
+    /// Adds the join of `ours`, on `side`, with `theirs` as they stand, if that is legal.
+    fn offer(&self, choices: &mut Choices, side: Side, ours: &Arc<Candidate>, theirs: &Arc<Candidate>) -> bool {
+        // Two partial results would have to be multiplied by each other's counts.
+        if ours.summarized.is_some() && theirs.summarized.is_some() {
+            return false;
+        }
+        let (left, right) = if side == Side::Left { (ours, theirs) } else { (theirs, ours) };
+        let left = if right.partitioning.is_replicated() && is_volatile(&self.join.residual) {
+            &self.search.pinned(left)
+        } else {
+            left
+        };
+        let summarized = left.summarized.or(right.summarized);
+        let columns = self.columns[usize::from(summarized.is_some())].get_or_init(|| self.delivered(left, right));
+        let most_rows = match self.join.kind {
+            JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) => left.estimate.most_rows,
+            _ => (left.estimate.most_rows + 1.0) * (right.estimate.most_rows + 1.0),
+        };
+        let rows = self.rows * summarized.unwrap_or(1.0);
+        let estimate =
+            Estimate { rows: rows / self.after.as_ref().map_or(1.0, |it| it.1), most_rows, columns: columns.clone() };
+        let Some(joined) = self.search.join(&self.join, left, right, estimate) else { return false };
+        let mut joined = Arc::new(joined);
+        if let Some((condition, _)) = &self.after {
+            let set = self.left.set | self.right.set;
+            let columns = columns.iter().filter(|it| self.graph.keeps(set, summarized.is_some(), it.column));
+            let estimate = Estimate { rows, most_rows, columns: columns.copied().collect() };
+            joined = Arc::new(joined.then(Operator::Filter(condition.clone()), estimate));
+        }
+        choices.add(joined);
+        true
+    }
+
+    fn delivered(&self, left: &Candidate, right: &Candidate) -> Arc<[ColumnEstimate]> {
+        let (set, summarized) = (self.left.set | self.right.set, left.summarized.or(right.summarized).is_some());
+        let [a, b] = [(left, self.left), (right, self.right)]
+            .map(|(it, group)| Estimate { rows: group.rows, ..it.estimate.clone() });
+        let read_after = self.after.as_ref().map(|(condition, _)| condition.columns()).unwrap_or_default();
+        let all = self.matching.columns(self.join.kind, &self.join.keys, &a, &b).into_iter();
+        all.filter(|it| self.graph.keeps(set, summarized, it.column) || read_after.contains(&it.column)).collect()
+    }
+}
+
+/// The form of a side that is cheapest to send `copies` times: one that is not summarized, and one that is.
+fn cheapest(movers: &[Mover], copies: f64) -> Vec<&Mover> {
+    let price = |mover: &Mover| mover.candidate.cost + mover.wire_bytes * copies;
+    let of = |form: bool| {
+        movers
+            .iter()
+            .filter(|it| it.candidate.summarized.is_some() == form)
+            .min_by(|a, b| price(a).total_cmp(&price(b)))
+    };
+    [false, true].into_iter().filter_map(of).collect()
+}
+
+impl Search<'_> {
+    /// The join of two plans where their rows are, if that gives the right rows.
+    pub fn join(
+        &self,
+        join: &Arc<Join>,
+        left: &Arc<Candidate>,
+        right: &Arc<Candidate>,
+        estimate: Estimate,
+    ) -> Option<Candidate> {
+        let partitioning = Partitioning::joined(join.kind, &join.keys, &left.partitioning, &right.partitioning)?;
+        let nodes = partitioning.nodes().len().max(1) as f64;
+        let table = |side: &Candidate| {
+            cost::table(side.rows() / side.nodes(), side.estimate.row_bytes(), nodes, self.memory_bytes())
+        };
+        let (build, probe, building) = match (table(left), table(right)) {
+            (building, other) if building < other => (Side::Left, right, building),
+            (_, building) => (Side::Right, left, building),
+        };
+        let probes = probe.rows() / probe.nodes() * nodes;
+        let tried = if join.keys.is_empty() { left.rows() * right.rows() } else { estimate.rows };
+        // A replicated table is read, and what is made of it is computed, on every node.
+        let total = |side: &Candidate| match side.step {
+            Step::Exchange(..) => side.cost,
+            _ => side.cost * if side.partitioning.is_replicated() { nodes } else { 1.0 },
+        };
+        Some(Candidate {
+            step: Step::Join(join.clone(), build),
+            inputs: vec![left.clone(), right.clone()],
+            partitioning: partitioning.map(|column| estimate.has(column).then_some(column)),
+            estimate,
+            cost: total(left) + total(right) + building + cost::work(probes + tried, nodes),
+            summarized: left.summarized.or(right.summarized),
+        })
+    }
+}

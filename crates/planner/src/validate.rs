@@ -1,0 +1,316 @@
+//! Proves that every operator of a finished stage gets the rows that it needs.
+//!
+//! It works out where rows are from the plan alone, and believes nothing that the search said. A mistake in the
+//! search thus becomes an error, and never a wrong answer.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use expression::is_volatile;
+use itertools::Itertools;
+use model::{
+    Assignment, Column, Distribution, Error, Expr, HeldId, NodeId, Result, Table, TableId,
+    logical::JoinKind,
+    plan::{Exchange, Job, Join, Operator, Plan, Route, Scan, Sink, Stage},
+};
+
+use crate::{
+    Context, Goal,
+    conditions::hashes_as,
+    prune,
+    search::is_repeatable,
+    tree::{Node, window_reads},
+};
+
+pub struct Validator {
+    assignment: Arc<Assignment>,
+    coordinator: NodeId,
+    goal: Goal,
+    tables: HashMap<TableId, Arc<Table>>,
+    held: HashMap<HeldId, (Vec<Column>, Rows)>,
+}
+
+/// Where an operator's rows are.
+#[derive(Clone, Debug, Default)]
+struct Rows {
+    /// The nodes that must run it for no row to be missed. `None` if each node that runs it gets every row.
+    homes: Option<BTreeSet<NodeId>>,
+    key: Vec<Part>,
+    /// The nodes that the key spreads rows over. `None` if it follows the shard map.
+    spread: Option<Vec<NodeId>>,
+}
+
+/// The columns that hash as one part of a key, each with whether its NULLs do too.
+type Part = Vec<(Column, bool)>;
+
+impl Rows {
+    fn on(nodes: impl IntoIterator<Item = NodeId>, key: &[Column]) -> Self {
+        let key = key.iter().map(|&column| vec![(column, true)]).collect();
+        Self { homes: Some(nodes.into_iter().collect()), key, spread: None }
+    }
+
+    /// Whether `nodes` together get every row exactly once.
+    fn counts_once_on(&self, nodes: &[NodeId]) -> bool {
+        match &self.homes {
+            Some(homes) => homes.iter().all(|home| nodes.binary_search(home).is_ok()),
+            None => nodes.len() == 1,
+        }
+    }
+
+    fn keeps_together(&self, columns: &[Column]) -> bool {
+        let told = |part: &Part| part.iter().any(|(column, nulls)| *nulls && columns.contains(column));
+        !self.key.is_empty() && self.key.iter().all(told)
+    }
+
+    /// Notes that `copy` hashes as `original`, or, unless `nulls`, is NULL.
+    fn equate(&mut self, original: Column, copy: Column, nulls: bool) {
+        for part in &mut self.key {
+            let copies = part.iter().filter(|it| it.0 == original).map(|it| (copy, it.1 && nulls)).collect_vec();
+            part.extend(copies);
+        }
+    }
+}
+
+impl Validator {
+    pub fn new<'a>(context: &Context, goal: &Goal, roots: impl Iterator<Item = &'a Node>) -> Self {
+        let tables = roots.flat_map(Node::tables).map(|table| (table.id, table.clone())).collect();
+        let (assignment, coordinator) = (context.assignment.clone(), context.coordinator);
+        Self { assignment, coordinator, goal: goal.clone(), tables, held: HashMap::new() }
+    }
+
+    pub fn check(&mut self, stage: &Stage) -> Result<()> {
+        let results: Vec<_> = stage.jobs.iter().map(|job| self.job(job)).try_collect()?;
+        for (job, rows) in stage.jobs.iter().zip(results) {
+            if let Sink::Hold(hold) = &job.sink {
+                self.held.insert(hold.id, (job.plan.columns.clone(), rows));
+            }
+        }
+        Ok(())
+    }
+
+    fn job(&self, job: &Job) -> Result<Rows> {
+        let nodes = job.nodes.resolve(&self.assignment);
+        let rows = self.fragment(&job.plan, nodes, None)?;
+        match (&job.sink, &self.goal) {
+            (Sink::Hold(_), _) => {}
+            (Sink::Answer, Goal::Answer) => {
+                require(nodes == [self.coordinator], "the answer is not on the coordinator")?
+            }
+            (Sink::Write, Goal::Write(table)) => match &table.distribution {
+                Distribution::Replicated => require(nodes.len() == 1, "several nodes write a replicated table")?,
+                Distribution::Hashed(positions) => {
+                    let placed = |(part, &at): (&Vec<_>, &usize)| part.contains(&(job.plan.columns[at], true));
+                    let by_key = rows.key.len() == positions.len() && rows.key.iter().zip(positions).all(placed);
+                    require(by_key && rows.spread.is_none(), "rows are written away from their shard's owner")?;
+                }
+            },
+            _ => require(false, "the sink is not the statement's")?,
+        }
+        Ok(if rows.homes.is_none() { Rows::on(nodes.iter().copied(), &[]) } else { rows })
+    }
+
+    fn fragment(&self, plan: &Plan, nodes: &[NodeId], wanted: Option<u64>) -> Result<Rows> {
+        require(!nodes.is_empty() && nodes.is_sorted_by(|a, b| a < b), "a fragment's nodes are not in order")?;
+        let rows = self.operator(plan, nodes, wanted)?;
+        require(rows.counts_once_on(nodes), "a fragment would miss rows or repeat them")?;
+        Ok(rows)
+    }
+
+    /// `wanted` says that an operator above keeps no more than this many of the rows.
+    fn operator(&self, plan: &Plan, nodes: &[NodeId], wanted: Option<u64>) -> Result<Rows> {
+        check_columns(plan)?;
+        let keeps = match plan.operator {
+            Operator::Exchange(ref exchange) => return self.exchange(plan, exchange, nodes, wanted),
+            Operator::Limit { offset, count } => count.map(|count| count.saturating_add(offset)),
+            Operator::Sort { count, .. } => count,
+            _ => None,
+        };
+        let inputs: Vec<_> = plan.inputs.iter().map(|input| self.operator(input, nodes, keeps)).try_collect()?;
+        let mut rows = match self.distributed(plan, &inputs, nodes, wanted) {
+            Some(rows) => rows,
+            // Any operator is right on one node that has all of its input.
+            None if nodes.len() == 1 && !inputs.is_empty() && inputs.iter().all(|it| it.counts_once_on(nodes)) => {
+                Rows::on([nodes[0]], &[])
+            }
+            None => return Err(invalid(format!("this operator lacks the rows that it needs: {:?}", plan.operator))),
+        };
+        rows.key.iter_mut().for_each(|part| part.retain(|it| plan.columns.contains(&it.0)));
+        if rows.key.iter().any(Vec::is_empty) {
+            rows.key.clear();
+        }
+        Ok(rows)
+    }
+
+    /// The result of running the operator on each node's own rows, if that is the right one.
+    fn distributed(&self, plan: &Plan, inputs: &[Rows], nodes: &[NodeId], wanted: Option<u64>) -> Option<Rows> {
+        let mut rows = inputs.first().cloned().unwrap_or_default();
+        let replicated = rows.homes.is_none();
+        let is_right = match &plan.operator {
+            Operator::Scan(scan) => return self.scan(scan),
+            Operator::Held { id, positions } => {
+                let (columns, held) = self.held.get(id)?;
+                let renamed = |&(column, nulls): &(Column, bool)| {
+                    let readers = positions.iter().zip(&plan.columns).filter(move |it| columns[*it.0] == column);
+                    readers.map(move |it| (*it.1, nulls))
+                };
+                let key = held.key.iter().map(|part| part.iter().flat_map(renamed).collect()).collect();
+                return Some(Rows { key, ..held.clone() });
+            }
+            Operator::Input => return (nodes == [self.coordinator]).then(|| Rows::on([self.coordinator], &[])),
+            Operator::Join(join) => return joined(join, &inputs[0], &inputs[1]),
+            Operator::Union if inputs.iter().all(|input| input.homes.is_none()) => true,
+            Operator::Union => {
+                let homes = inputs.iter().map(|input| input.homes.clone()).collect::<Option<Vec<_>>>()?;
+                return Some(Rows::on(homes.into_iter().flatten(), &[]));
+            }
+            Operator::Values(_) | Operator::Series(_) | Operator::Sort { count: None, .. } => true,
+            Operator::Filter(condition) => !(replicated && is_volatile(condition)),
+            Operator::Map(exprs) => {
+                for (column, expr) in exprs {
+                    hashes_as(expr).inspect(|&original| rows.equate(original, *column, true));
+                }
+                !(replicated && exprs.iter().any(|(_, expr)| is_volatile(expr)))
+            }
+            Operator::Aggregate(it) if replicated => !it.partial && is_repeatable(&it.keys, &it.calls),
+            Operator::Aggregate(it) => it.partial || rows.keeps_together(&it.keys),
+            Operator::Window(window) => rows.keeps_together(&window.partition),
+            Operator::Sort { count, .. } | Operator::Limit { offset: 0, count } => {
+                !replicated && wanted.is_some_and(|wanted| count.is_none_or(|count| count >= wanted))
+            }
+            Operator::Limit { .. } | Operator::Exchange(_) => false,
+        };
+        is_right.then_some(rows)
+    }
+
+    fn scan(&self, scan: &Scan) -> Option<Rows> {
+        let Distribution::Hashed(positions) = &self.tables.get(&scan.table)?.distribution else {
+            return (!is_volatile(&scan.filter)).then(Rows::default);
+        };
+        let column = |position: &usize| scan.columns.iter().find(|it| it.0 == *position).map(|it| it.1);
+        let key = positions.iter().map(column).collect::<Option<Vec<_>>>().unwrap_or_default();
+        Some(match &scan.shards {
+            None => Rows::on(self.assignment.owners().iter().copied(), &key),
+            Some(read) => {
+                let needed = prune::shards(&self.assignment, &key, &scan.filter.clone().conjuncts())?;
+                needed.iter().all(|(shard, _)| read.contains(shard)).then(|| Rows::on(prune::owners(&needed), &key))?
+            }
+        })
+    }
+
+    fn exchange(&self, plan: &Plan, exchange: &Exchange, nodes: &[NodeId], wanted: Option<u64>) -> Result<Rows> {
+        let input = &plan.inputs[0];
+        require(exchange.receivers.resolve(&self.assignment) == nodes, "an exchange's receivers are not its readers")?;
+        require(input.columns == plan.columns, "an exchange changes its columns")?;
+        self.fragment(input, exchange.senders.resolve(&self.assignment), wanted)?;
+        Ok(match (&exchange.route, &input.operator) {
+            (Route::Gather, _) => {
+                require(nodes.len() == 1, "a gather has several receivers")?;
+                Rows::on([nodes[0]], &[])
+            }
+            (Route::Broadcast, _) => Rows::default(),
+            (Route::ToShards(key), Operator::Values(rows)) => {
+                Rows::on(prune::owners_of_rows(&self.assignment, &input.columns, rows, key), key)
+            }
+            (Route::ToShards(key), _) => Rows::on(self.assignment.owners().iter().copied(), key),
+            (Route::Spread(key), _) => Rows { spread: Some(nodes.to_vec()), ..Rows::on(nodes.iter().copied(), key) },
+        })
+    }
+}
+
+fn joined(join: &Join, left: &Rows, right: &Rows) -> Option<Rows> {
+    let (keeps_left, keeps_right) =
+        (!matches!(join.kind, JoinKind::Inner | JoinKind::Semi), join.kind == JoinKind::Full);
+    let (a, b) = match (&left.homes, &right.homes) {
+        (None, None) => return (!is_volatile(&join.residual)).then(Rows::default),
+        (Some(_), None) => {
+            let mut rows = left.clone();
+            join.keys.iter().for_each(|key| rows.equate(key.left, key.right, !keeps_left));
+            return (!keeps_right).then_some(rows);
+        }
+        (None, Some(_)) => {
+            let mut rows = right.clone();
+            join.keys.iter().for_each(|key| rows.equate(key.right, key.left, true));
+            return (join.kind == JoinKind::Inner).then_some(rows);
+        }
+        (Some(a), Some(b)) => (a, b),
+    };
+    let meet = |(ours, theirs): (&Part, &Part)| {
+        join.keys.iter().any(|key| {
+            let has =
+                |part: &[(Column, bool)], column| part.iter().any(|it| it.0 == column && (it.1 || !key.nulls_match));
+            has(ours, key.left) && has(theirs, key.right)
+        })
+    };
+    let alike = !left.key.is_empty() && left.key.len() == right.key.len() && left.spread == right.spread;
+    if !alike || !left.key.iter().zip(&right.key).all(meet) {
+        return None;
+    }
+    let merge = |(ours, theirs): (&Part, &Part)| {
+        let ours = ours.iter().map(|it| (it.0, it.1 && !keeps_right));
+        ours.chain(theirs.iter().map(|it| (it.0, it.1 && !keeps_left))).collect()
+    };
+    let homes = match (keeps_left, keeps_right) {
+        (true, true) => a | b,
+        (true, false) => a.clone(),
+        _ => a & b,
+    };
+    Some(Rows {
+        homes: Some(homes),
+        key: left.key.iter().zip(&right.key).map(merge).collect(),
+        spread: left.spread.clone(),
+    })
+}
+
+/// Every column that an operator reads or delivers must be there.
+fn check_columns(plan: &Plan) -> Result<()> {
+    let given = plan.inputs.iter().flat_map(|input| input.columns.iter().copied()).collect_vec();
+    let and = |made: Vec<Column>| [given.clone(), made].concat();
+    let (reads, has) = match &plan.operator {
+        Operator::Scan(scan) => {
+            let all = plan.columns.iter().copied().chain(scan.filter.columns());
+            return require(
+                all.into_iter().all(|it| scan.columns.iter().any(|own| own.1 == it)),
+                "a scan lacks a column",
+            );
+        }
+        Operator::Union => {
+            let types = |plan: &Plan| plan.columns.iter().map(|column| column.ty.arrow()).collect_vec();
+            return require(plan.inputs.iter().all(|input| types(input) == types(plan)), "a union's inputs differ");
+        }
+        Operator::Held { .. } | Operator::Values(_) | Operator::Series(_) | Operator::Input => return Ok(()),
+        Operator::Exchange(Exchange { route: Route::ToShards(key) | Route::Spread(key), .. }) => {
+            (key.clone(), and(vec![]))
+        }
+        Operator::Exchange(_) | Operator::Limit { .. } => (vec![], and(vec![])),
+        Operator::Filter(condition) => (condition.columns(), and(vec![])),
+        Operator::Map(exprs) => {
+            (exprs.iter().flat_map(|it| Expr::columns(&it.1)).collect(), and(exprs.iter().map(|it| it.0).collect()))
+        }
+        Operator::Join(join) => {
+            let reads = join.keys.iter().flat_map(|key| [key.left, key.right]).chain(join.residual.columns()).collect();
+            match join.kind {
+                JoinKind::Semi | JoinKind::Anti => (reads, plan.inputs[0].columns.clone()),
+                JoinKind::Mark(mark) => (reads, [&plan.inputs[0].columns[..], &[mark]].concat()),
+                _ => (reads, and(vec![])),
+            }
+        }
+        Operator::Aggregate(it) => (
+            it.keys.iter().chain(it.calls.iter().flat_map(|call| &call.args)).copied().collect(),
+            it.keys.iter().copied().chain(it.calls.iter().map(|call| call.output)).collect(),
+        ),
+        Operator::Window(window) => (window_reads(window), and(window.calls.iter().map(|call| call.output).collect())),
+        Operator::Sort { order, .. } => (order.iter().map(|key| key.column).collect(), and(vec![])),
+    };
+    let missing = reads.iter().find(|it| !given.contains(it)).or(plan.columns.iter().find(|it| !has.contains(it)));
+    missing.map_or(Ok(()), |column| Err(invalid(format!("{column:?} is missing at {:?}", plan.operator))))
+}
+
+fn require(holds: bool, otherwise: &str) -> Result<()> {
+    if holds { Ok(()) } else { Err(invalid(otherwise.into())) }
+}
+
+fn invalid(why: String) -> Error {
+    Error::internal("the planner made a plan that could give a wrong answer").with_detail(why)
+}
