@@ -3,7 +3,9 @@
 //! It never knows how anything works.
 
 mod allocator;
+mod bench;
 mod cluster;
+mod demo;
 mod machine;
 mod node;
 mod size;
@@ -22,17 +24,23 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a cluster, load a retailer's warehouse, and run and explain some joins
+    Demo(demo::Arguments),
     /// Run one node in the foreground
     Node(node::Arguments),
     /// Start, grow and stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Load a workload, ask its queries, check the answers against DuckDB, and report waits, bytes and memory
+    Bench(bench::Arguments),
 }
 
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
     machine::raise_open_files_limit();
     let outcome = match command {
+        Command::Demo(arguments) => demo::run(arguments),
+        Command::Bench(arguments) => bench::run(arguments),
         Command::Node(arguments) => node::run(arguments),
         Command::Cluster(command) => cluster::run(command),
     };

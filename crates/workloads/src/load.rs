@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
+use tokio_postgres::error::SqlState;
 
 use crate::{Workload, connect};
 
@@ -37,8 +38,12 @@ impl FromStr for Part {
     }
 }
 
-pub async fn create_tables(workload: &dyn Workload, dsn: &str) -> Result<()> {
-    connect(dsn).await?.batch_execute(workload.schema()).await.context("cannot create the tables")
+/// Makes all of the tables in one transaction. Says no if they were there already.
+pub async fn create_tables(workload: &dyn Workload, dsn: &str) -> Result<bool> {
+    match connect(dsn).await?.batch_execute(workload.schema()).await {
+        Err(error) if error.code() == Some(&SqlState::DUPLICATE_TABLE) => Ok(false),
+        created => created.map(|()| true).context("cannot create the tables"),
+    }
 }
 
 /// Loads through several of the nodes at once, with a progress bar on a terminal. Gives the bytes of CSV sent.

@@ -54,6 +54,10 @@ impl Layout {
         }
     }
 
+    pub fn dsns(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.dsn.clone()).collect()
+    }
+
     pub fn grow_to(&mut self, nodes: usize, directory: &Directory) -> Result<()> {
         let mut free = ports::free(self);
         for at in self.nodes.len()..nodes {

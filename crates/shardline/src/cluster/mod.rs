@@ -12,8 +12,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use layout::{Directory, Layout};
+use layout::Directory;
+pub use layout::Layout;
 use process::Started;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{node::budget, size::Size};
 
@@ -83,7 +85,24 @@ fn print_summary(layout: &Layout) {
     println!("  psql {}", layout.nodes[0].dsn);
 }
 
-pub async fn up(arguments: Up) -> Result<Layout> {
+/// Runs `work` on a cluster that is stopped afterwards, whatever happens. Gives nothing if the user interrupts it.
+pub async fn while_up<T>(arguments: Up, work: impl AsyncFnOnce(&Layout) -> Result<T>) -> Result<Option<T>> {
+    let [interrupt, terminate, hangup] =
+        [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
+    let (mut interrupt, mut terminate, mut hangup) = (interrupt?, terminate?, hangup?);
+    let dir = arguments.dir.clone();
+    let layout = up(arguments).await?;
+    let outcome = tokio::select! {
+        outcome = work(&layout) => outcome.map(Some),
+        _ = interrupt.recv() => Ok(None),
+        _ = terminate.recv() => Ok(None),
+        _ = hangup.recv() => Ok(None),
+    };
+    down(&dir).await?;
+    outcome
+}
+
+async fn up(arguments: Up) -> Result<Layout> {
     let directory = Directory::create(&arguments.dir)?;
     // A cluster that was never founded has nothing to keep, least of all the ports on which it failed.
     let mut layout = match directory.read()?.filter(|layout| layout.founded) {
@@ -161,7 +180,7 @@ async fn restart(dir: &Path, name: &str) -> Result<()> {
 }
 
 /// Returns how many nodes were running.
-pub async fn down(dir: &Path) -> Result<usize> {
+async fn down(dir: &Path) -> Result<usize> {
     let (directory, layout) = Directory::open(dir)?;
     process::stop(&directory, &layout.nodes).await
 }
