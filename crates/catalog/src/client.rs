@@ -29,11 +29,13 @@ pub struct Client {
     /// Who answered last: as the leader, and as any voter.
     leader: Mutex<Option<NodeId>>,
     source: Mutex<Option<NodeId>>,
+    /// Who last failed to answer. Finding out that a node is paused takes seconds, so it is asked last.
+    silent: Mutex<Option<NodeId>>,
 }
 
 impl Client {
     pub fn new(me: NodeId, transport: Transport, directory: Arc<Directory>) -> Self {
-        Self { me, transport, directory, leader: Mutex::new(None), source: Mutex::new(None) }
+        Self { me, transport, directory, leader: Mutex::new(None), source: Mutex::new(None), silent: Mutex::new(None) }
     }
 
     /// Fails with `NODE_UNAVAILABLE` if there was no answer, and otherwise with the catalog's refusal.
@@ -46,14 +48,7 @@ impl Client {
         let answered = if any_voter { &self.source } else { &self.leader };
         let mut pause = FIRST_PAUSE;
         loop {
-            // The last is tried first. Nodes start at different voters, which spreads the feed over them.
-            let mut untried = self.directory.voters();
-            let turn = (self.me.0 as usize).checked_rem(untried.len()).unwrap_or(0);
-            untried.rotate_left(turn);
-            untried.extend(*answered.lock());
-            if any_voter && untried.contains(&self.me) {
-                untried.push(self.me);
-            }
+            let mut untried = self.candidates(*answered.lock(), any_voter);
             let mut tried = Vec::new();
             while let Some(voter) = untried.pop() {
                 if tried.contains(&voter) {
@@ -70,15 +65,31 @@ impl Client {
                         }
                         Ok(Err(_)) | Err(_) => {
                             answered.lock().take_if(|last| *last == voter);
+                            *self.silent.lock() = Some(voter);
                             continue;
                         }
                     };
                 *answered.lock() = Some(voter);
+                self.silent.lock().take_if(|silent| *silent == voter);
                 return result;
             }
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 2);
         }
+    }
+
+    /// The voters, the most promising last.
+    fn candidates(&self, answered: Option<NodeId>, any_voter: bool) -> Vec<NodeId> {
+        let mut voters = self.directory.voters();
+        // Nodes start at different voters, which spreads the feed over them.
+        let turn = (self.me.0 as usize).checked_rem(voters.len()).unwrap_or(0);
+        voters.rotate_left(turn);
+        let silent = *self.silent.lock();
+        voters.sort_by_key(|&voter| (Some(voter) != silent, voter == self.me));
+        if !(any_voter && voters.contains(&self.me)) {
+            voters.extend(answered);
+        }
+        voters
     }
 
     pub fn leader(&self) -> Option<NodeId> {

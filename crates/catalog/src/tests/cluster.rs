@@ -82,6 +82,19 @@ impl Cluster {
         eventually(async || std::net::TcpListener::bind(self.address(node)).is_ok() && is_released()).await;
     }
 
+    /// Holds up all of the node's networking and Raft until the result is dropped.
+    pub fn pause(&self, node: usize) -> std::sync::mpsc::SyncSender<()> {
+        let (resume, resumed) = std::sync::mpsc::sync_channel(0);
+        let (pause, paused) = std::sync::mpsc::sync_channel(0);
+        self.transports[node]
+            .as_ref()
+            .unwrap()
+            .io_runtime()
+            .spawn(async move { pause.send(()).map(|()| resumed.recv()) });
+        paused.recv().unwrap();
+        resume
+    }
+
     pub fn move_elsewhere(&mut self, node: usize) {
         self.addresses[node] = unused_address();
     }

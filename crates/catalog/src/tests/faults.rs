@@ -71,6 +71,25 @@ async fn a_leader_without_its_majority_serves_no_snapshot_and_acknowledges_no_wr
 }
 
 #[tokio::test]
+async fn a_deposed_leader_that_wakes_up_serves_no_stale_snapshot() {
+    let cluster = Cluster::start(3).await;
+    let table = cluster.create_table(0, "orders").await;
+    let leader = cluster.leader().await;
+    cluster.node(leader).pin().await.unwrap();
+    let paused = cluster.pause(leader);
+    let written = cluster.load((leader + 1) % 3, &table).await.unwrap();
+    // Nobody can tell it that it was deposed until it has had a second to answer by itself.
+    let others = [cluster.pause((leader + 1) % 3), cluster.pause((leader + 2) % 3)];
+    drop(paused);
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        drop(others);
+    };
+    let (pin, ()) = tokio::join!(cluster.node(leader).pin(), resume);
+    assert!(pin.unwrap().snapshot().version() >= written);
+}
+
+#[tokio::test]
 async fn nodes_that_missed_much_catch_up_from_the_state() {
     let mut cluster = Cluster::start(6).await;
     let table = cluster.create_table(0, "orders").await;

@@ -76,3 +76,94 @@ impl Floor {
         self.vote.is_none_or(|floor| vote.leader_id.term > floor.leader_id.term) && last_log >= self.last_log
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::{Membership, impls::leader_id_adv::LeaderId};
+
+    use super::*;
+
+    fn entry(term: u64, index: u64) -> Option<LogId> {
+        Some(LogId::new(LeaderId { term, node_id: NodeId(0) }, index))
+    }
+
+    /// The nodes whose bits are set.
+    fn nodes(set: u32) -> impl Iterator<Item = NodeId> + Clone {
+        (0..u32::BITS).filter(move |node| set >> node & 1 == 1).map(NodeId)
+    }
+
+    fn testimony(voters: u32, term: u64, index: u64) -> Testimony {
+        let membership = Membership::new_with_defaults(vec![nodes(voters).collect()], []);
+        let vote = Some(Vote::new_committed(term, NodeId(0)));
+        Testimony { vote, last_log: entry(term, index), voters: Voters::new(entry(1, voters.into()), membership) }
+    }
+
+    /// A majority has accepted entry 200 from the leader of term 3, and then node 0, one of them, is rolled back to the
+    /// first term. Goes through every such majority and every set of voters that node 0 can reach when it starts, and counts the
+    /// cases in which a candidate without the entry, or the deposed leader of term 2, finds a majority.
+    fn accidents(count: u32, obeys_floor: bool) -> usize {
+        let all = (1 << count) - 1;
+        let mut accidents = 0;
+        for knowing in (0..=all).filter(|set: &u32| set & 1 == 1 && set.count_ones() > count / 2) {
+            let disk = |node: NodeId| match node.0 {
+                0 => testimony(all, 1, 100),
+                node if knowing >> node & 1 == 1 => testimony(all, 3, 200),
+                _ => testimony(all, 2, 150),
+            };
+            for reached in (0..=all).step_by(2) {
+                let others = nodes(reached).map(|node| (node, disk(node))).collect();
+                let floor = if obeys_floor {
+                    Floor::learn(NodeId(0), &disk(NodeId(0)), &others)
+                } else {
+                    Some(Floor::default())
+                };
+                let Some(floor) = floor else { continue };
+                let is_majority =
+                    |agree: &dyn Fn(NodeId) -> bool| nodes(all).filter(|&node| agree(node)).count() as u32 > count / 2;
+                for log in [entry(1, 100), entry(2, 150)] {
+                    let grants = |node| {
+                        disk(node).last_log <= log && (node != NodeId(0) || floor.allows(&Vote::new(4, NodeId(1)), log))
+                    };
+                    accidents += usize::from(is_majority(&grants));
+                }
+                let vote =
+                    |node| floor.raised(disk(node).vote).filter(|_| node == NodeId(0)).or(disk(node).vote).unwrap();
+                accidents += usize::from(is_majority(&|node| vote(node).leader_id.term <= 2));
+            }
+        }
+        accidents
+    }
+
+    #[test]
+    fn no_majority_forgets_an_entry_or_a_term_with_one_voter_rolled_back() {
+        for count in 2..=7 {
+            assert_eq!(accidents(count, true), 0, "{count} voters");
+        }
+        assert!(accidents(3, false) > 0 && accidents(5, false) > 0);
+    }
+
+    #[test]
+    fn a_voter_needs_no_more_witnesses_than_safety_does() {
+        let needed = |count: u32| {
+            let own = testimony((1 << count) - 1, 1, 100);
+            (0..count).find(|&others| {
+                Floor::learn(NodeId(0), &own, &(1..=others).map(|node| (NodeId(node), own.clone())).collect()).is_some()
+            })
+        };
+        assert_eq!([1, 2, 3, 4, 5].map(needed), [0, 1, 2, 2, 3].map(Some));
+    }
+
+    #[test]
+    fn a_disk_from_a_smaller_cluster_must_ask_the_present_voters() {
+        let others = BTreeMap::from([(NodeId(1), testimony(0b11111, 2, 200))]);
+        assert_eq!(Floor::learn(NodeId(0), &testimony(0b11, 1, 100), &others), None);
+    }
+
+    #[test]
+    fn a_voter_never_votes_again_in_a_term_that_it_may_have_voted_in() {
+        let floor = Floor { vote: Some(Vote::new(7, NodeId(1))), last_log: None };
+        assert!(
+            !floor.allows(&Vote::new(7, NodeId(2)), entry(6, 1)) && floor.allows(&Vote::new(8, NodeId(2)), entry(6, 1))
+        );
+    }
+}

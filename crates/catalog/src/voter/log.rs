@@ -4,6 +4,7 @@ use std::{
     ops::{Bound, RangeBounds},
 };
 
+use futures::{Stream, TryStreamExt, stream};
 use openraft::{
     LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -85,6 +86,23 @@ impl RaftLogReader<Types> for Log {
     ) -> io::Result<Vec<LogEntry>> {
         let (log, range) = (self.clone(), (range.start_bound().cloned(), range.end_bound().cloned()));
         blocking(move || log.entries(range, usize::MAX)).await
+    }
+
+    /// A voter that catches up applies a long stretch of the log, which must not be in memory all at once.
+    async fn entries_stream<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> impl Stream<Item = io::Result<LogEntry>> + Send {
+        let (log, start, end) = (self.clone(), range.start_bound().cloned(), range.end_bound().cloned());
+        let batches = stream::try_unfold(start, move |start| {
+            let log = log.clone();
+            blocking(move || {
+                let batch = log.entries((start, end), BATCH_BYTES)?;
+                let next = batch.last().map(|last| Bound::Excluded(last.log_id.index));
+                Ok(next.map(|next| (stream::iter(batch.into_iter().map(Ok)), next)))
+            })
+        });
+        Box::pin(batches.try_flatten())
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<LogEntry>> {

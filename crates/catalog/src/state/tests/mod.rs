@@ -1,1 +1,326 @@
+//! The state machine alone, on a disk in memory.
 
+mod random;
+
+use model::{Distribution, NodeId, Result, Shard, ShardCopy, ShardId, SqlState, Table, TableId, Version};
+use redb::{Database, WriteTransaction, backends::InMemoryBackend};
+
+use super::{
+    Command, Outcome, State,
+    commit::REMEMBERED_OUTCOMES,
+    manifests,
+    rows::{ROWS, Rows},
+};
+use crate::{
+    Change, IntentId, MemberState, Segment, SegmentId, Snapshot, Step,
+    member::Profile,
+    replica::Replica,
+    segment::ManifestId,
+    tests::cluster::{segment, table},
+};
+
+const ORDERS: TableId = TableId(1);
+const REGIONS: TableId = TableId(2);
+
+struct Bench {
+    state: State,
+    transaction: WriteTransaction,
+    _database: Database,
+}
+
+impl Bench {
+    /// A cluster with a hashed and a replicated table, both empty.
+    fn new(nodes: u16) -> Self {
+        let database = Database::builder().create_with_backend(InMemoryBackend::new()).unwrap();
+        let mut bench =
+            Self { state: State::default(), transaction: database.begin_write().unwrap(), _database: database };
+        (1..=nodes).for_each(|node| drop(bench.join(node.into(), node)));
+        let regions = Table { distribution: Distribution::Replicated, ..table(REGIONS, "regions") };
+        bench.write(|_| vec![Change::CreateTable(table(ORDERS, "orders")), Change::CreateTable(regions)]).unwrap();
+        bench
+    }
+
+    fn rows(&self) -> Rows<'_> {
+        Rows(self.transaction.open_table(ROWS).unwrap())
+    }
+
+    fn apply(&mut self, command: Command) -> Outcome {
+        self.state.apply(&mut Rows(self.transaction.open_table(ROWS).unwrap()), command).unwrap()
+    }
+
+    fn join(&mut self, token: u128, port: u16) -> Outcome {
+        self.apply(Command::Join { token, profile: profile(port) })
+    }
+
+    fn begin(&mut self) -> IntentId {
+        IntentId(self.apply(Command::BeginWrite).unwrap())
+    }
+
+    fn commit(&mut self, intent: IntentId, changes: Vec<Change>) -> Outcome {
+        self.apply(Command::Commit { intent, changes })
+    }
+
+    fn write(&mut self, changes: impl FnOnce(IntentId) -> Vec<Change>) -> Outcome {
+        let intent = self.begin();
+        self.commit(intent, changes(intent))
+    }
+
+    /// Adds a segment to the first shard, on all of its complete copies.
+    fn load(&mut self, table: TableId) -> Segment {
+        let intent = self.begin();
+        let segment = segment(intent, table, &self.shard());
+        self.commit(intent, add(&segment)).unwrap();
+        segment
+    }
+
+    fn step(&mut self, step: Step) -> Outcome {
+        self.apply(Command::Move(vec![step]))
+    }
+
+    /// Begins a copy of the first shard on a node that has none.
+    fn begin_copy(&mut self, node: NodeId) -> ShardCopy {
+        let shard = self.shard().id;
+        self.step(Step::Begin { shard, node }).unwrap();
+        *self.snapshot().incoming(shard).last().unwrap()
+    }
+
+    fn fill(&mut self, copy: ShardCopy, segments: &[&Segment]) -> Outcome {
+        let (shard, segments) = (self.shard().id, segments.iter().map(|segment| (segment.table, segment.id)).collect());
+        self.step(Step::Hold { shard, copy, segments })?;
+        self.step(Step::Complete { shard, copy })
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        Snapshot::new(&self.state.records, self.state.records.version, None)
+    }
+
+    fn shard(&self) -> Shard {
+        self.snapshot().shard_map().shards[0].clone()
+    }
+
+    fn segments(&self, version: Version, manifest: ManifestId, table: TableId) -> Result<Vec<Segment>> {
+        self.state.segments(&self.rows(), version, manifest, table).unwrap()
+    }
+
+    fn pull(&self, node: NodeId, replica: &mut Replica) {
+        replica.apply(self.state.update(&self.rows(), node, &replica.position()).unwrap());
+    }
+
+    fn needs(&self, copy: ShardCopy, shard: ShardId, id: SegmentId) -> bool {
+        let mut replica = Replica::default();
+        self.pull(copy.node, &mut replica);
+        replica.needed(copy.node, self.state.intents().clone()).segment(shard, copy.generation, id)
+    }
+
+    fn collect(&mut self) {
+        self.apply(Command::Collect(self.state.records.version)).unwrap();
+    }
+}
+
+fn profile(port: u16) -> Profile {
+    let address = ([127, 0, 0, 1], port).into();
+    Profile { name: format!("n{port}"), address, sql_address: address, domain: "here".into() }
+}
+
+fn add(segment: &Segment) -> Vec<Change> {
+    vec![Change::AddSegments(vec![segment.clone()])]
+}
+
+fn refusal<T: std::fmt::Debug>(outcome: Result<T>) -> SqlState {
+    outcome.unwrap_err().state
+}
+
+#[test]
+fn a_join_lays_out_afresh_only_while_nothing_is_stored_or_being_written() {
+    let mut bench = Bench::new(3);
+    let shards = |bench: &Bench| bench.snapshot().shard_map().shards.len();
+    bench.join(4, 4).unwrap();
+    assert_eq!(shards(&bench), 16);
+    let intent = bench.begin();
+    bench.join(5, 5).unwrap();
+    bench.commit(intent, add(&segment(intent, ORDERS, &bench.shard()))).unwrap();
+    bench.join(6, 6).unwrap();
+    bench.write(|_| vec![Change::DropTable(ORDERS)]).unwrap();
+    bench.join(7, 7).unwrap();
+    assert_eq!(shards(&bench), 16, "an older snapshot still sees the segment");
+    bench.collect();
+    bench.join(8, 8).unwrap();
+    assert_eq!(shards(&bench), 32);
+}
+
+#[test]
+fn rows_cut_up_by_an_earlier_layout_are_refused_even_when_topped_up() {
+    let mut bench = Bench::new(3);
+    bench.join(4, 4).unwrap();
+    let earlier = bench.shard();
+    bench.join(5, 5).unwrap();
+    let intent = bench.begin();
+    assert_eq!(bench.shard().id, earlier.id);
+    let mut segment = segment(intent, ORDERS, &earlier);
+    segment.holders.extend(bench.shard().copies);
+    assert_eq!(refusal(bench.commit(intent, add(&segment))), SqlState::SERIALIZATION_FAILURE);
+}
+
+#[test]
+fn a_token_joins_once_and_a_new_one_supersedes_the_node_at_its_address() {
+    let mut bench = Bench::new(3);
+    assert_eq!(bench.join(2, 2), Ok(2));
+    assert_eq!(bench.join(99, 2), Ok(4));
+    assert_eq!(bench.snapshot().member(NodeId(2)).unwrap().state, MemberState::Superseded);
+    bench.apply(Command::Return { node: NodeId(2), profile: profile(20) }).unwrap();
+    assert!(bench.snapshot().members().iter().all(|member| member.state == MemberState::Active));
+}
+
+#[test]
+fn a_refused_commit_changes_nothing_and_stays_refused() {
+    let mut bench = Bench::new(3);
+    let (intent, before) = (bench.begin(), bench.state.records.version);
+    let mut changes = add(&segment(intent, ORDERS, &bench.shard()));
+    changes.push(Change::CreateView { name: "regions".into(), sql: String::new(), replace: true });
+    assert_eq!(refusal(bench.commit(intent, changes.clone())), SqlState::DUPLICATE_TABLE);
+    assert_eq!((bench.state.records.version, bench.state.ledger.listings), (before, 0));
+    bench.write(|_| vec![Change::DropTable(REGIONS)]).unwrap();
+    assert_eq!(refusal(bench.commit(intent, changes)), SqlState::DUPLICATE_TABLE);
+}
+
+#[test]
+fn a_commit_spans_tables_and_applies_its_parts_in_order() {
+    let mut bench = Bench::new(3);
+    bench.load(ORDERS);
+    let (intent, shard) = (bench.begin(), bench.shard());
+    let mut changes = vec![Change::DropTable(ORDERS), Change::CreateTable(table(TableId(3), "orders"))];
+    changes.push(Change::AddSegments(vec![segment(intent, TableId(3), &shard), segment(intent, REGIONS, &shard)]));
+    let version = Version(bench.commit(intent, changes).unwrap());
+    assert_eq!([1, 2, 3].map(|table| bench.snapshot().rows(TableId(table))), [0, 1, 1]);
+    let orders = |version| bench.segments(version, ManifestId::Shard(shard.id), ORDERS).unwrap().len();
+    assert_eq!((orders(Version(version.0 - 1)), orders(version)), (1, 0));
+}
+
+#[test]
+fn an_aborted_write_cannot_commit_and_a_forgotten_outcome_is_unknown() {
+    let mut bench = Bench::new(1);
+    let intent = bench.begin();
+    bench.apply(Command::Abort(vec![intent])).unwrap();
+    assert_eq!(refusal(bench.commit(intent, Vec::new())), SqlState::SERIALIZATION_FAILURE);
+    bench.state.ledger.intents.last.0 += REMEMBERED_OUTCOMES - 1;
+    bench.begin();
+    assert_eq!(refusal(bench.commit(intent, Vec::new())), SqlState::COMPLETION_UNKNOWN);
+}
+
+#[test]
+fn of_two_writes_that_replace_a_segment_the_second_fails() {
+    let mut bench = Bench::new(3);
+    let old = bench.load(ORDERS);
+    let shard = bench.shard();
+    let replace = |intent| {
+        [
+            vec![Change::RemoveSegments { table: ORDERS, shard: shard.id, ids: vec![old.id] }],
+            add(&segment(intent, ORDERS, &shard)),
+        ]
+        .concat()
+    };
+    bench.write(replace).unwrap();
+    assert_eq!(refusal(bench.write(replace)), SqlState::SERIALIZATION_FAILURE);
+    assert_eq!(bench.snapshot().rows(ORDERS), 1);
+}
+
+#[test]
+fn a_load_that_a_move_overtook_must_top_up() {
+    let mut bench = Bench::new(4);
+    let (intent, shard) = (bench.begin(), bench.shard());
+    let mut staged = Segment { holders: shard.copies[..2].to_vec(), ..segment(intent, ORDERS, &shard) };
+    let new = bench.begin_copy(NodeId(4));
+    bench.fill(new, &[]).unwrap();
+    bench.step(Step::Drop { shard: shard.id, copy: shard.copies[0] }).unwrap();
+    assert_eq!(refusal(bench.commit(intent, add(&staged))), SqlState::STALE_HOLDERS);
+    staged.holders.push(new);
+    let version = Version(bench.commit(intent, add(&staged)).unwrap());
+    assert_eq!(
+        bench.segments(version, ManifestId::Shard(shard.id), ORDERS).unwrap()[0].holders,
+        [shard.copies[1], new]
+    );
+}
+
+#[test]
+fn a_copy_is_complete_only_with_the_loads_that_overtook_it() {
+    let mut bench = Bench::new(4);
+    let before = bench.load(ORDERS);
+    let new = bench.begin_copy(NodeId(4));
+    let during = bench.load(REGIONS);
+    assert_eq!(refusal(bench.fill(new, &[&before])), SqlState::STALE_HOLDERS);
+    assert!(bench.step(Step::MakeFirst { shard: before.shard, copy: new }).is_err());
+    bench.fill(new, &[&during]).unwrap();
+    bench.step(Step::MakeFirst { shard: before.shard, copy: new }).unwrap();
+    assert_eq!(bench.shard().copies[0], new);
+}
+
+#[test]
+fn a_copy_is_dropped_only_when_every_segment_has_three_other_holders() {
+    let mut bench = Bench::new(4);
+    let (loaded, shard) = (bench.load(ORDERS), bench.shard());
+    let drop_first = Step::Drop { shard: shard.id, copy: shard.copies[0] };
+    assert_eq!(refusal(bench.step(drop_first.clone())), SqlState::STALE_HOLDERS);
+    let new = bench.begin_copy(NodeId(4));
+    bench.fill(new, &[&loaded]).unwrap();
+    bench.step(Step::Lose { shard: shard.id, copy: shard.copies[1], segments: vec![(ORDERS, loaded.id)] }).unwrap();
+    assert_eq!(refusal(bench.step(drop_first.clone())), SqlState::STALE_HOLDERS);
+    bench.fill(shard.copies[1], &[&loaded]).unwrap();
+    bench.step(drop_first).unwrap();
+}
+
+/// StarRocks 29530: a shard moved away and back, and a late delete took the only copy.
+#[test]
+fn a_shard_that_comes_back_is_another_copy() {
+    let mut bench = Bench::new(4);
+    let (loaded, shard) = (bench.load(ORDERS), bench.shard());
+    let (old, away) = (shard.copies[0], bench.begin_copy(NodeId(4)));
+    bench.fill(away, &[&loaded]).unwrap();
+    bench.step(Step::Drop { shard: shard.id, copy: old }).unwrap();
+    assert!(bench.needs(old, shard.id, loaded.id), "an older snapshot still reads it");
+    let back = bench.begin_copy(old.node);
+    assert!(bench.fill(old, &[&loaded]).is_err());
+    bench.fill(back, &[&loaded]).unwrap();
+    bench.step(Step::Drop { shard: shard.id, copy: old }).unwrap();
+    bench.collect();
+    assert!(bench.shard().copies.contains(&back));
+    assert_eq!((bench.needs(old, shard.id, loaded.id), bench.needs(back, shard.id, loaded.id)), (false, true));
+}
+
+#[test]
+fn a_member_is_removed_only_when_drained_of_copies_and_its_vote() {
+    let mut bench = Bench::new(2);
+    let loaded = bench.load(ORDERS);
+    bench.apply(Command::SetVoters(vec![NodeId(1), NodeId(2)])).unwrap();
+    bench.step(Step::Drain(NodeId(2))).unwrap();
+    assert!(bench.step(Step::Drain(NodeId(1))).is_err());
+    for shard in bench.snapshot().shard_map().shards.clone() {
+        assert!(bench.step(Step::Remove(NodeId(2))).is_err());
+        let copy = *shard.copies.iter().find(|copy| copy.node == NodeId(2)).unwrap();
+        bench.step(Step::Drop { shard: shard.id, copy }).unwrap();
+    }
+    assert!(bench.step(Step::Remove(NodeId(2))).is_err());
+    bench.apply(Command::SetVoters(vec![NodeId(1)])).unwrap();
+    bench.step(Step::Remove(NodeId(2))).unwrap();
+    assert_eq!(manifests::whole(&bench.rows(), ManifestId::Shard(loaded.shard)).unwrap()[0].segment.holders.len(), 1);
+}
+
+#[test]
+fn a_node_of_400_is_sent_only_its_part_of_a_load_and_a_join() {
+    let mut bench = Bench::new(399);
+    let (node, mut replica) = (NodeId(7), Replica::default());
+    let mut pull_bytes = |bench: &Bench| {
+        let update = bench.state.update(&bench.rows(), node, &replica.position()).unwrap();
+        let bytes = model::encode(&update).len();
+        replica.apply(update);
+        bytes
+    };
+    bench.join(400, 400).unwrap();
+    pull_bytes(&bench);
+    bench.join(401, 401).unwrap();
+    assert!(pull_bytes(&bench) < 100);
+    let intent = bench.begin();
+    pull_bytes(&bench);
+    let segments = bench.snapshot().shard_map().shards.iter().map(|shard| segment(intent, ORDERS, shard)).collect();
+    bench.commit(intent, vec![Change::AddSegments(segments)]).unwrap();
+    assert!(pull_bytes(&bench) < 600);
+}

@@ -1,0 +1,160 @@
+//! Random commands, sensible or not, against a plain record of what each version should show.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use super::*;
+
+const NODES: u16 = 6;
+
+/// The segments of each table and shard.
+type Contents = BTreeSet<(TableId, ShardId, SegmentId)>;
+
+struct Run {
+    bench: Bench,
+    random: StdRng,
+    /// Writes that have staged a segment on the copies as they were then.
+    staged: Vec<Segment>,
+    contents: Contents,
+    history: BTreeMap<Version, (Contents, Vec<Shard>)>,
+    replicas: Vec<Replica>,
+    /// The files that each copy has been told about and has not deleted.
+    files: BTreeSet<(NodeId, u64, ShardId, SegmentId)>,
+    moves: usize,
+}
+
+#[test]
+fn every_replica_shows_every_version_as_it_was_and_no_needed_file_is_deleted() {
+    let mut moves = 0;
+    for seed in 0..40 {
+        let mut run = Run {
+            bench: Bench::new(NODES),
+            random: StdRng::seed_from_u64(seed),
+            staged: Vec::new(),
+            contents: Contents::new(),
+            history: BTreeMap::new(),
+            replicas: (0..NODES).map(|_| Replica::default()).collect(),
+            files: BTreeSet::new(),
+            moves: 0,
+        };
+        println!("seed {seed}");
+        for _ in 0..600 {
+            run.act();
+            let shards = run.bench.snapshot().shard_map().shards.clone();
+            run.history.insert(run.bench.state.records.version, (run.contents.clone(), shards));
+            run.pull_and_sweep();
+            run.check_holders();
+        }
+        assert_eq!(State::load(&run.bench.rows()).unwrap(), run.bench.state);
+        run.bench.collect();
+        assert_eq!(run.bench.state.ledger.listings, run.contents.len() as u64);
+        moves += run.moves;
+    }
+    assert!(moves > 100, "only {moves} complete copies were dropped");
+}
+
+impl Run {
+    fn act(&mut self) {
+        let snapshot = self.bench.snapshot();
+        let shard = snapshot.shard_map().shards[..2].choose(&mut self.random).unwrap();
+        let table = *[ORDERS, REGIONS].choose(&mut self.random).unwrap();
+        let copies = [&shard.copies, snapshot.incoming(shard.id)].concat();
+        let copy = *copies.choose(&mut self.random).unwrap();
+        match self.random.random_range(0..40) {
+            0..6 => {
+                let holders: Vec<_> = copies.iter().copied().filter(|_| self.random.random_bool(0.85)).collect();
+                let segment = Segment { holders, ..segment(self.bench.begin(), table, shard) };
+                self.files
+                    .extend(segment.holders.iter().map(|copy| (copy.node, copy.generation, shard.id, segment.id)));
+                self.staged.push(segment);
+            }
+            6..11 if !self.staged.is_empty() => {
+                let segment = self.staged.swap_remove(self.random.random_range(0..self.staged.len()));
+                if self.random.random_bool(0.1) {
+                    self.bench.apply(Command::Abort(vec![segment.id.intent])).unwrap();
+                }
+                if self.bench.commit(segment.id.intent, add(&segment)).is_ok() {
+                    self.contents.insert((segment.table, segment.shard, segment.id));
+                }
+            }
+            11 => {
+                self.bench.write(|_| vec![Change::Truncate(table)]).unwrap();
+                self.contents.retain(|segment| segment.0 != table);
+            }
+            12 | 13 => {
+                if let Some((table, shard, id)) = self.contents.pop_first() {
+                    self.bench.write(|_| vec![Change::RemoveSegments { table, shard, ids: vec![id] }]).unwrap();
+                }
+            }
+            14..18 => drop(
+                self.bench
+                    .step(Step::Begin { shard: shard.id, node: NodeId(self.random.random_range(1..=NODES).into()) }),
+            ),
+            18..27 => {
+                let copied =
+                    self.contents.iter().filter(|segment| segment.1 == shard.id && self.random.random_bool(0.95));
+                let segments: Vec<_> = copied.map(|&(table, _, id)| (table, id)).collect();
+                self.files.extend(segments.iter().map(|&(_, id)| (copy.node, copy.generation, shard.id, id)));
+                self.bench.step(Step::Hold { shard: shard.id, copy, segments }).unwrap();
+            }
+            27..32 => drop(self.bench.step(Step::Complete { shard: shard.id, copy })),
+            32 => drop(self.bench.step(Step::MakeFirst { shard: shard.id, copy })),
+            33..38 => {
+                let is_dropped = self.bench.step(Step::Drop { shard: shard.id, copy }).is_ok();
+                self.moves += usize::from(is_dropped && shard.copies.contains(&copy));
+            }
+            _ => {
+                drop(self.bench.apply(Command::Collect(Version(
+                    snapshot.version().0.saturating_sub(self.random.random_range(0..8)),
+                ))))
+            }
+        }
+    }
+
+    fn pull_and_sweep(&mut self) {
+        let position = self.random.random_range(0..self.replicas.len());
+        let (node, replica) = (NodeId(position as u32 + 1), &mut self.replicas[position]);
+        self.bench.pull(node, replica);
+        let horizon = self.bench.state.records.horizon;
+        for (&version, (contents, shards)) in self.history.iter().rev().take(12) {
+            if version < horizon {
+                assert_eq!(refusal(replica.at(version)), SqlState::SNAPSHOT_TOO_OLD);
+                continue;
+            }
+            let snapshot = replica.at(version).unwrap();
+            assert_eq!(&snapshot.shard_map().shards, shards);
+            assert_eq!(snapshot.rows(ORDERS) + snapshot.rows(REGIONS), contents.len() as u64);
+            let own = shards.iter().filter(|shard| shard.copies.iter().any(|copy| copy.node == node));
+            for (table, manifest) in
+                own.map(|shard| (ORDERS, ManifestId::Shard(shard.id))).chain([(REGIONS, ManifestId::Replicated)])
+            {
+                let listed = replica.segments(version, manifest, table).unwrap().expect("it follows its own shards");
+                assert_eq!(listed, self.bench.segments(version, manifest, table).unwrap());
+                let expected = contents.iter().filter(|segment| {
+                    segment.0 == table && [ManifestId::Replicated, ManifestId::Shard(segment.1)].contains(&manifest)
+                });
+                assert_eq!(
+                    listed.iter().map(|segment| segment.id).collect::<BTreeSet<_>>(),
+                    expected.map(|segment| segment.2).collect()
+                );
+            }
+        }
+        assert!(replica.at(Version(replica.version().0 + 1)).is_err());
+        let needed = replica.needed(node, self.bench.state.intents().clone());
+        self.files.retain(|&(holder, generation, shard, id)| holder != node || needed.segment(shard, generation, id));
+    }
+
+    /// Every version from the horizon on finds each of its segments on two of the copies that it names.
+    fn check_holders(&self) {
+        for (contents, shards) in self.history.range(self.bench.state.records.horizon..).map(|(_, state)| state) {
+            for &(_, shard, id) in contents {
+                let copies = &shards.iter().find(|other| other.id == shard).unwrap().copies;
+                assert!(
+                    copies.iter().filter(|copy| self.files.contains(&(copy.node, copy.generation, shard, id))).count()
+                        >= 2
+                );
+            }
+        }
+    }
+}
