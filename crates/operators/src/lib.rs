@@ -1,9 +1,31 @@
 //! The operators that run within one node: join, aggregation, sort, windows and the small ones between them.
 //!
+//! An operator's input and output are *lanes*: streams that together hold its rows, each polled from its own task.
+//! That is all the parallelism inside a node. Every operator finishes, by spilling, even if it is granted no memory.
+//!
 //! They never know where rows come from or go to: no tables, no shards, no network.
 
+mod aggregate;
+mod batch;
+mod cells;
+mod fold;
+mod join;
+mod lanes;
+mod limits;
+mod partitions;
+mod slots;
+mod sort;
+mod streaming;
+mod window;
+
 use memory::Account;
-use model::{Batches, Error, Result, plan::Plan};
+use model::{
+    Batches, Error, Result,
+    plan::{Operator, Plan},
+};
+
+use crate::limits::Limits;
+pub use crate::{join::ProbeFilter, lanes::merge};
 
 /// What a query's operators share on one node.
 #[derive(Clone, Debug)]
@@ -14,25 +36,44 @@ pub struct Context {
 }
 
 /// Starts the operator at the top of `plan`. `inputs` has the lanes of each of the plan's inputs.
-pub fn run(plan: &Plan, _inputs: Vec<Vec<Batches>>, _context: &Context) -> Result<Vec<Batches>> {
-    Err(Error::unsupported(format!("{:?}", plan.operator)))
+///
+/// No work is done until a lane is polled. The lanes wait for one another, so all must be polled, or all dropped.
+/// There is at least one, and exactly one if the output is ordered. An input may be dropped before its end.
+pub fn run(plan: &Plan, inputs: Vec<Vec<Batches>>, context: &Context) -> Result<Vec<Batches>> {
+    run_within(plan, inputs, &Limits::new(context), ProbeFilter::default())
 }
 
-/// Polls each lane in a task that dies with the stream.
-pub fn merge(lanes: Vec<Batches>) -> Batches {
-    Box::pin(futures::stream::select_all(lanes))
+/// Like `run` for a join, which fills in `filter` before it first polls its probe side.
+pub fn run_join(
+    plan: &Plan,
+    inputs: Vec<Vec<Batches>>,
+    context: &Context,
+    filter: ProbeFilter,
+) -> Result<Vec<Batches>> {
+    run_within(plan, inputs, &Limits::new(context), filter)
 }
 
-/// What a join's build side says of the probe rows that can match.
-#[derive(Clone, Default)]
-pub struct ProbeFilter(());
-
-impl ProbeFilter {
-    pub fn conditions(&self) -> Vec<model::Expr> {
-        Vec::new()
+fn run_within(
+    plan: &Plan,
+    mut inputs: Vec<Vec<Batches>>,
+    limits: &Limits,
+    filter: ProbeFilter,
+) -> Result<Vec<Batches>> {
+    for lanes in inputs.iter_mut().filter(|lanes| lanes.is_empty()) {
+        lanes.push(lanes::empty());
     }
-}
-
-pub fn run_join(plan: &Plan, inputs: Vec<Vec<Batches>>, context: &Context, _: ProbeFilter) -> Result<Vec<Batches>> {
-    run(plan, inputs, context)
+    let take = std::mem::take::<Vec<Batches>>;
+    match (&plan.operator, inputs.as_mut_slice()) {
+        (Operator::Values(rows), []) => Ok(vec![streaming::values(plan, rows, limits)]),
+        (Operator::Series(series), []) => Ok(vec![streaming::series(plan, *series, limits)?]),
+        (Operator::Filter(condition), [input]) => streaming::filter(plan, condition, take(input), limits),
+        (Operator::Map(exprs), [input]) => streaming::map(plan, exprs, take(input)),
+        (Operator::Limit { offset, count }, [input]) => Ok(vec![streaming::limit(plan, *offset, *count, take(input))?]),
+        (Operator::Union, _) => Ok(streaming::union(inputs)),
+        (Operator::Join(join), [left, right]) => join::run(plan, join, [take(left), take(right)], limits, filter),
+        (Operator::Aggregate(aggregation), [input]) => aggregate::run(plan, aggregation, take(input), limits),
+        (Operator::Sort { order, count }, [input]) => Ok(vec![sort::run(plan, order, *count, take(input), limits)?]),
+        (Operator::Window(window), [input]) => Ok(vec![window::run(plan, window, take(input), limits)?]),
+        (other, inputs) => Err(Error::internal(format!("cannot run {other:?} on {} inputs", inputs.len()))),
+    }
 }

@@ -1,0 +1,291 @@
+//! Numbers the distinct keys of an aggregation.
+//!
+//! A key is first turned into 64-bit words, column by column: numbers and short strings as they are, and long strings
+//! by their hash. A word that is zero in all rows is left out and costs nothing, so the usual key has one or two. The
+//! key's code is its first word, mixed with the others. So once the other words agree, equal codes are equal keys.
+
+use std::{hash::BuildHasher, ops::Range};
+
+use arrow::array::{ArrayRef, RecordBatch};
+use hashbrown::DefaultHashBuilder;
+use model::{Result, Type};
+
+use crate::{
+    cells::{CellStore, Cells, nulls_of, width_bytes},
+    slots::{Slots, scatter},
+};
+
+/// With its length, a string of this many bytes fills two words.
+const SHORT_STRING_BYTES: usize = 15;
+
+/// One word of each row or group. None stands for zeros.
+type Words = Option<Vec<u64>>;
+
+pub struct Keys {
+    columns: Vec<KeyColumn>,
+    slots: Slots,
+    /// For each word but the first, which stays `None`. The columns' words are followed by those that mark NULLs, and
+    /// last by one that counts how often the key's code had been taken by another key.
+    words: Vec<Words>,
+    first_null_word: usize,
+    hasher: DefaultHashBuilder,
+    groups: usize,
+    capacity: usize,
+}
+
+struct KeyColumn {
+    position: usize,
+    word: usize,
+    /// Narrow columns share a word.
+    shift_bits: usize,
+    varies: bool,
+    /// Each group's key as it first came, which need not be canonical.
+    values: CellStore,
+}
+
+/// The rows of one key column whose strings are too long for words.
+struct LongStrings {
+    column: usize,
+    cells: Cells,
+    rows: Vec<usize>,
+}
+
+impl Keys {
+    pub fn new(keys: &[(usize, Type)]) -> Self {
+        let (mut columns, mut used_bits) = (Vec::new(), 0_usize);
+        for &(position, ty) in keys {
+            let width = width_bytes(&ty.arrow());
+            let bits = 8 * width.unwrap_or(SHORT_STRING_BYTES + 1);
+            let start = used_bits.next_multiple_of(bits.min(64));
+            let (word, shift_bits, varies) = (start / 64, start % 64, width.is_none());
+            columns.push(KeyColumn { position, word, shift_bits, varies, values: CellStore::new(ty) });
+            used_bits = start + bits;
+        }
+        let first_null_word = used_bits.div_ceil(64);
+        let words = vec![None; first_null_word + keys.len().div_ceil(64) + 1];
+        let hasher = DefaultHashBuilder::default();
+        Self { columns, slots: Slots::new(0), words, first_null_word, hasher, groups: 0, capacity: 0 }
+    }
+
+    pub fn groups(&self) -> usize {
+        self.groups
+    }
+
+    pub fn ensure_one_group(&mut self) {
+        self.groups = 1;
+    }
+
+    /// Each row's group. There must be room for every row to start one.
+    pub fn groups_of(&mut self, batch: &RecordBatch) -> Vec<u32> {
+        let rows = batch.num_rows();
+        if self.columns.is_empty() {
+            self.ensure_one_group();
+            return vec![0; rows];
+        }
+        let (mut words, long_strings) = self.words_of(batch);
+        loop {
+            let (groups, added) = self.slots.find_or_add(&codes(&words, rows), self.groups as u32);
+            self.store(batch, &words, &added);
+            let mut differences = self.compare_words(&words, &groups);
+            for LongStrings { column, cells, rows } in &long_strings {
+                let values = &self.columns[*column].values;
+                for &row in rows {
+                    differences[row] |= u64::from(cells.get(row) != values.get(groups[row] as usize));
+                }
+            }
+            if differences.iter().fold(0, |any, difference| any | difference) == 0 {
+                return groups;
+            }
+            let attempts = words[self.words.len() - 1].get_or_insert_with(|| vec![0; rows]);
+            attempts
+                .iter_mut()
+                .zip(differences)
+                .for_each(|(attempt, difference)| *attempt += u64::from(difference != 0));
+        }
+    }
+
+    fn words_of(&self, batch: &RecordBatch) -> (Vec<Words>, Vec<LongStrings>) {
+        let rows = batch.num_rows();
+        let (mut words, mut long_strings) = (vec![None; self.words.len()], Vec::new());
+        for (at, column) in self.columns.iter().enumerate() {
+            let array = expression::canonical(batch.column(column.position));
+            let (cells, mut long_rows) = (Cells::new(&array), Vec::new());
+            let (mut low, mut high) = column_words(&cells, rows, &mut long_rows);
+            if let Some(nulls) = nulls_of(&array) {
+                let marks = words[self.first_null_word + at / 64].get_or_insert_with(|| vec![0; rows]);
+                for row in (!nulls.inner()).set_indices() {
+                    marks[row] |= 1 << (at % 64);
+                    low[row] = 0;
+                    high.get_mut(row).into_iter().for_each(|word| *word = 0);
+                }
+                long_rows.retain(|&row| nulls.is_valid(row));
+            }
+            for &row in &long_rows {
+                (low[row], high[row]) = (self.hasher.hash_one(cells.get(row)) | 0xff, 0);
+            }
+            match &mut words[column.word] {
+                Some(shared) => shared.iter_mut().zip(low).for_each(|(word, low)| *word |= low << column.shift_bits),
+                none => *none = Some(low),
+            }
+            if high.iter().fold(0, |any, word| any | word) != 0 {
+                words[column.word + 1] = Some(high);
+            }
+            if !long_rows.is_empty() {
+                long_strings.push(LongStrings { column: at, cells, rows: long_rows });
+            }
+        }
+        (words, long_strings)
+    }
+
+    fn store(&mut self, batch: &RecordBatch, words: &[Words], added: &[u32]) {
+        for (stored, words) in self.words.iter_mut().zip(words).skip(1) {
+            if let Some(words) = words {
+                let stored = stored.get_or_insert_with(|| Vec::with_capacity(self.capacity));
+                stored.resize(self.groups, 0);
+                stored.extend(added.iter().map(|&row| words[row as usize]));
+            } else if let Some(stored) = stored {
+                stored.resize(self.groups + added.len(), 0);
+            }
+        }
+        self.groups += added.len();
+        for column in self.columns.iter_mut().filter(|_| !added.is_empty()) {
+            let array = batch.column(column.position);
+            let (cells, nulls) = (Cells::new(array), nulls_of(array));
+            column.values.reserve_varying(cells.varying_bytes());
+            for row in added.iter().map(|&row| row as usize) {
+                column.values.push(nulls.is_none_or(|nulls| nulls.is_valid(row)).then(|| cells.get(row)));
+            }
+        }
+    }
+
+    /// Not zero for each row whose words are not those of its group.
+    fn compare_words(&self, words: &[Words], groups: &[u32]) -> Vec<u64> {
+        let mut differences = vec![0; groups.len()];
+        for (stored, words) in
+            self.words.iter().zip(words).filter_map(|(stored, words)| Some((stored.as_ref()?, words)))
+        {
+            let rows = differences.iter_mut().zip(groups);
+            match words {
+                Some(words) => rows.zip(words).for_each(|((any, &group), word)| *any |= stored[group as usize] ^ word),
+                None => rows.for_each(|(any, &group)| *any |= stored[group as usize]),
+            }
+        }
+        differences
+    }
+
+    /// What each group takes, not counting strings.
+    pub fn group_bytes(&self) -> usize {
+        let values_bytes: usize = self.columns.iter().map(|column| column.values.cell_bytes()).sum();
+        Slots::ENTRY_BYTES + values_bytes + self.words.iter().flatten().count() * size_of::<u64>()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        let values_bytes: usize = self.columns.iter().map(|column| column.values.held_bytes()).sum();
+        let words: usize = self.words.iter().flatten().map(Vec::capacity).sum();
+        self.slots.held_bytes() + values_bytes + words * size_of::<u64>()
+    }
+
+    /// What must be allocated if all strings in `batch` are new.
+    pub fn next_allocations_bytes(&self, batch: &RecordBatch) -> usize {
+        let more_bytes = |column: &KeyColumn| Cells::new(batch.column(column.position)).varying_bytes();
+        let varying = self.columns.iter().filter(|column| column.varies);
+        varying.map(|column| column.values.next_allocation_bytes(more_bytes(column))).sum()
+    }
+
+    pub fn grow(&mut self, capacity: usize) {
+        self.slots.grow(capacity);
+        self.words.iter_mut().flatten().for_each(|words| words.reserve_exact(capacity - words.len()));
+        self.columns.iter_mut().for_each(|column| column.values.reserve_cells(capacity));
+        self.capacity = capacity;
+    }
+
+    /// After this the keys can only be read.
+    pub fn free_index(&mut self) {
+        (self.slots, self.words) = (Slots::new(0), Vec::new());
+    }
+
+    pub fn varies(&self) -> bool {
+        self.columns.iter().any(|column| column.varies)
+    }
+
+    pub fn varying_bytes(&self, group: usize) -> usize {
+        self.columns.iter().filter(|column| column.varies).map(|column| column.values.get(group).len()).sum()
+    }
+
+    pub fn arrays(&self, groups: Range<usize>) -> impl Iterator<Item = Result<ArrayRef>> {
+        self.columns.iter().map(move |column| column.values.array(groups.clone()))
+    }
+}
+
+/// One column's first words, and its second ones if it has any. Those of `long_rows` are left to the caller.
+fn column_words(cells: &Cells, rows: usize, long_rows: &mut Vec<usize>) -> (Vec<u64>, Vec<u64>) {
+    fn narrow<const WIDTH: usize>(bytes: &[u8]) -> (Vec<u64>, Vec<u64>) {
+        let word =
+            |cell: &[u8; WIDTH]| u64::from_le_bytes(std::array::from_fn(|at| cell.get(at).copied().unwrap_or(0)));
+        (bytes.as_chunks().0.iter().map(word).collect(), Vec::new())
+    }
+    match cells {
+        Cells::Bits(bits) => (bits.iter().map(u64::from).collect(), Vec::new()),
+        Cells::Fixed { bytes, width: 2 } => narrow::<2>(bytes),
+        Cells::Fixed { bytes, width: 4 } => narrow::<4>(bytes),
+        Cells::Fixed { bytes, width: 8 } => narrow::<8>(bytes),
+        Cells::Fixed { bytes, .. } => {
+            // The high half of a small decimal only repeats its sign, and so becomes zero.
+            let halves = |value: u128| (value as u64, (value >> 64) as u64 ^ (value as i64 >> 63) as u64);
+            bytes.as_chunks().0.iter().map(|&cell| halves(u128::from_le_bytes(cell))).unzip()
+        }
+        Cells::Varying { bytes, offsets } => {
+            let masks: [u128; SHORT_STRING_BYTES + 1] = std::array::from_fn(|length| (1 << (8 * length)) - 1);
+            let (bytes, mut low, mut high) = (bytes.as_slice(), vec![0; rows], vec![0; rows]);
+            for (row, ((ends, low), high)) in offsets.windows(2).zip(&mut low).zip(&mut high).enumerate() {
+                let (start, length) = (ends[0] as usize, (ends[1] - ends[0]) as usize);
+                if length > SHORT_STRING_BYTES {
+                    long_rows.push(row);
+                    continue;
+                }
+                // Reading past the string's end and masking is much faster than copying just its bytes.
+                let loaded = bytes[start..]
+                    .first_chunk()
+                    .copied()
+                    .unwrap_or_else(|| std::array::from_fn(|at| bytes.get(start + at).copied().unwrap_or(0)));
+                let both = (u128::from_le_bytes(loaded) & masks[length]) << 8 | length as u128;
+                (*low, *high) = (both as u64, (both >> 64) as u64);
+            }
+            (low, high)
+        }
+    }
+}
+
+/// A word of zero adds nothing, so it makes no difference whether it was left out.
+fn codes(words: &[Words], rows: usize) -> Vec<u64> {
+    let mut codes = words[0].clone().unwrap_or_else(|| vec![0; rows]);
+    for (at, words) in words.iter().enumerate().skip(1) {
+        let factor = u128::from(scatter(at as u64) | 1);
+        for (code, &word) in codes.iter_mut().zip(words.iter().flatten()) {
+            let product = u128::from(word) * factor;
+            *code = code.wrapping_add(product as u64 ^ (product >> 64) as u64);
+        }
+    }
+    codes
+}
+
+#[cfg(test)]
+mod tests {
+    use model::{Value, schema_of};
+
+    use super::*;
+
+    #[test]
+    fn keys_with_the_same_code_are_told_apart() {
+        let code = |first, second| codes(&[Some(vec![first]), Some(vec![second])], 1)[0];
+        let colliding = |second: i64| [code(0, second as u64).wrapping_neg() as i64, second].map(Value::Int);
+        let rows = [1, 2, 3, 2, 1, 3].map(colliding);
+        let arrays = [0, 1].map(|at| Value::to_array(Type::BigInt, rows.iter().map(|row| &row[at])));
+        let batch = RecordBatch::try_new(schema_of([Type::BigInt; 2]), arrays.into()).unwrap();
+
+        let mut keys = Keys::new(&[(0, Type::BigInt), (1, Type::BigInt)]);
+        keys.grow(12);
+        assert_eq!(keys.groups_of(&batch), [0, 1, 2, 1, 0, 2]);
+        assert_eq!(keys.groups_of(&batch.slice(2, 2)), [2, 1]);
+    }
+}

@@ -1,0 +1,235 @@
+//! Hash aggregation.
+//!
+//! Each lane fills a table of its own. What comes out of a table is a batch of *states*: the keys, and each call's
+//! result so far, which is an ordinary value. So merging lanes and merging spilled partitions are both just another
+//! aggregation, of states.
+
+mod keys;
+mod string_agg;
+mod table;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use arrow::datatypes::SchemaRef;
+use async_stream::try_stream;
+use futures::StreamExt;
+use model::{
+    Aggregate, Batches, Column, Error, Result, Type,
+    plan::{Aggregation, Plan},
+    schema_of,
+};
+
+use self::{string_agg::Entries, table::Table};
+use crate::{
+    batch::{Projection, even_out, new_batch, position, positions},
+    lanes::{Ticket, breathe},
+    limits::Limits,
+    partitions::{Level, MOST_LEVELS, Partitions},
+    streaming::each_batch,
+};
+
+/// A partial aggregation gives up on a table with this many groups if it has hardly reduced its rows. It waits this
+/// long because rows that it passes on cross the network.
+const TRIAL_GROUPS: usize = 1 << 21;
+
+/// Having given up, it passes on this many times the rows that it tried, and then tries again.
+const PASSED_PER_TRIED_ROW: usize = 8;
+
+pub fn run(plan: &Plan, aggregation: &Aggregation, mut input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
+    let Aggregation { keys, calls, partial } = aggregation;
+    let columns = &plan.inputs[0].columns;
+    let mut spec = Spec::new(positions(columns, keys)?.into_iter().zip(keys.iter().map(|key| key.ty)).collect());
+    let (mut entries, mut strings) = (Vec::new(), Vec::new());
+    for (at, call) in calls.iter().enumerate() {
+        if call.function != Aggregate::StringAgg {
+            let arg = call.args.first().map(|&arg| position(columns, arg)).transpose()?;
+            spec.calls.push(Call { function: call.function, arg, ty: call.output.ty });
+        } else if *partial {
+            return Err(Error::internal("string_agg has no partial result"));
+        } else {
+            spec.calls.push(Call {
+                function: call.function,
+                arg: Some(columns.len() + entries.len()),
+                ty: Type::Bytea,
+            });
+            entries.push(Entries::new(call, columns)?);
+            strings.push(keys.len() + at);
+        }
+    }
+    if !entries.is_empty() {
+        let schema = schema_of(columns.iter().map(|column| column.ty).chain(entries.iter().map(|_| Type::Bytea)));
+        input = each_batch(input, move |batch| {
+            let made = entries.iter().map(|entries| entries.encode(batch));
+            let arrays = batch.columns().iter().cloned().map(Ok).chain(made).collect::<Result<_>>()?;
+            new_batch(&schema, arrays, batch.num_rows())
+        });
+    }
+
+    let made: Vec<Column> = keys.iter().copied().chain(calls.iter().map(|call| call.output)).collect();
+    let projection = Projection::new(&made, &plan.columns)?;
+    let states = Task::new(spec, *partial, limits, Level::FIRST, input.len()).start(input);
+    let finished = each_batch(states, move |states| {
+        let mut arrays = states.columns().to_vec();
+        for &at in &strings {
+            arrays[at] = string_agg::finish(&arrays[at])?;
+        }
+        projection.pick(&arrays, states.num_rows())
+    });
+    Ok(finished.into_iter().map(|lane| even_out(lane, limits)).collect())
+}
+
+/// An aggregation in terms of positions in its input.
+struct Spec {
+    keys: Vec<(usize, Type)>,
+    calls: Vec<Call>,
+}
+
+struct Call {
+    function: Aggregate,
+    arg: Option<usize>,
+    /// Of its state.
+    ty: Type,
+}
+
+impl Spec {
+    fn new(keys: Vec<(usize, Type)>) -> Self {
+        Self { keys, calls: Vec::new() }
+    }
+
+    fn states_schema(&self) -> SchemaRef {
+        schema_of(self.keys.iter().map(|&(_, ty)| ty).chain(self.calls.iter().map(|call| call.ty)))
+    }
+
+    /// The aggregation that merges this one's states.
+    fn merging(&self) -> Self {
+        let call = |(at, call): (usize, &Call)| Call {
+            function: call.function.merge().unwrap_or(call.function),
+            arg: Some(self.keys.len() + at),
+            ty: call.ty,
+        };
+        let keys = self.keys.iter().enumerate().map(|(at, &(_, ty))| (at, ty)).collect();
+        Self { keys, calls: self.calls.iter().enumerate().map(call).collect() }
+    }
+}
+
+/// The whole aggregation, or the merge of one partition.
+struct Task {
+    spec: Spec,
+    partial: bool,
+    limits: Limits,
+    level: Level,
+    /// How many tables grow side by side.
+    sharers: usize,
+    /// States that wait to be merged: spilled ones, and those that the lanes hand in at the end.
+    partitions: Partitions,
+    spills: AtomicUsize,
+    /// Of the tables that the lanes end with.
+    final_groups: AtomicUsize,
+    next_to_merge: AtomicUsize,
+}
+
+impl Task {
+    fn new(spec: Spec, partial: bool, limits: &Limits, level: Level, sharers: usize) -> Self {
+        let partitions = Partitions::new(spec.states_schema(), level, limits);
+        let [spills, final_groups, next_to_merge] = Default::default();
+        Self { spec, partial, limits: limits.clone(), level, sharers, partitions, spills, final_groups, next_to_merge }
+    }
+
+    fn start(self, inputs: Vec<Batches>) -> Vec<Batches> {
+        let task = Arc::new(self);
+        let tickets = Ticket::for_lanes(inputs.len()).into_iter().zip(Ticket::for_lanes(inputs.len()));
+        inputs.into_iter().zip(tickets).map(|(input, tickets)| task.clone().lane(input, tickets)).collect()
+    }
+
+    fn lane(self: Arc<Self>, input: Batches, (all_read, all_handed_in): (Ticket, Ticket)) -> Batches {
+        Box::pin(try_stream! {
+            let Self { spec, limits, level, partitions, .. } = &*self;
+            let new_table = || Table::new(spec, limits, self.sharers);
+            let state_keys: Vec<_> = (0..spec.keys.len()).collect();
+            let (mut input, mut table, mut rows_to_pass) = (even_out(input, limits), new_table(), 0_usize);
+            while let Some(batch) = input.next().await {
+                let batch = batch?;
+                if rows_to_pass > 0 {
+                    rows_to_pass = rows_to_pass.saturating_sub(batch.num_rows());
+                    yield table::states_of_single_rows(spec, &batch)?;
+                    continue;
+                }
+                let step_rows = table.step_rows();
+                for start in (0..batch.num_rows()).step_by(step_rows) {
+                    let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
+                    let futile = self.partial && table.groups() > table.rows() / 10 * 9;
+                    let full = futile && table.groups() >= TRIAL_GROUPS || !table.try_make_room(&rows);
+                    if full && table.groups() > 1 && level.depth < MOST_LEVELS {
+                        rows_to_pass = if futile { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
+                        for states in std::mem::replace(&mut table, new_table()).into_states() {
+                            let states = states?;
+                            if self.partial {
+                                yield states;
+                            } else {
+                                self.spills.fetch_add(1, Relaxed);
+                                partitions.spill(&states, &level.assign(&states, &state_keys), level.partitions)?;
+                            }
+                            breathe().await;
+                        }
+                    }
+                    table.add(&rows)?;
+                }
+            }
+            drop(input);
+            if spec.keys.is_empty() && !self.partial {
+                table.ensure_one_group();
+            }
+
+            self.final_groups.fetch_add(table.groups(), Relaxed);
+            if !all_read.all_arrive().await {
+                return;
+            }
+            let (spilled, final_groups) = (self.spills.load(Relaxed) > 0, self.final_groups.load(Relaxed));
+            let complete = !spilled && table.groups() == final_groups;
+            for states in table.into_states() {
+                let states = states?;
+                if complete {
+                    yield states;
+                    continue;
+                }
+                // A few groups are merged by one lane, and many by all.
+                let assigned = match !spilled && final_groups <= limits.batch_rows {
+                    true => vec![0; states.num_rows()],
+                    false => level.assign(&states, &state_keys),
+                };
+                if spilled || !partitions.try_keep(&states, &assigned)? {
+                    if self.partial {
+                        yield states;
+                    } else {
+                        partitions.spill(&states, &assigned, level.partitions)?;
+                    }
+                }
+                breathe().await;
+            }
+
+            if !all_handed_in.all_arrive().await {
+                return;
+            }
+            while let Some(mut merged) = self.next_merge() {
+                while let Some(states) = merged.next().await {
+                    yield states?;
+                }
+            }
+        })
+    }
+
+    /// Starts the merge of a partition that no other lane has taken.
+    fn next_merge(&self) -> Option<Batches> {
+        let untaken = || Some(self.next_to_merge.fetch_add(1, Relaxed)).filter(|&at| at < self.level.partitions);
+        let partition =
+            std::iter::from_fn(untaken).map(|at| self.partitions.take(at)).find(|taken| taken.rows() > 0)?;
+        let needed_bytes = 2 * partition.bytes() + partition.rows() * table::INDEX_BYTES_PER_GROUP;
+        let level = self.level.below(needed_bytes, self.limits.budget(self.sharers).most_bytes());
+        Self::new(self.spec.merging(), self.partial, &self.limits, level, self.sharers)
+            .start(vec![partition.read()])
+            .pop()
+    }
+}

@@ -1,0 +1,196 @@
+//! Making batches, choosing their columns, and keeping them near one size.
+
+use std::ops::Range;
+
+use arrow::{
+    array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array},
+    buffer::OffsetBuffer,
+    compute::{concat_batches, take_arrays},
+    datatypes::SchemaRef,
+};
+use async_stream::try_stream;
+use futures::StreamExt;
+use model::{Batches, Column, Error, Result, schema_of};
+
+use crate::{cells::Cells, lanes::breathe, limits::Limits};
+
+/// Rows wait for at most this many later batches, so that a LIMIT above a rare match does not wait for the whole input.
+const MOST_WAITED_BATCHES: usize = 256;
+
+pub fn new_batch(schema: &SchemaRef, arrays: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
+}
+
+pub fn schema_for(columns: &[Column]) -> SchemaRef {
+    schema_of(columns.iter().map(|column| column.ty))
+}
+
+pub fn position(columns: &[Column], wanted: Column) -> Result<usize> {
+    let found = columns.iter().position(|column| column.id == wanted.id);
+    found.ok_or_else(|| Error::internal(format!("an operator has no column {}", wanted.id.0)))
+}
+
+pub fn positions(columns: &[Column], wanted: &[Column]) -> Result<Vec<usize>> {
+    wanted.iter().map(|&column| position(columns, column)).collect()
+}
+
+/// These columns of `batch`, with one representation for equal values.
+pub fn canonical_columns(batch: &RecordBatch, positions: &[usize]) -> Vec<ArrayRef> {
+    positions.iter().map(|&at| expression::canonical(batch.column(at))).collect()
+}
+
+pub fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
+    let rows = UInt32Array::from(rows);
+    new_batch(batch.schema_ref(), take_arrays(batch.columns(), &rows, None)?, rows.len())
+}
+
+/// `batch`, or a copy of it if it keeps much more memory alive than its rows need. For batches that are kept for long.
+pub fn compact(batch: RecordBatch) -> Result<RecordBatch> {
+    let overhead_bytes = (batch.num_columns() + 1) * 512;
+    match memory::held_bytes(&batch) > memory::batch_bytes(&batch) / 4 * 5 + overhead_bytes {
+        true => take_rows(&batch, (0..batch.num_rows() as u32).collect()),
+        false => Ok(batch),
+    }
+}
+
+/// Chooses the delivered columns from those that an operator has.
+#[derive(Clone)]
+pub struct Projection {
+    positions: Vec<usize>,
+    schema: SchemaRef,
+}
+
+impl Projection {
+    pub fn new(from: &[Column], to: &[Column]) -> Result<Self> {
+        Ok(Self { positions: positions(from, to)?, schema: schema_for(to) })
+    }
+
+    pub fn pick(&self, arrays: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
+        new_batch(&self.schema, self.positions.iter().map(|&at| arrays[at].clone()).collect(), rows)
+    }
+
+    pub fn apply(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        self.pick(batch.columns(), batch.num_rows())
+    }
+
+    pub fn stream(self, input: Batches) -> Batches {
+        input.map(move |batch| self.apply(&batch?)).boxed()
+    }
+}
+
+/// The size of each row of some arrays.
+#[derive(Default)]
+pub struct Widths {
+    fixed_bytes: usize,
+    offsets: Vec<OffsetBuffer<i32>>,
+    /// No row is wider.
+    pub most_bytes: usize,
+}
+
+impl Widths {
+    pub fn new<'a>(arrays: impl IntoIterator<Item = &'a ArrayRef>) -> Self {
+        let mut widths = Self::default();
+        for array in arrays {
+            match Cells::new(array) {
+                Cells::Bits(_) => widths.fixed_bytes += 1,
+                Cells::Fixed { width, .. } => widths.fixed_bytes += width,
+                Cells::Varying { offsets, .. } => {
+                    widths.fixed_bytes += size_of::<i32>();
+                    widths.most_bytes += offsets.windows(2).map(|ends| ends[1] - ends[0]).max().unwrap_or(0) as usize;
+                    widths.offsets.push(offsets);
+                }
+            }
+        }
+        widths.most_bytes += widths.fixed_bytes;
+        widths
+    }
+
+    pub fn of(&self, row: usize) -> usize {
+        self.fixed_bytes + self.offsets.iter().map(|offsets| (offsets[row + 1] - offsets[row]) as usize).sum::<usize>()
+    }
+}
+
+/// How many of the first `rows` make one batch: at least one. No row is wider than `most_bytes`.
+pub fn fitting_rows(
+    rows: Range<usize>,
+    most_bytes: usize,
+    bytes_of: impl Fn(usize) -> usize,
+    limits: &Limits,
+) -> usize {
+    let count = rows.len().min(limits.batch_rows);
+    if count.saturating_mul(most_bytes) <= limits.batch_bytes {
+        return count;
+    }
+    let mut bytes = 0;
+    let full = rows.take(count).position(|row| {
+        bytes += bytes_of(row);
+        bytes >= limits.batch_bytes
+    });
+    full.map_or(count, |last| last + 1)
+}
+
+/// The same rows in the same order, with tiny batches put together, huge ones cut up, and empty ones left out.
+pub fn even_out(mut input: Batches, limits: &Limits) -> Batches {
+    let limits = limits.clone();
+    Box::pin(try_stream! {
+        let mut waiting = Waiting::default();
+        while let Some(batch) = input.next().await {
+            let batch = batch?;
+            let (rows, bytes) = (batch.num_rows(), memory::batch_bytes(&batch));
+            let small = rows < limits.batch_rows / 4 && bytes < limits.batch_bytes / 4;
+            if small {
+                waiting.push(batch, bytes);
+                if waiting.rows >= limits.batch_rows / 4 * 3
+                    || waiting.bytes >= limits.batch_bytes / 4 * 3
+                    || waiting.waited_batches >= MOST_WAITED_BATCHES
+                {
+                    yield waiting.take()?;
+                }
+            } else {
+                if waiting.rows > 0 {
+                    yield waiting.take()?;
+                }
+                if rows > limits.batch_rows || bytes > 2 * limits.batch_bytes {
+                    let (widths, mut start) = (Widths::new(batch.columns()), 0);
+                    while start < rows {
+                        let count = fitting_rows(start..rows, widths.most_bytes, |row| widths.of(row), &limits);
+                        yield batch.slice(start, count);
+                        start += count;
+                    }
+                } else if rows > 0 {
+                    yield batch;
+                }
+            }
+            breathe().await;
+        }
+        drop(input);
+        if waiting.rows > 0 {
+            yield waiting.take()?;
+        }
+    })
+}
+
+#[derive(Default)]
+struct Waiting {
+    batches: Vec<RecordBatch>,
+    rows: usize,
+    bytes: usize,
+    waited_batches: usize,
+}
+
+impl Waiting {
+    fn push(&mut self, batch: RecordBatch, bytes: usize) {
+        if batch.num_rows() > 0 {
+            self.rows += batch.num_rows();
+            self.bytes += bytes;
+            self.batches.push(batch);
+        }
+        self.waited_batches += usize::from(self.rows > 0);
+    }
+
+    fn take(&mut self) -> Result<RecordBatch> {
+        let Self { batches, .. } = std::mem::take(self);
+        Ok(concat_batches(batches[0].schema_ref(), &batches)?)
+    }
+}

@@ -1,0 +1,445 @@
+//! What each aggregate keeps for a set of rows. Groups and window frames both use these.
+
+use std::{cmp::Ordering, sync::Arc};
+
+use arrow::{array::*, datatypes::*};
+use model::{Aggregate, Error, Float, Result, SqlState, Type, Value, hash::interval_nanos};
+
+use crate::cells::{CellStore, Cells, each_integer, is_integer, nulls_of};
+
+/// The default value stands for no rows. Merging never fails: an overflow is remembered, and raised by `finish`.
+pub trait Fold: Clone + Default + Send + Sync + 'static {
+    /// Whether `heap_bytes` can be above zero.
+    const USES_HEAP: bool = false;
+
+    /// Calls `visit` with the fold of each single row, NULL or not, and with that row's element of `beside`.
+    fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, visit: impl FnMut(B, Self));
+
+    fn merge(&mut self, later: &Self);
+
+    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef>;
+
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+
+    /// Merges each row of `arg` into the fold of its group, and returns by how much the folds' heap bytes grew.
+    fn add(folds: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
+        match nulls_of(arg) {
+            None => Self::each(arg, groups.iter(), |&group, one| folds[group as usize].merge(&one)),
+            Some(nulls) => Self::each(arg, groups.iter().zip(nulls), |(&group, valid), one| {
+                if valid {
+                    folds[group as usize].merge(&one);
+                }
+            }),
+        }
+        0
+    }
+}
+
+/// Makes something that is generic over the fold.
+pub trait WithFold {
+    type Made;
+
+    fn with<F: Fold>(self) -> Self::Made;
+}
+
+/// `ty` is the type of the result.
+pub fn choose<W: WithFold>(function: Aggregate, ty: Type, maker: W) -> W::Made {
+    fn extreme<W: WithFold, const GREATEST: bool>(ty: Type, maker: W) -> W::Made {
+        match ty {
+            _ if is_integer(ty) => maker.with::<Extreme<i64, GREATEST>>(),
+            Type::Numeric(_) => maker.with::<Extreme<i128, GREATEST>>(),
+            Type::Real | Type::Double => maker.with::<Extreme<Float, GREATEST>>(),
+            Type::Interval => maker.with::<Extreme<Interval, GREATEST>>(),
+            _ => maker.with::<ExtremeBytes<GREATEST>>(),
+        }
+    }
+    match (function, ty) {
+        (Aggregate::Count, _) => maker.with::<Count<false>>(),
+        (Aggregate::SumCounts, _) => maker.with::<Count<true>>(),
+        (Aggregate::Sum, Type::Real) => maker.with::<FloatSum<true>>(),
+        (Aggregate::Sum, Type::Double) => maker.with::<FloatSum<false>>(),
+        (Aggregate::Sum, Type::Interval) => maker.with::<IntervalSum>(),
+        (Aggregate::Sum, _) => maker.with::<ExactSum>(),
+        (Aggregate::Min, _) => extreme::<W, false>(ty, maker),
+        (Aggregate::Max, _) => extreme::<W, true>(ty, maker),
+        (Aggregate::Moments | Aggregate::MergeMoments, _) => maker.with::<Moments>(),
+        (Aggregate::StringAgg, _) => maker.with::<Concatenation>(),
+    }
+}
+
+/// The argument of `count(*)`: that many rows, none of them NULL.
+pub fn no_argument(rows: usize) -> ArrayRef {
+    Arc::new(StructArray::new_empty_fields(rows, None))
+}
+
+/// Counts rows, or adds up counts. No query lives long enough to count to 2^63.
+#[derive(Clone, Default)]
+struct Count<const OF_COUNTS: bool>(i64);
+
+impl<const OF_COUNTS: bool> Fold for Count<OF_COUNTS> {
+    fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        match OF_COUNTS {
+            true => each_integer(arg, beside, |b, count| visit(b, Self(count))),
+            false => beside.take(arg.len()).for_each(|b| visit(b, Self(1))),
+        }
+    }
+
+    fn merge(&mut self, later: &Self) {
+        self.0 = self.0.saturating_add(later.0);
+    }
+
+    fn finish(folds: &[Self], _: Type) -> Result<ArrayRef> {
+        match folds.iter().any(|fold| fold.0 == i64::MAX) {
+            true => Err(out_of_range("bigint out of range")),
+            false => Ok(Arc::new(Int64Array::from_iter_values(folds.iter().map(|fold| fold.0)))),
+        }
+    }
+}
+
+/// Counts its carries, so that whether it overflows does not depend on the order of the rows.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(8))]
+struct ExactSum {
+    sum: i128,
+    carries: i32,
+    any: bool,
+}
+
+impl Fold for ExactSum {
+    fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        let one = |sum| Self { sum, carries: 0, any: true };
+        match arg.as_primitive_opt::<Decimal128Type>() {
+            Some(decimals) => beside.zip(decimals.values().iter()).for_each(|(b, &value)| visit(b, one(value))),
+            None => each_integer(arg, beside, |b, value| visit(b, one(value.into()))),
+        }
+    }
+
+    #[inline(always)]
+    fn merge(&mut self, later: &Self) {
+        let (sum, carried) = self.sum.overflowing_add(later.sum);
+        if carried || later.carries != 0 {
+            std::hint::cold_path();
+            let carry = if carried { later.sum.signum() as i32 } else { 0 };
+            self.carries = self.carries.saturating_add(later.carries).saturating_add(carry);
+        }
+        self.sum = sum;
+        self.any |= later.any;
+    }
+
+    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef> {
+        let (range, overflow) = match ty {
+            Type::Numeric(numeric) => {
+                let greatest = 10_i128.pow(numeric.precision.into()) - 1;
+                (-greatest..=greatest, "numeric field overflow")
+            }
+            _ => (i64::MIN.into()..=i64::MAX.into(), "bigint out of range"),
+        };
+        if folds.iter().any(|fold| fold.carries != 0 || !range.contains(&{ fold.sum })) {
+            return Err(out_of_range(overflow));
+        }
+        let nulls = folds.iter().any(|fold| !fold.any).then(|| folds.iter().map(|fold| fold.any).collect());
+        let sums = folds.iter().map(|fold| fold.sum);
+        Ok(match ty {
+            Type::Numeric(_) => Arc::new(Decimal128Array::new(sums.collect(), nulls).with_data_type(ty.arrow())),
+            _ => Arc::new(Int64Array::new(sums.map(|sum| sum as i64).collect(), nulls)),
+        })
+    }
+}
+
+/// Reals are rounded after every step, as in PostgreSQL.
+#[derive(Clone, Default)]
+struct FloatSum<const REAL: bool> {
+    sum: Option<f64>,
+    overflowed: bool,
+}
+
+impl<const REAL: bool> Fold for FloatSum<REAL> {
+    fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        Float::each(arg, beside, |b, value| visit(b, Self { sum: Some(value.0), overflowed: false }));
+    }
+
+    #[inline(always)]
+    fn merge(&mut self, later: &Self) {
+        self.overflowed |= later.overflowed;
+        let (Some(a), Some(b)) = (self.sum, later.sum) else {
+            self.sum = self.sum.or(later.sum);
+            return;
+        };
+        let sum = if REAL { f64::from(a as f32 + b as f32) } else { a + b };
+        self.overflowed |= sum.is_infinite() && a.is_finite() && b.is_finite();
+        self.sum = Some(sum);
+    }
+
+    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef> {
+        match folds.iter().any(|fold| fold.overflowed) {
+            true => Err(out_of_range("value out of range: overflow")),
+            false => Ok(array_of(ty, folds.iter().map(|fold| fold.sum.map(Float)))),
+        }
+    }
+}
+
+/// Months, days and nanoseconds, each too wide to overflow.
+#[derive(Clone, Default)]
+struct IntervalSum(Option<(i128, i128, i128)>);
+
+impl Fold for IntervalSum {
+    fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        Interval::each(arg, beside, |b, Interval(value)| {
+            visit(b, Self(Some((value.months.into(), value.days.into(), value.nanoseconds.into()))));
+        });
+    }
+
+    fn merge(&mut self, later: &Self) {
+        if let Some((months, days, nanos)) = later.0 {
+            let sum = self.0.get_or_insert_default();
+            *sum = (sum.0 + months, sum.1 + days, sum.2 + nanos);
+        }
+    }
+
+    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef> {
+        let narrow = |(months, days, nanos): (i128, i128, i128)| -> Result<_, std::num::TryFromIntError> {
+            Ok(Interval(IntervalMonthDayNano::new(months.try_into()?, days.try_into()?, nanos.try_into()?)))
+        };
+        match folds.iter().map(|fold| fold.0.map(narrow).transpose()).collect::<Result<Vec<_>, _>>() {
+            Ok(sums) => Ok(array_of(ty, sums.into_iter())),
+            Err(_) => Err(Error::new(SqlState::DATETIME_OVERFLOW, "interval out of range")),
+        }
+    }
+}
+
+/// Merged by the formula of Chan, Golub and LeVeque, which loses no digits to a large mean.
+#[derive(Clone, Copy, Default)]
+struct Moments {
+    count: f64,
+    mean: f64,
+    squared_deviations: f64,
+}
+
+impl Fold for Moments {
+    fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        let Some(states) = arg.as_binary_opt::<i32>() else {
+            return Float::each(arg, beside, |b, Float(mean)| {
+                visit(b, Self { count: 1.0, mean, squared_deviations: if mean.is_finite() { 0.0 } else { f64::NAN } });
+            });
+        };
+        for (b, state) in beside.zip(states) {
+            let parts = state.unwrap_or_default().as_chunks::<8>().0;
+            let part = |at: usize| parts.get(at).map_or(0.0, |&bytes| f64::from_le_bytes(bytes));
+            visit(b, Self { count: part(0), mean: part(1), squared_deviations: part(2) });
+        }
+    }
+
+    fn merge(&mut self, later: &Self) {
+        if self.count == 0.0 {
+            *self = *later;
+        } else if later.count > 0.0 {
+            let (distance, later_part) = (later.mean - self.mean, later.count / (self.count + later.count));
+            self.squared_deviations += later.squared_deviations + distance * distance * self.count * later_part;
+            self.mean += distance * later_part;
+            self.count += later.count;
+        }
+    }
+
+    fn finish(folds: &[Self], _: Type) -> Result<ArrayRef> {
+        if folds.iter().any(|fold| fold.squared_deviations.is_infinite()) {
+            return Err(out_of_range("value out of range: overflow"));
+        }
+        let bytes = |fold: &Self| [fold.count, fold.mean, fold.squared_deviations].map(f64::to_le_bytes).concat();
+        Ok(Arc::new(folds.iter().map(|fold| (fold.count > 0.0).then(|| bytes(fold))).collect::<BinaryArray>()))
+    }
+}
+
+/// A value of fixed size, in PostgreSQL's order.
+trait Scalar: Copy + Send + Sync + 'static {
+    fn each<B>(array: &ArrayRef, beside: impl Iterator<Item = B>, visit: impl FnMut(B, Self));
+
+    fn compare(&self, other: &Self) -> Ordering;
+
+    fn value(self, ty: Type) -> Value;
+}
+
+impl Scalar for i64 {
+    fn each<B>(array: &ArrayRef, beside: impl Iterator<Item = B>, visit: impl FnMut(B, Self)) {
+        each_integer(array, beside, visit);
+    }
+
+    fn compare(&self, other: &Self) -> Ordering {
+        self.cmp(other)
+    }
+
+    fn value(self, ty: Type) -> Value {
+        if ty == Type::Boolean { Value::Boolean(self != 0) } else { Value::Int(self) }
+    }
+}
+
+impl Scalar for i128 {
+    fn each<B>(array: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        beside.zip(array.as_primitive::<Decimal128Type>().values()).for_each(|(b, &value)| visit(b, value));
+    }
+
+    fn compare(&self, other: &Self) -> Ordering {
+        self.cmp(other)
+    }
+
+    fn value(self, _: Type) -> Value {
+        Value::Numeric(self)
+    }
+}
+
+impl Scalar for Float {
+    fn each<B>(array: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        match array.as_primitive_opt::<Float32Type>() {
+            Some(reals) => beside.zip(reals.values()).for_each(|(b, &value)| visit(b, Self(value.into()))),
+            None => beside.zip(array.as_primitive::<Float64Type>().values()).for_each(|(b, &v)| visit(b, Self(v))),
+        }
+    }
+
+    fn compare(&self, other: &Self) -> Ordering {
+        self.cmp(other)
+    }
+
+    fn value(self, _: Type) -> Value {
+        Value::Float(self)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Interval(IntervalMonthDayNano);
+
+impl Scalar for Interval {
+    fn each<B>(array: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        beside.zip(array.as_primitive::<IntervalMonthDayNanoType>().values()).for_each(|(b, &v)| visit(b, Self(v)));
+    }
+
+    fn compare(&self, other: &Self) -> Ordering {
+        interval_nanos(self.0).cmp(&interval_nanos(other.0))
+    }
+
+    fn value(self, _: Type) -> Value {
+        Value::Interval { months: self.0.months, days: self.0.days, nanos: self.0.nanoseconds }
+    }
+}
+
+fn array_of<T: Scalar>(ty: Type, values: impl Iterator<Item = Option<T>>) -> ArrayRef {
+    Value::to_array(ty, &values.map(|value| value.map_or(Value::Null, |value| value.value(ty))).collect::<Vec<_>>())
+}
+
+/// The least or the greatest value. Of equal ones it keeps the last, as PostgreSQL does.
+#[derive(Clone)]
+struct Extreme<T, const GREATEST: bool>(Option<T>);
+
+impl<T, const GREATEST: bool> Default for Extreme<T, GREATEST> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
+
+impl<T: Scalar, const GREATEST: bool> Fold for Extreme<T, GREATEST> {
+    fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        T::each(arg, beside, |b, value| visit(b, Self(Some(value))));
+    }
+
+    #[inline(always)]
+    fn merge(&mut self, later: &Self) {
+        let worse = if GREATEST { Ordering::Less } else { Ordering::Greater };
+        if later.0.is_some_and(|later| self.0.is_none_or(|best| later.compare(&best) != worse)) {
+            self.0 = later.0;
+        }
+    }
+
+    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef> {
+        Ok(array_of(ty, folds.iter().map(|fold| fold.0)))
+    }
+}
+
+/// The value is shared, because many window frames have the same one.
+#[derive(Clone, Default)]
+struct ExtremeBytes<const GREATEST: bool>(Option<Arc<[u8]>>);
+
+impl<const GREATEST: bool> ExtremeBytes<GREATEST> {
+    fn is_beaten_by(&self, value: &[u8]) -> bool {
+        self.0.as_deref().is_none_or(|best| if GREATEST { value > best } else { value < best })
+    }
+}
+
+impl<const GREATEST: bool> Fold for ExtremeBytes<GREATEST> {
+    const USES_HEAP: bool = true;
+
+    fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        let cells = Cells::new(arg);
+        beside.zip(0..arg.len()).for_each(|(b, row)| visit(b, Self(Some(cells.get(row).into()))));
+    }
+
+    fn merge(&mut self, later: &Self) {
+        if later.0.as_deref().is_some_and(|value| self.is_beaten_by(value)) {
+            self.clone_from(later);
+        }
+    }
+
+    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef> {
+        let mut cells = CellStore::new(ty);
+        folds.iter().for_each(|fold| cells.push(fold.0.as_deref()));
+        cells.array(0..folds.len())
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, |value| value.len() + ALLOCATION_BYTES)
+    }
+
+    fn add(folds: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
+        add_cells(folds, groups, arg, |fold, value| {
+            if fold.is_beaten_by(value) {
+                fold.0 = Some(value.into());
+            }
+        })
+    }
+}
+
+/// All values, one after another.
+#[derive(Clone, Default)]
+struct Concatenation(Vec<u8>);
+
+impl Fold for Concatenation {
+    const USES_HEAP: bool = true;
+
+    fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        let cells = Cells::new(arg);
+        beside.zip(0..arg.len()).for_each(|(b, row)| visit(b, Self(cells.get(row).into())));
+    }
+
+    fn merge(&mut self, later: &Self) {
+        self.0.extend(&later.0);
+    }
+
+    fn finish(folds: &[Self], _: Type) -> Result<ArrayRef> {
+        Ok(Arc::new(BinaryArray::from_iter_values(folds.iter().map(|fold| &fold.0))))
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.0.capacity()
+    }
+
+    fn add(folds: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
+        add_cells(folds, groups, arg, |fold, value| fold.0.extend(value))
+    }
+}
+
+/// Reference counts, and what the allocator rounds up.
+pub const ALLOCATION_BYTES: usize = 24;
+
+fn add_cells<F: Fold>(folds: &mut [F], groups: &[u32], arg: &ArrayRef, add: impl Fn(&mut F, &[u8])) -> isize {
+    let (cells, nulls, mut grown_bytes) = (Cells::new(arg), nulls_of(arg), 0);
+    for (row, &group) in groups.iter().enumerate().filter(|(row, _)| nulls.is_none_or(|nulls| nulls.is_valid(*row))) {
+        let fold = &mut folds[group as usize];
+        grown_bytes -= fold.heap_bytes() as isize;
+        add(fold, cells.get(row));
+        grown_bytes += fold.heap_bytes() as isize;
+    }
+    grown_bytes
+}
+
+fn out_of_range(message: &str) -> Error {
+    Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message)
+}

@@ -1,0 +1,150 @@
+//! Every key, of however many columns, becomes one 64-bit code, so that one kind of table serves all joins.
+
+use std::hash::BuildHasher;
+
+use arrow::{
+    array::{Array, ArrayRef, RecordBatch},
+    compute::{max, min},
+    datatypes::*,
+};
+use hashbrown::DefaultHashBuilder;
+
+use super::shape::Shape;
+use crate::{
+    cells::{Cells, each_integer, is_integer, nulls_of},
+    slots::NONE,
+};
+
+/// The code of a key that can match nothing.
+pub const NO_CODE: u64 = u64::MAX;
+
+pub enum Coder {
+    /// Integer keys are the digits of one number, each counted from its least value. Equal codes are equal keys.
+    Packed(Vec<Digit>),
+    /// Any other key is hashed. The table sees to it that no two of its keys share a hash, and compares what it finds.
+    Hashed { hasher: DefaultHashBuilder, nulls_match: Vec<bool> },
+}
+
+pub struct Digit {
+    least: i64,
+    /// How many values lie between the least and the greatest. NULL, if it matches, comes after them.
+    values: u64,
+    weight: u64,
+    nulls_match: bool,
+}
+
+impl Coder {
+    /// Each call draws a new seed.
+    pub fn hashed(shape: &Shape) -> Self {
+        Self::Hashed { hasher: DefaultHashBuilder::default(), nulls_match: shape.nulls_match.clone() }
+    }
+
+    /// `keys` must be canonical.
+    pub fn codes(&self, keys: &[ArrayRef], rows: usize) -> Vec<u64> {
+        let mut codes = vec![0; rows];
+        match self {
+            Self::Packed(digits) => digits.iter().zip(keys).for_each(|(digit, key)| digit.add(key, &mut codes)),
+            Self::Hashed { hasher, nulls_match } => {
+                for key in keys {
+                    let (cells, nulls) = (Cells::new(key), nulls_of(key));
+                    for (row, code) in codes.iter_mut().enumerate() {
+                        *code = match nulls.is_some_and(|nulls| nulls.is_null(row)) {
+                            true => hasher.hash_one(*code),
+                            false => hasher.hash_one((*code, cells.get(row))),
+                        } >> 1;
+                    }
+                }
+                let strict_keys = keys.iter().zip(nulls_match).filter(|(_, nulls_match)| !**nulls_match);
+                for nulls in strict_keys.filter_map(|(key, _)| nulls_of(key)) {
+                    (!nulls.inner()).set_indices().for_each(|row| codes[row] = NO_CODE);
+                }
+            }
+        }
+        codes
+    }
+}
+
+impl Digit {
+    fn add(&self, key: &ArrayRef, codes: &mut [u64]) {
+        let &Self { least, values, weight, nulls_match } = self;
+        let term = |value: i64| {
+            let digit = value.wrapping_sub(least) as u64;
+            std::hint::select_unpredictable(digit < values, digit.wrapping_mul(weight), NO_CODE)
+        };
+        let Some(nulls) = nulls_of(key) else {
+            return each_integer(key, codes.iter_mut(), |code, value| *code = code.saturating_add(term(value)));
+        };
+        let null_term = if nulls_match { values * weight } else { NO_CODE };
+        each_integer(key, codes.iter_mut().zip(nulls), |(code, valid), value| {
+            *code = code.saturating_add(std::hint::select_unpredictable(valid, term(value), null_term));
+        });
+    }
+}
+
+/// Sets to `NONE` each of `found` whose key in `stored` differs from the key in the same row of `keys`.
+pub fn forget_unequal(keys: &[ArrayRef], stored: &[ArrayRef], found: &mut [u32]) {
+    for (key, stored) in keys.iter().zip(stored) {
+        let (cells, stored_cells) = (Cells::new(key), Cells::new(stored));
+        let any_null = key.null_count() + stored.null_count() > 0;
+        for (row, found) in found.iter_mut().enumerate().filter(|(_, found)| **found != NONE) {
+            let at = *found as usize;
+            let equal = match any_null && (key.is_null(row) || stored.is_null(at)) {
+                true => key.is_null(row) && stored.is_null(at),
+                false => cells.get(row) == stored_cells.get(at),
+            };
+            if !equal {
+                *found = NONE;
+            }
+        }
+    }
+}
+
+/// The least and greatest value so far of each integer key on the build side.
+pub struct KeyRanges {
+    /// None for a key that is no integer, or that has had only NULLs.
+    pub bounds: Vec<Option<(i64, i64)>>,
+    all_integers: bool,
+    nulls_match: Vec<bool>,
+}
+
+impl KeyRanges {
+    pub fn new(shape: &Shape) -> Self {
+        let all_integers = shape.build.keys.iter().all(|&at| is_integer(shape.build.columns[at].ty));
+        Self { bounds: vec![None; shape.build.keys.len()], all_integers, nulls_match: shape.nulls_match.clone() }
+    }
+
+    pub fn add(&mut self, shape: &Shape, batch: &RecordBatch) {
+        for (bounds, &at) in self.bounds.iter_mut().zip(&shape.build.keys) {
+            if let Some((least, greatest)) = bounds_of(batch.column(at)) {
+                *bounds = Some(bounds.map_or((least, greatest), |old| (old.0.min(least), old.1.max(greatest))));
+            }
+        }
+    }
+
+    /// The packed coder and its number of codes, if the keys are integers and fit into 64 bits.
+    pub fn packed(&self) -> Option<(Coder, u64)> {
+        let (mut digits, mut weight) = (Vec::new(), 1_u64);
+        for (bounds, &nulls_match) in self.bounds.iter().zip(&self.nulls_match) {
+            let values = bounds.map_or(Some(0), |(least, greatest)| greatest.abs_diff(least).checked_add(1))?;
+            digits.push(Digit { least: bounds.map_or(0, |(least, _)| least), values, weight, nulls_match });
+            weight = weight.checked_mul(values.checked_add(nulls_match.into())?.max(1))?;
+        }
+        self.all_integers.then_some((Coder::Packed(digits), weight))
+    }
+}
+
+fn bounds_of(array: &ArrayRef) -> Option<(i64, i64)> {
+    fn of<T: ArrowNumericType<Native: Into<i64>>>(array: &ArrayRef) -> Option<(i64, i64)> {
+        let array = arrow::array::AsArray::as_primitive::<T>(array);
+        Some((min(array)?.into(), max(array)?.into()))
+    }
+    match array.data_type() {
+        DataType::Boolean => Some((0, 1)),
+        DataType::Int16 => of::<Int16Type>(array),
+        DataType::Int32 => of::<Int32Type>(array),
+        DataType::Int64 => of::<Int64Type>(array),
+        DataType::Date32 => of::<Date32Type>(array),
+        DataType::Timestamp(..) => of::<TimestampMicrosecondType>(array),
+        _ => None,
+    }
+}

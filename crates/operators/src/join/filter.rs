@@ -1,0 +1,53 @@
+//! What a finished build side can tell the scan under the probe side.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+};
+
+use arrow::array::RecordBatch;
+use model::{Comparison, Expr, Function, Type, Value};
+
+use super::{codes::KeyRanges, shape::Shape};
+
+/// A longer list costs the scan more than it would cost the join to refuse the rows.
+const MOST_LISTED_KEYS: usize = 16;
+
+/// Conditions that every probe row of any use meets. A scan below may prune and filter by them, or ignore them.
+#[derive(Clone, Debug, Default)]
+pub struct ProbeFilter(Arc<OnceLock<Vec<Expr>>>);
+
+impl ProbeFilter {
+    /// Each reads one column of the probe side. There are none until the build side has been read, and none for a join
+    /// that delivers probe rows without a match.
+    pub fn conditions(&self) -> Vec<Expr> {
+        self.0.get().cloned().unwrap_or_default()
+    }
+
+    /// `batches` are all of the build side, if that is in memory.
+    pub(super) fn publish(&self, shape: &Shape, ranges: &KeyRanges, batches: Option<&Vec<RecordBatch>>) {
+        if shape.probe.role.delivers_unmatched() {
+            return;
+        }
+        let few =
+            batches.filter(|batches| batches.iter().map(RecordBatch::num_rows).sum::<usize>() <= MOST_LISTED_KEYS);
+        let mut conditions = Vec::new();
+        for key in (0..shape.nulls_match.len()).filter(|&key| !shape.nulls_match[key]) {
+            let column = shape.probe.columns[shape.probe.keys[key]];
+            let literal = |value| Expr::Literal(value, column.ty);
+            if let Some((least, greatest)) = ranges.bounds[key].filter(|_| column.ty != Type::Boolean) {
+                conditions.push(Expr::from(column).compare(Comparison::GreaterOrEqual, literal(Value::Int(least))));
+                conditions.push(Expr::from(column).compare(Comparison::LessOrEqual, literal(Value::Int(greatest))));
+            }
+            let arrays = few.into_iter().flatten().map(|batch| batch.column(shape.build.keys[key]));
+            let mut values: BTreeSet<_> =
+                arrays.flat_map(|array| (0..array.len()).map(|row| Value::from_array(array, row))).collect();
+            values.remove(&Value::Null);
+            if !values.is_empty() {
+                let args: Vec<_> = [column.into()].into_iter().chain(values.into_iter().map(literal)).collect();
+                conditions.push(Expr::call(Function::In, args, Type::Boolean));
+            }
+        }
+        self.0.get_or_init(|| conditions);
+    }
+}

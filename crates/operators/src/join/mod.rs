@@ -1,0 +1,158 @@
+//! The hash join, for every kind of join and with either side in the table.
+//!
+//! The build side is read first. What fits goes into one table that all lanes probe. What does not is spilled by
+//! partitions, with the probe rows that belong to it, and each pair of partitions is joined later in the same way.
+//! A pair that partitioning cannot make smaller, because it has one key or no keys, is joined block by block.
+
+mod blocks;
+mod build;
+mod codes;
+mod filter;
+mod probe;
+mod shape;
+mod table;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use arrow::array::RecordBatch;
+use async_stream::try_stream;
+pub use filter::ProbeFilter;
+use futures::{FutureExt, StreamExt};
+use model::{
+    Batches, Result,
+    plan::{Join, Plan, Side},
+};
+
+use self::{build::Built, probe::Probe, shape::Shape};
+use crate::{
+    batch::even_out,
+    cells::nulls_of,
+    lanes::{self, Ticket, breathe, merge, spread},
+    limits::Limits,
+    partitions::{Level, MOST_LEVELS, Partitions},
+};
+
+pub fn run(
+    plan: &Plan,
+    join: &Join,
+    [left, right]: [Vec<Batches>; 2],
+    limits: &Limits,
+    filter: ProbeFilter,
+) -> Result<Vec<Batches>> {
+    let (build, probe) = if join.build == Side::Left { (left, right) } else { (right, left) };
+    let probe = spread(probe, limits.lanes);
+    let task = Task { shape: Shape::new(plan, join)?, limits: limits.clone(), level: Level::FIRST, sharers: 1 };
+    let build = merge(build.into_iter().map(|lane| even_out(lane, limits)).collect());
+    Ok(task.start(build, probe, filter).into_iter().map(|lane| even_out(lane, limits)).collect())
+}
+
+/// The whole join, or the join of one pair of partitions.
+struct Task {
+    shape: Shape,
+    limits: Limits,
+    level: Level,
+    /// How many tasks run side by side.
+    sharers: usize,
+}
+
+/// The partitions that did not fit: the first `count` of each side.
+struct Spilled {
+    count: usize,
+    build: Partitions,
+    probe: Partitions,
+    /// The rows of the build side, spilled or not.
+    build_rows: usize,
+    next_to_join: AtomicUsize,
+}
+
+impl Task {
+    fn start(self, build: Batches, probe: Vec<Batches>, filter: ProbeFilter) -> Vec<Batches> {
+        let (task, lanes) = (Arc::new(self), probe.len());
+        let built = build::read(task.clone(), build, filter).boxed().shared();
+        let tickets = Ticket::for_lanes(lanes).into_iter().zip(Ticket::for_lanes(lanes));
+        let lane = |(input, (probed, table_freed)): (Batches, (Ticket, Ticket))| -> Batches {
+            let (task, built) = (task.clone(), built.clone());
+            Box::pin(try_stream! {
+                let Built { table, spilled } = built.await?;
+                let Task { shape, limits, .. } = &*task;
+                if table.rows() == 0 && spilled.is_none() && !shape.probe.role.delivers_unmatched() {
+                    return;
+                }
+
+                let (mut input, mut in_flight) = (even_out(input, limits), limits.account.reservation());
+                let mut selective = true;
+                while let Some(batch) = input.next().await {
+                    let mut batch = batch?;
+                    in_flight.resize(Probe::working_bytes(&batch));
+                    if let Some(spilled) = &spilled {
+                        batch = task.spill_probe_rows(spilled, &batch)?;
+                    }
+                    let mut probe = Probe::new(&table, shape, limits, batch, &mut selective).with_last_table();
+                    while let Some(output) = probe.next()? {
+                        yield output;
+                    }
+                }
+                drop((input, in_flight));
+
+                if !probed.all_arrive().await {
+                    return;
+                }
+                while let Some(output) = table.next_leftovers(shape, limits)? {
+                    yield output;
+                    breathe().await;
+                }
+                drop(table);
+
+                let Some(spilled) = spilled else { return };
+                if !table_freed.all_arrive().await {
+                    return;
+                }
+                while let Some(mut outputs) = task.next_pair(&spilled, lanes) {
+                    while let Some(output) = outputs.next().await {
+                        yield output?;
+                    }
+                }
+            })
+        };
+        probe.into_iter().zip(tickets).map(lane).collect()
+    }
+
+    /// Returns the rows that can be joined now.
+    fn spill_probe_rows(&self, spilled: &Spilled, batch: &RecordBatch) -> Result<RecordBatch> {
+        let mut assigned = self.level.assign(batch, &self.shape.probe.keys);
+        // A row that can match nothing need not wait for anything.
+        for nulls in self.shape.strict_keys(&self.shape.probe).filter_map(|at| nulls_of(batch.column(at))) {
+            (!nulls.inner()).set_indices().for_each(|row| assigned[row] = u8::MAX);
+        }
+        spilled.probe.spill(batch, &assigned, spilled.count)
+    }
+
+    /// Starts the join of a pair of partitions that no other lane has taken.
+    fn next_pair(&self, spilled: &Spilled, lanes: usize) -> Option<Batches> {
+        let partition = Some(spilled.next_to_join.fetch_add(1, Relaxed)).filter(|&at| at < spilled.count)?;
+        let (mut build, mut probe) = (spilled.build.take(partition), spilled.probe.take(partition));
+        let (mut shape, sharers) = (self.shape.clone(), self.sharers * lanes);
+        let shrank = build.rows() < spilled.build_rows / 4 * 3;
+
+        // Now that both sizes are known, the smaller side goes into the table.
+        let needed_bytes = |side: &crate::partitions::Partition| side.bytes() + table::most_index_bytes(side.rows());
+        if needed_bytes(&probe) < needed_bytes(&build) {
+            (build, probe, shape) = (probe, build, shape.flipped());
+        }
+        if build.rows() == 0 && !shape.probe.role.delivers_unmatched() {
+            return Some(lanes::empty());
+        }
+        let room_bytes = self.limits.budget(sharers).most_bytes();
+        let level = self.level.below(needed_bytes(&build), room_bytes);
+        let task = Self { shape, limits: self.limits.clone(), level, sharers };
+        // A hot key may be one of many, so it gets one more level to shed the others.
+        let worth_partitioning = shrank || self.level.depth == 0;
+        match worth_partitioning && !task.shape.build.keys.is_empty() && level.depth < MOST_LEVELS {
+            true => task.start(build.read(), vec![probe.read()], ProbeFilter::default()).pop(),
+            false => Some(blocks::join(task, build, probe)),
+        }
+    }
+}

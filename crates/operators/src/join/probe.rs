@@ -1,0 +1,269 @@
+//! One batch of probe rows against a table, delivered a bounded piece at a time.
+
+use arrow::{
+    array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array},
+    buffer::{BooleanBuffer, NullBuffer},
+    compute::{FilterBuilder, take},
+};
+use model::Result;
+
+use super::{
+    shape::{Layout, Role, Shape, Source},
+    table::Table,
+};
+use crate::{
+    batch::{Widths, canonical_columns, fitting_rows, new_batch},
+    limits::Limits,
+    slots::NONE,
+};
+
+/// Codes, cursors, pairs and the lookup's own lists.
+const SCRATCH_BYTES_PER_ROW: usize = 40;
+
+/// Works in rounds. Each round moves every probe row a few steps along its chain of build rows, so the loads of one
+/// round do not depend on one another, and a row that needs only one match leaves as soon as it has it.
+pub struct Probe<'a> {
+    table: &'a Table,
+    shape: &'a Shape,
+    limits: &'a Limits,
+    batch: RecordBatch,
+    widths: Widths,
+    /// The probe rows whose chains have not ended, each with the next build row to try.
+    cursors: Pairs,
+    /// This round's pairs with equal keys, of which the first `done` have been dealt with.
+    pairs: Pairs,
+    done: usize,
+    rounds: u32,
+    /// For each probe row. Empty if that does not matter.
+    matched: Vec<bool>,
+    /// Whether the probe rows that are delivered by themselves are still to come.
+    owes_alone: bool,
+    /// Whether a pair may have `NONE` for its build row.
+    pads: bool,
+}
+
+#[derive(Default)]
+struct Pairs {
+    probe: Vec<u32>,
+    build: Vec<u32>,
+}
+
+impl<'a> Probe<'a> {
+    /// The batch, the output made from it, and what lies between them.
+    pub fn working_bytes(batch: &RecordBatch) -> usize {
+        2 * memory::batch_bytes(batch) + batch.num_rows() * SCRATCH_BYTES_PER_ROW
+    }
+
+    pub fn new(
+        table: &'a Table,
+        shape: &'a Shape,
+        limits: &'a Limits,
+        batch: RecordBatch,
+        selective: &mut bool,
+    ) -> Self {
+        let firsts = table.find(&canonical_columns(&batch, &shape.probe.keys), batch.num_rows(), selective);
+        let keys_decide = shape.residual.is_none();
+        let matched = match shape.probe.role.tracks_matches() {
+            true => firsts.iter().map(|&first| keys_decide & (first != NONE)).collect(),
+            false => Vec::new(),
+        };
+        if keys_decide && shape.build.role.tracks_matches() {
+            // All rows of a chain match together, so no chain is walked twice.
+            for &first in firsts.iter().filter(|&&first| first != NONE && !table.is_matched(first)) {
+                let mut row = first;
+                while row != NONE {
+                    table.set_matched(row);
+                    row = table.after(row);
+                }
+            }
+        }
+        let cursors = match keys_decide && !shape.delivers_pairs() {
+            true => Pairs::default(),
+            false => Pairs { probe: (0..firsts.len() as u32).collect(), build: firsts },
+        };
+        let widths = Widths::new(shape.gathered().filter_map(|source| match source {
+            Source::Probe(at) => Some(batch.column(at)),
+            _ => None,
+        }));
+        let pairs = Pairs::default();
+        Self {
+            table,
+            shape,
+            limits,
+            batch,
+            widths,
+            cursors,
+            pairs,
+            done: 0,
+            rounds: 0,
+            matched,
+            owes_alone: false,
+            pads: false,
+        }
+    }
+
+    /// Says that the rows will meet no other table, so that those without a match here have none at all.
+    pub fn with_last_table(mut self) -> Self {
+        // Padding in place keeps the probe rows in one piece, so that their columns need not be copied.
+        self.pads = self.shape.probe.role == Role::Padded && self.shape.residual.is_none();
+        self.owes_alone = self.shape.probe.role.tracks_matches() && !self.pads;
+        self
+    }
+
+    pub fn into_matched(self) -> Vec<bool> {
+        self.matched
+    }
+
+    /// Each call does a bounded amount of work, and so may return a batch with no rows.
+    pub fn next(&mut self) -> Result<Option<RecordBatch>> {
+        if self.done == self.pairs.probe.len() {
+            self.start_round();
+        }
+        if self.done < self.pairs.probe.len() {
+            return self.next_pairs().map(Some);
+        }
+        let owed = std::mem::take(&mut self.owes_alone);
+        owed.then(|| alone(self.shape, Source::Probe, &self.batch, &self.matched)).transpose()
+    }
+
+    fn start_round(&mut self) {
+        let (table, matched) = (self.table, &self.matched);
+        let one_match_is_enough = self.shape.build.role == Role::Silent;
+        match self.rounds {
+            0 if self.pads => {}
+            1.. if one_match_is_enough => {
+                self.cursors.retain(|_, probe, build| (build != NONE) & !matched[probe as usize])
+            }
+            0 if !self.cursors.build.contains(&NONE) => {}
+            _ => self.cursors.retain(|_, _, build| build != NONE),
+        }
+        let mut steps = self.limits.batch_rows / self.cursors.probe.len().max(1);
+        if one_match_is_enough {
+            steps = steps.min(1 << self.rounds.min(30));
+        }
+        if table.next.is_empty() {
+            self.pairs = std::mem::take(&mut self.cursors);
+        } else if steps <= 1 {
+            let build = self.cursors.build.iter().map(|&row| table.after(row)).collect();
+            let probe = self.cursors.probe.clone();
+            self.pairs = std::mem::replace(&mut self.cursors, Pairs { probe, build });
+        } else {
+            self.pairs.probe.clear();
+            self.pairs.build.clear();
+            for (&probe, build) in self.cursors.probe.iter().zip(&mut self.cursors.build) {
+                for _ in 0..steps {
+                    self.pairs.probe.push(probe);
+                    self.pairs.build.push(*build);
+                    *build = table.after(*build);
+                    if *build == NONE {
+                        break;
+                    }
+                }
+            }
+        }
+        (self.done, self.rounds) = (0, self.rounds.saturating_add(1));
+    }
+
+    fn next_pairs(&mut self) -> Result<RecordBatch> {
+        let (table, shape) = (self.table, self.shape);
+        let mut pairs = self.take_fitting_pairs();
+        if let Some((residual, layout)) = &shape.residual {
+            if shape.probe.role == Role::Silent {
+                pairs.retain(|_, _, build| !table.is_matched(build));
+            }
+            let selected = residual.select(&self.gather(layout, &pairs)?)?;
+            pairs.retain(|at, _, _| selected.value(at));
+            if shape.probe.role.tracks_matches() {
+                pairs.probe.iter().for_each(|&row| self.matched[row as usize] = true);
+            }
+            if shape.build.role.tracks_matches() {
+                pairs.build.iter().for_each(|&row| table.set_matched(row));
+            }
+        }
+        match shape.delivers_pairs() {
+            true => self.gather(&shape.output, &pairs),
+            false => Ok(RecordBatch::new_empty(shape.output.schema.clone())),
+        }
+    }
+
+    fn take_fitting_pairs(&mut self) -> Pairs {
+        let (Pairs { probe, build }, build_widths) = (&self.pairs, &self.table.widths);
+        let bytes_of = |at: usize| {
+            self.widths.of(probe[at] as usize) + if build[at] == NONE { 0 } else { build_widths.of(build[at] as usize) }
+        };
+        let most_bytes = self.widths.most_bytes + build_widths.most_bytes;
+        let count = fitting_rows(self.done..probe.len(), most_bytes, bytes_of, self.limits);
+        if count == probe.len() {
+            return std::mem::take(&mut self.pairs);
+        }
+        let range = self.done..self.done + count;
+        self.done = range.end;
+        Pairs { probe: probe[range.clone()].to_vec(), build: build[range].to_vec() }
+    }
+
+    fn gather(&self, layout: &Layout, Pairs { probe, build }: &Pairs) -> Result<RecordBatch> {
+        let rows = probe.len();
+        // When each of a run of probe rows has one match, their columns are passed on as they are.
+        let first = probe.first().copied().unwrap_or(0);
+        let in_one_piece = probe.iter().zip(first..).all(|(&row, expected)| row == expected);
+        let probe_rows = UInt32Array::from(if in_one_piece { Vec::new() } else { probe.clone() });
+        let build_rows = match self.pads && build.contains(&NONE) {
+            true => {
+                let valid = BooleanBuffer::collect_bool(rows, |at| build[at] != NONE);
+                let rows = build.iter().map(|&row| if row == NONE { 0 } else { row });
+                UInt32Array::new(rows.collect(), Some(NullBuffer::new(valid)))
+            }
+            false => UInt32Array::from(build.clone()),
+        };
+        let array = |source: &Source| -> Result<ArrayRef> {
+            Ok(match *source {
+                Source::Probe(at) if in_one_piece => self.batch.column(at).slice(first as usize, rows),
+                Source::Probe(at) => take(self.batch.column(at), &probe_rows, None)?,
+                Source::Build(at) if self.table.rows() == 0 => {
+                    new_null_array(self.table.batch.column(at).data_type(), rows)
+                }
+                Source::Build(at) => take(self.table.batch.column(at), &build_rows, None)?,
+                Source::Mark => unreachable!("a join with a mark delivers no pairs"),
+            })
+        };
+        new_batch(&layout.schema, layout.sources.iter().map(array).collect::<Result<_>>()?, rows)
+    }
+}
+
+impl Pairs {
+    /// Has no branch on `keep`, which is often a coin toss.
+    #[inline(always)]
+    fn retain(&mut self, keep: impl Fn(usize, u32, u32) -> bool) {
+        let (probes, mut kept) = (self.probe.as_mut_slice(), 0);
+        let builds = &mut self.build[..probes.len()];
+        for at in 0..probes.len() {
+            let (probe, build) = (probes[at], builds[at]);
+            (probes[kept], builds[kept]) = (probe, build);
+            kept += usize::from(keep(at, probe, build));
+        }
+        self.probe.truncate(kept);
+        self.build.truncate(kept);
+    }
+}
+
+/// Those rows of one side that are delivered by themselves. `side` is `Source::Build` or `Source::Probe`.
+pub fn alone(shape: &Shape, side: fn(usize) -> Source, batch: &RecordBatch, matched: &[bool]) -> Result<RecordBatch> {
+    let role = if side(0) == Source::Build(0) { shape.build.role } else { shape.probe.role };
+    let matched = BooleanBuffer::collect_bool(matched.len(), |row| matched[row]);
+    let delivered = match role {
+        Role::Marked => BooleanBuffer::new_set(matched.len()),
+        Role::Matched => matched.clone(),
+        _ => !&matched,
+    };
+    let delivered = FilterBuilder::new(&BooleanArray::new(delivered, None)).optimize().build();
+    let Layout { sources, schema } = &shape.output;
+    let mut arrays: Vec<ArrayRef> = Vec::new();
+    for (&source, field) in sources.iter().zip(schema.fields()) {
+        arrays.push(match source {
+            Source::Mark => std::sync::Arc::new(BooleanArray::new(matched.clone(), None)),
+            Source::Build(at) | Source::Probe(at) if source == side(at) => delivered.filter(batch.column(at))?,
+            _ => new_null_array(field.data_type(), delivered.count()),
+        });
+    }
+    new_batch(schema, arrays, delivered.count())
+}

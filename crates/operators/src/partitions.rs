@@ -1,0 +1,190 @@
+//! Rows set aside by the hash of their key, to be dealt with one partition at a time.
+
+use std::sync::Arc;
+
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
+use async_stream::try_stream;
+use memory::{Extent, SpillFile, record};
+use model::{Batches, Result, hash};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    batch::{even_out, take_rows},
+    limits::{Budget, Limits},
+};
+
+/// More partitions would cut a batch into records too small to be worth a read each.
+pub const MOST_PARTITIONS: usize = 32;
+
+/// This many levels of partitions part any keys whose hashes differ at all, short of absurd luck.
+pub const MOST_LEVELS: u32 = 24;
+
+/// Tells the remixes of spill levels from those of filters and exchanges.
+const SEED: u64 = 0x5911_1000;
+
+/// Every record starts with the extent of the partition's previous one.
+const LINK_BYTES: usize = 16;
+
+/// How rows are divided at one depth of the recursion.
+#[derive(Clone, Copy)]
+pub struct Level {
+    pub depth: u32,
+    pub partitions: usize,
+}
+
+impl Level {
+    /// Nothing is known yet about the size of the input.
+    pub const FIRST: Self = Self { depth: 0, partitions: MOST_PARTITIONS };
+
+    /// The level for a partition that needs about `needed_bytes`, should it not fit into `room_bytes`.
+    pub fn below(self, needed_bytes: usize, room_bytes: usize) -> Self {
+        Self { depth: self.depth + 1, partitions: (3 * needed_bytes / room_bytes.max(1)).clamp(4, MOST_PARTITIONS) }
+    }
+
+    /// Each row's partition.
+    pub fn assign(self, batch: &RecordBatch, keys: &[usize]) -> Vec<u8> {
+        let keys: Vec<_> = keys.iter().map(|&at| batch.column(at).clone()).collect();
+        let partition = |key| hash::range_of(hash::remix(key, SEED + u64::from(self.depth)), self.partitions) as u8;
+        hash::key_hashes(&keys, batch.num_rows()).into_iter().map(partition).collect()
+    }
+}
+
+/// Partitions that are being filled, from any number of lanes.
+///
+/// All share one file and have no write buffers, and their records are chained on disk. So they cost one descriptor and
+/// no memory, however much is spilled.
+pub struct Partitions {
+    schema: SchemaRef,
+    limits: Limits,
+    state: Mutex<State>,
+}
+
+struct State {
+    file: Arc<RwLock<Option<SpillFile>>>,
+    contents: Vec<Content>,
+}
+
+#[derive(Clone, Default)]
+struct Content {
+    rows: usize,
+    bytes: usize,
+    last_record: Extent,
+    kept: Vec<(RecordBatch, Arc<Budget>)>,
+}
+
+/// One finished partition. Its rows come in the same batches and order every time that it is read.
+#[derive(Clone)]
+pub struct Partition {
+    content: Content,
+    file: Arc<RwLock<Option<SpillFile>>>,
+    schema: SchemaRef,
+    limits: Limits,
+}
+
+impl Partitions {
+    pub fn new(schema: SchemaRef, level: Level, limits: &Limits) -> Self {
+        let state = State { file: Arc::default(), contents: vec![Content::default(); level.partitions] };
+        Self { schema, limits: limits.clone(), state: Mutex::new(state) }
+    }
+
+    /// Writes to disk the rows that are `assigned` to the first `spilled` partitions, and returns the others.
+    pub fn spill(&self, batch: &RecordBatch, assigned: &[u8], spilled: usize) -> Result<RecordBatch> {
+        let mut rows = rows_of_partitions(assigned, spilled);
+        let others = take_rows(batch, rows.pop().unwrap_or_default())?;
+        let (mut out, mut records) = (Vec::new(), Vec::new());
+        out.reserve_exact(memory::batch_bytes(batch) + spilled * (record::most_bytes(&batch.slice(0, 0)) + LINK_BYTES));
+        for (partition, rows) in rows.into_iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
+            let (start, count) = (out.len(), rows.len());
+            out.extend([0; LINK_BYTES]);
+            record::write(&take_rows(batch, rows)?, &mut out)?;
+            records.push((partition, count, start..out.len()));
+        }
+        if records.is_empty() {
+            return Ok(others);
+        }
+
+        let State { file, contents } = &mut *self.state.lock();
+        let mut file = file.write();
+        let file = match &mut *file {
+            Some(file) => file,
+            none => none.insert(self.limits.account.spill_file()?),
+        };
+        for (partition, rows, place) in records {
+            let content = &mut contents[partition];
+            out[place.start..][..8].copy_from_slice(&content.last_record.offset.to_ne_bytes());
+            out[place.start + 8..][..8].copy_from_slice(&content.last_record.bytes.to_ne_bytes());
+            content.last_record = Extent { offset: file.bytes() + place.start as u64, bytes: place.len() as u64 };
+            content.rows += rows;
+            content.bytes += place.len();
+        }
+        file.append(&out)?;
+        Ok(others)
+    }
+
+    /// Keeps all rows in memory, or none of them if there is no room.
+    pub fn try_keep(&self, batch: &RecordBatch, assigned: &[u8]) -> Result<bool> {
+        if self.limits.account.spare_bytes() < self.kept_bytes() / 2 + 2 * memory::batch_bytes(batch) {
+            return Ok(false);
+        }
+        for (partition, rows) in rows_of_partitions(assigned, MOST_PARTITIONS).into_iter().enumerate() {
+            if !rows.is_empty() {
+                let (part, mut budget) = (take_rows(batch, rows)?, self.limits.budget(1));
+                budget.resize(memory::held_bytes(&part));
+                let content = &mut self.state.lock().contents[partition];
+                content.rows += part.num_rows();
+                content.bytes += budget.bytes();
+                content.kept.push((part, Arc::new(budget)));
+            }
+        }
+        Ok(true)
+    }
+
+    fn kept_bytes(&self) -> usize {
+        self.state.lock().contents.iter().map(|content| content.bytes).sum()
+    }
+
+    /// Leaves the partition empty.
+    pub fn take(&self, partition: usize) -> Partition {
+        let mut state = self.state.lock();
+        let content = std::mem::take(&mut state.contents[partition]);
+        Partition { content, file: state.file.clone(), schema: self.schema.clone(), limits: self.limits.clone() }
+    }
+}
+
+/// The rows of each of the first `count` partitions, and last those of all others.
+fn rows_of_partitions(assigned: &[u8], count: usize) -> Vec<Vec<u32>> {
+    let mut sizes = vec![0; count + 1];
+    assigned.iter().for_each(|&partition| sizes[count.min(partition.into())] += 1);
+    let mut rows: Vec<_> = sizes.into_iter().map(Vec::with_capacity).collect();
+    for (row, &partition) in assigned.iter().enumerate() {
+        rows[count.min(partition.into())].push(row as u32);
+    }
+    rows
+}
+
+impl Partition {
+    pub fn rows(&self) -> usize {
+        self.content.rows
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.content.bytes
+    }
+
+    pub fn read(self) -> Batches {
+        let Self { content: Content { mut last_record, kept, .. }, file, schema, limits } = self;
+        let records = try_stream! {
+            for (batch, _budget) in kept {
+                yield batch;
+            }
+            while last_record.bytes > 0 {
+                let bytes = file.read().as_ref().expect("records are in the file").read(last_record);
+                let bytes = bytes?;
+                let link = bytes.slice_with_length(0, LINK_BYTES);
+                last_record = Extent { offset: link.typed_data()[0], bytes: link.typed_data()[1] };
+                yield record::read(&bytes.slice(LINK_BYTES), &schema)?;
+            }
+        };
+        even_out(Box::pin(records), &limits)
+    }
+}

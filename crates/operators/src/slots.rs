@@ -1,0 +1,120 @@
+//! The hash table under both join and aggregation: from a 64-bit code to a 32-bit number.
+
+use std::hint::black_box;
+
+/// No row, or no group.
+pub const NONE: u32 = u32::MAX;
+
+/// At most half of the slots are used, so most codes are in the first slot that is tried.
+const SLOTS_PER_ENTRY: usize = 2;
+
+/// In a table of fewer slots every slot is in the cache already.
+const CACHED_SLOTS: usize = 1 << 15;
+
+/// Open addressing with linear probing, of any size, and never resized behind its owner's back.
+///
+/// A batch is looked up in two passes. The first tries each code's home slot and has no branch that depends on what it
+/// finds, so the processor overlaps the cache misses. The second settles the few codes that remain.
+pub struct Slots(Vec<Slot>);
+
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct Slot {
+    code: u64,
+    value: u32,
+}
+
+/// Spreads any pattern of codes over the high bits.
+#[inline(always)]
+pub fn scatter(code: u64) -> u64 {
+    let product = u128::from(code ^ 0x2d35_8dcc_aa6c_78a5) * 0x8bb8_4b93_962e_acc9;
+    (product as u64 ^ (product >> 64) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+impl Slots {
+    pub const ENTRY_BYTES: usize = SLOTS_PER_ENTRY * size_of::<Slot>();
+
+    pub fn new(entries: usize) -> Self {
+        Self(vec![Slot { code: 0, value: NONE }; entries * SLOTS_PER_ENTRY + 1])
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        size_of_val(self.0.as_slice())
+    }
+
+    pub fn grow(&mut self, entries: usize) {
+        let old = std::mem::replace(self, Self::new(entries));
+        for slot in old.0.iter().filter(|slot| slot.value != NONE) {
+            self.replace(slot.code, slot.value);
+        }
+    }
+
+    #[inline(always)]
+    fn home(&self, code: u64) -> usize {
+        model::hash::range_of(scatter(code), self.0.len())
+    }
+
+    /// The slot that has `code`, or else the free one where it belongs.
+    #[inline(always)]
+    fn seek(&self, code: u64) -> usize {
+        let mut at = self.home(code);
+        while self.0[at].value != NONE && { self.0[at].code } != code {
+            at = if at + 1 == self.0.len() { 0 } else { at + 1 };
+        }
+        at
+    }
+
+    /// Returns the value that `code` had before.
+    #[inline(always)]
+    pub fn replace(&mut self, code: u64, value: u32) -> u32 {
+        let at = self.seek(code);
+        std::mem::replace(&mut self.0[at], Slot { code, value }).value
+    }
+
+    /// Brings the codes' slots into the cache, many at a time.
+    pub fn warm(&self, codes: &[u64]) {
+        if self.0.len() > CACHED_SLOTS {
+            black_box(codes.iter().fold(0, |all, &code| all ^ self.0[self.home(code)].value));
+        }
+    }
+
+    /// The value in each code's home slot, and the rows for which `unsettled` says that this is not the answer.
+    #[inline(always)]
+    fn first_pass(&self, codes: &[u64], unsettled: impl Fn(bool, bool) -> bool) -> (Vec<u32>, Vec<u32>) {
+        self.warm(codes);
+        let (mut values, mut rows, mut count) = (vec![0; codes.len()], vec![0; codes.len()], 0);
+        for (row, (&code, value)) in codes.iter().zip(&mut values).enumerate() {
+            let slot = self.0[self.home(code)];
+            *value = slot.value;
+            rows[count] = row as u32;
+            count += usize::from(unsettled(slot.value == NONE, { slot.code } != code));
+        }
+        rows.truncate(count);
+        (values, rows)
+    }
+
+    /// Each code's value, or `NONE`.
+    pub fn find(&self, codes: &[u64]) -> Vec<u32> {
+        let (mut values, unsettled) = self.first_pass(codes, |free, other| !free & other);
+        for row in unsettled {
+            values[row as usize] = self.0[self.seek(codes[row as usize])].value;
+        }
+        values
+    }
+
+    /// Each code's value, and the rows whose codes were new. Those are numbered in order from `next`.
+    pub fn find_or_add(&mut self, codes: &[u64], next: u32) -> (Vec<u32>, Vec<u32>) {
+        let (mut values, unsettled) = self.first_pass(codes, |free, other| free | other);
+        let mut added = Vec::new();
+        for row in unsettled {
+            let code = codes[row as usize];
+            let at = self.seek(code);
+            if self.0[at].value == NONE {
+                self.0[at] = Slot { code, value: next + added.len() as u32 };
+                added.push(row);
+            }
+            values[row as usize] = self.0[at].value;
+        }
+        (values, added)
+    }
+}

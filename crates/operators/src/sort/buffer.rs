@@ -1,0 +1,116 @@
+//! The rows of one run, sorted in memory.
+
+use std::sync::Arc;
+
+use arrow::{array::RecordBatch, compute::interleave, row::Rows};
+use futures::{StreamExt, stream};
+use model::{Batches, Result};
+
+use super::order::{Order, Threshold, prefix};
+use crate::{
+    batch::{Widths, compact, fitting_rows, new_batch},
+    limits::{Budget, Limits},
+};
+
+pub struct Buffer {
+    order: Arc<Order>,
+    batches: Vec<RecordBatch>,
+    keys: Vec<Rows>,
+    rows: usize,
+    held_bytes: usize,
+    budget: Budget,
+}
+
+/// What is moved about while sorting.
+struct Entry {
+    prefix: [u64; 3],
+    batch: u32,
+    row: u32,
+}
+
+impl Buffer {
+    pub fn new(order: Arc<Order>, budget: Budget) -> Self {
+        Self { order, batches: Vec::new(), keys: Vec::new(), rows: 0, held_bytes: 0, budget }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// Keeps the batch in any case, and says whether the buffer still fits.
+    pub fn push(&mut self, batch: RecordBatch) -> Result<bool> {
+        if batch.num_rows() == 0 {
+            return Ok(true);
+        }
+        let batch = compact(batch)?;
+        let keys = self.order.keys(&batch)?;
+        self.rows += batch.num_rows();
+        self.held_bytes += memory::held_bytes(&batch) + keys.size() + batch.num_rows() * size_of::<Entry>();
+        self.batches.push(batch);
+        self.keys.push(keys);
+        Ok(self.fits())
+    }
+
+    pub fn fits(&mut self) -> bool {
+        let fits = self.budget.try_resize(self.held_bytes);
+        self.budget.resize(self.held_bytes);
+        fits
+    }
+
+    /// Drops all but the first `count` rows, of which there must be more. For a moment it holds those twice.
+    pub fn keep_first(&mut self, count: usize, limits: &Limits) -> Result<Threshold> {
+        let mut entries = self.entries();
+        let (_, last, _) = entries.select_nth_unstable_by(count - 1, |a, b| self.compare(a, b));
+        let threshold = Threshold::new(&self.order, &self.batches[last.batch as usize], last.row as usize)?;
+        entries.truncate(count);
+        self.keys.clear();
+        (self.rows, self.held_bytes) = (0, 0);
+        let kept: Result<Vec<_>> = gather(std::mem::take(&mut self.batches), entries, limits.clone()).collect();
+        kept?.into_iter().try_for_each(|batch| self.push(batch).map(drop))?;
+        Ok(threshold)
+    }
+
+    /// Sorts now, and copies rows as they are read.
+    pub fn into_sorted(self, limits: &Limits) -> Batches {
+        let mut entries = self.entries();
+        entries.sort_unstable_by(|a, b| self.compare(a, b));
+        let Self { batches, keys, mut budget, held_bytes, .. } = self;
+        budget.resize(held_bytes - keys.into_iter().map(|keys| keys.size()).sum::<usize>());
+        let held_until_dropped = move |_: &_| _ = &budget;
+        stream::iter(gather(batches, entries, limits.clone()).inspect(held_until_dropped)).boxed()
+    }
+
+    fn entries(&self) -> Vec<Entry> {
+        let mut entries = Vec::with_capacity(self.rows);
+        for (batch, keys) in (0..).zip(&self.keys) {
+            entries.extend((0..).zip(keys).map(|(row, key)| Entry { prefix: prefix(key.data()), batch, row }));
+        }
+        entries
+    }
+
+    #[inline(always)]
+    fn compare(&self, a: &Entry, b: &Entry) -> std::cmp::Ordering {
+        let key = |entry: &Entry| self.keys[entry.batch as usize].row(entry.row as usize);
+        let words = |entry: &Entry| (u128::from(entry.prefix[0]) << 64 | u128::from(entry.prefix[1]), entry.prefix[2]);
+        words(a).cmp(&words(b)).then_with(|| key(a).cmp(&key(b)))
+    }
+}
+
+fn gather(batches: Vec<RecordBatch>, entries: Vec<Entry>, limits: Limits) -> impl Iterator<Item = Result<RecordBatch>> {
+    let widths: Vec<_> = batches.iter().map(|batch| Widths::new(batch.columns())).collect();
+    let (most_bytes, mut start) = (widths.iter().map(|widths| widths.most_bytes).max().unwrap_or(0), 0);
+    std::iter::from_fn(move || {
+        let bytes_of = |at: usize| widths[entries[at].batch as usize].of(entries[at].row as usize);
+        let entries = &entries[start..][..fitting_rows(start..entries.len(), most_bytes, bytes_of, &limits)];
+        start += entries.len();
+        let places: Vec<_> = entries.iter().map(|entry| (entry.batch as usize, entry.row as usize)).collect();
+        (!places.is_empty()).then(|| interleave_rows(&batches, &places))
+    })
+}
+
+/// The rows at `places`, each of which is a batch and a row in it.
+pub fn interleave_rows(batches: &[RecordBatch], places: &[(usize, usize)]) -> Result<RecordBatch> {
+    let column = |at| interleave(&batches.iter().map(|batch| batch.column(at).as_ref()).collect::<Vec<_>>(), places);
+    let arrays = (0..batches[0].num_columns()).map(column).collect::<Result<_, _>>()?;
+    new_batch(batches[0].schema_ref(), arrays, places.len())
+}

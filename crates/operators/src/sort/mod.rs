@@ -1,0 +1,145 @@
+//! Sorting, and keeping only the first rows of an order.
+//!
+//! Each lane sorts as many rows as it may hold into a *run*, which stays in memory or goes to disk. Runs are merged a
+//! few at a time, and the last few as the output is read.
+
+mod buffer;
+mod merge;
+mod order;
+
+use std::sync::Arc;
+
+use async_stream::try_stream;
+use futures::StreamExt;
+use memory::Spool;
+use model::{Batches, Column, Result, SortKey, plan::Plan};
+pub use order::Order;
+use parking_lot::Mutex;
+
+use self::{buffer::Buffer, order::Threshold};
+use crate::{
+    batch::{Projection, even_out},
+    lanes::{self, breathe},
+    limits::Limits,
+    streaming::cut,
+};
+
+/// A merge holds one batch of each of its runs. Runs come in small batches, so that this many are little together.
+const FAN_IN: usize = 16;
+
+/// A run's batches are this many times smaller than others.
+const RUN_BATCH_DIVISOR: usize = 8;
+
+/// Sorting a run cannot be interrupted, and this many rows take some tens of milliseconds.
+const MOST_RUN_ROWS: usize = 1 << 19;
+
+pub fn run(
+    plan: &Plan,
+    order: &[SortKey],
+    count: Option<u64>,
+    input: Vec<Batches>,
+    limits: &Limits,
+) -> Result<Batches> {
+    let columns = &plan.inputs[0].columns;
+    Ok(Projection::new(columns, &plan.columns)?.stream(sorted(columns, order, count, input, limits)?))
+}
+
+/// All columns of the first `count` rows.
+pub fn sorted(
+    columns: &[Column],
+    order: &[SortKey],
+    count: Option<u64>,
+    input: Vec<Batches>,
+    limits: &Limits,
+) -> Result<Batches> {
+    if order.is_empty() || count == Some(0) {
+        return Ok(cut(lanes::merge(input), 0, count));
+    }
+    let run_limits = Limits { batch_bytes: limits.batch_bytes / RUN_BATCH_DIVISOR, ..limits.clone() };
+    let order = Arc::new(Order::new(order, columns)?);
+    let sorter = Arc::new(Sorter { order, count, lanes: input.len(), limits: limits.clone(), run_limits });
+    Ok(Box::pin(try_stream! {
+        let runs = Arc::new(Mutex::new(Vec::new()));
+        let lane = |input| {
+            let (sorter, runs) = (sorter.clone(), runs.clone());
+            let work = async move { sorter.make_runs(input).await.map(|made| runs.lock().extend(made)) };
+            futures::stream::once(work).filter_map(async |done| done.err().map(Err)).boxed()
+        };
+        lanes::merge(input.into_iter().map(lane).collect()).next().await.transpose()?;
+        let mut runs: Vec<Batches> = std::mem::take(&mut runs.lock());
+        while runs.len() > FAN_IN {
+            let some = runs.drain(..FAN_IN.min(runs.len() - FAN_IN + 1)).collect();
+            runs.push(sorter.store(sorter.merge(some, &sorter.run_limits), true).await?.finish().read());
+        }
+        let mut output = even_out(sorter.merge(runs, &sorter.limits), &sorter.limits);
+        while let Some(batch) = output.next().await {
+            yield batch?;
+        }
+    }))
+}
+
+struct Sorter {
+    order: Arc<Order>,
+    count: Option<u64>,
+    lanes: usize,
+    limits: Limits,
+    run_limits: Limits,
+}
+
+impl Sorter {
+    async fn make_runs(&self, input: Batches) -> Result<Vec<Batches>> {
+        let new_buffer = || Buffer::new(self.order.clone(), self.limits.budget(self.lanes));
+        let (mut input, mut buffer) = (even_out(input, &self.limits), new_buffer());
+        // Each run with the number of merges that made it. The numbers never rise along the list.
+        let mut runs: Vec<(u32, Spool)> = Vec::new();
+        let mut threshold: Option<Threshold> = None;
+        while let Some(batch) = input.next().await {
+            let batch = match &threshold {
+                Some(threshold) => threshold.rows_before(&self.order, &batch?)?,
+                None => batch?,
+            };
+            let mut fits = buffer.push(batch)?;
+            if let Some(count) = self.count.filter(|&count| buffer.rows() as u64 / 2 >= count) {
+                threshold = Some(buffer.keep_first(count as usize, &self.run_limits)?);
+                fits = buffer.fits();
+            }
+            if fits && buffer.rows() < MOST_RUN_ROWS {
+                continue;
+            }
+
+            if !fits {
+                runs.iter_mut().try_for_each(|(_, run)| run.spill())?;
+            }
+            let sorted = std::mem::replace(&mut buffer, new_buffer()).into_sorted(&self.run_limits);
+            runs.push((0, self.store(cut(sorted, 0, self.count), !fits).await?));
+            // Runs of one size are merged as soon as there are enough, which bounds the open files.
+            while let Some(first) = runs.len().checked_sub(FAN_IN).filter(|&at| runs[at].0 == runs[runs.len() - 1].0) {
+                let merges = runs[first].0 + 1;
+                let alike = runs.drain(first..).map(|(_, run)| run.finish().read()).collect();
+                runs.push((merges, self.store(self.merge(alike, &self.run_limits), !fits).await?));
+            }
+        }
+        drop(input);
+        let mut runs: Vec<_> = runs.into_iter().rev().map(|(_, run)| run.finish().read()).collect();
+        if buffer.rows() > 0 {
+            runs.push(buffer.into_sorted(&self.run_limits));
+        }
+        Ok(runs)
+    }
+
+    fn merge(&self, runs: Vec<Batches>, limits: &Limits) -> Batches {
+        cut(merge::merge(runs, self.order.clone(), limits.clone()), 0, self.count)
+    }
+
+    async fn store(&self, mut sorted: Batches, on_disk: bool) -> Result<Spool> {
+        let mut run = Spool::new(&self.limits.account);
+        if on_disk {
+            run.spill()?;
+        }
+        while let Some(batch) = sorted.next().await {
+            run.push(batch?)?;
+            breathe().await;
+        }
+        Ok(run)
+    }
+}

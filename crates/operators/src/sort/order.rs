@@ -1,0 +1,78 @@
+//! An order of rows, as byte strings that compare in that order.
+
+use arrow::{
+    array::{ArrayRef, BooleanArray, RecordBatch, Scalar},
+    buffer::BooleanBuffer,
+    compute::{SortOptions, filter_record_batch, kernels::cmp},
+    row::{OwnedRow, RowConverter, Rows, SortField},
+};
+use model::{Column, Result, SortKey};
+
+use crate::batch::{canonical_columns, position, take_rows};
+
+pub struct Order {
+    positions: Vec<usize>,
+    first_options: SortOptions,
+    converter: RowConverter,
+}
+
+impl Order {
+    /// There must be at least one key.
+    pub fn new(keys: &[SortKey], columns: &[Column]) -> Result<Self> {
+        let field = |key: &SortKey| SortField::new_with_options(key.column.ty.arrow(), Self::options(key));
+        Ok(Self {
+            positions: keys.iter().map(|key| position(columns, key.column)).collect::<Result<_>>()?,
+            first_options: Self::options(&keys[0]),
+            converter: RowConverter::new(keys.iter().map(field).collect())?,
+        })
+    }
+
+    pub fn options(key: &SortKey) -> SortOptions {
+        SortOptions { descending: key.descending, nulls_first: key.nulls_first }
+    }
+
+    pub fn keys(&self, batch: &RecordBatch) -> Result<Rows> {
+        Ok(self.converter.convert_columns(&canonical_columns(batch, &self.positions))?)
+    }
+}
+
+/// The first bytes of a key, which decide most comparisons without a look at the rest.
+#[inline]
+pub fn prefix(key: &[u8]) -> [u64; 3] {
+    let mut bytes = [0; 24];
+    let length = key.len().min(bytes.len());
+    bytes[..length].copy_from_slice(&key[..length]);
+    std::array::from_fn(|at| u64::from_be_bytes(bytes.as_chunks().0[at]))
+}
+
+/// The last of the best rows so far. Only rows before it can still be among the best.
+pub struct Threshold {
+    key: OwnedRow,
+    first_column: ArrayRef,
+}
+
+impl Threshold {
+    pub fn new(order: &Order, batch: &RecordBatch, row: usize) -> Result<Self> {
+        let batch = take_rows(batch, vec![row as u32])?;
+        let first_column = expression::canonical(batch.column(order.positions[0]));
+        Ok(Self { key: order.keys(&batch)?.row(0).owned(), first_column })
+    }
+
+    pub fn rows_before(&self, order: &Order, batch: &RecordBatch) -> Result<RecordBatch> {
+        // The first column alone rules out nearly all rows, and needs no keys.
+        let mut batch = batch.clone();
+        if self.first_column.is_valid(0) {
+            let (values, limit) =
+                (expression::canonical(batch.column(order.positions[0])), Scalar::new(&self.first_column));
+            let compare = if order.first_options.descending { cmp::gt_eq } else { cmp::lt_eq };
+            let (mut possible, nulls) = compare(&values, &limit)?.into_parts();
+            if let Some(valid) = nulls.as_ref().map(|nulls| nulls.inner()) {
+                possible = if order.first_options.nulls_first { &possible | &!valid } else { &possible & valid };
+            }
+            batch = filter_record_batch(&batch, &BooleanArray::new(possible, None))?;
+        }
+        let keys = order.keys(&batch)?;
+        let before = BooleanBuffer::collect_bool(batch.num_rows(), |row| keys.row(row) < self.key.row());
+        Ok(filter_record_batch(&batch, &BooleanArray::new(before, None))?)
+    }
+}

@@ -1,0 +1,119 @@
+//! The operators that hold no rows: Values, Series, Filter, Map, Limit and Union.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, Int64Array, RecordBatch},
+    compute::{cast, filter_record_batch},
+};
+use async_stream::try_stream;
+use expression::Compiled;
+use futures::{StreamExt, stream};
+use model::{Batches, Column, Error, Expr, Result, SqlState, Value, logical::Series, plan::Plan};
+
+use crate::{
+    batch::{Projection, even_out, new_batch, schema_for},
+    lanes::{self, breathe, merge},
+    limits::Limits,
+};
+
+pub fn values(plan: &Plan, rows: &[Vec<Value>], limits: &Limits) -> Batches {
+    let array = |(at, column): (usize, &Column)| Value::to_array(column.ty, rows.iter().map(|row| &row[at]));
+    let batch = new_batch(&schema_for(&plan.columns), plan.columns.iter().enumerate().map(array).collect(), rows.len());
+    even_out(stream::iter([batch]).boxed(), limits)
+}
+
+pub fn series(plan: &Plan, Series { column, start, stop, step }: Series, limits: &Limits) -> Result<Batches> {
+    if step == 0 {
+        return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, "step size cannot equal zero"));
+    }
+    let (projection, batch_rows) = (Projection::new(&[column], &plan.columns)?, limits.batch_rows);
+    let mut numbers = std::iter::successors(Some(start), move |number| number.checked_add(step))
+        .take_while(move |&number| if step > 0 { number <= stop } else { number >= stop })
+        .peekable();
+    Ok(Box::pin(try_stream! {
+        while numbers.peek().is_some() {
+            let array = Int64Array::from(numbers.by_ref().take(batch_rows).collect::<Vec<_>>());
+            yield projection.pick(&[cast(&array, &column.ty.arrow())?], array.len())?;
+            breathe().await;
+        }
+    }))
+}
+
+pub fn filter(plan: &Plan, condition: &Expr, input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
+    let columns = &plan.inputs[0].columns;
+    let (condition, projection) = (Compiled::new(condition, columns)?, Projection::new(columns, &plan.columns)?);
+    let kept =
+        each_batch(input, move |batch| Ok(filter_record_batch(&projection.apply(batch)?, &condition.select(batch)?)?));
+    Ok(kept.into_iter().map(|lane| even_out(lane, limits)).collect())
+}
+
+pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>) -> Result<Vec<Batches>> {
+    let mut columns = plan.inputs[0].columns.clone();
+    let compiled = exprs.iter().map(|(_, expr)| Compiled::new(expr, &columns)).collect::<Result<Vec<_>>>()?;
+    columns.extend(exprs.iter().map(|&(column, _)| column));
+    let projection = Projection::new(&columns, &plan.columns)?;
+    Ok(each_batch(input, move |batch| {
+        let had = batch.columns().iter().cloned().map(Ok);
+        let arrays: Result<Vec<ArrayRef>> = had.chain(compiled.iter().map(|expr| expr.evaluate(batch))).collect();
+        projection.pick(&arrays?, batch.num_rows())
+    }))
+}
+
+/// Passes every batch of every lane through `change`.
+pub fn each_batch(
+    lanes: Vec<Batches>,
+    change: impl Fn(&RecordBatch) -> Result<RecordBatch> + Send + Sync + 'static,
+) -> Vec<Batches> {
+    let change = Arc::new(change);
+    let lane = |mut input: Batches| -> Batches {
+        let change = change.clone();
+        Box::pin(try_stream! {
+            while let Some(changed) = input.next().await.map(|batch| change(&batch?)) {
+                yield changed?;
+                breathe().await;
+            }
+        })
+    };
+    lanes.into_iter().map(lane).collect()
+}
+
+pub fn limit(plan: &Plan, offset: u64, count: Option<u64>, input: Vec<Batches>) -> Result<Batches> {
+    Ok(Projection::new(&plan.inputs[0].columns, &plan.columns)?.stream(cut(merge(input), offset, count)))
+}
+
+/// Drops `input` as soon as it has the last row that it wants.
+pub fn cut(mut input: Batches, mut offset: u64, count: Option<u64>) -> Batches {
+    let mut wanted = count.unwrap_or(u64::MAX);
+    if wanted == 0 {
+        return lanes::empty();
+    }
+    Box::pin(try_stream! {
+        while let Some(batch) = input.next().await {
+            let batch = batch?;
+            let skipped = offset.min(batch.num_rows() as u64);
+            let kept = wanted.min(batch.num_rows() as u64 - skipped);
+            (offset, wanted) = (offset - skipped, wanted - kept);
+            let batch = batch.slice(skipped as usize, kept as usize);
+            if wanted == 0 {
+                drop(input);
+                yield batch;
+                return;
+            }
+            if kept > 0 {
+                yield batch;
+            }
+            breathe().await;
+        }
+    })
+}
+
+/// Each lane reads its part of one input after another, so that the inputs do not all hold memory at once.
+pub fn union(inputs: Vec<Vec<Batches>>) -> Vec<Batches> {
+    let count = inputs.iter().map(Vec::len).max().unwrap_or(1);
+    let mut parts: Vec<Vec<Batches>> = (0..count).map(|_| Vec::new()).collect();
+    for lanes in inputs {
+        parts.iter_mut().zip(lanes).for_each(|(parts, lane)| parts.push(lane));
+    }
+    parts.into_iter().map(|parts| stream::iter(parts).flatten().boxed()).collect()
+}

@@ -1,0 +1,53 @@
+//! Window functions.
+//!
+//! The sorted rows are put on a *tape*, in memory or on disk. As the current row moves forward, so do the ends of its
+//! partition, of its peers and of its frame. Each of those is followed by a cursor that holds one block of the tape.
+//! So no partition has to fit into memory, and no row is visited more than a few times.
+
+mod call;
+mod frame;
+mod sliding;
+mod tape;
+
+use async_stream::try_stream;
+use model::{Batches, Column, Result, SortKey, logical::Window, plan::Plan};
+
+use self::{call::Call, frame::Places, tape::Tape};
+use crate::{
+    batch::{Projection, positions},
+    lanes::breathe,
+    limits::Limits,
+    sort,
+};
+
+pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -> Result<Batches> {
+    let (columns, window, limits) = (plan.inputs[0].columns.clone(), window.clone(), limits.clone());
+    let by_partition = window.partition.iter().map(|&column| SortKey { column, descending: false, nulls_first: false });
+    let order: Vec<_> = by_partition.chain(window.order.iter().copied()).collect();
+    let sorted = sort::sorted(&columns, &order, None, input, &limits)?;
+    let keys = positions(&columns, &order.iter().map(|key| key.column).collect::<Vec<_>>())?;
+    let made: Vec<Column> = columns.iter().copied().chain(window.calls.iter().map(|call| call.output)).collect();
+    let projection = Projection::new(&made, &plan.columns)?;
+
+    Ok(Box::pin(try_stream! {
+        let tape = Tape::record(sorted, &columns, &keys, window.partition.len(), &limits).await?;
+        let calls = window.calls.iter().map(|call| Call::new(call, &window, &columns, &tape));
+        let mut calls = calls.collect::<Result<Vec<_>>>()?;
+        let results_bytes = calls.iter().fold(1_usize, |bytes, call| bytes.saturating_add(call.most_result_bytes));
+        let step_rows = (limits.batch_bytes / results_bytes).max(1);
+        let mut places = Places::new(&tape);
+        for index in 0..tape.blocks() {
+            let (first_row, block) = tape.block(index)?;
+            for start in (0..block.num_rows()).step_by(step_rows) {
+                let rows = block.slice(start, step_rows.min(block.num_rows() - start));
+                places.move_to(first_row + start as u64, &rows).await?;
+                let mut arrays = rows.columns()[..columns.len()].to_vec();
+                for call in &mut calls {
+                    arrays.push(call.evaluate(&rows, &places.current).await?);
+                }
+                yield projection.pick(&arrays, rows.num_rows())?;
+                breathe().await;
+            }
+        }
+    }))
+}

@@ -1,0 +1,230 @@
+//! Aggregates over frames whose ends only move forward.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use arrow::array::{ArrayRef, AsArray, StringBuilder};
+use futures::{FutureExt, future::BoxFuture};
+use memory::Reservation;
+use model::{Aggregate, Error, Result, SqlState, Type};
+
+use super::tape::{Cursor, Tape};
+use crate::fold::{self, Fold, WithFold};
+
+/// A frame's text may always be this long, and may never be longer than PostgreSQL's values.
+const TEXT_BYTES: Range<usize> = 4 << 20..1 << 30;
+
+pub trait Sliding: Send + Sync {
+    /// One result for each frame. Neither end of a frame may lie before that of the frame before it.
+    fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>>;
+}
+
+pub fn folds(tape: &Tape, function: Aggregate, column: usize, ty: Type) -> Box<dyn Sliding + '_> {
+    struct Maker<'a>(&'a Tape, usize, Type);
+    impl<'a> WithFold for Maker<'a> {
+        type Made = Box<dyn Sliding + 'a>;
+
+        fn with<F: Fold>(self) -> Self::Made {
+            let Self(tape, column, ty) = self;
+            Box::new(TwoStacks::<F> {
+                ty,
+                front: Singles::new(tape, column),
+                back: Singles::new(tape, column),
+                near: Vec::new(),
+                near_end: 0,
+                far: Vec::new(),
+                middle: 0,
+                tail: F::default(),
+                end: 0,
+            })
+        }
+    }
+    fold::choose(function, ty, Maker(tape, column, ty))
+}
+
+/// Nothing is ever subtracted, so this serves minimums and floats as well as counts.
+///
+/// A frame is split at `middle`. The rows after it are folded as they enter. Those before it were folded backwards, so
+/// that the fold from any row to the middle is at hand. When the start passes the middle, the middle jumps to the end.
+/// To bound memory, only the block that has the start keeps a fold for each row; later blocks keep one each.
+struct TwoStacks<'a, F> {
+    ty: Type,
+    front: Singles<'a, F>,
+    back: Singles<'a, F>,
+    /// From each of the rows before `near_end` to the middle, the last row first.
+    near: Vec<F>,
+    near_end: u64,
+    /// From the end of each block to the middle, with that end, the last block first.
+    far: Vec<(u64, F)>,
+    middle: u64,
+    /// From the middle to `end`.
+    tail: F,
+    end: u64,
+}
+
+impl<F: Fold> TwoStacks<'_, F> {
+    async fn move_middle(&mut self, start: u64) -> Result<()> {
+        (self.middle, self.near_end, self.tail) = (self.end, start, F::default());
+        self.far.clear();
+        let (mut block_end, mut rest) = (self.middle, F::default());
+        loop {
+            self.far.push((block_end, rest.clone()));
+            if self.front.cursor.rows.contains(&start) && block_end <= self.front.cursor.rows.end {
+                return Ok(());
+            }
+            self.front.load(block_end - 1).await?;
+            let block_start = self.front.cursor.rows.start;
+            if block_start <= start {
+                return Ok(());
+            }
+            let mut block = F::default();
+            self.front.of(block_start..block_end).iter().for_each(|single| block.merge(single));
+            block.merge(&rest);
+            (block_end, rest) = (block_start, block);
+        }
+    }
+
+    async fn enter_block(&mut self, start: u64) -> Result<()> {
+        let mut rest = F::default();
+        while self.near_end <= start {
+            (self.near_end, rest) = self.far.pop().expect("the blocks reach to the middle");
+        }
+        self.front.load(start).await?;
+        self.near.clear();
+        for single in self.front.of(start..self.near_end).iter().rev() {
+            let mut fold = single.clone();
+            fold.merge(&rest);
+            rest = fold.clone();
+            self.near.push(fold);
+        }
+        Ok(())
+    }
+}
+
+impl<F: Fold> Sliding for TwoStacks<'_, F> {
+    fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
+        let work = async move {
+            let mut results = Vec::with_capacity(frames.len());
+            for &Range { start, end } in frames {
+                if start >= self.end {
+                    (self.middle, self.end, self.tail) = (start, start, F::default());
+                } else if start > self.middle {
+                    self.move_middle(start).await?;
+                }
+                while self.end < end {
+                    if !self.back.cursor.rows.contains(&self.end) {
+                        self.back.load(self.end).await?;
+                    }
+                    let entering = self.end..end.min(self.back.cursor.rows.end);
+                    self.end = entering.end;
+                    self.back.of(entering).iter().for_each(|single| self.tail.merge(single));
+                }
+                if start == self.middle {
+                    results.push(self.tail.clone());
+                    continue;
+                }
+                if start >= self.near_end {
+                    self.enter_block(start).await?;
+                }
+                let mut result = self.near[(self.near_end - 1 - start) as usize].clone();
+                result.merge(&self.tail);
+                results.push(result);
+            }
+            F::finish(&results, self.ty)
+        };
+        work.boxed()
+    }
+}
+
+/// The fold of each single row of one block.
+struct Singles<'a, F> {
+    cursor: Cursor<'a>,
+    folds: Vec<F>,
+    reservation: Reservation,
+}
+
+impl<'a, F: Fold> Singles<'a, F> {
+    fn new(tape: &'a Tape, column: usize) -> Self {
+        Self { cursor: Cursor::new(tape, column), folds: Vec::new(), reservation: tape.account().reservation() }
+    }
+
+    async fn load(&mut self, row: u64) -> Result<()> {
+        if !self.cursor.rows.contains(&row) {
+            self.cursor.load(row).await?;
+            let array = &self.cursor.array;
+            self.folds.clear();
+            F::each(array, 0.., |at, single| self.folds.push(if array.is_valid(at) { single } else { F::default() }));
+            // As many folds again are made from these.
+            let heap_bytes: usize = self.folds.iter().map(F::heap_bytes).sum();
+            self.reservation.resize(2 * self.folds.capacity() * size_of::<F>() + heap_bytes);
+        }
+        Ok(())
+    }
+
+    fn of(&self, rows: Range<u64>) -> &[F] {
+        &self.folds[self.cursor.index(rows.start)..self.cursor.index(rows.end)]
+    }
+}
+
+pub fn strings(tape: &Tape, text: usize, separator: usize) -> Box<dyn Sliding + '_> {
+    let (texts, separators) = (Cursor::new(tape, text), Cursor::new(tape, separator));
+    let reservation = tape.account().reservation();
+    Box::new(Strings { texts, separators, entries: VecDeque::new(), entries_bytes: 0, end: 0, reservation })
+}
+
+/// `string_agg` keeps its frame, which is no larger than one result.
+struct Strings<'a> {
+    texts: Cursor<'a>,
+    separators: Cursor<'a>,
+    /// The row, separator and text of each row in the frame whose text is not NULL.
+    entries: VecDeque<(u64, String, String)>,
+    entries_bytes: usize,
+    end: u64,
+    reservation: Reservation,
+}
+
+impl Strings<'_> {
+    const ENTRY_BYTES: usize = 2 * size_of::<(u64, String, String)>();
+
+    async fn enter(&mut self, row: u64) -> Result<()> {
+        self.texts.load(row).await?;
+        self.separators.load(row).await?;
+        let value = |cursor: &Cursor| {
+            let at = cursor.index(row);
+            cursor.array.is_valid(at).then(|| cursor.array.as_string::<i32>().value(at).to_owned())
+        };
+        if let Some(text) = value(&self.texts) {
+            let separator = value(&self.separators).unwrap_or_default();
+            self.entries_bytes += Self::ENTRY_BYTES + separator.len() + text.len();
+            self.entries.push_back((row, separator, text));
+        }
+        let needed_bytes = 2 * self.entries_bytes;
+        if needed_bytes <= TEXT_BYTES.start {
+            self.reservation.resize(needed_bytes);
+        } else if self.entries_bytes > TEXT_BYTES.end || !self.reservation.try_resize(needed_bytes) {
+            return Err(Error::new(SqlState::OUT_OF_MEMORY, "the text of one window frame does not fit into memory")
+                .with_hint("Use a smaller frame, or give the nodes more memory."));
+        }
+        Ok(())
+    }
+}
+
+impl Sliding for Strings<'_> {
+    fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
+        let work = async move {
+            let mut results = StringBuilder::new();
+            for frame in frames {
+                while let Some((_, separator, text)) = self.entries.pop_front_if(|(row, ..)| *row < frame.start) {
+                    self.entries_bytes -= Self::ENTRY_BYTES + separator.len() + text.len();
+                }
+                for row in self.end.max(frame.start)..frame.end {
+                    self.enter(row).await?;
+                }
+                self.end = frame.end;
+                let parts = self.entries.iter().flat_map(|(_, separator, text)| [separator.as_str(), text]);
+                results.append_option((!self.entries.is_empty()).then(|| parts.skip(1).collect::<String>()));
+            }
+            Ok(Arc::new(results.finish()) as ArrayRef)
+        };
+        work.boxed()
+    }
+}
