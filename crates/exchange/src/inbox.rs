@@ -183,6 +183,7 @@ impl Batcher {
     }
 
     async fn next_piece(&mut self) -> Result<Option<RecordBatch>> {
+        let is_rest = self.rest.is_some();
         let batch = match self.rest.take() {
             Some(rest) => rest,
             None => match self.reader.next().await? {
@@ -191,9 +192,13 @@ impl Batcher {
                 None => return Ok(None),
             },
         };
-        let pieces = (batch.num_rows() / BATCH_ROWS).max(memory::batch_bytes(&batch) / BATCH_BYTES).max(1);
-        let rows = batch.num_rows().div_ceil(pieces);
+        let pieces = (batch.num_rows() / BATCH_ROWS).max(memory::batch_bytes(&batch) / BATCH_BYTES);
+        if pieces <= 1 && !is_rest {
+            return Ok(Some(batch));
+        }
+        let rows = batch.num_rows().div_ceil(pieces.max(1));
         self.rest = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
-        Ok(Some(batch.slice(0, rows)))
+        // A copy, because whoever keeps a slice keeps, and is charged for, the whole frame.
+        Ok(Some(concat_batches(batch.schema_ref(), &[batch.slice(0, rows), batch.slice(0, 0)])?))
     }
 }

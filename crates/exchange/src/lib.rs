@@ -17,6 +17,8 @@ mod outbox;
 mod relay;
 mod route;
 mod sent;
+#[cfg(test)]
+mod tests;
 
 pub use attempt::Attempt;
 pub use codec::{decode, encode, estimate_bytes};

@@ -35,7 +35,7 @@ const SHARE_DIVISOR: usize = 12;
 const HELD_BYTES: (usize, usize) = (512 << 10, 16 << 20);
 
 /// How long a full outbox waits before it spills. Most waits are for a hash table to be built, and end by themselves.
-/// It halves with every spill that follows another, down to a sixteenth, so that a true cycle is not crawled through.
+/// It halves with every spill since the last grant, down to a sixteenth, so that a true cycle is not crawled through.
 const STALL: Duration = Duration::from_millis(400);
 const MAX_STALL_HALVINGS: u32 = 4;
 
@@ -149,8 +149,6 @@ impl Outbox {
             if timeout(STALL / (1 << stalls), freed).await.is_err() {
                 self.stalls.store(MAX_STALL_HALVINGS.min(stalls + 1), Relaxed);
                 self.spill()?;
-            } else {
-                self.stalls.store(0, Relaxed);
             }
         }
     }
@@ -190,7 +188,10 @@ impl Outbox {
                 Step::SendEager => self.send_first(pair, Message::Eager).await?,
                 Step::SendGranted => self.send_first(pair, Message::Granted).await?,
                 Step::Ask { bytes } => match self.ask(pair, bytes).await? {
-                    Answer::Grant => pair.queue.lock().asker.granted(),
+                    Answer::Grant => {
+                        self.stalls.store(0, Relaxed);
+                        pair.queue.lock().asker.granted();
+                    }
                     Answer::Close => {
                         let mut queue = pair.queue.lock();
                         (queue.closed, queue.parcels) = (true, VecDeque::new());

@@ -135,10 +135,10 @@ impl Connection {
     /// has room already, by a channel's window or by the rules of the posts' handler.
     pub fn receive<'a>(self: &Arc<Self>, mut input: &'a [u8]) -> Result<&'a [u8], Violation> {
         let node = self.node.upgrade().ok_or("this node is stopping")?;
-        self.state.lock().liveness.heard();
         while let Some(frame) = Frame::read(&mut input)? {
             self.handle(&node, frame)?;
         }
+        self.state.lock().liveness.heard(!input.is_empty());
         Ok(input)
     }
 
@@ -179,6 +179,12 @@ impl Connection {
             _ => return state.channels.get_mut(&frame.channel).map_or(Ok(()), |flow| flow.receive(frame)),
         }
         Ok(())
+    }
+
+    /// Whether it has no channel and nothing left to send.
+    pub fn is_unused(&self) -> bool {
+        let state = self.state.lock();
+        state.channels.is_empty() && state.control.is_empty() && state.data.is_empty()
     }
 
     pub fn tick(&self) {

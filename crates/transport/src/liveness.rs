@@ -18,7 +18,7 @@ const PONG_AFTER_TICKS: u8 = 2;
 
 #[derive(Debug, Default)]
 pub struct Liveness {
-    heard: bool,
+    streaming: bool,
     silent_ticks: u8,
     unanswered_ticks: u8,
 }
@@ -31,17 +31,19 @@ pub enum Action {
 }
 
 impl Liveness {
-    pub fn heard(&mut self) {
-        (self.heard, self.silent_ticks) = (true, 0);
+    /// `mid_frame` says that the bytes ended inside a frame, so that more are on their way.
+    pub fn heard(&mut self, mid_frame: bool) {
+        self.streaming |= mid_frame;
+        self.silent_ticks = 0;
     }
 
     pub fn spoke(&mut self) {
-        (self.heard, self.unanswered_ticks) = (false, 0);
+        (self.streaming, self.unanswered_ticks) = (false, 0);
     }
 
     /// `waiting` says whether anything here depends on the peer.
     pub fn tick(&mut self, waiting: bool) -> Option<Action> {
-        self.unanswered_ticks = if std::mem::take(&mut self.heard) { self.unanswered_ticks + 1 } else { 0 };
+        self.unanswered_ticks = if std::mem::take(&mut self.streaming) { self.unanswered_ticks + 1 } else { 0 };
         // A ping that is out stays out, or a caller that gives up early and tries again would never learn the truth.
         let counting = waiting || self.silent_ticks >= PING_AFTER_TICKS;
         self.silent_ticks = if counting { self.silent_ticks.saturating_add(1) } else { 0 };
@@ -61,12 +63,12 @@ impl Liveness {
 mod tests {
     use super::*;
 
-    /// `h` is something heard, `w` a tick while waiting and `i` an idle tick. Each tick answers with one character.
+    /// `h` is a whole frame heard, `p` part of one, `w` a tick while waiting and `i` an idle tick.
     fn transcript(events: &str) -> String {
         let mut liveness = Liveness::default();
         let step = |event| {
-            if event == 'h' {
-                liveness.heard();
+            if let 'h' | 'p' = event {
+                liveness.heard(event == 'p');
                 return ' ';
             }
             match liveness.tick(event == 'w') {
@@ -88,7 +90,8 @@ mod tests {
     }
 
     #[test]
-    fn a_steady_stream_is_answered() {
-        assert_eq!(transcript("hihihihi"), " . ! . !");
+    fn a_steady_stream_is_answered_but_occasional_posts_are_not() {
+        assert_eq!(transcript("pipipipi"), " . ! . !");
+        assert_eq!(transcript("hihihihi"), " . . . .");
     }
 }

@@ -127,7 +127,7 @@ async fn pump(
     let mut alive = connection.fill(&mut output);
     while alive {
         let writing = !output.bytes.is_empty();
-        if single_use && !writing && connection.state.lock().channels.is_empty() {
+        if single_use && !writing && connection.is_unused() {
             break;
         }
         let interest = if writing { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };

@@ -28,20 +28,28 @@ const PCO_HEADER_BITS: f64 = 400.0;
 /// `pco` is several times slower, so it runs only where it promises to save a twentieth.
 const PCO_WORTH: f64 = 0.95;
 
-/// Values that are looked at to judge that.
-const SAMPLE_VALUES: usize = 512;
+/// Values that are looked at to judge that, and how many of them make a range.
+const SAMPLE_VALUES: usize = 256;
+const RANGE_VALUES: usize = 8;
 
 pub fn write(values: &[i64], out: &mut Vec<u8>) {
     let Some(&first) = values.first() else { return };
     let mut best = Series::new(values.iter().copied());
-    let mut flags = 0;
+    let (mut flags, mut pco) = (0, None);
     if best.method != CONSTANT {
-        let differences = Series::new(values.iter().zip(&values[1..]).map(|(last, next)| next.wrapping_sub(*last)));
-        if differences.bits + u64::from(significant_bits(first.unsigned_abs())) + 8 < best.bits {
+        let mut differences = Series::new(values.iter().zip(&values[1..]).map(|(last, next)| next.wrapping_sub(*last)));
+        differences.bits += u64::from(significant_bits(first.unsigned_abs())) + 8;
+        let (simple_bits, pco_bits) = (best.bits.min(differences.bits), [best.pco_bits(), differences.pco_bits()]);
+        let mut differ = differences.bits < best.bits;
+        if pco_bits[0].min(pco_bits[1]) < simple_bits as f64 * PCO_WORTH {
+            let series = if pco_bits[1] < pco_bits[0] { &differences } else { &best };
+            pco = series.by_pco().filter(|bytes| bytes.len() as u64 * 8 < simple_bits);
+            differ = if pco.is_some() { pco_bits[1] < pco_bits[0] } else { differ };
+        }
+        if differ {
             (best, flags) = (differences, DIFFERENCES);
         }
     }
-    let pco = best.by_pco();
     let method = if pco.is_some() { PCO } else { best.method };
     out.push(flags | method | if best.step > 1 { STEPPED } else { 0 });
     if flags == DIFFERENCES {
@@ -129,32 +137,31 @@ impl Series {
         Self { base, step, offsets, bits: best.0, method: best.1, width: best.2 }
     }
 
-    fn by_pco(&self) -> Option<Vec<u8>> {
+    /// About what `pco` would take. It cuts the values into ranges by their frequency, and so does this, on a sample.
+    fn pco_bits(&self) -> f64 {
         let count = self.offsets.len();
-        if count < PCO_MIN_VALUES
-            || entropy_bits(&self.offsets) * count as f64 + PCO_HEADER_BITS > self.bits as f64 * PCO_WORTH
-        {
-            return None;
+        if count < PCO_MIN_VALUES {
+            return f64::INFINITY;
         }
-        let config = ChunkConfig::default().with_mode_spec(ModeSpec::Classic).with_delta_spec(DeltaSpec::NoOp);
-        let bytes = standalone::simple_compress(&self.offsets, &config.with_compression_level(6)).ok()?;
-        ((bytes.len() as u64 + 3) * 8 < self.bits).then_some(bytes)
+        let mut sample: Vec<_> = self.offsets.iter().step_by((count / SAMPLE_VALUES) | 1).copied().collect();
+        sample.sort_unstable();
+        let (mut rest, mut bits) = (&sample[..], 0.0);
+        while let Some(&low) = rest.first() {
+            // A frequent value gets a range of its own.
+            let last = rest[rest.len().min(RANGE_VALUES) - 1];
+            let is_frequent = last != low && rest.get(2 * RANGE_VALUES) == Some(&last);
+            let length = rest.partition_point(|&value| value < last || value == last && !is_frequent);
+            let width = (rest[length - 1] - low) as f64 * (1.0 + 2.0 / length as f64) + 1.0;
+            bits += length as f64 * (width * sample.len() as f64 / length as f64).log2();
+            rest = &rest[length..];
+        }
+        bits / sample.len() as f64 * count as f64 + PCO_HEADER_BITS
     }
-}
 
-/// About what a value costs to a coder that knows how frequent each range of values is.
-///
-/// The ranges are the exact values below 8, and four to each doubling above.
-fn entropy_bits(offsets: &[u64]) -> f64 {
-    let sample = offsets.iter().step_by((offsets.len() / SAMPLE_VALUES) | 1);
-    let (total, mut counts, mut bits) = (sample.len() as f64, [0_u32; 256], 0.0);
-    for &offset in sample {
-        let low_bits = significant_bits(offset).saturating_sub(3);
-        counts[(low_bits * 4) as usize + (offset >> low_bits) as usize] += 1;
-        bits += f64::from(low_bits);
+    fn by_pco(&self) -> Option<Vec<u8>> {
+        let config = ChunkConfig::default().with_mode_spec(ModeSpec::Classic).with_delta_spec(DeltaSpec::NoOp);
+        standalone::simple_compress(&self.offsets, &config).ok()
     }
-    let counts = counts.into_iter().filter(|&count| count > 0).map(f64::from);
-    (bits + counts.map(|count| count * (total / count).log2()).sum::<f64>()) / total
 }
 
 fn common_divisor(values: &[u64]) -> u64 {

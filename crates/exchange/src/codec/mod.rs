@@ -6,6 +6,10 @@ mod bits;
 mod integers;
 mod order;
 mod strings;
+#[cfg(test)]
+mod tests;
+#[cfg(test)]
+mod trial;
 
 use std::sync::Arc;
 

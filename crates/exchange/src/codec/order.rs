@@ -10,14 +10,17 @@ use arrow::{
 
 use super::{as_integers, integers::significant_bits};
 
-/// Sorting fewer rows cannot save a byte.
-const MIN_ROWS: usize = 8;
+/// Sorting fewer rows saves a byte or two at best.
+const MIN_ROWS: usize = 16;
 
 /// Pairs of neighbouring rows by which an order is judged.
-const SAMPLE_PAIRS: usize = 256;
+const SAMPLE_PAIRS: usize = 128;
 
 /// A sort has to save this much of a row to be worth its time.
 const MIN_GAIN_BITS: f64 = 0.75;
+
+/// For the gaps between randomly placed values: e to the power of Euler's constant.
+const MEAN_OVER_GEOMETRIC_MEAN: f64 = 1.78;
 
 /// The rows in a better order, if there is one.
 pub fn best(batch: &RecordBatch) -> Option<UInt32Array> {
@@ -26,13 +29,13 @@ pub fn best(batch: &RecordBatch) -> Option<UInt32Array> {
         return None;
     }
     let columns: Vec<_> = batch.columns().iter().filter_map(Numbers::new).collect();
-    let gain = |column: &Numbers| column.bits(|row| row) - column.bits_if_sorted();
-    let (key, gain) = columns.iter().map(|column| (column, gain(column))).max_by(|a, b| a.1.total_cmp(&b.1))?;
-    if gain < MIN_GAIN_BITS {
-        return None;
-    }
-    let order = key.order();
-    let saved: f64 = columns.iter().map(|column| column.bits(|row| row) - column.bits(|row| order[row] as usize)).sum();
+    let unsorted: Vec<_> = columns.iter().map(|column| column.bits(|row| row)).collect();
+    // A sort scrambles all other columns, so the best key is the one that would lose most by being scrambled itself.
+    let worth = |column: &Numbers| column.packed_bits() - column.bits_if_sorted();
+    let keys = columns.iter().zip(&unsorted).filter(|(column, bits)| *bits - column.bits_if_sorted() >= MIN_GAIN_BITS);
+    let order = keys.map(|(column, _)| column).max_by(|a, b| worth(a).total_cmp(&worth(b)))?.order();
+    let sorted = columns.iter().map(|column| column.bits(|row| order[row] as usize));
+    let saved = unsorted.iter().sum::<f64>() - sorted.sum::<f64>();
     (saved >= MIN_GAIN_BITS).then(|| order.into())
 }
 
@@ -58,13 +61,22 @@ impl Numbers {
     /// About what a value takes when the rows are in this order: packed as it is, or as a difference.
     fn bits(&self, row_at: impl Fn(usize) -> usize) -> f64 {
         let positions = (1..self.offsets.len()).step_by((self.offsets.len() / SAMPLE_PAIRS) | 1);
-        let pairs = positions.len() as f64;
-        let gap = |at| self.offsets[row_at(at)].abs_diff(self.offsets[row_at(at - 1)]) as f64;
-        gap_bits(positions.map(gap).sum::<f64>() / pairs).min((self.range as f64 + 1.0).log2())
+        let gaps: Vec<_> =
+            positions.map(|at| self.offsets[row_at(at)].abs_diff(self.offsets[row_at(at - 1)])).collect();
+        let least = gaps.iter().min().unwrap_or(&0);
+        // By logarithms, so that a few jumps between sorted runs do not hide the runs.
+        let mean_log = gaps.iter().map(|gap| ((gap - least) as f32 + 1.0).log2()).sum::<f32>() / gaps.len() as f32;
+        gap_bits((f64::from(mean_log).exp2() - 1.0) * MEAN_OVER_GEOMETRIC_MEAN).min(self.packed_bits())
+    }
+
+    fn packed_bits(&self) -> f64 {
+        (self.range as f64 + 1.0).log2()
     }
 
     fn bits_if_sorted(&self) -> f64 {
-        gap_bits(self.range as f64 / self.offsets.len() as f64)
+        // Where there is room for them to be distinct, they are probably keys, whose gaps start at one.
+        let mean_gap = self.range as f64 / (self.offsets.len() - 1) as f64;
+        gap_bits(if mean_gap >= 1.0 { mean_gap - 1.0 } else { mean_gap })
     }
 
     /// A stable sort, so that rows with equal keys keep what order they had.

@@ -1,0 +1,133 @@
+use model::{Float, Value, hash::remix};
+use proptest::{collection::vec, prelude::*, sample::select};
+
+use super::*;
+
+const TYPES: [Type; 14] = {
+    use Type::*;
+    let numeric = Type::numeric(38, 2);
+    [
+        Boolean,
+        SmallInt,
+        Integer,
+        BigInt,
+        numeric,
+        Real,
+        Double,
+        Text,
+        Bytea,
+        Date,
+        Timestamp,
+        TimestampTz,
+        Interval,
+        Uuid,
+    ]
+};
+
+/// Shapes that between them reach every method: constant, even, skewed, stepped, rising, and the extremes.
+fn number(shape: u8, seed: u64, row: usize) -> i64 {
+    let random = remix(row as u64, seed);
+    match shape {
+        0 => seed as i64,
+        1 => random as i64,
+        2 => (random >> (seed % 64)) as i64,
+        3 => (random >> (remix(random, 1) % 64)) as i64,
+        4 => (random % 50) as i64 * 1000 - 7,
+        5 => (seed as i64).wrapping_add(row as i64 * 9 + (random % 9) as i64),
+        6 => [i64::MIN, i64::MAX, 0, -1][random as usize % 4],
+        _ => random.trailing_zeros().into(),
+    }
+}
+
+fn value(ty: Type, number: i64) -> Value {
+    match ty {
+        Type::Boolean => Value::Boolean(number % 7 == 3),
+        Type::SmallInt => Value::Int((number as i16).into()),
+        Type::Integer | Type::Date => Value::Int((number as i32).into()),
+        Type::Numeric(_) => Value::Numeric(i128::from(number) * i128::from(number >> 32 | 1)),
+        Type::Real => Value::Float(Float(f32::from_bits(number as u32).into())),
+        Type::Double => Value::Float(Float(f64::from_bits(number as u64))),
+        Type::Text => Value::Text(format!("é{number}").repeat(number as usize % 3)),
+        Type::Bytea => Value::Bytes(number.to_le_bytes()[..number as usize % 9].into()),
+        Type::Uuid => Value::Bytes([number.to_le_bytes(), number.to_be_bytes()].concat()),
+        Type::Interval => Value::Interval { months: number as i32, days: (number >> 8) as i32, nanos: number },
+        _ => Value::Int(number),
+    }
+}
+
+fn batch(types: &[Type], columns: Vec<ArrayRef>, rows: usize) -> RecordBatch {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(schema_of(types.iter().copied()), columns, &options).unwrap()
+}
+
+/// Slices, since their offsets are easy to forget.
+fn batches() -> impl Strategy<Value = (Vec<Type>, RecordBatch)> {
+    let column = (select(&TYPES[..]), 0..8_u8, any::<u64>(), select(&[0, 0, 2, 50, 98, 100][..]));
+    (vec(column, 0..5), prop_oneof![0..40_usize, 0..3000_usize], 0..10_usize).prop_map(|(columns, rows, skipped)| {
+        let array = |&(ty, shape, seed, null_percent): &(Type, u8, u64, u64)| {
+            let is_null = |row| remix(row as u64, !seed) % 100 < null_percent;
+            let at = |row| if is_null(row) { Value::Null } else { value(ty, number(shape, seed, row)) };
+            Value::to_array(ty, &(0..rows + skipped).map(at).collect::<Vec<_>>())
+        };
+        let types: Vec<_> = columns.iter().map(|column| column.0).collect();
+        let batch = batch(&types, columns.iter().map(array).collect(), rows + skipped).slice(skipped, rows);
+        (types, batch)
+    })
+}
+
+fn sorted_rows(batch: &RecordBatch) -> Vec<Vec<Value>> {
+    let row = |row| batch.columns().iter().map(|column| Value::from_array(column, row)).collect();
+    let mut rows: Vec<_> = (0..batch.num_rows()).map(row).collect();
+    rows.sort();
+    rows
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn every_type_comes_back_bit_for_bit((types, batch) in batches()) {
+        prop_assert_eq!(&decode(&encode(&batch), &types).unwrap(), &batch);
+        let reordered = decode(&encode_in_any_order(&batch).unwrap(), &types).unwrap();
+        prop_assert_eq!(sorted_rows(&reordered), sorted_rows(&batch));
+    }
+
+    #[test]
+    fn a_cut_frame_is_an_error_and_a_garbled_one_never_panics((types, batch) in batches(), at: usize, byte: u8) {
+        let mut frame = encode(&batch).to_vec();
+        let at = at % frame.len();
+        prop_assert!(decode(&frame[..at], &types).is_err());
+        frame[at] = byte;
+        let _ = decode(&frame, &types);
+    }
+}
+
+fn bits_a_row(columns: Vec<Vec<i64>>) -> f64 {
+    let (types, rows) = (vec![Type::BigInt; columns.len()], columns[0].len());
+    let columns = columns.into_iter().map(|values| Arc::new(Int64Array::from(values)) as ArrayRef).collect();
+    encode_in_any_order(&batch(&types, columns, rows)).unwrap().len() as f64 * 8.0 / rows as f64
+}
+
+#[test]
+fn a_shuffled_set_of_keys_takes_little_more_than_its_entropy() {
+    for percent in [1, 10, 50, 95] {
+        let mut keys: Vec<_> = (0..200_000).filter(|&key| remix(key as u64, 1) % 100 < percent).collect();
+        keys.sort_by_key(|&key| remix(key as u64, 2));
+        let share = percent as f64 / 100.0;
+        let entropy_bits = -(share * share.log2() + (1.0 - share) * (1.0 - share).log2()) / share;
+        let bits = bits_a_row(vec![keys]);
+        assert!(bits < entropy_bits * 1.1, "{bits} bits against {entropy_bits} at {percent}%");
+    }
+}
+
+#[test]
+fn an_order_that_serves_two_columns_is_not_given_up_for_a_third() {
+    let rising = |step: i64| (0..4096_i64).map(|row| row * step + (remix(row as u64, 1) % 2) as i64).collect();
+    let random = (0..4096).map(|row| (remix(row, 3) % 65536) as i64).collect();
+    assert!(bits_a_row(vec![rising(3), rising(5), random]) < 20.5);
+}
+
+#[test]
+fn a_tiny_frame_has_a_tiny_header() {
+    assert_eq!(bits_a_row(vec![vec![42]]), 32.0);
+}
