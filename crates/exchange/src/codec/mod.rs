@@ -8,8 +8,6 @@ mod order;
 mod strings;
 #[cfg(test)]
 mod tests;
-#[cfg(test)]
-mod trial;
 
 use std::sync::Arc;
 
