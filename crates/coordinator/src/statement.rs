@@ -109,8 +109,9 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         Statement::CreateTable { name, columns, distribution, query, .. } => {
             create_table(run, transaction, name, columns, distribution, query).await
         }
-        Statement::DropTable { tables } => {
-            change_all(tables.iter().map(|table| Change::DropTable(table.id)).collect(), "DROP TABLE")
+        Statement::DropTable { tables, views } => {
+            let tables = tables.iter().map(|table| Change::DropTable(table.id));
+            change_all(views.into_iter().map(Change::DropView).chain(tables).collect(), "DROP TABLE")
         }
         Statement::Truncate { tables } => {
             change_all(tables.iter().map(|table| Change::Truncate(table.id)).collect(), "TRUNCATE TABLE")

@@ -42,6 +42,10 @@ impl Schema for Visible<'_> {
         self.view.snapshot.view(name).map(str::to_owned)
     }
 
+    fn view_names(&self) -> Vec<String> {
+        self.view.snapshot.views().map(|(name, _)| name.to_owned()).collect()
+    }
+
     fn system_table(&self, name: &str) -> Option<SystemTable> {
         match name {
             "shards" => Some(self.shards()),

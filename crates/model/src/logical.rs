@@ -169,6 +169,10 @@ impl Names {
         Column { id: ColumnId(self.0.len() as u32 - 1), ty }
     }
 
+    pub fn rename(&mut self, column: Column, name: String) {
+        self.0[column.id.0 as usize] = name;
+    }
+
     pub fn of(&self, column: Column) -> &str {
         &self.0[column.id.0 as usize]
     }

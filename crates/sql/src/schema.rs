@@ -12,6 +12,8 @@ pub trait Schema {
     /// The text that `Statement::CreateView` gave.
     fn view(&self, name: &str) -> Option<String>;
 
+    fn view_names(&self) -> Vec<String>;
+
     /// `shardline.<name>`.
     fn system_table(&self, name: &str) -> Option<SystemTable>;
 }
@@ -54,6 +56,10 @@ impl Schema for MemorySchema {
 
     fn view(&self, name: &str) -> Option<String> {
         self.views.get(name).cloned()
+    }
+
+    fn view_names(&self) -> Vec<String> {
+        self.views.keys().cloned().collect()
     }
 
     fn system_table(&self, _: &str) -> Option<SystemTable> {

@@ -30,9 +30,10 @@ pub enum Statement {
         if_not_exists: bool,
         query: Option<Query>,
     },
-    /// With IF EXISTS, only the tables that exist.
+    /// With IF EXISTS, only the tables that exist. `views` read them, and go with them.
     DropTable {
         tables: Vec<Arc<Table>>,
+        views: Vec<String>,
     },
     Truncate {
         tables: Vec<Arc<Table>>,

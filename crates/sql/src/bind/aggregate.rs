@@ -1,0 +1,207 @@
+//! SQL's aggregates, each as an expression over one or two of the few that nodes can compute.
+
+use expression::{Coercion, Spread};
+use model::{Aggregate, Column, Error, Expr, Result, SqlState, Type};
+
+use super::{
+    Binder, fail,
+    function::{Call, no_such_function},
+    query::Order,
+    scope::Clause,
+};
+use crate::lower::tree;
+
+#[rustfmt::skip]
+pub const NAMES: &[&str] = &[
+    "avg", "bool_and", "bool_or", "count", "every", "max", "min", "stddev", "stddev_pop", "stddev_samp", "string_agg",
+    "sum", "var_pop", "var_samp", "variance",
+];
+
+/// GROUPING gives an integer with one bit for each.
+const MAX_GROUPING_ARGUMENTS: usize = 31;
+
+/// An aggregate whose arguments are not yet columns.
+pub struct Part {
+    pub function: Aggregate,
+    pub args: Vec<Expr>,
+    pub distinct: bool,
+    pub order: Vec<Order>,
+    pub output: Column,
+}
+
+/// How to compute one of SQL's aggregates.
+pub struct Recipe {
+    pub args: Vec<Expr>,
+    /// Each takes `args`. With its name and its type.
+    pub parts: Vec<(Aggregate, &'static str, Type)>,
+    finish: Finish,
+}
+
+enum Finish {
+    AsItIs,
+    Average,
+    Spread(Spread, Type),
+}
+
+impl Recipe {
+    /// The aggregate's value, from those of its parts.
+    pub fn finish(&self, parts: &[Column]) -> Result<Expr> {
+        match self.finish {
+            Finish::AsItIs => Ok(parts[0].into()),
+            Finish::Average => expression::average(parts[0].into(), parts[1].into()),
+            Finish::Spread(kind, input) => expression::spread(kind, parts[0].into(), input),
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub fn aggregate(&mut self, call: &Call) -> Result<Expr> {
+        let windows = self.block().windows.len();
+        let (args, mut order) = (self.exprs(call.args.iter().copied())?, self.orders(call.order)?);
+        let filter = self.aggregate_filter(call)?;
+        if self.block().windows.len() > windows {
+            return fail(SqlState::GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+        }
+        let level =
+            self.owner(args.iter().chain(&filter).chain(order.iter().map(|key| &key.expr)), "aggregate functions")?;
+        let positions: Option<Vec<_>> = order.iter().map(|key| args.iter().position(|arg| *arg == key.expr)).collect();
+        let recipe = self.recipe(call, args, filter)?;
+        if call.distinct {
+            let Some(positions) = positions else {
+                let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                return fail(SqlState::INVALID_COLUMN_REFERENCE, message);
+            };
+            order.iter_mut().zip(positions).for_each(|(key, at)| key.expr = recipe.args[at].clone());
+        }
+        let mut outputs = Vec::new();
+        for &(function, name, ty) in &recipe.parts {
+            let distinct = call.distinct && !matches!(function, Aggregate::Min | Aggregate::Max);
+            let order = if function == Aggregate::StringAgg { order.clone() } else { Vec::new() };
+            let same = |part: &&Part| {
+                (part.function, &part.args, part.distinct, &part.order) == (function, &recipe.args, distinct, &order)
+            };
+            outputs.push(self.blocks[level].aggregates.iter().find(same).map(|part| part.output).unwrap_or_else(
+                || {
+                    let output = self.part_column(name, distinct, &recipe.args, ty);
+                    self.blocks[level].aggregates.push(Part {
+                        function,
+                        args: recipe.args.clone(),
+                        distinct,
+                        order,
+                        output,
+                    });
+                    output
+                },
+            ));
+        }
+        recipe.finish(&outputs)
+    }
+
+    pub fn aggregate_filter(&mut self, call: &Call) -> Result<Option<Expr>> {
+        let bind = |filter| self.in_clause(Clause::Plain("FILTER"), |binder| binder.condition(filter, "FILTER"));
+        call.filter.map(bind).transpose()
+    }
+
+    pub fn part_column(&mut self, name: &str, distinct: bool, args: &[Expr], ty: Type) -> Column {
+        let of = args.first().map_or("*".into(), |arg| self.builder.describe(arg));
+        self.builder.names.column(format!("{name}({}{of})", if distinct { "DISTINCT " } else { "" }), ty)
+    }
+
+    pub fn recipe(&mut self, call: &Call, args: Vec<Expr>, filter: Option<Expr>) -> Result<Recipe> {
+        use Type::*;
+        let name = call.name.as_str();
+        let spread = match name {
+            "variance" | "var_samp" => Some(Spread::VarianceOfSample),
+            "var_pop" => Some(Spread::VarianceOfPopulation),
+            "stddev" | "stddev_samp" => Some(Spread::DeviationOfSample),
+            "stddev_pop" => Some(Spread::DeviationOfPopulation),
+            _ => None,
+        };
+        let count = (Aggregate::Count, "count", BigInt);
+        let sum = |ty| expression::sum_type(ty).map(|ty| (Aggregate::Sum, "sum", ty));
+        let extreme = |ty| match name {
+            "min" | "bool_and" | "every" => (Aggregate::Min, "min", ty),
+            _ => (Aggregate::Max, "max", ty),
+        };
+        let types: Vec<_> = args.iter().map(Expr::ty).collect();
+        let (wanted, parts, finish) = match (name, &types[..], spread) {
+            ("count", [], _) if call.star => (vec![], vec![count], Finish::AsItIs),
+            ("count", [], _) => {
+                return fail(
+                    SqlState::WRONG_OBJECT_TYPE,
+                    "count(*) must be used to call a parameterless aggregate function",
+                );
+            }
+            ("count", &[ty], _) => (vec![if ty == Unknown { Text } else { ty }], vec![count], Finish::AsItIs),
+            ("sum" | "avg", [Unknown], _) => {
+                return fail(SqlState::AMBIGUOUS_FUNCTION, format!("function {name}(unknown) is not unique"));
+            }
+            ("sum", &[ty @ (SmallInt | Integer | BigInt | Numeric(_) | Real | Double | Interval)], _) => {
+                (vec![ty], vec![sum(ty)?], Finish::AsItIs)
+            }
+            ("avg", [Real], _) => (vec![Double], vec![sum(Double)?, count], Finish::Average),
+            ("avg", &[ty @ (SmallInt | Integer | BigInt | Numeric(_) | Double | Interval)], _) => {
+                (vec![ty], vec![sum(ty)?, count], Finish::Average)
+            }
+            ("min" | "max", [Unknown | Varchar(_)], _) => (vec![Text], vec![extreme(Text)], Finish::AsItIs),
+            ("min" | "max", &[ty], _) if !matches!(ty, Boolean | Bytea | Uuid) => {
+                (vec![ty], vec![extreme(ty)], Finish::AsItIs)
+            }
+            ("bool_and" | "every" | "bool_or", [Boolean | Unknown], _) => {
+                (vec![Boolean], vec![extreme(Boolean)], Finish::AsItIs)
+            }
+            ("string_agg", [Text | Varchar(_) | Unknown, Text | Varchar(_) | Unknown], _) => {
+                (vec![Text, Text], vec![(Aggregate::StringAgg, "string_agg", Text)], Finish::AsItIs)
+            }
+            ("string_agg", [Bytea, _], _) => return Err(Error::unsupported("string_agg of bytea")),
+            (_, &[ty @ (SmallInt | Integer | BigInt | Numeric(_) | Real | Double)], Some(kind)) => {
+                (vec![Double], vec![(Aggregate::Moments, "moments", Bytea)], Finish::Spread(kind, ty))
+            }
+            _ => return no_such_function(name, &args),
+        };
+        let args = args.into_iter().zip(wanted).map(|(arg, ty)| self.cast(arg, ty, Coercion::Implicit));
+        let mut args = args.collect::<Result<Vec<_>>>()?;
+        // `count(1)` counts rows.
+        if name == "count" && !call.distinct {
+            args.retain(|arg| !matches!(arg, Expr::Literal(value, _) if *value != model::Value::Null));
+        }
+        if let Some(filter) = filter {
+            let first = args.first().cloned().unwrap_or(Expr::TRUE);
+            args.splice(..args.len().min(1), [tree::when(filter, first)]);
+        }
+        let args = args.into_iter().map(|arg| if expression::is_volatile(&arg) { self.once(arg) } else { arg });
+        Ok(Recipe { args: args.collect(), parts, finish })
+    }
+
+    pub fn grouping(&mut self, args: Vec<Expr>) -> Result<Expr> {
+        if args.is_empty() || args.len() > MAX_GROUPING_ARGUMENTS {
+            return fail(
+                SqlState::TOO_MANY_ARGUMENTS,
+                format!("GROUPING must have 1 to {MAX_GROUPING_ARGUMENTS} arguments"),
+            );
+        }
+        let level = self.owner(args.iter(), "grouping operations")?;
+        if let Some((column, _)) = self.blocks[level].groupings.iter().find(|(_, earlier)| *earlier == args) {
+            return Ok((*column).into());
+        }
+        let column = self.part_column("grouping", false, &args, Type::Integer);
+        self.blocks[level].groupings.push((column, args));
+        Ok(column.into())
+    }
+
+    /// An aggregate belongs to the innermost block whose columns it reads, even if it is written in a subquery.
+    fn owner<'e>(&self, args: impl Iterator<Item = &'e Expr>, what: &str) -> Result<usize> {
+        let read: Vec<_> = args.flat_map(|arg| self.reads(arg)).collect();
+        let aggregated = |block: &super::scope::Block| block.aggregates.iter().any(|part| read.contains(&part.output));
+        let owns =
+            |block: &super::scope::Block| read.iter().any(|column| block.scope.has(*column)) || aggregated(block);
+        let level = self.blocks.iter().rposition(owns).unwrap_or(self.blocks.len() - 1);
+        match self.blocks[level].clause {
+            Clause::Plain(place) => fail(SqlState::GROUPING_ERROR, format!("{what} are not allowed in {place}")),
+            _ if aggregated(&self.blocks[level]) => {
+                fail(SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested")
+            }
+            _ => Ok(level),
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Comparisons of values and of rows: with one other, with a list, or with the rows of a subquery.
+
+use expression::Coercion;
+use itertools::Itertools;
+use model::{Error, Expr, Result, SqlState};
+use sqlparser::ast;
+
+use super::{
+    Binder,
+    deferred::Work,
+    expr::{negate_if, unnested},
+    fail,
+    function::plain_call,
+    scope::Clause,
+};
+use crate::{
+    lower::{Question, Subquery, tree},
+    parse::sql_type,
+};
+
+impl Binder<'_> {
+    /// Any binary operator. Only comparisons accept rows.
+    pub fn comparison(&mut self, left: &ast::Expr, operator: &str, right: &ast::Expr) -> Result<Expr> {
+        if row_items(left).is_some() && matches!(unnested(right), ast::Expr::Subquery(_)) {
+            return Err(Error::unsupported("comparing a row with a subquery").with_hint("Use IN, ANY or EXISTS."));
+        }
+        let (left, right) = (self.row(left)?, self.row(right)?);
+        self.compare_rows(left, operator, right)
+    }
+
+    /// A row's items, or a value as a row of one.
+    fn row(&mut self, expr: &ast::Expr) -> Result<Vec<Expr>> {
+        self.exprs(row_items(expr).unwrap_or_else(|| vec![expr]))
+    }
+
+    fn row_once(&mut self, expr: &ast::Expr) -> Result<Vec<Expr>> {
+        Ok(self.row(expr)?.into_iter().map(|item| self.once(item)).collect())
+    }
+
+    fn compare_rows(&mut self, left: Vec<Expr>, operator: &str, right: Vec<Expr>) -> Result<Expr> {
+        if left.len() != right.len() || left.is_empty() {
+            return fail(SqlState::SYNTAX_ERROR, "unequal number of entries in row expressions");
+        }
+        let mut pairs = left.into_iter().zip(right).map(|(left, right)| vec![left, right]).collect_vec();
+        let mut answer = self.call(operator, pairs.pop().expect("the rows are not empty"))?;
+        for pair in pairs.into_iter().rev() {
+            answer = match operator {
+                "=" | "is not distinct from" => Expr::all([self.call(operator, pair)?, answer]),
+                "<>" | "is distinct from" => tree::any([self.call(operator, pair)?, answer]),
+                // The first pair that is not equal decides.
+                "<" | "<=" | ">" | ">=" => {
+                    let pair = pair.into_iter().map(|item| self.once(item)).collect_vec();
+                    let decides = self.call(&operator[..1], pair.clone())?;
+                    tree::choose(self.call("=", pair)?, answer, decides)
+                }
+                _ => return Err(Error::unsupported(format!("the operator {operator} on rows"))),
+            };
+        }
+        Ok(answer)
+    }
+
+    /// A row IS NULL if all its items are, and IS NOT NULL if none is.
+    pub fn null_test(&mut self, value: &ast::Expr, test: &str) -> Result<Expr> {
+        let tests = self.row(value)?.into_iter().map(|item| self.call(test, vec![item]));
+        Ok(Expr::all(tests.collect::<Result<Vec<_>>>()?))
+    }
+
+    pub fn between(&mut self, value: &ast::Expr, low: &ast::Expr, high: &ast::Expr, symmetric: bool) -> Result<Expr> {
+        let value = self.row_once(value)?;
+        let bind_end = if symmetric { Self::row_once } else { Self::row };
+        let (low, high) = (bind_end(self, low)?, bind_end(self, high)?);
+        let mut within = |low: &[Expr], high: &[Expr]| {
+            let from = self.compare_rows(value.clone(), ">=", low.into())?;
+            Ok::<_, Error>(Expr::all([from, self.compare_rows(value.clone(), "<=", high.into())?]))
+        };
+        let forward = within(&low, &high)?;
+        Ok(if symmetric { tree::any([forward, within(&high, &low)?]) } else { forward })
+    }
+
+    pub fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
+        let mut row = self.row_once(value)?;
+        if row_items(value).is_none() {
+            let list = self.exprs(list)?;
+            return Ok(self.parameters.learn(expression::in_list(row.remove(0), list, self.environment)?));
+        }
+        let tests = list.iter().map(|item| self.row(item).and_then(|item| self.compare_rows(row.clone(), "=", item)));
+        Ok(tree::any(tests.collect::<Result<Vec<_>>>()?))
+    }
+
+    pub fn quantified(
+        &mut self,
+        left: &ast::Expr,
+        op: &ast::BinaryOperator,
+        right: &ast::Expr,
+        all: bool,
+    ) -> Result<Expr> {
+        match unnested(right) {
+            ast::Expr::Subquery(query) => self.against_subquery(left, &op.to_string(), query, all),
+            array => self.against_array(left, &op.to_string(), array, all),
+        }
+    }
+
+    pub fn against_array(&mut self, left: &ast::Expr, operator: &str, array: &ast::Expr, all: bool) -> Result<Expr> {
+        use ast::{ArrayElemTypeDef::SquareBracket, DataType, Expr as E};
+        let (array, declared) = match unnested(array) {
+            E::Cast { expr, data_type: DataType::Array(SquareBracket(ty, _)), .. } => (&**expr, Some(sql_type(ty)?)),
+            array => (array, None),
+        };
+        let E::Array(ast::Array { elem, named: true }) = unnested(array) else {
+            return Err(Error::unsupported("ANY or ALL over anything but a subquery or ARRAY[..]"));
+        };
+        let (value, items) = (self.expr(left)?, self.exprs(elem)?);
+        let (ty, coercion) = match declared {
+            Some(ty) => (ty, Coercion::Explicit),
+            None if items.is_empty() => {
+                return fail(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+            }
+            None => (expression::common_type(&items.iter().map(Expr::ty).collect_vec())?, Coercion::Implicit),
+        };
+        let items = items.into_iter().map(|item| self.cast(item, ty, coercion)).collect::<Result<Vec<_>>>()?;
+        let value = self.once(value);
+        if matches!((operator, all), ("=", false) | ("<>", true)) && !items.is_empty() {
+            return Ok(negate_if(all, self.parameters.learn(expression::in_list(value, items, self.environment)?)));
+        }
+        let tests = items.into_iter().map(|item| self.call(operator, vec![value.clone(), item]));
+        let tests = tests.collect::<Result<Vec<_>>>()?;
+        Ok(if all { Expr::all(tests) } else { tree::any(tests) })
+    }
+
+    /// `expr` is a scalar subquery, an EXISTS or an IN.
+    pub fn subquery(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        if let Some((_, bound)) = self.block().subqueries.iter().find(|(earlier, _)| earlier == expr) {
+            return Ok(bound.clone());
+        }
+        let bound = match expr {
+            ast::Expr::InSubquery { expr, subquery, negated } => {
+                negate_if(*negated, self.against_subquery(expr, "=", subquery, false)?)
+            }
+            ast::Expr::Exists { subquery, negated } => {
+                let exists = Subquery { plan: self.query(subquery)?.plan, question: Question::Any(Expr::TRUE) };
+                negate_if(*negated, self.defer("exists", Work::Subquery(exists)))
+            }
+            ast::Expr::Subquery(query) => {
+                let rows = self.query(query)?;
+                let (plan, fields) = self.fields(rows)?;
+                let [field] = &fields[..] else {
+                    return fail(SqlState::SYNTAX_ERROR, "subquery must return only one column");
+                };
+                self.defer(&field.name, Work::Subquery(Subquery { plan, question: Question::Value(field.column) }))
+            }
+            _ => unreachable!("only subqueries come here"),
+        };
+        let volatile = self.placeholders(&bound).iter().any(|placeholder| {
+            matches!(&self.deferred[placeholder].work, Work::Subquery(subquery) if tree::is_volatile(&subquery.plan))
+        });
+        if self.block().clause == Clause::Output && !volatile {
+            self.block().subqueries.push((expr.clone(), bound.clone()));
+        }
+        Ok(bound)
+    }
+
+    /// `x op ALL (s)` is `NOT (x opposite-of-op ANY (s))`, NULLs included.
+    fn against_subquery(&mut self, left: &ast::Expr, operator: &str, query: &ast::Query, all: bool) -> Result<Expr> {
+        const OPPOSITES: [(&str, &str); 6] =
+            [("=", "<>"), ("<>", "="), ("<", ">="), (">=", "<"), (">", "<="), ("<=", ">")];
+        let (left, rows) = (self.row_once(left)?, self.query(query)?);
+        let (plan, fields) = self.fields(rows)?;
+        if left.len() != fields.len() {
+            let how = if left.len() < fields.len() { "many" } else { "few" };
+            return fail(SqlState::SYNTAX_ERROR, format!("subquery has too {how} columns"));
+        }
+        let right = fields.iter().map(|field| field.column.into()).collect();
+        let test = match OPPOSITES.iter().find(|(own, _)| all && *own == operator) {
+            Some((_, opposite)) => self.compare_rows(left, opposite, right)?,
+            None => negate_if(all, self.compare_rows(left, operator, right)?),
+        };
+        Ok(negate_if(all, self.defer("any", Work::Subquery(Subquery { plan, question: Question::Any(test) }))))
+    }
+}
+
+/// The items of `(a, b)` or `ROW(a, b)`.
+fn row_items(expr: &ast::Expr) -> Option<Vec<&ast::Expr>> {
+    match unnested(expr) {
+        ast::Expr::Tuple(items) => Some(items.iter().collect()),
+        other => plain_call(other, "row"),
+    }
+}

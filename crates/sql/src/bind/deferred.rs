@@ -1,0 +1,198 @@
+//! Parts of an expression that need operators of their own, such as subqueries.
+//!
+//! While an expression is bound, nobody knows yet whether it runs before or after its block's aggregation. So such
+//! a part is only a placeholder column, until `resolve` is told which rows it is evaluated for.
+
+use model::{
+    Column, Expr, Function, Result,
+    logical::{JoinKind, Logical},
+};
+
+use super::Binder;
+use crate::{
+    limits::MAX_INLINED_NODES,
+    lower::{Question, Subquery, tree},
+};
+
+#[derive(Clone)]
+pub struct Deferred {
+    pub work: Work,
+    /// What it became, and the columns that were added for that.
+    resolved: Option<(Expr, Vec<Column>)>,
+}
+
+#[derive(Clone)]
+pub enum Work {
+    Subquery(Subquery),
+    /// An expression that is mentioned several times and must be evaluated once.
+    Once(Expr),
+    /// A function in the select list that gives several rows: they, and their one column.
+    Series(Logical, Column),
+}
+
+impl Binder<'_> {
+    pub fn defer(&mut self, name: &str, work: Work) -> Expr {
+        let ty = match &work {
+            Work::Subquery(Subquery { question: Question::Any(expr), .. }) | Work::Once(expr) => expr.ty(),
+            Work::Subquery(Subquery { question: Question::Value(column), .. }) | Work::Series(_, column) => column.ty,
+        };
+        let placeholder = self.builder.names.column(name, ty);
+        self.deferred.insert(placeholder, Deferred { work, resolved: None });
+        placeholder.into()
+    }
+
+    /// An expression with the same value that is safe to write out several times.
+    pub fn once(&mut self, expr: Expr) -> Expr {
+        if expression::is_volatile(&expr) || tree::size(&expr) > MAX_INLINED_NODES {
+            self.defer(&self.builder.describe(&expr), Work::Once(expr))
+        } else {
+            expr
+        }
+    }
+
+    /// The columns that `expr` reads, through its placeholders too.
+    pub fn reads(&self, expr: &Expr) -> Vec<Column> {
+        let through = |column: Column| match self.deferred.get(&column).map(|deferred| &deferred.work) {
+            None => vec![column],
+            Some(Work::Once(expr)) => self.reads(expr),
+            Some(Work::Series(..)) => Vec::new(),
+            Some(Work::Subquery(Subquery { plan, question: Question::Value(_) })) => tree::outer_columns(plan),
+            Some(Work::Subquery(Subquery { plan, question: Question::Any(test) })) => {
+                let (own, mut read) = (tree::delivered(plan), self.reads(test));
+                read.retain(|column| !own.contains(column));
+                [read, tree::outer_columns(plan)].concat()
+            }
+        };
+        expr.columns().into_iter().flat_map(through).collect()
+    }
+
+    pub fn placeholders(&self, expr: &Expr) -> Vec<Column> {
+        if self.deferred.is_empty() {
+            return Vec::new();
+        }
+        expr.columns().into_iter().filter(|column| self.deferred.contains_key(column)).collect()
+    }
+
+    /// Adds to `plan` what the placeholders of `expr` need, and returns `expr` without them.
+    pub fn resolve(&mut self, plan: &mut Logical, mut expr: Expr) -> Result<Expr> {
+        for placeholder in self.placeholders(&expr) {
+            expr = self.resolve_one(plan, expr, placeholder, false)?;
+        }
+        Ok(expr)
+    }
+
+    pub fn resolve_one(
+        &mut self,
+        plan: &mut Logical,
+        expr: Expr,
+        placeholder: Column,
+        in_filter: bool,
+    ) -> Result<Expr> {
+        let present = tree::delivered(plan);
+        let value = match self.deferred[&placeholder].clone() {
+            Deferred { resolved: Some((value, added)), .. } if added.iter().all(|column| present.contains(column)) => {
+                value
+            }
+            Deferred { work, .. } => {
+                let value = self.attach(plan, work, in_filter)?;
+                let present = tree::delivered(plan);
+                let added = value.columns().into_iter().filter(|column| present.contains(column)).collect();
+                let resolved = Some((value.clone(), added)).filter(|_| !in_filter);
+                self.deferred.entry(placeholder).and_modify(|deferred| deferred.resolved = resolved);
+                value
+            }
+        };
+        Ok(expr.replace(&mut |part| (*part == Expr::Column(placeholder)).then(|| value.clone())))
+    }
+
+    fn attach(&mut self, plan: &mut Logical, work: Work, in_filter: bool) -> Result<Expr> {
+        let value = match work {
+            Work::Once(expr) => return Ok(self.compute(plan, vec![expr])?[0].into()),
+            Work::Series(series, column) => {
+                let (series, renaming) = self.builder.copy(&series)?;
+                *plan = tree::join(JoinKind::Inner, tree::take(plan), series, []);
+                renaming[&column].into()
+            }
+            Work::Subquery(subquery) => match self.instantiate(plan, &subquery)? {
+                (inner, Question::Value(column)) => self.builder.scalar(plan, inner, column)?,
+                (inner, Question::Any(test)) => self.builder.any(plan, inner, test, in_filter)?,
+            },
+        };
+        // Lowering may write an operand out several times, and operands may be subqueries in turn.
+        Ok(if tree::size(&value) > MAX_INLINED_NODES { self.builder.compute(plan, [value])[0].into() } else { value })
+    }
+
+    /// A copy of `subquery`, whose test no longer has placeholders.
+    fn instantiate(&mut self, plan: &mut Logical, subquery: &Subquery) -> Result<(Logical, Question)> {
+        let (inner, renaming) = self.builder.copy(&subquery.plan)?;
+        let question = match &subquery.question {
+            Question::Value(column) => Question::Value(renaming[column]),
+            Question::Any(test) => Question::Any(self.resolve(plan, tree::renamed(test, &renaming))?),
+        };
+        Ok((inner, question))
+    }
+
+    /// Columns of `plan` that hold `exprs`.
+    pub fn compute(&mut self, plan: &mut Logical, exprs: Vec<Expr>) -> Result<Vec<Column>> {
+        let resolved = exprs.into_iter().map(|expr| {
+            let expr = self.typed(expr)?;
+            self.resolve(plan, expr)
+        });
+        let resolved = resolved.collect::<Result<Vec<_>>>()?;
+        Ok(self.builder.compute(plan, resolved))
+    }
+
+    /// The rows of `plan` for which `condition` holds.
+    pub fn filter(&mut self, plan: Logical, condition: Expr) -> Result<Logical> {
+        let (with_subqueries, plain): (Vec<_>, Vec<_>) =
+            condition.conjuncts().into_iter().partition(|part| !self.placeholders(part).is_empty());
+        if with_subqueries.is_empty() {
+            return Ok(tree::filter(plan, plain));
+        }
+        // Subqueries are evaluated for as few rows as may be. Conditions on outer columns come last, so that those
+        // rows can be held and read twice.
+        let own = tree::delivered(&plan);
+        let (local, correlated): (Vec<_>, Vec<_>) =
+            plain.into_iter().partition(|part| part.columns().iter().all(|column| own.contains(column)));
+        let mut plan = tree::filter(plan, local);
+        for part in with_subqueries {
+            plan = match self.as_any(&part) {
+                Some((subquery, negated)) => match self.instantiate(&mut plan, &subquery)? {
+                    (inner, Question::Any(test)) => self.builder.require(plan, inner, test, negated)?,
+                    (_, Question::Value(_)) => unreachable!("a copy asks the same question"),
+                },
+                None => {
+                    let part = self.resolve_condition(&mut plan, part)?;
+                    tree::filter(plan, [part])
+                }
+            };
+        }
+        Ok(tree::filter(plan, correlated))
+    }
+
+    /// Under AND and OR alone, a filter cannot tell NULL from false, which spares an IN the search for NULLs.
+    fn resolve_condition(&mut self, plan: &mut Logical, condition: Expr) -> Result<Expr> {
+        match condition {
+            Expr::Call { function: function @ (Function::And | Function::Or), args, ty } => {
+                let args = args.into_iter().map(|arg| self.resolve_condition(plan, arg));
+                Ok(Expr::Call { function, args: args.collect::<Result<_>>()?, ty })
+            }
+            Expr::Column(column) if self.deferred.contains_key(&column) => {
+                self.resolve_one(plan, condition, column, true)
+            }
+            other => self.resolve(plan, other),
+        }
+    }
+
+    /// The subquery, if `condition` is nothing but an ANY, and whether that is negated.
+    fn as_any(&self, condition: &Expr) -> Option<(Subquery, bool)> {
+        match condition {
+            Expr::Call { function: Function::Not, args, .. } => self.as_any(&args[0]).map(|(any, not)| (any, !not)),
+            Expr::Column(column) => match &self.deferred.get(column)?.work {
+                Work::Subquery(any @ Subquery { question: Question::Any(_), .. }) => Some((any.clone(), false)),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+}

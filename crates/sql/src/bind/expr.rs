@@ -1,0 +1,307 @@
+//! Scalar expressions. Most are calls that the `expression` crate types, under PostgreSQL's own names for them.
+
+use expression::Coercion;
+use model::{Error, Expr, Result, SqlState, Type, Value};
+use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
+
+use super::{Binder, fail, refuse};
+use crate::{
+    lower::tree,
+    parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC, Name, identifier, sql_type},
+};
+
+impl Binder<'_> {
+    pub fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        use ast::Expr as E;
+        match expr {
+            E::Identifier(name) => Ok(self.column(&[identifier(name)])?.into()),
+            E::CompoundIdentifier(parts) => Ok(self.column(&parts.iter().map(identifier).collect::<Vec<_>>())?.into()),
+            E::Nested(inner) => self.expr(inner),
+            E::Value(value) => self.literal(&value.value),
+            E::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
+                self.cast(quoted(string(&value.value)?), sql_type(data_type)?, Coercion::Explicit)
+            }
+            E::Interval(interval) => self.interval(interval),
+            E::Cast {
+                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+                expr,
+                data_type,
+                array: false,
+                format: None,
+            } => {
+                let (ty, value) = (sql_type(data_type)?, self.expr(expr)?);
+                self.cast(value, ty, Coercion::Explicit)
+            }
+            E::UnaryOp { op: UnaryOperator::Not, expr } => Ok(tree::not(self.condition(expr, "NOT")?)),
+            // The sign is part of the literal, or else the least integer would be a bigint.
+            E::UnaryOp { op: UnaryOperator::Minus, expr } => match number(expr) {
+                Some(digits) => expression::number_literal(&format!("-{digits}")),
+                None => self.call_on("-", [&**expr]),
+            },
+            E::UnaryOp { op, expr } => self.call_on(&op.to_string(), [&**expr]),
+            E::BinaryOp { left, op, right } => self.binary(left, op, right),
+            E::IsNull(value) => self.null_test(value, "is null"),
+            E::IsNotNull(value) => self.null_test(value, "is not null"),
+            E::IsTrue(value) => Ok(tree::or_else(self.condition(value, "IS TRUE")?, Expr::FALSE)),
+            E::IsNotTrue(value) => Ok(tree::not(tree::or_else(self.condition(value, "IS NOT TRUE")?, Expr::FALSE))),
+            E::IsFalse(value) => Ok(tree::not(tree::or_else(self.condition(value, "IS FALSE")?, Expr::TRUE))),
+            E::IsNotFalse(value) => Ok(tree::or_else(self.condition(value, "IS NOT FALSE")?, Expr::TRUE)),
+            E::IsUnknown(value) => Ok(tree::is_null(self.condition(value, "IS UNKNOWN")?)),
+            E::IsNotUnknown(value) => Ok(tree::not(tree::is_null(self.condition(value, "IS NOT UNKNOWN")?))),
+            E::IsDistinctFrom(left, right) => self.comparison(left, "is distinct from", right),
+            E::IsNotDistinctFrom(left, right) => self.comparison(left, "is not distinct from", right),
+            E::InList { expr, list, negated } => Ok(negate_if(*negated, self.in_list(expr, list)?)),
+            E::Between { expr, negated, low, high } => Ok(negate_if(*negated, self.between(expr, low, high, false)?)),
+            E::AnyOp { left, compare_op, right, is_some: _ } => self.quantified(left, compare_op, right, false),
+            E::AllOp { left, compare_op, right } => self.quantified(left, compare_op, right, true),
+            E::InSubquery { .. } | E::Exists { .. } | E::Subquery(_) => self.subquery(expr),
+            E::Like { negated, any, expr, pattern, escape_char } => {
+                self.like(if *negated { "!~~" } else { "~~" }, *any, expr, pattern, escape_char)
+            }
+            E::ILike { negated, any, expr, pattern, escape_char } => {
+                self.like(if *negated { "!~~*" } else { "~~*" }, *any, expr, pattern, escape_char)
+            }
+            E::SimilarTo { negated, expr, pattern, escape_char } => {
+                let (value, mut pattern) = (self.expr(expr)?, vec![self.expr(pattern)?]);
+                pattern.extend(escape_char.as_ref().map(|escape| self.literal(&escape.value)).transpose()?);
+                let pattern = self.call("similar_to_escape", pattern)?;
+                self.call(if *negated { "!~" } else { "~" }, vec![value, pattern])
+            }
+            E::AtTimeZone { timestamp, time_zone } => self.call_on("timezone", [&**time_zone, timestamp]),
+            E::Extract { field, syntax: ast::ExtractSyntax::From, expr } => {
+                let field = field.to_string().trim_matches(['\'', '"']).to_lowercase();
+                let args = vec![Expr::Literal(Value::Text(field), Type::Text), self.expr(expr)?];
+                self.call("extract", args)
+            }
+            E::Position { expr, r#in } => self.call_on("position", [&**expr, r#in]),
+            E::Substring { expr, substring_from, substring_for, special: _, shorthand: _ } => {
+                let one = ast::Expr::value(ast::Value::Number("1".into(), false));
+                let from = substring_from.as_deref().or(substring_for.as_ref().map(|_| &one));
+                self.call_on("substring", [&**expr].into_iter().chain(from).chain(substring_for.as_deref()))
+            }
+            E::Trim { trim_where, trim_what, expr, trim_characters } => {
+                let characters = trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
+                self.call_on(trim_function(trim_where), [&**expr].into_iter().chain(characters))
+            }
+            E::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
+                self.call_on("overlay", [&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()))
+            }
+            E::Collate { expr, collation } => match Name::new(collation)?.name.as_str() {
+                "C" | "POSIX" | "default" | "ucs_basic" => self.expr(expr),
+                other => Err(Error::unsupported(format!("the collation \"{other}\""))),
+            },
+            E::Case { operand, conditions, else_result, case_token: _, end_token: _ } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            }
+            E::Function(function) => self.function(function),
+            E::Tuple(_) => Err(Error::unsupported("a row as a value, outside a comparison,")),
+            E::Array(_) => Err(Error::unsupported("an array, outside ANY and ALL,")),
+            other => Err(Error::unsupported(format!("the expression {other}"))),
+        }
+    }
+
+    pub fn exprs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Vec<Expr>> {
+        exprs.into_iter().map(|expr| self.expr(expr)).collect()
+    }
+
+    pub fn condition(&mut self, expr: &ast::Expr, place: &str) -> Result<Expr> {
+        let bound = self.expr(expr)?;
+        self.require_type(bound, Type::Boolean, place)
+    }
+
+    pub fn require_type(&mut self, expr: Expr, ty: Type, place: &str) -> Result<Expr> {
+        let found = expr.ty();
+        self.cast(expr, ty, Coercion::Assignment).map_err(|error| match is_mismatch(&error) {
+            true => {
+                let message = format!("argument of {place} must be type {ty}, not type {found}");
+                Error::new(SqlState::DATATYPE_MISMATCH, message)
+            }
+            false => error,
+        })
+    }
+
+    /// A literal to which nothing has given a type is text.
+    pub fn typed(&mut self, expr: Expr) -> Result<Expr> {
+        if expr.ty() == Type::Unknown { self.cast(expr, Type::Text, Coercion::Implicit) } else { Ok(expr) }
+    }
+
+    pub fn cast(&mut self, expr: Expr, ty: Type, coercion: Coercion) -> Result<Expr> {
+        if expr.ty() == ty {
+            return Ok(expr);
+        }
+        Ok(self.parameters.learn(expression::cast(expr, ty, coercion, self.environment)?))
+    }
+
+    pub fn call(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
+        Ok(self.parameters.learn(expression::call(name, args, self.environment)?))
+    }
+
+    fn call_on<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Expr> {
+        let args = self.exprs(args)?;
+        self.call(name, args)
+    }
+
+    /// The value of something that a plan needs as a number, such as a LIMIT.
+    pub fn constant(&mut self, expr: Expr, place: &str) -> Result<Value> {
+        match expr {
+            Expr::Literal(value, _) => Ok(value),
+            _ if !expr.columns().is_empty() => Err(Error::unsupported(format!("{place} that is not a constant"))),
+            _ => expression::evaluate_constant(&expr),
+        }
+    }
+
+    pub fn constant_integer(&mut self, expr: Expr, place: &str) -> Result<Option<i64>> {
+        let expr = self.require_type(expr, Type::BigInt, place)?;
+        Ok(match self.constant(expr, &format!("an argument of {place}"))? {
+            Value::Int(number) => Some(number),
+            _ if self.parameters.describing() => Some(1),
+            _ => None,
+        })
+    }
+
+    fn literal(&mut self, value: &ast::Value) -> Result<Expr> {
+        match value {
+            ast::Value::Number(digits, false) => expression::number_literal(digits),
+            ast::Value::Boolean(value) => Ok(Expr::Literal(Value::Boolean(*value), Type::Boolean)),
+            ast::Value::Null => Ok(tree::null(Type::Unknown)),
+            ast::Value::Placeholder(name) => self.parameter(name),
+            other => Ok(quoted(string(other)?)),
+        }
+    }
+
+    fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
+        use ast::DateTimeField::*;
+        let ast::Interval { value, leading_field, leading_precision, last_field, fractional_seconds_precision } =
+            interval;
+        refuse(&[
+            (last_field.is_some(), "an interval with a range of fields"),
+            (leading_precision.or(*fractional_seconds_precision).is_some(), "an interval with a precision"),
+        ])?;
+        let ast::Expr::Value(value) = &**value else {
+            return fail(SqlState::SYNTAX_ERROR, format!("syntax error at or near \"{value}\""));
+        };
+        let text = string(&value.value)?;
+        let text = match leading_field {
+            None => text.to_owned(),
+            Some(unit @ (Year | Month | Day | Hour | Minute | Second)) if text.trim().parse::<i64>().is_ok() => {
+                format!("{text} {}", unit.to_string().to_lowercase())
+            }
+            Some(Second) if text.trim().parse::<f64>().is_ok() => format!("{text} second"),
+            Some(_) => return Err(Error::unsupported(interval).with_hint("Put the unit inside the quotes.")),
+        };
+        self.cast(quoted(&text), Type::Interval, Coercion::Explicit)
+    }
+
+    fn binary(&mut self, left: &ast::Expr, op: &BinaryOperator, right: &ast::Expr) -> Result<Expr> {
+        match (op, right) {
+            (BinaryOperator::And, _) => Ok(Expr::all([self.condition(left, "AND")?, self.condition(right, "AND")?])),
+            (BinaryOperator::Or, _) => {
+                let sides = [self.condition(left, "OR")?, self.condition(right, "OR")?];
+                Ok(tree::any(sides.into_iter().flat_map(|side| match side {
+                    Expr::Call { function: model::Function::Or, args, .. } => args,
+                    other => vec![other],
+                })))
+            }
+            (BinaryOperator::Custom(name), ast::Expr::Tuple(ends))
+                if name == BETWEEN_SYMMETRIC || name == NOT_BETWEEN_SYMMETRIC =>
+            {
+                Ok(negate_if(name == NOT_BETWEEN_SYMMETRIC, self.between(left, &ends[0], &ends[1], true)?))
+            }
+            (BinaryOperator::Overlaps, _) => Err(Error::unsupported("OVERLAPS")),
+            (BinaryOperator::PGCustomBinaryOperator(path), _) => match &path[..] {
+                [name] => self.comparison(left, name, right),
+                [schema, name] if schema == "pg_catalog" => self.comparison(left, name, right),
+                _ => fail(SqlState::UNDEFINED_FUNCTION, format!("operator does not exist: {}", path.join("."))),
+            },
+            _ => self.comparison(left, &op.to_string(), right),
+        }
+    }
+
+    fn like(
+        &mut self,
+        operator: &str,
+        any: bool,
+        value: &ast::Expr,
+        pattern: &ast::Expr,
+        escape: &Option<ast::ValueWithSpan>,
+    ) -> Result<Expr> {
+        if any {
+            refuse(&[(escape.is_some(), "LIKE ANY with ESCAPE")])?;
+            return self.against_array(value, operator, pattern, false);
+        }
+        let (value, mut pattern) = (self.expr(value)?, self.expr(pattern)?);
+        if let Some(escape) = escape {
+            let escape = self.literal(&escape.value)?;
+            pattern = self.call("like_escape", vec![pattern, escape])?;
+        }
+        self.call(operator, vec![value, pattern])
+    }
+
+    fn case(
+        &mut self,
+        operand: Option<&ast::Expr>,
+        whens: &[ast::CaseWhen],
+        otherwise: Option<&ast::Expr>,
+    ) -> Result<Expr> {
+        let operand = operand.map(|operand| self.expr(operand).and_then(|operand| self.typed(operand))).transpose()?;
+        let operand = operand.map(|operand| self.once(operand));
+        let mut branches = Vec::new();
+        for ast::CaseWhen { condition, result } in whens {
+            let condition = match &operand {
+                Some(operand) => self.expr(condition).and_then(|value| self.call("=", vec![operand.clone(), value]))?,
+                None => self.condition(condition, "CASE/WHEN")?,
+            };
+            branches.push((condition, self.expr(result)?));
+        }
+        let otherwise = otherwise.map(|otherwise| self.expr(otherwise)).transpose()?;
+        Ok(self.parameters.learn(expression::case(branches, otherwise, self.environment)?))
+    }
+}
+
+/// Whether a cast failed for the types involved, and not for the value.
+pub fn is_mismatch(error: &Error) -> bool {
+    [SqlState::CANNOT_COERCE, SqlState::DATATYPE_MISMATCH].contains(&error.state)
+}
+
+pub fn negate_if(negated: bool, condition: Expr) -> Expr {
+    if negated { tree::not(condition) } else { condition }
+}
+
+pub fn quoted(text: &str) -> Expr {
+    Expr::Literal(Value::Text(text.into()), Type::Unknown)
+}
+
+pub fn trim_function(side: &Option<ast::TrimWhereField>) -> &'static str {
+    match side {
+        Some(ast::TrimWhereField::Leading) => "ltrim",
+        Some(ast::TrimWhereField::Trailing) => "rtrim",
+        _ => "btrim",
+    }
+}
+
+pub fn unnested(mut expr: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
+fn number(expr: &ast::Expr) -> Option<&str> {
+    match unnested(expr) {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, false), .. }) => Some(digits),
+        _ => None,
+    }
+}
+
+fn string(value: &ast::Value) -> Result<&str> {
+    match value {
+        ast::Value::SingleQuotedString(text)
+        | ast::Value::EscapedStringLiteral(text)
+        | ast::Value::UnicodeStringLiteral(text)
+        | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, tag: _ }) => Ok(text),
+        ast::Value::HexStringLiteral(_)
+        | ast::Value::SingleQuotedByteStringLiteral(_)
+        | ast::Value::NationalStringLiteral(_) => Err(Error::unsupported(format!("the literal {value}"))),
+        _ => fail(SqlState::SYNTAX_ERROR, format!("syntax error at or near \"{value}\"")),
+    }
+}

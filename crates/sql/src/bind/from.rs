@@ -1,0 +1,210 @@
+//! The items of FROM: tables, views, WITH queries, subqueries and functions.
+
+use model::{
+    Error, Expr, Result, SortKey, SqlState,
+    logical::{JoinKind, Logical},
+};
+use sqlparser::ast;
+
+use super::{
+    Binder, Rows, fail,
+    function::{arguments, built_in},
+    refuse,
+    scope::{Clause, Field, Scope},
+};
+use crate::{
+    lower::tree,
+    parse::{Name, Syntax, identifier, parse},
+};
+
+pub struct Relation {
+    pub plan: Logical,
+    pub scope: Scope,
+    /// The order of a subquery or a view that stands alone.
+    pub order: Vec<SortKey>,
+}
+
+/// What an aggregate hears if it reads the tables to its left.
+pub const IN_FROM: Clause = Clause::Plain("the FROM clause of their own query level");
+
+impl Binder<'_> {
+    pub fn tables(&mut self, items: &[ast::TableWithJoins]) -> Result<Relation> {
+        let mut all = Relation { plan: tree::unit(), scope: Scope::default(), order: Vec::new() };
+        for item in items {
+            let next = self.joins(item, &all.scope)?;
+            all.plan = self.builder.lateral(JoinKind::Inner, all.plan, next.plan, Expr::TRUE)?;
+            all.scope.append(next.scope)?;
+            all.order = if items.len() == 1 { next.order } else { Vec::new() };
+        }
+        Ok(all)
+    }
+
+    /// `to_left` is what a LATERAL item can see.
+    pub fn table_factor(&mut self, factor: &ast::TableFactor, to_left: &Scope) -> Result<Relation> {
+        self.builder.count_relation()?;
+        match factor {
+            ast::TableFactor::Table {
+                name,
+                alias,
+                args,
+                with_hints,
+                version,
+                with_ordinality,
+                partitions,
+                json_path,
+                sample,
+                index_hints,
+            } => {
+                refuse(&[
+                    (sample.is_some(), "TABLESAMPLE"),
+                    (*with_ordinality, "WITH ORDINALITY"),
+                    (!with_hints.is_empty() || !index_hints.is_empty(), "a hint on a table"),
+                    (version.is_some() || !partitions.is_empty() || json_path.is_some(), "reading part of a table"),
+                ])?;
+                match args {
+                    None => self.named_relation(&Name::new(name)?, alias),
+                    Some(ast::TableFunctionArgs { args, settings: _ }) => {
+                        self.table_function(name, args, alias, to_left)
+                    }
+                }
+            }
+            ast::TableFactor::Function { lateral: _, name, args, with_ordinality, alias } => {
+                refuse(&[(*with_ordinality, "WITH ORDINALITY")])?;
+                self.table_function(name, args, alias, to_left)
+            }
+            ast::TableFactor::Derived { alias: None, .. } => {
+                Err(Error::new(SqlState::SYNTAX_ERROR, "subquery in FROM must have an alias")
+                    .with_hint("For example, FROM (SELECT ...) AS name."))
+            }
+            ast::TableFactor::Derived { lateral, subquery, alias, sample } => {
+                refuse(&[(sample.is_some(), "TABLESAMPLE")])?;
+                let visible = if *lateral { to_left.clone() } else { Scope::default() };
+                let rows = self.within(visible, IN_FROM, |binder| binder.query(subquery))?;
+                self.relation(rows, "", alias)
+            }
+            ast::TableFactor::NestedJoin { table_with_joins, alias } => {
+                let mut joined = self.joins(table_with_joins, to_left)?;
+                if let Some(alias) = alias {
+                    self.apply_column_aliases(&mut joined.scope.fields, alias)?;
+                    joined.scope = Scope::of_table(identifier(&alias.name), joined.scope.fields);
+                }
+                Ok(joined)
+            }
+            other => Err(Error::unsupported(format!("{other} in FROM"))),
+        }
+    }
+
+    fn named_relation(&mut self, name: &Name, alias: &Option<ast::TableAlias>) -> Result<Relation> {
+        let label = alias.as_ref().map_or_else(|| name.name.clone(), |alias| identifier(&alias.name));
+        let cte = self.ctes.iter().rev().find(|(own, _)| *own == name.name && name.schema.is_none());
+        if let Some((_, Rows { plan, outputs, order })) = cte {
+            let (plan, renaming) = self.builder.copy(plan)?;
+            let outputs = outputs.iter().map(|(name, expr)| (name.clone(), tree::renamed(expr, &renaming))).collect();
+            let order = order.iter().map(|key| SortKey { column: renaming[&key.column], ..*key }).collect();
+            return self.relation(Rows { plan, outputs, order }, &name.name, alias);
+        }
+        let public = name.schema.as_deref().is_none_or(|schema| schema == "public");
+        if public {
+            self.relations_named.push(name.name.clone());
+        }
+        let mut columns_for = |columns: &[model::TableColumn]| -> Vec<_> {
+            let mut column =
+                |own: &model::TableColumn| self.builder.names.column(format!("{label}.{}", own.name), own.ty);
+            columns.iter().map(|own| Field { name: own.name.clone(), column: column(own) }).collect()
+        };
+        let (plan, fields) = if public && let Some(table) = self.schema.table(&name.name) {
+            let fields = columns_for(&table.columns);
+            let columns = fields.iter().map(|field| field.column).enumerate().collect();
+            (Logical::Scan { table, alias: label.clone(), columns }, fields)
+        } else if name.schema.as_deref() == Some("shardline")
+            && let Some(table) = self.schema.system_table(&name.name)
+        {
+            let fields = columns_for(&table.columns);
+            (Logical::Values { columns: fields.iter().map(|field| field.column).collect(), rows: table.rows }, fields)
+        } else if public && let Some(text) = self.schema.view(&name.name) {
+            let rows = self.view(&name.name, &text)?;
+            return self.relation(rows, &name.name, alias);
+        } else if matches!(name.schema.as_deref(), Some("pg_catalog" | "information_schema")) {
+            return Err(Error::unsupported(format!("the table {name}")));
+        } else {
+            return fail(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
+        };
+        self.labelled(plan, fields, label, alias)
+    }
+
+    /// A view sees none of the names of the query that uses it.
+    pub fn view(&mut self, name: &str, text: &str) -> Result<Rows> {
+        if self.open_views.iter().any(|open| open == name) {
+            return fail(SqlState::INVALID_OBJECT_DEFINITION, format!("view \"{name}\" is defined in terms of itself"));
+        }
+        self.open_views.push(name.into());
+        let outside = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes));
+        let rows = self.view_query(text);
+        (self.blocks, self.ctes) = outside;
+        self.open_views.pop();
+        rows
+    }
+
+    pub fn view_query(&mut self, text: &str) -> Result<Rows> {
+        match parse(text)?.first().map(|parsed| parsed.syntax()) {
+            Some(Syntax::Query(query)) => self.query(query),
+            _ => Err(Error::internal("a view's text is not a query")),
+        }
+    }
+
+    fn table_function(
+        &mut self,
+        name: &ast::ObjectName,
+        args: &[ast::FunctionArg],
+        alias: &Option<ast::TableAlias>,
+        to_left: &Scope,
+    ) -> Result<Relation> {
+        let name = built_in(name)?;
+        refuse(&[(name != "generate_series", &format!("the function {name} in FROM"))])?;
+        let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
+        let label = alias.as_ref().map_or(name, |alias| identifier(&alias.name));
+        let (plan, column) = self.series(&label, args)?;
+        self.labelled(plan, vec![Field { name: label.clone(), column }], label, alias)
+    }
+
+    fn relation(&mut self, rows: Rows, name: &str, alias: &Option<ast::TableAlias>) -> Result<Relation> {
+        let order = rows.order.clone();
+        let (plan, fields) = self.fields(rows)?;
+        let label = alias.as_ref().map_or_else(|| name.into(), |alias| identifier(&alias.name));
+        let mut relation = self.labelled(plan, fields, label.clone(), alias)?;
+        // EXPLAIN should speak of `cur.revenue`, as the query does, and not of the expression behind it.
+        for field in &relation.scope.fields {
+            let name = self.builder.names.of(field.column);
+            if matches!(relation.plan, Logical::Shared { .. }) || name.contains(['(', ' ']) {
+                self.builder.names.rename(field.column, format!("{label}.{}", field.name));
+            }
+        }
+        relation.order = order;
+        Ok(relation)
+    }
+
+    fn labelled(
+        &self,
+        plan: Logical,
+        mut fields: Vec<Field>,
+        label: String,
+        alias: &Option<ast::TableAlias>,
+    ) -> Result<Relation> {
+        alias.iter().try_for_each(|alias| self.apply_column_aliases(&mut fields, alias))?;
+        Ok(Relation { plan, scope: Scope::of_table(label, fields), order: Vec::new() })
+    }
+
+    pub fn apply_column_aliases(&self, fields: &mut [Field], alias: &ast::TableAlias) -> Result<()> {
+        let ast::TableAlias { explicit: _, name, columns, at } = alias;
+        let typed = columns.iter().any(|column| column.data_type.is_some());
+        refuse(&[(at.is_some(), "AT in an alias"), (typed, "a type in an alias")])?;
+        if columns.len() > fields.len() {
+            let (name, available, specified) = (identifier(name), fields.len(), columns.len());
+            let message =
+                format!("table \"{name}\" has {available} columns available but {specified} columns specified");
+            return fail(SqlState::INVALID_COLUMN_REFERENCE, message);
+        }
+        fields.iter_mut().zip(columns).for_each(|(field, column)| field.name = identifier(&column.name));
+        Ok(())
+    }
+}

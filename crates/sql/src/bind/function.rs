@@ -1,0 +1,130 @@
+//! A call in SQL's syntax, which may be of a scalar function, an aggregate, a window function or a series.
+
+use expression::Coercion;
+use model::{Error, Expr, Result, SqlState};
+use sqlparser::ast;
+
+use super::{Binder, aggregate, fail, refuse, window};
+use crate::parse::{Name, type_named};
+
+pub struct Call<'e> {
+    pub name: String,
+    pub args: Vec<&'e ast::Expr>,
+    /// The argument is `*`.
+    pub star: bool,
+    pub distinct: bool,
+    pub order: &'e [ast::OrderByExpr],
+    pub filter: Option<&'e ast::Expr>,
+    pub over: Option<&'e ast::WindowType>,
+}
+
+/// PostgreSQL's aggregates that we lack. They are refused, where any other unknown name is undefined.
+#[rustfmt::skip]
+const OTHER_AGGREGATES: &[&str] = &[
+    "array_agg", "bit_and", "bit_or", "bit_xor", "corr", "covar_pop", "covar_samp", "json_agg", "json_object_agg",
+    "jsonb_agg", "jsonb_object_agg", "range_agg", "regr_avgx", "regr_avgy", "regr_count", "regr_intercept", "regr_r2",
+    "regr_slope", "regr_sxx", "regr_sxy", "regr_syy", "xmlagg",
+];
+
+impl<'e> Call<'e> {
+    fn new(function: &'e ast::Function) -> Result<Self> {
+        let ast::Function { name, uses_odbc_syntax, parameters, args, filter, null_treatment, over, within_group } =
+            function;
+        refuse(&[
+            (*uses_odbc_syntax, "ODBC's syntax for calls"),
+            (*parameters != ast::FunctionArguments::None, "a call with two lists of arguments"),
+            (null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
+            (!within_group.is_empty(), "WITHIN GROUP"),
+        ])?;
+        let (name, filter, over) = (built_in(name)?, filter.as_deref(), over.as_ref());
+        let mut call = Self { name, args: Vec::new(), star: false, distinct: false, order: &[], filter, over };
+        let ast::FunctionArgumentList { duplicate_treatment, args, clauses } = match args {
+            ast::FunctionArguments::None => return Ok(call),
+            ast::FunctionArguments::Subquery(_) => return Err(Error::unsupported("an array made from a subquery")),
+            ast::FunctionArguments::List(list) => list,
+        };
+        call.distinct = *duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
+        call.star = matches!(args[..], [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)]);
+        call.args = if call.star { Vec::new() } else { arguments(args)? };
+        for clause in clauses {
+            match clause {
+                ast::FunctionArgumentClause::OrderBy(order) => call.order = order,
+                other => return Err(Error::unsupported(format!("{other} in a call"))),
+            }
+        }
+        Ok(call)
+    }
+
+    /// The first thing about it that only an aggregate may have.
+    pub fn aggregate_syntax(&self) -> Option<&'static str> {
+        let parts = [self.star, self.distinct, !self.order.is_empty(), self.filter.is_some()];
+        parts
+            .into_iter()
+            .zip(["*", "DISTINCT", "ORDER BY", "FILTER"])
+            .find(|(present, _)| *present)
+            .map(|(_, name)| name)
+    }
+}
+
+impl Binder<'_> {
+    pub fn function(&mut self, function: &ast::Function) -> Result<Expr> {
+        let call = Call::new(function)?;
+        let name = call.name.as_str();
+        refuse(&[(OTHER_AGGREGATES.contains(&name), &format!("the aggregate {name}"))])?;
+        if let Some(over) = call.over {
+            return self.window_function(&call, over);
+        }
+        if aggregate::NAMES.contains(&name) {
+            return self.aggregate(&call);
+        }
+        if window::NAMES.contains(&name) {
+            return fail(SqlState::WRONG_OBJECT_TYPE, format!("window function {name} requires an OVER clause"));
+        }
+        if let Some(syntax) = call.aggregate_syntax() {
+            let message = format!("{syntax} specified, but {name} is not an aggregate function");
+            return fail(SqlState::WRONG_OBJECT_TYPE, message);
+        }
+        let mut args = self.exprs(call.args)?;
+        match (name, type_named(name)) {
+            ("grouping", _) => self.grouping(args),
+            ("generate_series", _) => self.series_in_select_list(args),
+            ("row", _) => Err(Error::unsupported("a row as a value, outside a comparison,")),
+            ("all", _) => Err(Error::unsupported("LIKE ALL")),
+            // These mention an argument twice.
+            ("nullif" | "greatest" | "least", _) => {
+                let args = args.into_iter().map(|arg| self.once(arg)).collect();
+                self.call(name, args)
+            }
+            (_, Some(ty)) if args.len() == 1 => self.cast(args.remove(0), ty, Coercion::Explicit),
+            _ => self.call(name, args),
+        }
+    }
+}
+
+/// The name of one of PostgreSQL's own functions, which are the only ones that there are.
+pub fn built_in(name: &ast::ObjectName) -> Result<String> {
+    match Name::new(name)? {
+        Name { schema, name } if schema.as_ref().is_none_or(|schema| schema == "pg_catalog") => Ok(name),
+        name => fail(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist")),
+    }
+}
+
+pub fn arguments(args: &[ast::FunctionArg]) -> Result<Vec<&ast::Expr>> {
+    let argument = |arg| match arg {
+        &ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(ref expr)) => Ok(expr),
+        other => Err(Error::unsupported(format!("the argument {other}"))),
+    };
+    args.iter().map(argument).collect()
+}
+
+/// The arguments, if `expr` is `name(..)` and no more. The parser takes ROW and a nested ROLLUP for functions.
+pub fn plain_call<'e>(expr: &'e ast::Expr, name: &str) -> Option<Vec<&'e ast::Expr>> {
+    let ast::Expr::Function(function) = expr else { return None };
+    let call = Call::new(function).ok()?;
+    (call.name == name && call.over.is_none() && call.aggregate_syntax().is_none()).then_some(call.args)
+}
+
+pub fn no_such_function<T>(name: &str, args: &[Expr]) -> Result<T> {
+    let types = itertools::join(args.iter().map(Expr::ty), ", ");
+    fail(SqlState::UNDEFINED_FUNCTION, format!("function {name}({types}) does not exist"))
+}

@@ -1,0 +1,210 @@
+//! GROUP BY, and the rule that what comes after it may read only keys and aggregates.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+use model::{AggregateCall, Column, Error, Expr, Result, SqlState, Type, Value, logical::Logical};
+use sqlparser::ast;
+
+use super::{
+    Binder,
+    aggregate::Part,
+    deferred::Work,
+    expr::unnested,
+    fail,
+    function::plain_call,
+    scope::{self, Clause},
+};
+use crate::{
+    limits::{MAX_GROUPING_SETS, too_complex},
+    lower::{Columns, Question, is_one_of, tree},
+    parse::identifier,
+};
+
+pub struct GroupBy {
+    keys: Vec<Expr>,
+    /// Positions in `keys`. A plain GROUP BY has one set.
+    sets: Vec<Vec<usize>>,
+}
+
+/// How to read an aggregation's result in place of its input.
+pub struct Grouped {
+    /// Each key, and each placeholder that has been seen, with what stands for it now.
+    replacements: HashMap<Expr, Expr>,
+    hidden: Columns,
+}
+
+type Sets = Vec<Vec<usize>>;
+
+impl Binder<'_> {
+    pub fn group_by(&mut self, items: &[ast::Expr], outputs: &[(String, Expr)]) -> Result<GroupBy> {
+        let (mut keys, mut sets) = (Vec::new(), vec![Vec::new()]);
+        for item in items {
+            let more = self.in_clause(Clause::Plain("GROUP BY"), |binder| binder.sets(item, outputs, &mut keys))?;
+            check_count(sets.len() * more.len())?;
+            sets = sets.iter().cartesian_product(&more).map(|(set, more)| [&set[..], more].concat()).collect();
+        }
+        Ok(GroupBy { keys, sets })
+    }
+
+    fn sets(&mut self, item: &ast::Expr, outputs: &[(String, Expr)], keys: &mut Vec<Expr>) -> Result<Sets> {
+        let (units, cube): (Vec<Vec<&ast::Expr>>, _) =
+            match (item, plain_call(item, "rollup"), plain_call(item, "cube")) {
+                (ast::Expr::GroupingSets(sets), ..) => {
+                    let sets = sets.iter().map(|set| match &set[..] {
+                        [only] => self.sets(only, outputs, keys),
+                        all => Ok(vec![self.keys(all.iter().collect(), outputs, keys)?]),
+                    });
+                    let sets = sets.flatten_ok().take(MAX_GROUPING_SETS + 1).collect::<Result<Sets>>()?;
+                    return check_count(sets.len()).map(|()| sets);
+                }
+                (ast::Expr::Rollup(units), ..) => (units.iter().map(|unit| unit.iter().collect()).collect(), false),
+                (ast::Expr::Cube(units), ..) => (units.iter().map(|unit| unit.iter().collect()).collect(), true),
+                (_, Some(units), _) => (units.into_iter().map(|unit| vec![unit]).collect(), false),
+                (_, _, Some(units)) => (units.into_iter().map(|unit| vec![unit]).collect(), true),
+                _ => return Ok(vec![self.keys(vec![item], outputs, keys)?]),
+            };
+        let units = units.into_iter().map(|unit| self.keys(unit, outputs, keys)).collect::<Result<Sets>>()?;
+        if !cube {
+            return check_count(units.len())
+                .map(|()| (0..=units.len()).rev().map(|end| units[..end].concat()).collect());
+        }
+        check_count(2usize.saturating_pow(units.len() as u32))?;
+        Ok(units.into_iter().powerset().map(|chosen| chosen.concat()).collect())
+    }
+
+    /// The positions of `items` in `keys`, to which the new ones are added.
+    fn keys(&mut self, items: Vec<&ast::Expr>, outputs: &[(String, Expr)], keys: &mut Vec<Expr>) -> Result<Vec<usize>> {
+        let mut positions = Vec::new();
+        for item in items {
+            let key = match unnested(item) {
+                ast::Expr::Tuple(items) => {
+                    positions.extend(self.keys(items.iter().collect(), outputs, keys)?);
+                    continue;
+                }
+                // Unlike in ORDER BY, a column of the input wins over an output of the same name.
+                ast::Expr::Identifier(name)
+                    if scope::find(&self.block().scope.fields, &identifier(name))?.is_some() =>
+                {
+                    self.expr(item)?
+                }
+                _ => self.output_or_expr(item, outputs, "GROUP BY")?,
+            };
+            let (read, block) = (self.reads(&key), self.block());
+            let aggregates = block.aggregates.iter().map(|part| part.output);
+            if aggregates.chain(block.groupings.iter().map(|(column, _)| *column)).any(|column| read.contains(&column))
+            {
+                return fail(SqlState::GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+            }
+            if block.windows.iter().any(|part| read.contains(&part.output)) {
+                return fail(SqlState::WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
+            }
+            positions.push(keys.iter().position(|earlier| *earlier == key).unwrap_or_else(|| {
+                keys.push(key);
+                keys.len() - 1
+            }));
+        }
+        Ok(positions)
+    }
+
+    /// Aggregates `plan`, with all the aggregates that the block's expressions have asked for.
+    pub fn group(&mut self, plan: &mut Logical, GroupBy { keys: exprs, sets }: GroupBy) -> Result<Grouped> {
+        let (hidden, parts) = (tree::delivered(plan), std::mem::take(&mut self.block().aggregates));
+        let inputs = parts.iter().flat_map(|part| part.args.iter().chain(part.order.iter().map(|key| &key.expr)));
+        let mut columns = self.compute(plan, exprs.iter().chain(inputs).cloned().collect())?.into_iter();
+        let mut keys = columns.by_ref().take(exprs.len()).collect_vec();
+        let (mut plain, mut distinct_calls) = (Vec::new(), Vec::new());
+        for Part { function, args, distinct, order, output } in parts {
+            let args = columns.by_ref().take(args.len()).collect();
+            let order = order.iter().zip(columns.by_ref()).map(|(key, column)| key.on(column)).collect();
+            (if distinct { &mut distinct_calls } else { &mut plain }).push(AggregateCall {
+                function,
+                args,
+                order,
+                output,
+            });
+        }
+        let mut calls = plain.iter_mut().chain(&mut distinct_calls).collect_vec();
+        let set = (sets.len() > 1).then(|| self.builder.expand_sets(plan, &mut keys, &sets, &mut calls));
+        let all_keys = set.iter().chain(&keys).copied().collect();
+        *plan = self.builder.aggregate(tree::take(plan), all_keys, plain, distinct_calls);
+        let groupings = std::mem::take(&mut self.block().groupings).into_iter();
+        let groupings = groupings.map(|(column, args)| Ok((column, grouping_value(&args, &exprs, &sets, set)?)));
+        *plan = tree::map(tree::take(plan), groupings.collect::<Result<_>>()?);
+        // A constant key is the same constant afterwards, unless some set leaves it out.
+        let replacements = exprs.into_iter().zip(keys.into_iter().map(Expr::from));
+        let replacements = replacements.filter(|(key, _)| set.is_some() || !matches!(key, Expr::Literal(..))).collect();
+        Ok(Grouped { replacements, hidden })
+    }
+
+    /// `expr`, which was bound over an aggregation's input, over its result.
+    pub fn regroup(&mut self, expr: &Expr, grouped: &mut Grouped) -> Result<Expr> {
+        if let Some(replacement) = grouped.replacements.get(expr) {
+            return Ok(replacement.clone());
+        }
+        match expr {
+            Expr::Call { function, args, ty } => {
+                let args = args.iter().map(|arg| match arg {
+                    Expr::Literal(..) => Ok(arg.clone()),
+                    _ => self.regroup(arg, grouped),
+                });
+                Ok(Expr::Call { function: *function, args: args.collect::<Result<_>>()?, ty: *ty })
+            }
+            Expr::Column(column) if grouped.hidden.contains(column) => {
+                let name = self.builder.names.of(*column);
+                let rule = "must appear in the GROUP BY clause or be used in an aggregate function";
+                fail(SqlState::GROUPING_ERROR, format!("column \"{name}\" {rule}"))
+            }
+            Expr::Column(column) if self.deferred.contains_key(column) => {
+                let replacement = self.regroup_deferred(*column, grouped)?;
+                grouped.replacements.insert(expr.clone(), replacement.clone());
+                Ok(replacement)
+            }
+            _ => Ok(expr.clone()),
+        }
+    }
+
+    fn regroup_deferred(&mut self, placeholder: Column, grouped: &mut Grouped) -> Result<Expr> {
+        let mut work = self.deferred[&placeholder].work.clone();
+        match &mut work {
+            Work::Once(expr) => *expr = self.regroup(expr, grouped)?,
+            Work::Series(..) => {}
+            Work::Subquery(subquery) => {
+                let mut renaming = tree::Renaming::new();
+                for column in tree::outer_columns(&subquery.plan) {
+                    if let Expr::Column(key) = self.regroup(&column.into(), grouped)? {
+                        renaming.insert(column, key);
+                    }
+                }
+                tree::rename(&mut subquery.plan, &renaming);
+                if let Question::Any(test) = &mut subquery.question {
+                    *test = self.regroup(test, grouped)?;
+                }
+            }
+        }
+        let name = self.builder.names.of(placeholder).to_owned();
+        Ok(self.defer(&name, work))
+    }
+}
+
+/// One bit for each argument, which is set where the row's grouping set leaves that argument out.
+fn grouping_value(args: &[Expr], keys: &[Expr], sets: &Sets, set: Option<Column>) -> Result<Expr> {
+    let positions: Option<Vec<_>> = args.iter().map(|arg| keys.iter().position(|key| key == arg)).collect();
+    let positions = positions.ok_or_else(|| {
+        let message = "arguments to GROUPING must be grouping expressions of the associated query level";
+        Error::new(SqlState::GROUPING_ERROR, message)
+    })?;
+    let integer = |value| Expr::Literal(Value::Int(value), Type::Integer);
+    let Some(set) = set else { return Ok(integer(0)) };
+    let bits = |set: &Vec<usize>| positions.iter().fold(0, |bits, at| bits << 1 | i64::from(!set.contains(at)));
+    let by_bits = sets.iter().enumerate().map(|(number, set)| (bits(set), number)).into_group_map();
+    let branches = by_bits.into_iter().sorted().flat_map(|(bits, numbers)| [is_one_of(set, numbers), integer(bits)]);
+    Ok(Expr::call(model::Function::Case, branches.chain([tree::null(Type::Integer)]).collect_vec(), Type::Integer))
+}
+
+fn check_count(sets: usize) -> Result<()> {
+    if sets > MAX_GROUPING_SETS {
+        return Err(too_complex(format!("It has more than {MAX_GROUPING_SETS} grouping sets.")));
+    }
+    Ok(())
+}

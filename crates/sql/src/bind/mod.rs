@@ -1,0 +1,87 @@
+//! Syntax to statements: resolves names, checks what may stand where, and builds operators.
+
+mod aggregate;
+mod comparison;
+mod deferred;
+mod expr;
+mod from;
+mod function;
+mod group_by;
+mod join;
+mod naming;
+mod parameters;
+mod query;
+mod scope;
+mod select;
+mod series;
+mod set_operation;
+mod statements;
+mod values;
+mod window;
+mod writes;
+
+use std::collections::HashMap;
+
+use expression::Environment;
+use model::{Column, Error, Expr, Result, SortKey, SqlState, logical::Logical};
+
+use crate::{Bound, Parameters, Parsed, Schema, limits::on_large_stack, lower::Builder};
+
+/// Resolves the names in `parsed`, and types its expressions.
+pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, parameters: Parameters) -> Result<Bound> {
+    on_large_stack(|| {
+        let mut binder = Binder::new(schema, environment, parameters);
+        let statement = binder.statement(parsed.syntax())?;
+        Ok(Bound { statement, parameter_types: binder.parameters.types()? })
+    })
+}
+
+struct Binder<'a> {
+    schema: &'a dyn Schema,
+    environment: &'a Environment,
+    parameters: parameters::Inference<'a>,
+    builder: Builder,
+    /// The SELECTs that enclose what is being bound, outermost first.
+    blocks: Vec<scope::Block>,
+    /// The WITH queries that are visible, outermost first.
+    ctes: Vec<(String, Rows)>,
+    /// The views that are being expanded.
+    open_views: Vec<String>,
+    /// The tables and views that have been read, through views too.
+    relations_named: Vec<String>,
+    deferred: HashMap<Column, deferred::Deferred>,
+}
+
+/// A query, bound.
+#[derive(Clone)]
+struct Rows {
+    plan: Logical,
+    /// Columns of `plan`, or literals of unknown type, to which whatever reads the query may still give one.
+    outputs: Vec<(String, Expr)>,
+    order: Vec<SortKey>,
+}
+
+impl<'a> Binder<'a> {
+    fn new(schema: &'a dyn Schema, environment: &'a Environment, parameters: Parameters<'a>) -> Self {
+        Self {
+            schema,
+            environment,
+            parameters: parameters::Inference::new(parameters),
+            builder: Builder::default(),
+            blocks: Vec::new(),
+            ctes: Vec::new(),
+            open_views: Vec::new(),
+            relations_named: Vec::new(),
+            deferred: HashMap::new(),
+        }
+    }
+}
+
+fn fail<T>(state: SqlState, message: impl Into<String>) -> Result<T> {
+    Err(Error::new(state, message))
+}
+
+/// Fails with the name of the first clause that is present.
+fn refuse(clauses: &[(bool, &str)]) -> Result<()> {
+    clauses.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, name)| Err(Error::unsupported(name)))
+}

@@ -1,0 +1,234 @@
+//! What surrounds a SELECT or a set operation: WITH, ORDER BY, LIMIT, OFFSET and FETCH.
+
+use itertools::Itertools;
+use model::{
+    Column, Comparison, Error, Expr, Result, SortKey, SqlState,
+    logical::{Logical, WindowFunction},
+};
+use sqlparser::ast;
+
+use super::{
+    Binder, Rows,
+    expr::unnested,
+    fail, refuse,
+    scope::{Clause, Field, Scope},
+};
+use crate::{
+    lower::{bigint, tree},
+    parse::identifier,
+};
+
+/// A sort key that is not yet a column.
+#[derive(Clone, PartialEq)]
+pub struct Order {
+    pub expr: Expr,
+    pub descending: bool,
+    nulls_first: bool,
+}
+
+impl Order {
+    pub fn new(expr: Expr, item: &ast::OrderByExpr) -> Result<Self> {
+        let ast::OrderByExpr { expr: _, options: ast::OrderByOptions { asc, nulls_first }, with_fill } = item;
+        refuse(&[(with_fill.is_some(), "WITH FILL")])?;
+        let descending = *asc == Some(false);
+        Ok(Self { expr, descending, nulls_first: nulls_first.unwrap_or(descending) })
+    }
+
+    pub fn on(&self, column: Column) -> SortKey {
+        SortKey { column, descending: self.descending, nulls_first: self.nulls_first }
+    }
+}
+
+impl Binder<'_> {
+    pub fn query(&mut self, query: &ast::Query) -> Result<Rows> {
+        self.ordered_query(query, &[])
+    }
+
+    /// `(SELECT ..) ORDER BY x` is `SELECT .. ORDER BY x`, so an ORDER BY may come from outside the parentheses.
+    fn ordered_query(&mut self, query: &ast::Query, outer_order: &[ast::OrderByExpr]) -> Result<Rows> {
+        let ast::Query {
+            with,
+            body,
+            order_by,
+            limit_clause,
+            fetch,
+            locks,
+            for_clause,
+            settings,
+            format_clause,
+            pipe_operators,
+        } = query;
+        refuse(&[
+            (!locks.is_empty(), "FOR UPDATE or FOR SHARE"),
+            (for_clause.is_some(), "FOR XML, JSON or BROWSE"),
+            (settings.is_some() || format_clause.is_some() || !pipe_operators.is_empty(), "another dialect's clause"),
+        ])?;
+        let order = match order_by {
+            None => outer_order,
+            Some(_) if !outer_order.is_empty() => {
+                return fail(SqlState::SYNTAX_ERROR, "multiple ORDER BY clauses not allowed");
+            }
+            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(order), interpolate: None }) => order,
+            Some(other) => return Err(Error::unsupported(other)),
+        };
+        let visible = self.ctes.len();
+        with.iter().try_for_each(|with| self.with(with))?;
+        let rows = match &**body {
+            ast::SetExpr::Select(select) => self.select(select, order)?,
+            ast::SetExpr::Query(inner) => self.ordered_query(inner, order)?,
+            other => self.set_expr(other).and_then(|rows| self.order_outputs(rows, order, other))?,
+        };
+        let rows = self.limit(rows, limit_clause, fetch)?;
+        self.ctes.truncate(visible);
+        Ok(rows)
+    }
+
+    fn with(&mut self, with: &ast::With) -> Result<()> {
+        let ast::With { with_token: _, recursive, cte_tables } = with;
+        let names = cte_tables.iter().map(|cte| identifier(&cte.alias.name)).collect_vec();
+        if let Some(name) = names.iter().duplicates().next() {
+            return fail(SqlState::DUPLICATE_ALIAS, format!("WITH query name \"{name}\" specified more than once"));
+        }
+        for (at, ast::Cte { alias, query, from, materialized, closing_paren_token: _ }) in cte_tables.iter().enumerate()
+        {
+            refuse(&[
+                (from.is_some(), "FROM after a WITH query"),
+                (*recursive && mentions(query, &names[at..]), "a recursive query"),
+            ])?;
+            let rows = self.query(query)?;
+            let order = rows.order.clone();
+            let (plan, mut fields) = self.fields(rows)?;
+            self.apply_column_aliases(&mut fields, alias)?;
+            let columns = fields.iter().map(|field| field.column).chain(order.iter().map(|key| key.column)).collect();
+            let plan =
+                self.builder.share(plan, columns, *materialized == Some(ast::CteAsMaterialized::Materialized))?;
+            let outputs = fields.into_iter().map(|field| (field.name, field.column.into())).collect();
+            self.ctes.push((names[at].clone(), Rows { plan, outputs, order }));
+        }
+        Ok(())
+    }
+
+    /// A query's outputs as columns, each its own and each with a type.
+    pub fn fields(&mut self, Rows { mut plan, outputs, .. }: Rows) -> Result<(Logical, Vec<Field>)> {
+        let (names, exprs): (Vec<_>, _) = outputs.into_iter().unzip();
+        let (mut fields, mut copies) = (Vec::<Field>::new(), Vec::new());
+        for (name, mut column) in names.into_iter().zip(self.compute(&mut plan, exprs)?) {
+            if fields.iter().any(|field| field.column == column) {
+                let copy = self.builder.twin(column);
+                copies.push((copy, std::mem::replace(&mut column, copy).into()));
+            }
+            fields.push(Field { name, column });
+        }
+        Ok((tree::map(plan, copies), fields))
+    }
+
+    pub fn orders(&mut self, items: &[ast::OrderByExpr]) -> Result<Vec<Order>> {
+        items.iter().map(|item| Order::new(self.expr(&item.expr)?, item)).collect()
+    }
+
+    /// An item of ORDER BY, GROUP BY or DISTINCT ON: an output's name, an output's position, or an expression.
+    pub fn output_or_expr(&mut self, item: &ast::Expr, outputs: &[(String, Expr)], clause: &str) -> Result<Expr> {
+        let constant = match unnested(item) {
+            ast::Expr::Identifier(name) => {
+                let name = identifier(name);
+                return match outputs.iter().filter(|(own, _)| *own == name).map(|(_, expr)| expr).all_equal_value() {
+                    Ok(expr) => Ok(expr.clone()),
+                    Err(None) => self.expr(item),
+                    Err(Some(_)) => fail(SqlState::AMBIGUOUS_COLUMN, format!("{clause} \"{name}\" is ambiguous")),
+                };
+            }
+            ast::Expr::Value(value) if !matches!(value.value, ast::Value::Placeholder(_)) => value.to_string(),
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } if matches!(**expr, ast::Expr::Value(_)) => {
+                format!("-{expr}")
+            }
+            _ => return self.expr(item),
+        };
+        let Ok(position) = constant.parse::<i32>() else {
+            return fail(SqlState::SYNTAX_ERROR, format!("non-integer constant in {clause}"));
+        };
+        match usize::try_from(i64::from(position) - 1).ok().and_then(|at| outputs.get(at)) {
+            Some((_, expr)) => Ok(expr.clone()),
+            None => {
+                fail(SqlState::INVALID_COLUMN_REFERENCE, format!("{clause} position {position} is not in select list"))
+            }
+        }
+    }
+
+    /// ORDER BY over VALUES or a set operation, which sees only the outputs.
+    fn order_outputs(&mut self, rows: Rows, items: &[ast::OrderByExpr], body: &ast::SetExpr) -> Result<Rows> {
+        if items.is_empty() {
+            return Ok(rows);
+        }
+        let (mut plan, fields) = self.fields(rows)?;
+        let outputs = fields.iter().map(|field| (field.name.clone(), field.column.into())).collect_vec();
+        let order = self.within(Scope { fields, tables: Vec::new() }, Clause::Plain("ORDER BY"), |binder| {
+            binder.order_by(items, &outputs)
+        })?;
+        let computed = order.iter().any(|key| outputs.iter().all(|(_, output)| *output != key.expr));
+        refuse(&[(
+            computed && !matches!(body, ast::SetExpr::Values(_)),
+            "an expression in a set operation's ORDER BY",
+        )])?;
+        let columns = self.compute(&mut plan, order.iter().map(|key| key.expr.clone()).collect())?;
+        Ok(Rows { plan, outputs, order: sort_keys(&order, columns) })
+    }
+
+    pub fn order_by(&mut self, items: &[ast::OrderByExpr], outputs: &[(String, Expr)]) -> Result<Vec<Order>> {
+        items.iter().map(|item| Order::new(self.output_or_expr(&item.expr, outputs, "ORDER BY")?, item)).collect()
+    }
+
+    fn limit(&mut self, mut rows: Rows, clause: &Option<ast::LimitClause>, fetch: &Option<ast::Fetch>) -> Result<Rows> {
+        let (limit, offset) = match clause {
+            None => (None, None),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(other) => return Err(Error::unsupported(other)),
+        };
+        let offset = self.row_count(offset, "OFFSET", SqlState::INVALID_OFFSET)?.unwrap_or(0);
+        let mut count = match fetch {
+            None => self.row_count(limit, "LIMIT", SqlState::INVALID_LIMIT)?,
+            Some(_) if limit.is_some() => return fail(SqlState::SYNTAX_ERROR, "multiple LIMIT clauses not allowed"),
+            Some(ast::Fetch { percent: true, .. }) => return Err(Error::unsupported("FETCH with PERCENT")),
+            Some(ast::Fetch { quantity: None, .. }) => Some(1),
+            Some(ast::Fetch { quantity, .. }) => self.row_count(quantity.as_ref(), "LIMIT", SqlState::INVALID_LIMIT)?,
+        };
+        if fetch.as_ref().is_some_and(|fetch| fetch.with_ties) {
+            if rows.order.is_empty() {
+                return fail(SqlState::SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
+            }
+            if let Some(count) = count.take_if(|count| *count > 0) {
+                let rank = self.builder.number(&mut rows.plan, WindowFunction::Rank, Vec::new(), rows.order.clone());
+                let last = bigint(offset.saturating_add(count));
+                rows.plan = tree::filter(rows.plan, [Expr::from(rank).compare(Comparison::LessOrEqual, last)]);
+            }
+        }
+        if offset > 0 || count.is_some() {
+            rows.plan = Logical::Limit { input: Box::new(rows.plan), order: rows.order.clone(), offset, count };
+        }
+        Ok(rows)
+    }
+
+    fn row_count(&mut self, count: Option<&ast::Expr>, clause: &'static str, state: SqlState) -> Result<Option<u64>> {
+        let Some(count) = count else { return Ok(None) };
+        let count = self.within(Scope::default(), Clause::Plain(clause), |binder| binder.expr(count))?;
+        let count = self.constant_integer(count, clause)?.map(u64::try_from).transpose();
+        count.or_else(|_| fail(state, format!("{clause} must not be negative")))
+    }
+}
+
+/// A second key on the same column could never decide anything.
+pub fn sort_keys(order: &[Order], columns: impl IntoIterator<Item = Column>) -> Vec<SortKey> {
+    order.iter().zip(columns).map(|(key, column)| key.on(column)).unique_by(|key| key.column).collect()
+}
+
+/// Whether `query` reads a table with one of these names.
+fn mentions(query: &ast::Query, names: &[String]) -> bool {
+    let found = ast::visit_relations(query, |relation| match &relation.0[..] {
+        [ast::ObjectNamePart::Identifier(name)] if names.contains(&identifier(name)) => {
+            std::ops::ControlFlow::Break(())
+        }
+        _ => std::ops::ControlFlow::Continue(()),
+    });
+    found.is_break()
+}

@@ -1,0 +1,135 @@
+//! What a name means at one place in a query.
+
+use itertools::Itertools;
+use model::{Column, Error, Expr, Result, SqlState};
+use sqlparser::ast;
+
+use super::{Binder, aggregate::Part, fail, window::WindowPart};
+
+/// One level of a query: the names of its FROM, and what its expressions have asked of it so far.
+pub struct Block {
+    pub scope: Scope,
+    pub clause: Clause,
+    pub aggregates: Vec<Part>,
+    /// Each call of GROUPING, with its arguments.
+    pub groupings: Vec<(Column, Vec<Expr>)>,
+    pub windows: Vec<WindowPart>,
+    pub named_windows: Vec<(String, ast::WindowSpec)>,
+    /// The subqueries of the select list, so that GROUP BY and ORDER BY can repeat them and mean the same.
+    pub subqueries: Vec<(ast::Expr, Expr)>,
+    pub has_series: bool,
+}
+
+/// Where in its block an expression stands, which decides whether it may hold aggregates and window functions.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Clause {
+    /// The select list, DISTINCT ON and ORDER BY.
+    Output,
+    /// Aggregates only. The text names the place in an error.
+    Grouped(&'static str),
+    /// Neither.
+    Plain(&'static str),
+}
+
+#[derive(Clone, Default)]
+pub struct Scope {
+    /// What `*` and a name with no table refer to.
+    pub fields: Vec<Field>,
+    pub tables: Vec<(String, Vec<Field>)>,
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Field {
+    pub name: String,
+    pub column: Column,
+}
+
+impl Scope {
+    pub fn of_table(name: String, fields: Vec<Field>) -> Self {
+        Self { fields: fields.clone(), tables: vec![(name, fields)] }
+    }
+
+    pub fn append(&mut self, other: Self) -> Result<()> {
+        if let Some((name, _)) = other.tables.iter().find(|(name, _)| self.table(name).is_some()) {
+            return fail(SqlState::DUPLICATE_ALIAS, format!("table name \"{name}\" specified more than once"));
+        }
+        self.fields.extend(other.fields);
+        self.tables.extend(other.tables);
+        Ok(())
+    }
+
+    fn table(&self, name: &str) -> Option<&[Field]> {
+        self.tables.iter().find(|(own, _)| own == name).map(|(_, fields)| &fields[..])
+    }
+
+    pub fn has(&self, column: Column) -> bool {
+        self.fields.iter().chain(self.tables.iter().flat_map(|(_, fields)| fields)).any(|field| field.column == column)
+    }
+}
+
+pub fn find(fields: &[Field], name: &str) -> Result<Option<Column>> {
+    match fields.iter().filter(|field| field.name == name).at_most_one() {
+        Ok(field) => Ok(field.map(|field| field.column)),
+        Err(_) => fail(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous")),
+    }
+}
+
+impl Binder<'_> {
+    pub fn within<T>(&mut self, scope: Scope, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.blocks.push(Block {
+            scope,
+            clause,
+            aggregates: Vec::new(),
+            groupings: Vec::new(),
+            windows: Vec::new(),
+            named_windows: Vec::new(),
+            subqueries: Vec::new(),
+            has_series: false,
+        });
+        let result = bind(self);
+        self.blocks.pop();
+        result
+    }
+
+    pub fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let outer = std::mem::replace(&mut self.block().clause, clause);
+        let result = bind(self);
+        self.block().clause = outer;
+        result
+    }
+
+    pub fn block(&mut self) -> &mut Block {
+        self.blocks.last_mut().expect("every expression is bound within a block")
+    }
+
+    /// The column that `name`, `table.name` or `schema.table.name` means, in the innermost block that has one.
+    pub fn column(&self, parts: &[String]) -> Result<Column> {
+        let (name, table) = parts.split_last().expect("a name has a part");
+        if !table.is_empty() {
+            let missing =
+                || Error::new(SqlState::UNDEFINED_COLUMN, format!("column {} does not exist", parts.join(".")));
+            return find(self.table_fields(table)?, name)?.ok_or_else(missing);
+        }
+        for block in self.blocks.iter().rev() {
+            if let Some(column) = find(&block.scope.fields, name)? {
+                return Ok(column);
+            }
+        }
+        if self.table_fields(parts).is_ok() {
+            return Err(Error::unsupported(format!("using the whole row of \"{name}\" as a value")));
+        }
+        fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist"))
+    }
+
+    pub fn table_fields(&self, parts: &[String]) -> Result<&[Field]> {
+        let found = match parts {
+            [name] => self.blocks.iter().rev().find_map(|block| block.scope.table(name)),
+            [schema, _] if schema == "public" || schema == "shardline" => self.table_fields(&parts[1..]).ok(),
+            _ => None,
+        };
+        found.ok_or_else(|| {
+            let message = format!("missing FROM-clause entry for table \"{}\"", parts.join("."));
+            Error::new(SqlState::UNDEFINED_TABLE, message)
+        })
+    }
+}

@@ -1,0 +1,214 @@
+//! One SELECT. All its expressions are bound first, over the FROM, since any of them may add an aggregate. Then its
+//! operators are stacked in SQL's order: WHERE, GROUP BY, HAVING, windows, the select list, DISTINCT.
+
+use itertools::Itertools;
+use model::{Error, Expr, Result, SqlState, Type, logical::Logical};
+use sqlparser::ast;
+
+use super::{
+    Binder, Rows, fail,
+    from::Relation,
+    query::{Order, sort_keys},
+    refuse,
+    scope::{Clause, Field},
+};
+use crate::{limits::MAX_COLUMNS, lower::tree, parse::identifier};
+
+impl Binder<'_> {
+    pub fn select(&mut self, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Rows> {
+        refuse_other_dialects(select)?;
+        self.builder.count_relation()?;
+        let Relation { plan, scope, order } = self.tables(&select.from)?;
+        let (mut rows, reshaped) =
+            self.within(scope, Clause::Output, |binder| binder.select_from(plan, select, order_by))?;
+        // PostgreSQL does not promise to keep the order of a view or a subquery, but it does, and people rely on it.
+        if order_by.is_empty() && !reshaped {
+            rows.order = order;
+        }
+        Ok(rows)
+    }
+
+    /// Also says whether rows were grouped.
+    fn select_from(
+        &mut self,
+        mut plan: Logical,
+        select: &ast::Select,
+        order_by: &[ast::OrderByExpr],
+    ) -> Result<(Rows, bool)> {
+        let ast::GroupByExpr::Expressions(group_by, _) = &select.group_by else {
+            return Err(Error::unsupported("GROUP BY ALL"));
+        };
+        if let Some(condition) = &select.selection {
+            let condition = self.in_clause(Clause::Plain("WHERE"), |binder| binder.condition(condition, "WHERE"))?;
+            plan = self.filter(plan, condition)?;
+        }
+        self.name_windows(&select.named_window)?;
+        let mut outputs = self.select_list(&select.projection)?;
+        let having = |having| self.in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"));
+        let mut having = select.having.as_ref().map(having).transpose()?;
+        let mut order = self.order_by(order_by, &outputs)?;
+        let mut distinct_on = self.distinct(&select.distinct, &outputs, &order)?;
+        let keys = self.group_by(group_by, &outputs)?;
+
+        let block = self.block();
+        let grouped =
+            !group_by.is_empty() || having.is_some() || !block.aggregates.is_empty() || !block.groupings.is_empty();
+        let mut windows = std::mem::take(&mut block.windows);
+        if grouped {
+            let mut grouped = self.group(&mut plan, keys)?;
+            let exprs = outputs.iter_mut().map(|(_, expr)| expr).chain(order.iter_mut().map(|key| &mut key.expr));
+            let in_windows = windows.iter_mut().flat_map(|part| part.exprs_mut());
+            for expr in exprs.chain(&mut having).chain(&mut distinct_on).chain(in_windows) {
+                *expr = self.regroup(expr, &mut grouped)?;
+            }
+        }
+        plan = self.filter(plan, having.unwrap_or(Expr::TRUE))?;
+        self.add_windows(&mut plan, windows)?;
+
+        let distinct = select.distinct == Some(ast::Distinct::Distinct);
+        self.project(&mut plan, &mut outputs, &mut order, &mut distinct_on, distinct)?;
+        let order = sort_keys(&order, order.iter().flat_map(|key| key.expr.columns()));
+        if distinct {
+            plan = tree::distinct(plan, outputs.iter().flat_map(|(_, expr)| expr.columns()).collect());
+        } else if !distinct_on.is_empty() {
+            let keys = distinct_on.iter().flat_map(Expr::columns).collect_vec();
+            let within = order.iter().filter(|key| !keys.contains(&key.column)).copied().collect();
+            plan = self.builder.limit_each(plan, keys, within, 0, Some(1));
+        }
+        Ok((Rows { plan, outputs, order }, grouped || distinct))
+    }
+
+    /// Turns all these expressions into columns. A key that repeats an output becomes the same column, so that
+    /// `SELECT random() AS r .. ORDER BY r` is sorted.
+    fn project(
+        &mut self,
+        plan: &mut Logical,
+        outputs: &mut [(String, Expr)],
+        order: &mut [Order],
+        distinct_on: &mut [Expr],
+        distinct: bool,
+    ) -> Result<()> {
+        let mut outputs = outputs.iter_mut().filter(|(_, expr)| distinct || expr.ty() != Type::Unknown).collect_vec();
+        let mut exprs = outputs.iter().map(|(_, expr)| expr.clone()).collect_vec();
+        let mut keys = order.iter_mut().map(|key| &mut key.expr).chain(distinct_on).collect_vec();
+        let place = |key: &&mut Expr| {
+            exprs.iter().position(|expr| expr == *key).unwrap_or_else(|| {
+                exprs.push((*key).clone());
+                exprs.len() - 1
+            })
+        };
+        let places = keys.iter().map(place).collect_vec();
+        let columns = self.compute(plan, exprs)?;
+        outputs.iter_mut().zip(&columns).for_each(|((_, expr), column)| *expr = (*column).into());
+        keys.iter_mut().zip(places).for_each(|(key, at)| **key = columns[at].into());
+        Ok(())
+    }
+
+    fn select_list(&mut self, items: &[ast::SelectItem]) -> Result<Vec<(String, Expr)>> {
+        use ast::{SelectItem::*, SelectItemQualifiedWildcardKind::ObjectName};
+        let all = |fields: &[Field]| fields.iter().map(|field| (field.name.clone(), field.column.into())).collect_vec();
+        let plain = ast::WildcardAdditionalOptions::default();
+        let mut outputs = Vec::new();
+        for item in items {
+            match item {
+                UnnamedExpr(expr) => {
+                    let bound = self.expr(expr)?;
+                    outputs.push((self.output_name(expr, &bound), bound));
+                }
+                ExprWithAlias { expr, alias } if alias.quote_style != Some('\'') => {
+                    outputs.push((identifier(alias), self.expr(expr)?));
+                }
+                Wildcard(options) if *options == plain => {
+                    let scope = &self.block().scope;
+                    if scope.tables.is_empty() {
+                        return fail(SqlState::SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+                    }
+                    outputs.extend(all(&scope.fields));
+                }
+                QualifiedWildcard(ObjectName(table), options) if *options == plain => {
+                    let parts = table.0.iter().filter_map(|part| part.as_ident()).map(identifier).collect_vec();
+                    outputs.extend(all(self.table_fields(&parts)?));
+                }
+                other => return fail(SqlState::SYNTAX_ERROR, format!("syntax error in \"{other}\"")),
+            }
+            if outputs.len() > MAX_COLUMNS {
+                return fail(
+                    SqlState::TOO_MANY_COLUMNS,
+                    format!("a select list can have at most {MAX_COLUMNS} entries"),
+                );
+            }
+        }
+        Ok(outputs)
+    }
+
+    /// Checks that DISTINCT and ORDER BY agree, and gives the keys of a DISTINCT ON.
+    fn distinct(
+        &mut self,
+        distinct: &Option<ast::Distinct>,
+        outputs: &[(String, Expr)],
+        order: &[Order],
+    ) -> Result<Vec<Expr>> {
+        match distinct {
+            Some(ast::Distinct::Distinct)
+                if !order.iter().all(|key| outputs.iter().any(|(_, expr)| *expr == key.expr)) =>
+            {
+                let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
+                fail(SqlState::INVALID_COLUMN_REFERENCE, message)
+            }
+            Some(ast::Distinct::On(items)) => {
+                let keys = items.iter().map(|item| self.output_or_expr(item, outputs, "DISTINCT ON"));
+                let keys = keys.collect::<Result<Vec<_>>>()?;
+                let leading = order.iter().map(|key| &key.expr).take_while(|expr| keys.contains(expr)).collect_vec();
+                if leading.len() < order.len() && !keys.iter().all(|key| leading.contains(&key)) {
+                    let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
+                    return fail(SqlState::INVALID_COLUMN_REFERENCE, message);
+                }
+                Ok(keys)
+            }
+            _ => Ok(Vec::new()),
+        }
+    }
+}
+
+/// Names every field, so that a clause which a later `sqlparser` adds cannot be ignored unnoticed.
+fn refuse_other_dialects(select: &ast::Select) -> Result<()> {
+    let ast::Select {
+        select_token: _,
+        optimizer_hints: _,
+        distinct: _,
+        select_modifiers,
+        top,
+        top_before_distinct: _,
+        projection: _,
+        exclude,
+        into,
+        from: _,
+        lateral_views,
+        prewhere,
+        selection: _,
+        connect_by,
+        group_by,
+        cluster_by,
+        distribute_by,
+        sort_by,
+        having: _,
+        named_window: _,
+        qualify,
+        window_before_qualify: _,
+        value_table_mode,
+        flavor,
+    } = select;
+    refuse(&[
+        (into.is_some(), "SELECT INTO"),
+        (select_modifiers.is_some() || value_table_mode.is_some(), "a modifier of SELECT"),
+        (top.is_some(), "TOP"),
+        (exclude.is_some(), "EXCLUDE"),
+        (!lateral_views.is_empty(), "LATERAL VIEW"),
+        (prewhere.is_some(), "PREWHERE"),
+        (!connect_by.is_empty(), "CONNECT BY"),
+        (matches!(group_by, ast::GroupByExpr::Expressions(_, with) if !with.is_empty()), "GROUP BY .. WITH"),
+        (!cluster_by.is_empty() || !distribute_by.is_empty() || !sort_by.is_empty(), "CLUSTER, DISTRIBUTE or SORT BY"),
+        (qualify.is_some(), "QUALIFY"),
+        (*flavor != ast::SelectFlavor::Standard, "FROM before SELECT"),
+    ])
+}

@@ -1,0 +1,76 @@
+//! `generate_series`, whose arguments must be constants.
+
+use expression::Coercion;
+use itertools::Itertools;
+use model::{
+    Column, Error, Expr, Result, SqlState, Type, Value,
+    logical::{Logical, Series},
+};
+
+use super::{Binder, deferred::Work, expr::quoted, fail, function::no_such_function, refuse, scope::Clause};
+use crate::limits::MAX_LISTED_SERIES_ROWS;
+
+impl Binder<'_> {
+    pub fn series_in_select_list(&mut self, args: Vec<Expr>) -> Result<Expr> {
+        let block = self.block();
+        refuse(&[
+            (block.clause != Clause::Output, "generate_series outside FROM and the select list"),
+            (std::mem::replace(&mut block.has_series, true), "more than one generate_series in a select list"),
+        ])?;
+        let (plan, column) = self.series("generate_series", args)?;
+        Ok(self.defer("generate_series", Work::Series(plan, column)))
+    }
+
+    pub fn series(&mut self, name: &str, mut args: Vec<Expr>) -> Result<(Logical, Column)> {
+        use Type::*;
+        let types = args.iter().map(Expr::ty).collect_vec();
+        let ends = expression::common_type(types.get(..2).unwrap_or_default());
+        let (ty, step_type) = match (ends, expression::common_type(&types), &types[..]) {
+            (_, Ok(SmallInt | Integer), [_, _] | [_, _, _]) => (Integer, Integer),
+            (_, Ok(ty @ (BigInt | Numeric(_))), [_, _] | [_, _, _]) => (ty, ty),
+            (Ok(Timestamp), _, [_, _, Interval | Unknown]) => (Timestamp, Interval),
+            (Ok(Date | TimestampTz), _, [_, _, Interval | Unknown]) => (TimestampTz, Interval),
+            _ => return no_such_function("generate_series", &args),
+        };
+        if args.len() == 2 {
+            args.push(quoted("1"));
+        }
+        let mut values = Vec::new();
+        for (arg, ty) in args.into_iter().zip([ty, ty, step_type]) {
+            let arg = self.cast(arg, ty, Coercion::Implicit)?;
+            values.push(self.constant(arg, "an argument of generate_series")?);
+        }
+        let column = self.builder.names.column(name, ty);
+        if values.contains(&Value::Null) {
+            return Ok((Logical::Values { columns: vec![column], rows: Vec::new() }, column));
+        }
+        let (step, zero) =
+            (Expr::Literal(values[2].clone(), step_type), self.cast(quoted("0"), step_type, Coercion::Implicit)?);
+        let mut step_is = |operator| {
+            Ok::<_, Error>(self.evaluate(operator, step.clone(), zero.clone(), Boolean)? == Value::Boolean(true))
+        };
+        let (rising, falling) = (step_is(">")?, step_is("<")?);
+        if !rising && !falling {
+            return fail(SqlState::INVALID_PARAMETER_VALUE, "step size cannot equal zero");
+        }
+        if let (Integer | BigInt, &[Value::Int(start), Value::Int(stop), Value::Int(step)]) = (ty, &values[..]) {
+            return Ok((Logical::Series(Series { column, start, stop, step }), column));
+        }
+        // Each value comes from the one before, since a month is not always as long.
+        let (mut rows, mut next, stop) = (Vec::new(), values[0].clone(), &values[1]);
+        while if rising { next <= *stop } else { next >= *stop } {
+            let too_long = rows.len() == MAX_LISTED_SERIES_ROWS;
+            refuse(&[(too_long, "so long a series of anything but integers")])?;
+            rows.push(vec![next.clone()]);
+            next = self.evaluate("+", Expr::Literal(next, ty), step.clone(), ty)?;
+        }
+        Ok((Logical::Values { columns: vec![column], rows }, column))
+    }
+
+    fn evaluate(&mut self, operator: &str, left: Expr, right: Expr, ty: Type) -> Result<Value> {
+        let result = self.call(operator, vec![left, right])?;
+        // The step past the end of a series may have one digit more than the series' type.
+        let ty = if let Type::Numeric(numeric) = ty { Type::numeric(38, numeric.scale) } else { ty };
+        expression::evaluate_constant(&self.cast(result, ty, Coercion::Assignment)?)
+    }
+}

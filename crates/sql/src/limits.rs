@@ -1,0 +1,51 @@
+//! What keeps a hostile or runaway statement from exhausting a stack or a node's memory.
+
+use model::{Error, SqlState};
+
+/// Tokens and syntax trees take up to about 250 bytes for each byte of text, so this is the most that is parsed in
+/// one piece. The rows of an INSERT are parsed a few at a time, and do not count.
+pub const MAX_PIECE_BYTES: usize = 256 << 10;
+
+/// The rows of a long INSERT are parsed in pieces of about this size.
+pub const ROWS_PIECE_BYTES: usize = 16 << 10;
+
+/// The text of all statements that are parsed together. An INSERT's values take about ten times their text.
+pub const MAX_TEXT_BYTES: usize = 4 << 20;
+
+/// Bounds the depth of a syntax tree, which is dropped recursively on whatever stack its last owner has.
+pub const MAX_SYNTAX_DEPTH: usize = 1500;
+
+/// The parser backtracks. This many tries for each token allow for that, and stop it from taking exponential time.
+pub const MAX_TRIES_PER_TOKEN: usize = 50;
+
+/// The depth of the operators and of the expressions that we hand on: planners and executors recurse over both.
+pub const MAX_DEPTH: usize = 300;
+
+/// Tables, views, subqueries and copies of them, in one statement.
+pub const MAX_RELATIONS: usize = 3000;
+
+/// An expression that would grow by more than this when it is written out twice is computed as a column instead.
+pub const MAX_INLINED_NODES: usize = 500;
+
+/// As in PostgreSQL.
+pub const MAX_COLUMNS: usize = 1600;
+
+/// As in PostgreSQL.
+pub const MAX_GROUPING_SETS: usize = 4096;
+
+/// As many as the protocol can carry.
+pub const MAX_PARAMETERS: usize = u16::MAX as usize;
+
+/// A series of timestamps or numerics is written out in the plan. One of integers has no limit.
+pub const MAX_LISTED_SERIES_ROWS: usize = 100_000;
+
+/// Room for the deepest recursion that the limits above allow. Only the pages that are touched cost memory.
+const STACK_BYTES: usize = 64 << 20;
+
+pub fn on_large_stack<T>(work: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(STACK_BYTES / 2, STACK_BYTES, work)
+}
+
+pub fn too_complex(detail: impl Into<String>) -> Error {
+    Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too complex").with_detail(detail)
+}

@@ -1,0 +1,115 @@
+//! DISTINCT aggregates and grouping sets. Both rest on one fact: an aggregate passes over NULL arguments.
+
+use itertools::Itertools;
+use model::{
+    AggregateCall, Column, Comparison, Expr, Function, Type, Value,
+    logical::{JoinKind, Logical, WindowFunction},
+};
+
+use super::{Builder, bigint, tree};
+
+impl Builder {
+    /// An aggregation in which the calls of `distinct` see each of their arguments' values once in a group.
+    pub fn aggregate(
+        &mut self,
+        mut input: Logical,
+        keys: Vec<Column>,
+        mut plain: Vec<AggregateCall>,
+        mut distinct: Vec<AggregateCall>,
+    ) -> Logical {
+        if distinct.is_empty() {
+            return tree::aggregate(input, keys, plain);
+        }
+        let arguments: Vec<_> = distinct.iter().map(|call| call.args.clone()).unique().collect();
+        let Some(merges) = plain.iter().map(|call| call.function.merge()).collect::<Option<Vec<_>>>() else {
+            // A call that cannot be computed in parts needs all rows, so repeated values are blanked instead.
+            for args in arguments {
+                let partition = [&keys[..], &args].concat();
+                let number = self.number(&mut input, WindowFunction::RowNumber, partition, Vec::new());
+                let first = Expr::from(number).compare(Comparison::Equal, bigint(1));
+                self.blank(&mut input, distinct.iter_mut().filter(|call| call.args == args), &first);
+            }
+            return tree::aggregate(input, keys, [plain, distinct].concat());
+        };
+        // Each row is repeated for each list of arguments, with the other lists blanked. Grouping by all of them
+        // then leaves each list's distinct values, and not the distinct combinations of the lists.
+        if arguments.len() > 1 {
+            let copy = self.repeat(&mut input, "distinct argument", arguments.len());
+            self.blank(&mut input, plain.iter_mut(), &is_one_of(copy, [0]));
+            for (number, args) in arguments.iter().enumerate() {
+                let only = is_one_of(copy, [number]);
+                let blanked = self.compute(&mut input, args.iter().map(|&arg| tree::when(only.clone(), arg.into())));
+                let renaming: tree::Renaming = args.iter().copied().zip(blanked).collect();
+                for call in distinct.iter_mut().filter(|call| call.args == *args) {
+                    tree::call_columns_mut(call).for_each(|column| *column = renaming[column]);
+                }
+            }
+        }
+        let fine_keys = keys.iter().chain(distinct.iter().flat_map(|call| &call.args)).copied().collect();
+        for (call, function) in plain.iter_mut().zip(merges) {
+            let part = self.twin(call.output);
+            let output = std::mem::replace(&mut call.output, part);
+            distinct.push(AggregateCall { function, args: vec![part], order: Vec::new(), output });
+        }
+        tree::aggregate(tree::aggregate(input, fine_keys, plain), keys, distinct)
+    }
+
+    /// Prepares `input` so that one aggregation computes all `sets`, each of which lists positions in `keys`.
+    /// Changes `keys` and `calls` to suit, and returns one more key: the number of the set.
+    pub fn expand_sets(
+        &mut self,
+        input: &mut Logical,
+        keys: &mut Vec<Column>,
+        sets: &[Vec<usize>],
+        calls: &mut [&mut AggregateCall],
+    ) -> Column {
+        let mut set = self.repeat(input, "grouping set", sets.len());
+        let blanked = keys.iter().enumerate().map(|(at, &key)| {
+            let within: Vec<_> = sets.iter().positions(|set| set.contains(&at)).collect();
+            if within.len() == sets.len() { key.into() } else { tree::when(is_one_of(set, within), key.into()) }
+        });
+        *keys = self.compute(input, blanked.collect::<Vec<_>>());
+        if !sets.iter().any(Vec::is_empty) {
+            return set;
+        }
+        // The empty set has a group even when there are no rows. A row of NULLs makes it, and adds nothing to it.
+        self.blank(input, calls.iter_mut().filter(|call| call.args.is_empty()).map(|call| &mut **call), &Expr::TRUE);
+        let read = calls.iter_mut().flat_map(|call| tree::call_columns_mut(call));
+        let mentions: Vec<_> = [&mut set].into_iter().chain(keys.iter_mut()).chain(read).collect();
+        let from = tree::unique(mentions.iter().map(|column| **column).collect());
+        let [columns, padding]: [Vec<_>; 2] = [(); 2].map(|()| from.iter().map(|column| self.twin(*column)).collect());
+        let renaming: tree::Renaming = from.iter().copied().zip(columns.iter().copied()).collect();
+        mentions.into_iter().for_each(|column| *column = renaming[column]);
+        let row = |number: usize| [vec![Value::Int(number as i64)], vec![Value::Null; from.len() - 1]].concat();
+        let rows = sets.iter().positions(Vec::is_empty).map(row).collect();
+        let inputs = vec![(tree::take(input), from), (Logical::Values { columns: padding.clone(), rows }, padding)];
+        *input = Logical::Union { inputs, columns };
+        set
+    }
+
+    /// Repeats every row, and returns the column that numbers its copies from zero.
+    fn repeat(&mut self, input: &mut Logical, name: &str, copies: usize) -> Column {
+        let column = self.names.column(name, Type::Integer);
+        let rows = (0..copies).map(|number| vec![Value::Int(number as i64)]).collect();
+        *input = tree::join(JoinKind::Inner, tree::take(input), Logical::Values { columns: vec![column], rows }, []);
+        column
+    }
+
+    /// Makes `calls` pass over the rows for which `keep` does not hold.
+    fn blank<'a>(&mut self, input: &mut Logical, calls: impl Iterator<Item = &'a mut AggregateCall>, keep: &Expr) {
+        let calls: Vec<_> = calls.collect();
+        let firsts = calls.iter().map(|call| call.args.first().map_or(Expr::TRUE, |&arg| arg.into()));
+        let blanked = self.compute(input, firsts.map(|first| tree::when(keep.clone(), first)));
+        for (call, first) in calls.into_iter().zip(blanked) {
+            call.args.splice(..call.args.len().min(1), [first]);
+        }
+    }
+}
+
+pub fn is_one_of(column: Column, numbers: impl IntoIterator<Item = usize>) -> Expr {
+    let numbers = numbers.into_iter().map(|number| Expr::Literal(Value::Int(number as i64), Type::Integer));
+    match [column.into()].into_iter().chain(numbers).collect::<Vec<_>>() {
+        args if args.len() == 2 => Expr::call(Function::Compare(Comparison::Equal), args, Type::Boolean),
+        args => Expr::call(Function::In, args, Type::Boolean),
+    }
+}

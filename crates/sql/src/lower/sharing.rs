@@ -1,0 +1,135 @@
+//! Results that are read more than once, and the last pass over a query.
+
+use model::{
+    Column, Error, Expr, Result, SortKey,
+    logical::{Logical, Query},
+};
+
+use super::{
+    Builder, Columns,
+    tree::{self, Renaming},
+};
+use crate::limits::{MAX_DEPTH, too_complex};
+
+pub struct Shared {
+    plan: Logical,
+    pub never_null: Columns,
+    /// It stays apart even if it is read only once.
+    materialized: bool,
+}
+
+impl Builder {
+    /// A plan that delivers `columns` of `plan`, and of which every `copy` delivers the same rows.
+    ///
+    /// A plan with outer columns has no single result that could be held, so each copy computes it again.
+    pub fn share(&mut self, mut plan: Logical, columns: Vec<Column>, materialized: bool) -> Result<Logical> {
+        if !tree::outer_columns(&plan).is_empty() {
+            if tree::is_volatile(&plan) {
+                return Err(Error::unsupported("a volatile function in a correlated subquery that is read twice"));
+            }
+            return Ok(plan);
+        }
+        // Whatever is already written in terms of `columns` now reads them from the reference.
+        let columns: Vec<_> = tree::unique(columns).into_iter().map(|column| (self.twin(column), column)).collect();
+        tree::rename(&mut plan, &columns.iter().map(|&(source, column)| (column, source)).collect());
+        self.shared.push(Shared { never_null: self.never_null(&plan), plan, materialized });
+        Ok(Logical::Shared { index: self.shared.len() - 1, columns })
+    }
+
+    /// As `share`, in place, except that a table is read again: that is cheaper than holding it.
+    pub fn make_rereadable(&mut self, plan: &mut Logical) -> Result<()> {
+        fn is_cheap(plan: &Logical) -> bool {
+            match plan {
+                Logical::Filter { input, .. } | Logical::Map { input, .. } => is_cheap(input),
+                other => other.inputs().is_empty(),
+            }
+        }
+        if !is_cheap(plan) || tree::is_volatile(plan) {
+            let columns = plan.columns();
+            *plan = self.share(tree::take(plan), columns, false)?;
+        }
+        Ok(())
+    }
+
+    /// The same plan with new columns, since each column has exactly one producer.
+    pub fn copy(&mut self, plan: &Logical) -> Result<(Logical, Renaming)> {
+        let mut leaves = 0;
+        tree::walk(plan, &mut |operator| leaves += usize::from(operator.inputs().is_empty()));
+        (0..leaves).try_for_each(|_| self.count_relation())?;
+        let renaming = tree::produced(plan).into_iter().map(|column| (column, self.twin(column))).collect();
+        let mut copy = plan.clone();
+        tree::rename(&mut copy, &renaming);
+        Ok((copy, renaming))
+    }
+
+    /// Drops the shared results that nothing reads, and puts those that are read once where they are read.
+    pub fn finish(&mut self, mut root: Logical, output: Vec<Column>, order: Vec<SortKey>) -> Result<Query> {
+        let Self { names, shared, .. } = std::mem::take(self);
+        let mut readers = vec![0; shared.len()];
+        count_readers(&root, &mut readers);
+        for (index, result) in shared.iter().enumerate().rev() {
+            if readers[index] > 0 {
+                count_readers(&result.plan, &mut readers);
+            }
+        }
+        let (mut kept, mut places) = (Vec::new(), Vec::new());
+        for (Shared { mut plan, materialized, .. }, readers) in shared.into_iter().zip(readers) {
+            if readers > 0 {
+                settle(&mut plan, &mut places)?;
+            }
+            places.push(if readers > 1 || (readers == 1 && materialized) {
+                kept.push(plan);
+                Place::Kept(kept.len() - 1)
+            } else {
+                Place::Inline(plan)
+            });
+        }
+        settle(&mut root, &mut places)?;
+        Ok(Query { shared: kept, root, output, order, names })
+    }
+}
+
+enum Place {
+    Kept(usize),
+    Inline(Logical),
+}
+
+fn count_readers(plan: &Logical, readers: &mut [usize]) {
+    tree::walk(plan, &mut |operator| {
+        if let Logical::Shared { index, .. } = operator {
+            readers[*index] += 1;
+        }
+    });
+}
+
+fn settle(plan: &mut Logical, places: &mut [Place]) -> Result<()> {
+    tree::walk_mut(plan, &mut |operator| {
+        for expr in tree::exprs_mut(operator) {
+            *expr = expression::fold(std::mem::replace(expr, Expr::TRUE));
+        }
+        if let Logical::Shared { index, columns } = operator {
+            match &mut places[*index] {
+                Place::Kept(place) => *index = *place,
+                Place::Inline(inline) => {
+                    tree::rename(inline, &columns.iter().copied().collect());
+                    *operator = tree::take(inline);
+                }
+            }
+        }
+    });
+    if depth(plan) > MAX_DEPTH || tree::any_expr(plan, &|expr| expr_depth(expr) > MAX_DEPTH) {
+        return Err(too_complex(format!("Its operators or expressions are nested more than {MAX_DEPTH} deep.")));
+    }
+    Ok(())
+}
+
+fn depth(plan: &Logical) -> usize {
+    1 + plan.inputs().into_iter().map(depth).max().unwrap_or(0)
+}
+
+fn expr_depth(expr: &Expr) -> usize {
+    match expr {
+        Expr::Call { args, .. } => 1 + args.iter().map(expr_depth).max().unwrap_or(0),
+        _ => 1,
+    }
+}

@@ -1,0 +1,193 @@
+use std::{any::TypeId, cell::Cell};
+
+use sqlparser::{
+    ast::{BinaryOperator, Expr, UnaryOperator},
+    dialect::{Dialect, PostgreSqlDialect, Precedence},
+    keywords::Keyword,
+    parser::{Parser, ParserError},
+    tokenizer::Token,
+};
+
+use super::tokens::is_any;
+use crate::limits::MAX_TRIES_PER_TOKEN;
+
+/// `sqlparser`'s PostgreSQL dialect, with PostgreSQL's precedence where that differs, and without the extensions
+/// that PostgreSQL 15 lacks. Uncorrected, it reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)`,
+/// `-2 ^ 2` as `-(2 ^ 2)`, and `a = b ~ c` as `(a = b) ~ c`.
+#[derive(Debug, Default)]
+pub struct Postgres {
+    tries_left: Cell<usize>,
+}
+
+const BASE: PostgreSqlDialect = PostgreSqlDialect {};
+
+type Parse<T> = Result<T, ParserError>;
+
+impl Postgres {
+    pub fn for_tokens(count: usize) -> Self {
+        Self { tries_left: Cell::new(count * MAX_TRIES_PER_TOKEN) }
+    }
+
+    /// Reads a whole chain of AND or of OR. As a balanced tree, ten thousand conditions are only 14 deep.
+    fn chain(parser: &mut Parser, first: &Expr, keyword: Keyword, precedence: u8) -> Parse<Expr> {
+        let op = if keyword == Keyword::AND { BinaryOperator::And } else { BinaryOperator::Or };
+        let mut operands = vec![first.clone()];
+        while parser.parse_keyword(keyword) {
+            operands.push(parser.parse_subexpr(precedence)?);
+        }
+        let pair = |left, right| Expr::BinaryOp { left: Box::new(left), op: op.clone(), right: Box::new(right) };
+        Ok(itertools::Itertools::tree_reduce(operands.into_iter(), pair).expect("there is a first operand"))
+    }
+
+    fn symmetric(parser: &mut Parser, value: &Expr, negated: bool) -> Parse<Expr> {
+        let Expr::Between { expr, low, high, .. } = parser.parse_between(value.clone(), false)? else {
+            unreachable!("parse_between gives a BETWEEN")
+        };
+        let op = BinaryOperator::Custom(if negated { NOT_BETWEEN_SYMMETRIC } else { BETWEEN_SYMMETRIC }.into());
+        Ok(Expr::BinaryOp { left: expr, op, right: Box::new(Expr::Tuple(vec![*low, *high])) })
+    }
+}
+
+/// `sqlparser` has no node for BETWEEN SYMMETRIC. It becomes this operator, with the two ends as a row on its right.
+pub const BETWEEN_SYMMETRIC: &str = "between symmetric";
+pub const NOT_BETWEEN_SYMMETRIC: &str = "not between symmetric";
+
+macro_rules! as_in_postgres {
+    ($($feature:ident),*) => { $(fn $feature(&self) -> bool { true })* };
+}
+
+impl Dialect for Postgres {
+    fn dialect(&self) -> TypeId {
+        BASE.dialect()
+    }
+
+    fn is_delimited_identifier_start(&self, character: char) -> bool {
+        BASE.is_delimited_identifier_start(character)
+    }
+
+    fn is_identifier_start(&self, character: char) -> bool {
+        BASE.is_identifier_start(character)
+    }
+
+    fn is_identifier_part(&self, character: char) -> bool {
+        BASE.is_identifier_part(character)
+    }
+
+    fn is_reserved_for_identifier(&self, keyword: Keyword) -> bool {
+        matches!(keyword, Keyword::CASE | Keyword::CAST | Keyword::NOT | Keyword::EXISTS)
+    }
+
+    fn prec_value(&self, precedence: Precedence) -> u8 {
+        BASE.prec_value(precedence)
+    }
+
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Parse<u8>> {
+        match &parser.peek_token_ref().token {
+            Token::Tilde
+            | Token::TildeAsterisk
+            | Token::ExclamationMarkTilde
+            | Token::ExclamationMarkTildeAsterisk
+            | Token::DoubleTilde
+            | Token::DoubleTildeAsterisk
+            | Token::ExclamationMarkDoubleTilde
+            | Token::ExclamationMarkDoubleTildeAsterisk => Some(Ok(self.prec_value(Precedence::PgOther))),
+            Token::DoubleEq | Token::ExclamationMark => Some(Ok(self.prec_unknown())),
+            word if is_any(word, &["operator"]) && parser.peek_nth_token_ref(1).token != Token::LParen => Some(Ok(0)),
+            word if is_any(word, &["operator"]) => Some(Ok(self.prec_value(Precedence::PgOther))),
+            word if is_any(word, &["isnull"]) => Some(Ok(self.prec_value(Precedence::Is))),
+            _ => BASE.get_next_precedence(parser),
+        }
+    }
+
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Parse<Expr>> {
+        let Some(tries_left) = self.tries_left.get().checked_sub(1) else {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        };
+        self.tries_left.set(tries_left);
+        let (op, precedence) = match parser.peek_token_ref().token {
+            Token::Minus => (UnaryOperator::Minus, Precedence::Caret),
+            Token::Plus => (UnaryOperator::Plus, Precedence::Caret),
+            Token::Tilde => (UnaryOperator::BitwiseNot, Precedence::PgOther),
+            Token::AtSign => (UnaryOperator::PGAbs, Precedence::PgOther),
+            Token::PGSquareRoot => (UnaryOperator::PGSquareRoot, Precedence::PgOther),
+            Token::PGCubeRoot => (UnaryOperator::PGCubeRoot, Precedence::PgOther),
+            _ => return None,
+        };
+        parser.advance_token();
+        Some(parser.parse_subexpr(self.prec_value(precedence)).map(|expr| Expr::UnaryOp { op, expr: Box::new(expr) }))
+    }
+
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Parse<Expr>> {
+        use Keyword::*;
+        if left_depth(left) > crate::limits::MAX_DEPTH {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        }
+        let boxed = || Box::new(left.clone());
+        if let Some(keyword) = parser.peek_one_of_keywords(&[AND, OR]) {
+            Some(Self::chain(parser, left, keyword, precedence))
+        } else if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
+            Some(parser.parse_subexpr(precedence).map(|right| Expr::IsDistinctFrom(boxed(), Box::new(right))))
+        } else if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
+            Some(parser.parse_subexpr(precedence).map(|right| Expr::IsNotDistinctFrom(boxed(), Box::new(right))))
+        } else if parser.parse_keywords(&[BETWEEN, SYMMETRIC]) {
+            Some(Self::symmetric(parser, left, false))
+        } else if parser.parse_keywords(&[NOT, BETWEEN, SYMMETRIC]) {
+            Some(Self::symmetric(parser, left, true))
+        } else if is_any(&parser.peek_token_ref().token, &["isnull"]) {
+            parser.advance_token();
+            Some(Ok(Expr::IsNull(boxed())))
+        } else {
+            None
+        }
+    }
+
+    as_in_postgres!(
+        allow_extract_custom,
+        allow_extract_single_quotes,
+        supports_array_typedef_with_brackets,
+        supports_bitwise_shift_operators,
+        supports_comma_separated_trim,
+        supports_empty_projections,
+        supports_filter_during_aggregation,
+        supports_group_by_expr,
+        supports_interval_options,
+        supports_nested_comments,
+        supports_notnull_operator,
+        supports_string_escape_constant,
+        supports_unicode_string_literal
+    );
+}
+
+/// The parser builds `1 + 1 + ..` in a loop, which its limit on recursion does not see.
+fn left_depth(mut expr: &Expr) -> usize {
+    use Expr::*;
+    let mut depth = 0;
+    while let BinaryOp { left, .. }
+    | AnyOp { left, .. }
+    | AllOp { left, .. }
+    | AtTimeZone { timestamp: left, .. }
+    | Between { expr: left, .. }
+    | Cast { expr: left, .. }
+    | InList { expr: left, .. }
+    | InSubquery { expr: left, .. }
+    | InUnnest { expr: left, .. }
+    | Like { expr: left, .. }
+    | ILike { expr: left, .. }
+    | SimilarTo { expr: left, .. }
+    | IsNormalized { expr: left, .. }
+    | IsDistinctFrom(left, _)
+    | IsNotDistinctFrom(left, _)
+    | IsNull(left)
+    | IsNotNull(left)
+    | IsTrue(left)
+    | IsNotTrue(left)
+    | IsFalse(left)
+    | IsNotFalse(left)
+    | IsUnknown(left)
+    | IsNotUnknown(left)
+    | Nested(left) = expr
+    {
+        (expr, depth) = (left, depth + 1);
+    }
+    depth
+}

@@ -1,0 +1,111 @@
+//! Text to syntax. Queries, expressions and types are read by `sqlparser`. The statements around them are read
+//! here, because it lacks ours, and accepts many dialects' clauses that we would have to find and refuse one by one.
+
+mod copy;
+mod dialect;
+mod reader;
+mod session;
+mod split;
+mod statements;
+mod tokens;
+mod types;
+
+use std::sync::Arc;
+
+pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
+use model::{Result, TableColumn};
+pub use reader::{Name, identifier};
+use sqlparser::ast;
+pub use types::{sql_type, type_name, type_named};
+
+use crate::{
+    CopyOptions, SessionCommand,
+    limits::{MAX_TEXT_BYTES, on_large_stack, too_complex},
+};
+
+/// Splits `text` into its statements, of which there may be none.
+pub fn parse(text: &str) -> Result<Vec<Parsed>> {
+    if text.len() > MAX_TEXT_BYTES {
+        return Err(too_complex(format!("Its text is longer than {MAX_TEXT_BYTES} bytes."))
+            .with_hint("Load many rows with COPY."));
+    }
+    on_large_stack(|| {
+        let statements = split::split(text).into_iter();
+        statements.map(|text| Ok(Parsed(Arc::new((text.whole.into(), statements::read(&text)?))))).collect()
+    })
+}
+
+/// One statement whose names are not yet resolved. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Parsed(Arc<(String, Syntax)>);
+
+impl Parsed {
+    /// The statement as the client wrote it.
+    pub fn text(&self) -> &str {
+        &self.0.0
+    }
+
+    /// The statement, if it concerns the session alone and so needs no snapshot to be bound.
+    pub fn session_command(&self) -> Option<&SessionCommand> {
+        match self.syntax() {
+            Syntax::Session(command) => Some(command),
+            _ => None,
+        }
+    }
+
+    /// Whether running it changes tables, views or statistics.
+    pub fn writes(&self) -> bool {
+        let syntax = match self.syntax() {
+            Syntax::Explain { analyze: true, statement } => statement,
+            other => other,
+        };
+        !matches!(syntax, Syntax::Query(_) | Syntax::Explain { .. } | Syntax::Session(_))
+    }
+
+    pub(crate) fn syntax(&self) -> &Syntax {
+        &self.0.1
+    }
+}
+
+#[derive(Debug)]
+pub enum Syntax {
+    Query(Box<ast::Query>),
+    Insert { table: Name, columns: Option<Vec<String>>, source: Source },
+    Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
+    CreateTable { name: Name, if_not_exists: bool, contents: Contents, distributed: Distributed },
+    CreateView { name: Name, or_replace: bool, columns: Vec<String>, query: Box<ast::Query>, text: String },
+    Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },
+    Truncate(Vec<Name>),
+    Analyze(Vec<Name>),
+    Explain { analyze: bool, statement: Box<Syntax> },
+    Session(SessionCommand),
+}
+
+#[derive(Debug)]
+pub enum Source {
+    Rows(Vec<Vec<Cell>>),
+    Query(Box<ast::Query>),
+}
+
+/// One value of an INSERT. Most are literals, which take a tenth of the room of a syntax tree's node.
+#[derive(Debug)]
+pub enum Cell {
+    /// Also DEFAULT, since no column has another.
+    Null,
+    Number(Box<str>),
+    Text(Box<str>),
+    Expr(Box<ast::Expr>),
+}
+
+#[derive(Debug)]
+pub enum Contents {
+    Columns(Vec<TableColumn>),
+    Query { names: Vec<String>, query: Box<ast::Query>, with_data: bool },
+}
+
+#[derive(Debug)]
+pub enum Distributed {
+    ByFirstColumn,
+    By(Vec<String>),
+    Replicated,
+}

@@ -1,0 +1,231 @@
+//! The grammar of the statements that define, fill and read tables.
+
+use model::{Error, Result, SqlState, TableColumn};
+use sqlparser::tokenizer::Token;
+
+use super::{
+    Cell, Contents, Distributed, Source, Syntax,
+    reader::{Reader, read_all, switch},
+    split::StatementText,
+    sql_type, tokens,
+};
+
+/// The first words of PostgreSQL's other statements: these are refused, where any other word is a syntax error.
+#[rustfmt::skip]
+const OTHER_STATEMENTS: &[&str] = &[
+    "alter", "call", "checkpoint", "close", "cluster", "comment", "declare", "delete", "do", "execute", "fetch",
+    "grant", "import", "listen", "load", "lock", "merge", "move", "notify", "prepare", "reassign", "refresh", "reindex",
+    "release", "revoke", "savepoint", "security", "unlisten", "update", "vacuum",
+];
+
+pub fn read(text: &StatementText) -> Result<Syntax> {
+    if let [first, rest @ ..] = &text.pieces[..]
+        && !rest.is_empty()
+        && let Ok(Syntax::Insert { table, columns, source: Source::Rows(mut rows) }) =
+            read_all(first, |reader| reader.statement())
+    {
+        let mut read_rows = |piece| {
+            read_all(piece, |reader| {
+                rows.extend(reader.list(Reader::row)?);
+                reader.refuse(&["on conflict", "returning"], "INSERT")
+            })
+        };
+        rest.iter().copied().try_for_each(&mut read_rows)?;
+        return Ok(Syntax::Insert { table, columns, source: Source::Rows(rows) });
+    }
+    read_all(text.whole, |reader| reader.statement())
+}
+
+impl Reader<'_> {
+    fn statement(&mut self) -> Result<Syntax> {
+        if self.at_query() {
+            Ok(Syntax::Query(self.query()?))
+        } else if self.eat("insert") {
+            self.insert()
+        } else if self.eat("copy") {
+            self.copy()
+        } else if self.eat("create") {
+            self.create()
+        } else if self.eat("drop") {
+            self.drop()
+        } else if self.eat("truncate") {
+            self.eat("table");
+            let names = self.list(Self::name)?;
+            // With no sequences and no foreign keys, these have nothing to act on.
+            self.eat_any(&["restart identity", "continue identity"]);
+            self.eat_any(&["cascade", "restrict"]);
+            Ok(Syntax::Truncate(names))
+        } else if self.eat_any(&["analyze", "analyse"]).is_some() {
+            self.refuse(&["verbose"], "ANALYZE")?;
+            let names = if matches!(self.peek(0), Token::Word(_)) { self.list(Self::name)? } else { Vec::new() };
+            if *self.peek(0) == Token::LParen {
+                return Err(Error::unsupported("ANALYZE with options or a list of columns"));
+            }
+            Ok(Syntax::Analyze(names))
+        } else if self.eat("explain") {
+            self.explain()
+        } else if let Some(command) = self.session_command()? {
+            Ok(Syntax::Session(command))
+        } else if let Some(word) = self.eat_any(OTHER_STATEMENTS) {
+            Err(Error::unsupported(word.to_uppercase()))
+        } else {
+            Err(self.unexpected())
+        }
+    }
+
+    fn explain(&mut self) -> Result<Syntax> {
+        let mut analyze = self.eat_any(&["analyze", "analyse"]).is_some();
+        self.refuse(&["verbose"], "EXPLAIN")?;
+        if !self.at_query() && self.eat_token(Token::LParen) {
+            for (name, value) in self.options()? {
+                match (name.as_str(), value.as_deref()) {
+                    ("analyze" | "analyse", value) => analyze = switch(&name, value)?,
+                    ("format", Some("text")) => {}
+                    ("costs" | "timing" | "summary", value) if switch(&name, value)? => {}
+                    ("verbose" | "buffers" | "settings" | "wal", value) if !switch(&name, value)? => {}
+                    (_, value) => {
+                        let option = format!("{name} {}", value.unwrap_or_default()).to_uppercase();
+                        return Err(Error::unsupported(format!("EXPLAIN ({})", option.trim_end())));
+                    }
+                }
+            }
+        }
+        if !self.at_query() && !self.at_any(&["insert", "create", "update", "delete", "merge", "execute"]) {
+            return Err(self.unexpected());
+        }
+        match self.statement()? {
+            Syntax::CreateTable { contents: Contents::Columns(_), .. } | Syntax::CreateView { .. } => {
+                Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
+            }
+            statement => Ok(Syntax::Explain { analyze, statement: Box::new(statement) }),
+        }
+    }
+
+    fn insert(&mut self) -> Result<Syntax> {
+        self.expect("into")?;
+        let table = self.name()?;
+        if self.eat("as") {
+            self.word()?;
+        }
+        let columns = self.column_names()?;
+        self.refuse(&["overriding"], "INSERT")?;
+        let rows = self.attempt(|reader| {
+            if reader.eat("default values") {
+                return Ok(Some(vec![Vec::new()]));
+            }
+            let rows = reader.eat("values").then(|| reader.list(Self::row)).transpose()?;
+            // Anything else makes the rows part of a larger query.
+            Ok(rows.filter(|_| reader.at_end() || reader.at_any(&["on", "returning"])))
+        })?;
+        let source = match rows {
+            Some(rows) => Source::Rows(rows),
+            None => Source::Query(self.query()?),
+        };
+        self.refuse(&["on conflict", "returning"], "INSERT")?;
+        Ok(Syntax::Insert { table, columns, source })
+    }
+
+    fn row(&mut self) -> Result<Vec<Cell>> {
+        let mut row = self.in_parentheses(|reader| {
+            let alone = matches!(reader.peek(1), Token::Comma | Token::RParen);
+            let cell = match reader.peek(0) {
+                Token::Number(digits, false) if alone => Cell::Number(digits.as_str().into()),
+                Token::SingleQuotedString(text) if alone => Cell::Text(text.as_str().into()),
+                word if alone && tokens::is_any(word, &["null", "default"]) => Cell::Null,
+                _ => return Ok(Cell::Expr(Box::new(reader.expr()?))),
+            };
+            reader.advance();
+            Ok(cell)
+        })?;
+        row.shrink_to_fit();
+        Ok(row)
+    }
+
+    fn create(&mut self) -> Result<Syntax> {
+        let or_replace = self.eat("or replace");
+        if self.eat("view") {
+            let (name, columns) = (self.name()?, self.column_names()?.unwrap_or_default());
+            self.refuse(&["with"], "CREATE VIEW")?;
+            self.expect("as")?;
+            let (text, query) = (self.rest(), self.query()?);
+            self.refuse(&["with check option", "with local check option", "with cascaded check option"], "a view")?;
+            Ok(Syntax::CreateView { name, or_replace, columns, query, text })
+        } else if !or_replace && self.eat("table") {
+            self.create_table()
+        } else if self.at_any(&["table"]) {
+            Err(self.unexpected())
+        } else {
+            Err(Error::unsupported(format!("CREATE {}", self.word()?.to_uppercase())))
+        }
+    }
+
+    fn create_table(&mut self) -> Result<Syntax> {
+        const CLAUSES: &[&str] = &["inherits", "partition by", "partition of", "of", "using", "with", "tablespace"];
+        let if_not_exists = self.eat("if not exists");
+        let name = self.name()?;
+        self.refuse(CLAUSES, "CREATE TABLE")?;
+        let contents = match (self.peek(0), self.peek(1), self.peek(2)) {
+            (Token::LParen, Token::RParen, _) => return Err(Error::unsupported("a table with no columns")),
+            (Token::LParen, _, after_name) if !matches!(after_name, Token::Comma | Token::RParen) => {
+                Contents::Columns(self.in_parentheses(Self::column_definition)?)
+            }
+            _ => {
+                let names = self.column_names()?.unwrap_or_default();
+                self.expect("as")?;
+                let query = self.query()?;
+                let with_data = self.eat_any(&["with data", "with no data"]) != Some("with no data");
+                Contents::Query { names, query, with_data }
+            }
+        };
+        self.refuse(CLAUSES, "CREATE TABLE")?;
+        // The tokenizer puts a semicolon before DISTRIBUTED.
+        let distributed = if !self.eat_token(Token::SemiColon) {
+            Distributed::ByFirstColumn
+        } else if self.eat("distributed by") {
+            Distributed::By(self.in_parentheses(Self::word)?)
+        } else if self.eat("distributed replicated") {
+            Distributed::Replicated
+        } else {
+            return Err(Error::unsupported("DISTRIBUTED RANDOMLY").with_hint("Distribute by a column of many values."));
+        };
+        Ok(Syntax::CreateTable { name, if_not_exists, contents, distributed })
+    }
+
+    fn column_definition(&mut self) -> Result<TableColumn> {
+        let refuse_constraints = |reader: &mut Self| {
+            if reader.eat("constraint") {
+                reader.word()?;
+            }
+            let constraints = ["primary key", "unique", "check", "references", "foreign key", "exclude using"];
+            reader.refuse(&constraints, "CREATE TABLE").map_err(|error| {
+                error.with_hint("NOT NULL is the only constraint that is enforced, so it is the only one accepted.")
+            })
+        };
+        refuse_constraints(self)?;
+        self.refuse(&["like"], "CREATE TABLE")?;
+        let (name, ty) = (self.word()?, sql_type(&self.data_type()?)?);
+        let mut not_null = None;
+        loop {
+            refuse_constraints(self)?;
+            if let Some(phrase) = self.eat_any(&["not null", "null"]) {
+                if *not_null.get_or_insert(phrase != "null") != (phrase != "null") {
+                    let message = format!("conflicting NULL/NOT NULL declarations for column \"{name}\"");
+                    return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+                }
+            } else if !self.eat("default null") {
+                self.refuse(&["default", "generated", "collate", "compression"], "CREATE TABLE")?;
+                return Ok(TableColumn { name, ty, not_null: not_null.unwrap_or(false) });
+            }
+        }
+    }
+
+    fn drop(&mut self) -> Result<Syntax> {
+        let Some(kind) = self.eat_any(&["table", "view"]) else {
+            return Err(Error::unsupported(format!("DROP {}", self.word()?.to_uppercase())));
+        };
+        let if_exists = self.eat("if exists");
+        let names = self.list(Self::name)?;
+        let cascade = self.eat_any(&["cascade", "restrict"]) == Some("cascade");
+        Ok(Syntax::Drop { views: kind == "view", names, if_exists, cascade })
+    }
+}

@@ -1,0 +1,82 @@
+//! Text to tokens, adjusted where `sqlparser` would read them otherwise than PostgreSQL does.
+
+use model::{Error, Result, SqlState};
+use sqlparser::{
+    keywords::Keyword,
+    tokenizer::{Token, TokenWithSpan, Tokenizer},
+};
+
+use super::dialect::Postgres;
+use crate::limits::{MAX_PIECE_BYTES, MAX_SYNTAX_DEPTH, too_complex};
+
+/// Words that have a meaning in other dialects, and are ordinary names in PostgreSQL.
+#[rustfmt::skip]
+const ORDINARY_WORDS: &[Keyword] = {
+    use Keyword::*;
+    &[
+        ANTI, APPLY, ASOF, CEIL, CLUSTER, CONNECT, CONVERT, DISTRIBUTE, DIV, EXCLUDE, EXPLAIN, FLOOR, FORMAT, GLOBAL,
+        MATCH, MATCH_CONDITION, MATCH_RECOGNIZE, MEMBER, MINUS, OPEN, OUTPUT, PIVOT, PREWHERE, QUALIFY, REGEXP, RLIKE,
+        SAFE_CAST, SAMPLE, SEMI, SETTINGS, SORT, START, STRAIGHT_JOIN, SUBSTR, TOP, TRY_CAST, UNPIVOT, VALUE, VIEW, XOR,
+    ]
+};
+
+pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    if text.len() > MAX_PIECE_BYTES {
+        return Err(too_complex(format!("Its text is longer than {MAX_PIECE_BYTES} bytes.")));
+    }
+    let mut raw = Tokenizer::new(&Postgres::default(), text)
+        .tokenize_with_location()
+        .map_err(|error| Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {error}")))?;
+    raw.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let mut tokens: Vec<TokenWithSpan> = Vec::with_capacity(raw.len());
+    let mut raw = raw.into_iter();
+    while let Some(mut token) = raw.next() {
+        let before = |words: &[&str]| raw.as_slice().first().is_some_and(|next| is_any(&next.token, words));
+        let last = tokens.last().map(|last| &last.token);
+        let starts_query = last.is_none_or(|last| {
+            *last == Token::LParen
+                || is_any(last, &["as", "union", "intersect", "except", "all", "distinct", "explain"])
+        });
+        let ends_frame = last.is_some_and(|last| is_any(last, &["row", "preceding", "following"]));
+        let is = |word| is_any(&token.token, &[word]);
+        if is("distributed") && before(&["by", "replicated", "randomly"]) {
+            // The query of a CREATE TABLE AS must end here, and not take the word for an alias.
+            tokens.push(TokenWithSpan::new(Token::SemiColon, token.span));
+        } else if is("table") && starts_query && raw.as_slice().first().is_some_and(is_table_name) {
+            let select_all = [Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")];
+            tokens.extend(select_all.map(|word| TokenWithSpan::new(word, token.span)));
+            continue;
+        } else if is("exclude") && ends_frame && before(&["no"]) {
+            raw.nth(1);
+            continue;
+        } else if is("exclude") && ends_frame {
+            return Err(Error::unsupported("EXCLUDE in a window frame"));
+        } else if is("group") && last.is_some_and(|last| is_any(last, &["within"])) {
+            return Err(Error::unsupported("WITHIN GROUP"));
+        } else if is("by") && before(&["distinct"]) {
+            return Err(Error::unsupported("GROUP BY DISTINCT"));
+        } else if let Token::Word(word) = &mut token.token
+            && ORDINARY_WORDS.contains(&word.keyword)
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+        tokens.push(token);
+    }
+    // The parser builds a chain of set operations in a loop, which its limit on recursion does not see.
+    if tokens.iter().filter(|token| is_any(&token.token, &["union", "intersect", "except"])).count() > MAX_SYNTAX_DEPTH
+    {
+        return Err(too_complex(format!("It has more than {MAX_SYNTAX_DEPTH} set operations.")));
+    }
+    Ok(tokens)
+}
+
+/// Whether `token` is one of these words, without quotes.
+pub fn is_any(token: &Token, words: &[&str]) -> bool {
+    matches!(token, Token::Word(word)
+        if word.quote_style.is_none() && words.iter().any(|wanted| word.value.eq_ignore_ascii_case(wanted)))
+}
+
+/// As opposed to what follows a column that is called `table`.
+fn is_table_name(token: &TokenWithSpan) -> bool {
+    matches!(&token.token, Token::Word(word) if word.keyword != Keyword::FROM)
+}
