@@ -10,8 +10,8 @@ credit at senders that have nothing to send, and needs a way to take it back. So
 frames that it has ready, and only a consumer that is pulling grants it.
 
 Asking costs packets: a shuffle of 2,000 rows a pair took 15 packets a pair, where one of 10 rows took 2. So the senders of
-an exchange share 1 MiB that they may send to a receiver unasked. The small outboxes of that test (16 MiB for all of a
-node's work) cut each pair's rows into several frames, and the 15 includes those.
+an exchange share 1 MiB that they may send to a receiver unasked. (The 15 covers several frames a pair: that test has
+16 MiB for all of a node's work, so a sender's buffer fills more than once.)
 
 ## A full outbox spills after a stall
 Spilling at once would write the whole probe side of every join to disk while its hash table is built. Never spilling
