@@ -30,12 +30,12 @@ pub const ALL: &[Builtin] = &[
         .failing(can_fail),
     fallible!("date_part", (unit: UnitName, span: Interval) -> Double,
         with(unit, Type::Interval, |unit| of_interval(unit, span))?.to_float()).failing(can_fail),
-    fallible!("date_trunc", (unit: UnitName, time: Timestamp) -> Timestamp, with(unit, Type::Timestamp, |unit| truncated(unit, time))?)
+    fallible!("date_trunc", (unit: UnitName, time: Timestamp) -> Timestamp, with(length(unit), Type::Timestamp, |unit| truncated(unit, time))?)
         .failing(can_fail),
     fallible!("date_trunc", (unit: UnitName, time: Instant, zone: Zone) -> Instant, truncated_instant(unit, time, zone)?)
         .failing(can_fail),
     fallible!("date_trunc", (unit: UnitName, time: Instant, zone: ZoneName) -> Instant, truncated_instant(unit, time, named(zone)?)?),
-    fallible!("date_trunc", (unit: UnitName, span: Interval) -> Interval, with(unit, Type::Interval, |unit| truncated_interval(unit, span))?),
+    fallible!("date_trunc", (unit: UnitName, span: Interval) -> Interval, with(length(unit), Type::Interval, |unit| truncated_interval(unit, span))?),
     fallible!("date_bin", (stride: Interval, time: Timestamp, origin: Timestamp) -> Timestamp, binned(stride, time, origin)?),
     fallible!("date_bin", (stride: Interval, time: Instant, origin: Instant) -> Instant, binned(stride, time, origin)?),
 ];
@@ -58,6 +58,11 @@ fn field_type(args: &[Expr]) -> Type {
         Some(Unit::Millisecond) => Type::numeric(8, 3),
         Some(_) => Type::numeric(10, 0),
     }
+}
+
+/// To `date_trunc`, fields such as `dow` are not units at all.
+fn length((name, unit): Name) -> Name {
+    (name, unit.filter(|unit| !(Unit::Epoch..=Unit::Julian).contains(unit)))
 }
 
 /// `apply` has no answer for a unit that the type lacks.
@@ -165,7 +170,7 @@ fn truncated(unit: Unit, time: i64) -> Option<i64> {
 #[inline]
 fn truncated_instant(name: Name, time: i64, zone: TimeZone) -> Result<i64> {
     let local = zone.to_local(time);
-    with(name, Type::TimestampTz, |unit| {
+    with(length(name), Type::TimestampTz, |unit| {
         truncated(unit, local)
             .map(|start| if unit < Unit::Day { time - (local - start) } else { zone.to_instant(start) })
     })

@@ -52,7 +52,7 @@ pub const ALL: &[Builtin] = &[
     fallible!("ln", (x: Double) -> Double, positive(x)?.ln()),
     fallible!("log log10", (x: Double) -> Double, positive(x)?.log10()),
     total!("pi", () -> Double, PI),
-    total!("degrees", (x: Double) -> Double, x / (PI / 180.0)),
+    fallible!("degrees", (x: Double) -> Double, in_range(x / (PI / 180.0), x.is_normal())?),
     total!("radians", (x: Double) -> Double, x * (PI / 180.0)),
     fallible!("sin", (x: Double) -> Double, defined(x, f64::sin)?),
     fallible!("cos", (x: Double) -> Double, defined(x, f64::cos)?),
@@ -191,7 +191,9 @@ fn decimal_power(x: Decimal, y: Decimal) -> Result<Decimal> {
             Some(Decimal::new(Decimal::new(1, 0).over(power, INEXACT.scale)?, INEXACT.scale))
         }
     };
-    whole_power().map_or_else(|| inexact(real_power(x.to_float(), y.to_float())?), Ok)
+    // A long exponent loses its last digit as a double, and with it the sign of the power.
+    let sign = if x.digits < 0 && y.digits % 2 != 0 { -1.0 } else { 1.0 };
+    whole_power().map_or_else(|| inexact(real_power(x.to_float(), y.to_float())?.copysign(sign)), Ok)
 }
 
 fn logarithm(base: Decimal, x: Decimal) -> Result<Decimal> {

@@ -2,8 +2,8 @@
 
 use model::{Error, Expr, Function, Result, SqlState, Type, Value};
 
-use super::{coerce::operand_type, compare::comparable, implicit, unify};
-use crate::{Environment, builtins};
+use super::{Coercion, cast, coerce::operand_type, compare::comparable, implicit, is_text, unify};
+use crate::{Environment, builtins, decimal};
 
 pub fn logical(function: Function, word: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
     let mut flat = Vec::new();
@@ -50,12 +50,19 @@ pub fn coalesce(args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
 
 /// Not a CASE, which would evaluate a volatile first argument twice.
 pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
-    let args = match operand_type(args[0].ty(), args[1].ty()) {
+    let own = args[0].ty();
+    let args = match operand_type(own, args[1].ty()) {
         // The first argument is also the result, so it must keep its value.
         Some(Type::Numeric(_)) => unify(args, environment)?,
-        _ if matches!(args[0], Expr::Literal(..)) => unify(args, environment)?,
         _ => comparable("=", args.remove(0), args.remove(0), environment)?.into(),
     };
-    let ty = args[0].ty();
-    Ok(builtins::special("nullif", args, ty))
+    let compared = args[0].ty();
+    let ty = match (own, compared) {
+        (_, Type::Numeric(_)) => decimal::shape(own).map_or(compared, Type::Numeric),
+        (Type::Unknown | Type::SmallInt | Type::Integer | Type::BigInt | Type::Numeric(_), Type::Double) => compared,
+        (Type::Unknown | Type::Varchar(_), _) if is_text(compared) => Type::Text,
+        (Type::Unknown, _) => compared,
+        _ => own,
+    };
+    cast(builtins::special("nullif", args, compared), ty, Coercion::Assignment, environment)
 }

@@ -57,6 +57,9 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
         ("concat" | "concat_ws" | "format", 1..) => printing(name, args, environment),
         ("||", 2) => overload::resolve(name, concatenated(args, environment)?, environment),
         ("pg_typeof", 1) => Ok(text(args[0].ty())),
+        ("+" | "-" | "*" | "/" | "%" | "mod", 1 | 2) if args.iter().all(|arg| arg.ty() == Type::Unknown) => {
+            Err(overload::ambiguous(name, &vec![Type::Unknown; args.len()]))
+        }
         ("+" | "-", 1) if is_number(args[0].ty()) => {
             let ty = args[0].ty();
             Ok(if name == "+" { args.remove(0) } else { Expr::call(Function::Negate, args, ty) })

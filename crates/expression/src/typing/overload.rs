@@ -19,15 +19,17 @@ pub fn resolve(name: &str, args: Vec<Expr>, environment: &Environment) -> Result
         .collect();
     candidates.sort_by_key(|&(fitness, ..)| fitness);
     match candidates[..] {
-        [.., (second, ..), (best, ..)] if second == best => {
-            let kind = if builtins::is_operator(name) { "operator" } else { "function" };
-            Err(Error::new(SqlState::AMBIGUOUS_FUNCTION, format!("{kind} {} is not unique", signature(name, &types)))
-                .with_hint("You might need to add explicit type casts."))
-        }
+        [.., (second, ..), (best, ..)] if second == best => Err(ambiguous(name, &types)),
         [.., (_, id, builtin)] => bind(id, builtin, args, environment),
         [] if is_lacking(name) => Err(Error::unsupported(signature(name, &types))),
         [] => Err(undefined(name, &types)),
     }
+}
+
+pub fn ambiguous(name: &str, types: &[Type]) -> Error {
+    let kind = if builtins::is_operator(name) { "operator" } else { "function" };
+    Error::new(SqlState::AMBIGUOUS_FUNCTION, format!("{kind} {} is not unique", signature(name, types)))
+        .with_hint("You might need to add explicit type casts.")
 }
 
 fn is_lacking(name: &str) -> bool {
