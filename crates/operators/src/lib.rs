@@ -16,6 +16,8 @@ mod partitions;
 mod slots;
 mod sort;
 mod streaming;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use memory::Account;

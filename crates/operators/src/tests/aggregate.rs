@@ -1,0 +1,133 @@
+use std::collections::BTreeMap;
+
+use model::{Aggregate, AggregateCall, SqlState, plan::Aggregation};
+use proptest::proptest;
+
+use super::*;
+
+proptest! {
+    #![proptest_config(cases(300))]
+
+    #[test]
+    fn an_aggregation_equals_folding_each_group(seed: u64) {
+        let mut case = Case::new(seed);
+        let key_types = case.types(3);
+        let mut input = case.relation(&[&key_types[..], &TYPES].concat(), 400);
+        let keys = input.columns[..key_types.len()].to_vec();
+        let number = input.number_rows(&mut case);
+        let mut calls: Vec<_> = (0..case.rng.random_range(0..4)).map(|_| any_call(&mut case, &input)).collect();
+        for call in calls.iter_mut().filter(|call| call.function == Aggregate::StringAgg) {
+            let first = case.pick(&input.columns);
+            call.order = case.order(&[first, number]);
+        }
+        let expected = group_by(&input, &keys, &calls);
+        let aggregation = |partial| Operator::Aggregate(Aggregation { keys: keys.clone(), calls: calls.clone(), partial });
+        case.expect(aggregation(false), &[&input], &expected);
+
+        let merging = |call: &AggregateCall| Some(AggregateCall { function: call.function.merge()?, args: vec![call.output], ..call.clone() });
+        if let Some(merges) = calls.iter().map(merging).collect::<Option<Vec<_>>>() {
+            let plan = plan(aggregation(true), [&input.columns[..]], &expected.columns);
+            case.run(&plan, &[&input], &[1, 3], |rows| {
+                let parts = Relation { columns: plan.columns.clone(), rows: rows.unwrap() };
+                assert_eq!(parts.rows.is_empty(), input.rows.is_empty());
+                assert_same(&group_by(&parts, &keys, &merges).project(&plan.columns), &expected.project(&plan.columns), &plan);
+            });
+        }
+    }
+}
+
+/// `input` must have a column of every type.
+pub(super) fn any_call(case: &mut Case, input: &Relation) -> AggregateCall {
+    let any = case.pick(&input.columns);
+    let text = input.columns.iter().copied().find(|column| column.ty == Type::Text).unwrap();
+    let (function, args, ty) = match (case.rng.random_range(0..8), expression::sum_type(any.ty)) {
+        (0, _) => (Aggregate::Count, vec![], Type::BigInt),
+        (1, _) => (Aggregate::Count, vec![any], Type::BigInt),
+        (2, _) => (Aggregate::StringAgg, vec![text, text], Type::Text),
+        (3..6, Ok(ty)) => (Aggregate::Sum, vec![any], ty),
+        _ => (case.pick(&[Aggregate::Min, Aggregate::Max]), vec![any], any.ty),
+    };
+    AggregateCall { function, args, order: Vec::new(), output: case.column(ty) }
+}
+
+fn group_by(input: &Relation, keys: &[Column], calls: &[AggregateCall]) -> Relation {
+    let mut groups: BTreeMap<Row, Vec<&Row>> = keys.is_empty().then(Default::default).into_iter().collect();
+    input.project(keys).into_iter().zip(&input.rows).for_each(|(key, row)| groups.entry(key).or_default().push(row));
+    let row = |(key, rows): (Row, Vec<&Row>)| {
+        key.into_iter().chain(calls.iter().map(|call| fold(input, call, &rows))).collect()
+    };
+    let columns = keys.iter().copied().chain(calls.iter().map(|call| call.output)).collect();
+    Relation { columns, rows: groups.into_iter().map(row).collect() }
+}
+
+pub(super) fn fold(input: &Relation, call: &AggregateCall, rows: &[&Row]) -> Value {
+    let Some(arg) = call.args.first().map(|&arg| input.at(arg)) else { return Value::Int(rows.len() as i64) };
+    let mut rows: Vec<_> = rows.iter().filter(|row| row[arg] != Value::Null).collect();
+    rows.sort_by(|a, b| input.compare(&call.order, a, b));
+    let values = rows.iter().map(|row| normal(&row[arg]));
+    let widen = |value| match (value, call.output.ty) {
+        (Value::Int(number), Type::Numeric(_)) => Value::Numeric(number.into()),
+        (value, _) => value,
+    };
+    let add = |a, b| match (a, b) {
+        (Value::Int(a), Value::Int(b)) => Value::Int(a + b),
+        (Value::Numeric(a), Value::Numeric(b)) => Value::Numeric(a + b),
+        (Value::Float(a), Value::Float(b)) => Value::Float(Float(a.0 + b.0)),
+        (Value::Interval { days: a, .. }, Value::Interval { days: b, .. }) => {
+            Value::Interval { months: 0, days: a + b, nanos: 0 }
+        }
+        // Each text is its own separator.
+        (Value::Text(a), Value::Text(b)) => Value::Text(a + &b + &b),
+        other => panic!("cannot add {other:?}"),
+    };
+    match call.function {
+        Aggregate::Count => Some(Value::Int(values.count() as i64)),
+        Aggregate::SumCounts => Some(values.fold(Value::Int(0), add)),
+        Aggregate::Min => values.min(),
+        Aggregate::Max => values.max(),
+        _ => values.map(widen).reduce(add),
+    }
+    .unwrap_or(Value::Null)
+}
+
+fn aggregate_all(
+    function: Aggregate,
+    [from, to]: [Type; 2],
+    values: &[Value],
+    lanes: &[usize],
+    check: impl Fn(Result<Value>),
+) {
+    let mut case = Case::new(0);
+    let input =
+        Relation { columns: vec![case.column(from)], rows: values.iter().map(|value| vec![value.clone()]).collect() };
+    let output = case.column(to);
+    let calls = vec![AggregateCall { function, args: input.columns.clone(), order: Vec::new(), output }];
+    let plan =
+        plan(Operator::Aggregate(Aggregation { keys: vec![], calls, partial: false }), [&input.columns[..]], &[output]);
+    case.run(&plan, &[&input], lanes, |rows| check(rows.map(|rows| rows[0][0].clone())));
+}
+
+#[test]
+fn a_sum_is_exact_or_an_error() {
+    let (numeric, nines) = (Type::numeric(38, 0), 10_i128.pow(38) - 1);
+    let overflows = |result: Result<Value>| assert_eq!(result.unwrap_err().state, SqlState::NUMERIC_OUT_OF_RANGE);
+    aggregate_all(Aggregate::Sum, [Type::BigInt; 2], &[i64::MAX, 1].map(Value::Int), &[1, 3], overflows);
+    aggregate_all(Aggregate::Sum, [numeric; 2], &[nines, 1].map(Value::Numeric), &[1, 3], overflows);
+    // Four of these wrap around 128 bits to a number of 38 digits.
+    aggregate_all(Aggregate::Sum, [numeric; 2], &[nines; 4].map(Value::Numeric), &[1, 3], overflows);
+    aggregate_all(Aggregate::Sum, [Type::Double; 2], &[f64::MAX; 2].map(Float).map(Value::Float), &[1, 3], overflows);
+    aggregate_all(Aggregate::Sum, [numeric; 2], &[nines, nines, -nines].map(Value::Numeric), &[1], |sum| {
+        assert_eq!(sum, Ok(Value::Numeric(nines)));
+    });
+}
+
+#[test]
+fn moments_lose_no_digits_to_a_large_mean() {
+    let values: Vec<_> = (0..1000).map(|n| Value::Float(Float(1e9 + f64::from(n % 2)))).chain([Value::Null]).collect();
+    aggregate_all(Aggregate::Moments, [Type::Double, Type::Bytea], &values, &[1, 3], |state| {
+        let Ok(Value::Bytes(state)) = state else { panic!("{state:?}") };
+        for (&part, expected) in state.as_chunks().0.iter().zip([1000.0, 1e9 + 0.5, 250.0]) {
+            assert!((f64::from_le_bytes(part) - expected).abs() < 1e-3);
+        }
+    });
+}

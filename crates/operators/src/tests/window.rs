@@ -1,0 +1,112 @@
+use model::{
+    AggregateCall,
+    logical::{Bound, Frame, Window, WindowCall, WindowFunction},
+};
+use proptest::proptest;
+
+use super::{aggregate::*, *};
+
+proptest! {
+    #![proptest_config(cases(300))]
+
+    #[test]
+    fn a_window_equals_looking_at_each_frame(seed: u64) {
+        let mut case = Case::new(seed);
+        let partition_types = case.types(2);
+        let mut input = case.relation(&[&TYPES[..], &partition_types].concat(), 150);
+        let (partition, key) = (input.columns[TYPES.len()..].to_vec(), input.columns[1]);
+        let number = input.number_rows(&mut case);
+        // Where rows have peers, only what does not depend on their order can be checked.
+        let order_columns = &[key, number][..case.pick(&[0, 1, 2, 2])];
+        let (order, has_peers) = (case.order(order_columns), order_columns.len() < 2);
+        let calls = (0..3).map(|_| any_window_call(&mut case, &mut input, &order, has_peers)).collect();
+        let window = Window { partition, order, calls };
+
+        let mut expected = input.clone();
+        expected.columns.extend(window.calls.iter().map(|call| call.output));
+        let partition_keys = input.project(&window.partition);
+        for (at, row) in expected.rows.iter_mut().enumerate() {
+            let mut members: Vec<_> = (0..input.rows.len()).filter(|&other| partition_keys[other] == partition_keys[at]).collect();
+            members.sort_by(|&a, &b| input.compare(&window.order, &input.rows[a], &input.rows[b]));
+            let rows: Vec<_> = members.iter().map(|&member| &input.rows[member]).collect();
+            let current = members.iter().position(|&member| member == at).unwrap();
+            row.extend(window.calls.iter().map(|call| evaluate(&input, &window.order, call, &rows, current)));
+        }
+        case.expect(Operator::Window(window), &[&input], &expected);
+    }
+}
+
+fn any_window_call(case: &mut Case, input: &mut Relation, order: &[SortKey], has_peers: bool) -> WindowCall {
+    use WindowFunction::*;
+    let [start, end] = [(); 2].map(|()| {
+        let distance = case.pick(&[-40, -3, -1, 0, 0, 1, 2, 40]);
+        match (case.rng.random_range(0..4), order.first()) {
+            (0, _) if !has_peers => Bound::Rows(distance),
+            (1, _) => Bound::Groups(distance),
+            (2, Some(key)) => {
+                let (at, limit) = (input.at(key.column), case.column(key.column.ty));
+                let distance = if key.descending { -distance } else { distance };
+                input.columns.push(limit);
+                for row in &mut input.rows {
+                    row.push(if let Value::Int(key) = row[at] { Value::Int(key + distance) } else { Value::Null });
+                }
+                Bound::Range { key: key.column, limit }
+            }
+            _ => Bound::Unbounded,
+        }
+    });
+    let (any, aggregate) = (case.pick(&input.columns), any_call(case, input));
+    let (function, args, ty) = match case.rng.random_range(if has_peers { 0..8 } else { 0..14 }) {
+        0 => (case.pick(&[Rank, DenseRank]), vec![], Type::BigInt),
+        1 => (case.pick(&[PercentRank, CumeDist]), vec![], Type::Double),
+        2..9 if has_peers && aggregate.function == model::Aggregate::StringAgg => (Rank, vec![], Type::BigInt),
+        2..9 => (Aggregate(aggregate.function), aggregate.args, aggregate.output.ty),
+        9 => (RowNumber, vec![], Type::BigInt),
+        10 => (Ntile(case.pick(&[1, 7, 1000])), vec![], Type::Integer),
+        11 => (Shift(case.pick(&[-30, -1, 0, 2])), vec![any; case.pick(&[1, 2])], any.ty),
+        _ => (case.pick(&[NthValue(1), NthValue(3), LastValue]), vec![any], any.ty),
+    };
+    WindowCall { function, args, frame: Frame { start, end }, output: case.column(ty) }
+}
+
+/// `rows` is the sorted partition.
+fn evaluate(input: &Relation, order: &[SortKey], call: &WindowCall, rows: &[&Row], current: usize) -> Value {
+    let mut groups = vec![0];
+    for pair in rows.windows(2) {
+        groups.push(groups[groups.len() - 1] + i64::from(input.compare(order, pair[0], pair[1]).is_ne()));
+    }
+    let against = |bound, at: usize| match bound {
+        Bound::Unbounded => Ordering::Equal,
+        Bound::Rows(distance) => (at as i64).cmp(&(current as i64 + distance)),
+        Bound::Groups(distance) => groups[at].cmp(&(groups[current] + distance)),
+        Bound::Range { key, limit } => compare(&order[0], &rows[at][input.at(key)], &rows[current][input.at(limit)]),
+    };
+    let in_frame = |&at: &usize| against(call.frame.start, at).is_ge() && against(call.frame.end, at).is_le();
+    let frame: Vec<_> = (0..rows.len()).filter(in_frame).map(|at| rows[at]).collect();
+    let before = groups.iter().filter(|&&group| group < groups[current]).count();
+    let through = groups.iter().filter(|&&group| group <= groups[current]).count();
+    let arg = |row: Option<&&Row>, at: usize| Some(row?[input.at(*call.args.get(at)?)].clone());
+    match call.function {
+        WindowFunction::Aggregate(function) => Some(fold(
+            input,
+            &AggregateCall { function, args: call.args.clone(), order: vec![], output: call.output },
+            &frame,
+        )),
+        WindowFunction::RowNumber => Some(Value::Int(current as i64 + 1)),
+        WindowFunction::Rank => Some(Value::Int(before as i64 + 1)),
+        WindowFunction::DenseRank => Some(Value::Int(groups[current] + 1)),
+        WindowFunction::PercentRank => Some(Value::Float(Float(before as f64 / (rows.len() - 1).max(1) as f64))),
+        WindowFunction::CumeDist => Some(Value::Float(Float(through as f64 / rows.len() as f64))),
+        WindowFunction::Ntile(tiles) => {
+            let dealt = sorted((0..rows.len() as i64).map(|at| vec![Value::Int(at % tiles as i64 + 1)]).collect());
+            Some(dealt[current][0].clone())
+        }
+        WindowFunction::Shift(distance) => {
+            arg(current.checked_add_signed(distance as isize).and_then(|at| rows.get(at)), 0)
+                .or(arg(rows.get(current), 1))
+        }
+        WindowFunction::NthValue(nth) => arg(frame.get(nth as usize - 1), 0),
+        WindowFunction::LastValue => arg(frame.last(), 0),
+    }
+    .unwrap_or(Value::Null)
+}
