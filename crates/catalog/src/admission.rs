@@ -32,7 +32,7 @@ pub enum Knock {
     /// From a node with an empty directory. Any member passes it on to the leader.
     Join { token: u128, profile: Profile },
     /// From a member that has started again, and may have moved.
-    Greet { badge: Badge, address: SocketAddr },
+    Greet { badge: Badge, address: SocketAddr, voters: Vec<NodeId> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,7 +137,7 @@ impl Node {
     /// Tells them where this node is now, and learns where the voters are. Fails only if one is of another cluster.
     pub async fn greet(&self, addresses: &[SocketAddr]) -> Result<()> {
         let greeting =
-            Knock::Greet { badge: Badge { cluster: self.cluster, node: self.id }, address: self.profile.address };
+            Knock::Greet { badge: Badge { cluster: self.cluster, node: self.id }, address: self.profile.address, voters: self.directory.voters() };
         let others = addresses.iter().filter(|&&address| address != self.profile.address);
         let greetings: Vec<_> =
             others.map(|&address| timeout(GREETING_TIMEOUT, knock(&self.transport, address, &greeting))).collect();
@@ -167,8 +167,9 @@ impl Node {
                 return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
                     .with_hint("Check the address to join, or use an empty directory."));
             }
-            Knock::Greet { badge, address } => {
+            Knock::Greet { badge, address, voters } => {
                 self.directory.hear(badge.node, address);
+                self.directory.add_voters(&voters);
                 badge.node
             }
         };

@@ -63,11 +63,18 @@ impl Directory {
                 self.set(&mut known, member.id, Address { socket: member.address, is_fresh: false });
             }
         }
-        snapshot.voters().iter().for_each(|&voter| known.add_voter(voter));
+        drop(known);
+        self.add_voters(snapshot.voters());
     }
 
     pub fn hear(&self, node: NodeId, socket: SocketAddr) {
         self.set(&mut self.known.lock(), node, Address { socket, is_fresh: true });
+    }
+
+    /// They may have been voters long ago. That costs a question, until the feed next says who is one now.
+    pub fn add_voters(&self, voters: &[NodeId]) {
+        let mut known = self.known.lock();
+        voters.iter().for_each(|&voter| known.add_voter(voter));
     }
 
     pub fn hear_of_voters(&self, voters: &[(NodeId, SocketAddr)]) {

@@ -25,13 +25,17 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub async fn start(count: usize) -> Self {
-        let mut cluster = Self {
+    pub fn stopped(count: usize) -> Self {
+        Self {
             dir: TempDir::new().unwrap(),
             addresses: (0..count).map(|_| unused_address()).collect(),
             transports: vec![None; count],
             catalogs: vec![None; count],
-        };
+        }
+    }
+
+    pub async fn start(count: usize) -> Self {
+        let mut cluster = Self::stopped(count);
         cluster.restart(&(0..count).collect::<Vec<_>>()).await;
         cluster
     }

@@ -3,7 +3,7 @@ use std::time::Duration;
 use model::SqlState;
 
 use super::cluster::{Cluster, eventually, patiently};
-use crate::{MemberState, state::Command};
+use crate::{MemberState, Start, state::Command};
 
 #[tokio::test]
 async fn the_whole_cluster_restarts_at_new_addresses() {
@@ -193,4 +193,48 @@ async fn lost_nodes_are_listed_as_down_and_a_lost_voter_is_replaced() {
     .await;
     cluster.restart(&lost).await;
     eventually(async || catalog.pin().await.unwrap().down().is_empty()).await;
+}
+
+/// Its disk says that it is the only voter, and its command line names nobody else.
+#[tokio::test]
+async fn a_founder_rolled_back_to_when_it_was_alone_does_not_go_on_alone() {
+    let mut cluster = Cluster::stopped(3);
+    drop(cluster.open(0, Start::Init).await.unwrap());
+    cluster.stop(0).await;
+    let old_disk = cluster.copy_disk(0);
+    cluster.restart(&[0, 1, 2]).await;
+    let table = cluster.create_table(0, "orders").await;
+    cluster.load(0, &table).await.unwrap();
+
+    cluster.stop(0).await;
+    cluster.load(1, &table).await.unwrap();
+    cluster.restore_disk(0, &old_disk);
+    let founder = cluster.open(0, Start::Init).await.unwrap();
+    cluster.adopt(0, founder);
+    assert_eq!(cluster.count(0, &table).await.unwrap(), 24);
+
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    cluster.restore_disk(0, &old_disk);
+    cluster.restart(&[0, 1, 2]).await;
+    assert_eq!(cluster.count(0, &table).await.unwrap(), 24);
+}
+
+#[tokio::test]
+async fn a_voter_with_a_damaged_file_rebuilds_it() {
+    let mut cluster = Cluster::start(3).await;
+    let table = cluster.create_table(0, "orders").await;
+    for spared_bytes in [0, 4096] {
+        let version = cluster.load(0, &table).await.unwrap();
+        cluster.stop(1).await;
+        let file = cluster.dir(1).join("voter.redb");
+        let mut bytes = std::fs::read(&file).unwrap();
+        bytes[spared_bytes..].iter_mut().step_by(97).for_each(|byte| *byte ^= 0x10);
+        std::fs::write(file, bytes).unwrap();
+        cluster.restart(&[1]).await;
+        eventually(async || cluster.node(1).own_state_reaches(version).await).await;
+    }
+    cluster.stop(0).await;
+    assert_eq!(cluster.count(1, &table).await.unwrap(), 24);
 }

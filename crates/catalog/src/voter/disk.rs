@@ -1,6 +1,6 @@
 use std::{io, path::Path, sync::Arc};
 
-use redb::{Database, Durability, ReadTransaction, ReadableDatabase, WriteTransaction};
+use redb::{Database, DatabaseError, StorageError, Durability, ReadTransaction, ReadableDatabase, WriteTransaction};
 
 use super::log::{LOG, MARKS};
 use crate::state::rows::{FrozenRows, ROWS};
@@ -14,9 +14,18 @@ const CACHE_BYTES: usize = 2 << 20;
 pub struct Disk(Arc<Database>);
 
 impl Disk {
+    /// A damaged file is set aside. To start with none is no worse than to start with an old one, which is safe.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let disk =
-            Self(Arc::new(Database::builder().set_cache_size(CACHE_BYTES).create(path).map_err(io::Error::other)?));
+        let open = || Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
+        let database = match open() {
+            Err(DatabaseError::Storage(error)) if is_damage(&error) => {
+                tracing::error!("{} is damaged, and will be rebuilt from the other voters: {error}", path.display());
+                std::fs::rename(path, path.with_extension("damaged"))?;
+                open()
+            }
+            opened => opened,
+        };
+        let disk = Self(Arc::new(database.map_err(io::Error::other)?));
         disk.write(Durability::Immediate, |transaction| {
             transaction.open_table(ROWS)?;
             transaction.open_table(LOG)?;
@@ -45,6 +54,13 @@ impl Disk {
 
     pub fn rows(&self) -> io::Result<FrozenRows> {
         self.read(|transaction| Ok(FrozenRows(transaction.open_table(ROWS)?)))
+    }
+}
+
+fn is_damage(error: &StorageError) -> bool {
+    match error {
+        StorageError::Io(error) => matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof),
+        other => matches!(other, StorageError::Corrupted(_)),
     }
 }
 

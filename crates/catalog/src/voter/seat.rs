@@ -35,6 +35,10 @@ const FILE: &str = "voter.redb";
 /// only other copy of an entry still on its way to a majority makes the floor safer.
 const TESTIMONY_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A disk that says "you are the only voter" may be from before the others joined, and names nobody to ask. But if there
+/// are others, a leader calls or a restarted member greets at least once a second.
+const LONE_VOTER_LISTENS_FOR: Duration = Duration::from_millis(1500);
+
 /// The pause between rounds of asking, and between looks at the running Raft.
 const PAUSE: Duration = Duration::from_millis(250);
 
@@ -105,6 +109,9 @@ impl Seat {
         let founding = founding && own.last_log.is_none();
         let network = Network { transport: node.transport.clone(), floor: Arc::default() };
         if !founding {
+            if own.voters.voter_ids().eq([node.id]) {
+                sleep(LONE_VOTER_LISTENS_FOR).await;
+            }
             let floor = loop {
                 match self.learn_floor(node, &network).await? {
                     Some(floor) => break floor,
