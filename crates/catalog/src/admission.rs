@@ -136,8 +136,11 @@ impl Node {
 
     /// Tells them where this node is now, and learns where the voters are. Fails only if one is of another cluster.
     pub async fn greet(&self, addresses: &[SocketAddr]) -> Result<()> {
-        let greeting =
-            Knock::Greet { badge: Badge { cluster: self.cluster, node: self.id }, address: self.profile.address, voters: self.directory.voters() };
+        let greeting = Knock::Greet {
+            badge: Badge { cluster: self.cluster, node: self.id },
+            address: self.profile.address,
+            voters: self.directory.voters(),
+        };
         let others = addresses.iter().filter(|&&address| address != self.profile.address);
         let greetings: Vec<_> =
             others.map(|&address| timeout(GREETING_TIMEOUT, knock(&self.transport, address, &greeting))).collect();

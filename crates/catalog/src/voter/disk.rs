@@ -1,6 +1,6 @@
 use std::{io, path::Path, sync::Arc};
 
-use redb::{Database, DatabaseError, StorageError, Durability, ReadTransaction, ReadableDatabase, WriteTransaction};
+use redb::{Database, DatabaseError, Durability, ReadTransaction, ReadableDatabase, StorageError, WriteTransaction};
 
 use super::log::{LOG, MARKS};
 use crate::state::rows::{FrozenRows, ROWS};

@@ -158,7 +158,8 @@ impl Seat {
                 return Ok(());
             }
             if !voter.is_leader() && called.max(learned).elapsed() > RELEARN_AFTER {
-                if let Some(floor) = self.learn_floor(node, network).await? {
+                // Only the word of others may lower it.
+                if let Some(floor) = self.learn_floor(node, network).await?.filter(|floor| floor.vote.is_some()) {
                     voter.floor.lock().last_log = floor.last_log;
                 }
                 learned = Instant::now();
