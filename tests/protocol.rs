@@ -1,5 +1,6 @@
 //! The PostgreSQL protocol, as a driver uses it.
 
+use futures::{StreamExt, TryStreamExt, future};
 use tokio_postgres::{NoTls, types::Type};
 
 use crate::harness::{Client, Cluster, eventually, patiently, refusal};
@@ -88,6 +89,19 @@ async fn a_cancel_request_stops_the_query_and_keeps_the_session() {
     };
     assert_eq!(tokio::join!(client.state(ENDLESS), cancel).0, "57014");
     assert_eq!(client.row("SELECT count(*) FROM t").await, "20000");
+}
+
+#[tokio::test]
+async fn a_cancel_request_stops_rows_that_are_being_sent() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    // Far more than the sockets hold, so the node is still sending when the request comes.
+    let sql = "SELECT g, repeat('x', 100) FROM generate_series(1, 1000000) g";
+    let mut rows = Box::pin(client.query_raw(sql, [0; 0]).await.unwrap());
+    rows.next().await.unwrap().unwrap();
+    client.cancel_token().cancel_query(NoTls).await.unwrap();
+    assert_eq!(refusal(rows.try_for_each(|_| future::ok(())).await).code().code(), "57014");
+    assert_eq!(client.row("SELECT 1").await, "1");
 }
 
 #[tokio::test]

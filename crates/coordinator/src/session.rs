@@ -52,7 +52,7 @@ impl Canceller {
     }
 
     /// Runs `work` until it ends, the client cancels it or the deadline passes.
-    pub(crate) async fn guard<T>(&self, deadline: Option<Instant>, work: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn guard<T>(&self, deadline: Option<Instant>, work: impl Future<Output = Result<T>>) -> Result<T> {
         let reason = tokio::select! {
             biased;
             () = self.0.notified() => "user request",

@@ -163,12 +163,17 @@ impl Connection {
             self.send_completed()?;
             if let Some(mut answer) = Box::pin(self.execute(statement, &[], Formats::TEXT)).await? {
                 self.wire.send(types::row_description(&answer.columns, &Formats::TEXT))?;
-                answer.cursor.send(&mut self.wire, None).await?;
+                self.send_rows(&mut answer.cursor, None).await?;
             } else if self.wire.is_full() {
                 self.wire.flush().await?;
             }
         }
         Ok(())
+    }
+
+    /// An answer is complete before its first row is sent, but the client may still decide that it has seen enough.
+    pub(super) async fn send_rows(&mut self, cursor: &mut Cursor, limit: Option<u64>) -> Result<()> {
+        self.session.canceller().guard(None, cursor.send(&mut self.wire, limit)).await
     }
 
     /// Runs a statement. One that has no rows is left in `completed`.

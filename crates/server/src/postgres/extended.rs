@@ -217,7 +217,7 @@ impl Connection {
             }
         }
         if let Progress::Rows(cursor) = &mut portal.progress {
-            cursor.send(&mut self.wire, u64::try_from(execute.max_rows).ok().filter(|&rows| rows > 0)).await?;
+            self.send_rows(cursor, u64::try_from(execute.max_rows).ok().filter(|&rows| rows > 0)).await?;
         }
         self.prepared.portals.insert(name, portal);
         Ok(())

@@ -45,6 +45,7 @@ pub struct Wire {
     input: BytesMut,
     /// Whole messages that are yet to be sent.
     pub output: Vec<u8>,
+    flushed_bytes: usize,
     /// What is still to come of a CopyData message.
     copy_bytes_left: usize,
     /// The type of the last message, even if it was refused.
@@ -63,6 +64,7 @@ impl Wire {
             socket,
             input: BytesMut::new(),
             output: Vec::new(),
+            flushed_bytes: 0,
             copy_bytes_left: 0,
             last_type: 0,
             broken: false,
@@ -236,10 +238,15 @@ impl Wire {
         self.output.len() >= FLUSH_BYTES
     }
 
+    /// If it is dropped halfway, the next flush goes on where it stopped.
     pub async fn flush(&mut self) -> Result<()> {
-        let sent = self.socket.write_all(&self.output).await;
+        while self.flushed_bytes < self.output.len() {
+            let written = self.socket.write(&self.output[self.flushed_bytes..]).await;
+            self.flushed_bytes += written.map_err(|error| self.lost(error))?;
+        }
         self.output.clear();
-        sent.map_err(|error| self.lost(error))
+        self.flushed_bytes = 0;
+        Ok(())
     }
 
     pub fn is_broken(&self) -> bool {
