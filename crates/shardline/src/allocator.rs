@@ -10,4 +10,5 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[expect(unsafe_code, reason = "jemalloc reads this symbol before main, when no call could reach it")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static OPTIONS: Option<&u8> =
-    b"narenas:2,dirty_decay_ms:500,muzzy_decay_ms:0,thp:never,background_thread:true,max_background_threads:1\0".first();
+    b"narenas:2,dirty_decay_ms:500,muzzy_decay_ms:0,thp:never,background_thread:true,max_background_threads:1\0"
+        .first();
