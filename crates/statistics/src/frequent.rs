@@ -8,8 +8,11 @@ use serde::{Deserialize, Serialize};
 /// Candidates that are watched. A value with more than one part in this many of the rows is never lost.
 const COUNTERS: usize = 128;
 
-/// Rows drawn from a batch. A value with 2% of them is drawn ten times, and the cost stays far below a hash a row.
+/// Rows drawn from a batch. A value with 2% of them is drawn ten times, and the cost stays near a hash a row.
 const DRAWN_ROWS: usize = 512;
+
+/// Small batches too are drawn from ever more thinly, down to one row in this many.
+const LONGEST_STRIDE: usize = 16;
 
 /// A longer value is not worth its bytes in a report, and is hardly ever a join key.
 const VALUE_BYTES: usize = 48;
@@ -34,10 +37,12 @@ struct Counter {
 }
 
 impl Frequent {
-    /// `seed` differs from batch to batch, so that a pattern in the rows cannot hide from the draw.
-    pub fn add(&mut self, array: &dyn Array, hashes: &[u64], seed: u64) {
-        let stride = hashes.len().div_ceil(DRAWN_ROWS).max(1);
-        let drawn = (0..hashes.len()).step_by(stride).map(|at| at + range_of(remix(at as u64, seed), stride));
+    /// `earlier_rows` were added before these.
+    pub fn add(&mut self, array: &dyn Array, hashes: &[u64], earlier_rows: u64) {
+        let sparsest = (earlier_rows as usize / DRAWN_ROWS).clamp(1, LONGEST_STRIDE);
+        let stride = hashes.len().div_ceil(DRAWN_ROWS).max(sparsest);
+        // The row is random within its stride, so that a pattern in the rows cannot hide from the draw.
+        let drawn = (0..hashes.len()).step_by(stride).map(|at| at + range_of(remix(at as u64, earlier_rows), stride));
         let mut drawn: Vec<_> =
             drawn.filter(|&row| row < hashes.len() && array.is_valid(row)).map(|row| (hashes[row], row)).collect();
         drawn.sort_unstable_by_key(|&(hash, _)| hash);

@@ -93,15 +93,35 @@ fn encode_row(batch: &RecordBatch, row: usize) -> Vec<u8> {
     model::encode(&batch.columns().iter().map(|column| value(column)).collect::<Vec<_>>()).to_vec()
 }
 
+/// On the wire the sample goes by column, where like values lie together and compress better.
 mod compressed {
+    use model::{Result, Value};
     use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
+    const ZSTD_LEVEL: i32 = 3;
+
     pub fn serialize<S: Serializer>(rows: &[Vec<u8>], serializer: S) -> Result<S::Ok, S::Error> {
-        zstd::bulk::compress(&model::encode(rows), 1).map_err(ser::Error::custom)?.serialize(serializer)
+        let pack = || -> Result<Vec<Vec<u8>>> {
+            let columns = transpose(rows.iter().map(|row| model::decode(row)))?;
+            let mut zstd = zstd::bulk::Compressor::new(ZSTD_LEVEL)?;
+            columns.iter().map(|column| Ok(zstd.compress(&model::encode(column))?)).collect()
+        };
+        pack().map_err(ser::Error::custom)?.serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Vec<u8>>, D::Error> {
-        let packed = Vec::<u8>::deserialize(deserializer)?;
-        model::decode(&zstd::decode_all(&packed[..]).map_err(de::Error::custom)?).map_err(de::Error::custom)
+        let packed = Vec::<Vec<u8>>::deserialize(deserializer)?;
+        let rows = transpose(packed.iter().map(|column| model::decode(&zstd::decode_all(&column[..])?)));
+        Ok(rows.map_err(de::Error::custom)?.iter().map(|row| model::encode(row).to_vec()).collect())
+    }
+
+    fn transpose(lines: impl Iterator<Item = Result<Vec<Value>>>) -> Result<Vec<Vec<Value>>> {
+        let mut crossing = Vec::new();
+        for line in lines {
+            let line = line?;
+            crossing.resize_with(line.len(), Vec::new);
+            crossing.iter_mut().zip(line).for_each(|(values, value)| values.push(value));
+        }
+        Ok(crossing)
     }
 }

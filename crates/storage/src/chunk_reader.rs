@@ -8,7 +8,7 @@ use std::{
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array, new_empty_array},
     buffer::{BooleanBuffer, NullBuffer},
-    compute::{FilterBuilder, FilterPredicate, concat, filter, take},
+    compute::{FilterBuilder, FilterPredicate, concat, filter},
     datatypes::UInt32Type,
 };
 use model::{Result, Type};
@@ -16,7 +16,7 @@ use model::{Result, Type};
 use crate::{
     index::{Chunk, Encoding, Page},
     packing::unpack_keys,
-    page::{Encoded, decode_dictionary},
+    page::{Encoded, decode_dictionary, look_up},
 };
 
 /// Reads some rows of one column of one row group. It touches only the pages that hold them.
@@ -51,7 +51,7 @@ impl<'a> ChunkReader<'a> {
 
     pub fn read(&mut self, selection: &Selection, source: &mut PageSource) -> Result<ArrayRef> {
         if let Some(dictionary) = self.dictionary_of_all_rows(source)? {
-            return Ok(take(&dictionary, &self.keys(selection, source)?, None)?);
+            return look_up(self.ty, &dictionary, &self.keys(selection, source)?);
         }
         self.gather(selection, source, true)
     }
@@ -67,8 +67,8 @@ impl<'a> ChunkReader<'a> {
         Ok(self.gather(selection, source, false)?.as_primitive::<UInt32Type>().clone())
     }
 
-    fn gather(&mut self, selection: &Selection, source: &mut PageSource, look_up: bool) -> Result<ArrayRef> {
-        let (mut parts, mut page_end) = (Vec::new(), 0);
+    fn gather(&mut self, selection: &Selection, source: &mut PageSource, as_values: bool) -> Result<ArrayRef> {
+        let (mut parts, mut page_end, mut is_slice) = (Vec::new(), 0, false);
         for (position, page) in self.chunk.pages.iter().enumerate() {
             let page_start = page_end;
             page_end += page.rows as usize;
@@ -82,18 +82,21 @@ impl<'a> ChunkReader<'a> {
                 continue;
             }
             let rows = self.page(position, source)?.slice(wanted.start - page_start, wanted.len());
+            is_slice = mask.is_none() && wanted.len() < page.rows as usize && page.encoding != Encoding::Keys;
             let mut rows = match mask {
                 None => rows,
                 Some(mask) if wanted == selection.range => selection.predicate(mask).filter(&rows)?,
                 Some(mask) => filter(&rows, &BooleanArray::new(mask, None))?,
             };
-            if look_up && page.encoding == Encoding::Keys {
-                rows = take(&self.dictionary(source)?, &rows, None)?;
+            if as_values && page.encoding == Encoding::Keys {
+                rows = look_up(self.ty, &self.dictionary(source)?, rows.as_primitive())?;
             }
             parts.push(rows);
         }
         Ok(match &parts[..] {
             [] => new_empty_array(&self.ty.arrow()),
+            // A copy, since whoever keeps a slice keeps the whole page alive.
+            [only] if is_slice => concat(&[only, &only.slice(0, 0)])?,
             [only] => only.clone(),
             _ => concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?,
         })

@@ -132,7 +132,7 @@ impl Stored {
     }
 }
 
-/// Each row group has another character: rising, few values with NULLs, all NULL, constant, and extreme.
+/// Each row group has another character: rising, few values with NULLs, all NULL, constant, short, and extreme.
 fn varied(ty: Type, row: usize) -> Value {
     let random = remix(row as u64, 1) as i64;
     let (number, padding) = match row / BATCH_ROWS {
@@ -142,6 +142,8 @@ fn varied(ty: Type, row: usize) -> Value {
         1 => (if row < 14_000 { random % 5 } else { random % 30_000 }, 50),
         2 => return Value::Null,
         3 => (7, 0),
+        4 if random % 7 == 0 => return Value::Null,
+        4 => (random % 9, row % 13),
         _ if random % 5 == 0 => return Value::Null,
         _ => ([i64::MIN, i64::MAX, i32::MIN.into(), i32::MAX.into(), 0, random][row % 6], row % 3),
     };
@@ -168,7 +170,7 @@ fn varied(ty: Type, row: usize) -> Value {
     }
 }
 
-const VARIED_ROWS: usize = 4 * BATCH_ROWS + 1001;
+const VARIED_ROWS: usize = 5 * BATCH_ROWS + 1001;
 
 #[tokio::test]
 async fn every_type_comes_back_as_written_and_the_parquet_library_reads_the_same() {
@@ -198,7 +200,7 @@ async fn pruning_never_changes_what_a_filter_keeps() {
         stored.check(is_null.clone()).await;
         stored.check(call(Function::Not, vec![is_null.clone()])).await;
 
-        let rows = [0, 7, BATCH_ROWS - 1, 2 * BATCH_ROWS].into_iter().chain(9000..9006).chain(33_000..33_006);
+        let rows = [0, 7, BATCH_ROWS - 1, 2 * BATCH_ROWS].into_iter().chain(9000..9006).chain(41_000..41_006);
         for value in rows.map(|row| varied(ty, row)) {
             let literal = Expr::Literal(value.clone(), ty);
             for comparison in [Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual, NotDistinct] {
@@ -293,11 +295,14 @@ async fn a_repair_in_the_middle_of_a_scan_neither_loses_nor_doubles_a_row() {
 #[tokio::test]
 async fn wide_rows_come_in_bounded_batches() {
     // The first column compresses, and the second is a dictionary of one entry.
-    let text = |at, row| Value::Text(format!("{:03000}", if at == 0 { row } else { 0 }));
-    let stored = Stored::new(&[Type::Text, Type::Text], 9000, text).await;
+    let value = |at, row| match at {
+        2 => Value::Int(row as i64),
+        _ => Value::Text(format!("{:03000}", if at == 0 { row } else { 0 })),
+    };
+    let stored = Stored::new(&[Type::Text, Type::Text, Type::BigInt], 9000, value).await;
     assert!(stored.sound.len() < 200_000, "{}", stored.sound.len());
-    let batches = stored.scan(Expr::TRUE, &[0, 1], 1).await.unwrap();
-    assert!(batches.iter().all(|batch| memory::held_bytes(batch) < BATCH_BYTES * 5 / 4));
+    let batches = stored.scan(Expr::TRUE, &[0, 1, 2], 1).await.unwrap();
+    assert!(batches.iter().all(|batch| memory::held_bytes(batch) < BATCH_BYTES + 4096));
     assert!(concat_batches(stored.rows.schema_ref(), &batches).unwrap() == stored.rows);
 }
 
