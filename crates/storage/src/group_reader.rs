@@ -104,7 +104,8 @@ impl<'a> GroupReader<'a> {
         let widest =
             |chunk: &Chunk| chunk.pages.iter().map(|page| page.memory_bytes.div_ceil(page.rows) as usize).max();
         let row_bytes: usize = self.stored().filter_map(widest).sum();
-        let steps = (self.group.rows * row_bytes).div_ceil(BATCH_BYTES).max(1);
+        let most_rows = (BATCH_BYTES / row_bytes.max(1)).max(1);
+        let steps = self.group.rows.div_ceil(most_rows);
         self.group.rows.div_ceil(steps)
     }
 
