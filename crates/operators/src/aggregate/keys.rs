@@ -86,6 +86,9 @@ impl Keys {
         loop {
             let (groups, added) = self.slots.find_or_add(&codes(&words, rows), self.groups as u32);
             self.store(batch, &words, &added);
+            if self.words.iter().all(Option::is_none) && long_strings.is_empty() {
+                return groups;
+            }
             let mut differences = self.compare_words(&words, &groups);
             for LongStrings { column, cells, rows } in &long_strings {
                 let values = &self.columns[*column].values;

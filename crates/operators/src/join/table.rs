@@ -30,6 +30,9 @@ const SIEVE_BITS_PER_ROW: usize = 16;
 /// If memory allows, an array is preferred to a hash table even when only one code in this many is used.
 const SPARSEST_ARRAY: usize = 32;
 
+/// Such an array is a luxury, and takes at most this part of what the join could have.
+const SPARSE_ARRAY_DIVISOR: usize = 4;
+
 /// An array this small is preferred however few of its codes are used.
 const SMALL_ARRAY_CODES: usize = 1 << 16;
 
@@ -92,6 +95,7 @@ impl Table {
             Some((coder, codes)) => {
                 let as_array = array_bytes(codes) <= hashed_bytes(rows)
                     || codes as usize <= SMALL_ARRAY_CODES.max(rows * SPARSEST_ARRAY)
+                        && array_bytes(codes) <= budget.most_bytes() / SPARSE_ARRAY_DIVISOR
                         && budget.try_resize(rows_bytes + array_bytes(codes) + chain_bytes(rows));
                 let mut index =
                     if as_array { Index::Array(vec![NONE; codes as usize + 1]) } else { Index::hashed(rows) };

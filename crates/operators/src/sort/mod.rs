@@ -69,7 +69,7 @@ pub fn sorted(
         let mut runs: Vec<Batches> = std::mem::take(&mut runs.lock());
         while runs.len() > FAN_IN {
             let some = runs.drain(..FAN_IN.min(runs.len() - FAN_IN + 1)).collect();
-            runs.push(sorter.store(sorter.merge(some, &sorter.run_limits), true).await?.finish().read());
+            runs.push(sorter.store(sorter.merge(some, &sorter.run_limits), false).await?.finish().read());
         }
         let mut output = even_out(sorter.merge(runs, &sorter.limits), &sorter.limits);
         while let Some(batch) = output.next().await {

@@ -48,11 +48,15 @@ fn thread_peak_bytes() -> usize {
 }
 
 fn assert_bounded(plan: &Plan, inputs: impl Fn() -> Vec<Vec<Batches>> + Sync, expected_rows: usize) {
+    assert_runs_bounded(|context| crate::run(plan, inputs(), context), expected_rows);
+}
+
+fn assert_runs_bounded(start: impl Fn(&Context) -> Result<Vec<Batches>> + Sync, expected_rows: usize) {
     for pool_bytes in [0, 3 << 20, 16 << 20] {
         // The allocator keeps a peak for each thread, so each run has a new one.
         let measure = || {
             let governor = Governor::new(pool_bytes, std::env::temp_dir()).unwrap();
-            let outputs = crate::run(plan, inputs(), &Context { account: governor.account(), lanes: 1 }).unwrap();
+            let outputs = start(&Context { account: governor.account(), lanes: 1 }).unwrap();
             let count = crate::merge(outputs).try_fold(0, async |rows, batch| {
                 assert!(memory::batch_bytes(&batch) <= 2 * BATCH_BYTES);
                 Ok(rows + batch.num_rows())
@@ -79,6 +83,15 @@ fn join(kind: JoinKind, build: Side) -> Plan {
 fn a_join_of_many_keys() {
     let inputs = || vec![rows(ROWS, 100, scattered), rows(ROWS, 100, |n| scattered(2 * n))];
     assert_bounded(&join(JoinKind::Full, Side::Right), inputs, ROWS / 2 * 3);
+}
+
+#[test]
+fn five_joins_that_share_the_pool() {
+    let [key, _, _, text] = columns();
+    let step = Plan { columns: vec![key, text], ..join(JoinKind::Inner, Side::Right) };
+    let side = || rows(ROWS / 4, 100, scattered);
+    let start = |context: &Context| (0..5).try_fold(side(), |below, _| crate::run(&step, vec![below, side()], context));
+    assert_runs_bounded(start, ROWS / 4);
 }
 
 #[test]
