@@ -24,6 +24,13 @@ struct Slot {
     value: u32,
 }
 
+/// Switches between the designs that the journal compares.
+pub fn variant(name: &str) -> bool {
+    static CHOSEN: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("VARIANT").unwrap_or_default());
+    CHOSEN.split(',').any(|chosen| chosen == name)
+}
+
 /// Spreads any pattern of codes over the high bits.
 #[inline(always)]
 pub fn scatter(code: u64) -> u64 {
@@ -81,7 +88,12 @@ impl Slots {
     /// The value in each code's home slot, and the rows for which `unsettled` says that this is not the answer.
     #[inline(always)]
     fn first_pass(&self, codes: &[u64], unsettled: impl Fn(bool, bool) -> bool) -> (Vec<u32>, Vec<u32>) {
-        self.warm(codes);
+        if variant("one_pass") {
+            return (vec![NONE; codes.len()], (0..codes.len() as u32).collect());
+        }
+        if !variant("no_warm") {
+            self.warm(codes);
+        }
         let (mut values, mut rows, mut count) = (vec![0; codes.len()], vec![0; codes.len()], 0);
         for (row, (&code, value)) in codes.iter().zip(&mut values).enumerate() {
             let slot = self.0[self.home(code)];
