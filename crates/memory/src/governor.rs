@@ -33,6 +33,7 @@ pub struct Governor {
 #[derive(Debug, Default)]
 struct Demand {
     used_bytes: AtomicUsize,
+    peak_bytes: AtomicUsize,
     refused_at: Mutex<Option<Instant>>,
 }
 
@@ -111,6 +112,11 @@ impl Account {
         self.0.demand.used_bytes.load(Relaxed)
     }
 
+    /// The most that it has had reserved at once.
+    pub fn peak_bytes(&self) -> usize {
+        self.0.demand.peak_bytes.load(Relaxed)
+    }
+
     /// The most that this account can hope to hold just now. Buffers size themselves by it.
     pub fn share_bytes(&self) -> usize {
         let wanted = |demand: &Arc<Demand>| match *demand.refused_at.lock() {
@@ -172,7 +178,7 @@ impl Reservation {
         let grown = |used: usize| used.checked_add(bytes).filter(|&used| used <= open_bytes);
         let granted = fair && governor.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_ok();
         if granted {
-            demand.used_bytes.fetch_add(bytes, Relaxed);
+            demand.peak_bytes.fetch_max(demand.used_bytes.fetch_add(bytes, Relaxed) + bytes, Relaxed);
             self.bytes += bytes;
         } else {
             self.account.claim_share();
@@ -199,7 +205,8 @@ impl Reservation {
                 None => used.fetch_sub(self.bytes - bytes, Relaxed),
             };
         }
-        self.bytes = bytes;
+ demand.peak_bytes.fetch_max(demand.used_bytes.load(Relaxed), Relaxed);
+ self.bytes = bytes;
     }
 
     pub fn bytes(&self) -> usize {

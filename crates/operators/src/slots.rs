@@ -13,8 +13,8 @@ const CACHED_SLOTS: usize = 1 << 15;
 
 /// Open addressing with linear probing, of any size, and never resized behind its owner's back.
 ///
-/// A batch is looked up in two passes. The first tries each code's home slot and has no branch that depends on what it
-/// finds, so the processor overlaps the cache misses. The second settles the few codes that remain.
+/// Before a batch is looked up in a large table, a loop with no branches touches each code's home slot, so that the
+/// processor overlaps the cache misses.
 pub struct Slots(Vec<Slot>);
 
 #[derive(Clone, Copy)]
@@ -22,13 +22,6 @@ pub struct Slots(Vec<Slot>);
 struct Slot {
     code: u64,
     value: u32,
-}
-
-/// Switches between the designs that the journal compares.
-pub fn variant(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("VARIANT").unwrap_or_default());
-    CHOSEN.split(',').any(|chosen| chosen == name)
 }
 
 /// Spreads any pattern of codes over the high bits.
@@ -85,47 +78,23 @@ impl Slots {
         }
     }
 
-    /// The value in each code's home slot, and the rows for which `unsettled` says that this is not the answer.
-    #[inline(always)]
-    fn first_pass(&self, codes: &[u64], unsettled: impl Fn(bool, bool) -> bool) -> (Vec<u32>, Vec<u32>) {
-        if variant("one_pass") {
-            return (vec![NONE; codes.len()], (0..codes.len() as u32).collect());
-        }
-        if !variant("no_warm") {
-            self.warm(codes);
-        }
-        let (mut values, mut rows, mut count) = (vec![0; codes.len()], vec![0; codes.len()], 0);
-        for (row, (&code, value)) in codes.iter().zip(&mut values).enumerate() {
-            let slot = self.0[self.home(code)];
-            *value = slot.value;
-            rows[count] = row as u32;
-            count += usize::from(unsettled(slot.value == NONE, { slot.code } != code));
-        }
-        rows.truncate(count);
-        (values, rows)
-    }
-
     /// Each code's value, or `NONE`.
     pub fn find(&self, codes: &[u64]) -> Vec<u32> {
-        let (mut values, unsettled) = self.first_pass(codes, |free, other| !free & other);
-        for row in unsettled {
-            values[row as usize] = self.0[self.seek(codes[row as usize])].value;
-        }
-        values
+        self.warm(codes);
+        codes.iter().map(|&code| self.0[self.seek(code)].value).collect()
     }
 
     /// Each code's value, and the rows whose codes were new. Those are numbered in order from `next`.
     pub fn find_or_add(&mut self, codes: &[u64], next: u32) -> (Vec<u32>, Vec<u32>) {
-        let (mut values, unsettled) = self.first_pass(codes, |free, other| free | other);
-        let mut added = Vec::new();
-        for row in unsettled {
-            let code = codes[row as usize];
+        self.warm(codes);
+        let (mut values, mut added) = (vec![0; codes.len()], Vec::new());
+        for (row, (&code, value)) in codes.iter().zip(&mut values).enumerate() {
             let at = self.seek(code);
             if self.0[at].value == NONE {
                 self.0[at] = Slot { code, value: next + added.len() as u32 };
-                added.push(row);
+                added.push(row as u32);
             }
-            values[row as usize] = self.0[at].value;
+            *value = self.0[at].value;
         }
         (values, added)
     }

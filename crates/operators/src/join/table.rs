@@ -97,7 +97,6 @@ impl Table {
                     || codes as usize <= SMALL_ARRAY_CODES.max(rows * SPARSEST_ARRAY)
                         && array_bytes(codes) <= budget.most_bytes() / SPARSE_ARRAY_DIVISOR
                         && budget.try_resize(rows_bytes + array_bytes(codes) + chain_bytes(rows));
-                let as_array = as_array && !crate::slots::variant("no_array");
                 let mut index =
                     if as_array { Index::Array(vec![NONE; codes as usize + 1]) } else { Index::hashed(rows) };
                 let next = index.fill(&coder, &keys, rows).await;
@@ -266,7 +265,7 @@ impl Index {
             }
             Self::Hashed { slots, sieve } => (slots, sieve),
         };
-        let found = if *selective && !crate::slots::variant("no_sieve") {
+        let found = if *selective {
             let (mut rows, mut count) = (vec![0; codes.len()], 0);
             for (row, &code) in codes.iter().enumerate() {
                 let (word, bit) = sieve_place(sieve, code);

@@ -55,8 +55,8 @@ fn assert_runs_bounded(start: impl Fn(&Context) -> Result<Vec<Batches>> + Sync, 
     for pool_bytes in [0, 3 << 20, 16 << 20] {
         // The allocator keeps a peak for each thread, so each run has a new one.
         let measure = || {
-            let governor = Governor::new(pool_bytes, std::env::temp_dir()).unwrap();
-            let outputs = start(&Context { account: governor.account(), lanes: 1 }).unwrap();
+            let account = Governor::new(pool_bytes, std::env::temp_dir()).unwrap().account();
+            let outputs = start(&Context { account: account.clone(), lanes: 1 }).unwrap();
             let count = crate::merge(outputs).try_fold(0, async |rows, batch| {
                 assert!(memory::batch_bytes(&batch) <= 2 * BATCH_BYTES);
                 Ok(rows + batch.num_rows())
@@ -66,7 +66,9 @@ fn assert_runs_bounded(start: impl Fn(&Context) -> Result<Vec<Batches>> + Sync, 
                 Ok(expected_rows)
             );
             let peak_bytes = thread_peak_bytes();
-            println!("pool {pool_bytes}: peak {peak_bytes}");
+            let reserved_bytes = account.peak_bytes();
+println!("pool {pool_bytes}: reserved {reserved_bytes}, held {peak_bytes}");
+assert!(peak_bytes <= reserved_bytes / 8 * 9 + SLACK_BYTES / 2, "{peak_bytes} held, {reserved_bytes} reserved");
             assert!((1..=pool_bytes + SLACK_BYTES).contains(&peak_bytes), "{peak_bytes} held of {pool_bytes}");
         };
         std::thread::scope(|scope| scope.spawn(measure).join()).unwrap();
