@@ -205,8 +205,8 @@ impl Reservation {
                 None => used.fetch_sub(self.bytes - bytes, Relaxed),
             };
         }
- demand.peak_bytes.fetch_max(demand.used_bytes.load(Relaxed), Relaxed);
- self.bytes = bytes;
+        demand.peak_bytes.fetch_max(demand.used_bytes.load(Relaxed), Relaxed);
+        self.bytes = bytes;
     }
 
     pub fn bytes(&self) -> usize {

@@ -57,8 +57,13 @@ impl Buffer {
         fits
     }
 
-    /// Drops all but the first `count` rows, of which there must be more. For a moment it holds those twice.
-    pub fn keep_first(&mut self, count: usize, limits: &Limits) -> Result<Threshold> {
+    /// Drops all but the first `count` rows, of which there must be more. For a moment it holds those twice, and
+    /// it does nothing if there is no room for that.
+    pub fn try_keep_first(&mut self, count: usize, limits: &Limits) -> Result<Option<Threshold>> {
+        let copy_bytes = self.held_bytes / self.rows * count;
+        if copy_bytes > limits.floor_bytes && !self.budget.try_resize(self.held_bytes + copy_bytes) {
+            return Ok(None);
+        }
         let mut entries = self.entries();
         let (_, last, _) = entries.select_nth_unstable_by(count - 1, |a, b| self.compare(a, b));
         let threshold = Threshold::new(&self.order, &self.batches[last.batch as usize], last.row as usize)?;
@@ -67,7 +72,7 @@ impl Buffer {
         (self.rows, self.held_bytes) = (0, 0);
         let kept: Result<Vec<_>> = gather(std::mem::take(&mut self.batches), entries, limits.clone()).collect();
         kept?.into_iter().try_for_each(|batch| self.push(batch).map(drop))?;
-        Ok(threshold)
+        Ok(Some(threshold))
     }
 
     /// Sorts now, and copies rows as they are read.

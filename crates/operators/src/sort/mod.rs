@@ -100,8 +100,9 @@ impl Sorter {
             };
             let mut fits = buffer.push(batch)?;
             if let Some(count) = self.count.filter(|&count| buffer.rows() as u64 / 2 >= count) {
-                threshold = Some(buffer.keep_first(count as usize, &self.run_limits)?);
-                fits = buffer.fits();
+                let raised = buffer.try_keep_first(count as usize, &self.run_limits)?;
+                fits = raised.is_some() && buffer.fits();
+                threshold = raised.or(threshold);
             }
             if fits && buffer.rows() < MOST_RUN_ROWS {
                 continue;

@@ -67,8 +67,11 @@ fn assert_runs_bounded(start: impl Fn(&Context) -> Result<Vec<Batches>> + Sync, 
             );
             let peak_bytes = thread_peak_bytes();
             let reserved_bytes = account.peak_bytes();
-println!("pool {pool_bytes}: reserved {reserved_bytes}, held {peak_bytes}");
-assert!(peak_bytes <= reserved_bytes / 8 * 9 + SLACK_BYTES / 2, "{peak_bytes} held, {reserved_bytes} reserved");
+            println!("pool {pool_bytes}: reserved {reserved_bytes}, held {peak_bytes}");
+            assert!(
+                peak_bytes <= reserved_bytes / 8 * 9 + SLACK_BYTES / 2,
+                "{peak_bytes} held, {reserved_bytes} reserved"
+            );
             assert!((1..=pool_bytes + SLACK_BYTES).contains(&peak_bytes), "{peak_bytes} held of {pool_bytes}");
         };
         std::thread::scope(|scope| scope.spawn(measure).join()).unwrap();
