@@ -54,6 +54,7 @@ async fn a_pid_that_has_been_reused_is_left_alone() {
     let mut layout: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
     layout["nodes"][0]["pid"] = stranger.id().into();
     fs::write(file, layout.to_string()).unwrap();
+    fs::write(cluster.dir().join("locks/n1"), stranger.id().unwrap().to_string()).unwrap();
 
     cluster.launcher("down").await;
     cluster.launcher("restart --node n1").await;

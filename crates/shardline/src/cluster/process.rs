@@ -2,10 +2,12 @@
 //!
 //! A pid in `cluster.json` may by now belong to anybody. So each node is handed a locked file as its standard
 //! input: the lock lasts exactly as long as the process, and a pid is signalled only while its lock is held.
+//! The pid is read from that file too, since a launcher may have been interrupted before it wrote `cluster.json`.
 
 use std::{
     env,
     fs::{self, File, TryLockError},
+    io::Write,
     net::{SocketAddr, TcpListener},
     path::PathBuf,
     process::{Child, Command},
@@ -61,7 +63,7 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
     let node = &layout.nodes[at];
     // Whoever else listened there would be taken for the node.
     TcpListener::bind(node.sql).with_context(|| format!("{} cannot have its SQL port, {}", node.name, node.sql))?;
-    let lock = File::create(lock_path(directory, node))?;
+    let mut lock = File::create(lock_path(directory, node))?;
     lock.lock()?;
     let log = File::options().create(true).append(true).open(&node.log)?;
 
@@ -76,8 +78,9 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
     } else {
         command.arg("--init");
     }
-    command.stdin(lock).stdout(log.try_clone()?).stderr(log);
+    command.stdin(lock.try_clone()?).stdout(log.try_clone()?).stderr(log);
     let child = command.spawn().with_context(|| format!("cannot start {}", node.name))?;
+    write!(lock, "{}", child.id())?;
 
     let started = Started { name: node.name.clone(), sql: node.sql, log: node.log.clone(), child };
     layout.nodes[at].pid = started.child.id();
@@ -90,15 +93,14 @@ pub fn runs(directory: &Directory, node: &Member) -> bool {
 
 /// Returns, once all have ended, how many were running.
 pub async fn stop(directory: &Directory, nodes: impl IntoIterator<Item = &Member>) -> Result<usize> {
-    // A signal to pid 0 would go to the launcher's whole process group.
-    let mut running: Vec<_> = nodes.into_iter().filter(|node| node.pid != 0 && runs(directory, node)).collect();
+    let mut running: Vec<_> = nodes.into_iter().filter(|node| runs(directory, node)).collect();
     let count = running.len();
     // A paused node must be woken to hear the request.
     for signals in [&[Signal::SIGTERM, Signal::SIGCONT][..], &[Signal::SIGKILL]] {
-        for node in &running {
+        for pid in running.iter().filter_map(|node| pid_of(directory, node)) {
             for &signal in signals {
                 // It fails if the node has just ended, and the lock will say so.
-                kill(Pid::from_raw(node.pid as i32), signal).ok();
+                kill(pid, signal).ok();
             }
         }
         let deadline = Instant::now() + STOP_WAIT;
@@ -111,6 +113,12 @@ pub async fn stop(directory: &Directory, nodes: impl IntoIterator<Item = &Member
         Some(node) => bail!("cannot stop {} (pid {})", node.name, node.pid),
         None => Ok(count),
     }
+}
+
+fn pid_of(directory: &Directory, node: &Member) -> Option<Pid> {
+    let pid = fs::read_to_string(lock_path(directory, node)).ok()?.parse().ok()?;
+    // Anything else would signal a whole process group.
+    (pid > 0).then(|| Pid::from_raw(pid))
 }
 
 fn lock_path(directory: &Directory, node: &Member) -> PathBuf {
