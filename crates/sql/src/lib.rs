@@ -10,6 +10,8 @@ mod lower;
 mod parse;
 mod schema;
 mod statement;
+#[cfg(test)]
+mod tests;
 
 pub use bind::bind;
 pub use parse::{Parsed, parse};

@@ -7,6 +7,7 @@ use super::{
     Binder, fail,
     function::{Call, no_such_function},
     query::Order,
+    refuse,
     scope::Clause,
 };
 use crate::lower::tree;
@@ -56,9 +57,10 @@ impl Recipe {
 
 impl Binder<'_> {
     pub fn aggregate(&mut self, call: &Call) -> Result<Expr> {
-        let windows = self.block().windows.len();
+        let (windows, had_series) = (self.block().windows.len(), self.block().has_series);
         let (args, mut order) = (self.exprs(call.args.iter().copied())?, self.orders(call.order)?);
         let filter = self.aggregate_filter(call)?;
+        refuse(&[(self.block().has_series != had_series, "generate_series inside an aggregate")])?;
         if self.block().windows.len() > windows {
             return fail(SqlState::GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
         }

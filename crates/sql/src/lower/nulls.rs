@@ -47,8 +47,10 @@ impl Builder {
             Logical::Join { left: input, .. } | Logical::Window { input, .. } | Logical::Limit { input, .. } => {
                 self.never_null(input)
             }
-            Logical::Aggregate { input, calls, .. } => {
+            Logical::Aggregate { input, keys, calls } => {
                 let mut known = self.never_null(input);
+                // What the input's conditions said of outer columns is lost: with no keys there is a row regardless.
+                known.retain(|column| keys.contains(column));
                 known.extend(calls.iter().filter(|call| is_count(call.function)).map(|call| call.output));
                 known
             }

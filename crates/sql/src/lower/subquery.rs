@@ -53,8 +53,9 @@ impl Builder {
         let count = self.call(Aggregate::Count, Vec::new(), "count", Type::BigInt);
         let rows = Expr::from(count.output);
         calls.push(count);
-        let rows = self.attach_aggregates(left, plan, calls)?.inline(&rows);
-        let value = match value {
+        let results = self.attach_aggregates(left, plan, calls)?;
+        let rows = results.inline(&rows);
+        let value = match results.inline(&value) {
             Expr::Column(minimum) if inner.contains(&column) => minimum.into(),
             computed => tree::when(rows.clone().compare(Comparison::Equal, bigint(1)), computed),
         };

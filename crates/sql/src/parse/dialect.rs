@@ -5,7 +5,7 @@ use sqlparser::{
     dialect::{Dialect, PostgreSqlDialect, Precedence},
     keywords::Keyword,
     parser::{Parser, ParserError},
-    tokenizer::Token,
+    tokenizer::{Token, TokenWithSpan},
 };
 
 use super::tokens::is_any;
@@ -17,6 +17,7 @@ use crate::limits::MAX_TRIES_PER_TOKEN;
 #[derive(Debug, Default)]
 pub struct Postgres {
     tries_left: Cell<usize>,
+    has_natural_join: bool,
 }
 
 const BASE: PostgreSqlDialect = PostgreSqlDialect {};
@@ -24,8 +25,9 @@ const BASE: PostgreSqlDialect = PostgreSqlDialect {};
 type Parse<T> = Result<T, ParserError>;
 
 impl Postgres {
-    pub fn for_tokens(count: usize) -> Self {
-        Self { tries_left: Cell::new(count * MAX_TRIES_PER_TOKEN) }
+    pub fn for_tokens(tokens: &[TokenWithSpan]) -> Self {
+        let has_natural_join = tokens.iter().any(|token| is_any(&token.token, &["natural"]));
+        Self { tries_left: Cell::new(tokens.len() * MAX_TRIES_PER_TOKEN), has_natural_join }
     }
 
     /// Reads a whole chain of AND or of OR. As a balanced tree, ten thousand conditions are only 14 deep.
@@ -75,6 +77,11 @@ impl Dialect for Postgres {
 
     fn is_reserved_for_identifier(&self, keyword: Keyword) -> bool {
         matches!(keyword, Keyword::CASE | Keyword::CAST | Keyword::NOT | Keyword::EXISTS)
+    }
+
+    /// Saying no lets `a JOIN b JOIN c ON x ON y` nest, but would also nest the joins that follow a NATURAL one.
+    fn supports_left_associative_joins_without_parens(&self) -> bool {
+        self.has_natural_join
     }
 
     fn prec_value(&self, precedence: Precedence) -> u8 {

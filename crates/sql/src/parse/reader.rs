@@ -22,7 +22,7 @@ pub struct Reader<'a> {
 /// Runs `read`, which must consume all of `text`.
 pub fn read_all<T>(text: &str, read: impl FnOnce(&mut Reader) -> Result<T>) -> Result<T> {
     let tokens = tokens::tokenize(text)?;
-    let dialect = Postgres::for_tokens(tokens.len());
+    let dialect = Postgres::for_tokens(&tokens);
     let parser = Parser::new(&dialect).with_recursion_limit(MAX_DEPTH).with_tokens_with_locations(tokens);
     let mut reader = Reader { parser, text };
     let result = read(&mut reader)?;

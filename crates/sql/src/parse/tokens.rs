@@ -62,10 +62,11 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         }
         tokens.push(token);
     }
-    // The parser builds a chain of set operations in a loop, which its limit on recursion does not see.
-    if tokens.iter().filter(|token| is_any(&token.token, &["union", "intersect", "except"])).count() > MAX_SYNTAX_DEPTH
+    // The parser's limit on recursion does not see chains of these.
+    if tokens.iter().filter(|token| is_any(&token.token, &["union", "intersect", "except", "join"])).count()
+        > MAX_SYNTAX_DEPTH
     {
-        return Err(too_complex(format!("It has more than {MAX_SYNTAX_DEPTH} set operations.")));
+        return Err(too_complex(format!("It has more than {MAX_SYNTAX_DEPTH} joins and set operations.")));
     }
     Ok(tokens)
 }

@@ -1,0 +1,140 @@
+//! The shapes of plans, refusals and limits. What queries answer is tested against PostgreSQL in `tests/sql`.
+
+use expression::Environment;
+use itertools::Itertools;
+use model::{
+    Result, Type,
+    logical::{JoinKind, Logical},
+};
+
+use crate::*;
+
+const SCHEMA: &str = "CREATE TABLE a (id integer NOT NULL, k integer, price numeric(8,2), s varchar(5));
+                      CREATE TABLE b (id integer NOT NULL, k integer, y integer)";
+
+fn bound(text: &str, parameters: Parameters) -> Result<Bound> {
+    let environment = Environment::default();
+    bind(&parse(text)?[0], &MemorySchema::new(SCHEMA, &environment)?, &environment, parameters)
+}
+
+fn state(text: &str) -> String {
+    bound(text, Parameters::NONE).map_or_else(|error| error.state.as_str().into(), |_| "ok".into())
+}
+
+/// The joins and aggregations of a query, after those of its shared results.
+fn shape(text: &str) -> String {
+    fn show(plan: &Logical) -> String {
+        let inputs = plan.inputs().into_iter().map(show).join(", ");
+        match plan {
+            Logical::Scan { table, .. } => table.name.clone(),
+            Logical::Shared { index, .. } => format!("#{index}"),
+            Logical::Join { kind: JoinKind::Mark(_), .. } => format!("Mark({inputs})"),
+            Logical::Join { kind, .. } => format!("{kind:?}({inputs})"),
+            Logical::Aggregate { keys, .. } => format!("Group{}({inputs})", keys.len()),
+            _ => inputs,
+        }
+    }
+    let Statement::Query { query, .. } = bound(text, Parameters::NONE).unwrap().statement else { panic!() };
+    query.shared.iter().chain([&query.root]).map(show).join("; ")
+}
+
+#[test]
+fn common_subqueries_become_the_joins_that_one_would_write() {
+    for (condition, expected) in [
+        ("EXISTS (SELECT DISTINCT 1 FROM b WHERE b.k = a.k AND y <> a.id LIMIT 1)", "Semi(a, b)"),
+        ("NOT EXISTS (SELECT * FROM b WHERE b.k = a.k)", "Anti(a, b)"),
+        ("id NOT IN (SELECT id FROM b)", "Anti(a, b)"),
+        ("id NOT IN (SELECT k FROM b WHERE k > 0)", "Anti(a, b)"),
+        ("id NOT IN (SELECT k FROM b)", "Anti(Inner(a, Group0(b)), b)"),
+        ("id = 1 OR k IN (SELECT k FROM b)", "Mark(a, b)"),
+        ("k > ALL (SELECT k FROM b)", "Inner(a, Group0(b))"),
+        ("price < (SELECT 0.2 * avg(y) FROM b WHERE b.k = a.k)", "Left(a, Group1(b))"),
+        ("1 < (SELECT count(*) FROM b WHERE b.k < a.k)", "Left(a, Group1(Inner(Group1(a), b)))"),
+    ] {
+        assert_eq!(shape(&format!("SELECT id FROM a WHERE {condition}")), expected, "{condition}");
+    }
+}
+
+#[test]
+fn a_with_query_is_shared_only_if_it_is_read_twice() {
+    let with = "WITH t AS (SELECT k FROM b GROUP BY k), unread AS (SELECT * FROM t)";
+    assert_eq!(shape(&format!("{with} SELECT * FROM t")), "Group1(b)");
+    assert_eq!(shape(&format!("{with} SELECT * FROM t, t u")), "Group1(b); Inner(#0, #0)");
+}
+
+#[test]
+fn one_distinct_aggregate_is_two_aggregations() {
+    assert_eq!(shape("SELECT k, count(DISTINCT y), sum(id) FROM b GROUP BY k"), "Group1(Group2(b))");
+}
+
+#[test]
+fn parameters_take_their_types_from_their_places() {
+    let types = |text, declared| bound(text, Parameters::Declared(declared)).unwrap().parameter_types;
+    let query = "SELECT $1, k + $2 FROM a WHERE $3 AND id IN ($4, 2) GROUP BY k + $2 LIMIT $5";
+    assert_eq!(types(query, &[]), [Type::Text, Type::Integer, Type::Boolean, Type::Integer, Type::BigInt]);
+    let insert = "INSERT INTO a VALUES ($1, $2, $3, $4)";
+    let expected = [Type::SmallInt, Type::Integer, expression::ANY_NUMERIC, Type::Varchar(None)];
+    assert_eq!(types(insert, &[Some(Type::SmallInt)]), expected);
+    assert_eq!(state("SELECT $1"), "42P02");
+}
+
+#[test]
+fn what_we_lack_is_refused() {
+    for text in [
+        "WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r",
+        "SELECT * FROM a FOR UPDATE",
+        "SELECT * FROM a TABLESAMPLE SYSTEM (1)",
+        "SELECT * INTO c FROM a",
+        "SELECT * FROM a, generate_series(1, a.k)",
+        "SELECT sum(k) OVER (ROWS 1 PRECEDING EXCLUDE TIES) FROM a",
+        "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY k) FROM a",
+        "SELECT count(generate_series(1, 2))",
+        "CREATE TABLE c (k integer PRIMARY KEY)",
+        "CREATE TABLE c (k integer DEFAULT 1)",
+        "CREATE TEMP TABLE c (k integer)",
+        "INSERT INTO a VALUES (1) ON CONFLICT DO NOTHING",
+        "COPY a FROM STDIN WHERE k > 1",
+    ] {
+        assert_eq!(state(text), "0A000", "{text}");
+    }
+}
+
+#[test]
+fn runaway_statements_are_errors_and_long_ones_are_not() {
+    let nest = |open: &str, close: &str, times| format!("SELECT {}1{}", open.repeat(times), close.repeat(times));
+    let doubling = (1..60).map(|n| format!(", t{n} AS (SELECT * FROM t{0} UNION ALL SELECT * FROM t{0})", n - 1));
+    for text in [
+        nest("(", ")", 50_000),
+        nest("(SELECT ", ")", 10_000),
+        nest("", "+1", 100_000),
+        nest("", "::int", 40_000),
+        nest("- ", "", 100_000),
+        nest("", " UNION SELECT 1", 10_000),
+        format!("SELECT 1 FROM a{}", " JOIN a".repeat(30_000)),
+        format!("SELECT 1 FROM {}", (0..2000).map(|n| format!("a t{n}")).join(", ")),
+        format!("SELECT (WITH t0 AS (SELECT a.k){} SELECT count(*) FROM t59) FROM a", doubling.format("")),
+    ] {
+        assert_eq!(state(&text), "54001", "{}", &text[..60]);
+    }
+    assert_eq!(state(&format!("SELECT 1 FROM a WHERE k = 0{}", " OR k > 1".repeat(10_000))), "ok");
+    assert_eq!(state(&format!("SELECT {}k > 0{} FROM a", "(".repeat(60), ") BETWEEN false AND true".repeat(60))), "ok");
+}
+
+#[test]
+fn a_long_insert_becomes_plain_values() {
+    let rows = (0..30_000).map(|n| format!("({n}, NULL, 1.5, '),(;')")).join(", ");
+    let insert = bound(&format!("INSERT INTO a VALUES {rows}"), Parameters::NONE).unwrap().statement;
+    let Statement::Insert { query, .. } = insert else { panic!() };
+    assert!(matches!(query.root, Logical::Values { rows, .. } if rows.len() == 30_000));
+}
+
+#[test]
+fn both_syntaxes_of_copy_mean_the_same() {
+    let options = |text| match bound(text, Parameters::NONE).unwrap().statement {
+        Statement::Copy { options, .. } => options,
+        other => panic!("{other:?}"),
+    };
+    let old = options("COPY a (id) FROM STDIN WITH CSV HEADER DELIMITER AS '|' QUOTE ''''; SELECT 1");
+    assert_eq!(old, options("COPY a FROM STDIN (FORMAT csv, HEADER true, DELIMITER '|', QUOTE '''')"));
+    assert_eq!((old.delimiter, old.escape, old.header, old.null.as_str()), (b'|', b'\'', true, ""));
+}
