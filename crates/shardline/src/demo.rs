@@ -12,7 +12,7 @@ use crate::cluster::{self, Layout, Up};
 /// What each shows, and the start of its name among Larkspur's queries.
 const JOINS: [(&str, &str); 3] = [
     ("A colocated join: matching rows already share a node", "01"),
-    ("A broadcast join: the small side is measured, then sent to every node", "02"),
+    ("A broadcast join: only the small side moves, to every node", "02"),
     ("A shuffle join: only the returns move, to where their orders live", "07"),
 ];
 
