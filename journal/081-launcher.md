@@ -29,3 +29,6 @@ One run, 400 nodes of 128 MiB on 32 busy cores (load average 62): all accepted S
 began, having put 10.6 MB on the wire, and `cluster down` took 0.09 s. The median idle node held 3.7 MiB of anonymous memory.
 This was before the SQL binder, the planner and the operators were linked in. Of a lone idle node's 3.2 MiB, 1.8 were the
 relocations of a position-independent executable. We keep those, and with them address randomization.
+
+With everything linked in, one more run (load average 61 at its start): `cluster up` returned in 1.6 s for 400 new nodes,
+and in 3.6 s when it reopened them with 0.1 GB of Larkspur loaded.
