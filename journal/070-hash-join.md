@@ -23,7 +23,7 @@ and mark joins never walk it, and a probe compares strings once a row and not on
 | 2 million, sparse, 5% match | 312 | 352 | 346 |
 | 500,000, sparse, 4 rows each | 1,072 | 1,064 | 1,200 |
 
-DuckDB's figures also hold its table scan and two `max` over the output, so they say only that we are in its class. In the plain
+These are from commit 47c969d. DuckDB's figures also hold its table scan and two `max` over the output, so they say only that we are in its class. In the plain
 "sparse" rows our two columns run nearly the same code: 201 against 144 is the noise. The array for dense codes is a clear gain. The
 sieve (a bit for each key, tried first while most probes miss) gained 11 to 23%, which is within the noise; it stays because it is
 small and switches itself off.
