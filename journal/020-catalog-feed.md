@@ -44,6 +44,9 @@ loopback bytes, headers included. Segments had empty summaries, and there were n
 
 Each further node adds 87 bytes a second to the idle traffic. The other 1.4 KB are Raft's heartbeats, both ways together.
 
+With 400 real processes, in one run: `cluster up` took 1.9 s, and 3.1 s to reopen. The idle cluster sent 37 KB a second. After one
+small write the median node held 5 MB of anonymous memory and the largest 11 MB.
+
 ## What failed
 
 A directory from another cluster was not refused. The transport dropped its connection without a word, so the node took its
