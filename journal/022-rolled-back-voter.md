@@ -32,6 +32,15 @@ which an entry or a term is lost. Without the rule it finds some. Tests over rea
 a founder. openraft's own storage suite passed once against our log and state machine; it is not among our tests, because it needs
 a conversion to node ids that nothing else should have.
 
+## What failed
+
+A restarted voter reported itself up as soon as its feed had caught up, which could be before it had asked for its floor. If
+the next voter was stopped in that moment, as a rolling restart does, two running voters of three had no majority. A fault test
+hit this on a busy machine. A voter now reports itself up once its own Raft runs and has caught up.
+
+A founder rolled back to when it was alone learned from the leader who the voters were, but not where. It got its second witness
+only if that voter happened to call it, and otherwise waited for ever: 7 of 8 runs on a busy machine. Answers now carry addresses.
+
 ## What it does not cover
 
 - Two voters rolled back at once, when the voters that remember cannot be reached.

@@ -87,6 +87,16 @@ impl Directory {
         }
     }
 
+    /// Takes another voter's word where this node has only its disk's, or nothing.
+    pub fn fill_in(&self, addresses: Vec<(NodeId, SocketAddr)>) {
+        let mut known = self.known.lock();
+        for (node, socket) in addresses {
+            if known.addresses.get(&node).is_none_or(|address| !address.is_fresh) {
+                self.set(&mut known, node, Address { socket, is_fresh: true });
+            }
+        }
+    }
+
     pub fn follow(&self, snapshot: &Snapshot) {
         let mut known = self.known.lock();
         for member in snapshot.members().iter().filter(|member| member.id != self.transport.me()) {

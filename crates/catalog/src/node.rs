@@ -30,8 +30,8 @@ const RENEW_EVERY: Duration = Duration::from_secs(5);
 /// Each node calls the next this often. That is all that an idle node which does not vote ever sends.
 const NEIGHBOUR_EVERY: Duration = Duration::from_secs(2);
 
-/// A new node of a small cluster waits at most this long for its vote.
-const PROMOTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that should vote waits at most this long until it can, and then serves queries all the same.
+const SEATING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// All that the catalog is on one node. Its tasks run on the transport's thread, so none waits behind a join.
 pub struct Node {
@@ -92,7 +92,7 @@ impl Node {
         tokio::spawn(node.closed.clone().run_until_cancelled_owned(async move {
             tokio::join!(this.renew_leases(), this.watch_neighbour(), this.save_voters(identity, dir))
         }));
-        let _ = timeout(PROMOTION_TIMEOUT, node.await_promotion()).await;
+        let _ = timeout(SEATING_TIMEOUT, node.await_seat()).await;
         Ok(node)
     }
 
@@ -106,7 +106,7 @@ impl Node {
         }
         let node = Arc::downgrade(self);
         self.transport.serve(Service::Raft, move |from, channel| {
-            let served = while_open(node.clone(), async move |node| node.seat.serve(from, channel).await);
+            let served = while_open(node.clone(), async move |node| node.seat.serve(&node, from, channel).await);
             async { drop(served.await) }
         });
         let node = Arc::downgrade(self);
@@ -198,13 +198,16 @@ impl Node {
         }
     }
 
-    /// So that a small cluster can lose a node from the moment that it is up.
-    async fn await_promotion(&self) {
+    /// Whoever sees this node up may stop the next. So it first takes its vote, if it is due one, and catches up.
+    async fn await_seat(&self) {
         let mut changes = self.follower.changes();
         loop {
             let snapshot = self.follower.latest();
+            if snapshot.voters().contains(&self.id) {
+                return self.seat.await_version(snapshot.version()).await;
+            }
             let is_active = snapshot.member(self.id).is_some_and(|me| me.state == MemberState::Active);
-            if !is_active || snapshot.voters().len() >= placement::MAX_VOTERS || snapshot.voters().contains(&self.id) {
+            if !is_active || snapshot.voters().len() >= placement::MAX_VOTERS {
                 return;
             }
             let _ = changes.changed().await;

@@ -238,3 +238,17 @@ async fn a_voter_with_a_damaged_file_rebuilds_it() {
     cluster.stop(0).await;
     assert_eq!(cluster.count(1, &table).await.unwrap(), 24);
 }
+
+#[tokio::test]
+async fn a_rolling_restart_never_leaves_the_catalog_without_a_majority() {
+    let mut cluster = Cluster::start(3).await;
+    let table = cluster.create_table(0, "orders").await;
+    let leader = cluster.leader().await;
+    for turn in 0..20 {
+        let node = (leader + 1 + turn % 2) % 3;
+        cluster.stop(node).await;
+        cluster.load(leader, &table).await.unwrap();
+        cluster.restart(&[node]).await;
+    }
+    assert_eq!(cluster.count(leader, &table).await.unwrap(), 240);
+}

@@ -41,7 +41,7 @@ pub enum Message {
     TransferLeader(TransferLeaderRequest<Types>),
     /// Followed by the image's pieces and an empty one.
     Image(Vote, Progress),
-    /// Asks for the `Testimony`, which a voter gives even before its Raft has started.
+    /// Asks for the `Testimony` and the voters' addresses, which a voter gives even before its Raft has started.
     Testify,
 }
 

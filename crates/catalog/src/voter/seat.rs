@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use model::{Error, NodeId, Result, SqlState};
+use model::{Error, NodeId, Result, SqlState, Version};
 use openraft::{async_runtime::WatchReceiver, storage::RaftLogStorage};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -68,6 +68,19 @@ impl Seat {
 
     pub fn voter(&self) -> Option<Arc<Voter>> {
         self.voter.borrow().clone()
+    }
+
+    /// Waits until Raft runs here and has applied the version.
+    pub async fn await_version(&self, version: Version) {
+        let mut seated = self.voter.subscribe();
+        loop {
+            let voter = seated.borrow_and_update().clone();
+            match voter {
+                Some(voter) if voter.reach(version).await.is_some() => return,
+                Some(_) => {}
+                None => drop(seated.changed().await),
+            }
+        }
     }
 
     /// Runs Raft whenever this node has a part in it.
@@ -186,7 +199,8 @@ impl Seat {
                 return Ok(Floor::learn(node.id, &own, &others));
             }
             while let Some((voter, answer)) = answers.next().await {
-                if let Ok(Ok(testimony)) = answer {
+                if let Ok(Ok((testimony, addresses))) = answer {
+                    node.directory.fill_in(addresses);
                     others.insert(voter, testimony);
                 }
             }
@@ -203,17 +217,17 @@ impl Seat {
     }
 
     /// Answers another voter's messages, one after the other.
-    pub async fn serve(&self, from: NodeId, mut channel: Channel) -> Result<()> {
+    pub async fn serve(&self, node: &Node, from: NodeId, mut channel: Channel) -> Result<()> {
         loop {
             let message = receive(&mut channel).await?;
-            let answer = self.answer(from, message, &mut channel).await;
+            let answer = self.answer(node, from, message, &mut channel).await;
             channel.send(answer.unwrap_or_else(|error| model::encode(&Err::<(), _>(error)))).await?;
         }
     }
 
-    async fn answer(&self, from: NodeId, message: Message, channel: &mut Channel) -> Result<Bytes> {
+    async fn answer(&self, node: &Node, from: NodeId, message: Message, channel: &mut Channel) -> Result<Bytes> {
         match message {
-            Message::Testify => sent(self.testify().await),
+            Message::Testify => sent(self.testify().await.map(|own| (own, node.directory.voter_addresses(true)))),
             Message::Append(request) => {
                 sent(self.called_by(from).await?.raft.append_entries(request).await.map(Appended::from))
             }
