@@ -5,7 +5,7 @@ use model::Column;
 use crate::estimate::{ColumnEstimate, Estimate, drawn};
 
 /// What two nodes spend on talking at all: packet headers, credit, acknowledgments.
-const PAIR_BYTES: f64 = 200.0;
+pub const PAIR_BYTES: f64 = 200.0;
 
 /// What a stage costs each node that takes part: its plan, and its report.
 pub const STAGE_BYTES: f64 = 600.0;
@@ -52,11 +52,11 @@ pub struct Traffic {
 }
 
 impl Traffic {
+    /// The rows are gathered at the root of a tree, encoded together, and passed down.
     pub fn broadcast(rows: &Estimate, senders: f64, receivers: f64) -> Self {
-        let senders = drawn(senders, rows.rows).max(1.0);
-        let once = rows.rows * encoded_row_bytes(rows, rows.rows / senders) + senders * PAIR_BYTES;
-        let wire_bytes = once * (receivers - 1.0).max(1.0);
-        Self::new(wire_bytes, (wire_bytes / senders).max(once), work(rows.rows * receivers, receivers))
+        let up = if senders > 1.0 { Self::shuffle(rows, senders, 1.0, senders, 0.0).wire_bytes } else { 0.0 };
+        let once = rows.rows * encoded_row_bytes(rows, rows.rows) + PAIR_BYTES;
+        Self::new(up + once * (receivers - 1.0).max(1.0), up + once, work(rows.rows * receivers, receivers))
     }
 
     /// `pairs` of nodes may have something to say to each other, and `skew` is the share of the commonest key.

@@ -30,6 +30,8 @@ mod selectivity;
 mod shrink;
 mod stages;
 mod strategy;
+#[cfg(test)]
+mod tests;
 mod tree;
 mod validate;
 

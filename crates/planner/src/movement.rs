@@ -40,14 +40,10 @@ impl Search<'_> {
         self.gather(input, input.partitioning.only_node().unwrap_or(self.context.coordinator))
     }
 
-    /// All rows on each of `receivers` nodes. From 400 nodes to 400, the pairs alone cost 32 MB, so a small result
-    /// goes through a few relays.
+    /// All rows on each of `receivers` nodes.
     pub fn broadcast(&self, input: &Arc<Candidate>, receivers: f64) -> Arc<Candidate> {
-        let rows = &input.estimate;
-        let key = rows.columns.iter().max_by(|a, b| a.distinct.total_cmp(&b.distinct)).map(|it| it.column);
-        let (sender, traffic) =
-            self.relay(input, key.as_slice(), |senders, _| Traffic::broadcast(rows, senders, receivers));
-        exchange(&sender, Route::Broadcast, Partitioning::REPLICATED, traffic)
+        let traffic = Traffic::broadcast(&input.estimate, input.nodes(), receivers);
+        exchange(input, Route::Broadcast, Partitioning::REPLICATED, traffic)
     }
 
     /// Each row on the node of `place` that its `key` hashes to.
@@ -61,12 +57,7 @@ impl Search<'_> {
                 exchange(&input, Route::Spread(key.to_vec()), Partitioning::hashed(place.clone(), key), traffic)
             }
             Place::Owners(_) | Place::Anywhere => {
-                let (owners, shards) = (self.owners.len() as f64, self.context.assignment.shards().len() as f64);
-                let (sender, traffic) = self.relay(&input, key, |senders, relayed| {
-                    // A relay has one range of the hash space, and so rows for only a few of the shards.
-                    let pairs = if relayed { (senders * owners).min(shards + senders) } else { senders * owners };
-                    Traffic::shuffle(rows, senders, owners, pairs, skew)
-                });
+                let (sender, traffic) = self.senders_to_shards(&input, key, skew);
                 // If the join above runs on fewer owners, the rows of the others are dropped.
                 let everywhere = Partitioning::hashed(Place::Owners(self.owners.clone()), key);
                 exchange(&sender, Route::ToShards(key.to_vec()), everywhere, traffic)
@@ -90,19 +81,19 @@ impl Search<'_> {
         [Place::Owners(self.owners.clone())].into_iter().chain(few.map(|(count, _)| self.some_nodes(count))).collect()
     }
 
-    /// The cheapest senders for a last hop, which is priced by `last_hop`: the input's own nodes, or a few relays.
-    fn relay(
-        &self,
-        input: &Arc<Candidate>,
-        key: &[Column],
-        last_hop: impl Fn(f64, bool) -> Traffic,
-    ) -> (Arc<Candidate>, Traffic) {
+    /// From 400 nodes to 400, the pairs alone cost 32 MB, so a small result goes through a few relays. Each has one
+    /// range of the hash space, and so rows for only a few of the shards.
+    fn senders_to_shards(&self, input: &Arc<Candidate>, key: &[Column], skew: f64) -> (Arc<Candidate>, Traffic) {
         let (rows, senders) = (&input.estimate, input.nodes());
-        let direct = last_hop(senders, false);
+        let (owners, shards) = (self.owners.len() as f64, self.context.assignment.shards().len() as f64);
+        let direct = spread(rows, senders, owners, skew);
         let (mut best, mut least) = (None, direct.cost);
-        for count in self.counts_below(senders as usize).take_while(|&count| count == 1 || !key.is_empty()) {
-            let last = last_hop(count as f64, true);
-            let cost = spread(rows, senders, count as f64, cost::skew(rows, key)).cost + last.cost;
+        // A second hop sends the rows twice, and can save only what the pairs cost.
+        let may_pay = direct.wire_bytes < 4.0 * cost::PAIR_BYTES * senders * owners;
+        for count in self.counts_below(senders as usize).take_while(|_| may_pay) {
+            let relays = count as f64;
+            let last = Traffic::shuffle(rows, relays, owners, (relays * owners).min(shards + relays), skew);
+            let cost = spread(rows, senders, relays, skew).cost + last.cost;
             if cost < least {
                 (best, least) = (Some((count, last)), cost);
             }

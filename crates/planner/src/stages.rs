@@ -63,7 +63,7 @@ impl Planner {
         };
         let mut shared: Vec<_> = shared.into_iter().enumerate().rev().map(lower).collect();
         shared.reverse();
-        let validator = Validator::new(&context, &goal, shared.iter().flatten().chain([&root]));
+        let validator = Validator::new(&context, &goal, shared.iter().flatten().chain([&root]).flat_map(Node::tables));
         let (knowledge, rounds) = (Knowledge::default(), vec![]);
         Ok(Self { shared, root, output, order, names, goal, context, knowledge, validator, exchanges: 0, rounds })
     }

@@ -21,7 +21,7 @@ use crate::{
     conditions::hashes_as,
     prune,
     search::is_repeatable,
-    tree::{Node, window_reads},
+    tree::window_reads,
 };
 
 pub struct Validator {
@@ -74,8 +74,8 @@ impl Rows {
 }
 
 impl Validator {
-    pub fn new<'a>(context: &Context, goal: &Goal, roots: impl Iterator<Item = &'a Node>) -> Self {
-        let tables = roots.flat_map(Node::tables).map(|table| (table.id, table.clone())).collect();
+    pub fn new<'a>(context: &Context, goal: &Goal, tables: impl IntoIterator<Item = &'a Arc<Table>>) -> Self {
+        let tables = tables.into_iter().map(|table| (table.id, table.clone())).collect();
         let (assignment, coordinator) = (context.assignment.clone(), context.coordinator);
         Self { assignment, coordinator, goal: goal.clone(), tables, held: HashMap::new() }
     }

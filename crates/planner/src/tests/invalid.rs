@@ -1,0 +1,141 @@
+//! The validator rejects plans with the mistakes that other engines have made, and accepts each once it is mended.
+
+use std::{collections::HashMap, sync::Arc};
+
+use model::{
+    Column, ColumnId, Distribution, ExchangeId, Expr, Function, NodeId, ShardId, Table, TableColumn, TableId, Type,
+    logical::JoinKind,
+    plan::{Aggregation, Exchange, Job, Join, JoinKey, Nodes, Operator, Plan, Route, Scan, Side, Sink, Stage},
+};
+
+use super::context;
+use crate::{Goal, validate::Validator};
+
+const BY_FIRST: TableId = TableId(0);
+const BY_BOTH: TableId = TableId(1);
+const REPLICATED: TableId = TableId(2);
+
+fn table(id: TableId) -> Arc<Table> {
+    let distributions = [Distribution::Hashed(vec![0]), Distribution::Hashed(vec![0, 1]), Distribution::Replicated];
+    let columns = vec![TableColumn { name: "c".into(), ty: Type::BigInt, not_null: false }; 2];
+    Arc::new(Table { id, name: "t".into(), columns, distribution: distributions[id.0 as usize].clone() })
+}
+
+fn column(id: u32) -> Column {
+    Column { id: ColumnId(id), ty: Type::BigInt }
+}
+
+/// Its columns are `first` and the next.
+fn scan(table: TableId, first: u32) -> Plan {
+    let columns = vec![column(first), column(first + 1)];
+    let scan = Scan { table, columns: columns.iter().copied().enumerate().collect(), filter: Expr::TRUE, shards: None };
+    Plan { operator: Operator::Scan(scan), inputs: vec![], columns }
+}
+
+fn above(operator: Operator, input: Plan) -> Plan {
+    Plan { operator, columns: input.columns.clone(), inputs: vec![input] }
+}
+
+fn exchange(route: Route, senders: Nodes, receivers: Nodes, input: Plan) -> Plan {
+    above(Operator::Exchange(Exchange { id: ExchangeId(0), route, senders, receivers }), input)
+}
+
+fn moved(route: Route, input: Plan) -> Plan {
+    exchange(route, Nodes::Owners, Nodes::Owners, input)
+}
+
+fn join(kind: JoinKind, left: Plan, right: Plan, keys: &[(u32, u32)]) -> Plan {
+    let keys = keys.iter().map(|&(a, b)| JoinKey { left: column(a), right: column(b), nulls_match: false }).collect();
+    let operator = Operator::Join(Join { kind, build: Side::Right, keys, residual: Expr::TRUE });
+    Plan { operator, columns: [&left.columns[..], &right.columns].concat(), inputs: vec![left, right] }
+}
+
+fn distinct(input: Plan, key: u32) -> Plan {
+    let operator = Operator::Aggregate(Aggregation { keys: vec![column(key)], calls: vec![], partial: false });
+    Plan { operator, inputs: vec![input], columns: vec![column(key)] }
+}
+
+fn first_node() -> Nodes {
+    Nodes::Listed(vec![NodeId(1)])
+}
+
+fn accepts(goal: Goal, job: Job) -> bool {
+    let tables = [BY_FIRST, BY_BOTH, REPLICATED].map(table);
+    Validator::new(&context(4, HashMap::new(), 1 << 20), &goal, &tables).check(&Stage { jobs: vec![job] }).is_ok()
+}
+
+fn is_valid_on(nodes: Nodes, plan: Plan) -> bool {
+    let plan = exchange(Route::Gather, nodes, first_node(), plan);
+    accepts(Goal::Answer, Job { plan, nodes: first_node(), sink: Sink::Answer })
+}
+
+fn is_valid(plan: Plan) -> bool {
+    is_valid_on(Nodes::Owners, plan)
+}
+
+#[test]
+fn colocation_needs_the_whole_key_in_its_order() {
+    let on = |keys: &[(u32, u32)]| is_valid(join(JoinKind::Inner, scan(BY_BOTH, 0), scan(BY_BOTH, 2), keys));
+    assert_eq!([on(&[(0, 2), (1, 3)]), on(&[(0, 2)]), on(&[(0, 3), (1, 2)])], [true, false, false]);
+}
+
+#[test]
+fn a_spread_does_not_meet_the_shard_map() {
+    let by = |route| is_valid(join(JoinKind::Inner, scan(BY_FIRST, 0), moved(route, scan(BY_FIRST, 2)), &[(0, 3)]));
+    assert_eq!([by(Route::ToShards(vec![column(3)])), by(Route::Spread(vec![column(3)]))], [true, false]);
+}
+
+#[test]
+fn a_preserved_side_is_not_replicated() {
+    for replicated in [scan(REPLICATED, 0), moved(Route::Broadcast, scan(BY_FIRST, 0))] {
+        let left = |kind| is_valid(join(kind, replicated.clone(), scan(BY_FIRST, 2), &[(1, 3)]));
+        let right = |kind| is_valid(join(kind, scan(BY_FIRST, 2), replicated.clone(), &[(3, 1)]));
+        assert_eq!([left(JoinKind::Inner), left(JoinKind::Left)], [true, false]);
+        assert_eq!([right(JoinKind::Left), right(JoinKind::Full)], [true, false]);
+    }
+}
+
+#[test]
+fn a_padded_key_does_not_keep_groups_together() {
+    let by = |kind, key| is_valid(distinct(join(kind, scan(BY_FIRST, 0), scan(BY_FIRST, 2), &[(0, 2)]), key));
+    assert_eq!([by(JoinKind::Inner, 2), by(JoinKind::Left, 0)], [true, true]);
+    assert_eq!([by(JoinKind::Left, 2), by(JoinKind::Full, 0), by(JoinKind::Inner, 1)], [false, false, false]);
+}
+
+#[test]
+fn a_key_survives_only_a_widening_cast() {
+    let cast_to = |ty| {
+        let cast = Column { id: ColumnId(9), ty };
+        let map = Operator::Map(vec![(cast, Expr::call(Function::Cast, [column(0).into()], ty))]);
+        let input = Plan { operator: map, inputs: vec![scan(BY_FIRST, 0)], columns: vec![cast] };
+        is_valid(above(Operator::Aggregate(Aggregation { keys: vec![cast], calls: vec![], partial: false }), input))
+    };
+    assert_eq!([cast_to(Type::numeric(30, 2)), cast_to(Type::Double)], [true, false]);
+}
+
+#[test]
+fn every_row_is_read_once() {
+    assert_eq!([is_valid(scan(BY_FIRST, 0)), is_valid_on(first_node(), scan(BY_FIRST, 0))], [true, false]);
+    assert_eq!([is_valid_on(first_node(), scan(REPLICATED, 0)), is_valid(scan(REPLICATED, 0))], [true, false]);
+    let mut pruned = scan(BY_FIRST, 0);
+    if let Operator::Scan(scan) = &mut pruned.operator {
+        scan.shards = Some(vec![ShardId(0)]);
+    }
+    assert!(!is_valid(pruned));
+}
+
+#[test]
+fn a_limit_is_taken_once() {
+    let limit = |input| above(Operator::Limit { offset: 0, count: Some(5) }, input);
+    let with = |right| is_valid(join(JoinKind::Inner, scan(BY_FIRST, 0), right, &[(1, 3)]));
+    let before_broadcast = exchange(Route::Broadcast, first_node(), Nodes::Owners, limit(scan(REPLICATED, 2)));
+    assert_eq!([with(before_broadcast), with(limit(scan(REPLICATED, 2)))], [true, false]);
+    assert!(!is_valid(limit(scan(BY_FIRST, 0))));
+}
+
+#[test]
+fn rows_are_written_by_their_owners() {
+    let writes = |plan| accepts(Goal::Write(table(BY_BOTH)), Job { plan, nodes: Nodes::Owners, sink: Sink::Write });
+    let by = |key: [u32; 2]| writes(moved(Route::ToShards(key.map(column).into()), scan(BY_FIRST, 0)));
+    assert_eq!([by([0, 1]), by([1, 0]), writes(scan(BY_FIRST, 0))], [true, false, false]);
+}

@@ -1,0 +1,303 @@
+//! Larkspur's plans at its real size, 400 nodes and 69 TB, from statistics alone.
+
+use std::{collections::HashMap, sync::Arc};
+
+use expression::Environment;
+use itertools::Itertools;
+use model::{
+    ColumnStats, TableId, TableStats, Type, Value,
+    plan::{Measurement, Nodes, Operator, Profile, Route, Sink, Stage},
+};
+use sql::{MemorySchema, Parameters, Statement};
+
+use super::context;
+use crate::{Context, Goal, JoinStrategy, Planner};
+
+const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../workloads/larkspur");
+
+struct Warehouse {
+    schema: MemorySchema,
+    context: Context,
+}
+
+impl Warehouse {
+    fn real() -> Self {
+        Self::new(400, 25_000.0, 1000.0, 4 << 30)
+    }
+
+    fn new(nodes: u32, fact_growth: f64, dimension_growth: f64, memory_bytes: u64) -> Self {
+        let definitions = std::fs::read_to_string(format!("{WORKLOAD}/schema.sql")).unwrap();
+        let schema = MemorySchema::new(&definitions, &Environment::default()).unwrap();
+        let stats = stats(&schema, |mark| match mark {
+            "f" => fact_growth,
+            "d" => dimension_growth,
+            _ => 1.0,
+        });
+        Self { schema, context: context(nodes, stats, memory_bytes) }
+    }
+
+    fn planner(&self, text: &str) -> Planner {
+        let bound = sql::bind(&sql::parse(text).unwrap()[0], &self.schema, &Environment::default(), Parameters::NONE);
+        let (query, goal) = match bound.unwrap().statement {
+            Statement::Query { query, .. } => (query, Goal::Answer),
+            Statement::Insert { query, table } => (query, Goal::Write(table)),
+            other => panic!("{other:?} needs no plan"),
+        };
+        Planner::new(query, goal, self.context.clone()).unwrap()
+    }
+
+    fn explain(&self, text: &str) -> String {
+        self.planner(text).explain().unwrap().join("\n")
+    }
+
+    fn table(&self, name: &str) -> TableId {
+        self.schema.tables[name].id
+    }
+
+    /// The tables whose rows a stage sends for a join, each with the route.
+    fn moved(&self, stage: &Stage) -> Vec<(String, Route)> {
+        let mut moved = vec![];
+        for job in &stage.jobs {
+            job.plan.walk(&mut |join| {
+                for input in join.inputs.iter().filter(|_| matches!(join.operator, Operator::Join(_))) {
+                    let Operator::Exchange(exchange) = &input.operator else { continue };
+                    input.walk(&mut |below| match &below.operator {
+                        Operator::Scan(scan) => {
+                            let table = self.schema.tables.values().find(|table| table.id == scan.table).unwrap();
+                            moved.push((table.name.clone(), exchange.route.clone()));
+                        }
+                        Operator::Held { .. } => moved.push(("held".into(), exchange.route.clone())),
+                        _ => {}
+                    });
+                }
+            });
+        }
+        moved
+    }
+
+    /// The only stage of a plan that trusts its estimates.
+    fn static_stage(mut self, text: &str) -> (Self, Stage) {
+        self.context.settings.adaptive = false;
+        let stage = self.planner(text).next_stage().unwrap().unwrap();
+        (self, stage)
+    }
+}
+
+fn stats(schema: &MemorySchema, growth: impl Fn(&str) -> f64) -> HashMap<TableId, Arc<TableStats>> {
+    let mut tables: Vec<(&model::Table, TableStats)> = vec![];
+    let number = |text: &str| text.parse::<f64>().unwrap();
+    for line in include_str!("larkspur.stats").lines().filter(|line| !line.starts_with('#')) {
+        match line.split_whitespace().collect_vec()[..] {
+            [name, rows, mark] => {
+                let rows = (number(rows) * growth(mark)) as u64;
+                tables.push((&schema.tables[name], TableStats { rows, ..Default::default() }));
+            }
+            [_, distinct, mark, null_share, width_bytes, commonest, least, greatest] => {
+                let (table, stats) = tables.last_mut().unwrap();
+                let ty = table.columns[stats.columns.len()].ty;
+                let value = |number: f64| match ty {
+                    Type::Numeric(_) => Value::Numeric(number as i128),
+                    _ => Value::Int(number as i64),
+                };
+                let stretch = if ty == Type::Timestamp { 1.0 } else { growth(mark) };
+                let is_key = matches!(ty, Type::Integer | Type::BigInt) && number(commonest) > 0.0;
+                stats.columns.push(ColumnStats {
+                    null_share: number(null_share),
+                    width_bytes: number(width_bytes),
+                    range: (least != "-").then(|| (value(number(least)), value(number(greatest) * stretch))),
+                    distinct: number(distinct) * growth(mark),
+                    // Which value is the commonest is not recorded.
+                    frequent: is_key.then(|| (Value::Int(-1), number(commonest))).into_iter().collect(),
+                });
+            }
+            _ => panic!("cannot read {line}"),
+        }
+    }
+    tables.into_iter().map(|(table, stats)| (table.id, Arc::new(stats))).collect()
+}
+
+/// Each query's name and text, in order.
+fn queries() -> Vec<(String, String)> {
+    let paths = std::fs::read_dir(format!("{WORKLOAD}/queries")).unwrap().map(|entry| entry.unwrap().path()).sorted();
+    paths.map(|path| (path.file_stem().unwrap().to_str().unwrap().into(), std::fs::read_to_string(path).unwrap())).collect()
+}
+
+fn query(number: usize) -> String {
+    queries().remove(number - 1).1
+}
+
+/// Reports that the one result that `stage` holds has this many rows.
+fn report(planner: &mut Planner, stage: &Stage, rows: u64, complete: bool, inline: Option<Vec<Vec<Value>>>) {
+    let Sink::Hold(hold) = &stage.jobs.iter().exactly_one().unwrap().sink else { panic!("nothing is held") };
+    let measurement = Measurement {
+        id: hold.id,
+        complete,
+        rows,
+        memory_bytes: rows * 100,
+        wire_bytes: rows * 40,
+        busiest_node_rows: rows / 400,
+        sketched: vec![],
+        inline,
+    };
+    planner.ran(vec![measurement], Profile::default());
+}
+
+#[test]
+fn golden_plans() {
+    let warehouse = Warehouse::real();
+    for (name, text) in queries() {
+        insta::with_settings!({ prepend_module_to_snapshot => false, omit_expression => true }, {
+            insta::assert_snapshot!(name, warehouse.explain(&text));
+        });
+    }
+}
+
+#[test]
+fn every_query_is_valid_under_every_strategy() {
+    for strategy in [JoinStrategy::Auto, JoinStrategy::Broadcast, JoinStrategy::Shuffle] {
+        let mut warehouse = Warehouse::new(16, 1.0, 1.0, 32 << 20);
+        (warehouse.context.settings.join_strategy, warehouse.context.settings.adaptive) = (strategy, false);
+        for (name, text) in queries() {
+            let stage = warehouse.planner(&text).next_stage().unwrap().unwrap();
+            let is_forbidden = |route: &Route| match strategy {
+                JoinStrategy::Auto => false,
+                JoinStrategy::Shuffle => *route == Route::Broadcast,
+                // Only query 21 has a full join, for which no broadcast is legal.
+                JoinStrategy::Broadcast => matches!(route, Route::ToShards(_)) && !name.starts_with("21"),
+            };
+            assert!(!warehouse.moved(&stage).iter().any(|(_, route)| is_forbidden(route)), "{name}, {strategy:?}");
+        }
+    }
+}
+
+#[test]
+fn colocated_facts_stay_where_they_are() {
+    let (warehouse, stage) = Warehouse::real().static_stage(&query(1));
+    assert_eq!(warehouse.moved(&stage), []);
+}
+
+#[test]
+fn returns_go_to_their_orders() {
+    let (warehouse, stage) = Warehouse::real().static_stage(&query(7));
+    let moved = warehouse.moved(&stage);
+    assert!(moved.iter().any(|(table, route)| table == "returns" && matches!(route, Route::ToShards(_))));
+    assert!(!moved.iter().any(|(table, _)| table == "orders" || table == "line_items"));
+}
+
+#[test]
+fn orders_are_reshuffled_at_most_once_for_four_joins_on_the_customer() {
+    let (warehouse, stage) = Warehouse::real().static_stage(&query(20));
+    assert!(warehouse.moved(&stage).iter().filter(|(table, _)| table == "orders").count() <= 1);
+}
+
+const RICH_BUYERS: &str = "SELECT o.order_id, c.notes FROM orders o JOIN customers c ON c.customer_id = o.customer_id
+    WHERE c.credit_limit > 19990";
+
+#[test]
+fn a_broadcast_waits_for_its_measurement_and_is_called_off_by_it() {
+    let warehouse = Warehouse::real();
+    let after = |rows, complete| {
+        let mut planner = warehouse.planner(RICH_BUYERS);
+        let first = planner.next_stage().unwrap().unwrap();
+        assert_eq!(warehouse.moved(&first), []);
+        report(&mut planner, &first, rows, complete, None);
+        warehouse.moved(&planner.next_stage().unwrap().unwrap())
+    };
+    assert_eq!(after(100_000, true), [("held".into(), Route::Broadcast)]);
+    for moved in [after(250_000_000, true), after(100_000_000, false)] {
+        assert!(moved.iter().any(|(table, route)| table == "orders" && *route != Route::Broadcast), "{moved:?}");
+        assert!(!moved.iter().any(|(_, route)| *route == Route::Broadcast), "{moved:?}");
+    }
+}
+
+#[test]
+fn a_shuffle_is_called_off_when_little_survives() {
+    let mut warehouse = Warehouse::real();
+    warehouse.context.settings.estimate_scale = 1e6;
+    let mut planner = warehouse.planner(RICH_BUYERS);
+    let first = planner.next_stage().unwrap().unwrap();
+    report(&mut planner, &first, 1000, true, None);
+    assert_eq!(warehouse.moved(&planner.next_stage().unwrap().unwrap()), [("held".into(), Route::Broadcast)]);
+}
+
+fn nodes_in(stage: &Stage) -> usize {
+    let mut fragments = stage.jobs.iter().map(|job| &job.nodes).collect_vec();
+    for job in &stage.jobs {
+        job.plan.walk(&mut |plan| {
+            if let Operator::Exchange(exchange) = &plan.operator {
+                fragments.push(&exchange.senders);
+            }
+        });
+    }
+    let listed = |nodes: &Nodes| if let Nodes::Listed(nodes) = nodes { nodes.clone() } else { panic!("all nodes take part") };
+    fragments.into_iter().flat_map(listed).unique().count()
+}
+
+#[test]
+fn one_order_is_heard_of_by_a_handful_of_nodes() {
+    let mut planner = Warehouse::real().planner(&query(18));
+    while let Some(stage) = planner.next_stage().unwrap() {
+        assert!(nodes_in(&stage) <= 6);
+        let measure = |job: &model::plan::Job| {
+            let Sink::Hold(hold) = &job.sink else { return None };
+            let value = |ty: Type, row: i64| match ty {
+                Type::Numeric(_) => Value::Numeric(100),
+                Type::Text => Value::Text("text".into()),
+                _ => Value::Int(row),
+            };
+            let rows = (1..=2).map(|row| job.plan.columns.iter().map(|it| value(it.ty, row)).collect()).collect();
+            let (id, inline) = (hold.id, Some(rows));
+            Some(Measurement { id, complete: true, rows: 2, memory_bytes: 99, wire_bytes: 30, busiest_node_rows: 2, sketched: vec![], inline })
+        };
+        planner.ran(stage.jobs.iter().filter_map(measure).collect(), Profile::default());
+    }
+}
+
+#[test]
+fn one_row_is_written_by_one_owner() {
+    let (_, stage) = Warehouse::real().static_stage("INSERT INTO brands VALUES (7, 'seven', true)");
+    assert!(matches!(&stage.jobs[0].nodes, Nodes::Listed(nodes) if nodes.len() == 1));
+}
+
+#[test]
+fn a_condition_that_can_fail_stays_above_its_guard() {
+    let text = "SELECT 1 FROM brands b JOIN stores s ON s.store_id = b.brand_id WHERE 100 / s.region_id > 1 AND s.region_id < 9";
+    let (warehouse, stage) = Warehouse::real().static_stage(text);
+    stage.jobs[0].plan.walk(&mut |plan| match &plan.operator {
+        Operator::Scan(scan) if scan.table == warehouse.table("stores") => {
+            assert!(!expression::can_fail(&scan.filter) && scan.filter != model::Expr::TRUE);
+        }
+        Operator::Filter(_) => assert!(matches!(plan.inputs[0].operator, Operator::Join(_))),
+        _ => {}
+    });
+}
+
+#[test]
+fn twenty_tables_are_planned_in_every_shape() {
+    let shapes: [(&str, fn(usize) -> Vec<usize>); 4] =
+        [("chain", |at| vec![at - 1]), ("star", |_| vec![0]), ("clique", |at| (0..at).collect()), ("product", |_| vec![])];
+    let keys = ["order_id", "customer_id", "store_id", "employee_id", "promotion_id", "device_id", "address_id"];
+    for (shape, partners) in shapes {
+        let join = |at: usize| {
+            let on = partners(at).into_iter().map(|it| format!(" AND t{it}.{} = t{at}.{}", keys[at % 7], keys[(it + 3) % 7]));
+            format!(" JOIN orders t{at} ON true{}", on.collect::<String>())
+        };
+        let text = format!("SELECT t0.status, count(*) FROM orders t0{} GROUP BY 1", (1..20).map(join).collect::<String>());
+        let warehouse = Warehouse::real();
+        let started = std::time::Instant::now();
+        warehouse.planner(&text).next_stage().unwrap();
+        println!("{shape}: {:?}", started.elapsed());
+    }
+}
+
+#[test]
+fn scratch() {
+    let warehouse = Warehouse::new(16, 1.0, 1.0, 32 << 20);
+    for (name, text) in queries() {
+        let mut planner = warehouse.planner(&text);
+        let plan = warehouse.explain(&text);
+        let started = std::time::Instant::now();
+        planner.next_stage().unwrap();
+        println!("== {name} {:?}\n{plan}", started.elapsed());
+    }
+}

@@ -1,0 +1,26 @@
+//! The planner is tested without a cluster: plans are read as text, or run on `simulator`'s imaginary nodes.
+
+mod invalid;
+mod larkspur;
+mod random;
+mod simulator;
+
+use std::{collections::HashMap, sync::Arc};
+
+use model::{Assignment, NodeId, Shard, ShardCopy, ShardId, ShardMap, TableId, TableStats};
+
+use crate::{Context, Settings};
+
+const SHARDS_PER_NODE: u32 = 4;
+
+/// Nodes 1 to `nodes`, of which the first coordinates.
+fn context(nodes: u32, stats: HashMap<TableId, Arc<TableStats>>, memory_bytes: u64) -> Context {
+    let count = nodes * SHARDS_PER_NODE;
+    let shard = |at: u32| Shard {
+        id: ShardId(at),
+        start: u64::MAX / u64::from(count) * u64::from(at),
+        copies: vec![ShardCopy { node: NodeId(at % nodes + 1), generation: 1 }],
+    };
+    let assignment = Assignment::new(&ShardMap { shards: (0..count).map(shard).collect() }, &[]).unwrap().into();
+    Context { assignment, coordinator: NodeId(1), stats, settings: Settings::default(), memory_bytes, seed: 0 }
+}

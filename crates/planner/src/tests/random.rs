@@ -1,0 +1,328 @@
+//! Random queries over random tables give the same rows when planned as when evaluated as they are written.
+//!
+//! The tables are tiny, and the statistics and measurements are lies, so that every strategy gets its turn.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use itertools::Itertools;
+use model::{
+    Aggregate, AggregateCall, Column, ColumnStats, Comparison, Distribution, Expr, Function, NodeId, SortKey, Table,
+    TableColumn, TableId, TableStats, Type, Value,
+    logical::{Bound, Frame, JoinKind, Logical, Names, Query, Window, WindowCall, WindowFunction},
+    plan::{Hold, Measurement, Operator, Plan, Profile, Route, Sink},
+};
+use rand::prelude::*;
+
+use super::{
+    context,
+    simulator::{Row, Rows, Simulator},
+};
+use crate::{Goal, JoinStrategy, Planner};
+
+const TABLES: u32 = 4;
+const COLUMNS: usize = 3;
+
+/// Keeps the nested loops of the simulator short.
+const MAX_ROWS: usize = 150;
+
+#[test]
+fn planned_queries_give_the_rows_of_the_query_as_written() {
+    let queries = std::env::var("PLANNER_QUERIES").map_or(3000, |count| count.parse().unwrap());
+    let mut seen = BTreeMap::new();
+    (0..queries).for_each(|seed| check(seed, &mut seen));
+    println!("{seen:?}");
+    for feature in ["broadcast", "to shards", "spread", "pruned", "held", "gave up", "summarized", "reduced", "write"] {
+        assert!(seen.get(feature).is_some_and(|&count| count >= 5), "{feature} is hardly tried: {seen:?}");
+    }
+}
+
+fn check(seed: u64, seen: &mut BTreeMap<&'static str, usize>) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let tables: HashMap<_, _> = (0..TABLES).map(|id| (TableId(id), table(&mut rng, id))).collect();
+    let stats = (0..TABLES).filter_map(|id| Some((TableId(id), false_stats(&mut rng)?))).collect();
+    let mut context = context(*[1, 2, 3, 5, 20].choose(&mut rng).unwrap(), stats, 1 << 26);
+    context.coordinator = NodeId(rng.random_range(1..4));
+    context.seed = rng.random();
+    context.settings.adaptive = rng.random_bool(0.7);
+    let forced = *[JoinStrategy::Broadcast, JoinStrategy::Shuffle].choose(&mut rng).unwrap();
+    context.settings.join_strategy = if rng.random_bool(0.25) { forced } else { JoinStrategy::Auto };
+    let assignment = context.assignment.clone();
+    let mut simulator = Simulator { assignment: assignment.clone(), tables, held: HashMap::new(), sent: HashMap::new() };
+
+    let (query, mut expected) = Generator { rng: &mut rng, simulator: &simulator, names: Names::default(), shared: vec![] }.query();
+    let target = rng.random_bool(0.15).then(|| {
+        let columns = query.output.iter().map(|it| TableColumn { name: "c".into(), ty: it.ty, not_null: false });
+        let distribution = distribution(&mut rng, query.output.len());
+        Arc::new(Table { id: TableId(TABLES), name: "target".into(), columns: columns.collect(), distribution })
+    });
+    let is_ordered = !query.order.is_empty() && target.is_none();
+    let mut planner = Planner::new(query.clone(), target.clone().map_or(Goal::Answer, Goal::Write), context).unwrap();
+    let first_plan = planner.explain().unwrap().join("\n");
+    let mut got = vec![];
+    while let Some(stage) = planner.next_stage().unwrap_or_else(|error| panic!("seed {seed}: {error:?}\n{first_plan}")) {
+        let mut measurements = vec![];
+        for job in &stage.jobs {
+            note_features(&job.plan, seen);
+            let parts = job.nodes.resolve(&assignment).iter().map(|&node| (node, simulator.plan(&job.plan, node).rows)).collect_vec();
+            let all = parts.iter().flat_map(|part| part.1.clone()).collect_vec();
+            if let Sink::Hold(hold) = &job.sink {
+                let measurement = false_measurement(&mut rng, hold, all);
+                *seen.entry(if measurement.complete { "held" } else { "gave up" }).or_default() += 1;
+                simulator.held.extend(parts.into_iter().filter(|_| measurement.complete).map(|(node, rows)| ((hold.id, node), rows)));
+                measurements.push(measurement);
+                continue;
+            }
+            if let Some(target) = &target {
+                *seen.entry("write").or_default() += 1;
+                let at_home = |(node, rows): &(NodeId, Vec<Row>)| rows.iter().all(|row| simulator.home(target, row).is_none_or(|it| it.1 == *node));
+                assert!(parts.iter().all(at_home), "seed {seed}");
+            }
+            got = all;
+        }
+        planner.ran(measurements, Profile::default());
+    }
+    if !is_ordered {
+        got.sort();
+        expected.sort();
+    }
+    assert!(got == expected, "seed {seed}\n{query:?}\n{}\n{got:?}\n{expected:?}", planner.explain().unwrap().join("\n"));
+}
+
+fn note_features(plan: &Plan, seen: &mut BTreeMap<&'static str, usize>) {
+    let has = |plan: &Plan, test: fn(&Operator) -> bool| {
+        let mut found = false;
+        plan.walk(&mut |it| found |= test(&it.operator));
+        found
+    };
+    plan.walk(&mut |plan| {
+        let feature = match &plan.operator {
+            Operator::Exchange(it) if it.route == Route::Broadcast => "broadcast",
+            Operator::Exchange(it) if matches!(it.route, Route::ToShards(_)) => "to shards",
+            Operator::Exchange(it) if matches!(it.route, Route::Spread(_)) => "spread",
+            Operator::Scan(scan) if scan.shards.is_some() => "pruned",
+            Operator::Join(it) if it.kind == JoinKind::Semi && has(&plan.inputs[1], |it| matches!(it, Operator::Held { .. })) => "reduced",
+            Operator::Join(_) if has(plan, |it| matches!(it, Operator::Aggregate(it) if it.partial && !it.calls.is_empty())) => "summarized",
+            _ => return,
+        };
+        *seen.entry(feature).or_default() += 1;
+    });
+}
+
+fn table(rng: &mut StdRng, id: u32) -> (Arc<Table>, Vec<Row>) {
+    let ty = |rng: &mut StdRng| if rng.random_bool(0.8) { Type::BigInt } else { Type::Integer };
+    let columns = (0..COLUMNS).map(|at| TableColumn { name: format!("c{at}"), ty: ty(rng), not_null: false }).collect();
+    let table = Table { id: TableId(id), name: format!("t{id}"), columns, distribution: distribution(rng, COLUMNS) };
+    let count = if rng.random_bool(0.05) { 0 } else { rng.random_range(4..14) };
+    (Arc::new(table), (0..count).map(|_| (0..COLUMNS).map(|_| value(rng)).collect()).collect())
+}
+
+fn distribution(rng: &mut StdRng, columns: usize) -> Distribution {
+    match rng.random_range(0..8) {
+        0 => Distribution::Replicated,
+        1 if columns > 1 => Distribution::Hashed(vec![1, 0]),
+        _ => Distribution::Hashed(vec![0]),
+    }
+}
+
+fn value(rng: &mut StdRng) -> Value {
+    if rng.random_bool(0.12) { Value::Null } else { Value::Int(rng.random_range(0..5)) }
+}
+
+fn magnitude(rng: &mut StdRng, most_digits: f64) -> f64 {
+    10_f64.powf(rng.random_range(0.0..most_digits))
+}
+
+fn false_stats(rng: &mut StdRng) -> Option<Arc<TableStats>> {
+    let rows = magnitude(rng, 9.0);
+    let column = |_| {
+        let null_share = if rng.random_bool(0.3) { 0.1 } else { 0.0 };
+        ColumnStats { distinct: magnitude(rng, 7.0).min(rows), null_share, width_bytes: 8.0, ..Default::default() }
+    };
+    let columns = (0..COLUMNS).map(column).collect();
+    rng.random_bool(0.9).then(|| Arc::new(TableStats { rows: rows as u64, columns, sample: None }))
+}
+
+fn false_measurement(rng: &mut StdRng, hold: &Hold, rows: Vec<Row>) -> Measurement {
+    let complete = hold.cap_bytes.is_none() || rng.random_bool(0.85);
+    let is_honest = complete && rng.random_bool(0.4);
+    let count = if is_honest { rows.len() as u64 } else { magnitude(rng, 8.0) as u64 };
+    let sketch = ColumnStats { distinct: magnitude(rng, 6.0), width_bytes: 8.0, ..Default::default() };
+    Measurement {
+        id: hold.id,
+        complete,
+        rows: count,
+        memory_bytes: count * 16,
+        wire_bytes: count * 4,
+        busiest_node_rows: count,
+        sketched: vec![sketch; hold.sketched.len()],
+        inline: (is_honest && rows.len() <= hold.inline_rows as usize).then_some(rows),
+    }
+}
+
+struct Generator<'a> {
+    rng: &'a mut StdRng,
+    simulator: &'a Simulator,
+    names: Names,
+    shared: Vec<Rows>,
+}
+
+impl Generator<'_> {
+    /// With its answer.
+    fn query(mut self) -> (Query, Vec<Row>) {
+        let mut shared = vec![];
+        while self.rng.random_bool(0.25) {
+            shared.push(self.relation(2));
+            self.shared.push(self.simulator.logical(&shared[shared.len() - 1], &self.shared));
+        }
+        let depth = self.rng.random_range(1..5);
+        let mut root = self.relation(depth);
+        if self.rng.random_bool(0.4) {
+            root = self.aggregate(root);
+        }
+        let output = (0..self.rng.random_range(1..5)).map(|_| *root.columns().choose(self.rng).unwrap()).collect_vec();
+        let order = if self.rng.random_bool(0.3) { ascending(&output) } else { vec![] };
+        let answer = self.simulator.logical(&root, &self.shared).sort(&order).project(&output).rows;
+        (Query { shared, root, output, order, names: self.names }, answer)
+    }
+
+    fn relation(&mut self, depth: u32) -> Logical {
+        loop {
+            let relation = if depth == 0 { self.leaf() } else { self.operator(depth - 1) };
+            let relation = match self.rng.random_bool(0.2) {
+                true => Logical::Filter { condition: self.condition(&relation.columns()), input: Box::new(relation) },
+                false => relation,
+            };
+            let rows = self.simulator.logical(&relation, &self.shared).rows.len();
+            if rows <= MAX_ROWS && (rows > 0 || self.rng.random_bool(0.1)) {
+                return relation;
+            }
+        }
+    }
+
+    fn leaf(&mut self) -> Logical {
+        if !self.shared.is_empty() && self.rng.random_bool(0.4) {
+            let index = self.rng.random_range(0..self.shared.len());
+            let columns = self.shared[index].columns.clone().into_iter().map(|source| (source, self.column(source.ty)));
+            return Logical::Shared { index, columns: columns.collect() };
+        }
+        if self.rng.random_bool(0.07) {
+            let rows = (0..3).map(|_| vec![value(self.rng), value(self.rng)]).collect();
+            return Logical::Values { columns: vec![self.column(Type::BigInt), self.column(Type::BigInt)], rows };
+        }
+        let table = self.simulator.tables[&TableId(self.rng.random_range(0..TABLES))].0.clone();
+        let columns = table.columns.iter().enumerate().map(|(at, column)| (at, self.column(column.ty))).collect();
+        Logical::Scan { alias: table.name.clone(), table, columns }
+    }
+
+    fn operator(&mut self, depth: u32) -> Logical {
+        let input = Box::new(self.relation(depth));
+        let columns = input.columns();
+        match self.rng.random_range(0..16) {
+            0 => self.aggregate(*input),
+            1 => Logical::Map { exprs: vec![(self.column(Type::BigInt), self.number(&columns))], input },
+            2 => {
+                let count = self.rng.random_bool(0.8).then(|| self.rng.random_range(1..9));
+                Logical::Limit { input, order: ascending(&columns), offset: self.rng.random_range(0..2), count }
+            }
+            3 => {
+                let frame = Frame { start: Bound::Unbounded, end: Bound::Unbounded };
+                let function = WindowFunction::Aggregate(Aggregate::Count);
+                let calls = vec![WindowCall { function, args: vec![], frame, output: self.column(Type::BigInt) }];
+                Logical::Window { input, window: Window { partition: self.keys(&columns), order: vec![], calls } }
+            }
+            4 => {
+                let inputs = [*input, self.relation(depth)].map(|input| {
+                    let exprs = (0..2).map(|_| (self.column(Type::BigInt), self.number(&input.columns()))).collect_vec();
+                    let own = exprs.iter().map(|it| it.0).collect();
+                    (Logical::Map { input: Box::new(input), exprs }, own)
+                });
+                Logical::Union { inputs: inputs.into(), columns: vec![self.column(Type::BigInt), self.column(Type::BigInt)] }
+            }
+            _ => self.join(input, depth),
+        }
+    }
+
+    fn join(&mut self, left: Box<Logical>, most_depth: u32) -> Logical {
+        use JoinKind::*;
+        let depth = self.rng.random_range(0..=most_depth.min(2));
+        let right = Box::new(self.relation(depth));
+        let mark = Mark(self.column(Type::Boolean));
+        let kind = *[Inner, Inner, Inner, Inner, Left, Left, Full, Semi, Anti, mark].choose(self.rng).unwrap();
+        let mut on = vec![];
+        for _ in 0..*[0, 1, 1, 1, 1, 1, 2, 2].choose(self.rng).unwrap() {
+            let comparison = if self.rng.random_bool(0.15) { Comparison::NotDistinct } else { Comparison::Equal };
+            on.push(self.number(&left.columns()).compare(comparison, self.number(&right.columns())));
+        }
+        if self.rng.random_bool(0.25) {
+            on.push(self.condition(&[left.columns(), right.columns()].concat()));
+        }
+        Logical::Join { kind, left, right, on: Expr::all(on) }
+    }
+
+    fn aggregate(&mut self, input: Logical) -> Logical {
+        use Aggregate::*;
+        let (keys, argument) = (self.keys(&input.columns()), self.column(Type::BigInt));
+        let exprs = vec![(argument, self.number(&input.columns()))];
+        let mut call = |_| {
+            let function = *[Count, Sum, Min, Max].choose(self.rng).unwrap();
+            let args = if function == Count && self.rng.random() { vec![] } else { vec![argument] };
+            AggregateCall { function, args, order: vec![], output: self.column(Type::BigInt) }
+        };
+        let calls = (0..2 - keys.len() % 3).map(&mut call).collect();
+        Logical::Aggregate { input: Box::new(Logical::Map { input: Box::new(input), exprs }), keys, calls }
+    }
+
+    fn keys(&mut self, columns: &[Column]) -> Vec<Column> {
+        (0..self.rng.random_range(0..3)).map(|_| *columns.choose(self.rng).unwrap()).unique().collect()
+    }
+
+    fn condition(&mut self, columns: &[Column]) -> Expr {
+        let boolean = |function, args: Vec<Expr>| Expr::call(function, args, Type::Boolean);
+        let mark = columns.iter().find(|column| column.ty == Type::Boolean);
+        let (number, literal) = (self.number(columns), self.literal());
+        match self.rng.random_range(0..12) {
+            0 => boolean(Function::IsNull, vec![number]),
+            1 | 2 => boolean(Function::Not, vec![self.condition(columns)]),
+            3 => boolean(Function::Or, vec![self.condition(columns), self.condition(columns)]),
+            4 => boolean(Function::And, vec![self.condition(columns), self.condition(columns)]),
+            5 => boolean(Function::In, vec![number, literal, self.literal()]),
+            6 => number.compare(Comparison::Equal, self.number(columns)),
+            7 => number.compare(Comparison::LessOrEqual, self.number(columns)),
+            8 | 9 if let Some(&mark) = mark => mark.into(),
+            8 => number.compare(Comparison::Greater, literal),
+            _ => number.compare(Comparison::Equal, literal),
+        }
+    }
+
+    /// Most often a table's first column, which is most often its distribution key.
+    fn number(&mut self, columns: &[Column]) -> Expr {
+        let numbers = columns.iter().filter(|column| column.ty != Type::Boolean).collect_vec();
+        let step = if self.rng.random() { COLUMNS } else { 1 };
+        let Some(&&column) = numbers.iter().step_by(step).choose(self.rng) else { return self.literal() };
+        let number = match column.ty {
+            Type::BigInt => column.into(),
+            _ => Expr::call(Function::Cast, [column.into()], Type::BigInt),
+        };
+        match self.rng.random_range(0..20) {
+            0 => Expr::call(Function::Add, [number, self.literal()], Type::BigInt),
+            1 => Expr::call(Function::Coalesce, [number, self.number(columns)], Type::BigInt),
+            _ => number,
+        }
+    }
+
+    fn literal(&mut self) -> Expr {
+        Expr::Literal(value(self.rng), Type::BigInt)
+    }
+
+    fn column(&mut self, ty: Type) -> Column {
+        let name = format!("c{}", self.names.column("", ty).id.0 + 1);
+        self.names.column(name, ty)
+    }
+}
+
+fn ascending(columns: &[Column]) -> Vec<SortKey> {
+    columns.iter().map(|&column| SortKey { column, descending: false, nulls_first: true }).collect()
+}

@@ -1,0 +1,242 @@
+//! Runs a query as it is written, and a stage as its nodes would, both row by row in the plainest way.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use expression::Compiled;
+use itertools::Itertools;
+use model::{
+    Aggregate, AggregateCall, Assignment, Column, Comparison, Distribution, ExchangeId, Expr, HeldId, NodeId, ShardId,
+    SortKey, Table, TableId, Value,
+    hash::{key_hashes, range_of},
+    logical::{JoinKind, Logical, Window, WindowFunction},
+    plan::{Operator, Plan, Route},
+    schema_of,
+};
+
+pub type Row = Vec<Value>;
+
+#[derive(Clone, Debug, Default)]
+pub struct Rows {
+    pub columns: Vec<Column>,
+    pub rows: Vec<Row>,
+}
+
+pub struct Simulator {
+    pub assignment: Arc<Assignment>,
+    pub tables: HashMap<TableId, (Arc<Table>, Vec<Row>)>,
+    pub held: HashMap<(HeldId, NodeId), Vec<Row>>,
+    pub sent: HashMap<ExchangeId, Rows>,
+}
+
+impl Simulator {
+    pub fn logical(&self, node: &Logical, shared: &[Rows]) -> Rows {
+        let of = |input| self.logical(input, shared);
+        match node {
+            Logical::Scan { table, columns, .. } => pick(&self.tables[&table.id].1, columns),
+            Logical::Shared { index, columns } => {
+                let (sources, columns): (Vec<_>, Vec<_>) = columns.iter().copied().unzip();
+                Rows { columns, rows: shared[*index].project(&sources).rows }
+            }
+            Logical::Values { columns, rows } => Rows { columns: columns.clone(), rows: rows.clone() },
+            Logical::Filter { input, condition } => of(input).filter(condition),
+            Logical::Map { input, exprs } => of(input).map(exprs),
+            Logical::Join { kind, left, right, on } => of(left).join(*kind, &of(right), on),
+            Logical::Aggregate { input, keys, calls } => of(input).aggregate(keys, calls, false),
+            Logical::Window { input, window } => of(input).window(window),
+            Logical::Limit { input, order, offset, count } => of(input).sort(order).limit(*offset, *count),
+            Logical::Union { inputs, columns } => {
+                let rows = inputs.iter().flat_map(|(input, own)| of(input).project(own).rows).collect();
+                Rows { columns: columns.clone(), rows }
+            }
+            Logical::Series(_) | Logical::Input { .. } => unimplemented!(),
+        }
+    }
+
+    /// What `plan` delivers on `node`.
+    pub fn plan(&mut self, plan: &Plan, node: NodeId) -> Rows {
+        let literal = |rows| Rows { columns: plan.columns.clone(), rows };
+        let mut input = |at: usize| self.plan(&plan.inputs[at], node);
+        let rows = match &plan.operator {
+            Operator::Scan(scan) => {
+                let (table, rows) = &self.tables[&scan.table];
+                let is_read = |(shard, owner)| owner == node && scan.shards.as_ref().is_none_or(|it| it.contains(&shard));
+                let rows = rows.iter().filter(|row| self.home(table, row).is_none_or(is_read)).cloned().collect_vec();
+                pick(&rows, &scan.columns).filter(&scan.filter)
+            }
+            Operator::Held { id, positions } => {
+                let columns = positions.iter().copied().zip(plan.columns.iter().copied()).collect_vec();
+                pick(self.held.get(&(*id, node)).map_or(&[], |rows| rows), &columns)
+            }
+            Operator::Values(rows) => literal(rows.clone()),
+            Operator::Exchange(exchange) => {
+                let assignment = self.assignment.clone();
+                if !self.sent.contains_key(&exchange.id) {
+                    let senders = exchange.senders.resolve(&assignment).iter();
+                    let rows = senders.flat_map(|&sender| self.plan(&plan.inputs[0], sender).rows).collect();
+                    self.sent.insert(exchange.id, literal(rows));
+                }
+                let (all, receivers) = (&self.sent[&exchange.id], exchange.receivers.resolve(&assignment));
+                let owner = |hash| assignment.shards()[assignment.position_of(hash)].1;
+                let mut rows = match &exchange.route {
+                    Route::Gather | Route::Broadcast => all.clone(),
+                    Route::ToShards(key) => all.keep(all.hashes(key).map(|hash| owner(hash) == node)),
+                    Route::Spread(key) => all.keep(all.hashes(key).map(|hash| receivers[range_of(hash, receivers.len())] == node)),
+                };
+                // No order survives an exchange.
+                rows.rows.reverse();
+                rows
+            }
+            Operator::Filter(condition) => input(0).filter(condition),
+            Operator::Map(exprs) => input(0).map(exprs),
+            Operator::Join(join) => {
+                let keys = join.keys.iter().map(|key| {
+                    let comparison = if key.nulls_match { Comparison::NotDistinct } else { Comparison::Equal };
+                    Expr::from(key.left).compare(comparison, key.right.into())
+                });
+                input(0).join(join.kind, &input(1), &Expr::all(keys.chain([join.residual.clone()])))
+            }
+            Operator::Aggregate(it) => input(0).aggregate(&it.keys, &it.calls, it.partial),
+            Operator::Window(window) => input(0).window(window),
+            Operator::Sort { order, count } => input(0).sort(order).limit(0, *count),
+            Operator::Limit { offset, count } => input(0).limit(*offset, *count),
+            Operator::Union => literal((0..plan.inputs.len()).flat_map(|at| input(at).rows).collect()),
+            Operator::Series(_) | Operator::Input => unimplemented!(),
+        };
+        rows.project(&plan.columns)
+    }
+
+    /// The shard of a row of a table, and its owner.
+    pub fn home(&self, table: &Table, row: &Row) -> Option<(ShardId, NodeId)> {
+        let Distribution::Hashed(key) = &table.distribution else { return None };
+        let arrays = key.iter().map(|&at| Value::to_array(table.columns[at].ty, [&row[at]])).collect_vec();
+        Some(self.assignment.shards()[self.assignment.position_of(key_hashes(&arrays, 1)[0])])
+    }
+}
+
+fn pick(rows: &[Row], columns: &[(usize, Column)]) -> Rows {
+    let rows = rows.iter().map(|row| columns.iter().map(|it| row[it.0].clone()).collect()).collect();
+    Rows { columns: columns.iter().map(|it| it.1).collect(), rows }
+}
+
+impl Rows {
+    fn position(&self, column: Column) -> usize {
+        self.columns.iter().position(|&it| it == column).unwrap()
+    }
+
+    pub fn project(&self, columns: &[Column]) -> Self {
+        pick(&self.rows, &columns.iter().map(|&column| (self.position(column), column)).collect_vec())
+    }
+
+    fn batch(&self) -> RecordBatch {
+        let array = |(at, column): (usize, &Column)| Value::to_array(column.ty, self.rows.iter().map(|row| &row[at]));
+        let options = RecordBatchOptions::new().with_row_count(Some(self.rows.len()));
+        let schema = schema_of(self.columns.iter().map(|column| column.ty));
+        RecordBatch::try_new_with_options(schema, self.columns.iter().enumerate().map(array).collect(), &options).unwrap()
+    }
+
+    fn hashes(&self, key: &[Column]) -> impl Iterator<Item = u64> {
+        key_hashes(self.project(key).batch().columns(), self.rows.len()).into_iter()
+    }
+
+    fn evaluate(&self, expr: &Expr) -> Vec<Value> {
+        let array = Compiled::new(expr, &self.columns).unwrap().evaluate(&self.batch()).unwrap();
+        (0..self.rows.len()).map(|row| Value::from_array(&array, row)).collect()
+    }
+
+    fn keep(&self, kept: impl Iterator<Item = bool>) -> Self {
+        let rows = self.rows.iter().zip(kept).filter(|it| it.1).map(|it| it.0.clone()).collect();
+        Self { columns: self.columns.clone(), rows }
+    }
+
+    fn filter(&self, condition: &Expr) -> Self {
+        self.keep(self.evaluate(condition).into_iter().map(|value| value == Value::Boolean(true)))
+    }
+
+    fn with(mut self, column: Column, values: Vec<Value>) -> Self {
+        self.columns.push(column);
+        self.rows.iter_mut().zip(values).for_each(|(row, value)| row.push(value));
+        self
+    }
+
+    fn map(&self, exprs: &[(Column, Expr)]) -> Self {
+        exprs.iter().fold(self.clone(), |rows, (column, expr)| rows.with(*column, self.evaluate(expr)))
+    }
+
+    fn join(&self, kind: JoinKind, right: &Self, on: &Expr) -> Self {
+        let pairs = self.rows.iter().cartesian_product(&right.rows).map(|(a, b)| [&a[..], b].concat());
+        let pairs = Self { columns: [&self.columns[..], &right.columns].concat(), rows: pairs.collect() };
+        let matches = pairs.evaluate(on).into_iter().map(|value| value == Value::Boolean(true)).collect_vec();
+        let (lefts, rights) = (self.rows.len(), right.rows.len());
+        let left_found = (0..lefts).map(|a| (0..rights).any(|b| matches[a * rights + b]));
+        let right_found = (0..rights).map(|b| (0..lefts).any(|a| matches[a * rights + b]));
+        let mut joined = match kind {
+            JoinKind::Semi => return self.keep(left_found),
+            JoinKind::Anti => return self.keep(left_found.map(|found| !found)),
+            JoinKind::Mark(mark) => return self.clone().with(mark, left_found.map(Value::Boolean).collect()),
+            _ => pairs.keep(matches.iter().copied()),
+        };
+        let nulls = |side: &Self| vec![Value::Null; side.columns.len()];
+        if kind != JoinKind::Inner {
+            joined.rows.extend(self.keep(left_found.map(|found| !found)).rows.into_iter().map(|row| [row, nulls(right)].concat()));
+        }
+        if kind == JoinKind::Full {
+            joined.rows.extend(right.keep(right_found.map(|found| !found)).rows.into_iter().map(|row| [nulls(self), row].concat()));
+        }
+        joined
+    }
+
+    fn groups(&self, keys: &[Column]) -> BTreeMap<Row, Vec<&Row>> {
+        self.project(keys).rows.into_iter().zip(&self.rows).into_group_map().into_iter().collect()
+    }
+
+    fn fold(&self, function: Aggregate, args: &[Column], rows: &[&Row]) -> Value {
+        let Some(at) = args.first().map(|&arg| self.position(arg)) else { return Value::Int(rows.len() as i64) };
+        let values = rows.iter().filter_map(|row| if let Value::Int(value) = row[at] { Some(value) } else { None });
+        let result = match function {
+            Aggregate::Count => Some(values.count() as i64),
+            Aggregate::SumCounts => Some(values.sum()),
+            Aggregate::Sum => values.sum1(),
+            Aggregate::Min => values.min(),
+            Aggregate::Max => values.max(),
+            _ => unimplemented!(),
+        };
+        result.map_or(Value::Null, Value::Int)
+    }
+
+    fn aggregate(&self, keys: &[Column], calls: &[AggregateCall], partial: bool) -> Self {
+        let mut groups = self.groups(keys);
+        if keys.is_empty() && !partial {
+            groups.entry(vec![]).or_default();
+        }
+        let row = |(key, rows): (Row, Vec<&Row>)| {
+            key.into_iter().chain(calls.iter().map(|call| self.fold(call.function, &call.args, &rows))).collect()
+        };
+        let columns = keys.iter().copied().chain(calls.iter().map(|call| call.output)).collect();
+        Self { columns, rows: groups.into_iter().map(row).collect() }
+    }
+
+    /// Only aggregates over whole partitions.
+    fn window(&self, window: &Window) -> Self {
+        let (groups, keys) = (self.groups(&window.partition), self.project(&window.partition).rows);
+        window.calls.iter().fold(self.clone(), |rows, call| {
+            let WindowFunction::Aggregate(function) = call.function else { unimplemented!() };
+            rows.with(call.output, keys.iter().map(|key| self.fold(function, &call.args, &groups[key])).collect())
+        })
+    }
+
+    /// Only ascending, with NULLs first.
+    pub fn sort(mut self, order: &[SortKey]) -> Self {
+        let positions = order.iter().map(|key| self.position(key.column)).collect_vec();
+        self.rows.sort_by_cached_key(|row| positions.iter().map(|&at| row[at].clone()).collect_vec());
+        self
+    }
+
+    fn limit(self, offset: u64, count: Option<u64>) -> Self {
+        let rows = self.rows.into_iter().skip(offset as usize).take(count.map_or(usize::MAX, |count| count as usize));
+        Self { columns: self.columns, rows: rows.collect() }
+    }
+}
