@@ -23,6 +23,7 @@ mod run;
 mod tests;
 mod typing;
 
+pub use builtins::key_bucket;
 pub use display::display;
 pub use environment::{Environment, TimeZone};
 pub use facts::{can_fail, is_strict, is_volatile};

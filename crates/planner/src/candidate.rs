@@ -162,6 +162,10 @@ impl Choices {
         self.0.iter().find(|it| it.summarized.is_some() == summarized)
     }
 
+    pub fn least_cost(&self) -> f64 {
+        self.0.iter().map(|it| it.cost).fold(f64::INFINITY, f64::min)
+    }
+
     pub fn best(&self) -> &Arc<Candidate> {
         self.0.first().expect("every result has a plan: at worst, all of its rows go to one node")
     }

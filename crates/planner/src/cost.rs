@@ -31,9 +31,6 @@ const ENTRY_BYTES: f64 = 16.0;
 /// Rows are encoded in frames of about this many at most, which limits what sorting and dictionaries save.
 const FRAME_ROWS: f64 = 65_536.0;
 
-/// What is left of a text after compression.
-const TEXT_SHARE: f64 = 0.4;
-
 pub fn work(rows: f64, nodes: f64) -> f64 {
     ROW * rows * (1.0 + BUSIEST_ROWS_WEIGHT / nodes)
 }
@@ -84,7 +81,7 @@ pub fn encoded_row_bytes(rows: &Estimate, frame_rows: f64) -> f64 {
     let frame_rows = frame_rows.clamp(1.0, FRAME_ROWS);
     let (mut bits, mut widest_number) = (0.0, 0.0_f64);
     for it in rows.columns.iter() {
-        let plain = it.range_bits.unwrap_or(it.width_bytes * 8.0 * TEXT_SHARE);
+        let plain = it.range_bits.unwrap_or(it.width_bytes * 8.0 * it.compressed_share);
         let entries = it.distinct.min(frame_rows);
         let own = match entries < frame_rows {
             true => plain.min(entries.log2() + plain * entries / frame_rows),

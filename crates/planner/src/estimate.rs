@@ -2,12 +2,21 @@
 
 use std::sync::Arc;
 
-use model::{Column, ColumnStats, Comparison, Expr, Function, Type, Value, logical::JoinKind, plan::JoinKey};
+use model::{Aggregate, AggregateCall, Column, ColumnStats, Comparison, Expr, Function, Type, Value, logical::JoinKind, plan::JoinKey};
 
 use crate::conditions::hashes_as;
 
 /// What a text is taken to weigh when nothing is known of it.
 const TEXT_BYTES: f64 = 32.0;
+
+/// What is taken to be left of a text after compression, until a held result has shown it.
+const TEXT_SHARE: f64 = 0.4;
+
+/// A column follows Zipf's law if its value of this rank is still far commoner than the average one.
+const ZIPF_RANK: usize = 4;
+
+/// The sum of `1 / r²` over all ranks.
+const ZIPF_SQUARES: f64 = 1.645;
 
 #[derive(Clone, Debug)]
 pub struct Estimate {
@@ -26,10 +35,16 @@ pub struct ColumnEstimate {
     pub domain: f64,
     /// The rows of the table that it comes from, which bound the combinations of that table's columns.
     pub source_rows: f64,
+    /// How many of those rows are left. A join that repeats a row adds no values.
+    pub carriers: f64,
     pub null_share: f64,
     /// The share of the commonest value.
     pub hot_share: f64,
+    /// If the value of rank `r` has about `zipf / r` of the rows. Otherwise zero.
+    pub zipf: f64,
     pub width_bytes: f64,
+    /// For a text, the share of its width that is left on the wire.
+    pub compressed_share: f64,
     /// The bits that tell a value from others in its range. Texts have no such range.
     pub range_bits: Option<f64>,
     /// Nothing above rests on statistics.
@@ -54,18 +69,7 @@ impl ColumnEstimate {
         };
         let source_rows = rows.max(1.0);
         let distinct = source_rows.min(range_bits.map_or(f64::INFINITY, f64::exp2));
-        let (null_share, hot_share) = (0.0, 0.0);
-        Self {
-            column,
-            distinct,
-            domain: distinct,
-            source_rows,
-            null_share,
-            hot_share,
-            width_bytes,
-            range_bits,
-            guessed: true,
-        }
+        Self { column, distinct, domain: distinct, source_rows, carriers: source_rows, null_share: 0.0, hot_share: 0.0, zipf: 0.0, width_bytes, compressed_share: TEXT_SHARE, range_bits, guessed: true }
     }
 
     pub fn from_stats(column: Column, stats: &ColumnStats, rows: f64) -> Self {
@@ -81,6 +85,7 @@ impl ColumnEstimate {
             domain: distinct,
             null_share: stats.null_share,
             hot_share: stats.frequent.first().map_or(0.0, |commonest| commonest.1),
+            zipf: stats.frequent.get(ZIPF_RANK - 1).filter(|it| it.1 * distinct > 20.0).map_or(0.0, |it| it.1 * ZIPF_RANK as f64),
             width_bytes: stats.width_bytes,
             range_bits: span.map(|span| (span + 1.0).log2()).or(guess.range_bits),
             guessed: false,
@@ -94,7 +99,8 @@ impl ColumnEstimate {
             return self;
         }
         let repeats = (rows / self.distinct).max(1.0);
-        Self { distinct: (self.distinct * -(repeats * (-chance).ln_1p()).exp_m1()).max(1.0), ..self }
+        let distinct = (self.distinct * -(repeats * (-chance).ln_1p()).exp_m1()).max(1.0);
+        Self { distinct, carriers: self.carriers * chance, ..self }
     }
 }
 
@@ -113,6 +119,15 @@ impl Matching {
     pub fn new(left: &Estimate, right: &Estimate, keys: &[JoinKey], residual_share: f64) -> Self {
         let (lefts, rights): (Vec<_>, Vec<_>) = keys.iter().map(|key| (key.left, key.right)).unzip();
         let domain = left.combinations(&lefts, |it| it.domain).max(right.combinations(&rights, |it| it.domain));
+        // Columns that are joined together go together, most often as a key of one of the tables.
+        let sources = lefts.iter().map(|&it| left.of(it)).chain(rights.iter().map(|&it| right.of(it)));
+        let domain = domain.min(sources.map(|it| it.source_rows).fold(1.0, f64::max));
+        // A value that is common on one side is most often the common one on the other, and meets itself many times.
+        let meets = |key: &JoinKey| {
+            let (a, b) = (left.of(key.left), right.of(key.right));
+            (a.hot_share * b.hot_share).max(a.zipf * b.zipf * ZIPF_SQUARES).max(1.0 / a.domain.max(b.domain))
+        };
+        let equal = keys.iter().map(meets).product::<f64>().max(1.0 / domain);
         let present = |side: &Estimate, columns: &[Column]| -> f64 {
             let strict = columns.iter().zip(keys).filter(|(_, key)| !key.nulls_match);
             strict.map(|(&column, _)| 1.0 - side.of(column).null_share).product()
@@ -123,7 +138,7 @@ impl Matching {
             (groups / domain).min(1.0) * (residual_share * other.rows / groups).min(1.0)
         };
         Self {
-            pairs: left_present * right_present * residual_share / domain,
+            pairs: left_present * right_present * residual_share * equal,
             left: left_present * finds(right, &rights),
             right: right_present * finds(left, &lefts),
         }
@@ -223,7 +238,9 @@ impl Estimate {
             _ => self.groups(&sources).min(guess.distinct),
         };
         let guessed = sources.iter().any(|&source| self.of(source).guessed);
-        ColumnEstimate { distinct, domain: distinct, guessed, ..guess }
+        let source_bits = sources.iter().map(|&source| self.of(source).range_bits).sum::<Option<f64>>();
+        let range_bits = guess.range_bits.map(|bits| source_bits.map_or(bits, |sources| bits.min(sources)));
+        ColumnEstimate { distinct, domain: distinct, range_bits, guessed, ..guess }
     }
 
     /// After a filter that keeps this share of the rows.
@@ -241,10 +258,18 @@ impl Estimate {
 
     /// The groups that `nodes` nodes find, each in its own share of the rows, together.
     pub fn partial_groups(&self, keys: &[Column], nodes: f64) -> f64 {
-        let groups = self.groups(keys);
+        let (groups, columns) = (self.groups(keys), keys.iter().map(|&key| self.of(key)));
+        // The line items of one order have one customer, and are on one node. A dimension's rows are on all.
+        let carriers = columns.clone().map(|it| it.carriers).fold(1.0, f64::max);
+        let rows = if carriers * 10.0 > self.rows { carriers.min(self.rows) } else { self.rows };
         // A group is missed by a node only if all of its rows fell elsewhere.
-        let seen = 1.0 - (1.0 - 1.0 / nodes).powf((self.rows / groups).max(1.0));
-        (groups * nodes * seen).min(self.rows)
+        let uniform = groups * (1.0 - (1.0 - 1.0 / nodes).powf((rows / groups).max(1.0)));
+        let skewed = columns.filter(|it| it.zipf > 0.0).map(|it| {
+            let others = (groups / it.distinct).max(1.0);
+            let sure = (it.zipf * rows / nodes / others).clamp(1.0, it.distinct);
+            others * sure * (1.0 + (it.distinct / sure).ln())
+        });
+        (skewed.fold(uniform, f64::min) * nodes).max(groups).min(self.rows)
     }
 
     /// Columns that come from tables of one size are taken to come from one table.
@@ -259,20 +284,23 @@ impl Estimate {
         tables.iter().map(|table| table.1).product::<f64>().max(1.0)
     }
 
-    /// The result of grouping by `keys` into this many rows. Other columns are the results of aggregates.
-    pub fn grouped(&self, keys: &[Column], columns: &[Column], rows: f64) -> Self {
-        let estimate = |&column: &Column| match self.of(column) {
-            it if keys.contains(&column) => ColumnEstimate { hot_share: it.hot_share.min(1.0 / it.distinct), ..it },
-            _ => {
-                // A count is about as large as its group.
-                let count_bits = (self.rows / rows.max(1.0)).max(1.0).log2() + 2.0;
-                let guess = ColumnEstimate { guessed: false, ..ColumnEstimate::guess(column, rows) };
-                if column.ty == Type::BigInt {
-                    ColumnEstimate { range_bits: Some(count_bits + 1.0), ..guess }
-                } else {
-                    guess
+    /// The result of grouping into this many rows.
+    pub fn grouped(&self, calls: &[AggregateCall], columns: &[Column], rows: f64) -> Self {
+        let group_bits = (self.rows / rows.max(1.0)).max(1.0).log2();
+        let estimate = |&column: &Column| {
+            let Some(call) = calls.iter().find(|call| call.output == column) else {
+                let key = self.of(column);
+                return ColumnEstimate { hot_share: key.hot_share.min(1.0 / key.distinct), zipf: 0.0, ..key };
+            };
+            let guess = ColumnEstimate::guess(column, rows);
+            let range_bits = match (call.function, call.args.first()) {
+                (Aggregate::Count, _) => Some(group_bits + 1.0),
+                (Aggregate::Sum | Aggregate::SumCounts | Aggregate::Min | Aggregate::Max, Some(&argument)) => {
+                    self.of(argument).range_bits.map(|bits| bits + group_bits / 2.0)
                 }
-            }
+                _ => guess.range_bits,
+            };
+            ColumnEstimate { range_bits, guessed: false, ..guess }
         };
         Self { rows, most_rows: self.most_rows, columns: columns.iter().map(estimate).collect() }
     }

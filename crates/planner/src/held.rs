@@ -11,13 +11,14 @@ use model::{
 use crate::{
     Context, JoinStrategy,
     candidate::{Candidate, Checkpoint, Origin, Step},
-    estimate::{ColumnEstimate, Estimate},
+    cost::encoded_row_bytes, estimate::{ColumnEstimate, Estimate},
     graph::{Set, includes},
     search::{Search, values},
 };
 
 /// A result this small comes back with its measurement, and goes out again within the plans.
-const INLINE_ROWS: u32 = 64;
+pub const INLINE_ROWS: f64 = 128.0;
+const INLINE_BYTES: f64 = 4096.0;
 
 /// After this many held results, only those that a broadcast must wait for are added.
 const MAX_OPTIONAL_HOLDS: usize = 16;
@@ -27,6 +28,9 @@ const CAP_FACTOR: f64 = 4.0;
 
 /// A result that reached its cap, and that nothing else bounds, is taken to be this many times what was seen of it.
 const BEYOND_CAP_FACTOR: f64 = 8.0;
+
+/// The size on the wire is measured on frames of this many rows.
+const MEASURED_FRAME_ROWS: f64 = 512.0;
 
 #[derive(Default)]
 pub struct Knowledge {
@@ -118,7 +122,7 @@ impl Knowledge {
             id,
             // A sketch costs bytes in every node's report, so it is asked for only where statistics are silent.
             sketched: input.estimate.columns.iter().filter(|it| it.guessed).map(|it| it.column).collect(),
-            inline_rows: if inlines { INLINE_ROWS } else { 0 },
+            inline_rows: if inlines { INLINE_ROWS.min(INLINE_BYTES / input.estimate.row_bytes()) as u32 } else { 0 },
             cap_bytes: may_give_up.then_some(cap_bytes),
         }
     }
@@ -158,7 +162,20 @@ fn measured(pending: &Pending, measurement: &Measurement) -> Estimate {
             ColumnEstimate { distinct: distinct.min(it.domain).min(rows).max(1.0), ..it }
         }
     };
-    Estimate { rows, most_rows: rows, columns: expected.columns.iter().map(column).collect() }
+    let mut estimate = Estimate { rows, most_rows: rows, columns: expected.columns.iter().map(column).collect() };
+
+    // The texts account for whatever the size on the wire differs from the expected one.
+    let frame_rows = (rows / pending.candidate.nodes()).min(MEASURED_FRAME_ROWS);
+    let with_share = |share: f64| {
+        let columns = estimate.columns.iter().map(|&it| ColumnEstimate { compressed_share: share, ..it }).collect();
+        encoded_row_bytes(&Estimate { columns, ..estimate }, frame_rows)
+    };
+    let (without_texts, uncompressed) = (with_share(0.0), with_share(1.0));
+    if frame_rows > 1.0 && uncompressed > 2.0 * without_texts {
+        let share = (measurement.wire_bytes as f64 / rows - without_texts) / (uncompressed - without_texts);
+        Arc::make_mut(&mut estimate.columns).iter_mut().for_each(|it| it.compressed_share = share.max(0.01));
+    }
+    estimate
 }
 
 fn overlap(a: Origin, b: Origin) -> bool {

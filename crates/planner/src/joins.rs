@@ -8,7 +8,7 @@ use model::{Column, Expr, Function, Type, Value, logical::JoinKind, plan::Operat
 use crate::{
     candidate::{Candidate, Choices, Origin, Step},
     conditions::equality,
-    cost::{self, Traffic},
+    cost::Traffic,
     graph::{Graph, Set, members},
     held::Held,
     order::Units,
@@ -36,19 +36,11 @@ impl Search<'_> {
                 pairs.into_iter().for_each(|(left, right)| self.join_sets(graph, &mut groups, left, right));
                 return groups.remove(&graph.all()).expect("every graph has a legal order").choices;
             }
-            // Too many orders: settle the join that adds least, and try again with one unit fewer.
-            let adjacent = units.adjacent().collect_vec();
-            for &(left, right) in &adjacent {
-                if !groups.contains_key(&(left | right)) {
-                    self.join_sets(graph, &mut groups, left, right);
-                }
-            }
-            let added = |&(left, right): &(Set, Set)| {
-                let [left, right, both] = [left, right, left | right].map(|set| groups[&set].choices.best());
-                both.cost - left.cost - right.cost + both.rows() * cost::encoded_row_bytes(&both.estimate, both.rows())
-            };
-            let (left, right) =
-                adjacent.into_iter().min_by(|a, b| added(a).total_cmp(&added(b))).expect("they are many");
+            // Too many orders: settle the join with the fewest rows, and try again with one unit fewer.
+            let rows = |&(left, right): &(Set, Set)| Pair::new(self, graph, &groups[&left], &groups[&right], None).rows;
+            let smallest = units.adjacent().map(|pair| (pair, rows(&pair))).min_by(|a, b| a.1.total_cmp(&b.1));
+            let ((left, right), _) = smallest.expect("there are many");
+            self.join_sets(graph, &mut groups, left, right);
             sets.retain(|&set| set != left && set != right);
             sets.push(left | right);
         }
@@ -56,13 +48,18 @@ impl Search<'_> {
 
     fn join_sets(&self, graph: &Graph, groups: &mut HashMap<Set, Group>, left: Set, right: Set) {
         let set = left | right;
+        // A partitioning is worth no more than the shuffle that would bring it about.
+        let owners = self.owners.len() as f64;
+        let slack = |best: &Candidate| 2.0 * Traffic::shuffle(&best.estimate, owners, owners, owners * owners, 0.0).cost;
+        let inputs_cost = groups[&left].choices.least_cost() + groups[&right].choices.least_cost();
+        if groups.get(&set).is_some_and(|known| known.choices.iter().all(|it| it.score() + slack(it) < inputs_cost)) {
+            return;
+        }
         let known = groups.remove(&set);
         let pair = Pair::new(self, graph, &groups[&left], &groups[&right], known.as_ref().map(|group| group.rows));
         let mut choices = known.map(|group| group.choices).unwrap_or_default();
         pair.plan(&mut choices);
-        // A partitioning is worth no more than the shuffle that would bring it about.
-        let owners = self.owners.len() as f64;
-        choices.trim(|best| 2.0 * Traffic::shuffle(&best.estimate, owners, owners, owners * owners, 0.0).cost);
+        choices.trim(slack);
         let rows = pair.rows;
         groups.insert(set, Group { set, rows, choices });
     }
@@ -105,7 +102,9 @@ fn learned(graph: &Graph, relation: usize, set: Set, held: &Held) -> Vec<Expr> {
     let down = own.attachment.as_ref().filter(|it| it.kind != JoinKind::Full && graph.attachment(set).is_none());
     let up = graph.attachment(set).filter(|it| it.kind == JoinKind::Semi && own.attachment.is_none());
     for condition in down.or(up).iter().flat_map(|attachment| &attachment.on) {
-        if let Some((&Expr::Column(a), &Expr::Column(b), false)) = equality(condition) {
+        if let Some((&Expr::Column(a), &Expr::Column(b), nulls_match)) = equality(condition)
+            && !(nulls_match && rows.iter().flatten().contains(&Value::Null))
+        {
             pairs.extend([(a, b), (b, a)].into_iter().find(|(a, b)| estimate.has(*a) && own.node.columns.contains(b)));
         }
     }

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use crate::graph::{Graph, Set, members};
 
 /// Every pair is costed with all of its exchanges, and again after each stage. This many take a few milliseconds.
-const MAX_PAIRS: usize = 600;
+const MAX_PAIRS: usize = 400;
 
 /// The graph with some relations already joined into units, which are not taken apart again.
 pub struct Units<'a> {

@@ -32,6 +32,8 @@ pub struct Search<'a> {
     pub context: &'a Context,
     pub owners: Arc<[NodeId]>,
     pub knowledge: &'a Knowledge,
+    /// Columns for the buckets of the two sides' keys, which live only as long as one semi join.
+    pub buckets: [Column; 2],
     /// For each shared result that has a reader, the result as its readers find it.
     pub shared: Vec<Option<Arc<Candidate>>>,
 }
@@ -82,8 +84,13 @@ impl Search<'_> {
             Kind::Window(input, window) => {
                 self.plan(input, &[]).iter().flat_map(|input| self.window(input, window, columns)).collect()
             }
-            Kind::Limit { input, order, offset, count } => {
-                each(input, &[], &|input| self.limit(input, order, *offset, *count, columns))
+            Kind::Limit { inputs, order, offset, count } => {
+                let plans = inputs.iter().flat_map(|input| self.plan(input, &[]).iter().cloned().collect_vec());
+                plans.map(|input| self.limit(&input, order, *offset, *count, columns)).collect()
+            }
+            Kind::Union(inputs) if let [(input, own)] = &inputs[..] => {
+                let renames = columns.iter().zip(own).map(|(&column, &own)| (column, own.into())).collect_vec();
+                each(input, &[], &|input| input.project(columns, renames.clone()))
             }
             Kind::Union(inputs) => only(self.union(inputs, columns)),
         }
@@ -194,7 +201,7 @@ impl Search<'_> {
         columns: &[Column],
         rows: f64,
     ) -> Candidate {
-        let estimate = input.estimate.grouped(keys, columns, rows);
+        let estimate = input.estimate.grouped(&calls, columns, rows);
         let keeping = cost::table(rows / input.nodes(), estimate.row_bytes(), input.nodes(), self.memory_bytes());
         let result = input.then(Operator::Aggregate(Aggregation { keys: keys.to_vec(), calls, partial }), estimate);
         Candidate { cost: result.cost + keeping, ..result }

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use model::{
     Column, Expr,
     logical::JoinKind,
-    plan::{Join, JoinKey, Operator, Side},
+    plan::{Operator, Side},
 };
 
 use crate::{
@@ -16,19 +16,22 @@ use crate::{
     conditions::is_not_null,
     cost::{self, STAGE_BYTES},
     estimate::Estimate,
-    graph::includes,
+    graph::includes, held::INLINE_ROWS,
     partitioning::{column_of, may_reduce, opposite},
-    strategy::Pair,
+    search::is_repeatable, strategy::Pair,
 };
 
 /// A step that would leave more than this share of the rows is not worth weighing.
-const WORTH_SHARE: f64 = 0.9;
+pub const WORTH_SHARE: f64 = 0.9;
 
 /// A size is as good as measured if it cannot exceed its estimate by more than this factor.
-const CERTAIN: f64 = 1.5;
+pub const CERTAIN: f64 = 1.5;
 
 /// A shuffle waits for a measurement only if it would cost as much as this many stages.
 const SHUFFLE_STAGES: f64 = 8.0;
+
+/// The same for a side that has crossed an exchange, whose stage cannot run beside the first and so adds to the wait.
+const LATER_SHUFFLE_STAGES: f64 = 200.0;
 
 /// One form of a side that is about to move.
 #[derive(Clone)]
@@ -36,19 +39,41 @@ pub struct Mover {
     pub candidate: Arc<Candidate>,
     /// About what sending it once takes.
     pub wire_bytes: f64,
-    reduced: bool,
+    /// The plan of the side that it was made from.
+    pub plan: Arc<Candidate>,
+    /// The plan of the other side whose keys have reduced it. That plan is paid for only where it is joined.
+    pub reduced_by: Option<Arc<Candidate>>,
 }
 
 impl Mover {
-    pub fn plain(candidate: &Arc<Candidate>) -> Self {
-        let rows = &candidate.estimate;
-        let wire_bytes = rows.rows * cost::encoded_row_bytes(rows, rows.rows / candidate.nodes());
-        Self { candidate: candidate.clone(), wire_bytes, reduced: false }
+    pub fn plain(plan: &Arc<Candidate>) -> Self {
+        Self { candidate: plan.clone(), wire_bytes: wire_bytes(plan), plan: plan.clone(), reduced_by: None }
     }
 
-    pub fn goes_with(&self, other: &Candidate) -> bool {
-        self.candidate.summarized.is_none() || other.summarized.is_none()
+    pub fn changed(&self, candidate: Arc<Candidate>) -> Self {
+        Self { wire_bytes: wire_bytes(&candidate), candidate, ..self.clone() }
     }
+
+    pub fn price(&self, copies: f64) -> f64 {
+        self.candidate.cost + self.wire_bytes * copies
+    }
+
+    fn is_reduced(&self) -> bool {
+        self.reduced_by.is_some()
+    }
+
+    pub fn goes_with(&self, other: &Self) -> bool {
+        let has_source = |it: &Self, other: &Self| {
+            it.reduced_by.as_ref().is_none_or(|source| Arc::ptr_eq(source, &other.plan) && !other.is_reduced())
+        };
+        (self.candidate.summarized.is_none() || other.candidate.summarized.is_none())
+            && has_source(self, other)
+            && has_source(other, self)
+    }
+}
+
+fn wire_bytes(plan: &Candidate) -> f64 {
+    plan.rows() * cost::encoded_row_bytes(&plan.estimate, plan.rows() / plan.nodes())
 }
 
 impl Pair<'_> {
@@ -56,12 +81,13 @@ impl Pair<'_> {
     pub fn movers(&self, side: Side) -> Vec<Mover> {
         let choices = &self.group(side).choices;
         let plans = [false, true].into_iter().filter_map(|summarized| choices.cheapest(summarized));
-        let mut plans = plans.map(|plan| self.without_null_keys(side, &self.search.pinned(plan))).collect_vec();
-        let grouped = plans.iter().filter_map(|plan| self.distinct(side, plan).or_else(|| self.summarized(side, plan)));
-        plans.extend(grouped.collect_vec());
-        let mut movers = plans.iter().map(Mover::plain).collect_vec();
-        let reduced = movers.iter().filter_map(|mover| self.reduced(side, mover)).collect_vec();
-        movers.extend(reduced.iter().map(|plan| Mover { reduced: true, ..Mover::plain(plan) }));
+        let trimmed = |plan| Mover::plain(plan).changed(self.without_null_keys(side, &self.search.pinned(plan)));
+        let mut movers = plans.map(trimmed).collect_vec();
+        let grouped = |it: &Mover| {
+            Some(it.changed(self.distinct(side, &it.candidate).or_else(|| self.summarized(side, &it.candidate))?))
+        };
+        movers.extend(movers.iter().filter_map(grouped).collect_vec());
+        movers.extend(movers.iter().filter_map(|mover| self.reduced(side, mover)).collect_vec());
         movers
     }
 
@@ -97,7 +123,7 @@ impl Pair<'_> {
         let mut keys = input.estimate.delivered();
         keys.retain(|&column| graph.keeps(set, true, column) && !is_result(column));
         // Grouping would merge 0.0 and -0.0, which a later condition or key may tell apart.
-        if keys.is_empty() || !crate::search::is_repeatable(&keys, &[]) {
+        if keys.is_empty() || !is_repeatable(&keys, &[]) {
             return None;
         }
         if input.estimate.partial_groups(&keys, input.nodes()) > input.rows() * WORTH_SHARE
@@ -118,56 +144,13 @@ impl Pair<'_> {
         Some(Arc::new(Candidate { summarized: Some(share), ..partial }))
     }
 
-    /// Drops the rows that will find no match, by a semi join with the other side's distinct keys. Those are
-    /// broadcast, or, if this side is partitioned by them, each is sent only to the node that could have it.
-    fn reduced(&self, side: Side, mover: &Mover) -> Option<Arc<Candidate>> {
-        let (search, input, other) = (self.search, &mover.candidate, opposite(side));
-        let settings = &search.context.settings;
-        let share = if side == Side::Left { self.matching.left } else { self.matching.right };
-        let is_worth = share < WORTH_SHARE && mover.wire_bytes > STAGE_BYTES * input.nodes();
-        let is_legal = may_reduce(self.join.kind, side) && !self.join.keys.is_empty();
-        let is_done = search.knowledge.held(self.origin(side)).is_some_and(|held| held.reduced);
-        if !(is_worth && is_legal && settings.adaptive && settings.join_strategy == JoinStrategy::Auto) || is_done {
-            return None;
-        }
-        // The other side is read twice, and so is held first. It is paid for where it is joined.
-        let choices = &self.group(other).choices;
-        let source = choices.cheapest(false).unwrap_or(choices.best());
-        if source.partitioning.is_replicated() || search.knowledge.is_too_large(self.origin(other)) {
-            return None;
-        }
-        let is_at_hand =
-            matches!(source.step, Step::Source(..)) && source.estimate.most_rows <= source.rows() * CERTAIN;
-        let held = if is_at_hand {
-            source.clone()
-        } else {
-            self.held(other, &Mover::plain(source), STAGE_BYTES * source.nodes())
-        };
-        let columns: Vec<Column> = self.key_columns(other).into_iter().unique().collect();
-        let keys = search.partially_grouped(&held, &columns, vec![]);
-        let keys = Arc::new(Candidate { cost: keys.cost - source.cost, summarized: None, ..keys });
-
-        let pairs = self.join.keys.iter().map(|key| JoinKey {
-            left: column_of(key, side),
-            right: column_of(key, other),
-            ..*key
-        });
-        let semi =
-            Arc::new(Join { kind: JoinKind::Semi, build: Side::Right, keys: pairs.collect(), residual: Expr::TRUE });
-        let keys = match input.partitioning.meeting_key(&semi.keys, Side::Left) {
-            Some(key) => search.shuffle(&keys, &key, &input.partitioning.place),
-            None => search.broadcast(&keys, input.nodes()),
-        };
-        search.join(&semi, input, &keys, input.estimate.filtered(share)).map(Arc::new)
-    }
-
     /// A side that is about to be sent to `receivers` nodes each, measured first unless the worst that can happen
     /// costs less than measuring.
     pub fn measured(&self, side: Side, mover: &Mover, receivers: f64) -> Arc<Candidate> {
         let Estimate { rows, most_rows, .. } = mover.candidate.estimate;
         let stage = STAGE_BYTES * mover.candidate.nodes();
         let at_risk = (most_rows - rows) * cost::encoded_row_bytes(&mover.candidate.estimate, 1.0) * receivers;
-        let is_held = self.search.knowledge.held(self.origin(side)).is_some() && !mover.reduced;
+        let is_held = self.search.knowledge.held(self.origin(side)).is_some() && !mover.is_reduced();
         if !self.search.context.settings.adaptive || is_held || most_rows <= rows * CERTAIN || at_risk <= stage {
             return mover.candidate.clone();
         }
@@ -183,7 +166,10 @@ impl Pair<'_> {
             let knowledge = self.search.knowledge;
             let is_known = candidate.estimate.most_rows <= candidate.rows() * CERTAIN
                 && candidate.any(&|it| matches!(&it.step, Step::Source(operator, _) if !is_filtered(operator)));
-            let is_worth = ours.wire_bytes > SHUFFLE_STAGES * STAGE_BYTES * owners || candidate.nodes() * 2.0 <= owners;
+            let is_first = !candidate.any(&|it| matches!(it.step, Step::Exchange(..) | Step::Checkpoint(_)));
+            let stages = if is_first { SHUFFLE_STAGES } else { LATER_SHUFFLE_STAGES };
+            let may_prune = candidate.rows() <= INLINE_ROWS && candidate.nodes() * 2.0 <= owners;
+            let is_worth = may_prune || ours.wire_bytes > stages * STAGE_BYTES * owners;
             let settings = &self.search.context.settings;
             let is_free =
                 settings.adaptive && settings.join_strategy == JoinStrategy::Auto && knowledge.has_stages_left();
@@ -196,11 +182,11 @@ impl Pair<'_> {
         }
     }
 
-    fn held(&self, side: Side, mover: &Mover, cost: f64) -> Arc<Candidate> {
-        self.search.checkpoint(&mover.candidate, self.origin(side), self.group(side).rows, mover.reduced, cost)
+    pub fn held(&self, side: Side, mover: &Mover, cost: f64) -> Arc<Candidate> {
+        self.search.checkpoint(&mover.candidate, self.origin(side), self.group(side).rows, mover.is_reduced(), cost)
     }
 
-    fn origin(&self, side: Side) -> Origin {
+    pub fn origin(&self, side: Side) -> Origin {
         Origin::Relations { graph: self.graph.id, set: self.group(side).set }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use model::{
-    Assignment, Column, ExchangeId, NodeId, Result, SortKey,
+    Assignment, Column, ExchangeId, NodeId, Result, SortKey, Type,
     logical::{Names, Query},
     plan::{Exchange, Job, Join, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
@@ -27,6 +27,7 @@ pub struct Planner {
     output: Vec<Column>,
     order: Vec<SortKey>,
     names: Names,
+    buckets: [Column; 2],
     goal: Goal,
     context: Context,
     knowledge: Knowledge,
@@ -64,8 +65,9 @@ impl Planner {
         let mut shared: Vec<_> = shared.into_iter().enumerate().rev().map(lower).collect();
         shared.reverse();
         let validator = Validator::new(&context, &goal, shared.iter().flatten().chain([&root]).flat_map(Node::tables));
-        let (knowledge, rounds) = (Knowledge::default(), vec![]);
-        Ok(Self { shared, root, output, order, names, goal, context, knowledge, validator, exchanges: 0, rounds })
+        let buckets = [(); 2].map(|()| names.column("key bucket", Type::BigInt));
+ let (knowledge, rounds) = (Knowledge::default(), vec![]);
+        Ok(Self { shared, root, output, order, names, buckets, goal, context, knowledge, validator, exchanges: 0, rounds })
     }
 
     /// The next stage to run, validated, or `None` once the stage with the answer or the write has been given out.
@@ -104,7 +106,7 @@ impl Planner {
     /// The cheapest plan for all that has not been computed yet.
     fn search(&self) -> Arc<Candidate> {
         let owners = self.context.assignment.owners().into();
-        let mut search = Search { context: &self.context, owners, knowledge: &self.knowledge, shared: vec![] };
+        let mut search = Search { context: &self.context, owners, knowledge: &self.knowledge, buckets: self.buckets, shared: vec![] };
         for (index, node) in self.shared.iter().enumerate() {
             let plan = node.as_ref().map(|node| search.plan_shared(index, node));
             search.shared.push(plan);

@@ -91,7 +91,7 @@ impl<'a> Pair<'a> {
         for (side, movers) in [Side::Left, Side::Right].into_iter().zip(&movers) {
             for stays in self.group(opposite(side)).choices.iter() {
                 if broadcasts && may_replicate(kind, side) {
-                    self.broadcast(choices, side, movers, &self.search.pinned(stays));
+                    self.broadcast(choices, side, movers, stays);
                 }
                 if shuffles {
                     self.shuffle_one(choices, side, movers, stays);
@@ -99,13 +99,17 @@ impl<'a> Pair<'a> {
             }
         }
         if shuffles {
-            let [lefts, rights] = movers.each_ref().map(|movers| cheapest(movers, 1.0));
-            lefts.iter().cartesian_product(&rights).for_each(|(left, right)| self.shuffle_both(choices, left, right));
+            let pairs = movers[0].iter().cartesian_product(&movers[1]).filter(|(left, right)| left.goes_with(right));
+            let price = |(left, right): &(&Mover, &Mover)| left.price(1.0) + right.price(1.0);
+            let form = |(left, right): &(&Mover, &Mover)| left.candidate.summarized.or(right.candidate.summarized).is_some();
+            cheapest(pairs, form, price).for_each(|(left, right)| self.shuffle_both(choices, left, right));
         }
     }
 
     fn broadcast(&self, choices: &mut Choices, side: Side, movers: &[Mover], stays: &Arc<Candidate>) {
-        for mover in cheapest(movers, stays.nodes()).into_iter().filter(|mover| mover.goes_with(stays)) {
+        let partners = partners(movers, stays, stays.nodes());
+ let stays = &self.search.pinned(stays);
+ for mover in partners {
             let moved = match stays.partitioning.only_node() {
                 Some(node) => self.search.gather(&self.measured(side, mover, 1.0), node),
                 None => self.search.broadcast(&self.measured(side, mover, stays.nodes()), stays.nodes()),
@@ -122,7 +126,7 @@ impl<'a> Pair<'a> {
             (None, Some(node)) => (vec![], Partitioning::single(node).place),
             (None, None) => return,
         };
-        for mover in cheapest(movers, 1.0).into_iter().filter(|mover| mover.goes_with(stays)) {
+        for mover in partners(movers, stays, 1.0) {
             let (moves, stays) = self.measure_smaller(side, mover, &Mover::plain(stays));
             self.offer(choices, side, &self.search.shuffle(&moves, &key, &place), &stays);
         }
@@ -130,9 +134,7 @@ impl<'a> Pair<'a> {
 
     /// Shuffles by all keys, which spreads best, or by one, which a later operator may share.
     fn shuffle_both(&self, choices: &mut Choices, left: &Mover, right: &Mover) {
-        if !left.goes_with(&right.candidate) {
-            return;
-        }
+        
         let search = self.search;
         let (left, right) = self.measure_smaller(Side::Left, left, right);
         let (lefts, rights) = (self.key_columns(Side::Left), self.key_columns(Side::Right));
@@ -197,16 +199,21 @@ impl<'a> Pair<'a> {
     }
 }
 
-/// The form of a side that is cheapest to send `copies` times: one that is not summarized, and one that is.
-fn cheapest(movers: &[Mover], copies: f64) -> Vec<&Mover> {
-    let price = |mover: &Mover| mover.candidate.cost + mover.wire_bytes * copies;
-    let of = |form: bool| {
-        movers
-            .iter()
-            .filter(|it| it.candidate.summarized.is_some() == form)
-            .min_by(|a, b| price(a).total_cmp(&price(b)))
-    };
-    [false, true].into_iter().filter_map(of).collect()
+/// The forms of a side that are cheapest to send `copies` times to a plan of the other side.
+fn partners<'a>(movers: &'a [Mover], stays: &Arc<Candidate>, copies: f64) -> Vec<&'a Mover> {
+    let stays = Mover::plain(stays);
+    let movers = movers.iter().filter(|mover| mover.goes_with(&stays));
+    cheapest(movers, |mover| mover.candidate.summarized.is_some(), |mover| mover.price(copies)).collect()
+}
+
+/// The cheapest that is not summarized, and the cheapest that is.
+fn cheapest<T>(
+    all: impl Iterator<Item = T> + Clone,
+    is_summarized: impl Fn(&T) -> bool,
+    price: impl Fn(&T) -> f64,
+) -> impl Iterator<Item = T> {
+    let of = |form: bool| all.clone().filter(|it| is_summarized(it) == form).min_by(|a, b| price(a).total_cmp(&price(b)));
+    [false, true].map(of).into_iter().flatten()
 }
 
 impl Search<'_> {

@@ -12,7 +12,7 @@ use model::{
 use crate::{
     conditions::{is_movable, is_not_null, substitute},
     estimate::Estimate,
-    graph::Graph,
+    graph::Graph, late,
     selectivity,
 };
 
@@ -36,7 +36,8 @@ pub enum Kind {
     Aggregate(Box<Node>, Arc<Grouping>),
     Window(Box<Node>, Window),
     Limit {
-        input: Box<Node>,
+        /// Ways to compute its input, any one of which will do.
+        inputs: Vec<Node>,
         order: Vec<SortKey>,
         offset: u64,
         count: Option<u64>,
@@ -54,8 +55,8 @@ impl Node {
             Kind::Filter(input, _)
             | Kind::Map(input, _)
             | Kind::Aggregate(input, _)
-            | Kind::Window(input, _)
-            | Kind::Limit { input, .. } => input.tables(),
+            | Kind::Window(input, _) => input.tables(),
+ Kind::Limit { inputs, .. } => inputs.iter().flat_map(Node::tables).collect(),
             Kind::Joins(graph) => graph.relations.iter().flat_map(|relation| relation.node.tables()).collect(),
             Kind::Union(inputs) => inputs.iter().flat_map(|(input, _)| input.tables()).collect(),
         }
@@ -160,8 +161,12 @@ impl Lowering<'_> {
                 Kind::Window(Box::new(self.lower(*input, &and(window_reads(&window)))), window)
             }
             Logical::Limit { input, order, offset, count } => {
-                let input = Box::new(self.lower(*input, &and(order.iter().map(|key| key.column).collect())));
-                Kind::Limit { input, order, offset, count }
+                let wanted = and(order.iter().map(|key| key.column).collect());
+                // The copy that `late` makes reads nothing but its keys, and so is not copied in its turn.
+                let is_wide = columns.iter().any(|column| order.iter().all(|key| key.column != *column));
+                let late = count.filter(|_| is_wide).and_then(|count| late::keys_first(&input, &order, count.saturating_add(offset), self.names));
+                let inputs = [*input].into_iter().chain(late).map(|input| self.lower(input, &wanted)).collect();
+                Kind::Limit { inputs, order, offset, count }
             }
             Logical::Union { inputs, columns: all } => {
                 let lower = |(input, own): (Logical, Vec<Column>)| {

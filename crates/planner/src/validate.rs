@@ -16,13 +16,7 @@ use model::{
     plan::{Exchange, Job, Join, Operator, Plan, Route, Scan, Sink, Stage},
 };
 
-use crate::{
-    Context, Goal,
-    conditions::hashes_as,
-    prune,
-    search::is_repeatable,
-    tree::window_reads,
-};
+use crate::{Context, Goal, conditions::hashes_as, prune, search::is_repeatable, tree::window_reads};
 
 pub struct Validator {
     assignment: Arc<Assignment>,

@@ -16,6 +16,7 @@ mod time;
 use arrow::array::ArrayRef;
 use model::{Expr, Function, Result, Type};
 
+pub use self::polymorphic::key_bucket;
 use crate::run::Call;
 
 /// Names that no SQL can call, for the functions that only typing inserts.

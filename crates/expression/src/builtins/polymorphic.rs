@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Scalar},
+    array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Int64Array, Scalar},
     compute::{self, kernels::zip::zip},
-    datatypes::{Decimal128Type, TimestampMicrosecondType},
+    datatypes::{Decimal128Type, Int64Type, TimestampMicrosecondType},
 };
-use model::{Comparison, Error, Result, Type};
+use model::{Comparison, Error, Expr, Result, Type, Value, hash::{key_hashes, range_of, remix}};
 
 use super::{
     Builtin, CAST_IN_ZONE, SATURATE,
@@ -33,7 +33,22 @@ pub const ALL: &[Builtin] = &[
     Builtin::new(CAST_IN_ZONE, &[], cast_in_zone).failing(|args| is_text(args[0].ty())),
     Builtin::new(SATURATE, &[], saturate),
     total!("variance_from_moments", (moments: Bytea, of_sample: Bool) -> Double, variance(moments, of_sample)),
+    Builtin::new("key_bucket", &[], buckets).seeing_nulls(),
 ];
+
+/// Which of `count` buckets the key falls into, as a bigint. Equal keys share a bucket, whatever their shard.
+pub fn key_bucket(key: impl IntoIterator<Item = Expr>, count: i64) -> Expr {
+    let count = Expr::Literal(Value::Int(count), Type::BigInt);
+    super::special("key_bucket", [count].into_iter().chain(key).collect(), Type::BigInt)
+}
+
+fn buckets(call: &Call) -> Result<ArrayRef> {
+    const SEED: u64 = 0xb0c7;
+    let count = call.args[0].as_primitive::<Int64Type>().values().first().map_or(1, |&count| count as usize);
+    let key = call.args[1..].iter().map(|part| run::spread(part.clone(), call.rows)).collect::<Result<Vec<_>>>()?;
+    let buckets = key_hashes(&key, call.rows).into_iter().map(|hash| range_of(remix(hash, SEED), count) as i64);
+    Ok(Arc::new(Int64Array::from_iter_values(buckets)))
+}
 
 fn null_if(call: &Call) -> Result<ArrayRef> {
     let value = run::spread(call.args[0].clone(), call.rows)?;

@@ -119,7 +119,9 @@ fn stats(schema: &MemorySchema, growth: impl Fn(&str) -> f64) -> HashMap<TableId
 /// Each query's name and text, in order.
 fn queries() -> Vec<(String, String)> {
     let paths = std::fs::read_dir(format!("{WORKLOAD}/queries")).unwrap().map(|entry| entry.unwrap().path()).sorted();
-    paths.map(|path| (path.file_stem().unwrap().to_str().unwrap().into(), std::fs::read_to_string(path).unwrap())).collect()
+    paths
+        .map(|path| (path.file_stem().unwrap().to_str().unwrap().into(), std::fs::read_to_string(path).unwrap()))
+        .collect()
 }
 
 fn query(number: usize) -> String {
@@ -229,7 +231,8 @@ fn nodes_in(stage: &Stage) -> usize {
             }
         });
     }
-    let listed = |nodes: &Nodes| if let Nodes::Listed(nodes) = nodes { nodes.clone() } else { panic!("all nodes take part") };
+    let listed =
+        |nodes: &Nodes| if let Nodes::Listed(nodes) = nodes { nodes.clone() } else { panic!("all nodes take part") };
     fragments.into_iter().flat_map(listed).unique().count()
 }
 
@@ -247,7 +250,16 @@ fn one_order_is_heard_of_by_a_handful_of_nodes() {
             };
             let rows = (1..=2).map(|row| job.plan.columns.iter().map(|it| value(it.ty, row)).collect()).collect();
             let (id, inline) = (hold.id, Some(rows));
-            Some(Measurement { id, complete: true, rows: 2, memory_bytes: 99, wire_bytes: 30, busiest_node_rows: 2, sketched: vec![], inline })
+            Some(Measurement {
+                id,
+                complete: true,
+                rows: 2,
+                memory_bytes: 99,
+                wire_bytes: 30,
+                busiest_node_rows: 2,
+                sketched: vec![],
+                inline,
+            })
         };
         planner.ran(stage.jobs.iter().filter_map(measure).collect(), Profile::default());
     }
@@ -274,15 +286,22 @@ fn a_condition_that_can_fail_stays_above_its_guard() {
 
 #[test]
 fn twenty_tables_are_planned_in_every_shape() {
-    let shapes: [(&str, fn(usize) -> Vec<usize>); 4] =
-        [("chain", |at| vec![at - 1]), ("star", |_| vec![0]), ("clique", |at| (0..at).collect()), ("product", |_| vec![])];
+    let shapes: [(&str, fn(usize) -> Vec<usize>); 4] = [
+        ("chain", |at| vec![at - 1]),
+        ("star", |_| vec![0]),
+        ("clique", |at| (0..at).collect()),
+        ("product", |_| vec![]),
+    ];
     let keys = ["order_id", "customer_id", "store_id", "employee_id", "promotion_id", "device_id", "address_id"];
     for (shape, partners) in shapes {
         let join = |at: usize| {
-            let on = partners(at).into_iter().map(|it| format!(" AND t{it}.{} = t{at}.{}", keys[at % 7], keys[(it + 3) % 7]));
+            let on = partners(at)
+                .into_iter()
+                .map(|it| format!(" AND t{it}.{} = t{at}.{}", keys[at % 7], keys[(it + 3) % 7]));
             format!(" JOIN orders t{at} ON true{}", on.collect::<String>())
         };
-        let text = format!("SELECT t0.status, count(*) FROM orders t0{} GROUP BY 1", (1..20).map(join).collect::<String>());
+        let text =
+            format!("SELECT t0.status, count(*) FROM orders t0{} GROUP BY 1", (1..20).map(join).collect::<String>());
         let warehouse = Warehouse::real();
         let started = std::time::Instant::now();
         warehouse.planner(&text).next_stage().unwrap();

@@ -34,7 +34,7 @@ fn planned_queries_give_the_rows_of_the_query_as_written() {
     let mut seen = BTreeMap::new();
     (0..queries).for_each(|seed| check(seed, &mut seen));
     println!("{seen:?}");
-    for feature in ["broadcast", "to shards", "spread", "pruned", "held", "gave up", "summarized", "reduced", "write"] {
+    for feature in ["broadcast", "to shards", "spread", "pruned", "held", "gave up", "summarized", "reduced", "buckets", "late", "write"] {
         assert!(seen.get(feature).is_some_and(|&count| count >= 5), "{feature} is hardly tried: {seen:?}");
     }
 }
@@ -50,9 +50,11 @@ fn check(seed: u64, seen: &mut BTreeMap<&'static str, usize>) {
     let forced = *[JoinStrategy::Broadcast, JoinStrategy::Shuffle].choose(&mut rng).unwrap();
     context.settings.join_strategy = if rng.random_bool(0.25) { forced } else { JoinStrategy::Auto };
     let assignment = context.assignment.clone();
-    let mut simulator = Simulator { assignment: assignment.clone(), tables, held: HashMap::new(), sent: HashMap::new() };
+    let mut simulator =
+        Simulator { assignment: assignment.clone(), tables, held: HashMap::new(), sent: HashMap::new() };
 
-    let (query, mut expected) = Generator { rng: &mut rng, simulator: &simulator, names: Names::default(), shared: vec![] }.query();
+    let (query, mut expected) =
+        Generator { rng: &mut rng, simulator: &simulator, names: Names::default(), shared: vec![] }.query();
     let target = rng.random_bool(0.15).then(|| {
         let columns = query.output.iter().map(|it| TableColumn { name: "c".into(), ty: it.ty, not_null: false });
         let distribution = distribution(&mut rng, query.output.len());
@@ -61,23 +63,35 @@ fn check(seed: u64, seen: &mut BTreeMap<&'static str, usize>) {
     let is_ordered = !query.order.is_empty() && target.is_none();
     let mut planner = Planner::new(query.clone(), target.clone().map_or(Goal::Answer, Goal::Write), context).unwrap();
     let first_plan = planner.explain().unwrap().join("\n");
+    *seen.entry("buckets").or_default() += usize::from(first_plan.contains("key_bucket"));
+    *seen.entry("late").or_default() += usize::from(first_plan.contains("top c"));
     let mut got = vec![];
-    while let Some(stage) = planner.next_stage().unwrap_or_else(|error| panic!("seed {seed}: {error:?}\n{first_plan}")) {
+    while let Some(stage) = planner.next_stage().unwrap_or_else(|error| panic!("seed {seed}: {error:?}\n{first_plan}"))
+    {
         let mut measurements = vec![];
         for job in &stage.jobs {
             note_features(&job.plan, seen);
-            let parts = job.nodes.resolve(&assignment).iter().map(|&node| (node, simulator.plan(&job.plan, node).rows)).collect_vec();
+            let parts = job
+                .nodes
+                .resolve(&assignment)
+                .iter()
+                .map(|&node| (node, simulator.plan(&job.plan, node).rows))
+                .collect_vec();
             let all = parts.iter().flat_map(|part| part.1.clone()).collect_vec();
             if let Sink::Hold(hold) = &job.sink {
                 let measurement = false_measurement(&mut rng, hold, all);
                 *seen.entry(if measurement.complete { "held" } else { "gave up" }).or_default() += 1;
-                simulator.held.extend(parts.into_iter().filter(|_| measurement.complete).map(|(node, rows)| ((hold.id, node), rows)));
+                simulator.held.extend(
+                    parts.into_iter().filter(|_| measurement.complete).map(|(node, rows)| ((hold.id, node), rows)),
+                );
                 measurements.push(measurement);
                 continue;
             }
             if let Some(target) = &target {
                 *seen.entry("write").or_default() += 1;
-                let at_home = |(node, rows): &(NodeId, Vec<Row>)| rows.iter().all(|row| simulator.home(target, row).is_none_or(|it| it.1 == *node));
+                let at_home = |(node, rows): &(NodeId, Vec<Row>)| {
+                    rows.iter().all(|row| simulator.home(target, row).is_none_or(|it| it.1 == *node))
+                };
                 assert!(parts.iter().all(at_home), "seed {seed}");
             }
             got = all;
@@ -88,7 +102,11 @@ fn check(seed: u64, seen: &mut BTreeMap<&'static str, usize>) {
         got.sort();
         expected.sort();
     }
-    assert!(got == expected, "seed {seed}\n{query:?}\n{}\n{got:?}\n{expected:?}", planner.explain().unwrap().join("\n"));
+    assert!(
+        got == expected,
+        "seed {seed}\n{query:?}\n{}\n{got:?}\n{expected:?}",
+        planner.explain().unwrap().join("\n")
+    );
 }
 
 fn note_features(plan: &Plan, seen: &mut BTreeMap<&'static str, usize>) {
@@ -103,8 +121,16 @@ fn note_features(plan: &Plan, seen: &mut BTreeMap<&'static str, usize>) {
             Operator::Exchange(it) if matches!(it.route, Route::ToShards(_)) => "to shards",
             Operator::Exchange(it) if matches!(it.route, Route::Spread(_)) => "spread",
             Operator::Scan(scan) if scan.shards.is_some() => "pruned",
-            Operator::Join(it) if it.kind == JoinKind::Semi && has(&plan.inputs[1], |it| matches!(it, Operator::Held { .. })) => "reduced",
-            Operator::Join(_) if has(plan, |it| matches!(it, Operator::Aggregate(it) if it.partial && !it.calls.is_empty())) => "summarized",
+            Operator::Join(it)
+                if it.kind == JoinKind::Semi && has(&plan.inputs[1], |it| matches!(it, Operator::Held { .. })) =>
+            {
+                "reduced"
+            }
+            Operator::Join(_)
+                if has(plan, |it| matches!(it, Operator::Aggregate(it) if it.partial && !it.calls.is_empty())) =>
+            {
+                "summarized"
+            }
             _ => return,
         };
         *seen.entry(feature).or_default() += 1;
@@ -182,6 +208,14 @@ impl Generator<'_> {
         if self.rng.random_bool(0.4) {
             root = self.aggregate(root);
         }
+        if self.rng.random_bool(0.1) {
+            // The top rows by one column, with another whose value follows from it, so that ties do not show.
+            let key = *root.columns().choose(self.rng).unwrap();
+            let copy = self.column(key.ty);
+            let input = Box::new(Logical::Map { input: Box::new(root), exprs: vec![(copy, key.into())] });
+            let top = Logical::Limit { input, order: ascending(&[key]), offset: 1, count: Some(4) };
+            root = Logical::Union { inputs: vec![(top, vec![copy])], columns: vec![self.column(key.ty)] };
+        }
         let output = (0..self.rng.random_range(1..5)).map(|_| *root.columns().choose(self.rng).unwrap()).collect_vec();
         let order = if self.rng.random_bool(0.3) { ascending(&output) } else { vec![] };
         let answer = self.simulator.logical(&root, &self.shared).sort(&order).project(&output).rows;
@@ -235,11 +269,15 @@ impl Generator<'_> {
             }
             4 => {
                 let inputs = [*input, self.relation(depth)].map(|input| {
-                    let exprs = (0..2).map(|_| (self.column(Type::BigInt), self.number(&input.columns()))).collect_vec();
+                    let exprs =
+                        (0..2).map(|_| (self.column(Type::BigInt), self.number(&input.columns()))).collect_vec();
                     let own = exprs.iter().map(|it| it.0).collect();
                     (Logical::Map { input: Box::new(input), exprs }, own)
                 });
-                Logical::Union { inputs: inputs.into(), columns: vec![self.column(Type::BigInt), self.column(Type::BigInt)] }
+                Logical::Union {
+                    inputs: inputs.into(),
+                    columns: vec![self.column(Type::BigInt), self.column(Type::BigInt)],
+                }
             }
             _ => self.join(input, depth),
         }

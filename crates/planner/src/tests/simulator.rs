@@ -63,7 +63,8 @@ impl Simulator {
         let rows = match &plan.operator {
             Operator::Scan(scan) => {
                 let (table, rows) = &self.tables[&scan.table];
-                let is_read = |(shard, owner)| owner == node && scan.shards.as_ref().is_none_or(|it| it.contains(&shard));
+                let is_read =
+                    |(shard, owner)| owner == node && scan.shards.as_ref().is_none_or(|it| it.contains(&shard));
                 let rows = rows.iter().filter(|row| self.home(table, row).is_none_or(is_read)).cloned().collect_vec();
                 pick(&rows, &scan.columns).filter(&scan.filter)
             }
@@ -84,7 +85,9 @@ impl Simulator {
                 let mut rows = match &exchange.route {
                     Route::Gather | Route::Broadcast => all.clone(),
                     Route::ToShards(key) => all.keep(all.hashes(key).map(|hash| owner(hash) == node)),
-                    Route::Spread(key) => all.keep(all.hashes(key).map(|hash| receivers[range_of(hash, receivers.len())] == node)),
+                    Route::Spread(key) => {
+                        all.keep(all.hashes(key).map(|hash| receivers[range_of(hash, receivers.len())] == node))
+                    }
                 };
                 // No order survives an exchange.
                 rows.rows.reverse();
@@ -135,7 +138,8 @@ impl Rows {
         let array = |(at, column): (usize, &Column)| Value::to_array(column.ty, self.rows.iter().map(|row| &row[at]));
         let options = RecordBatchOptions::new().with_row_count(Some(self.rows.len()));
         let schema = schema_of(self.columns.iter().map(|column| column.ty));
-        RecordBatch::try_new_with_options(schema, self.columns.iter().enumerate().map(array).collect(), &options).unwrap()
+        RecordBatch::try_new_with_options(schema, self.columns.iter().enumerate().map(array).collect(), &options)
+            .unwrap()
     }
 
     fn hashes(&self, key: &[Column]) -> impl Iterator<Item = u64> {
@@ -181,10 +185,14 @@ impl Rows {
         };
         let nulls = |side: &Self| vec![Value::Null; side.columns.len()];
         if kind != JoinKind::Inner {
-            joined.rows.extend(self.keep(left_found.map(|found| !found)).rows.into_iter().map(|row| [row, nulls(right)].concat()));
+            joined.rows.extend(
+                self.keep(left_found.map(|found| !found)).rows.into_iter().map(|row| [row, nulls(right)].concat()),
+            );
         }
         if kind == JoinKind::Full {
-            joined.rows.extend(right.keep(right_found.map(|found| !found)).rows.into_iter().map(|row| [nulls(self), row].concat()));
+            joined.rows.extend(
+                right.keep(right_found.map(|found| !found)).rows.into_iter().map(|row| [nulls(self), row].concat()),
+            );
         }
         joined
     }

@@ -1,0 +1,97 @@
+//! Semi-join reduction: before a side moves, the other side's keys tell it which of its rows will find no match.
+//!
+//! It needs no operator of its own, and is priced like any other plan. It is a semi join with those keys, which are
+//! broadcast, or, if the side is partitioned by them, each sent only to the node that could have it.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use model::{
+    Column, Expr,
+    logical::JoinKind,
+    plan::{Join, JoinKey, Side},
+};
+
+use crate::{
+    JoinStrategy,
+    candidate::{Candidate, Step},
+    cost::STAGE_BYTES,
+    estimate::{ColumnEstimate, Estimate},
+    partitioning::{column_of, may_reduce, opposite},
+    shrink::{CERTAIN, Mover, WORTH_SHARE},
+    strategy::Pair,
+};
+
+/// With fewer buckets than this for each key, too many rows pass by chance.
+const MIN_BUCKETS_PER_KEY: f64 = 4.0;
+
+impl Pair<'_> {
+    pub fn reduced(&self, side: Side, mover: &Mover) -> Option<Mover> {
+        let (search, input, other) = (self.search, &mover.candidate, opposite(side));
+        let settings = &search.context.settings;
+        let share = if side == Side::Left { self.matching.left } else { self.matching.right };
+        let is_worth = share < WORTH_SHARE && mover.wire_bytes > 2.0 * STAGE_BYTES * input.nodes();
+        let is_legal = may_reduce(self.join.kind, side) && !self.join.keys.is_empty();
+        let is_done = search.knowledge.held(self.origin(side)).is_some_and(|held| held.reduced);
+        if !(is_worth && is_legal && settings.adaptive && settings.join_strategy == JoinStrategy::Auto) || is_done {
+            return None;
+        }
+        let choices = &self.group(other).choices;
+        let source = choices.cheapest(false).unwrap_or(choices.best());
+        if source.partitioning.is_replicated() || search.knowledge.is_too_large(self.origin(other)) {
+            return None;
+        }
+        // The other side is read twice, and its keys may be broadcast: two reasons to hold it first.
+        let is_at_hand = matches!(source.step, Step::Source(..)) && source.estimate.most_rows <= source.rows() * CERTAIN;
+        let held = match is_at_hand {
+            true => source.clone(),
+            false => self.held(other, &Mover::plain(source), STAGE_BYTES * source.nodes()),
+        };
+        let held = Arc::new(Candidate { cost: held.cost - source.cost, summarized: None, ..Candidate::clone(&held) });
+
+        let turned = |key: &JoinKey| JoinKey { left: column_of(key, side), right: column_of(key, other), ..*key };
+        let exact = self.semi_join(input, &held, self.join.keys.iter().map(turned).collect(), input.estimate.filtered(share));
+        let forms = exact.into_iter().chain(self.by_buckets(side, mover, &held, share)).map(|it| mover.changed(it));
+        
+        Some(Mover { reduced_by: Some(source.clone()), ..forms.min_by(|a, b| a.price(1.0).total_cmp(&b.price(1.0)))? })
+    }
+
+    /// Sends the buckets that the keys hash into instead of the keys, and lets a few rows pass by chance. With `2^b`
+    /// buckets for each key, their sorted differences take `b + 1.5` bits, where a Bloom filter takes `1.44 b`, and
+    /// unlike Bloom filters, the parts from many nodes are no larger than the whole.
+    fn by_buckets(&self, side: Side, mover: &Mover, source: &Arc<Candidate>, share: f64) -> Option<Arc<Candidate>> {
+        let (input, [ours, theirs]) = (&mover.candidate, self.search.buckets);
+        let keys = source.estimate.groups(&self.key_columns(opposite(side)));
+        // Where one more bit for each key, to each node, costs what it saves in rows that pass by chance.
+        let per_key = mover.wire_bytes * (1.0 - share) * 8.0 * std::f64::consts::LN_2 / (keys * input.nodes());
+        let buckets = (keys * per_key).min(2_f64.powi(62));
+        if per_key < MIN_BUCKETS_PER_KEY {
+            return None;
+        }
+        let with_bucket = |plan: &Arc<Candidate>, side: Side, mut columns: Vec<Column>, bucket: Column| {
+            let key = self.key_columns(side).into_iter().map(Expr::from);
+            columns.push(bucket);
+            let mut plan = Arc::unwrap_or_clone(plan.project(&columns, vec![(bucket, expression::key_bucket(key, buckets as i64))]));
+            let last = &mut Arc::make_mut(&mut plan.estimate.columns)[columns.len() - 1];
+            *last = ColumnEstimate { distinct: keys, range_bits: Some(buckets.log2()), ..*last };
+            Arc::new(plan)
+        };
+        self.semi_join(
+            &with_bucket(input, side, input.estimate.delivered(), ours),
+            &with_bucket(source, opposite(side), vec![], theirs),
+            vec![JoinKey { left: ours, right: theirs, nulls_match: false }],
+            input.estimate.filtered(share + (1.0 - share) / per_key),
+        )
+    }
+
+    fn semi_join(&self, input: &Arc<Candidate>, source: &Arc<Candidate>, keys: Vec<JoinKey>, result: Estimate) -> Option<Arc<Candidate>> {
+        let search = self.search;
+        let distinct = Arc::new(search.partially_grouped(source, &keys.iter().map(|key| key.right).unique().collect_vec(), vec![]));
+        let moved = match input.partitioning.meeting_key(&keys, Side::Left) {
+            Some(key) => search.shuffle(&distinct, &key, &input.partitioning.place),
+            None => search.broadcast(&distinct, input.nodes()),
+        };
+        let join = Join { kind: JoinKind::Semi, build: Side::Right, keys, residual: Expr::TRUE };
+        search.join(&Arc::new(join), input, &moved, result).map(Arc::new)
+    }
+}
