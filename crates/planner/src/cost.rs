@@ -8,10 +8,12 @@ use crate::estimate::{ColumnEstimate, Estimate, drawn};
 pub const PAIR_BYTES: f64 = 200.0;
 
 /// What a stage costs each node that takes part: its plan, and its report.
-pub const STAGE_BYTES: f64 = 600.0;
+pub const STAGE_BYTES: f64 = 400.0;
 
-/// All wait for the busiest node, so what it sends or receives counts this much more.
-const BUSIEST_WEIGHT: f64 = 0.25;
+/// All wait for the busiest node, so its bytes count again: by this factor times the root of the number of nodes that
+/// wait. Not counting them would allow a gather of terabytes, and counting them in full would trade ten times the
+/// bytes for a little less waiting.
+const BUSIEST_WEIGHT: f64 = 0.125;
 
 /// Handling one row. It is set low, so that it decides only between plans that move about the same.
 const ROW: f64 = 0.02;
@@ -53,7 +55,7 @@ impl Traffic {
     pub fn broadcast(rows: &Estimate, senders: f64, receivers: f64) -> Self {
         let up = if senders > 1.0 { Self::shuffle(rows, senders, 1.0, senders, 0.0).wire_bytes } else { 0.0 };
         let once = rows.rows * encoded_row_bytes(rows, rows.rows) + PAIR_BYTES;
-        Self::new(up + once * (receivers - 1.0).max(1.0), up + once, work(rows.rows * receivers, receivers))
+        Self::new(up + once * (receivers - 1.0).max(1.0), up + once, receivers, work(rows.rows * receivers, receivers))
     }
 
     /// `pairs` of nodes may have something to say to each other, and `skew` is the share of the commonest key.
@@ -62,11 +64,11 @@ impl Traffic {
         let bytes = rows.rows * encoded_row_bytes(rows, rows.rows / pairs) + pairs * PAIR_BYTES;
         let wire_bytes = bytes * (1.0 - 1.0 / senders.max(receivers).max(2.0));
         let busiest = (1.0 / receivers + skew).max(1.0 / senders).min(1.0);
-        Self::new(wire_bytes, wire_bytes * busiest, work(rows.rows, 1.0 / busiest))
+        Self::new(wire_bytes, wire_bytes * busiest, senders.max(receivers), work(rows.rows, 1.0 / busiest))
     }
 
-    fn new(wire_bytes: f64, busiest_bytes: f64, work: f64) -> Self {
-        Self { wire_bytes, cost: wire_bytes + BUSIEST_WEIGHT * busiest_bytes + work }
+    fn new(wire_bytes: f64, busiest_bytes: f64, nodes: f64, work: f64) -> Self {
+        Self { wire_bytes, cost: wire_bytes + BUSIEST_WEIGHT * nodes.sqrt() * busiest_bytes + work }
     }
 }
 

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use model::{Aggregate, AggregateCall, Column, ColumnStats, Comparison, Expr, Function, Type, Value, logical::JoinKind, plan::JoinKey};
+use model::{
+    Aggregate, AggregateCall, Column, ColumnStats, Comparison, Expr, Function, Type, Value, logical::JoinKind,
+    plan::JoinKey,
+};
 
 use crate::conditions::hashes_as;
 
@@ -69,7 +72,20 @@ impl ColumnEstimate {
         };
         let source_rows = rows.max(1.0);
         let distinct = source_rows.min(range_bits.map_or(f64::INFINITY, f64::exp2));
-        Self { column, distinct, domain: distinct, source_rows, carriers: source_rows, null_share: 0.0, hot_share: 0.0, zipf: 0.0, width_bytes, compressed_share: TEXT_SHARE, range_bits, guessed: true }
+        Self {
+            column,
+            distinct,
+            domain: distinct,
+            source_rows,
+            carriers: source_rows,
+            null_share: 0.0,
+            hot_share: 0.0,
+            zipf: 0.0,
+            width_bytes,
+            compressed_share: TEXT_SHARE,
+            range_bits,
+            guessed: true,
+        }
     }
 
     pub fn from_stats(column: Column, stats: &ColumnStats, rows: f64) -> Self {
@@ -85,7 +101,11 @@ impl ColumnEstimate {
             domain: distinct,
             null_share: stats.null_share,
             hot_share: stats.frequent.first().map_or(0.0, |commonest| commonest.1),
-            zipf: stats.frequent.get(ZIPF_RANK - 1).filter(|it| it.1 * distinct > 20.0).map_or(0.0, |it| it.1 * ZIPF_RANK as f64),
+            zipf: stats
+                .frequent
+                .get(ZIPF_RANK - 1)
+                .filter(|it| it.1 * distinct > 20.0)
+                .map_or(0.0, |it| it.1 * ZIPF_RANK as f64),
             width_bytes: stats.width_bytes,
             range_bits: span.map(|span| (span + 1.0).log2()).or(guess.range_bits),
             guessed: false,
@@ -117,7 +137,8 @@ pub struct Matching {
 impl Matching {
     /// Takes each side's keys as drawn, independently, from the smaller of two nested domains.
     pub fn new(left: &Estimate, right: &Estimate, keys: &[JoinKey], residual_share: f64) -> Self {
-        let (lefts, rights): (Vec<_>, Vec<_>) = keys.iter().map(|key| (key.left, key.right)).unzip();
+        let (left, right) = &aligned(left, right, keys);
+ let (lefts, rights): (Vec<_>, Vec<_>) = keys.iter().map(|key| (key.left, key.right)).unzip();
         let domain = left.combinations(&lefts, |it| it.domain).max(right.combinations(&rights, |it| it.domain));
         // Columns that are joined together go together, most often as a key of one of the tables.
         let sources = lefts.iter().map(|&it| left.of(it)).chain(rights.iter().map(|&it| right.of(it)));
@@ -160,7 +181,8 @@ impl Matching {
 
     /// Every column that the join has.
     pub fn columns(&self, kind: JoinKind, keys: &[JoinKey], left: &Estimate, right: &Estimate) -> Vec<ColumnEstimate> {
-        let trims_left = matches!(kind, JoinKind::Inner | JoinKind::Semi);
+        let (left, right) = &aligned(left, right, keys);
+ let trims_left = matches!(kind, JoinKind::Inner | JoinKind::Semi);
         let lefts = left.columns.iter().map(|it| it.thinned(left.rows, if trims_left { self.left } else { 1.0 }));
         let mut columns: Vec<_> = lefts.collect();
         match kind {
@@ -185,6 +207,22 @@ impl Matching {
         }
         columns
     }
+}
+
+/// Where statistics are silent, a key is taken to refer to the other side's key if that has fewer values.
+fn aligned(left: &Estimate, right: &Estimate, keys: &[JoinKey]) -> (Estimate, Estimate) {
+    let narrow = |side: &mut Estimate, column: Column, domain: f64| {
+        if let Some(at) = side.columns.iter().position(|it| it.column == column && it.guessed && it.domain > domain) {
+            let it = &mut Arc::make_mut(&mut side.columns)[at];
+            (it.domain, it.distinct) = (domain, it.distinct.min(domain));
+        }
+    };
+    let (mut a, mut b) = (left.clone(), right.clone());
+    for key in keys {
+        narrow(&mut a, key.left, right.of(key.right).domain);
+        narrow(&mut b, key.right, left.of(key.left).domain);
+    }
+    (a, b)
 }
 
 impl Estimate {
@@ -262,6 +300,8 @@ impl Estimate {
         // The line items of one order have one customer, and are on one node. A dimension's rows are on all.
         let carriers = columns.clone().map(|it| it.carriers).fold(1.0, f64::max);
         let rows = if carriers * 10.0 > self.rows { carriers.min(self.rows) } else { self.rows };
+        // The rows of a hot key make one group on each node.
+        let rows = rows * (1.0 - columns.clone().map(|it| it.hot_share).product::<f64>());
         // A group is missed by a node only if all of its rows fell elsewhere.
         let uniform = groups * (1.0 - (1.0 - 1.0 / nodes).powf((rows / groups).max(1.0)));
         let skewed = columns.filter(|it| it.zipf > 0.0).map(|it| {

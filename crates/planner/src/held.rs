@@ -11,7 +11,8 @@ use model::{
 use crate::{
     Context, JoinStrategy,
     candidate::{Candidate, Checkpoint, Origin, Step},
-    cost::encoded_row_bytes, estimate::{ColumnEstimate, Estimate},
+    cost::encoded_row_bytes,
+    estimate::{ColumnEstimate, Estimate},
     graph::{Set, includes},
     search::{Search, values},
 };
@@ -155,7 +156,12 @@ fn measured(pending: &Pending, measurement: &Measurement) -> Estimate {
     let (expected, rows) = (&pending.candidate.estimate, measurement.rows as f64);
     let sketches = pending.hold.sketched.iter().zip(&measurement.sketched).collect_vec();
     let column = |&it: &ColumnEstimate| match sketches.iter().find(|sketch| *sketch.0 == it.column) {
-        Some((_, stats)) => ColumnEstimate::from_stats(it.column, stats, rows),
+        Some((_, stats)) => {
+            let sketched = ColumnEstimate::from_stats(it.column, stats, rows);
+            // If its values hardly repeat, the rows that were filtered out had others.
+            let domain = if sketched.distinct * 2.0 > rows { it.domain.max(sketched.distinct) } else { sketched.distinct };
+            ColumnEstimate { domain, source_rows: it.source_rows.max(domain), ..sketched }
+        }
         // More rows than expected bring more values, as far as the domain has them.
         None => {
             let distinct = it.distinct * (rows / expected.rows.max(1.0)).max(1.0);

@@ -32,8 +32,12 @@ impl Search<'_> {
         let neighbours = graph.neighbours();
         loop {
             let units = Units::new(graph, &neighbours, &sets);
-            if let Some(pairs) = units.pairs() {
-                pairs.into_iter().for_each(|(left, right)| self.join_sets(graph, &mut groups, left, right));
+            if let Some(mut pairs) = units.pairs() {
+                // A set takes its estimate from its first pair, and small sides have had the least room for error.
+                for level in pairs.chunk_by_mut(|a, b| (a.0 | a.1).count_ones() == (b.0 | b.1).count_ones()) {
+                    level.sort_by_cached_key(|(left, right)| (groups[left].rows + groups[right].rows) as u64);
+                    level.iter().for_each(|&(left, right)| self.join_sets(graph, &mut groups, left, right));
+                }
                 return groups.remove(&graph.all()).expect("every graph has a legal order").choices;
             }
             // Too many orders: settle the join with the fewest rows, and try again with one unit fewer.
@@ -50,7 +54,8 @@ impl Search<'_> {
         let set = left | right;
         // A partitioning is worth no more than the shuffle that would bring it about.
         let owners = self.owners.len() as f64;
-        let slack = |best: &Candidate| 2.0 * Traffic::shuffle(&best.estimate, owners, owners, owners * owners, 0.0).cost;
+        let slack =
+            |best: &Candidate| 2.0 * Traffic::shuffle(&best.estimate, owners, owners, owners * owners, 0.0).cost;
         let inputs_cost = groups[&left].choices.least_cost() + groups[&right].choices.least_cost();
         if groups.get(&set).is_some_and(|known| known.choices.iter().all(|it| it.score() + slack(it) < inputs_cost)) {
             return;

@@ -22,9 +22,13 @@ pub fn keys_first(input: &Logical, order: &[SortKey], count: u64, names: &mut Na
             Some(Logical::Map { input: Box::new(keys_first(input, order, count, names)?), exprs: exprs.clone() })
         }
         Logical::Join { .. } if !keys.is_empty() && count <= MAX_ROWS && gives_the_same_rows_twice(input) => {
-            let first = Logical::Limit { input: Box::new(input.clone()), order: order.to_vec(), offset: 0, count: Some(count) };
+            let first =
+                Logical::Limit { input: Box::new(input.clone()), order: order.to_vec(), offset: 0, count: Some(count) };
             let found = keys.iter().map(|&key| names.column(format!("top {}", names.of(key)), key.ty)).collect_vec();
-            let on = keys.iter().zip(&found).map(|(&key, &found)| Expr::from(key).compare(Comparison::NotDistinct, found.into()));
+            let on = keys
+                .iter()
+                .zip(&found)
+                .map(|(&key, &found)| Expr::from(key).compare(Comparison::NotDistinct, found.into()));
             let on = Expr::all(on);
             // A union of one input hides the copy's columns, which have the ids of the original's.
             let right = Box::new(Logical::Union { inputs: vec![(first, keys)], columns: found });

@@ -30,7 +30,7 @@ impl<'a> Units<'a> {
         (0..self.sets.len()).flat_map(later).filter_map(|(a, b)| self.graph.orient(self.sets[a], self.sets[b]))
     }
 
-    /// All legal joins, each after those that make its sides, or `None` if they are too many.
+    /// All legal joins, smaller results first, or `None` if they are too many.
     pub fn pairs(&self) -> Option<Vec<(Set, Set)>> {
         let mut pairs = vec![];
         for unit in 0..self.sets.len() {

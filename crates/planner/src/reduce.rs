@@ -18,7 +18,7 @@ use crate::{
     cost::STAGE_BYTES,
     estimate::{ColumnEstimate, Estimate},
     partitioning::{column_of, may_reduce, opposite},
-    shrink::{CERTAIN, Mover, WORTH_SHARE},
+    shrink::{Mover, WORTH_SHARE, is_certain},
     strategy::Pair,
 };
 
@@ -42,7 +42,8 @@ impl Pair<'_> {
             return None;
         }
         // The other side is read twice, and its keys may be broadcast: two reasons to hold it first.
-        let is_at_hand = matches!(source.step, Step::Source(..)) && source.estimate.most_rows <= source.rows() * CERTAIN;
+        let is_at_hand =
+            matches!(source.step, Step::Source(..)) && is_certain(source);
         let held = match is_at_hand {
             true => source.clone(),
             false => self.held(other, &Mover::plain(source), STAGE_BYTES * source.nodes()),
@@ -50,9 +51,10 @@ impl Pair<'_> {
         let held = Arc::new(Candidate { cost: held.cost - source.cost, summarized: None, ..Candidate::clone(&held) });
 
         let turned = |key: &JoinKey| JoinKey { left: column_of(key, side), right: column_of(key, other), ..*key };
-        let exact = self.semi_join(input, &held, self.join.keys.iter().map(turned).collect(), input.estimate.filtered(share));
+        let exact =
+            self.semi_join(input, &held, self.join.keys.iter().map(turned).collect(), input.estimate.filtered(share));
         let forms = exact.into_iter().chain(self.by_buckets(side, mover, &held, share)).map(|it| mover.changed(it));
-        
+
         Some(Mover { reduced_by: Some(source.clone()), ..forms.min_by(|a, b| a.price(1.0).total_cmp(&b.price(1.0)))? })
     }
 
@@ -71,7 +73,9 @@ impl Pair<'_> {
         let with_bucket = |plan: &Arc<Candidate>, side: Side, mut columns: Vec<Column>, bucket: Column| {
             let key = self.key_columns(side).into_iter().map(Expr::from);
             columns.push(bucket);
-            let mut plan = Arc::unwrap_or_clone(plan.project(&columns, vec![(bucket, expression::key_bucket(key, buckets as i64))]));
+            let mut plan = Arc::unwrap_or_clone(
+                plan.project(&columns, vec![(bucket, expression::key_bucket(key, buckets as i64))]),
+            );
             let last = &mut Arc::make_mut(&mut plan.estimate.columns)[columns.len() - 1];
             *last = ColumnEstimate { distinct: keys, range_bits: Some(buckets.log2()), ..*last };
             Arc::new(plan)
@@ -84,9 +88,19 @@ impl Pair<'_> {
         )
     }
 
-    fn semi_join(&self, input: &Arc<Candidate>, source: &Arc<Candidate>, keys: Vec<JoinKey>, result: Estimate) -> Option<Arc<Candidate>> {
+    fn semi_join(
+        &self,
+        input: &Arc<Candidate>,
+        source: &Arc<Candidate>,
+        keys: Vec<JoinKey>,
+        result: Estimate,
+    ) -> Option<Arc<Candidate>> {
         let search = self.search;
-        let distinct = Arc::new(search.partially_grouped(source, &keys.iter().map(|key| key.right).unique().collect_vec(), vec![]));
+        let distinct = Arc::new(search.partially_grouped(
+            source,
+            &keys.iter().map(|key| key.right).unique().collect_vec(),
+            vec![],
+        ));
         let moved = match input.partitioning.meeting_key(&keys, Side::Left) {
             Some(key) => search.shuffle(&distinct, &key, &input.partitioning.place),
             None => search.broadcast(&distinct, input.nodes()),

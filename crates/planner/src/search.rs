@@ -28,6 +28,9 @@ const INPUT_ROWS: f64 = 1e8;
 /// A grouping on up to this many keys is also tried partitioned by each one alone, which a join above may want.
 const MAX_SINGLE_KEYS: usize = 4;
 
+/// Below this many rows for each node, an estimate is the product of too many small shares to be relied on.
+const SURE_ROWS: f64 = 4096.0;
+
 pub struct Search<'a> {
     pub context: &'a Context,
     pub owners: Arc<[NodeId]>,
@@ -178,7 +181,13 @@ impl Search<'_> {
         if input.partitioning.nodes().len() <= 1 {
             return vec![finish(&self.collect(&input), calls)];
         }
-        let mut plans = self.regroup(&input, keys).iter().map(|moved| finish(moved, calls)).collect_vec();
+        // Partial results cost little when they do not shrink, and save everything when an estimate was too low.
+        // So the rows themselves move only if many were expected, and statistics say that they hardly repeat.
+        let is_founded = input.rows() > SURE_ROWS * input.nodes() && keys.iter().all(|&key| !input.estimate.of(key).guessed);
+        let mut plans = vec![];
+        if merges.is_none() || is_founded {
+            plans.extend(self.regroup(&input, keys).iter().map(|moved| finish(moved, calls)));
+        }
         if let Some(merges) = &merges {
             let partial = Arc::new(self.partially_grouped(&input, keys, calls.clone()));
             plans.extend(self.regroup(&partial, keys).iter().map(|moved| finish(moved, merges)));

@@ -15,17 +15,19 @@ use crate::{
     candidate::{Candidate, Origin, Step},
     conditions::is_not_null,
     cost::{self, STAGE_BYTES},
-    estimate::Estimate,
-    graph::includes, held::INLINE_ROWS,
+    
+    graph::includes,
+    held::INLINE_ROWS,
     partitioning::{column_of, may_reduce, opposite},
-    search::is_repeatable, strategy::Pair,
+    search::is_repeatable,
+    strategy::Pair,
 };
 
 /// A step that would leave more than this share of the rows is not worth weighing.
 pub const WORTH_SHARE: f64 = 0.9;
 
 /// A size is as good as measured if it cannot exceed its estimate by more than this factor.
-pub const CERTAIN: f64 = 1.5;
+const CERTAIN: f64 = 1.5;
 
 /// A shuffle waits for a measurement only if it would cost as much as this many stages.
 const SHUFFLE_STAGES: f64 = 8.0;
@@ -147,11 +149,10 @@ impl Pair<'_> {
     /// A side that is about to be sent to `receivers` nodes each, measured first unless the worst that can happen
     /// costs less than measuring.
     pub fn measured(&self, side: Side, mover: &Mover, receivers: f64) -> Arc<Candidate> {
-        let Estimate { rows, most_rows, .. } = mover.candidate.estimate;
-        let stage = STAGE_BYTES * mover.candidate.nodes();
-        let at_risk = (most_rows - rows) * cost::encoded_row_bytes(&mover.candidate.estimate, 1.0) * receivers;
+        let (estimate, stage) = (&mover.candidate.estimate, STAGE_BYTES * mover.candidate.nodes());
+        let at_worst = estimate.most_rows * cost::encoded_row_bytes(estimate, 1.0) * receivers;
         let is_held = self.search.knowledge.held(self.origin(side)).is_some() && !mover.is_reduced();
-        if !self.search.context.settings.adaptive || is_held || most_rows <= rows * CERTAIN || at_risk <= stage {
+        if !self.search.context.settings.adaptive || is_held || is_certain(&mover.candidate) || at_worst <= stage {
             return mover.candidate.clone();
         }
         self.held(side, mover, stage)
@@ -164,8 +165,6 @@ impl Pair<'_> {
         let measure = |side: Side, smaller: &Mover| {
             let (candidate, origin) = (&smaller.candidate, self.origin(side));
             let knowledge = self.search.knowledge;
-            let is_known = candidate.estimate.most_rows <= candidate.rows() * CERTAIN
-                && candidate.any(&|it| matches!(&it.step, Step::Source(operator, _) if !is_filtered(operator)));
             let is_first = !candidate.any(&|it| matches!(it.step, Step::Exchange(..) | Step::Checkpoint(_)));
             let stages = if is_first { SHUFFLE_STAGES } else { LATER_SHUFFLE_STAGES };
             let may_prune = candidate.rows() <= INLINE_ROWS && candidate.nodes() * 2.0 <= owners;
@@ -174,7 +173,7 @@ impl Pair<'_> {
             let is_free =
                 settings.adaptive && settings.join_strategy == JoinStrategy::Auto && knowledge.has_stages_left();
             let is_new = knowledge.held(origin).is_none() && !knowledge.is_too_large(origin);
-            if is_worth && is_free && is_new && !is_known { self.held(side, smaller, 0.0) } else { candidate.clone() }
+            if is_worth && is_free && is_new && !is_certain(candidate) { self.held(side, smaller, 0.0) } else { candidate.clone() }
         };
         match ours.candidate.rows() <= theirs.candidate.rows() {
             true => (measure(side, ours), theirs.candidate.clone()),
@@ -191,6 +190,11 @@ impl Pair<'_> {
     }
 }
 
-fn is_filtered(source: &Operator) -> bool {
-    matches!(source, Operator::Scan(scan) if scan.filter != Expr::TRUE)
+/// Whether it is as good as measured: a table's rows are counted by the catalog. A filter that seems to keep them all
+/// may yet keep few, and then there are better plans.
+pub fn is_certain(plan: &Candidate) -> bool {
+    let is_filtered = |it: &Candidate| {
+        matches!(&it.step, Step::Source(source, _) if matches!(&**source, Operator::Scan(scan) if scan.filter != Expr::TRUE))
+    };
+    plan.estimate.most_rows <= plan.rows() * CERTAIN && (plan.rows() <= INLINE_ROWS || !plan.any(&is_filtered))
 }

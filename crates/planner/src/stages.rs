@@ -66,8 +66,21 @@ impl Planner {
         shared.reverse();
         let validator = Validator::new(&context, &goal, shared.iter().flatten().chain([&root]).flat_map(Node::tables));
         let buckets = [(); 2].map(|()| names.column("key bucket", Type::BigInt));
- let (knowledge, rounds) = (Knowledge::default(), vec![]);
-        Ok(Self { shared, root, output, order, names, buckets, goal, context, knowledge, validator, exchanges: 0, rounds })
+        let (knowledge, rounds) = (Knowledge::default(), vec![]);
+        Ok(Self {
+            shared,
+            root,
+            output,
+            order,
+            names,
+            buckets,
+            goal,
+            context,
+            knowledge,
+            validator,
+            exchanges: 0,
+            rounds,
+        })
     }
 
     /// The next stage to run, validated, or `None` once the stage with the answer or the write has been given out.
@@ -106,7 +119,13 @@ impl Planner {
     /// The cheapest plan for all that has not been computed yet.
     fn search(&self) -> Arc<Candidate> {
         let owners = self.context.assignment.owners().into();
-        let mut search = Search { context: &self.context, owners, knowledge: &self.knowledge, buckets: self.buckets, shared: vec![] };
+        let mut search = Search {
+            context: &self.context,
+            owners,
+            knowledge: &self.knowledge,
+            buckets: self.buckets,
+            shared: vec![],
+        };
         for (index, node) in self.shared.iter().enumerate() {
             let plan = node.as_ref().map(|node| search.plan_shared(index, node));
             search.shared.push(plan);

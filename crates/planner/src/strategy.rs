@@ -101,15 +101,16 @@ impl<'a> Pair<'a> {
         if shuffles {
             let pairs = movers[0].iter().cartesian_product(&movers[1]).filter(|(left, right)| left.goes_with(right));
             let price = |(left, right): &(&Mover, &Mover)| left.price(1.0) + right.price(1.0);
-            let form = |(left, right): &(&Mover, &Mover)| left.candidate.summarized.or(right.candidate.summarized).is_some();
+            let form =
+                |(left, right): &(&Mover, &Mover)| left.candidate.summarized.or(right.candidate.summarized).is_some();
             cheapest(pairs, form, price).for_each(|(left, right)| self.shuffle_both(choices, left, right));
         }
     }
 
     fn broadcast(&self, choices: &mut Choices, side: Side, movers: &[Mover], stays: &Arc<Candidate>) {
         let partners = partners(movers, stays, stays.nodes());
- let stays = &self.search.pinned(stays);
- for mover in partners {
+        let stays = &self.search.pinned(stays);
+        for mover in partners {
             let moved = match stays.partitioning.only_node() {
                 Some(node) => self.search.gather(&self.measured(side, mover, 1.0), node),
                 None => self.search.broadcast(&self.measured(side, mover, stays.nodes()), stays.nodes()),
@@ -134,7 +135,6 @@ impl<'a> Pair<'a> {
 
     /// Shuffles by all keys, which spreads best, or by one, which a later operator may share.
     fn shuffle_both(&self, choices: &mut Choices, left: &Mover, right: &Mover) {
-        
         let search = self.search;
         let (left, right) = self.measure_smaller(Side::Left, left, right);
         let (lefts, rights) = (self.key_columns(Side::Left), self.key_columns(Side::Right));
@@ -212,7 +212,8 @@ fn cheapest<T>(
     is_summarized: impl Fn(&T) -> bool,
     price: impl Fn(&T) -> f64,
 ) -> impl Iterator<Item = T> {
-    let of = |form: bool| all.clone().filter(|it| is_summarized(it) == form).min_by(|a, b| price(a).total_cmp(&price(b)));
+    let of =
+        |form: bool| all.clone().filter(|it| is_summarized(it) == form).min_by(|a, b| price(a).total_cmp(&price(b)));
     [false, true].map(of).into_iter().flatten()
 }
 

@@ -12,8 +12,8 @@ use model::{
 use crate::{
     conditions::{is_movable, is_not_null, substitute},
     estimate::Estimate,
-    graph::Graph, late,
-    selectivity,
+    graph::Graph,
+    late, selectivity,
 };
 
 pub struct Node {
@@ -52,11 +52,10 @@ impl Node {
         match &self.kind {
             Kind::Scan(scan) => vec![&scan.table],
             Kind::Shared(..) | Kind::Values(_) | Kind::Series(_) | Kind::Input(_) => vec![],
-            Kind::Filter(input, _)
-            | Kind::Map(input, _)
-            | Kind::Aggregate(input, _)
-            | Kind::Window(input, _) => input.tables(),
- Kind::Limit { inputs, .. } => inputs.iter().flat_map(Node::tables).collect(),
+            Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, _) => {
+                input.tables()
+            }
+            Kind::Limit { inputs, .. } => inputs.iter().flat_map(Node::tables).collect(),
             Kind::Joins(graph) => graph.relations.iter().flat_map(|relation| relation.node.tables()).collect(),
             Kind::Union(inputs) => inputs.iter().flat_map(|(input, _)| input.tables()).collect(),
         }
@@ -164,7 +163,9 @@ impl Lowering<'_> {
                 let wanted = and(order.iter().map(|key| key.column).collect());
                 // The copy that `late` makes reads nothing but its keys, and so is not copied in its turn.
                 let is_wide = columns.iter().any(|column| order.iter().all(|key| key.column != *column));
-                let late = count.filter(|_| is_wide).and_then(|count| late::keys_first(&input, &order, count.saturating_add(offset), self.names));
+                let late = count
+                    .filter(|_| is_wide)
+                    .and_then(|count| late::keys_first(&input, &order, count.saturating_add(offset), self.names));
                 let inputs = [*input].into_iter().chain(late).map(|input| self.lower(input, &wanted)).collect();
                 Kind::Limit { inputs, order, offset, count }
             }

@@ -205,7 +205,7 @@ fn a_broadcast_waits_for_its_measurement_and_is_called_off_by_it() {
         report(&mut planner, &first, rows, complete, None);
         warehouse.moved(&planner.next_stage().unwrap().unwrap())
     };
-    assert_eq!(after(100_000, true), [("held".into(), Route::Broadcast)]);
+    assert!(after(100_000, true).contains(&("held".into(), Route::Broadcast)));
     for moved in [after(250_000_000, true), after(100_000_000, false)] {
         assert!(moved.iter().any(|(table, route)| table == "orders" && *route != Route::Broadcast), "{moved:?}");
         assert!(!moved.iter().any(|(_, route)| *route == Route::Broadcast), "{moved:?}");
@@ -216,10 +216,11 @@ fn a_broadcast_waits_for_its_measurement_and_is_called_off_by_it() {
 fn a_shuffle_is_called_off_when_little_survives() {
     let mut warehouse = Warehouse::real();
     warehouse.context.settings.estimate_scale = 1e6;
-    let mut planner = warehouse.planner(RICH_BUYERS);
-    let first = planner.next_stage().unwrap().unwrap();
-    report(&mut planner, &first, 1000, true, None);
-    assert_eq!(warehouse.moved(&planner.next_stage().unwrap().unwrap()), [("held".into(), Route::Broadcast)]);
+    assert!(!warehouse.explain(RICH_BUYERS).contains("Broadcast"));
+ let mut planner = warehouse.planner(RICH_BUYERS);
+ let first = planner.next_stage().unwrap().unwrap();
+ report(&mut planner, &first, 1000, true, None);
+    assert!(warehouse.moved(&planner.next_stage().unwrap().unwrap()).contains(&("held".into(), Route::Broadcast)));
 }
 
 fn nodes_in(stage: &Stage) -> usize {

@@ -34,7 +34,19 @@ fn planned_queries_give_the_rows_of_the_query_as_written() {
     let mut seen = BTreeMap::new();
     (0..queries).for_each(|seed| check(seed, &mut seen));
     println!("{seen:?}");
-    for feature in ["broadcast", "to shards", "spread", "pruned", "held", "gave up", "summarized", "reduced", "buckets", "late", "write"] {
+    for feature in [
+        "broadcast",
+        "to shards",
+        "spread",
+        "pruned",
+        "held",
+        "gave up",
+        "summarized",
+        "reduced",
+        "buckets",
+        "late",
+        "write",
+    ] {
         assert!(seen.get(feature).is_some_and(|&count| count >= 5), "{feature} is hardly tried: {seen:?}");
     }
 }
