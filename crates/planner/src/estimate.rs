@@ -138,7 +138,7 @@ impl Matching {
     /// Takes each side's keys as drawn, independently, from the smaller of two nested domains.
     pub fn new(left: &Estimate, right: &Estimate, keys: &[JoinKey], residual_share: f64) -> Self {
         let (left, right) = &aligned(left, right, keys);
- let (lefts, rights): (Vec<_>, Vec<_>) = keys.iter().map(|key| (key.left, key.right)).unzip();
+        let (lefts, rights): (Vec<_>, Vec<_>) = keys.iter().map(|key| (key.left, key.right)).unzip();
         let domain = left.combinations(&lefts, |it| it.domain).max(right.combinations(&rights, |it| it.domain));
         // Columns that are joined together go together, most often as a key of one of the tables.
         let sources = lefts.iter().map(|&it| left.of(it)).chain(rights.iter().map(|&it| right.of(it)));
@@ -182,7 +182,7 @@ impl Matching {
     /// Every column that the join has.
     pub fn columns(&self, kind: JoinKind, keys: &[JoinKey], left: &Estimate, right: &Estimate) -> Vec<ColumnEstimate> {
         let (left, right) = &aligned(left, right, keys);
- let trims_left = matches!(kind, JoinKind::Inner | JoinKind::Semi);
+        let trims_left = matches!(kind, JoinKind::Inner | JoinKind::Semi);
         let lefts = left.columns.iter().map(|it| it.thinned(left.rows, if trims_left { self.left } else { 1.0 }));
         let mut columns: Vec<_> = lefts.collect();
         match kind {

@@ -159,7 +159,8 @@ fn measured(pending: &Pending, measurement: &Measurement) -> Estimate {
         Some((_, stats)) => {
             let sketched = ColumnEstimate::from_stats(it.column, stats, rows);
             // If its values hardly repeat, the rows that were filtered out had others.
-            let domain = if sketched.distinct * 2.0 > rows { it.domain.max(sketched.distinct) } else { sketched.distinct };
+            let domain =
+                if sketched.distinct * 2.0 > rows { it.domain.max(sketched.distinct) } else { sketched.distinct };
             ColumnEstimate { domain, source_rows: it.source_rows.max(domain), ..sketched }
         }
         // More rows than expected bring more values, as far as the domain has them.

@@ -42,8 +42,7 @@ impl Pair<'_> {
             return None;
         }
         // The other side is read twice, and its keys may be broadcast: two reasons to hold it first.
-        let is_at_hand =
-            matches!(source.step, Step::Source(..)) && is_certain(source);
+        let is_at_hand = matches!(source.step, Step::Source(..)) && is_certain(source);
         let held = match is_at_hand {
             true => source.clone(),
             false => self.held(other, &Mover::plain(source), STAGE_BYTES * source.nodes()),

@@ -183,7 +183,8 @@ impl Search<'_> {
         }
         // Partial results cost little when they do not shrink, and save everything when an estimate was too low.
         // So the rows themselves move only if many were expected, and statistics say that they hardly repeat.
-        let is_founded = input.rows() > SURE_ROWS * input.nodes() && keys.iter().all(|&key| !input.estimate.of(key).guessed);
+        let is_founded =
+            input.rows() > SURE_ROWS * input.nodes() && keys.iter().all(|&key| !input.estimate.of(key).guessed);
         let mut plans = vec![];
         if merges.is_none() || is_founded {
             plans.extend(self.regroup(&input, keys).iter().map(|moved| finish(moved, calls)));

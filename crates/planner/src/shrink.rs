@@ -15,7 +15,6 @@ use crate::{
     candidate::{Candidate, Origin, Step},
     conditions::is_not_null,
     cost::{self, STAGE_BYTES},
-    
     graph::includes,
     held::INLINE_ROWS,
     partitioning::{column_of, may_reduce, opposite},
@@ -173,7 +172,11 @@ impl Pair<'_> {
             let is_free =
                 settings.adaptive && settings.join_strategy == JoinStrategy::Auto && knowledge.has_stages_left();
             let is_new = knowledge.held(origin).is_none() && !knowledge.is_too_large(origin);
-            if is_worth && is_free && is_new && !is_certain(candidate) { self.held(side, smaller, 0.0) } else { candidate.clone() }
+            if is_worth && is_free && is_new && !is_certain(candidate) {
+                self.held(side, smaller, 0.0)
+            } else {
+                candidate.clone()
+            }
         };
         match ours.candidate.rows() <= theirs.candidate.rows() {
             true => (measure(side, ours), theirs.candidate.clone()),
@@ -193,8 +196,6 @@ impl Pair<'_> {
 /// Whether it is as good as measured: a table's rows are counted by the catalog. A filter that seems to keep them all
 /// may yet keep few, and then there are better plans.
 pub fn is_certain(plan: &Candidate) -> bool {
-    let is_filtered = |it: &Candidate| {
-        matches!(&it.step, Step::Source(source, _) if matches!(&**source, Operator::Scan(scan) if scan.filter != Expr::TRUE))
-    };
+    let is_filtered = |it: &Candidate| matches!(&it.step, Step::Source(source, _) if matches!(&**source, Operator::Scan(scan) if scan.filter != Expr::TRUE));
     plan.estimate.most_rows <= plan.rows() * CERTAIN && (plan.rows() <= INLINE_ROWS || !plan.any(&is_filtered))
 }

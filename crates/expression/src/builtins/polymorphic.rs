@@ -7,7 +7,10 @@ use arrow::{
     compute::{self, kernels::zip::zip},
     datatypes::{Decimal128Type, Int64Type, TimestampMicrosecondType},
 };
-use model::{Comparison, Error, Expr, Result, Type, Value, hash::{key_hashes, range_of, remix}};
+use model::{
+    Comparison, Error, Expr, Result, Type, Value,
+    hash::{key_hashes, range_of, remix},
+};
 
 use super::{
     Builtin, CAST_IN_ZONE, SATURATE,

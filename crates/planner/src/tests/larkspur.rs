@@ -217,9 +217,9 @@ fn a_shuffle_is_called_off_when_little_survives() {
     let mut warehouse = Warehouse::real();
     warehouse.context.settings.estimate_scale = 1e6;
     assert!(!warehouse.explain(RICH_BUYERS).contains("Broadcast"));
- let mut planner = warehouse.planner(RICH_BUYERS);
- let first = planner.next_stage().unwrap().unwrap();
- report(&mut planner, &first, 1000, true, None);
+    let mut planner = warehouse.planner(RICH_BUYERS);
+    let first = planner.next_stage().unwrap().unwrap();
+    report(&mut planner, &first, 1000, true, None);
     assert!(warehouse.moved(&planner.next_stage().unwrap().unwrap()).contains(&("held".into(), Route::Broadcast)));
 }
 
@@ -287,7 +287,8 @@ fn a_condition_that_can_fail_stays_above_its_guard() {
 
 #[test]
 fn twenty_tables_are_planned_in_every_shape() {
-    let shapes: [(&str, fn(usize) -> Vec<usize>); 4] = [
+    type Partners = fn(usize) -> Vec<usize>;
+    let shapes: [(&str, Partners); 4] = [
         ("chain", |at| vec![at - 1]),
         ("star", |_| vec![0]),
         ("clique", |at| (0..at).collect()),
@@ -307,17 +308,5 @@ fn twenty_tables_are_planned_in_every_shape() {
         let started = std::time::Instant::now();
         warehouse.planner(&text).next_stage().unwrap();
         println!("{shape}: {:?}", started.elapsed());
-    }
-}
-
-#[test]
-fn scratch() {
-    let warehouse = Warehouse::new(16, 1.0, 1.0, 32 << 20);
-    for (name, text) in queries() {
-        let mut planner = warehouse.planner(&text);
-        let plan = warehouse.explain(&text);
-        let started = std::time::Instant::now();
-        planner.next_stage().unwrap();
-        println!("== {name} {:?}\n{plan}", started.elapsed());
     }
 }
