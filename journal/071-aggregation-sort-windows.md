@@ -15,7 +15,9 @@ it on short strings, and they did not: speed is a tie, or a little worse. Memory
 size afterwards. Ours is told its capacity, so each doubling is reserved before it happens, and can be a quarter instead when a doubling is refused.
 
 A group's state is an ordinary value, so merging lanes and merging spilled partitions are the same aggregation again. Even `string_agg`
-fits, as a list of entries that is sorted at the end. The 2 million groups took 1,326 ms in 24 MiB, against 754 in the same run with ample memory.
+fits, as a list of entries that is sorted at the end. The 2 million groups took 1,326 ms in 24 MiB, against 754 in the same run with ample memory:
+every row was hashed twice, the first time for nothing. Now, after a full table that hardly reduced its rows, the next rows are spilled unhashed.
+Side by side, that took 816 and 848 ms against 1,328 and 1,404.
 
 A partial aggregation passes rows on only after its table is full, or has 2 million groups, and has reduced by less than a tenth. Giving
 up sooner would save processor time but send more bytes. This was only reasoned about.

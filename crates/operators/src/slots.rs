@@ -43,8 +43,15 @@ impl Slots {
     }
 
     pub fn grow(&mut self, entries: usize) {
-        let old = std::mem::replace(self, Self::new(entries));
-        for slot in old.0.iter().filter(|slot| slot.value != NONE) {
+        let Self(mut old) = std::mem::replace(self, Self::new(entries));
+        // Whether a slot is used is a coin toss, so the used ones are first moved together without a branch.
+        let mut used = 0;
+        for at in 0..old.len() {
+            let slot = old[at];
+            old[used] = slot;
+            used += usize::from(slot.value != NONE);
+        }
+        for slot in &old[..used] {
             self.replace(slot.code, slot.value);
         }
     }

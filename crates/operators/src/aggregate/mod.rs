@@ -13,7 +13,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use arrow::datatypes::SchemaRef;
+use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use async_stream::try_stream;
 use futures::StreamExt;
 use model::{
@@ -35,7 +35,7 @@ use crate::{
 /// long because rows that it passes on cross the network.
 const TRIAL_GROUPS: usize = 1 << 21;
 
-/// Having given up, it passes on this many times the rows that it tried, and then tries again.
+/// After a table that hardly reduced its rows, this many times as many are set aside unhashed. Then it tries again.
 const PASSED_PER_TRIED_ROW: usize = 8;
 
 pub fn run(plan: &Plan, aggregation: &Aggregation, mut input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
@@ -148,29 +148,27 @@ impl Task {
         Box::pin(try_stream! {
             let Self { spec, limits, level, partitions, .. } = &*self;
             let new_table = || Table::new(spec, limits, self.sharers);
-            let state_keys: Vec<_> = (0..spec.keys.len()).collect();
             let (mut input, mut table, mut rows_to_pass) = (even_out(input, limits), new_table(), 0_usize);
             while let Some(batch) = input.next().await {
                 let batch = batch?;
                 if rows_to_pass > 0 {
                     rows_to_pass = rows_to_pass.saturating_sub(batch.num_rows());
-                    yield table::states_of_single_rows(spec, &batch)?;
+                    if let Some(states) = self.set_aside(table::states_of_single_rows(spec, &batch)?)? {
+                        yield states;
+                    }
                     continue;
                 }
                 let step_rows = table.step_rows();
                 for start in (0..batch.num_rows()).step_by(step_rows) {
                     let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
-                    let futile = self.partial && table.groups() > table.rows() / 10 * 9;
-                    let full = futile && table.groups() >= TRIAL_GROUPS || !table.try_make_room(&rows);
+                    let futile = table.groups() > table.rows() / 10 * 9;
+                    let tried_enough = self.partial && futile && table.groups() >= TRIAL_GROUPS;
+                    let full = tried_enough || !table.try_make_room(&rows);
                     if full && table.groups() > 1 && level.depth < MOST_LEVELS {
                         rows_to_pass = if futile { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
                         for states in std::mem::replace(&mut table, new_table()).into_states() {
-                            let states = states?;
-                            if self.partial {
+                            if let Some(states) = self.set_aside(states?)? {
                                 yield states;
-                            } else {
-                                self.spills.fetch_add(1, Relaxed);
-                                partitions.spill(&states, &level.assign(&states, &state_keys), level.partitions)?;
                             }
                             breathe().await;
                         }
@@ -198,7 +196,7 @@ impl Task {
                 // A few groups are merged by one lane, and many by all.
                 let assigned = match !spilled && final_groups <= limits.batch_rows {
                     true => vec![0; states.num_rows()],
-                    false => level.assign(&states, &state_keys),
+                    false => self.assign(&states),
                 };
                 if spilled || !partitions.try_keep(&states, &assigned)? {
                     if self.partial {
@@ -219,6 +217,20 @@ impl Task {
                 }
             }
         })
+    }
+
+    /// Gets states out of memory: by spilling them, or in a partial aggregation by returning them for delivery.
+    fn set_aside(&self, states: RecordBatch) -> Result<Option<RecordBatch>> {
+        if self.partial {
+            return Ok(Some(states));
+        }
+        self.spills.fetch_add(1, Relaxed);
+        self.partitions.spill(&states, &self.assign(&states), self.level.partitions)?;
+        Ok(None)
+    }
+
+    fn assign(&self, states: &RecordBatch) -> Vec<u8> {
+        self.level.assign(states, &(0..self.spec.keys.len()).collect::<Vec<_>>())
     }
 
     /// Starts the merge of a partition that no other lane has taken.

@@ -32,7 +32,7 @@ use crate::{
     cells::nulls_of,
     lanes::{self, Ticket, breathe, merge, spread},
     limits::Limits,
-    partitions::{Level, MOST_LEVELS, Partitions},
+    partitions::{Level, MOST_LEVELS, Partition, Partitions},
 };
 
 pub fn run(
@@ -138,7 +138,7 @@ impl Task {
         let shrank = build.rows() < spilled.build_rows / 4 * 3;
 
         // Now that both sizes are known, the smaller side goes into the table.
-        let needed_bytes = |side: &crate::partitions::Partition| side.bytes() + table::most_index_bytes(side.rows());
+        let needed_bytes = |side: &Partition| side.bytes() + table::most_index_bytes(side.rows());
         if needed_bytes(&probe) < needed_bytes(&build) {
             (build, probe, shape) = (probe, build, shape.flipped());
         }
