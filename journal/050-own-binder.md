@@ -40,7 +40,7 @@ Text to an unoptimised logical plan, for Larkspur's 22 queries: the best of 50 r
 Speed is no argument either way.
 
 ## What it cost, and what we kept
-The crate is about 5,000 lines, and `expression` has to type every function itself. `sqlparser` still reads queries, but its
+The crate is about 6,400 lines, and `expression` has to type every function itself. `sqlparser` still reads queries, but its
 PostgreSQL dialect needed correcting, as its source showed: it reads `a IS DISTINCT FROM b AND c` as
 `a IS DISTINCT FROM (b AND c)`, `-2 ^ 2` as `-(2 ^ 2)`, and `a = b ~ c` as `(a = b) ~ c`. It also builds `1 + 1 + ..` in a
 loop that its recursion limit does not see, so we bound that depth ourselves. We read the statements around queries by

@@ -32,6 +32,9 @@ answer. Two were syntax that the parser did not accept. The last was our test's 
 `random()` of a BETWEEN twice. Reading the code found one more: a condition inside an aggregate with no keys was taken as
 proof that an outer column is not NULL, although such an aggregate gives a row whether the condition holds or not.
 
+After those fixes, a throwaway generator of nested, correlated subqueries over the same four tiny tables ran 9,547 queries on
+three nodes, about a third under each join strategy. None differed from PostgreSQL. It used integer columns only.
+
 ## What remains
 An error in an aggregate's argument can come from an inner row that no outer row asks for. A NOT IN on several nullable
 columns has no hashable key. Both are in `docs/sql.md`.
