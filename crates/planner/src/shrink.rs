@@ -34,6 +34,9 @@ const SHUFFLE_STAGES: f64 = 8.0;
 /// The same for a side that has crossed an exchange, whose stage cannot run beside the first and so adds to the wait.
 const LATER_SHUFFLE_STAGES: f64 = 200.0;
 
+/// A filter that is expected to keep less than one row in this many has much room to be wrong, and little to hold.
+const DOUBTFUL_FILTER: f64 = 20.0;
+
 /// One form of a side that is about to move.
 #[derive(Clone)]
 pub struct Mover {
@@ -157,31 +160,38 @@ impl Pair<'_> {
         self.held(side, mover, stage)
     }
 
-    /// Before a shuffle, the smaller side is measured, since it may turn out small enough to broadcast, or to tell
-    /// which shards of the other side matter. The larger one streams.
-    pub fn measure_smaller(&self, side: Side, ours: &Mover, theirs: &Mover) -> (Arc<Candidate>, Arc<Candidate>) {
-        let owners = self.search.owners.len() as f64;
-        let measure = |side: Side, smaller: &Mover| {
-            let (candidate, origin) = (&smaller.candidate, self.origin(side));
-            let knowledge = self.search.knowledge;
-            let is_first = !candidate.any(&|it| matches!(it.step, Step::Exchange(..) | Step::Checkpoint(_)));
-            let stages = if is_first { SHUFFLE_STAGES } else { LATER_SHUFFLE_STAGES };
-            let may_prune = candidate.rows() <= INLINE_ROWS && candidate.nodes() * 2.0 <= owners;
-            let is_worth = may_prune || ours.wire_bytes > stages * STAGE_BYTES * owners;
-            let settings = &self.search.context.settings;
-            let is_free =
-                settings.adaptive && settings.join_strategy == JoinStrategy::Auto && knowledge.has_stages_left();
-            let is_new = knowledge.held(origin).is_none() && !knowledge.is_too_large(origin);
-            if is_worth && is_free && is_new && !is_certain(candidate) {
-                self.held(side, smaller, 0.0)
-            } else {
-                candidate.clone()
+    /// The two sides of a shuffle that moves `ours`, each measured first if that may well change the plan.
+    pub fn before_shuffle(&self, side: Side, ours: &Mover, theirs: &Mover) -> (Arc<Candidate>, Arc<Candidate>) {
+        let (settings, knowledge) = (&self.search.context.settings, self.search.knowledge);
+        let is_allowed =
+            settings.adaptive && settings.join_strategy == JoinStrategy::Auto && knowledge.has_stages_left();
+        let measure = |side: Side, it: &Mover, other: &Mover| {
+            let is_new = knowledge.held(self.origin(side)).is_none() && !knowledge.is_too_large(self.origin(side));
+            match is_allowed && is_new && self.is_worth_measuring(it, other, ours.wire_bytes) {
+                true => self.held(side, it, 0.0),
+                false => it.candidate.clone(),
             }
         };
-        match ours.candidate.rows() <= theirs.candidate.rows() {
-            true => (measure(side, ours), theirs.candidate.clone()),
-            false => (ours.candidate.clone(), measure(opposite(side), theirs)),
-        }
+        (measure(side, ours, theirs), measure(opposite(side), theirs, ours))
+    }
+
+    /// A side that is expected to be large streams.
+    fn is_worth_measuring(&self, side: &Mover, other: &Mover, shuffled_bytes: f64) -> bool {
+        let (plan, owners) = (&side.candidate, self.search.owners.len() as f64);
+        let stages = |bytes: f64| bytes / (STAGE_BYTES * owners);
+        // It may turn out small enough to broadcast, or to tell which shards of the other side matter.
+        let may_be_smaller = plan.rows() <= other.candidate.rows() && {
+            let is_first = !plan.any(&|it| matches!(it.step, Step::Exchange(..) | Step::Checkpoint(_)));
+            let may_prune = plan.rows() <= INLINE_ROWS && plan.nodes() * 2.0 <= owners;
+            may_prune || stages(shuffled_bytes) > if is_first { SHUFFLE_STAGES } else { LATER_SHUFFLE_STAGES }
+        };
+        // The shuffle may look cheap only because a filter is believed to leave little of a large table.
+        let is_doubtful = |it: &Candidate| {
+            is_filtered(it)
+                && it.estimate.most_rows > it.rows() * DOUBTFUL_FILTER
+                && stages(it.estimate.most_rows * it.nodes() / owners) > SHUFFLE_STAGES
+        };
+        (may_be_smaller && !is_certain(plan)) || plan.any(&is_doubtful)
     }
 
     pub fn held(&self, side: Side, mover: &Mover, cost: f64) -> Arc<Candidate> {
@@ -193,9 +203,12 @@ impl Pair<'_> {
     }
 }
 
+fn is_filtered(plan: &Candidate) -> bool {
+    matches!(&plan.step, Step::Source(source, _) if matches!(&**source, Operator::Scan(scan) if scan.filter != Expr::TRUE))
+}
+
 /// Whether it is as good as measured: a table's rows are counted by the catalog. A filter that seems to keep them all
 /// may yet keep few, and then there are better plans.
 pub fn is_certain(plan: &Candidate) -> bool {
-    let is_filtered = |it: &Candidate| matches!(&it.step, Step::Source(source, _) if matches!(&**source, Operator::Scan(scan) if scan.filter != Expr::TRUE));
     plan.estimate.most_rows <= plan.rows() * CERTAIN && (plan.rows() <= INLINE_ROWS || !plan.any(&is_filtered))
 }

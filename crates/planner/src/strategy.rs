@@ -128,7 +128,7 @@ impl<'a> Pair<'a> {
             (None, None) => return,
         };
         for mover in partners(movers, stays, 1.0) {
-            let (moves, stays) = self.measure_smaller(side, mover, &Mover::plain(stays));
+            let (moves, stays) = self.before_shuffle(side, mover, &Mover::plain(stays));
             self.offer(choices, side, &self.search.shuffle(&moves, &key, &place), &stays);
         }
     }
@@ -136,7 +136,7 @@ impl<'a> Pair<'a> {
     /// Shuffles by all keys, which spreads best, or by one, which a later operator may share.
     fn shuffle_both(&self, choices: &mut Choices, left: &Mover, right: &Mover) {
         let search = self.search;
-        let (left, right) = self.measure_smaller(Side::Left, left, right);
+        let (left, right) = self.before_shuffle(Side::Left, left, right);
         let (lefts, rights) = (self.key_columns(Side::Left), self.key_columns(Side::Right));
         let mut shuffle = |a: &[Column], b: &[Column], place: &Place| {
             self.offer(choices, Side::Left, &search.shuffle(&left, a, place), &search.shuffle(&right, b, place));
