@@ -17,6 +17,9 @@ use crate::{
 /// A longer expression, such as a list of keys, is cut short.
 const MAX_EXPR_CHARS: usize = 160;
 
+/// A join of more tables than this goes by their number.
+const MAX_TABLES: usize = 3;
+
 pub struct Explainer<'a> {
     names: &'a Names,
     context: &'a Context,
@@ -87,10 +90,10 @@ impl<'a> Explainer<'a> {
         plan.walk(&mut |candidate| {
             for input in candidate.inputs.iter().filter(|_| matches!(candidate.step, Step::Join(..))) {
                 moves.extend(match &input.step {
-                    Step::Exchange(Route::Gather, _) => Some(format!("gather {}", tables(input))),
-                    Step::Exchange(Route::Broadcast, _) => Some(format!("broadcast {}", tables(input))),
+                    Step::Exchange(Route::Gather, _) => Some(format!("gather {}", briefly(&tables(input)))),
+                    Step::Exchange(Route::Broadcast, _) => Some(format!("broadcast {}", briefly(&tables(input)))),
                     Step::Exchange(Route::ToShards(key) | Route::Spread(key), _) => {
-                        Some(format!("shuffle {} by {}", tables(input), self.columns(key)))
+                        Some(format!("shuffle {} by {}", briefly(&tables(input)), self.columns(key)))
                     }
                     _ => None,
                 });
@@ -109,7 +112,7 @@ impl<'a> Explainer<'a> {
                 self.shown.push(checkpoint.origin);
                 let input = &plan.inputs[0];
                 if !first {
-                    return self.lines.push(format!("{indent}Read again: {}", tables(input)));
+                    return self.lines.push(format!("{indent}Read again: {}", briefly(&tables(input))));
                 }
                 self.lines.push(format!("{indent}Hold and measure, then plan the rest again"));
                 return self.tree(input, depth + 1, input.nodes(), actual);
@@ -155,11 +158,11 @@ impl<'a> Explainer<'a> {
                 let filter = (scan.filter != Expr::TRUE).then(|| format!(" where {}", self.expr(&scan.filter)));
                 format!("Scan {name}{}{}", filter.unwrap_or_default(), shards.unwrap_or_default())
             }
-            Operator::Held { id, .. } => format!("Held #{id}: {name}"),
+            Operator::Held { id, .. } => format!("Held #{id}: {}", briefly(name)),
             Operator::Series(series) => format!("Series from {} to {}", series.start, series.stop),
             Operator::Input => "Rows from the client".into(),
             _ if name == "values" => "Values".into(),
-            _ => format!("Values of {name}"),
+            _ => format!("Values of {}", briefly(name)),
         }
     }
 
@@ -275,6 +278,13 @@ pub fn tables(plan: &Candidate) -> String {
     let mut names = vec![];
     collect(plan, &mut names);
     names.into_iter().sorted().dedup().join(" + ")
+}
+
+fn briefly(tables: &str) -> String {
+    match tables.split(" + ").count() {
+        ..=MAX_TABLES => tables.into(),
+        all => format!("the join of {all} tables"),
+    }
 }
 
 fn found(measurement: &Measurement) -> String {

@@ -29,7 +29,7 @@ impl Search<'_> {
     pub fn joins(&self, graph: &Graph) -> Choices {
         let mut groups: HashMap<Set, Group> = self.units(graph).into_iter().map(|group| (group.set, group)).collect();
         let mut sets = groups.keys().copied().sorted().collect_vec();
-        let neighbours = graph.neighbours();
+        let (neighbours, mut estimates) = (graph.neighbours(), HashMap::new());
         loop {
             let units = Units::new(graph, &neighbours, &sets);
             if let Some(mut pairs) = units.pairs() {
@@ -41,7 +41,10 @@ impl Search<'_> {
                 return groups.remove(&graph.all()).expect("every graph has a legal order").choices;
             }
             // Too many orders: settle the join with the fewest rows, and try again with one unit fewer.
-            let rows = |&(left, right): &(Set, Set)| Pair::new(self, graph, &groups[&left], &groups[&right], None).rows;
+            let mut rows = |&(left, right): &(Set, Set)| {
+                let estimate = || Pair::new(self, graph, &groups[&left], &groups[&right], None).rows;
+                *estimates.entry(left | right).or_insert_with(estimate)
+            };
             let smallest = units.adjacent().map(|pair| (pair, rows(&pair))).min_by(|a, b| a.1.total_cmp(&b.1));
             let ((left, right), _) = smallest.expect("there are many");
             self.join_sets(graph, &mut groups, left, right);

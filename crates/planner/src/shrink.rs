@@ -186,12 +186,11 @@ impl Pair<'_> {
             may_prune || stages(shuffled_bytes) > if is_first { SHUFFLE_STAGES } else { LATER_SHUFFLE_STAGES }
         };
         // The shuffle may look cheap only because a filter is believed to leave little of a large table.
-        let is_doubtful = |it: &Candidate| {
-            is_filtered(it)
-                && it.estimate.most_rows > it.rows() * DOUBTFUL_FILTER
-                && stages(it.estimate.most_rows * it.nodes() / owners) > SHUFFLE_STAGES
+        let is_doubtful = |it: &Candidate| is_filtered(it) && it.estimate.most_rows > it.rows() * DOUBTFUL_FILTER;
+        let is_large = |it: &Candidate| {
+            it.inputs.is_empty() && stages(it.estimate.most_rows * it.nodes() / owners) > SHUFFLE_STAGES
         };
-        (may_be_smaller && !is_certain(plan)) || plan.any(&is_doubtful)
+        (may_be_smaller && !is_certain(plan)) || (plan.any(&is_doubtful) && plan.any(&is_large))
     }
 
     pub fn held(&self, side: Side, mover: &Mover, cost: f64) -> Arc<Candidate> {

@@ -306,7 +306,7 @@ fn twenty_tables_are_planned_in_every_shape() {
             format!("SELECT t0.status, count(*) FROM orders t0{} GROUP BY 1", (1..20).map(join).collect::<String>());
         let warehouse = Warehouse::real();
         let started = std::time::Instant::now();
-        warehouse.planner(&text).next_stage().unwrap();
+        assert!(warehouse.planner(&text).next_stage().unwrap().is_some());
         println!("{shape}: {:?}", started.elapsed());
     }
 }
