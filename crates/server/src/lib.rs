@@ -6,4 +6,4 @@ mod node;
 mod postgres;
 
 pub use catalog::Start;
-pub use node::{Config, Node};
+pub use node::{Config, Node, assemble};

@@ -3,6 +3,7 @@ use std::{
     io,
     net::SocketAddr,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use catalog::{Catalog, Start};
@@ -48,26 +49,17 @@ pub struct Config {
 impl Node {
     /// Waits for as long as a majority of the catalog's voters is down.
     pub async fn start(config: Config) -> Result<Self> {
-        let Config { name, data_dir, address, sql_address, start, domain, memory_bytes, threads } = config;
+        let Config { ref name, ref data_dir, address, sql_address, memory_bytes, threads, .. } = config;
         if address.ip().is_unspecified() || address.port() == 0 {
             let message = format!("other nodes cannot reach this one at {address}");
             return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
                 .with_hint("Give --listen one of this machine's own addresses, and a fixed port."));
         }
         tracing::info!(%name, %address, memory_bytes, threads, "starting");
-        let lock = lock(&data_dir)?;
+        let lock = lock(data_dir)?;
         let sql_socket = bind(sql_address).map_err(|error| failed(format!("cannot listen on {sql_address}"), error))?;
 
-        let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
-        let transport = Transport::bind(address)?;
-        let dir = data_dir.join("catalog");
-        let catalog = catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain };
-        let catalog = Catalog::open(catalog).await?;
-        let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
-        let exchanges = Exchanges::new(transport.clone(), &governor);
-        let executor =
-            Executor::start(transport.clone(), catalog.clone(), shards.clone(), exchanges, governor.clone(), threads);
-        let coordinator = Coordinator::new(transport, catalog, shards, executor, governor.clone());
+        let (coordinator, governor) = assemble(config, Transport::bind(address)?).await?;
         Ok(Self { door: FrontDoor::new(coordinator, governor, threads), sql_socket, _lock: lock })
     }
 
@@ -77,6 +69,21 @@ impl Node {
         tracing::info!(sql = %listener.local_addr()?, "serving");
         self.door.serve(listener).await
     }
+}
+
+/// All of a node but its sockets and its lock, which is what the simulation runs.
+pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coordinator>, Arc<Governor>)> {
+    let Config { name, data_dir, address, sql_address, start, domain, memory_bytes, threads } = config;
+    let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
+    let dir = data_dir.join("catalog");
+    let catalog = catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain };
+    let catalog = Catalog::open(catalog).await?;
+    let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
+    let exchanges = Exchanges::new(transport.clone(), &governor);
+    let executor =
+        Executor::start(transport.clone(), catalog.clone(), shards.clone(), exchanges, governor.clone(), threads);
+    let coordinator = Coordinator::new(transport, catalog, shards, executor, governor.clone());
+    Ok((coordinator, governor))
 }
 
 /// Two processes on one directory would vote twice as one node. The lock ends with the process, however it ends.

@@ -12,6 +12,7 @@ mod connection;
 mod frame;
 mod liveness;
 mod node;
+mod pipe;
 mod post;
 mod socket;
 #[cfg(test)]
@@ -20,6 +21,7 @@ pub mod tree;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use node::Transport;
+pub use pipe::Pipe;
 pub use post::{Link, MAX_POST_BYTES, PostHandler, Watch};
 
 use model::NodeId;

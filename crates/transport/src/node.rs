@@ -31,12 +31,13 @@ const CROSSING_TIME: Duration = Duration::from_secs(2);
 
 /// A handle on the node's network. The I/O thread and all connections end with the last handle, or with `close`.
 #[derive(Clone)]
-pub struct Transport(Arc<Node>);
+pub struct Transport(pub(crate) Arc<Node>);
 
 pub(crate) struct Node {
     pub unsent: Arc<Semaphore>,
     address: SocketAddr,
     io: Handle,
+    dialer: Dialer,
     state: Mutex<State>,
     /// Apart from `state`, because connections ask for them while they are locked themselves.
     handlers: Mutex<Handlers>,
@@ -61,6 +62,9 @@ struct Handlers {
 
 type Handler = Arc<dyn Fn(NodeId, Channel) + Send + Sync>;
 
+/// Starts the task that carries a new connection's bytes.
+type Dialer = Box<dyn Fn(&Handle, SocketAddr, Hello, Arc<Connection>) + Send + Sync>;
+
 impl Transport {
     /// Listens, and starts the I/O thread.
     pub fn bind(listen: SocketAddr) -> Result<Self> {
@@ -69,10 +73,19 @@ impl Transport {
         let address = listener.local_addr()?;
         let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(2).build()?;
         let (running, stopped) = oneshot::channel();
+        let dial = |io: &Handle, address, hello, connection| drop(io.spawn(socket::dial(address, hello, connection)));
+        let transport = Self::new(address, runtime.handle().clone(), Box::new(dial), running);
+        runtime.spawn(socket::accept_all(listener, Arc::downgrade(&transport.0)));
+        std::thread::Builder::new().name("io".into()).spawn(move || runtime.block_on(stopped))?;
+        Ok(transport)
+    }
+
+    pub(crate) fn new(address: SocketAddr, io: Handle, dialer: Dialer, running: oneshot::Sender<()>) -> Self {
         let node = Arc::new(Node {
             unsent: Arc::new(Semaphore::new(NODE_UNSENT_BYTES)),
             address,
-            io: runtime.handle().clone(),
+            io,
+            dialer,
             state: Mutex::new(State {
                 cluster: 0,
                 me: UNIDENTIFIED,
@@ -83,10 +96,8 @@ impl Transport {
             }),
             handlers: Mutex::default(),
         });
-        runtime.spawn(socket::accept_all(listener, Arc::downgrade(&node)));
-        runtime.spawn(tick(Arc::downgrade(&node)));
-        std::thread::Builder::new().name("io".into()).spawn(move || runtime.block_on(stopped))?;
-        Ok(Self(node))
+        node.io.spawn(tick(Arc::downgrade(&node)));
+        Self(node)
     }
 
     /// Where it listens, with the real port if it was bound to port zero.
@@ -204,7 +215,7 @@ impl Node {
         let from = if connection.peer == UNIDENTIFIED { UNIDENTIFIED } else { state.me };
         let hello = Hello { cluster: state.cluster, from, to: connection.peer, urgent: connection.urgent };
         state.all.push(connection.clone());
-        self.io.spawn(socket::dial(address, hello, connection.clone()));
+        (self.dialer)(&self.io, address, hello, connection.clone());
         true
     }
 
