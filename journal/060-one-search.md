@@ -28,8 +28,8 @@ Single runs on a busy machine. Most Larkspur queries take 0.05 to 1 ms, queries 
 | up to 400 pairs; greedy steps compare row estimates only (`7e1a2ba`) | 32 | 26 | 79 |
 
 ## Wrong guesses
-- **Key columns as independent.** Query 16's semi join was expected to give 10 rows, and query 20's joins one, so their plans sent
-  all that followed through single nodes. Columns that are joined together are nearly always a key of one table, so their
+- **Key columns as independent.** Query 16's semi join was expected to give 10 rows, and query 20's joins one, so its plan sent
+  what followed through a single node. Columns that are joined together are nearly always a key of one table, so their
   combinations are now capped at the largest table's rows.
 - **Keys as uniform.** On 100 nodes with shuffles forced, query 20 joined reviews to line items by product first: 95,000 rows
   expected, 59.5 million found. Hot and Zipf keys are now taken to meet themselves on the other side.
