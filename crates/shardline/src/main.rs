@@ -6,6 +6,7 @@ mod allocator;
 mod bench;
 mod cluster;
 mod demo;
+mod fuzz;
 mod machine;
 mod node;
 mod size;
@@ -33,6 +34,8 @@ enum Command {
     Cluster(cluster::Command),
     /// Load a workload, ask its queries, check the answers against DuckDB, and report waits, bytes and memory
     Bench(bench::Arguments),
+    /// Ask random queries of random tables, under every strategy, and check the answers against PostgreSQL
+    Fuzz(fuzz::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -41,6 +44,7 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
+        Command::Fuzz(arguments) => fuzz::run(arguments),
         Command::Node(arguments) => node::run(arguments),
         Command::Cluster(command) => cluster::run(command),
     };

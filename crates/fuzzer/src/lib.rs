@@ -1,0 +1,21 @@
+//! A differential fuzzer: it asks Shardline and PostgreSQL the same random questions, and expects the same answers.
+//!
+//! It is an ordinary client, and never knows how Shardline works.
+//!
+//! A seed decides a `world` of tables and the queries that `generate` writes for it. Every query has exactly one right
+//! answer, so `answer` compares without any tolerance. `run` asks each query under several plans, and `shrink` turns
+//! a failure into a small sqllogictest file.
+
+mod answer;
+mod dice;
+mod generate;
+mod postgres;
+mod run;
+mod shrink;
+mod tally;
+mod values;
+mod world;
+
+pub use postgres::PrivatePostgres;
+pub use run::{Campaign, QUERIES_PER_SEED};
+pub use tally::Tally;

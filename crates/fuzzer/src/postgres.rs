@@ -1,0 +1,68 @@
+//! A PostgreSQL server of our own, from the programs that are installed on this machine.
+
+use std::{
+    env, fs,
+    os::unix::{
+        fs::{MetadataExt, chown},
+        process::CommandExt,
+    },
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, Result, ensure};
+use tempfile::TempDir;
+
+/// PostgreSQL refuses to run as root, who runs it as this user instead.
+const NOBODY: u32 = 65_534;
+
+/// Stopped and deleted when dropped. It listens only on a socket in its own directory.
+pub struct PrivatePostgres {
+    programs: PathBuf,
+    dir: TempDir,
+    as_nobody: bool,
+}
+
+impl PrivatePostgres {
+    pub fn start() -> Result<Self> {
+        let path = env::var_os("PATH").unwrap_or_default();
+        let mut places = [PathBuf::from("/usr/lib/postgresql/15/bin")].into_iter().chain(env::split_paths(&path));
+        let programs = places.find(|place| place.join("initdb").exists());
+        let programs = programs.context("PostgreSQL is not installed: install version 15, or give --postgres")?;
+        let dir = TempDir::with_prefix("shardline-postgres-")?;
+        let as_nobody = fs::metadata(&dir)?.uid() == 0;
+        if as_nobody {
+            chown(&dir, Some(NOBODY), Some(NOBODY))?;
+        }
+        let server = Self { programs, dir, as_nobody };
+        server.run("initdb", &["--locale=C", "--encoding=UTF8", "--username=postgres", "--auth=trust", "--no-sync"])?;
+        let options = format!("-h '' -k {} -c fsync=off -c autovacuum=off -N 500", server.path().display());
+        server.run("pg_ctl", &["start", "--log=log", "-o", &options])?;
+        Ok(server)
+    }
+
+    pub fn dsn(&self) -> String {
+        format!("host={} user=postgres", self.path().display())
+    }
+
+    fn path(&self) -> &Path {
+        self.dir.path()
+    }
+
+    fn run(&self, program: &str, arguments: &[&str]) -> Result<()> {
+        let mut command = Command::new(self.programs.join(program));
+        command.args(arguments).env("PGDATA", self.path().join("data")).env_remove("PGPORT").current_dir(self.path());
+        if self.as_nobody {
+            command.uid(NOBODY).gid(NOBODY);
+        }
+        let output = command.output().with_context(|| format!("cannot run {program}"))?;
+        ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+}
+
+impl Drop for PrivatePostgres {
+    fn drop(&mut self) {
+        self.run("pg_ctl", &["stop", "--mode=immediate"]).ok();
+    }
+}

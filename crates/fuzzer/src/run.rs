@@ -1,0 +1,242 @@
+//! A campaign: many seeds at once, each query under several plans.
+
+use std::{collections::HashSet, fs, path::PathBuf, sync::Mutex};
+
+use anyhow::{Context, Result, anyhow};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use itertools::Itertools;
+use tokio_postgres::Client;
+
+use crate::{
+    answer::{self, Expected, Refusal, Verdict, connect},
+    dice::Dice,
+    generate::{self, Query},
+    shrink,
+    tally::{Tally, count},
+    world::World,
+};
+
+/// Enough that loading the tables is a small part of the work.
+pub const QUERIES_PER_SEED: u64 = 250;
+
+/// One query in so many is also explained, to count what the plans contain.
+const EXPLAIN_EVERY: u64 = 8;
+
+/// A query that takes PostgreSQL longer is skipped. It compiles nothing, because that takes longer than it saves.
+const ORACLE_SETTINGS: &str = "SET statement_timeout = '2s'; SET TimeZone = 'UTC'; SET jit = off; \
+    SET max_parallel_workers_per_gather = 0; SET work_mem = '64MB'";
+
+pub struct Campaign {
+    /// Has the C collation.
+    pub postgres: String,
+    /// The nodes of each cluster.
+    pub clusters: Vec<Vec<String>>,
+    pub first_seed: u64,
+    pub queries: u64,
+    /// How many seeds are worked on at once.
+    pub jobs: usize,
+    /// `name=value`, for every connection to Shardline.
+    pub settings: Vec<String>,
+    pub max_failures: u64,
+    /// Where shrunk failures go.
+    pub out: PathBuf,
+}
+
+/// One way to ask a query.
+#[derive(Clone)]
+pub struct Variant {
+    pub cluster: usize,
+    pub node: usize,
+    pub settings: String,
+}
+
+/// Connections to PostgreSQL and to every node.
+pub struct Clients {
+    pub postgres: Client,
+    pub clusters: Vec<Vec<Client>>,
+}
+
+impl Campaign {
+    pub async fn run(&self) -> Result<Tally> {
+        let tally = Mutex::new(Tally::default());
+        let seeds = stream::iter(self.first_seed..).take_while(|_| std::future::ready(!self.is_over(&tally)));
+        let run = async |seed| self.run_seed(seed, &tally).await.with_context(|| format!("seed {seed}"));
+        seeds.map(run).buffer_unordered(self.jobs).try_collect::<()>().await?;
+        Ok(tally.into_inner()?)
+    }
+
+    fn is_over(&self, tally: &Mutex<Tally>) -> bool {
+        update(tally, |it| it.queries >= self.queries || it.failures >= self.max_failures)
+    }
+
+    async fn run_seed(&self, seed: u64, tally: &Mutex<Tally>) -> Result<()> {
+        let (world, clients) = (World::new(seed), self.connect().await?);
+        clients.load(&world, &(0..self.clusters.len()).collect_vec()).await?;
+        for number in (0..QUERIES_PER_SEED).take_while(|_| !self.is_over(tally)) {
+            let dice = Dice::new(seed, number, HashSet::new());
+            let query = generate::query(&dice, &world.relations);
+            let expected = match clients.expected(&query).await {
+                Ok(expected) => expected,
+                Err(error) if ["lost", "hung"].contains(&error.state.as_str()) => return Err(failed(error)),
+                Err(error) => {
+                    let reason = error.message.split('"').step_by(2).join("_");
+                    update(tally, |it| count(&mut it.skipped, reason));
+                    continue;
+                }
+            };
+            let variants = self.variants(&dice);
+            let Some((variant, sort, details)) = clients.ask_all(&query, &expected, &variants, number, tally).await
+            else {
+                continue;
+            };
+            let asked = update(tally, |it| {
+                it.failures += 1;
+                it.queries
+            });
+            let nodes = self.clusters[variant.cluster].len();
+            let title = format!("Seed {seed}, query {number}, {nodes} nodes: {sort}: {details}");
+            println!("FAILED after {asked} queries. {title}");
+            let file = self.out.join(format!("fuzz-{seed}-{number}.slt"));
+            fs::create_dir_all(&self.out)?;
+            let mut case = shrink::Case { world: world.clone(), query, expected, variant, sort, details };
+            // Written first as it is, in case shrinking brings a node down.
+            fs::write(&file, case.to_slt(&title))?;
+            case.shrink(&clients, number).await?;
+            fs::write(&file, case.to_slt(&title))?;
+            println!("  shrunk to {}: {}", file.display(), case.query.sql);
+        }
+        clients.unload(&world, &(0..self.clusters.len()).collect_vec()).await
+    }
+
+    async fn connect(&self) -> Result<Clients> {
+        let postgres = connect(&self.postgres).await?;
+        postgres.batch_execute(ORACLE_SETTINGS).await?;
+        let node = async |dsn: &String| {
+            let client = connect(dsn).await?;
+            for setting in &self.settings {
+                let (name, value) = setting.split_once('=').context("a setting is NAME=VALUE")?;
+                client.batch_execute(&format!("SET {name} = '{value}'")).await?;
+            }
+            anyhow::Ok(client)
+        };
+        let clusters = try_join_all(self.clusters.iter().map(|nodes| try_join_all(nodes.iter().map(node)))).await?;
+        Ok(Clients { postgres, clusters })
+    }
+
+    /// Every strategy, and wrong estimates with and without the means to notice them, dealt out over the clusters.
+    fn variants(&self, dice: &Dice) -> Vec<Variant> {
+        let wrong = || dice.pick(&["0.0001", "0.01", "100", "100000"]);
+        let any = || dice.pick(&["on", "off"]);
+        let plans = [
+            ("auto", "on", "1"),
+            ("broadcast", any(), "1"),
+            ("shuffle", any(), "1"),
+            ("auto", "on", wrong()),
+            ("auto", "off", wrong()),
+        ];
+        let first = dice.below(self.clusters.len());
+        let variant = |(at, (strategy, adaptive, scale))| {
+            let cluster = (first + at) % self.clusters.len();
+            let settings = format!(
+                "SET shardline.join_strategy = {strategy}; SET shardline.adaptive = {adaptive}; \
+                 SET shardline.estimate_scale = {scale}"
+            );
+            Variant { cluster, node: dice.below(self.clusters[cluster].len()), settings }
+        };
+        plans.into_iter().enumerate().map(variant).collect()
+    }
+}
+
+impl Clients {
+    pub async fn load(&self, world: &World, clusters: &[usize]) -> Result<()> {
+        self.unload(world, clusters).await?;
+        let script = [world.statements(false), world.indexes()].concat().join("; ");
+        let script = format!("SET LOCAL statement_timeout = 0; {script}");
+        answer::rows(&self.postgres, &script).await.map_err(failed).context("loading PostgreSQL")?;
+        let statements = world.statements(true);
+        let load = async |&cluster: &usize| {
+            for (statement, client) in statements.iter().zip(self.clusters[cluster].iter().cycle()) {
+                let start = || statement.chars().take(2000).collect::<String>();
+                answer::rows(client, statement).await.map_err(failed).with_context(start)?;
+            }
+            anyhow::Ok(())
+        };
+        try_join_all(clusters.iter().map(load)).await.map(drop)
+    }
+
+    pub async fn unload(&self, world: &World, clusters: &[usize]) -> Result<()> {
+        let sql = world.drop_statement();
+        answer::rows(&self.postgres, &format!("SET LOCAL statement_timeout = 0; {sql}")).await.map_err(failed)?;
+        let drops = clusters.iter().map(|&cluster| answer::rows(&self.clusters[cluster][0], &sql));
+        try_join_all(drops).await.map(drop).map_err(failed)
+    }
+
+    /// Fails if PostgreSQL does not accept the query, or takes too long.
+    pub async fn expected(&self, query: &Query) -> Result<Expected, Refusal> {
+        let (types, rows) =
+            tokio::join!(answer::types(&self.postgres, &query.sql), answer::rows(&self.postgres, &query.sql));
+        match rows {
+            Err(error) if !(error.is_about_data() && query.may_fail) => Err(error),
+            rows => Ok(Expected { types: types?, rows }),
+        }
+    }
+
+    pub async fn ask(&self, query: &Query, expected: &Expected, variant: &Variant, with_types: bool) -> Verdict {
+        let client = &self.clusters[variant.cluster][variant.node];
+        let rows = answer::rows(client, &format!("{}; {}", variant.settings, query.sql)).await;
+        if with_types && rows.is_ok() {
+            match answer::types(client, &query.sql).await {
+                Ok(types) if types == expected.types => {}
+                types => return Verdict::Failed("wrong types".into(), format!("{types:?} for {:?}", expected.types)),
+            }
+        }
+        expected.judge(query, rows)
+    }
+
+    /// Counts the query, and gives its first failure.
+    async fn ask_all(
+        &self,
+        query: &Query,
+        expected: &Expected,
+        variants: &[Variant],
+        number: u64,
+        tally: &Mutex<Tally>,
+    ) -> Option<(Variant, String, String)> {
+        update(tally, |it| {
+            it.queries += 1;
+            it.with_rows += u64::from(expected.rows.as_ref().is_ok_and(|rows| !rows.is_empty()));
+        });
+        let mut excuse = None;
+        for (at, variant) in variants.iter().enumerate() {
+            update(tally, |it| it.runs += 1);
+            match self.ask(query, expected, variant, at == 0).await {
+                Verdict::Same => {}
+                Verdict::Excused(reason) => excuse = Some(reason),
+                Verdict::Refused(message) => {
+                    update(tally, |it| count(&mut it.refused, message));
+                    return None;
+                }
+                Verdict::Failed(sort, details) => return Some((variant.clone(), sort, details)),
+            }
+        }
+        if let Some(reason) = excuse {
+            update(tally, |it| count(&mut it.excused, reason));
+        } else if number.is_multiple_of(EXPLAIN_EVERY) && !query.may_fail {
+            let variant = &variants[number as usize % variants.len()];
+            let sql = format!("{}; EXPLAIN ANALYZE {}", variant.settings, query.sql);
+            match answer::rows(&self.clusters[variant.cluster][variant.node], &sql).await {
+                Ok(lines) => update(tally, |it| it.count_plan(&lines.into_iter().flatten().flatten().collect_vec())),
+                Err(error) => return Some((variant.clone(), "error in EXPLAIN ANALYZE".into(), error.message)),
+            }
+        }
+        None
+    }
+}
+
+fn update<T>(tally: &Mutex<Tally>, change: impl FnOnce(&mut Tally) -> T) -> T {
+    change(&mut tally.lock().expect("nothing panics while it counts"))
+}
+
+fn failed(error: Refusal) -> anyhow::Error {
+    anyhow!("{}: {}", error.state, error.message)
+}

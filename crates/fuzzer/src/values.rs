@@ -1,0 +1,109 @@
+//! Types, and the values that break joins.
+
+use crate::dice::mix;
+
+/// Types of one kind can stand in for each other in an expression.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Int,
+    Numeric,
+    Float,
+    Text,
+    Time,
+    Bool,
+    Interval,
+    Uuid,
+    Bytes,
+}
+
+impl Kind {
+    pub const WEIGHTED: [(u64, Kind); 9] = [
+        (30, Kind::Int),
+        (12, Kind::Numeric),
+        (8, Kind::Float),
+        (16, Kind::Text),
+        (8, Kind::Time),
+        (4, Kind::Bool),
+        (2, Kind::Interval),
+        (2, Kind::Uuid),
+        (2, Kind::Bytes),
+    ];
+
+    pub fn compares_with(self, other: Kind) -> bool {
+        let is_number = |kind| matches!(kind, Kind::Int | Kind::Numeric | Kind::Float);
+        self == other || is_number(self) && is_number(other)
+    }
+
+    pub fn types(self) -> Vec<&'static Type> {
+        TYPES.iter().filter(|it| it.kind == self).collect()
+    }
+
+    /// The value at a position of a sequence that all types share, so that keys of unlike types meet.
+    pub fn nth(self, at: usize) -> String {
+        let number = if at % 4 == 3 { -(at as i64) } else { at as i64 };
+        match self {
+            Kind::Int | Kind::Numeric | Kind::Float => number.to_string(),
+            Kind::Text => format!("{}{}", ["a", "b", "Ab", "c "][at % 4], at / 4),
+            Kind::Time => format!("{}-{:02}-{:02}", 1999 + at / 336, at / 28 % 12 + 1, at % 28 + 1),
+            Kind::Bool => at.is_multiple_of(2).to_string(),
+            Kind::Interval => format!("{} hours", number * 12),
+            Kind::Uuid => format!("{:016x}{at:016x}", mix(at as u64)),
+            Kind::Bytes => format!("\\x{at:04x}"),
+        }
+    }
+}
+
+pub struct Type {
+    pub name: &'static str,
+    pub kind: Kind,
+    /// Separated by `|`.
+    edges: &'static str,
+}
+
+impl Type {
+    pub fn edges(&self) -> Vec<&'static str> {
+        self.edges.split('|').collect()
+    }
+}
+
+const fn of(kind: Kind, name: &'static str, edges: &'static str) -> Type {
+    Type { name, kind, edges }
+}
+
+const TYPES: &[Type] = &[
+    of(Kind::Int, "integer", "-1|2147483647|-2147483648|32768|16777217|16777216"),
+    of(
+        Kind::Int,
+        "bigint",
+        "-1|9007199254740992|9007199254740993|-9007199254740993|9223372036854775807|-9223372036854775808|4294967295|\
+         4294967297|2147483647",
+    ),
+    of(Kind::Int, "smallint", "-1|32767|-32768|255"),
+    of(Kind::Numeric, "numeric(12,2)", "-1|0.5|0.1|1.5|-0.01|2147483647|9999999999.99"),
+    of(
+        Kind::Numeric,
+        "numeric(20,0)",
+        "-1|9007199254740993|9223372036854775807|9223372036854775808|18446744073709551617",
+    ),
+    of(Kind::Numeric, "numeric(30,6)", "-1|0.5|0.1|1.000001|9007199254740993|9007199254740992.5|18446744073709551617"),
+    of(Kind::Numeric, "numeric", "-1|0.5|0.1|1.5|0.000000000001|9007199254740993"),
+    of(Kind::Float, "double precision", "NaN|-NaN|-0|Infinity|-Infinity|0.5|0.1|-1|9007199254740992|16777217|1e30"),
+    of(Kind::Float, "real", "NaN|-0|Infinity|-Infinity|0.5|0.1|-1|16777216"),
+    of(
+        Kind::Text,
+        "text",
+        "| |a0 |a0  |A0|é|日本|%|a0, and then enough to be longer than any prefix|a0, and then enough to be",
+    ),
+    of(Kind::Text, "varchar(12)", "| |a0 |A0|é|a0, and then"),
+    of(Kind::Time, "date", "1970-01-01|1969-12-31|2000-02-29|0001-01-01|9999-12-31"),
+    of(
+        Kind::Time,
+        "timestamp",
+        "1970-01-01|1969-12-31 23:59:59.999999|1999-01-01 00:00:00.000001|9999-12-31|1999-01-02 12:00",
+    ),
+    of(Kind::Time, "timestamptz", "1970-01-01|1999-01-01 02:00+02|1999-01-02 12:00|0001-01-01"),
+    of(Kind::Bool, "boolean", "true"),
+    of(Kind::Interval, "interval", "1 day|1 mon|30 days|720 hours|1 day -24 hours|-1 day +36 hours|1 year|360 days"),
+    of(Kind::Uuid, "uuid", "00000000000000000000000000000000|ffffffffffffffffffffffffffffffff"),
+    of(Kind::Bytes, "bytea", "|\\x00|\\x000000|\\xff"),
+];

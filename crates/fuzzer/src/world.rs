@@ -1,0 +1,162 @@
+//! The tables, rows and views of one seed.
+
+use std::collections::{HashMap, HashSet};
+
+use itertools::Itertools;
+
+use crate::{
+    dice::{Dice, mix},
+    generate::{self, Column, Relation},
+    values::{Kind, Type},
+};
+
+/// Small worlds have the empty shards and the lone rows. Only in large ones is it worth the planner's while to
+/// measure, to reduce and to aggregate early.
+const SMALL_ROWS: [usize; 9] = [0, 1, 3, 6, 10, 16, 25, 40, 90];
+const LARGE_ROWS: [usize; 10] = [0, 4, 25, 120, 400, 900, 900, 2000, 3000, 6000];
+
+#[derive(Clone)]
+pub struct World {
+    pub seed: u64,
+    /// Starts every name, so that many worlds can share a cluster.
+    pub prefix: String,
+    pub tables: Vec<Table>,
+    /// Names and definitions. A view reads only tables.
+    pub views: Vec<(String, String)>,
+    /// The tables and the views, as queries see them.
+    pub relations: Vec<Relation>,
+}
+
+#[derive(Clone)]
+pub struct Table {
+    pub name: String,
+    /// Names and types.
+    pub columns: Vec<(String, String)>,
+    /// Literals.
+    pub rows: Vec<Vec<String>>,
+    /// The columns of the distribution key. A table without any is replicated.
+    pub key: Vec<String>,
+    pub commits: usize,
+    pub analyzed: bool,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let (dice, prefix) = (Dice::new(seed, u64::MAX, HashSet::new()), format!("w{seed}_"));
+        let choices: &[usize] = if dice.chance(50) { &LARGE_ROWS } else { &SMALL_ROWS };
+        let sizes = (0..4 + dice.below(4)).map(|_| dice.pick(choices)).collect_vec();
+        // Keys meet only if several tables have columns of one kind.
+        let key_kind = dice.weighted(&Kind::WEIGHTED);
+        let (tables, mut relations): (Vec<_>, Vec<_>) =
+            (0..sizes.len()).map(|at| table(&dice, format!("{prefix}t{at}"), sizes[at], &sizes, key_kind)).unzip();
+        let (mut views, definitions) = (vec![], dice.some(2, 60, || generate::view(&dice, &relations)));
+        for view in definitions {
+            let name = format!("{prefix}v{}", views.len());
+            views.push((name.clone(), view.sql.clone()));
+            relations.push(Relation { sql: name, ..view });
+        }
+        Self { seed, prefix, tables, views, relations }
+    }
+
+    /// The statements that make this world. Only Shardline is told how to distribute it.
+    pub fn statements(&self, distributed: bool) -> Vec<String> {
+        let mut statements = vec![];
+        for Table { name, columns, rows, key, commits, analyzed } in &self.tables {
+            let distribution = match (distributed, key.is_empty()) {
+                (false, _) => String::new(),
+                (true, true) => " DISTRIBUTED REPLICATED".into(),
+                (true, false) => format!(" DISTRIBUTED BY ({})", key.join(", ")),
+            };
+            let definitions = columns.iter().map(|(name, declared)| format!("{name} {declared}")).join(", ");
+            statements.push(format!("CREATE TABLE {name} ({definitions}){distribution}"));
+            for commit in rows.chunks(rows.len().div_ceil(*commits).max(1)) {
+                let values = commit.iter().map(|row| format!("({})", row.join(", "))).join(", ");
+                statements.push(format!("INSERT INTO {name} VALUES {values}"));
+            }
+            if *analyzed || !distributed {
+                statements.push(format!("ANALYZE {name}"));
+            }
+        }
+        statements.extend(self.views.iter().map(|(name, sql)| format!("CREATE VIEW {name} AS {sql}")));
+        statements
+    }
+
+    /// PostgreSQL runs many correlated subqueries once for each row, which takes too long without these.
+    pub fn indexes(&self) -> Vec<String> {
+        let large = self.tables.iter().filter(|table| table.rows.len() > 100);
+        large
+            .flat_map(|it| it.columns.iter().map(|(name, _)| format!("CREATE INDEX ON {} ({name})", it.name)))
+            .collect()
+    }
+
+    pub fn drop_statement(&self) -> String {
+        format!("DROP TABLE IF EXISTS {} CASCADE", self.tables.iter().map(|table| &table.name).join(", "))
+    }
+}
+
+fn table(dice: &Dice, name: String, rows: usize, sizes: &[usize], key_kind: Kind) -> (Table, Relation) {
+    let names = &["a", "b", "c", "d", "e", "f", "g"][..3 + dice.below(5)];
+    let keys: [(u64, &[&str]); 8] = [
+        (30, &["a"]),
+        (20, &["b"]),
+        (5, &["c"]),
+        (10, &["a", "b"]),
+        (5, &["b", "a"]),
+        (10, &["b", "c"]),
+        (4, &["a", "b", "c"]),
+        (16, &[]),
+    ];
+    let key = dice.weighted(&keys);
+    let (mut definitions, mut columns, mut data) = (vec![], vec![], vec![]);
+    for (at, &name) in names.iter().enumerate() {
+        let kind = match at {
+            0..3 => dice.weighted(&[(60, Kind::Int), (40, key_kind)]),
+            _ => dice.weighted(&Kind::WEIGHTED),
+        };
+        let of = dice.pick(&kind.types());
+        let values = match at {
+            0 if dice.chance(80) => (0..rows).map(|row| Some(kind.nth(row))).collect(),
+            3.. if of.name == "text" && dice.chance(60) => (0..rows).map(|_| Some(wide_text(dice))).collect(),
+            _ => skewed(dice, of, rows, sizes),
+        };
+        let not_null = if values.iter().all(Option::is_some) && dice.chance(50) { " NOT NULL" } else { "" };
+        definitions.push((name.to_string(), format!("{}{not_null}", of.name)));
+        let counts: HashMap<_, _> = values.iter().flatten().counts();
+        let collisions = counts.values().map(|&count| (count as f64 / rows as f64).powi(2)).sum();
+        let key_part = key.iter().position(|&part| part == name);
+        columns.push(Column { collisions, key_part, ..Column::new(name.into(), kind, dice.address()) });
+        data.push(values);
+    }
+    let literal = |value: &Option<String>| value.as_ref().map_or("NULL".into(), |value| format!("'{value}'"));
+    let table = Table {
+        name: name.clone(),
+        columns: definitions,
+        rows: (0..rows).map(|row| data.iter().map(|values| literal(&values[row])).collect()).collect(),
+        key: key.iter().map(|part| part.to_string()).collect(),
+        commits: 1 + dice.below(3),
+        analyzed: dice.chance(50),
+    };
+    (table, Relation { sql: name, columns, rows: rows as f64 })
+}
+
+/// Refers to the rows of some table, or to a few categories, and perhaps has one hot value.
+fn skewed(dice: &Dice, of: &Type, rows: usize, sizes: &[usize]) -> Vec<Option<String>> {
+    let distinct = dice.weighted(&[(3, dice.pick(sizes).max(2)), (1, dice.pick(&[1, 3, 8, 30]))]);
+    let nulls = dice.weighted(&[(40, 0), (30, 3), (20, 20), (8, 60), (2, 100)]);
+    let (edges, edge_share) = (of.edges(), dice.pick(&[0, 2, if rows < 100 { 30 } else { 5 }]));
+    let (hot, hot_share) = (dice.below(distinct.min(4)), dice.pick(&[0, 0, 0, 20, 70]));
+    let ascending = dice.chance(15);
+    let value = |row: usize| match () {
+        _ if dice.chance(edge_share) => dice.pick(&edges).to_string(),
+        _ if dice.chance(hot_share) => of.kind.nth(hot),
+        _ if ascending => of.kind.nth(row * distinct / rows),
+        _ => of.kind.nth(dice.below(distinct)),
+    };
+    (0..rows).map(|row| (!dice.chance(nulls)).then(|| value(row))).collect()
+}
+
+/// Does not compress, so that it is worth not sending.
+fn wide_text(dice: &Dice) -> String {
+    let start = dice.address();
+    (0..2 + dice.below(12) as u64).map(|word| format!("{:x}", mix(start ^ word))).join(" ")
+}

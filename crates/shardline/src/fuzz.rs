@@ -1,0 +1,98 @@
+//! The fuzzer's command line.
+
+use std::{num::NonZeroUsize, path::PathBuf, time::Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use fuzzer::{Campaign, PrivatePostgres, QUERIES_PER_SEED};
+
+use crate::{
+    cluster::{self, Layout, Up},
+    node::budget,
+    size::Size,
+};
+
+/// Refusing is honest, but a fuzzer that is mostly refused proves little.
+const MAX_REFUSED_SHARE: f64 = 0.02;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[arg(long, default_value_t = 10_000)]
+    queries: u64,
+    /// The first seed. Each seed has its own tables and 250 queries [default: a fresh one]
+    #[arg(long)]
+    seed: Option<u32>,
+    /// How many seeds are worked on at once
+    #[arg(long, default_value = "16")]
+    jobs: NonZeroUsize,
+    /// Stop after this many failures
+    #[arg(long, default_value_t = 5)]
+    max_failures: u64,
+    /// Receives a shrunk .slt file for each failure, and the nodes' logs
+    #[arg(long, default_value = "target/fuzz")]
+    out: PathBuf,
+    /// A PostgreSQL 15 database with the C collation [default: start a private server]
+    #[arg(long, value_name = "DSN")]
+    postgres: Option<String>,
+
+    /// The size of each cluster
+    #[arg(long, value_delimiter = ',', default_value = "2,3,6", help_heading = "The clusters")]
+    nodes: Vec<NonZeroUsize>,
+    #[arg(long, value_name = "SIZE", value_parser = budget, default_value = "512MiB", help_heading = "The clusters")]
+    memory: Size,
+    #[arg(long, default_value = "3", help_heading = "The clusters")]
+    threads: NonZeroUsize,
+    /// Start no cluster, and use these nodes of a running one
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["nodes", "memory", "threads"], help_heading = "The clusters")]
+    dsn: Vec<String>,
+    /// A setting for every connection
+    #[arg(long, value_name = "NAME=VALUE", help_heading = "The clusters")]
+    set: Vec<String>,
+}
+
+#[tokio::main]
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let private = arguments.postgres.is_none().then(PrivatePostgres::start).transpose()?;
+    let campaign = Campaign {
+        postgres: private.as_ref().map(PrivatePostgres::dsn).or(arguments.postgres.clone()).unwrap_or_default(),
+        clusters: vec![],
+        first_seed: arguments.seed.unwrap_or_else(rand::random).into(),
+        queries: arguments.queries,
+        jobs: arguments.jobs.get().min(arguments.queries.div_ceil(QUERIES_PER_SEED).max(1) as usize),
+        settings: arguments.set.clone(),
+        max_failures: arguments.max_failures,
+        out: arguments.out.clone(),
+    };
+    match arguments.dsn.is_empty() {
+        true => on_clusters(&arguments, campaign).await,
+        false => fuzz(Campaign { clusters: vec![arguments.dsn], ..campaign }).await,
+    }
+}
+
+/// Starts the next cluster that the campaign lacks, and goes on inside its lifetime.
+async fn on_clusters(arguments: &Arguments, mut campaign: Campaign) -> Result<()> {
+    let Some(&nodes) = arguments.nodes.get(campaign.clusters.len()) else { return fuzz(campaign).await };
+    let scratch = tempfile::TempDir::with_prefix("shardline-fuzz-")?;
+    let (memory, threads) = (Some(arguments.memory), Some(arguments.threads));
+    let up = Up { dir: scratch.path().into(), nodes: Some(nodes), memory, threads, port: Some(0) };
+    let rest = async |layout: &Layout| {
+        campaign.clusters.push(layout.dsns());
+        let outcome = Box::pin(on_clusters(arguments, campaign)).await;
+        for node in layout.nodes.iter().filter(|_| outcome.is_err()) {
+            std::fs::create_dir_all(&arguments.out)?;
+            std::fs::copy(&node.log, arguments.out.join(format!("{}-of-{nodes}.log", node.name)))?;
+        }
+        outcome
+    };
+    cluster::while_up(up, rest).await?.context("interrupted")
+}
+
+async fn fuzz(campaign: Campaign) -> Result<()> {
+    println!("Starting from seed {}.", campaign.first_seed);
+    let start = Instant::now();
+    let tally = campaign.run().await?;
+    println!("{tally}, in {:.0} s", start.elapsed().as_secs_f64());
+    ensure!(tally.failures == 0, "not every answer was right: see {}", campaign.out.display());
+    ensure!(tally.refused_share() < MAX_REFUSED_SHARE, "too many queries were refused");
+    Ok(())
+}
