@@ -10,6 +10,7 @@ use crate::{
     node::Node,
     protocol::{Pinned, Request, Writes},
     segment::ManifestId,
+    slot::{Class, Loan, Slot, SlotLimits},
     state::Command,
 };
 
@@ -30,6 +31,8 @@ pub struct Config {
     pub address: SocketAddr,
     pub sql_address: SocketAddr,
     pub domain: String,
+    /// They hold for the whole cluster while this node leads it.
+    pub slots: SlotLimits,
 }
 
 /// What to do with an empty directory. A node that has been in a cluster goes back to it either way.
@@ -77,7 +80,23 @@ impl Catalog {
 
     /// One small round trip to the leader, which checks with a majority that it still leads, and writes nothing.
     pub async fn pin(&self) -> Result<Pin> {
-        let Pinned { version, mut down } = self.node.client.ask(Request::Pin).await?;
+        self.pin_at(self.node.client.ask(Request::Pin { loans: None }).await?).await
+    }
+
+    /// The same round trip also brings a short slot, unless those are scarce.
+    pub async fn pin_with_slot(&self) -> Result<(Pin, Option<Slot>)> {
+        let (loan, others) = Loan::new(self.node.clone());
+        let pinned: Pinned = self.node.client.ask(Request::Pin { loans: Some(others) }).await?;
+        let slot = pinned.slot_lent.then(|| loan.into_slot());
+        Ok((self.pin_at(pinned).await?, slot))
+    }
+
+    /// Waits in the cluster's queue. Hold no other slot meanwhile. `gives_way` promises to heed `Slot::wanted_back`.
+    pub async fn slot(&self, class: Class, gives_way: bool) -> Result<Slot> {
+        Slot::wait_for(self.node.clone(), class, gives_way).await
+    }
+
+    async fn pin_at(&self, Pinned { version, mut down, .. }: Pinned) -> Result<Pin> {
         let snapshot = self.at(version).await?;
         down.extend(
             snapshot.members().iter().filter(|member| member.state == MemberState::Superseded).map(|member| member.id),

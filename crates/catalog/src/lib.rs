@@ -20,6 +20,7 @@ mod protocol;
 mod records;
 mod replica;
 mod segment;
+mod slot;
 mod snapshot;
 mod state;
 #[cfg(test)]
@@ -32,4 +33,5 @@ pub use holdings::{Intent, Pin};
 pub use member::{Member, MemberState};
 pub use replica::Needed;
 pub use segment::{IntentId, Segment, SegmentId};
+pub use slot::{Class, Slot, SlotLimits};
 pub use snapshot::Snapshot;

@@ -1,7 +1,7 @@
 use std::{
     convert::Infallible,
     path::PathBuf,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicUsize},
     time::Duration,
 };
 
@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use transport::{Service, Transport};
 
 use crate::{
-    Config, MemberState, admission,
+    Config, MemberState, SlotLimits, admission,
     client::Client,
     directory::Directory,
     follower::Follower,
@@ -44,13 +44,16 @@ pub struct Node {
     pub follower: Follower,
     pub seat: Seat,
     pub holdings: Mutex<Holdings>,
+    pub slots: SlotLimits,
+    /// Slots that came with pins and are in use, or were just asked for.
+    pub loans: AtomicUsize,
     pub closed: CancellationToken,
 }
 
 impl Node {
     /// Runs on the transport's runtime. Everything that it starts ends when `closed` is cancelled.
     pub async fn start(config: Config, closed: CancellationToken) -> Result<Arc<Self>> {
-        let Config { dir, transport, start, name, address, sql_address, domain } = config;
+        let Config { dir, transport, start, name, address, sql_address, domain, slots } = config;
         let profile = Profile { name, address, sql_address, domain };
         let (mut identity, badge) = admission::identify(&dir, &transport, &start, &profile).await?;
         transport.identify(badge.cluster, badge.node);
@@ -66,6 +69,8 @@ impl Node {
             follower: Follower::new(),
             seat: Seat::new(dir.clone()),
             holdings: Mutex::default(),
+            slots,
+            loans: AtomicUsize::new(0),
             closed,
         });
         node.serve();
@@ -107,6 +112,14 @@ impl Node {
         let node = Arc::downgrade(self);
         self.transport.serve(Service::Raft, move |from, channel| {
             let served = while_open(node.clone(), async move |node| node.seat.serve(&node, from, channel).await);
+            async { drop(served.await) }
+        });
+        let node = Arc::downgrade(self);
+        self.transport.serve(Service::Slots, move |_, channel| {
+            let served = while_open(node.clone(), async move |node| match node.seat.voter() {
+                Some(voter) => voter.serve_claim(channel).await,
+                None => Ok(()),
+            });
             async { drop(served.await) }
         });
         let node = Arc::downgrade(self);

@@ -14,8 +14,9 @@ use crate::{
 /// Every request may be sent twice. At worst that wastes an id.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
-    /// To the leader, for `Pinned`. It is the one call that a query makes.
-    Pin,
+    /// To the leader, for `Pinned`. It is the one call that a short query makes. With the number of slots that the node
+    /// still has on loan, it asks for another.
+    Pin { loans: Option<usize> },
     /// To the leader, for the command's outcome.
     Propose(Command),
     /// To the leader.
@@ -46,6 +47,7 @@ pub enum Answer {
 pub struct Pinned {
     pub version: Version,
     pub down: Vec<NodeId>,
+    pub slot_lent: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,7 +61,7 @@ impl Request {
     /// What is small and urgent takes the connection on which no data is ever queued.
     pub fn service(&self) -> Service {
         match self {
-            Self::Pin | Self::Renew { .. } | Self::Suspect(_) | Self::Compare(_) => Service::Heartbeat,
+            Self::Pin { .. } | Self::Renew { .. } | Self::Suspect(_) | Self::Compare(_) => Service::Heartbeat,
             Self::Propose(_) | Self::Writes | Self::Pull { .. } | Self::Segments { .. } => Service::Catalog,
         }
     }

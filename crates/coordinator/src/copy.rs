@@ -5,10 +5,10 @@ use futures::{StreamExt, stream};
 use model::{Error, Result, Table, TableColumn, logical::Query};
 use shards::Written;
 use sql::CopyOptions;
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{history::Record, query::Run};
+use crate::{admission::Turn, history::Record, query::Run};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;
@@ -32,12 +32,12 @@ impl CopyIn {
         options: CopyOptions,
         query: Query,
     ) -> Self {
-        let (rows, mut received) = mpsc::channel(QUEUED_BATCHES);
-        let input = stream::poll_fn(move |context| received.poll_recv(context)).map(Ok).boxed();
+        let (rows, received) = mpsc::channel(QUEUED_BATCHES);
         let target = table.clone();
         let write = tokio::spawn(async move {
             let scope = run.scope.clone();
-            let written = scope.canceller.guard(scope.deadline, run.write(query, target, Some(input))).await;
+            let written =
+                scope.canceller.guard(scope.deadline, write_in_turns(&mut run, query, target, received)).await;
             record.end(run.totals, written.as_ref().err());
             written
         });
@@ -55,6 +55,27 @@ impl CopyIn {
     pub(crate) async fn finish(self) -> Result<(Arc<Table>, Written)> {
         drop(self.rows);
         Ok((self.table, join(self.write).await?))
+    }
+}
+
+/// A client may send slowly, or not at all. So a COPY has a turn only once it has rows, and when others wait for it
+/// too long, it ends its segments and queues again.
+async fn write_in_turns(
+    run: &mut Run,
+    query: Query,
+    table: Arc<Table>,
+    received: mpsc::Receiver<RecordBatch>,
+) -> Result<Written> {
+    let (received, mut written) = (Arc::new(Mutex::new(received)), Written::default());
+    run.turn = Turn::new(None);
+    loop {
+        let Some(first) = received.lock().await.recv().await else { return Ok(written) };
+        let wanted_back = run.turn.wait(&run.scope.node, 0.0, true).await?.wanted_back();
+        let mut rest = received.clone().lock_owned().await;
+        let rest = stream::poll_fn(move |context| rest.poll_recv(context)).take_until(wanted_back);
+        let input = stream::iter([first]).chain(rest).map(Ok).boxed();
+        written.merge(run.write(query.clone(), table.clone(), Some(input)).await?);
+        run.turn.give_way();
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! It never knows the client's wire protocol.
 
+mod admission;
 mod copy;
 mod history;
 mod query;
@@ -29,6 +30,8 @@ pub struct Coordinator {
     shards: Shards,
     executor: Executor,
     governor: Arc<Governor>,
+    /// The threads that run queries.
+    lanes: usize,
     history: Arc<History>,
 }
 
@@ -39,9 +42,10 @@ impl Coordinator {
         shards: Shards,
         executor: Executor,
         governor: Arc<Governor>,
+        lanes: usize,
     ) -> Arc<Self> {
         let history = History::start(transport, catalog.me());
-        Arc::new(Self { catalog, shards, executor, governor, history })
+        Arc::new(Self { catalog, shards, executor, governor, lanes, history })
     }
 
     pub fn session(self: &Arc<Self>, user: &str, database: &str) -> Session {

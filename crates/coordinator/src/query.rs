@@ -1,5 +1,6 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use catalog::Slot;
 use executor::{Attempt, Finished, Terms};
 use memory::Account;
 use model::{
@@ -11,7 +12,7 @@ use planner::{Context, Goal, Planner};
 use shards::Written;
 use tokio::time::Instant;
 
-use crate::{statement::Scope, transaction::View};
+use crate::{admission::Turn, statement::Scope, transaction::View};
 
 /// For this long after a failure we go on trying other copies. A node that restarts is back well within it, and
 /// the client hears of a lasting failure in under 30 seconds.
@@ -28,6 +29,7 @@ pub struct Run {
     pub explain: bool,
     pub explanation: Vec<String>,
     pub totals: Totals,
+    pub turn: Turn,
     id: QueryId,
     account: Account,
 }
@@ -49,9 +51,18 @@ struct Retries {
 }
 
 impl Run {
-    pub fn new(scope: Scope, view: View, id: QueryId) -> Self {
+    pub fn new(scope: Scope, view: View, lent: Option<Slot>, id: QueryId) -> Self {
         let account = scope.node.governor.account();
-        Self { scope, view, explain: false, explanation: Vec::new(), totals: Totals::default(), id, account }
+        Self {
+            scope,
+            view,
+            explain: false,
+            explanation: Vec::new(),
+            totals: Totals::default(),
+            turn: Turn::new(lent),
+            id,
+            account,
+        }
     }
 
     pub async fn answer(&mut self, query: Query) -> Result<Batches> {
@@ -86,6 +97,7 @@ impl Run {
         let plan = Plan { operator: Operator::Scan(scan), inputs: Vec::new(), columns };
         let stage = Stage { jobs: vec![Job { plan, nodes, sink: Sink::Analyze }] };
 
+        self.turn.wait(&self.scope.node, f64::INFINITY, false).await?;
         let mut retries = self.retries();
         let statistics = loop {
             let finished = async { self.start_attempt(&retries.avoided, None, &[table.id])?.run(&stage).await }.await;
@@ -102,36 +114,56 @@ impl Run {
         let mut retries = self.retries();
         if input.is_some() {
             // The client sends its rows only once.
-            return self.attempt(query, goal, input, &retries.avoided).await;
+            let (planner, stage) = self.plan(query.clone(), goal.clone(), &retries.avoided)?;
+            return self.attempt(planner, stage, &query, &goal, input, &retries.avoided).await;
         }
         loop {
-            match self.attempt(query.clone(), goal.clone(), None, &retries.avoided).await {
-                Ok(finished) => return Ok(finished),
+            let attempted = async {
+                let (planner, stage) = self.plan(query.clone(), goal.clone(), &retries.avoided)?;
+                let slot = self.turn.wait(&self.scope.node, planner.rows_per_node(), false).await?;
+                let wanted_back = slot.wanted_back();
+                tokio::select! {
+                    finished = self.attempt(planner, stage, &query, &goal, None, &retries.avoided) => finished.map(Some),
+                    () = wanted_back => Ok(None),
+                }
+            };
+            match attempted.await {
+                Ok(Some(finished)) => return Ok(finished),
+                Ok(None) => self.turn.give_way(),
                 Err(error) => self.prepare_retry(&mut retries, error).await?,
             }
         }
     }
 
+    /// With the first stage.
+    fn plan(&self, query: Query, goal: Goal, avoided: &[NodeId]) -> Result<(Planner, Option<Stage>)> {
+        let assignment = Assignment::new(self.view.snapshot.shard_map(), avoided)?;
+        let mut planner = self.planner(query, goal, Arc::new(assignment))?;
+        let stage = planner.next_stage()?;
+        Ok((planner, stage))
+    }
+
     /// Measure, then move: after every stage the planner hears what it found, and plans the rest again.
     async fn attempt(
         &mut self,
-        query: Query,
-        goal: Goal,
+        mut planner: Planner,
+        mut next: Option<Stage>,
+        query: &Query,
+        goal: &Goal,
         input: Option<Batches>,
         avoided: &[NodeId],
     ) -> Result<Finished> {
-        let target = if let Goal::Write(table) = &goal { Some(&**table) } else { None };
-        let mut attempt = self.start_attempt(avoided, target, &tables_read(&query))?;
+        let target = if let Goal::Write(table) = goal { Some(&**table) } else { None };
+        let mut attempt = self.start_attempt(avoided, target, &tables_read(query))?;
         attempt.set_input(input);
-        let mut planner = self.planner(query, goal, attempt.assignment().clone())?;
         let mut last = None;
-        while let Some(stage) = planner.next_stage()? {
+        while let Some(stage) = next {
             let mut finished = attempt.run(&stage).await?;
             self.totals.nodes = self.totals.nodes.max(finished.nodes);
             self.totals.wire_bytes += finished.wire_bytes;
             self.totals.spilled_bytes += finished.profile.spilled_bytes;
             planner.ran(std::mem::take(&mut finished.measurements), std::mem::take(&mut finished.profile));
-            last = Some(finished);
+            (last, next) = (Some(finished), planner.next_stage()?);
         }
         if self.explain {
             self.explanation = planner.explain()?;

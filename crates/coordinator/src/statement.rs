@@ -54,11 +54,11 @@ pub async fn execute(
 ) -> Result<Outcome> {
     let mut record = scope.node.history.begin(&scope.environment.user, parsed.text());
     let bound = async {
-        let view = transaction.view(&scope.node, parsed.writes()).await?;
-        Ok((system::bind(scope, &view, parsed, parameters).await?.statement, view))
+        let (view, slot) = transaction.view(&scope.node, parsed.writes()).await?;
+        Ok((system::bind(scope, &view, parsed, parameters).await?.statement, view, slot))
     };
-    let (statement, view) = bound.await.inspect_err(|error| record.end(Totals::default(), Some(error)))?;
-    let mut run = Run::new(scope.clone(), view, record.id());
+    let (statement, view, slot) = bound.await.inspect_err(|error| record.end(Totals::default(), Some(error)))?;
+    let mut run = Run::new(scope.clone(), view, slot, record.id());
     let outcome = match statement {
         Statement::Copy { table, columns, options, query } => {
             return Ok(Outcome::CopyIn(CopyIn::start(run, record, table, columns, options, query)));

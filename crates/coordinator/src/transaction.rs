@@ -1,6 +1,6 @@
 use std::{sync::Arc, time::SystemTime};
 
-use catalog::{Change, Intent, IntentId, Pin, Snapshot};
+use catalog::{Change, Intent, IntentId, Pin, Slot, Snapshot};
 use model::{Error, NodeId, Result, SqlState, Table, TableId};
 use shards::Written;
 
@@ -53,8 +53,9 @@ impl Transaction {
         self.started_micros.unwrap_or_else(now_micros)
     }
 
-    /// Takes the snapshot if this is the first statement.
-    pub async fn view(&mut self, node: &Coordinator, writes: bool) -> Result<View> {
+    /// Takes the snapshot if this is the first statement. A slot that comes with it is the statement's, so that an
+    /// idle transaction holds none.
+    pub async fn view(&mut self, node: &Coordinator, writes: bool) -> Result<(View, Option<Slot>)> {
         if writes && self.read_only {
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
         }
@@ -62,9 +63,12 @@ impl Transaction {
         if writes && self.intent.is_none() {
             self.intent = Some(node.catalog.begin_write().await?);
         }
-        let view = self.peek(node).await?;
-        self.pin = Some(view.pin.clone());
-        Ok(view)
+        let mut lent = None;
+        if self.pin.is_none() {
+            let (pin, slot) = node.catalog.pin_with_slot().await?;
+            (self.pin, lent) = (Some(Arc::new(pin)), slot);
+        }
+        Ok((self.peek(node).await?, lent))
     }
 
     /// What the next statement would see, without fixing the transaction's snapshot.

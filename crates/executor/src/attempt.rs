@@ -3,7 +3,7 @@ use std::{collections::HashMap, sync::Arc, time::Instant};
 use catalog::Snapshot;
 use memory::{Account, Spooled};
 use model::{
-    Assignment, Batches, Error, HeldId, NodeId, Result,
+    Batches, Error, HeldId, NodeId, Result,
     plan::{Measurement, Nodes, Operator, Profile, Sink, Stage},
 };
 use shards::Written;
@@ -46,10 +46,6 @@ impl Executor {
 }
 
 impl Attempt {
-    pub fn assignment(&self) -> &Arc<Assignment> {
-        &self.participant.assignment
-    }
-
     /// The rows for `Operator::Input`.
     pub fn set_input(&mut self, input: Option<Batches>) {
         *self.participant.input.lock() = input;
@@ -110,7 +106,7 @@ impl Attempt {
     fn survey(&self, stage: &Stage) -> Result<(Vec<NodeId>, Coverage)> {
         let (mut others, mut expected) = (Vec::new(), Coverage::default());
         for (plan, nodes) in stage.fragments() {
-            let nodes = nodes.resolve(self.assignment());
+            let nodes = nodes.resolve(&self.participant.assignment);
             if nodes.is_empty() || !nodes.is_sorted_by(|a, b| a < b) {
                 return Err(Error::internal(format!("a fragment is to run on the nodes {nodes:?}")));
             }

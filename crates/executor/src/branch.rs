@@ -51,7 +51,13 @@ impl Branch {
         below: &[NodeId],
     ) -> Result<Self> {
         let watched = participant.clone();
-        let failure = async move { Err(watched.exchanges.failed().await) };
+        let canceled = participant.account.canceled();
+        let failure = async move {
+            tokio::select! {
+                error = watched.exchanges.failed() => Err(error),
+                error = canceled => Err(error),
+            }
+        };
         let mut branch = Self {
             nodes: [&[participant.me()], below].concat(),
             participant,

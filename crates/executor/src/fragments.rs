@@ -2,6 +2,10 @@
 
 use std::sync::Arc;
 
+use arrow::{
+    array::{RecordBatch, UInt32Array},
+    compute::take_record_batch,
+};
 use futures::{TryStreamExt, stream::BoxStream};
 use memory::Spool;
 use model::{Batches, Column, Error, Result, plan::Sink};
@@ -15,6 +19,9 @@ use crate::{
     pipeline::Pipelines,
     report::Report,
 };
+
+/// A client that stops reading leaves one piece of its answer in memory, and there may be hundreds of such clients.
+const ANSWER_PIECE_BYTES: usize = 16 << 10;
 
 /// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
 pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'static, Result<Up>>> {
@@ -71,7 +78,7 @@ async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Colu
         Sink::Answer => {
             let mut spool = Spool::new(account);
             while let Some(batch) = rows.try_next().await? {
-                spool.push(batch)?;
+                small_pieces(batch).try_for_each(|piece| spool.push(piece?))?;
             }
             *participant.answer.lock() = Some(spool.finish());
         }
@@ -92,4 +99,14 @@ async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Colu
         }
     }
     Ok(Up::Done(Box::new(report)))
+}
+
+/// Copies, because a slice would keep the whole batch alive.
+fn small_pieces(batch: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
+    let rows = batch.num_rows();
+    let step = (ANSWER_PIECE_BYTES * rows / memory::batch_bytes(&batch).max(1)).max(1);
+    (0..rows).step_by(step).map(move |start| {
+        let picks = UInt32Array::from_iter_values(start as u32..rows.min(start + step) as u32);
+        Ok(if batch.num_columns() == 0 { batch.slice(start, picks.len()) } else { take_record_batch(&batch, &picks)? })
+    })
 }

@@ -85,6 +85,11 @@ impl<'a> Pipelines<'a> {
                 operators::run(plan, inputs, &self.context)?
             }
         };
+        let checked = |lane: Batches| {
+            let governor = self.participant.node.governor.clone();
+            lane.inspect(move |_| governor.check()).boxed()
+        };
+        let lanes: Vec<_> = lanes.into_iter().map(checked).collect();
         Ok(match self.numbers.get(&std::ptr::from_ref(plan)) {
             Some(&number) => lanes.into_iter().map(|lane| self.meters[number].clone().watch(lane)).collect(),
             None => lanes,

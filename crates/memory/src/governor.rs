@@ -1,17 +1,19 @@
 use std::{
+    collections::VecDeque,
     fs,
     path::PathBuf,
     sync::{
-        Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
-use model::Result;
+use futures::channel::oneshot;
+use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 
-use crate::{SpillFile, spill_file::Disk};
+use crate::{Backstop, SpillFile, Spooled, spill_file::Disk};
 
 /// An account that was refused counts as wanting a full share for this long. One that still needs memory asks again
 /// far sooner, with its next batch.
@@ -25,7 +27,12 @@ const CLAIM_LASTS: Duration = Duration::from_millis(500);
 pub struct Governor {
     pool_bytes: usize,
     used_bytes: AtomicUsize,
+    /// Finished spools, oldest first. They are in no account: they keep only memory that nobody else asks for.
+    resting: Mutex<VecDeque<Weak<Spooled>>>,
+    pub(crate) resting_bytes: AtomicUsize,
+    backstop: Mutex<Option<Backstop>>,
     withheld_bytes: AtomicUsize,
+    admits: AtomicBool,
     demands: Mutex<Vec<Arc<Demand>>>,
     disk: Arc<Disk>,
 }
@@ -35,6 +42,8 @@ struct Demand {
     used_bytes: AtomicUsize,
     peak_bytes: AtomicUsize,
     refused_at: Mutex<Option<Instant>>,
+    /// Work that is running for the account, and would stop if it were told to.
+    cancels: Mutex<Vec<oneshot::Sender<()>>>,
 }
 
 impl Governor {
@@ -44,7 +53,11 @@ impl Governor {
         Ok(Arc::new(Self {
             pool_bytes,
             used_bytes: AtomicUsize::new(0),
+            resting: Mutex::default(),
+            resting_bytes: AtomicUsize::new(0),
+            backstop: Mutex::default(),
             withheld_bytes: AtomicUsize::new(0),
+            admits: AtomicBool::new(true),
             demands: Mutex::default(),
             disk: Arc::new(Disk::new(spill_dir)),
         }))
@@ -62,13 +75,32 @@ impl Governor {
     }
 
     pub fn used_bytes(&self) -> usize {
-        self.used_bytes.load(Relaxed)
+        self.used_bytes.load(Relaxed) + self.resting_bytes.load(Relaxed)
     }
 
-    /// The backstop: takes this much out of the pool until the next call, because the allocator says that the process
-    /// holds more than was reserved. Shares shrink, and so operators spill.
-    pub fn withhold(&self, bytes: usize) {
-        self.withheld_bytes.store(bytes, Relaxed);
+    pub fn set_backstop(&self, backstop: Backstop) {
+        *self.backstop.lock() = Some(backstop);
+    }
+
+    /// Lets the backstop act. It is cheap enough to call for every batch.
+    pub fn check(&self) {
+        if let Some(mut backstop) = self.backstop.try_lock()
+            && let Some(backstop) = backstop.as_mut().filter(|backstop| backstop.is_due())
+        {
+            let verdict = backstop.look(self.pool_bytes, self.used_bytes());
+            self.withheld_bytes.store(verdict.withheld_bytes, Relaxed);
+            self.admits.store(!verdict.stop_admitting, Relaxed);
+            if verdict.cancel_largest {
+                self.cancel_largest();
+            }
+        }
+        self.make_room();
+    }
+
+    /// Whether the process is far enough from its budget to start another statement.
+    pub fn admits(&self) -> bool {
+        self.check();
+        self.admits.load(Relaxed)
     }
 
     /// Limits the size of all spill files together.
@@ -79,6 +111,34 @@ impl Governor {
     /// The size of all spill files that are open.
     pub fn spill_bytes(&self) -> u64 {
         self.disk.used_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn add_resting(&self, spool: Weak<Spooled>, bytes: usize) {
+        let mut resting = self.resting.lock();
+        resting.retain(|spool| spool.strong_count() > 0);
+        resting.push_back(spool);
+        self.resting_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Writes out finished spools until the pool holds all that was granted. Others who need the room wait meanwhile.
+    fn make_room(&self) {
+        let is_over = || self.resting_bytes.load(Relaxed) > 0 && self.used_bytes() > self.open_bytes();
+        if is_over() {
+            let mut resting = self.resting.lock();
+            while is_over()
+                && let Some(oldest) = resting.pop_front()
+            {
+                oldest.upgrade().inspect(|spool| spool.evict());
+            }
+        }
+    }
+
+    fn cancel_largest(&self) {
+        let demands = self.demands.lock();
+        let running = demands.iter().filter(|demand| demand.cancels.lock().iter().any(|work| !work.is_canceled()));
+        if let Some(largest) = running.max_by_key(|demand| demand.used_bytes.load(Relaxed)) {
+            largest.cancels.lock().clear();
+        }
     }
 
     fn open_bytes(&self) -> usize {
@@ -106,6 +166,22 @@ impl Drop for Ledger {
 impl Account {
     pub fn reservation(&self) -> Reservation {
         Reservation { account: self.clone(), bytes: 0 }
+    }
+
+    pub fn governor(&self) -> &Arc<Governor> {
+        &self.0.governor
+    }
+
+    /// Completes if the backstop chooses this account's work to stop.
+    pub fn canceled(&self) -> impl Future<Output = Error> + Send + use<> {
+        let (cancel, canceled) = oneshot::channel();
+        self.0.demand.cancels.lock().push(cancel);
+        async {
+            let _ = canceled.await;
+            Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
+                .with_detail("A node came near its budget even after spilling, and this was its largest query.")
+                .with_hint("Run it again when the cluster is less busy, or give the nodes more memory.")
+        }
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -141,7 +217,7 @@ impl Account {
     /// How much more it would be granted just now.
     pub fn spare_bytes(&self) -> usize {
         let governor = &self.0.governor;
-        let free_bytes = governor.open_bytes().saturating_sub(governor.used_bytes());
+        let free_bytes = governor.open_bytes().saturating_sub(governor.used_bytes.load(Relaxed));
         free_bytes.min(self.share_bytes().saturating_sub(self.used_bytes()))
     }
 
@@ -172,6 +248,7 @@ impl Reservation {
     #[must_use]
     pub fn try_grow(&mut self, bytes: usize) -> bool {
         let Ledger { governor, demand, .. } = &*self.account.0;
+        governor.check();
         let open_bytes = governor.open_bytes();
         // While half of the pool is free nobody is short, and shares are not worth working out.
         let fair = governor.used_bytes().saturating_add(bytes) <= open_bytes / 2 || bytes <= self.account.spare_bytes();
@@ -180,6 +257,7 @@ impl Reservation {
         if granted {
             demand.peak_bytes.fetch_max(demand.used_bytes.fetch_add(bytes, Relaxed) + bytes, Relaxed);
             self.bytes += bytes;
+            governor.make_room();
         } else {
             self.account.claim_share();
         }
@@ -226,7 +304,7 @@ impl Drop for Reservation {
 
 #[cfg(test)]
 mod tests {
-    use model::SqlState;
+    use futures::FutureExt;
 
     use super::*;
 
@@ -260,13 +338,17 @@ mod tests {
     }
 
     #[test]
-    fn withheld_memory_is_not_granted() {
-        let governor = governor(1000);
-        let mut reservation = governor.account().reservation();
-        governor.withhold(700);
-        assert!(!reservation.try_grow(400));
-        governor.withhold(0);
-        assert!(reservation.try_grow(400));
+    fn near_the_budget_nothing_is_granted_or_admitted_and_the_largest_running_query_stops() {
+        let governor = governor(500);
+        let [mut cache, mut large, mut small] = [(); 3].map(|()| governor.account().reservation());
+        assert!(cache.try_grow(200) && large.try_grow(100) && small.try_grow(10));
+        let (large_stops, small_stops) = (large.account().canceled(), small.account().canceled());
+        governor.set_backstop(Backstop::new(1000, || 990, || {}));
+        assert!(!small.try_grow(10) && !governor.admits());
+        assert_eq!(large_stops.now_or_never().unwrap().state, SqlState::OUT_OF_MEMORY);
+        assert!(small_stops.now_or_never().is_none());
+        governor.set_backstop(Backstop::new(1000, || 400, || {}));
+        assert!(small.try_grow(10) && governor.admits());
     }
 
     #[test]

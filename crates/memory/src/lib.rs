@@ -2,12 +2,14 @@
 //!
 //! It never knows what the memory is for.
 
+mod backstop;
 mod cache;
 mod governor;
 pub mod record;
 mod spill_file;
 mod spool;
 
+pub use backstop::Backstop;
 pub use cache::Cache;
 pub use governor::{Account, Governor, Reservation};
 pub use spill_file::{Extent, SpillFile};

@@ -1,33 +1,48 @@
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
 use futures::{StreamExt, stream};
 use model::{Batches, Result};
+use parking_lot::RwLock;
 
 use crate::{Account, Extent, Reservation, SpillFile, batch_bytes, held_bytes, record};
 
-/// Batches kept in order: in memory while the governor allows it, and from then on in a spill file.
-pub struct Spool(Spooled);
+/// A finished spool that is smaller than this is not worth a file.
+const LEAST_EVICTED_BYTES: usize = 16 << 10;
 
-/// A finished spool, which can be read any number of times.
+/// Batches kept in order: in memory while the governor allows it, and from then on in a spill file.
+pub struct Spool {
+    so_far: Spooled,
+    has_spilled: bool,
+}
+
+/// A finished spool, which can be read any number of times. It moves to disk when others need its memory.
 pub struct Spooled {
-    reservation: Reservation,
-    in_memory: Vec<RecordBatch>,
-    /// If there is one, all batches are in it.
-    on_disk: Option<OnDisk>,
+    store: RwLock<Store>,
     rows: u64,
     bytes: u64,
 }
 
+struct Store {
+    reservation: Reservation,
+    /// What it holds by the governor's leave, outside its account.
+    resting_bytes: usize,
+    in_memory: Vec<RecordBatch>,
+    /// These batches come before those in memory.
+    on_disk: Option<OnDisk>,
+}
+
 struct OnDisk {
     file: SpillFile,
-    schema: Option<SchemaRef>,
+    schema: SchemaRef,
     records: Vec<Extent>,
 }
 
 impl Spool {
     pub fn new(account: &Account) -> Self {
-        Self(Spooled { reservation: account.reservation(), in_memory: Vec::new(), on_disk: None, rows: 0, bytes: 0 })
+        let store =
+            Store { reservation: account.reservation(), resting_bytes: 0, in_memory: Vec::new(), on_disk: None };
+        Self { so_far: Spooled { store: RwLock::new(store), rows: 0, bytes: 0 }, has_spilled: false }
     }
 
     /// A batch with no rows is left out.
@@ -35,41 +50,36 @@ impl Spool {
         if batch.num_rows() == 0 {
             return Ok(());
         }
-        let spool = &mut self.0;
-        spool.rows += batch.num_rows() as u64;
-        spool.bytes += batch_bytes(&batch) as u64;
-        let fits = spool.on_disk.is_none() && {
-            let (account, bytes) = (spool.reservation.account(), held_bytes(&batch));
+        self.so_far.rows += batch.num_rows() as u64;
+        self.so_far.bytes += batch_bytes(&batch) as u64;
+        let store = self.so_far.store.get_mut();
+        let fits = !self.has_spilled && {
+            let (account, bytes) = (store.reservation.account(), held_bytes(&batch));
             // A spool is read once or twice, so memory saves it little. It leaves as much as it takes to the joins
             // and aggregations beside it.
-            spool.reservation.bytes() + 2 * bytes <= account.spare_bytes() && spool.reservation.try_grow(bytes)
+            store.reservation.bytes() + 2 * bytes <= account.spare_bytes() && store.reservation.try_grow(bytes)
         };
-        spool.in_memory.push(batch);
+        store.in_memory.push(batch);
         if fits { Ok(()) } else { self.spill() }
     }
 
     /// Moves what it holds to disk, where all later batches go too.
     pub fn spill(&mut self) -> Result<()> {
-        let spool = &mut self.0;
-        let on_disk = match &mut spool.on_disk {
-            Some(on_disk) => on_disk,
-            none => {
-                let file = spool.reservation.account().spill_file()?;
-                none.insert(OnDisk { file, schema: None, records: Vec::new() })
-            }
-        };
-        for batch in std::mem::take(&mut spool.in_memory) {
-            let mut out = Vec::with_capacity(record::most_bytes(&batch));
-            record::write(&batch, &mut out)?;
-            on_disk.schema.get_or_insert_with(|| batch.schema());
-            on_disk.records.push(on_disk.file.append(&out)?);
-        }
-        spool.reservation.resize(on_disk.records.capacity() * size_of::<Extent>());
-        Ok(())
+        self.has_spilled = true;
+        self.so_far.store.get_mut().spill()
     }
 
-    pub fn finish(self) -> Arc<Spooled> {
-        Arc::new(self.0)
+    pub fn finish(mut self) -> Arc<Spooled> {
+        let store = self.so_far.store.get_mut();
+        let (bytes, governor) = (store.reservation.bytes(), store.reservation.account().governor().clone());
+        if self.has_spilled || bytes < LEAST_EVICTED_BYTES {
+            return Arc::new(self.so_far);
+        }
+        store.resting_bytes = bytes;
+        store.reservation.resize(0);
+        let spooled = Arc::new(self.so_far);
+        governor.add_resting(Arc::downgrade(&spooled), bytes);
+        spooled
     }
 }
 
@@ -77,7 +87,7 @@ impl std::ops::Deref for Spool {
     type Target = Spooled;
 
     fn deref(&self) -> &Spooled {
-        &self.0
+        &self.so_far
     }
 }
 
@@ -93,11 +103,16 @@ impl Spooled {
 
     /// The batch that was pushed after `index` others, if there is one.
     pub fn batch(&self, index: usize) -> Option<Result<RecordBatch>> {
-        let Some(OnDisk { file, schema, records }) = &self.on_disk else {
-            return self.in_memory.get(index).cloned().map(Ok);
-        };
-        let (extent, schema) = (*records.get(index)?, schema.as_ref()?);
-        Some(file.read(extent).and_then(|bytes| record::read(&bytes, schema)))
+        let store = self.store.read();
+        match &store.on_disk {
+            Some(OnDisk { file, schema, records }) if index < records.len() => {
+                Some(file.read(records[index]).and_then(|bytes| record::read(&bytes, schema)))
+            }
+            on_disk => {
+                let before = on_disk.as_ref().map_or(0, |on_disk| on_disk.records.len());
+                store.in_memory.get(index - before).cloned().map(Ok)
+            }
+        }
     }
 
     pub fn iter(self: &Arc<Self>) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
@@ -107,6 +122,49 @@ impl Spooled {
 
     pub fn read(self: &Arc<Self>) -> Batches {
         stream::iter(self.iter()).boxed()
+    }
+
+    /// What the disk has no room for stays in memory, and counts against its account again.
+    pub(crate) fn evict(&self) {
+        let mut store = self.store.write();
+        if store.spill().is_err() {
+            let bytes = store.in_memory.iter().map(held_bytes).sum();
+            store.reservation.resize(bytes);
+        }
+        store.stop_resting();
+    }
+}
+
+impl Store {
+    /// Nothing is lost if it fails.
+    fn spill(&mut self) -> Result<()> {
+        let Some(first) = self.in_memory.first() else { return Ok(()) };
+        let on_disk = match &mut self.on_disk {
+            Some(on_disk) => on_disk,
+            none => {
+                let file = self.reservation.account().spill_file()?;
+                none.insert(OnDisk { file, schema: first.schema(), records: Vec::new() })
+            }
+        };
+        let before = on_disk.records.len();
+        let written = self.in_memory.iter().try_for_each(|batch| {
+            let mut out = Vec::with_capacity(record::most_bytes(batch));
+            record::write(batch, &mut out)?;
+            on_disk.file.append(&out).map(|extent| on_disk.records.push(extent))
+        });
+        self.in_memory.drain(..on_disk.records.len() - before);
+        written.map(|()| self.reservation.resize(on_disk.records.capacity() * size_of::<Extent>()))
+    }
+
+    fn stop_resting(&mut self) {
+        let bytes = std::mem::take(&mut self.resting_bytes);
+        self.reservation.account().governor().resting_bytes.fetch_sub(bytes, Relaxed);
+    }
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.stop_resting();
     }
 }
 
@@ -137,5 +195,26 @@ mod tests {
         }
         drop(spooled);
         assert_eq!((governor.used_bytes(), governor.spill_bytes()), (0, 0));
+    }
+
+    #[test]
+    fn a_finished_spool_gives_its_memory_to_whoever_asks_and_loses_nothing_on_a_full_disk() {
+        for quota_bytes in [u64::MAX, 20_000] {
+            let governor = Governor::new(200_000, std::env::temp_dir()).unwrap();
+            governor.set_spill_quota(quota_bytes);
+            let batch = |n| RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![n; 1000])) as ArrayRef)]);
+            let batches: Vec<_> = (0..10).map(|n| batch(n).unwrap()).collect();
+            let mut spool = Spool::new(&governor.account());
+            batches.iter().for_each(|batch| spool.push(batch.clone()).unwrap());
+            let spooled = spool.finish();
+            assert_eq!(governor.spill_bytes(), 0);
+
+            let mut other = governor.account().reservation();
+            assert!(other.try_grow(190_000));
+            assert_eq!(governor.used_bytes() <= 200_000, quota_bytes == u64::MAX);
+            assert_eq!(spooled.iter().collect::<Result<Vec<_>>>().unwrap(), batches);
+            drop((spooled, other));
+            assert_eq!((governor.used_bytes(), governor.spill_bytes()), (0, 0));
+        }
     }
 }

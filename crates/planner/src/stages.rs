@@ -19,6 +19,9 @@ use crate::{
     validate::Validator,
 };
 
+/// Passing over a row in a scan, as against handling it in an operator.
+const SCANNED_ROW: f64 = 0.25;
+
 /// Plans one attempt at a query, a stage at a time.
 pub struct Planner {
     /// Those that nothing reads are left out.
@@ -98,6 +101,26 @@ impl Planner {
         self.validator.check(&stage)?;
         self.rounds.push(Round { plan, holds, measurements: vec![], profile: Profile::default() });
         Ok(Some(stage))
+    }
+
+    /// About how many rows one node will handle, by the plan of the stage last given out and of all that follows it.
+    pub fn rows_per_node(&self) -> f64 {
+        let mut rows = 0.0;
+        let mut add = |candidate: &Candidate| {
+            rows += candidate.rows() / candidate.nodes();
+            if let Step::Source(operator, _) = &candidate.step
+                && let Operator::Scan(scan) = &**operator
+                && let Some(stats) = self.context.stats.get(&scan.table)
+            {
+                let all = self.context.assignment.shards().len();
+                let read = scan.shards.as_ref().map_or(all, Vec::len) as f64 / all as f64;
+                rows += SCANNED_ROW * stats.rows as f64 * read / candidate.nodes();
+            }
+        };
+        if let Some(round) = self.rounds.last() {
+            round.plan.walk(&mut add);
+        }
+        rows
     }
 
     /// Reports on the stage last given out, with one measurement for each of its held results.

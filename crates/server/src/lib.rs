@@ -6,4 +6,5 @@ mod node;
 mod postgres;
 
 pub use catalog::Start;
+pub use memory::Backstop;
 pub use node::{Config, Node, assemble};

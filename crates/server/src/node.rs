@@ -6,11 +6,11 @@ use std::{
     sync::Arc,
 };
 
-use catalog::{Catalog, Start};
+use catalog::{Catalog, SlotLimits, Start};
 use coordinator::Coordinator;
 use exchange::Exchanges;
 use executor::Executor;
-use memory::Governor;
+use memory::{Backstop, Governor};
 use model::{Error, Result, SqlState};
 use shards::Shards;
 use tokio::net::TcpSocket;
@@ -21,6 +21,14 @@ use crate::postgres::FrontDoor;
 /// The part of the budget that work may reserve. The rest is for what nobody counts: stacks, the catalog, batches
 /// in flight, and pages that the allocator has not yet given back.
 const POOL_PERCENT: usize = 50;
+
+/// The pool has this much, on each thread, for one heavy statement and its share of the short ones. Each can finish
+/// in far less, by spilling.
+const HEAVY_SLOT_BYTES: usize = 16 << 20;
+const SHORT_SLOTS_PER_HEAVY: usize = 4;
+
+/// With fewer, one endless query would stop all other heavy ones. More would only share the same cores.
+const HEAVY_SLOTS: (usize, usize) = (2, 16);
 
 /// Clients that may wait to be accepted: all of a large team, reconnecting at once.
 const SQL_BACKLOG: u32 = 1024;
@@ -42,6 +50,10 @@ pub struct Config {
     pub start: Start,
     pub domain: String,
     pub memory_bytes: usize,
+    /// Without one, only what is reserved is bounded.
+    pub backstop: Option<Backstop>,
+    /// The quota for spill files, if it is not to be half of the free space.
+    pub spill_bytes: Option<u64>,
     /// The worker threads of the runtime on which the node is started.
     pub threads: usize,
 }
@@ -73,17 +85,32 @@ impl Node {
 
 /// All of a node but its sockets and its lock, which is what the simulation runs.
 pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coordinator>, Arc<Governor>)> {
-    let Config { name, data_dir, address, sql_address, start, domain, memory_bytes, threads } = config;
+    let Config { name, data_dir, address, sql_address, start, domain, memory_bytes, backstop, spill_bytes, threads } =
+        config;
     let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
+    backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop));
+    governor.set_spill_quota(spill_bytes.unwrap_or(free_bytes(&data_dir)? / 2));
+    let slots = slot_limits(governor.pool_bytes(), threads);
     let dir = data_dir.join("catalog");
-    let catalog = catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain };
+    let catalog =
+        catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, slots };
     let catalog = Catalog::open(catalog).await?;
     let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
     let exchanges = Exchanges::new(transport.clone(), &governor);
     let executor =
         Executor::start(transport.clone(), catalog.clone(), shards.clone(), exchanges, governor.clone(), threads);
-    let coordinator = Coordinator::new(transport, catalog, shards, executor, governor.clone());
+    let coordinator = Coordinator::new(transport, catalog, shards, executor, governor.clone(), threads);
     Ok((coordinator, governor))
+}
+
+fn slot_limits(pool_bytes: usize, threads: usize) -> SlotLimits {
+    let heavy = (pool_bytes / threads / HEAVY_SLOT_BYTES).clamp(HEAVY_SLOTS.0, HEAVY_SLOTS.1);
+    SlotLimits { short: SHORT_SLOTS_PER_HEAVY * heavy, heavy }
+}
+
+fn free_bytes(dir: &Path) -> Result<u64> {
+    let disk = nix::sys::statvfs::statvfs(dir).map_err(io::Error::from)?;
+    Ok(disk.blocks_available() as u64 * disk.fragment_size() as u64)
 }
 
 /// Two processes on one directory would vote twice as one node. The lock ends with the process, however it ends.

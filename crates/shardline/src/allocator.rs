@@ -1,5 +1,10 @@
 //! The budget bounds what the kernel sees, so memory that is freed must go back to the kernel promptly.
 
+use std::ptr::null_mut;
+
+use nix::unistd::{SysconfVar, sysconf};
+use server::Backstop;
+
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
@@ -12,3 +17,14 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 static OPTIONS: Option<&u8> =
     b"narenas:2,dirty_decay_ms:500,muzzy_decay_ms:0,thp:never,background_thread:true,max_background_threads:1\0"
         .first();
+
+pub fn backstop(budget_bytes: usize) -> Option<Backstop> {
+    let page_bytes = sysconf(SysconfVar::PAGE_SIZE).ok()??;
+    Backstop::for_process(budget_bytes, page_bytes as usize, release_free_pages)
+}
+
+#[expect(unsafe_code, reason = "the safe wrapper has no call for this; it reads and writes none of our memory")]
+fn release_free_pages() {
+    // Arena 4096 stands for all of them.
+    unsafe { tikv_jemalloc_sys::mallctl(c"arena.4096.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
+}

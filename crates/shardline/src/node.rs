@@ -14,7 +14,7 @@ use server::{Config, Node, Start};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::{machine, size::Size};
+use crate::{allocator, machine, size::Size};
 
 /// Below this, an idle node and its fixed buffers leave nothing for a query.
 pub const LEAST_MEMORY: Size = Size(64 << 20);
@@ -46,9 +46,12 @@ pub struct Arguments {
     /// The --listen addresses of some nodes of the cluster to join
     #[arg(long, group = "start", value_name = "ADDR,...", value_delimiter = ',', value_parser = address)]
     join: Vec<SocketAddr>,
-    /// The most memory that the process may use
-    #[arg(long, value_name = "SIZE", default_value = "8GiB", value_parser = budget)]
-    memory: Size,
+    /// The most memory that the process may use [default: three quarters of the machine's, or the container's]
+    #[arg(long, value_name = "SIZE", value_parser = budget)]
+    memory: Option<Size>,
+    /// The most disk space that queries may spill to [default: half of what is free at the start]
+    #[arg(long, value_name = "SIZE")]
+    spill: Option<Size>,
     /// Threads that run queries [default: the machine's cores]
     #[arg(long, value_name = "T")]
     threads: Option<NonZeroUsize>,
@@ -74,6 +77,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .with_ansi(io::stderr().is_terminal())
         .init();
 
+    let memory_bytes = arguments.memory.map_or_else(|| machine::memory().0 / 4 * 3, |size| size.0);
+    ensure!(memory_bytes >= LEAST_MEMORY.0, "a node needs at least {LEAST_MEMORY}");
     let config = Config {
         name: arguments.name.unwrap_or_else(|| arguments.listen.to_string()),
         data_dir: arguments.data,
@@ -81,7 +86,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         sql_address: arguments.sql,
         start: if arguments.init { Start::Init } else { Start::Join(arguments.join) },
         domain: arguments.domain.unwrap_or_else(machine::host_name),
-        memory_bytes: arguments.memory.0,
+        memory_bytes,
+        backstop: allocator::backstop(memory_bytes),
+        spill_bytes: arguments.spill.map(|size| size.0 as u64),
         threads: arguments.threads.map_or_else(machine::cores, usize::from),
     };
     let runtime = tokio::runtime::Builder::new_multi_thread()

@@ -42,14 +42,16 @@ pub enum Service {
     /// Catalog traffic that must not wait behind data, such as leases. It shares Raft's connection.
     Heartbeat,
     History,
+    /// Claims on the slots that statements run in. It shares Raft's connection too.
+    Slots,
 }
 
 impl Service {
-    const ALL: [Self; 7] =
-        [Self::Raft, Self::Catalog, Self::Join, Self::Shards, Self::Query, Self::Heartbeat, Self::History];
+    const ALL: [Self; 8] =
+        [Self::Raft, Self::Catalog, Self::Join, Self::Shards, Self::Query, Self::Heartbeat, Self::History, Self::Slots];
 
     fn is_urgent(self) -> bool {
-        matches!(self, Self::Raft | Self::Heartbeat)
+        matches!(self, Self::Raft | Self::Heartbeat | Self::Slots)
     }
 
     fn is_bulk(self) -> bool {

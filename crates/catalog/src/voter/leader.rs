@@ -8,8 +8,9 @@ use futures::{StreamExt, stream};
 use model::{Error, NodeId, Result};
 use openraft::{ChangeMembers, EmptyNode, ServerState, async_runtime::WatchReceiver};
 use tokio::time::{Instant, sleep, timeout};
+use transport::Channel;
 
-use super::{Voter, leases::Leases};
+use super::{Voter, leases::Leases, queue::Queue};
 use crate::{Member, MemberState, Snapshot, Step, node::Node, state::Command};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -40,6 +41,7 @@ const APPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Office {
     pub leases: Leases,
+    pub queue: Queue,
     /// To be checked on. A node that is heard from leaves this set, which voids a check that is under way.
     suspects: BTreeSet<NodeId>,
     down_since: BTreeMap<NodeId, Instant>,
@@ -86,12 +88,33 @@ impl Voter {
 
     async fn lead(&self, node: &Node) -> Infallible {
         tracing::info!("this node leads the catalog");
+        self.office.lock().queue.open(node.slots);
         tokio::select! {
             never = self.end_leases() => never,
             never = self.announce_versions(node) => never,
             never = self.check_suspects(node) => never,
             never = self.keep_voters(node) => never,
         }
+    }
+
+    /// Lasts as long as the claim does, or this node's term.
+    pub async fn serve_claim(&self, channel: Channel) -> Result<()> {
+        let (mut sender, mut receiver) = channel.split();
+        let Some(claim) = receiver.recv().await?.filter(|_| self.is_leader()) else { return Ok(()) };
+        let mut word = self.office.lock().queue.claim(model::decode(&claim)?);
+        let tell = async move {
+            while word.changed().await.is_ok() {
+                let message = model::encode(&*word.borrow_and_update());
+                sender.send(message).await?;
+            }
+            Ok(())
+        };
+        let ended = tokio::select! {
+            ended = tell => ended,
+            _ = receiver.recv() => Ok(()),
+        };
+        self.office.lock().queue.advance();
+        ended
     }
 
     async fn end_leases(&self) -> Infallible {
@@ -111,6 +134,7 @@ impl Voter {
                 self.propose(Command::Collect(lapsed.horizon)).await;
                 ticks = 0;
             }
+            self.office.lock().queue.tick();
             ticks += 1;
             sleep(TICK).await;
         }

@@ -7,6 +7,7 @@ mod leases;
 mod log;
 mod machine;
 mod network;
+mod queue;
 mod seat;
 
 use std::{sync::Arc, time::Duration};
@@ -91,10 +92,12 @@ impl Voter {
                 )
             }
             _ if !self.is_leader() => return None,
-            Request::Pin => {
+            Request::Pin { loans } => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
                 let version = self.machine.applied().borrow().version;
-                Answer::done(&Pinned { version, down: self.office.lock().down() })
+                let mut office = self.office.lock();
+                let slot_lent = loans.is_some_and(|in_use| office.queue.lend(from, in_use));
+                Answer::done(&Pinned { version, down: office.down(), slot_lent })
             }
             Request::Writes => {
                 // Any applied state will do, however stale: an intent that is over stays over.

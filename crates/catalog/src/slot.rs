@@ -1,0 +1,163 @@
+//! A statement's leave to use memory on every node, which the leader grants.
+//!
+//! A claim is a channel to the leader, and closing it gives the slot back, so a dead node's slots free themselves.
+//! A short query usually needs no claim, because its pin came with a slot on loan.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use model::{Error, Result, SqlState};
+use serde::{Deserialize, Serialize};
+use tokio::{sync::oneshot, time::sleep};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use transport::{Channel, Service};
+
+use crate::{node::Node, protocol::Request};
+
+/// A borrower that is still running after this long makes a claim, before the leader forgets the loan.
+const LOAN_LASTS: Duration = Duration::from_secs(1);
+
+/// After a leader has dropped a claim, the voters need a moment to agree on the next.
+const RECLAIM_PAUSE: Duration = Duration::from_millis(50);
+
+/// Dropping it gives it back. Slots only bound the load: no answer's correctness rests on them.
+pub struct Slot {
+    class: Class,
+    wanted_back: CancellationToken,
+    _keeper: AbortOnDropHandle<()>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    Short,
+    Heavy,
+}
+
+/// How many statements may run at once in the whole cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct SlotLimits {
+    pub short: usize,
+    pub heavy: usize,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Claim {
+    pub class: Class,
+    pub gives_way: bool,
+    /// The statement is running already, on a loan or by leave of an earlier leader.
+    pub held: bool,
+}
+
+/// What the leader says to a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Word {
+    Wait,
+    Granted,
+    GiveWay,
+    Full,
+}
+
+/// Counts as one of this node's loans, from before the pin is asked for.
+pub struct Loan(Arc<Node>);
+
+impl Slot {
+    pub fn class(&self) -> Class {
+        self.class
+    }
+
+    /// Completes when the holder has overstayed while others wait, if it said that it gives way.
+    pub fn wanted_back(&self) -> impl Future<Output = ()> + Send + use<> {
+        self.wanted_back.clone().cancelled_owned()
+    }
+
+    pub(crate) async fn wait_for(node: Arc<Node>, class: Class, gives_way: bool) -> Result<Self> {
+        let (tell, outcome) = oneshot::channel();
+        let wanted_back = CancellationToken::new();
+        let keeper = Keeper { node, class, gives_way, waiter: Some(tell), wanted_back: wanted_back.clone() };
+        let slot = Self { class, wanted_back, _keeper: AbortOnDropHandle::new(tokio::spawn(keeper.run())) };
+        outcome.await.map_err(Error::internal)?.map(|()| slot)
+    }
+}
+
+impl Loan {
+    /// With the number of the node's other loans.
+    pub fn new(node: Arc<Node>) -> (Self, usize) {
+        let others = node.loans.fetch_add(1, Relaxed);
+        (Self(node), others)
+    }
+
+    pub fn into_slot(self) -> Slot {
+        let (class, wanted_back) = (Class::Short, CancellationToken::new());
+        let keeper =
+            Keeper { node: self.0.clone(), class, gives_way: true, waiter: None, wanted_back: wanted_back.clone() };
+        let keeper = tokio::spawn(async move {
+            sleep(LOAN_LASTS).await;
+            drop(self);
+            keeper.run().await;
+        });
+        Slot { class, wanted_back, _keeper: AbortOnDropHandle::new(keeper) }
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.0.loans.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Keeps a claim before whichever node leads.
+struct Keeper {
+    node: Arc<Node>,
+    class: Class,
+    gives_way: bool,
+    /// Until the slot is granted.
+    waiter: Option<oneshot::Sender<Result<()>>>,
+    wanted_back: CancellationToken,
+}
+
+impl Keeper {
+    async fn run(mut self) {
+        loop {
+            if let Some(leader) = self.node.client.leader() {
+                let channel = self.node.transport.open(leader, Service::Slots);
+                if let Ok(Some(refusal)) = self.claim(channel).await {
+                    return self.tell(Err(refusal));
+                }
+                sleep(RECLAIM_PAUSE).await;
+            }
+            // Only a node that a majority still follows answers this.
+            let found = self.node.client.ask::<()>(Request::Renew { oldest_pin: None, intents: Vec::new() }).await;
+            if found.is_err() && self.waiter.is_some() {
+                return self.tell(found);
+            }
+        }
+    }
+
+    /// Returns when the leader refuses the claim, or is the leader no more.
+    async fn claim(&mut self, mut channel: Channel) -> Result<Option<Error>> {
+        let claim = Claim { class: self.class, gives_way: self.gives_way, held: self.waiter.is_none() };
+        channel.send(model::encode(&claim)).await?;
+        while let Some(word) = channel.recv().await? {
+            match model::decode(&word)? {
+                Word::Wait => continue,
+                Word::Granted => {}
+                Word::GiveWay => self.wanted_back.cancel(),
+                Word::Full => {
+                    let error = Error::new(SqlState::INSUFFICIENT_RESOURCES, "too many statements are waiting to run");
+                    return Ok(Some(error.with_hint("Try again later, or give the nodes more memory.")));
+                }
+            }
+            self.tell(Ok(()));
+        }
+        Ok(None)
+    }
+
+    fn tell(&mut self, outcome: Result<()>) {
+        if let Some(waiter) = self.waiter.take() {
+            // A waiter that has left is about to end this task.
+            let _ = waiter.send(outcome);
+        }
+    }
+}

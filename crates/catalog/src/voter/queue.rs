@@ -1,0 +1,178 @@
+use std::collections::VecDeque;
+
+use model::NodeId;
+use tokio::sync::watch;
+
+use crate::slot::{Claim, Class, SlotLimits, Word};
+
+/// Statements of one class that may wait, in the whole cluster. Each costs the leader a channel and a task.
+pub const MAX_WAITING: usize = if cfg!(test) { 4 } else { 1000 };
+
+/// A loan that its node has not followed up with a claim ends at this tick, which is one to two seconds on.
+const LOAN_TICKS: usize = 2;
+
+/// A holder that can give way may be asked to from this tick on.
+const OVERSTAY_TICKS: usize = 4;
+
+/// Who may run, and who is next. Each class has its own slots, and is served in the order of arrival.
+///
+/// A statement holds one slot or waits for one, never both, and a slot is good on every node. So nobody waits for
+/// something that a waiter holds. Only the leader knows the queue: its successor hears from holders and waiters again.
+#[derive(Default)]
+pub struct Queue {
+    short: Line,
+    heavy: Line,
+    /// Short slots that went out with pins, and their ages in ticks. They are never given back, since that would
+    /// cost every short query a message: the node's next pin says how many it still uses.
+    loans: Vec<(NodeId, usize)>,
+}
+
+#[derive(Default)]
+struct Line {
+    slots: usize,
+    holders: Vec<Ticket>,
+    waiting: VecDeque<Ticket>,
+}
+
+/// It ends when the receiver of `word` is dropped.
+struct Ticket {
+    word: watch::Sender<Word>,
+    gives_way: bool,
+    held_ticks: usize,
+}
+
+impl Queue {
+    /// Until this is called, nothing is granted.
+    pub fn open(&mut self, limits: SlotLimits) {
+        (self.short.slots, self.heavy.slots) = (limits.short, limits.heavy);
+        self.advance();
+    }
+
+    /// At most half of the short slots are lent, so loans that are no longer used never hold up the line.
+    pub fn lend(&mut self, node: NodeId, loans_in_use: usize) -> bool {
+        let mut ended = self.loans.iter().filter(|loan| loan.0 == node).count().saturating_sub(loans_in_use);
+        self.loans.retain(|loan| {
+            let is_ended = loan.0 == node && ended > 0;
+            ended -= usize::from(is_ended);
+            !is_ended
+        });
+        self.advance();
+        let Line { slots, holders, .. } = &self.short;
+        let lent = self.loans.len() < slots / 2 && self.loans.len() + holders.len() < *slots;
+        self.loans.extend(lent.then_some((node, 0)));
+        lent
+    }
+
+    /// Call `advance` after dropping the receiver.
+    pub fn claim(&mut self, Claim { class, gives_way, held }: Claim) -> watch::Receiver<Word> {
+        let line = if class == Class::Short { &mut self.short } else { &mut self.heavy };
+        let (word, heard) = watch::channel(Word::Wait);
+        let ticket = Ticket { word, gives_way, held_ticks: 0 };
+        if held {
+            line.holders.push(ticket);
+        } else if line.waiting.len() < MAX_WAITING {
+            line.waiting.push_back(ticket);
+        } else {
+            ticket.word.send_replace(Word::Full);
+        }
+        self.advance();
+        heard
+    }
+
+    pub fn advance(&mut self) {
+        self.short.advance(self.loans.len());
+        self.heavy.advance(0);
+    }
+
+    pub fn tick(&mut self) {
+        self.loans.retain_mut(|(_, ticks)| {
+            *ticks += 1;
+            *ticks < LOAN_TICKS
+        });
+        self.advance();
+        self.short.tick();
+        self.heavy.tick();
+    }
+}
+
+impl Line {
+    fn advance(&mut self, lent: usize) {
+        self.holders.retain(|ticket| !ticket.word.is_closed());
+        self.waiting.retain(|ticket| !ticket.word.is_closed());
+        while self.holders.len() + lent < self.slots
+            && let Some(ticket) = self.waiting.pop_front()
+        {
+            ticket.word.send_replace(Word::Granted);
+            self.holders.push(ticket);
+        }
+    }
+
+    /// While others wait, those that overstay may keep half of the slots. The latest give way, as they lose the least.
+    fn tick(&mut self) {
+        self.holders.iter_mut().for_each(|ticket| ticket.held_ticks += 1);
+        let overstaying = self.holders.iter().filter(|ticket| ticket.gives_way && ticket.held_ticks >= OVERSTAY_TICKS);
+        for ticket in overstaying.skip(self.slots / 2).take(self.waiting.len()) {
+            ticket.word.send_replace(Word::GiveWay);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use Word::*;
+
+    fn queue() -> Queue {
+        let mut queue = Queue::default();
+        queue.open(SlotLimits { short: 4, heavy: 2 });
+        queue
+    }
+
+    fn claim(queue: &mut Queue, class: Class, count: usize) -> Vec<watch::Receiver<Word>> {
+        (0..count).map(|_| queue.claim(Claim { class, gives_way: class == Class::Short, held: false })).collect()
+    }
+
+    fn words(claims: &[watch::Receiver<Word>]) -> Vec<Word> {
+        claims.iter().map(|claim| *claim.borrow()).collect()
+    }
+
+    #[test]
+    fn heavy_statements_take_turns_and_a_full_line_of_them_holds_up_no_short_one() {
+        let mut queue = queue();
+        let mut heavy = claim(&mut queue, Class::Heavy, 7);
+        assert_eq!(words(&heavy), [Granted, Granted, Wait, Wait, Wait, Wait, Full]);
+        assert!(queue.lend(NodeId(1), 0));
+        assert_eq!(words(&claim(&mut queue, Class::Short, 4)), [Granted, Granted, Granted, Wait]);
+        heavy.drain(1..3);
+        (0..10).for_each(|_| queue.tick());
+        assert_eq!(words(&heavy), [Granted, Granted, Wait, Wait, Full]);
+    }
+
+    #[test]
+    fn a_loan_ends_with_its_node_s_next_pin_or_by_itself() {
+        let mut queue = queue();
+        assert!((0..100).all(|_| queue.lend(NodeId(1), 0)));
+        assert!(queue.lend(NodeId(1), 1));
+        assert!(!queue.lend(NodeId(2), 0));
+        (0..LOAN_TICKS).for_each(|_| queue.tick());
+        assert!(queue.lend(NodeId(2), 0));
+    }
+
+    #[test]
+    fn those_that_overstay_give_way_only_when_others_wait() {
+        let mut queue = queue();
+        let slow = claim(&mut queue, Class::Short, 4);
+        (0..10).for_each(|_| queue.tick());
+        assert_eq!(words(&slow), [Granted; 4]);
+        let _waiting = claim(&mut queue, Class::Short, 3);
+        queue.tick();
+        assert_eq!(words(&slow), [Granted, Granted, GiveWay, GiveWay]);
+    }
+
+    #[test]
+    fn a_new_leader_counts_the_slots_that_the_last_one_granted() {
+        let mut queue = queue();
+        let _held = [(); 3].map(|()| queue.claim(Claim { class: Class::Heavy, gives_way: false, held: true }));
+        assert_eq!(words(&claim(&mut queue, Class::Heavy, 1)), [Wait]);
+    }
+}

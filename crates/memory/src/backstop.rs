@@ -1,0 +1,123 @@
+//! What keeps the process within its budget when it holds more than was reserved.
+//!
+//! It has no thread and no timer. Whoever is about to use memory looks at the kernel's figure if nobody has just done
+//! so. An idle node then pays nothing, and on a crowded machine the looking cannot fall behind the work.
+
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    time::{Duration, Instant},
+};
+
+/// A look takes a few microseconds, and one thread can touch about 2 MB in this time.
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+/// A canceled query has this long to give its memory back before the next one is canceled.
+const CANCEL_EVERY: Duration = Duration::from_millis(100);
+
+/// The pool shrinks so that it and all that nobody reserved stay within this part of the budget.
+const SPILL_PERCENT: usize = 80;
+
+/// Above this part of the budget, spilling has not helped.
+const CANCEL_PERCENT: usize = 92;
+
+/// So much more is withheld than is needed, or every small rise would make the allocator give up its free pages.
+const MARGIN_PERCENT: usize = 5;
+
+pub struct Backstop {
+    budget_bytes: usize,
+    resident_bytes: Box<dyn FnMut() -> usize + Send>,
+    release_free_pages: fn(),
+    looked_at: Instant,
+    canceled_at: Option<Instant>,
+    withheld_bytes: usize,
+}
+
+/// The three steps, in the order in which they come.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Verdict {
+    /// Taken out of the pool. Shares shrink, and so operators spill.
+    pub withheld_bytes: usize,
+    pub stop_admitting: bool,
+    pub cancel_largest: bool,
+}
+
+impl Backstop {
+    /// Watches this process's anonymous resident memory. Only Linux reports it.
+    pub fn for_process(budget_bytes: usize, page_bytes: usize, release_free_pages: fn()) -> Option<Self> {
+        let file = File::open("/proc/self/statm").ok()?;
+        let pages = move || {
+            let mut line = [0; 128];
+            let length = file.read_at(&mut line, 0).ok()?;
+            let mut fields = str::from_utf8(&line[..length]).ok()?.split(' ').skip(1).map(str::parse::<usize>);
+            let (resident, from_files) = (fields.next()?.ok()?, fields.next()?.ok()?);
+            resident.checked_sub(from_files)
+        };
+        Some(Self::new(budget_bytes, move || pages().unwrap_or(0) * page_bytes, release_free_pages))
+    }
+
+    pub(crate) fn new(
+        budget_bytes: usize,
+        resident_bytes: impl FnMut() -> usize + Send + 'static,
+        release_free_pages: fn(),
+    ) -> Self {
+        let (resident_bytes, looked_at) = (Box::new(resident_bytes), Instant::now() - LOOK_EVERY);
+        Self { budget_bytes, resident_bytes, release_free_pages, looked_at, canceled_at: None, withheld_bytes: 0 }
+    }
+
+    pub(crate) fn is_due(&self) -> bool {
+        self.looked_at.elapsed() >= LOOK_EVERY
+    }
+
+    pub(crate) fn look(&mut self, pool_bytes: usize, reserved_bytes: usize) -> Verdict {
+        let part = |percent| self.budget_bytes / 100 * percent;
+        let (spill_bytes, cancel_bytes, margin_bytes) =
+            (part(SPILL_PERCENT), part(CANCEL_PERCENT), part(MARGIN_PERCENT));
+        // What the process would hold if the whole pool were reserved.
+        let at_worst = |resident: usize| resident.saturating_sub(reserved_bytes) + pool_bytes;
+        let mut resident_bytes = (self.resident_bytes)();
+        let has_risen = at_worst(resident_bytes) > spill_bytes + self.withheld_bytes || resident_bytes > cancel_bytes;
+        if has_risen {
+            // Free pages that the allocator keeps are no reason to spill.
+            (self.release_free_pages)();
+            resident_bytes = (self.resident_bytes)();
+        }
+        let excess_bytes = (at_worst(resident_bytes) + margin_bytes).saturating_sub(spill_bytes);
+        self.withheld_bytes = if has_risen { excess_bytes } else { excess_bytes.min(self.withheld_bytes) };
+        self.looked_at = Instant::now();
+
+        let cancel_largest =
+            resident_bytes > cancel_bytes && self.canceled_at.is_none_or(|at| at.elapsed() >= CANCEL_EVERY);
+        if cancel_largest {
+            self.canceled_at = Some(self.looked_at);
+        }
+        Verdict { withheld_bytes: self.withheld_bytes, stop_admitting: resident_bytes > spill_bytes, cancel_largest }
+    }
+}
+
+impl std::fmt::Debug for Backstop {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Backstop({} bytes)", self.budget_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A budget of 100, of which the pool is 50 and 20 are reserved. `resident` is what the kernel says, in turn.
+    fn look(resident: &'static [usize]) -> (usize, bool, bool) {
+        let mut resident = resident.iter();
+        let verdict = Backstop::new(100, move || *resident.next().unwrap(), || {}).look(50, 20);
+        (verdict.withheld_bytes, verdict.stop_admitting, verdict.cancel_largest)
+    }
+
+    #[test]
+    fn the_steps_come_in_order_and_free_pages_set_off_none() {
+        assert_eq!(look(&[50]), (0, false, false));
+        assert_eq!(look(&[99, 40]), (0, false, false));
+        assert_eq!(look(&[60, 60]), (15, false, false));
+        assert_eq!(look(&[85, 85]), (40, true, false));
+        assert_eq!(look(&[95, 95]), (50, true, true));
+    }
+}
