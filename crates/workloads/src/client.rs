@@ -12,9 +12,19 @@ pub async fn connect(dsn: &str) -> Result<Client> {
 }
 
 pub async fn rows(client: &Client, sql: &str) -> Result<Rows> {
-    let values = |message| match message {
+    Ok(rows_of(&client.simple_query(sql).await?))
+}
+
+/// The answer to a query that has one whole number as its answer.
+pub async fn number(client: &Client, sql: &str) -> Result<u64> {
+    let value = rows(client, sql).await?.into_iter().flatten().flatten().next();
+    Ok(value.with_context(|| format!("no answer to {sql}"))?.parse()?)
+}
+
+pub fn rows_of(messages: &[SimpleQueryMessage]) -> Rows {
+    let values = |message: &SimpleQueryMessage| match message {
         SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|at| row.get(at).map(str::to_owned)).collect()),
         _ => None,
     };
-    Ok(client.simple_query(sql).await?.into_iter().filter_map(values).collect())
+    messages.iter().filter_map(values).collect()
 }

@@ -26,6 +26,16 @@ pub trait Workload: Send + Sync {
     /// The rows of one chunk, as CSV.
     fn chunk(&self, table: &str, chunk: u64) -> Vec<u8>;
 
+    /// The rows that arrive in minute `number` after the data was made, for each table that grows, as CSV.
+    fn addition(&self, _number: u64) -> Vec<(&'static str, Vec<u8>)> {
+        Vec::new()
+    }
+
+    /// A query for the number of additions that a database has.
+    fn count_additions(&self) -> String {
+        "SELECT 0".into()
+    }
+
     /// Variant 0 is the queries as published. Others have other literals.
     fn queries(&self, variant: u64) -> Vec<Query>;
 }

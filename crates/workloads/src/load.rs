@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, error::SqlState};
 
 use crate::{Workload, connect};
 
@@ -58,25 +58,20 @@ pub async fn load(workload: &Arc<dyn Workload>, part: Part, dsns: &[String]) -> 
     let progress = progress_bar("loading", copies.iter().map(|(_, chunks)| chunks.end - chunks.start).sum());
     let copies = copies.into_iter().zip(dsns.iter().cycle()).map(|((table, chunks), dsn)| {
         let (chunks, dsn, progress) = (generate(workload.clone(), table, chunks), dsn.clone(), progress.clone());
-        async move {
-            tokio::spawn(copy(dsn, table, chunks, progress)).await?.with_context(|| format!("cannot load {table}"))
-        }
+        let chunks = chunks.inspect(move |_| progress.inc(1));
+        let send = async move { copy(&connect(&dsn).await?, table, chunks).await };
+        async move { tokio::spawn(send).await?.with_context(|| format!("cannot load {table}")) }
     });
     let sent: Vec<u64> = stream::iter(copies).buffer_unordered(streams).try_collect().await?;
     progress.finish_and_clear();
     Ok(sent.iter().sum())
 }
 
-async fn copy(
-    dsn: String,
-    table: &str,
-    chunks: impl Stream<Item = Result<Bytes>>,
-    progress: ProgressBar,
-) -> Result<u64> {
+/// Gives the bytes sent.
+pub async fn copy(client: &Client, table: &str, chunks: impl Stream<Item = Result<Bytes>>) -> Result<u64> {
     /// A node holds a whole message in memory.
     const MESSAGE_BYTES: usize = 64 << 10;
 
-    let client = connect(&dsn).await?;
     let mut sink = pin!(client.copy_in(&format!("COPY {table} FROM STDIN (FORMAT csv)")).await?);
     let (mut chunks, mut sent_bytes) = (pin!(chunks), 0);
     while let Some(mut chunk) = chunks.try_next().await? {
@@ -84,7 +79,6 @@ async fn copy(
         while !chunk.is_empty() {
             sink.send(chunk.split_to(chunk.len().min(MESSAGE_BYTES))).await?;
         }
-        progress.inc(1);
     }
     sink.finish().await?;
     Ok(sent_bytes)

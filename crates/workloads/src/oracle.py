@@ -1,4 +1,4 @@
-"""Reads one JSON string of SQL a line, and writes DuckDB's answer as one line of JSON."""
+"""Reads one JSON request a line, [verb, SQL], and writes DuckDB's reply as one line of JSON."""
 
 import json
 import sys
@@ -7,24 +7,33 @@ import time
 import duckdb
 
 
-def plain(value):
+def run(sql):
+    database.execute(sql)
+    return "null"
+
+
+def seconds(sql):
+    """The whole result is made, but stays in DuckDB's own format. Parsing and planning count."""
+    start = time.monotonic()
+    relation = database.sql(sql)
+    (relation.materialize if hasattr(relation, "materialize") else relation.execute)()
+    return str(time.monotonic() - start)
+
+
+def rows(sql):
     """Floats stay numbers, to be compared loosely. All else becomes the text that PostgreSQL would print."""
-    if value is None or isinstance(value, float):
-        return value
-    if isinstance(value, bool):
-        return "t" if value else "f"
-    return format(value, "f") if hasattr(value, "as_tuple") else str(value)
+    shapes = {"DOUBLE": "#{}", "FLOAT": "#{}", "BOOLEAN": "left(#{}::varchar, 1)"}
+    relation = database.sql(sql)
+    cells = [shapes.get(str(kind), "#{}::varchar").format(at + 1) for at, kind in enumerate(relation.types)]
+    return "[" + ",".join(row for (row,) in relation.project(f"json_array({', '.join(cells)})").fetchall()) + "]"
 
 
 database = duckdb.connect(sys.argv[1])
 database.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'; SET enable_progress_bar = false")
 for line in sys.stdin:
+    verb, sql = json.loads(line)
     try:
-        start = time.monotonic()
-        cursor = database.execute(json.loads(line))
-        rows = cursor.fetchall()
-        seconds = time.monotonic() - start
-        reply = {"Ok": {"seconds": seconds, "rows": [[plain(value) for value in row] for row in rows]}}
+        reply = '{"Ok":' + {"run": run, "seconds": seconds, "rows": rows}[verb](sql) + "}"
     except duckdb.Error as error:
-        reply = {"Err": str(error)}
-    print(json.dumps(reply), flush=True)
+        reply = json.dumps({"Err": str(error)})
+    print(reply, flush=True)

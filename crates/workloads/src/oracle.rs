@@ -1,18 +1,19 @@
 use std::{
     fs,
     io::{BufRead, BufReader, Write},
+    path::Path,
     process::{Child, ChildStdout, Command, Stdio},
     thread,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use tempfile::TempDir;
 
 use crate::{Rows, Workload, load::progress_bar};
 
-/// Chunks that are written out and read in at a time: enough to keep all cores busy, and about a gigabyte at most.
-const CHUNKS_PER_ROUND: usize = 256;
+/// Chunks that are written out and read in at a time: enough to keep all cores busy, and about four gigabytes at most.
+const CHUNKS_PER_ROUND: usize = 1024;
 
 /// DuckDB over the same data, in its own tables. It shares no code with us, so it does not share our bugs.
 ///
@@ -21,13 +22,11 @@ pub struct Oracle {
     python: Child,
     replies: BufReader<ChildStdout>,
     dir: TempDir,
+    additions: u64,
 }
 
-#[derive(Debug, Deserialize)]
 pub struct Answer {
-    pub seconds: f64,
     rows: Vec<Vec<Option<Cell>>>,
-    #[serde(skip)]
     ordered: bool,
 }
 
@@ -39,55 +38,98 @@ enum Cell {
 }
 
 impl Oracle {
-    pub fn start(workload: &dyn Workload) -> Result<Self> {
-        const NEEDS: &str = "answers are checked against DuckDB, which needs python3 and `pip install duckdb`";
+    /// Loads the workload into the database `kept`, unless that is there already, or else into a temporary one.
+    pub fn start(workload: &dyn Workload, kept: Option<&Path>) -> Result<Self> {
         let dir = TempDir::with_prefix("shardline-oracle-")?;
-        let mut python = Command::new("python3");
-        python.args(["-c", include_str!("oracle.py")]).arg(dir.path().join("oracle.duckdb"));
-        let mut python = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().context(NEEDS)?;
-        let replies = BufReader::new(python.stdout.take().context("python has no output")?);
-        let mut oracle = Self { python, replies, dir };
-        oracle.ask("SELECT 1").context(NEEDS)?;
-        for statement in workload.schema().split(';') {
-            if let Some((plain, _)) = statement.split_once("DISTRIBUTED") {
-                oracle.ask(plain)?;
-            }
+        let path = kept.map_or_else(|| dir.path().join("oracle.duckdb"), Path::to_owned);
+        if !path.exists() {
+            // A load that was interrupted must not be taken for a whole one.
+            let draft = TempDir::new_in(path.parent().context("the oracle's file has no folder")?)?;
+            Self::open(&draft.path().join("oracle.duckdb"), TempDir::new_in(dir.path())?)?.load(workload)?;
+            fs::rename(draft.path().join("oracle.duckdb"), &path)?;
         }
-        oracle.load(workload)?;
+        let mut oracle = Self::open(&path, dir)?;
+        // It is never committed, so a database that is kept has no additions.
+        oracle.run("BEGIN")?;
         Ok(oracle)
     }
 
-    pub fn ask(&mut self, sql: &str) -> Result<Answer> {
-        writeln!(self.python.stdin.as_ref().context("python takes no input")?, "{}", serde_json::to_string(sql)?)?;
-        let mut reply = String::new();
-        ensure!(self.replies.read_line(&mut reply)? > 0, "DuckDB has stopped");
-        let answer: Result<Answer, String> = serde_json::from_str(&reply)?;
+    pub fn answer(&mut self, sql: &str) -> Result<Answer> {
         // An ORDER BY that closes the query is taken to be total.
         let ordered = sql.to_lowercase().rsplit_once("order by").is_some_and(|(_, rest)| !rest.contains(')'));
-        Ok(Answer { ordered, ..answer.map_err(|error| anyhow!("DuckDB: {error}"))? })
+        Ok(Answer { rows: self.request("rows", sql)?, ordered })
     }
 
-    fn load(&mut self, workload: &dyn Workload) -> Result<()> {
+    /// How long DuckDB takes over a query that it has just run.
+    pub fn seconds(&mut self, sql: &str) -> Result<f64> {
+        self.request::<f64>("seconds", sql)?;
+        self.request("seconds", sql)
+    }
+
+    /// Takes in the workload's additions until it has the first `count` of them.
+    pub fn advance_to(&mut self, workload: &dyn Workload, count: u64) -> Result<()> {
+        ensure!(count >= self.additions, "the oracle cannot go back to {count} additions");
+        let file = self.dir.path().join("addition.csv");
+        for (table, csv) in (self.additions..count).flat_map(|number| workload.addition(number)) {
+            fs::write(&file, csv)?;
+            self.copy(table, &file)?;
+        }
+        self.additions = count;
+        Ok(())
+    }
+
+    fn open(database: &Path, dir: TempDir) -> Result<Self> {
+        const NEEDS: &str = "answers are checked against DuckDB, which needs python3 and `pip install duckdb`";
+        let mut python = Command::new("python3");
+        python.args(["-c", include_str!("oracle.py")]).arg(database);
+        let mut python = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().context(NEEDS)?;
+        let replies = BufReader::new(python.stdout.take().context("python has no output")?);
+        let mut oracle = Self { python, replies, dir, additions: 0 };
+        oracle.run("SELECT 1").context(NEEDS)?;
+        Ok(oracle)
+    }
+
+    fn load(mut self, workload: &dyn Workload) -> Result<()> {
+        for (plain, _) in workload.schema().split(';').filter_map(|statement| statement.split_once("DISTRIBUTED")) {
+            self.run(plain)?;
+        }
         let progress = progress_bar("loading DuckDB", workload.tables().iter().map(|(_, chunks)| chunks).sum());
         let threads = thread::available_parallelism()?.get();
         for (table, chunks) in workload.tables() {
             for round in (0..chunks).collect::<Vec<_>>().chunks(CHUNKS_PER_ROUND) {
                 let files = TempDir::new_in(self.dir.path())?;
-                let write =
-                    |chunk: &u64| fs::write(files.path().join(format!("{chunk:09}")), workload.chunk(table, *chunk));
+                let write = |share: &[u64]| {
+                    let mut file = fs::File::create(files.path().join(format!("{:09}", share[0])))?;
+                    share.iter().try_for_each(|&chunk| file.write_all(&workload.chunk(table, chunk)))
+                };
                 thread::scope(|scope| {
                     let shares = round.chunks(round.len().div_ceil(threads));
-                    let writers: Vec<_> =
-                        shares.map(|share| scope.spawn(|| share.iter().try_for_each(write))).collect();
+                    let writers: Vec<_> = shares.map(|share| scope.spawn(|| write(share))).collect();
                     writers.into_iter().try_for_each(|writer| writer.join().expect("a generator panicked"))
                 })?;
-                let options = "FORMAT csv, AUTO_DETECT false, HEADER false, ALLOW_QUOTED_NULLS false";
-                self.ask(&format!("COPY {table} FROM '{}/*' ({options})", files.path().display()))?;
+                self.copy(table, &files.path().join("*"))?;
                 progress.inc(round.len() as u64);
             }
         }
         progress.finish_and_clear();
-        self.ask("CHECKPOINT").map(drop)
+        self.run("CHECKPOINT")
+    }
+
+    fn copy(&mut self, table: &str, files: &Path) -> Result<()> {
+        let options = "FORMAT csv, AUTO_DETECT false, HEADER false, ALLOW_QUOTED_NULLS false";
+        self.run(&format!("COPY {table} FROM '{}' ({options})", files.display()))
+    }
+
+    fn run(&mut self, sql: &str) -> Result<()> {
+        self.request("run", sql)
+    }
+
+    fn request<T: DeserializeOwned>(&mut self, verb: &str, sql: &str) -> Result<T> {
+        let request = serde_json::to_string(&(verb, sql))?;
+        writeln!(self.python.stdin.as_ref().context("python takes no input")?, "{request}")?;
+        let mut reply = String::new();
+        ensure!(self.replies.read_line(&mut reply)? > 0, "DuckDB has stopped");
+        serde_json::from_str::<Result<T, String>>(&reply)?.map_err(|error| anyhow!("DuckDB: {error}"))
     }
 }
 
@@ -99,6 +141,11 @@ impl Drop for Oracle {
 }
 
 impl Answer {
+    #[cfg(test)]
+    pub fn parse(json: &str, ordered: bool) -> Self {
+        Self { rows: serde_json::from_str(json).unwrap(), ordered }
+    }
+
     /// Fails, naming the first difference, unless `got` is this answer.
     pub fn check(&self, got: &Rows) -> Result<()> {
         ensure!(got.len() == self.rows.len(), "{} rows instead of {}", got.len(), self.rows.len());
@@ -142,10 +189,7 @@ mod tests {
 
     #[test]
     fn only_the_same_rows_pass() {
-        let answer = |ordered| Answer {
-            ordered,
-            ..serde_json::from_str(r#"{"seconds": 0, "rows": [["a", 0.1], ["b", null]]}"#).unwrap()
-        };
+        let answer = |ordered| Answer::parse(r#"[["a", 0.1], ["b", null]]"#, ordered);
         let rows = |json| serde_json::from_str::<Rows>(json).unwrap();
         assert!(answer(true).check(&rows(r#"[["a", "0.10000000000001"], ["b", null]]"#)).is_ok());
         assert!(answer(false).check(&rows(r#"[["b", null], ["a", "0.1"]]"#)).is_ok());

@@ -125,7 +125,7 @@ async fn up(arguments: Up) -> Result<Layout> {
     Ok(layout)
 }
 
-async fn add(dir: &Path, nodes: usize) -> Result<Layout> {
+pub async fn add(dir: &Path, nodes: usize) -> Result<Layout> {
     let (directory, mut layout) = Directory::open(dir)?;
     let added = layout.nodes.len()..layout.nodes.len() + nodes;
     layout.grow_to(added.end, &directory)?;

@@ -1,71 +1,125 @@
 use std::{
-    collections::BTreeMap,
-    sync::Arc,
-    time::{Duration, Instant},
+    fs,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
 };
 
-use anyhow::Result;
-use futures::future::try_join_all;
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::{join_all, try_join_all};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{sleep_until, timeout},
+};
+use tokio_postgres::Client;
 
-use super::{Question, Target, Verdict, outside::loopback_bytes, percentile};
+use super::{
+    Bench, Event, Launcher,
+    events::Timeline,
+    judge::{Reply, Verdict, judge},
+    outside::loopback_bytes,
+    picture::picture,
+    report::{Outcome, report},
+};
+use crate::Query;
+
+/// A query that has taken this long has failed, so that a run always ends.
+const GIVE_UP: Duration = Duration::from_secs(600);
 
 pub struct Traffic {
-    pub per_hour: f64,
-    pub duration: Duration,
+    pub phases: Vec<Phase>,
+    /// Each with its time since the start.
+    pub events: Vec<(Duration, Event)>,
     pub connections: usize,
     pub seed: u64,
+    pub picture: PathBuf,
+}
+
+#[derive(Clone, Copy)]
+pub struct Phase {
+    pub per_hour: f64,
+    pub duration: Duration,
 }
 
 /// Queries arrive at random, by their weights, however slow the cluster is. Says whether all were right.
 ///
 /// A wait counts from the moment when the query was due, and a query that fails waits for ever.
-pub async fn mix(target: &Target, variants: Vec<Vec<Question>>, traffic: &Traffic) -> Result<bool> {
-    let questions: Vec<_> = variants.into_iter().flatten().map(Arc::new).collect();
-    let (give_back, mut idle) = mpsc::channel(traffic.connections);
-    for client in try_join_all((0..traffic.connections).map(|number| target.connect(number))).await? {
-        give_back.try_send(client).expect("there is room for every connection");
-    }
+pub async fn mix(bench: &Bench, traffic: &Traffic, launcher: Option<&dyn Launcher>) -> Result<bool> {
+    // A client whose own node is lost must connect again, and that is not what is measured.
+    let has_faults = traffic.events.iter().any(|(_, event)| matches!(event, Event::Kill | Event::Pause));
+    ensure!(!has_faults || bench.dsns.len() >= 5, "faults need five nodes");
+    let healthy = bench.dsns.len() - if has_faults { 2 } else { 0 };
+    let step = (healthy as f64 / traffic.connections as f64).max(1.0);
+    let clients = (0..traffic.connections).map(|number| bench.connect((number as f64 * step) as usize % healthy));
+    let (clients, arrivals) = (try_join_all(clients).await?, arrivals(&bench.queries()?, traffic)?);
 
-    let (mut dice, mut asked) = (StdRng::seed_from_u64(traffic.seed), JoinSet::new());
-    let (started, loopback_before) = (Instant::now(), loopback_bytes());
-    let mut due = started;
-    loop {
-        due += Duration::from_secs_f64(-(1.0 - dice.random::<f64>()).ln() * 3600.0 / traffic.per_hour);
-        if due >= started + traffic.duration {
-            break;
+    let duration = traffic.phases.iter().map(|phase| phase.duration).sum();
+    let timeline = Arc::new(Timeline::new(duration, bench.additions().await?));
+    let (cpu_before, loopback_before) = (bench.processes.cpu_seconds(), loopback_bytes());
+    let asked = tokio::spawn(ask(clients, arrivals, timeline.clone()));
+    let events = join_all(traffic.events.iter().map(|&(at, event)| timeline.cause(at, event, bench, launcher))).await;
+    let (times, replies): (Vec<_>, Vec<_>) = asked.await?.into_iter().unzip();
+    let (cpu, megabytes) =
+        (bench.processes.cpu_seconds() - cpu_before, (loopback_bytes() - loopback_before) as f64 / 1e6);
+
+    let queries: Vec<_> = replies.iter().map(|reply| reply.query.clone()).collect();
+    let verdicts = bench.with_oracle(move |oracle, workload| judge(oracle, workload, &replies)).await?;
+    let outcome = |((query, verdict), (due, wait))| Outcome { query, verdict, due, wait };
+    let outcomes: Vec<_> = queries.into_iter().zip(verdicts).zip(times).map(outcome).collect();
+    let marks = std::mem::take(&mut *timeline.marks.lock());
+    report(&traffic.phases, &outcomes, &marks);
+    let right = outcomes.iter().filter(|outcome| outcome.verdict == Verdict::Right).count();
+    let (cpu, megabytes) = (cpu / outcomes.len().max(1) as f64, megabytes / outcomes.len().max(1) as f64);
+    println!("{right} of {} right; for each, {cpu:.2} s of CPU and {megabytes:.1} MB on loopback", outcomes.len());
+    let svg = picture(&traffic.phases, &outcomes, &marks)?;
+    fs::write(&traffic.picture, svg).with_context(|| format!("cannot write {}", traffic.picture.display()))?;
+    println!("the waits are drawn in {}", traffic.picture.display());
+    events.into_iter().collect::<Result<()>>()?;
+    Ok(right == outcomes.len())
+}
+
+/// A Poisson process in each phase.
+fn arrivals(queries: &[Arc<Query>], traffic: &Traffic) -> Result<Vec<(Duration, Arc<Query>)>> {
+    let (mut dice, mut arrivals, mut end) = (StdRng::seed_from_u64(traffic.seed), Vec::new(), Duration::ZERO);
+    for phase in &traffic.phases {
+        let mut due = end;
+        end += phase.duration;
+        loop {
+            due += Duration::try_from_secs_f64(-(1.0 - dice.random::<f64>()).ln() * 3600.0 / phase.per_hour)?;
+            if due >= end {
+                break;
+            }
+            arrivals.push((due, queries.choose_weighted(&mut dice, |query| query.weight)?.clone()));
         }
-        let question = questions.choose_weighted(&mut dice, |question| question.query.weight)?.clone();
-        tokio::time::sleep_until(due.into()).await;
+    }
+    Ok(arrivals)
+}
+
+/// Each query takes the connection that has been idle longest. Gives when each was due, its wait, and its reply.
+async fn ask(
+    clients: Vec<Client>,
+    arrivals: Vec<(Duration, Arc<Query>)>,
+    timeline: Arc<Timeline>,
+) -> Vec<((Duration, Duration), Reply)> {
+    let (give_back, mut idle) = mpsc::channel(clients.len());
+    clients.into_iter().for_each(|client| give_back.try_send(client).expect("there is room for every connection"));
+    let mut asked = JoinSet::new();
+    for (due, query) in arrivals {
+        sleep_until(timeline.started + due).await;
         let (client, give_back) = (idle.recv().await.expect("we hold a sender"), give_back.clone());
+        let timeline = timeline.clone();
         asked.spawn(async move {
-            let (verdict, arrived) = question.ask(&client).await;
+            let acknowledged = timeline.acknowledged.load(SeqCst);
+            let messages = match timeout(GIVE_UP, client.simple_query(&query.sql)).await {
+                Ok(messages) => messages.map_err(Into::into),
+                Err(_) => Err(anyhow!("no answer in {GIVE_UP:?}")),
+            };
+            let wait = timeline.started.elapsed() - due;
             give_back.try_send(client).ok();
-            (question, verdict, arrived - due)
+            ((due, wait), Reply { query, additions: acknowledged..=timeline.begun.load(SeqCst), messages })
         });
     }
-
-    let outcomes = asked.join_all().await;
-    let (mut waits, mut right) = (BTreeMap::<_, Vec<_>>::new(), 0);
-    for (question, verdict, wait) in &outcomes {
-        let seconds = if *verdict == Verdict::Right {
-            right += 1;
-            wait.as_secs_f64()
-        } else {
-            println!("{}: {verdict}", question.query.name);
-            f64::INFINITY
-        };
-        for class in [question.query.class, "all"] {
-            waits.entry(class).or_default().push(seconds);
-        }
-    }
-    println!("{:8} {:>8} {:>9} {:>9} {:>10}", "", "queries", "median s", "p99 s", "longest s");
-    for (class, waits) in waits.iter_mut().rev() {
-        let [median, p99, longest] = [0.5, 0.99, 1.0].map(|share| percentile(waits, share));
-        println!("{class:8} {:8} {median:9.3} {p99:9.3} {longest:10.3}", waits.len());
-    }
-    let megabytes = (loopback_bytes() - loopback_before) as f64 / 1e6 / outcomes.len().max(1) as f64;
-    println!("{right} of {} right; {megabytes:.3} MB a query on loopback", outcomes.len());
-    Ok(right == outcomes.len())
+    asked.join_all().await
 }

@@ -1,27 +1,44 @@
 //! Asks a workload's queries, checks every answer, and reports waits, bytes and memory.
+//!
+//! Answers are kept while the clock runs and judged afterwards, so the oracle takes no CPU from the cluster.
 
 mod alone;
+mod events;
+mod judge;
 mod mix;
 mod outside;
+mod picture;
+mod report;
 
-use std::time::Instant;
+use std::{path::PathBuf, sync::Arc};
 
-pub use alone::alone;
-use anyhow::Result;
-pub use mix::{Traffic, mix};
-pub use outside::PeakMemory;
+pub use alone::{alone, idle};
+use anyhow::{Result, ensure};
+pub use events::{Event, Launcher};
+pub use mix::{Phase, Traffic, mix};
+pub use outside::Processes;
 use tokio_postgres::Client;
 
-use crate::{Answer, Oracle, Query, Workload, connect, rows};
+use crate::{Oracle, Query, Workload, client::number, connect};
 
-/// A cluster as its clients see it.
-pub struct Target {
+/// A cluster as its clients see it, and what is asked of it.
+#[derive(Clone)]
+pub struct Bench {
+    pub workload: Arc<dyn Workload>,
     pub dsns: Vec<String>,
     /// Each is `name=value`, and is set on every connection.
     pub settings: Vec<String>,
+    /// The nodes, if they are on this machine.
+    pub processes: Processes,
+    /// How many sets of literals to use.
+    pub variants: u64,
+    /// Only the queries whose names contain this are asked.
+    pub only: String,
+    /// Where to keep the oracle's database for another run.
+    pub oracle_file: Option<PathBuf>,
 }
 
-impl Target {
+impl Bench {
     /// Connections are spread over the nodes by their number.
     async fn connect(&self, number: usize) -> Result<Client> {
         let client = connect(&self.dsns[number % self.dsns.len()]).await?;
@@ -30,52 +47,26 @@ impl Target {
         }
         Ok(client)
     }
-}
 
-/// A query with the oracle's answer to it.
-pub struct Question {
-    query: Query,
-    answer: Answer,
-}
-
-/// For each variant, the queries whose names contain `only`.
-pub fn questions(workload: &dyn Workload, variants: u64, only: &str) -> Result<Vec<Vec<Question>>> {
-    let mut oracle = Oracle::start(workload)?;
-    let mut variant = |variant| {
-        let queries = workload.queries(variant).into_iter().filter(|query| query.name.contains(only));
-        queries.map(|query| Ok(Question { answer: oracle.ask(&query.sql)?, query })).collect()
-    };
-    (0..variants).map(&mut variant).collect()
-}
-
-#[derive(Clone, Debug, PartialEq)]
-enum Verdict {
-    Right,
-    Wrong(String),
-    Failed(String),
-}
-
-impl Question {
-    /// Also gives the moment when the last row arrived.
-    async fn ask(&self, client: &Client) -> (Verdict, Instant) {
-        let got = rows(client, &self.query.sql).await;
-        let arrived = Instant::now();
-        let verdict = match got.map(|got| self.answer.check(&got)) {
-            Ok(Ok(())) => Verdict::Right,
-            Ok(Err(difference)) => Verdict::Wrong(difference.to_string()),
-            Err(error) => Verdict::Failed(format!("{error:#}")),
-        };
-        (verdict, arrived)
+    /// Every query in variant 0, then in variant 1, and so on.
+    fn queries(&self) -> Result<Vec<Arc<Query>>> {
+        let all = (0..self.variants).flat_map(|variant| self.workload.queries(variant));
+        let chosen: Vec<_> = all.filter(|query| query.name.contains(&self.only)).map(Arc::new).collect();
+        ensure!(!chosen.is_empty(), "no query's name contains {}", self.only);
+        Ok(chosen)
     }
-}
 
-impl std::fmt::Display for Verdict {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Right => f.write_str("right"),
-            Self::Wrong(difference) => write!(f, "WRONG: {difference}"),
-            Self::Failed(error) => write!(f, "failed: {error}"),
-        }
+    /// Those that earlier runs have left in the cluster.
+    async fn additions(&self) -> Result<u64> {
+        number(&self.connect(0).await?, &self.workload.count_additions()).await
+    }
+
+    async fn with_oracle<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Oracle, &dyn Workload) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (workload, file) = (self.workload.clone(), self.oracle_file.clone());
+        tokio::task::spawn_blocking(move || work(&mut Oracle::start(&*workload, file.as_deref())?, &*workload)).await?
     }
 }
 

@@ -1,38 +1,80 @@
 //! What the Linux kernel says of a cluster on this machine. Elsewhere the figures are zero.
 
 use std::{
+    collections::HashMap,
     fs,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
+
+use parking_lot::Mutex;
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(10);
 
-/// The most anonymous resident memory that any of some processes has had since the start.
-pub struct PeakMemory(Arc<AtomicU64>);
+/// With hundreds of nodes, sampling slows down so as to take no more than this share of one core.
+const SAMPLING_ONE_IN: u32 = 10;
 
-impl PeakMemory {
-    pub fn watch(pids: Vec<u32>) -> Self {
-        let peak = Arc::new(AtomicU64::new(0));
-        let watched = Arc::downgrade(&peak);
+/// The nodes' processes. Memory is what they have resident and anonymous.
+#[derive(Clone)]
+pub struct Processes(Arc<Watched>);
+
+struct Watched {
+    /// Each process, and its CPU time as last seen, which outlasts it.
+    nanos: Mutex<HashMap<u32, u64>>,
+    peak_bytes: AtomicU64,
+}
+
+impl Processes {
+    pub fn watch(pids: impl IntoIterator<Item = u32>) -> Self {
+        let processes = Self(Arc::new(Watched { nanos: Mutex::default(), peak_bytes: 0.into() }));
+        processes.add(pids);
+        let watched = Arc::downgrade(&processes.0);
         thread::spawn(move || {
-            while let Some(peak) = watched.upgrade() {
-                for pid in &pids {
-                    peak.fetch_max(number_after("RssAnon:", &format!("/proc/{pid}/status")) << 10, Relaxed);
-                }
-                thread::sleep(SAMPLE_EVERY);
+            while let Some(processes) = watched.upgrade().map(Self) {
+                let started = Instant::now();
+                processes.0.peak_bytes.fetch_max(processes.most_bytes(), Relaxed);
+                thread::sleep(SAMPLE_EVERY.max(started.elapsed() * SAMPLING_ONE_IN));
             }
         });
-        Self(peak)
+        processes
     }
 
-    pub fn bytes(&self) -> u64 {
-        self.0.load(Relaxed)
+    pub fn add(&self, pids: impl IntoIterator<Item = u32>) {
+        self.0.nanos.lock().extend(pids.into_iter().map(|pid| (pid, 0)));
     }
+
+    /// The most that any one has had since the start.
+    pub fn peak_bytes(&self) -> u64 {
+        self.0.peak_bytes.load(Relaxed)
+    }
+
+    /// The most that any one has now.
+    pub fn most_bytes(&self) -> u64 {
+        let pids: Vec<_> = self.0.nanos.lock().keys().copied().collect();
+        pids.iter().map(|pid| number_after("RssAnon:", &format!("/proc/{pid}/status")) << 10).max().unwrap_or(0)
+    }
+
+    /// Of all of them together, the kernel's work for them included.
+    pub fn cpu_seconds(&self) -> f64 {
+        let mut nanos = self.0.nanos.lock();
+        nanos.iter_mut().for_each(|(&pid, nanos)| *nanos = cpu_nanos(pid).unwrap_or(*nanos));
+        nanos.values().sum::<u64>() as f64 / 1e9
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn cpu_nanos(pid: u32) -> Option<u64> {
+    let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid as i32)).ok()?;
+    Some(Duration::from(clock.now().ok()?).as_nanos() as u64)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn cpu_nanos(_: u32) -> Option<u64> {
+    None
 }
 
 pub fn loopback_bytes() -> u64 {

@@ -6,12 +6,17 @@ mod dice;
 mod queries;
 mod tables;
 
+use std::ops::RangeInclusive;
+
 use crate::{Query, Workload};
 
 /// An order is a kilobyte, and all other rows are far narrower.
 const TICKS_PER_CHUNK: u64 = 4096;
 
 const ORDERS_PER_GB: f64 = 870_000.0;
+
+/// An addition a minute adds 2% of the orders an hour.
+const ADDITION_ONE_IN: u64 = 3000;
 
 pub struct Larkspur {
     seed: u64,
@@ -47,6 +52,17 @@ impl Larkspur {
             stores: dimension(3_000),
         }
     }
+
+    fn orders_per_addition(&self) -> u64 {
+        self.orders.div_ceil(ADDITION_ONE_IN)
+    }
+
+    fn csv(&self, table: &str, ticks: impl FnOnce(u64) -> RangeInclusive<u64>) -> Vec<u8> {
+        let (_, all, write) = self.recipes().into_iter().find(|recipe| recipe.0 == table).expect("a table of Larkspur");
+        let mut csv = String::new();
+        ticks(all).try_for_each(|tick| write(self, tick, &mut csv)).expect("a string takes any text");
+        csv.into_bytes()
+    }
 }
 
 impl Workload for Larkspur {
@@ -59,13 +75,17 @@ impl Workload for Larkspur {
     }
 
     fn chunk(&self, table: &str, chunk: u64) -> Vec<u8> {
-        let (_, ticks, write) =
-            self.recipes().into_iter().find(|recipe| recipe.0 == table).expect("a table of Larkspur");
-        let mut csv = String::new();
-        for tick in chunk * TICKS_PER_CHUNK + 1..=ticks.min((chunk + 1) * TICKS_PER_CHUNK) {
-            write(self, tick, &mut csv).expect("a string takes any text");
-        }
-        csv.into_bytes()
+        self.csv(table, |all| chunk * TICKS_PER_CHUNK + 1..=all.min((chunk + 1) * TICKS_PER_CHUNK))
+    }
+
+    fn addition(&self, number: u64) -> Vec<(&'static str, Vec<u8>)> {
+        let before = self.orders + number * self.orders_per_addition();
+        let new = |table| (table, self.csv(table, |_| before + 1..=before + self.orders_per_addition()));
+        vec![new("orders"), new("line_items")]
+    }
+
+    fn count_additions(&self) -> String {
+        format!("SELECT count(*) / {} FROM orders WHERE order_id > {}", self.orders_per_addition(), self.orders)
     }
 
     fn queries(&self, variant: u64) -> Vec<Query> {

@@ -10,6 +10,7 @@ use super::{
 };
 
 const RESELLER: u64 = 42;
+const LATE_DAYS: u64 = 60;
 const WAREHOUSES: u64 = 200;
 const CAMPAIGNS: u64 = 500;
 const CATEGORIES: u64 = 600;
@@ -69,8 +70,9 @@ impl Larkspur {
         Dice { seed: self.seed, row }
     }
 
+    /// Orders that are added later fall in the last weeks, where they change most queries' answers.
     fn order_day(&self, order: u64) -> u64 {
-        (order - 1) * DAYS / self.orders
+        if order > self.orders { DAYS - 1 - order % LATE_DAYS } else { (order - 1) * DAYS / self.orders }
     }
 
     fn buyer(&self, order: u64) -> Option<u64> {
