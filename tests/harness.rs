@@ -69,6 +69,7 @@ impl Cluster {
     pub async fn try_launcher(&self, arguments: &str) -> Result<(), String> {
         let mut command = shardline();
         command.arg("cluster").args(arguments.split_whitespace()).arg("--dir").arg(self.dir());
+        command.env("SHARDLINE_GATES", self.dir().join("gates"));
         let Output { status, stderr, .. } = command.output().await.unwrap();
         if status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&stderr).into()) }
     }

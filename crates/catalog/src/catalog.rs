@@ -6,7 +6,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use transport::Transport;
 
 use crate::{
-    Change, Intent, IntentId, MemberState, Needed, Pin, Segment, Snapshot, Step,
+    Change, Intent, IntentId, Member, MemberState, Needed, Pin, Progress, Segment, Snapshot, Step,
     node::Node,
     protocol::{Pinned, Request, Writes},
     segment::ManifestId,
@@ -98,9 +98,8 @@ impl Catalog {
 
     async fn pin_at(&self, Pinned { version, mut down, .. }: Pinned) -> Result<Pin> {
         let snapshot = self.at(version).await?;
-        down.extend(
-            snapshot.members().iter().filter(|member| member.state == MemberState::Superseded).map(|member| member.id),
-        );
+        let is_gone = |member: &&Member| matches!(member.state, MemberState::Lost | MemberState::Superseded);
+        down.extend(snapshot.members().iter().filter(is_gone).map(|member| member.id));
         down.sort_unstable();
         down.dedup();
         Ok(Pin::new(self.node.clone(), snapshot, down))
@@ -179,6 +178,21 @@ impl Catalog {
     /// Takes all of the steps or none, and returns a snapshot that shows them.
     pub async fn take_steps(&self, steps: Vec<Step>) -> Result<Arc<Snapshot>> {
         self.at(Version(self.propose(Command::Move(steps)).await?)).await
+    }
+
+    /// The latest segments of a shard that has a copy on this node, of all tables, for which `is_wanted` holds.
+    pub fn kept_segments(&self, shard: ShardId, is_wanted: impl Fn(&Segment) -> bool) -> Vec<Segment> {
+        self.node.follower.replica.lock().present(shard).filter(|segment| is_wanted(segment)).cloned().collect()
+    }
+
+    /// Of all copies that are being filled, and all shards that are being split.
+    pub async fn progress(&self) -> Result<Vec<Progress>> {
+        self.node.client.ask(Request::Progress(self.node.follower.version())).await
+    }
+
+    /// Whether the node answers now.
+    pub async fn answers(&self, node: NodeId) -> bool {
+        self.node.compare_with(node).await
     }
 
     /// Which of this node's files must stay.

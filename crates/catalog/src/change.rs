@@ -18,7 +18,7 @@ pub enum Change {
         replace: bool,
     },
     DropView(String),
-    /// Each must be held by a majority of its shard's copies, or the commit fails with `STALE_HOLDERS`.
+    /// Each must lie within one shard, straddle none of its cuts, and be held by a majority of its copies, or the commit fails with `STALE_HOLDERS`.
     AddSegments(Vec<Segment>),
     /// Names segments that the writer read and now replaces. If one is already gone, the commit fails with 40001.
     RemoveSegments {
@@ -54,6 +54,16 @@ pub enum Step {
     /// Fails with `STALE_HOLDERS` unless the copy is incoming, or every segment has three other holders (or one on every
     /// active member). Older snapshots still read the copy: its files are needed until the horizon has passed.
     Drop { shard: ShardId, copy: ShardCopy },
+    /// Announces where the shard will be split. From then on, a commit of a segment that straddles a cut fails with
+    /// `STALE_HOLDERS`. A shard that has cuts keeps them.
+    Cut { shard: ShardId, at: Vec<u64> },
+    /// Replaces the shard by one for each range between its cuts, with the same copies and files. Fails with
+    /// `STALE_HOLDERS` while a segment straddles a cut.
+    Split(ShardId),
+    /// Takes an active member for lost, so that its copies are made again elsewhere.
+    GiveUp(NodeId),
+    /// A lost member has answered, and is active again.
+    TakeBack(NodeId),
     /// Marks a member, living or dead, as one that should lose its copies and its vote.
     Drain(NodeId),
     /// Forgets a member that is not active and has neither a copy nor a vote. Its directory is refused from then on.

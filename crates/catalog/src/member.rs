@@ -22,6 +22,10 @@ pub enum MemberState {
     Active,
     /// It still serves, and its copies are moving away.
     Draining,
+    /// It has no vote, and no snapshot reads its copies any more. It may be stopped, and is then forgotten.
+    Drained,
+    /// It has been down for too long, so its copies are made again elsewhere. It is active again if it returns.
+    Lost,
     /// Another node has taken its address, so its disk is taken for lost. It is active again if it ever returns.
     Superseded,
 }

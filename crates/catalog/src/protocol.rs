@@ -29,6 +29,8 @@ pub enum Request {
     Pull { position: Position, through: Version },
     /// To any voter.
     Segments { version: Version, manifest: ManifestId, table: TableId },
+    /// To any voter, for the `Progress` of all moves at this version or a later one.
+    Progress(Version),
     /// To any node: the sender's version, for the receiver's. Whichever is behind then pulls.
     Compare(Version),
 }
@@ -62,7 +64,7 @@ impl Request {
     pub fn service(&self) -> Service {
         match self {
             Self::Pin { .. } | Self::Renew { .. } | Self::Suspect(_) | Self::Compare(_) => Service::Heartbeat,
-            Self::Propose(_) | Self::Writes | Self::Pull { .. } | Self::Segments { .. } => Service::Catalog,
+            Self::Propose(_) | Self::Writes | Self::Pull { .. } | Self::Segments { .. } | Self::Progress(_) => Service::Catalog,
         }
     }
 }

@@ -57,6 +57,8 @@ pub struct Layout {
 pub struct Placed {
     pub shard: Shard,
     pub incoming: Vec<ShardCopy>,
+    /// Where it will be split, in order.
+    pub cuts: Vec<u64>,
 }
 
 impl Placed {

@@ -99,6 +99,14 @@ impl Replica {
         }))
     }
 
+    /// The shard's segments at the latest version, if this node follows it.
+    pub fn present(&self, shard: ShardId) -> impl Iterator<Item = &Segment> {
+        let manifests = [ManifestId::Shard(shard), ManifestId::Replicated].map(|id| self.manifests.get(&id));
+        let listings = manifests.into_iter().flatten().flat_map(BTreeMap::values).flat_map(BTreeMap::values);
+        let present = listings.filter(move |listing| listing.removed.is_none() && listing.segment.shard == shard);
+        present.map(|listing| &listing.segment)
+    }
+
     /// `intents` must be as they were at this replica's version or earlier.
     pub fn needed(&self, node: NodeId, intents: Intents) -> Needed {
         let tables = self.manifests.values().flat_map(BTreeMap::values);
@@ -122,18 +130,23 @@ pub struct Needed {
 }
 
 impl Needed {
-    /// Whether a file of this node's copy of the shard must stay.
-    pub fn segment(&self, shard: ShardId, generation: u64, id: SegmentId) -> bool {
+    /// Whether a file that this node keeps for its copies of this generation must stay.
+    pub fn segment(&self, generation: u64, id: SegmentId) -> bool {
         // A generation is the version that made the copy, so a later one is a copy that we have yet to hear of.
         let unheard_of = generation > self.version.0;
         unheard_of
             || !self.intents.is_over(id.intent)
-            || self.copies.contains(&(shard, generation)) && self.listed.contains(&(id, shard))
+            || self.shards_of(id).any(|shard| self.copies.contains(&(shard, generation)))
     }
 
     /// Whether some snapshot can still see this segment of a replicated table.
     pub fn replicated_segment(&self, id: SegmentId) -> bool {
         !self.intents.is_over(id.intent)
-            || self.listed.range((id, ShardId(0))..=(id, ShardId(u32::MAX))).next().is_some()
+            || self.shards_of(id).next().is_some()
+    }
+
+    /// After a split, older snapshots list the segment under the shard that was split.
+    fn shards_of(&self, id: SegmentId) -> impl Iterator<Item = ShardId> {
+        self.listed.range((id, ShardId(0))..=(id, ShardId(u32::MAX))).map(|&(_, shard)| shard)
     }
 }

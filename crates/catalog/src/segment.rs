@@ -11,6 +11,8 @@ pub struct Segment {
     pub table: TableId,
     /// For a replicated table, its home shard.
     pub shard: ShardId,
+    /// The lowest and highest key hash of its rows. For a replicated table, both are the hash that picks its home.
+    pub hashes: (u64, u64),
     pub rows: u64,
     pub bytes: u64,
     pub checksum: u64,
@@ -18,6 +20,13 @@ pub struct Segment {
     pub holders: Vec<ShardCopy>,
     /// What a scan prunes by. The catalog does not look inside.
     pub summary: Bytes,
+}
+
+impl Segment {
+    /// Whether it may have rows on both sides of one of these hashes, each of which starts a range.
+    pub fn straddles(&self, cuts: &[u64]) -> bool {
+        cuts.iter().any(|&cut| self.hashes.0 < cut && cut <= self.hashes.1)
+    }
 }
 
 /// Unique in the cluster with no coordination, and tells which write made the file.

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use catalog::MemberState;
+use catalog::{MemberState, Progress};
 use model::{Float, NodeId, Result, Table, TableColumn, Type, Value};
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
 
@@ -16,14 +16,21 @@ use crate::{
 };
 
 pub async fn bind(scope: &Scope, view: &View, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Bound> {
-    let mut names = Visible { view, queries: Vec::new(), queries_wanted: AtomicBool::new(false) };
+    let (queries_wanted, moves_wanted) = Default::default();
+    let mut names = Visible { view, queries: Vec::new(), queries_wanted, moves: Vec::new(), moves_wanted };
     let bound = sql::bind(parsed, &names, &scope.environment, parameters)?;
-    if !names.queries_wanted.load(Relaxed) || matches!(parameters, Parameters::Declared(_)) {
+    let (queries_wanted, moves_wanted) = (names.queries_wanted.load(Relaxed), names.moves_wanted.load(Relaxed));
+    if !(queries_wanted || moves_wanted) || matches!(parameters, Parameters::Declared(_)) {
         return Ok(bound);
     }
-    // This view alone needs word from every node, so we ask only once we know that it is read.
+    // These views alone need word from other nodes, so we ask only once we know that they are read.
+    if moves_wanted {
+        names.moves = scope.node.catalog.progress().await?;
+    }
+    if queries_wanted {
     let members = view.snapshot.members().iter().map(|member| member.id);
     names.queries = scope.node.history.gather(members.filter(|node| !view.down().contains(node)).collect()).await;
+}
     sql::bind(parsed, &names, &scope.environment, parameters)
 }
 
@@ -31,6 +38,8 @@ struct Visible<'a> {
     view: &'a View,
     queries: Vec<Entry>,
     queries_wanted: AtomicBool,
+    moves: Vec<Progress>,
+    moves_wanted: AtomicBool,
 }
 
 impl Schema for Visible<'_> {
@@ -92,6 +101,8 @@ impl Visible<'_> {
             let copies = snapshot.shard_map().shards.iter().flat_map(|shard| &shard.copies);
             let state = match member.state {
                 MemberState::Superseded => "replaced",
+                MemberState::Lost => "lost",
+                MemberState::Drained => "drained",
                 _ if self.is_down(member.id) => "down",
                 MemberState::Draining => "draining",
                 MemberState::Active => "up",
@@ -111,11 +122,24 @@ impl Visible<'_> {
     }
 
     fn moves(&self) -> SystemTable {
-        let snapshot = &self.view.snapshot;
-        let rows = snapshot.shard_map().shards.iter().flat_map(|shard| {
-            snapshot.incoming(shard.id).iter().map(|copy| [Value::Int(shard.id.0.into()), self.name(copy.node)])
+        self.moves_wanted.store(true, Relaxed);
+        let columns = [
+            ("shard", Type::Integer),
+            ("kind", Type::Text),
+            ("to_node", Type::Text),
+            ("bytes_done", Type::BigInt),
+            ("bytes_total", Type::BigInt),
+        ];
+        let rows = self.moves.iter().map(|progress| {
+            [
+                Value::Int(progress.shard.0.into()),
+                text(if progress.to.is_some() { "copy" } else { "split" }),
+                progress.to.map_or(Value::Null, |node| self.name(node)),
+                Value::Int(progress.done_bytes as i64),
+                Value::Int(progress.bytes as i64),
+            ]
         });
-        table([("shard", Type::Integer), ("to_node", Type::Text)], rows)
+        table(columns, rows)
     }
 
     fn queries(&self) -> SystemTable {

@@ -17,6 +17,9 @@ pub const COPIES: usize = 3;
 /// Fewer would leave a failed node's reads to too few others. More would cut loads into smaller files.
 pub const SHARDS_PER_NODE: usize = 4;
 
+/// A segment is cut into all its pieces at once, and they share one buffer. Further growth splits the pieces again.
+const MOST_PIECES: usize = 32;
+
 /// A node that may be given copies.
 #[derive(Clone, Copy, Debug)]
 pub struct Node<'a> {
@@ -50,6 +53,28 @@ pub fn lay_out(nodes: &[Node], first_id: ShardId, generation: u64) -> ShardMap {
     ShardMap { shards: layout.holders().enumerate().map(shard).collect() }
 }
 
+/// Where to cut each shard, if the cluster has outgrown its map.
+///
+/// All are cut into as many equal pieces, since reads can only be handed on between equal shards: the fewest pieces
+/// that give each node its `SHARDS_PER_NODE`, and the busiest at most a fifth more than the average.
+pub fn cuts(map: &ShardMap, nodes: usize) -> Vec<(ShardId, Vec<u64>)> {
+    let count = map.shards.len();
+    if count >= nodes * SHARDS_PER_NODE {
+        return Vec::new();
+    }
+    let is_enough = |shards: usize| shards >= nodes * SHARDS_PER_NODE && shards.div_ceil(nodes) * nodes * 5 <= shards * 6;
+    let pieces = (2..MOST_PIECES).find(|pieces| is_enough(pieces * count)).unwrap_or(MOST_PIECES) as u128;
+    let cut = |(shard, width): (&Shard, u128)| {
+        (shard.id, (1..pieces).map(|piece| shard.start + (width * piece / pieces) as u64).collect())
+    };
+    widths(map).map(cut).collect()
+}
+
+fn widths(map: &ShardMap) -> impl Iterator<Item = (&Shard, u128)> {
+    let ends = map.shards.iter().skip(1).map(|next| u128::from(next.start)).chain([1 << 64]);
+    map.shards.iter().zip(ends).map(|(shard, end)| (shard, end - u128::from(shard.start)))
+}
+
 /// The moves that take all copies off other nodes than `nodes`, and give every shard its copies across domains and
 /// every node its share, while copying as little as they can.
 pub fn rebalance(map: &ShardMap, nodes: &[Node]) -> Vec<Move> {
@@ -57,9 +82,8 @@ pub fn rebalance(map: &ShardMap, nodes: &[Node]) -> Vec<Move> {
         return Vec::new();
     }
     let mut layout = Layout::new(nodes);
-    let ends = map.shards.iter().skip(1).map(|next| u128::from(next.start)).chain([1 << 64]);
-    for (shard, end) in map.shards.iter().zip(ends) {
-        let share = ((end - u128::from(shard.start)) >> 32).max(2) as u64;
+    for (shard, width) in widths(map) {
+        let share = (width >> 32).max(2) as u64;
         let kept = shard.copies.iter().filter_map(|copy| nodes.iter().position(|node| node.id == copy.node));
         layout.push(share, kept.collect());
     }

@@ -8,3 +8,4 @@ mod postgres;
 pub use catalog::Start;
 pub use memory::Backstop;
 pub use node::{Config, Node, assemble};
+pub use shards::Policy;

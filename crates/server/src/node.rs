@@ -12,7 +12,7 @@ use exchange::Exchanges;
 use executor::Executor;
 use memory::{Backstop, Governor};
 use model::{Error, Result, SqlState};
-use shards::Shards;
+use shards::{Policy, Shards};
 use tokio::net::TcpSocket;
 use transport::Transport;
 
@@ -56,6 +56,7 @@ pub struct Config {
     pub spill_bytes: Option<u64>,
     /// The worker threads of the runtime on which the node is started.
     pub threads: usize,
+    pub policy: Policy,
 }
 
 impl Node {
@@ -85,7 +86,7 @@ impl Node {
 
 /// All of a node but its sockets and its lock, which is what the simulation runs.
 pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coordinator>, Arc<Governor>)> {
-    let Config { name, data_dir, address, sql_address, start, domain, memory_bytes, backstop, spill_bytes, threads } =
+    let Config { name, data_dir, address, sql_address, start, domain, memory_bytes, backstop, spill_bytes, threads, policy } =
         config;
     let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
     backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop));
@@ -96,6 +97,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
         catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, slots };
     let catalog = Catalog::open(catalog).await?;
     let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
+        tokio::spawn(shards.clone().keep_copies(policy));
     let exchanges = Exchanges::new(transport.clone(), &governor);
     let executor =
         Executor::start(transport.clone(), catalog.clone(), shards.clone(), exchanges, governor.clone(), threads);

@@ -101,7 +101,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let scratch = TempDir::with_prefix("shardline-bench-")?;
     let dir = arguments.dir.clone().unwrap_or(scratch.path().into());
     let (memory, threads, started) = (arguments.memory, arguments.threads, Instant::now());
-    let up = Up { dir: dir.clone(), nodes: Some(arguments.nodes), memory, threads, port: Some(0) };
+    let up = Up { dir: dir.clone(), nodes: Some(arguments.nodes), memory, threads, port: Some(0), ..Up::default() };
     let watched = async |layout: &Layout| {
         println!("started {} nodes in {:.1} s", layout.nodes.len(), started.elapsed().as_secs_f64());
         let pids: Vec<_> = layout.nodes.iter().map(|node| node.pid).collect();

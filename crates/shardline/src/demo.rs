@@ -29,7 +29,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let dir = TempDir::with_prefix("shardline-demo-")?;
     println!("Starting {} nodes in {}", arguments.nodes, dir.path().display());
-    let up = Up { dir: dir.path().into(), nodes: Some(arguments.nodes), memory: None, threads: None, port: Some(0) };
+    let up = Up { dir: dir.path().into(), nodes: Some(arguments.nodes), port: Some(0), ..Up::default() };
     cluster::while_up(up, async |layout| show(layout, arguments.gb).await).await.map(drop)
 }
 

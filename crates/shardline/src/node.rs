@@ -3,14 +3,15 @@
 use std::{
     io::{self, IsTerminal},
     net::{Ipv4Addr, SocketAddr, ToSocketAddrs},
-    num::NonZeroUsize,
+    num::{NonZeroU64, NonZeroUsize},
     path::PathBuf,
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
-use server::{Config, Node, Start};
+use serde::{Deserialize, Serialize};
+use server::{Config, Node, Policy, Start};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -61,9 +62,53 @@ pub struct Arguments {
     /// What the node is called in plans and system tables [default: its --listen address]
     #[arg(long)]
     name: Option<String>,
+    #[command(flatten)]
+    upkeep: Upkeep,
     /// Leave the terminal's session, so that closing the terminal does not stop the node.
     #[arg(long, hide = true)]
     detach: bool,
+}
+
+/// How copies are looked after. The launcher hands these on to its nodes.
+#[derive(Args, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Upkeep {
+    /// A node that is down for this long has its copies made again elsewhere [default: 300]
+    #[arg(long, value_name = "SECONDS")]
+    lost_after: Option<NonZeroU64>,
+    /// What a node may move, split or scrub in a second [default: 64MiB]
+    #[arg(long, value_name = "SIZE")]
+    move_rate: Option<Size>,
+    /// The longest rest between two checks of all of a node's files [default: 86400]
+    #[arg(long, value_name = "SECONDS")]
+    scrub_every: Option<NonZeroU64>,
+}
+
+impl Upkeep {
+    pub fn or(self, other: Self) -> Self {
+        Self {
+            lost_after: self.lost_after.or(other.lost_after),
+            move_rate: self.move_rate.or(other.move_rate),
+            scrub_every: self.scrub_every.or(other.scrub_every),
+        }
+    }
+
+    pub fn arguments(self) -> impl Iterator<Item = String> {
+        let arguments = [
+            self.lost_after.map(|seconds| format!("--lost-after={seconds}")),
+            self.move_rate.map(|size| format!("--move-rate={size}")),
+            self.scrub_every.map(|seconds| format!("--scrub-every={seconds}")),
+        ];
+        arguments.into_iter().flatten()
+    }
+
+    /// Five minutes outlast a reboot, and the rate is half of a gigabit link.
+    fn policy(self) -> Policy {
+        Policy {
+            lost_after: Duration::from_secs(self.lost_after.map_or(300, u64::from)),
+            bytes_per_second: self.move_rate.map_or(64 << 20, |size| size.0 as u64),
+            scrub_every: Duration::from_secs(self.scrub_every.map_or(86_400, u64::from)),
+        }
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -90,6 +135,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         backstop: allocator::backstop(memory_bytes),
         spill_bytes: arguments.spill.map(|size| size.0 as u64),
         threads: arguments.threads.map_or_else(machine::cores, usize::from),
+        policy: arguments.upkeep.policy(),
     };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.threads)

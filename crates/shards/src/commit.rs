@@ -1,13 +1,13 @@
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use catalog::{Change, Intent, Segment, Snapshot};
 use futures::{StreamExt, future::join_all, stream};
 use model::{Error, Result, SqlState, Table, Version};
 
-use crate::{Shards, Written, transfer::Request};
+use crate::{Shards, Written, transfer::Request, write::starts};
 
 /// Each further try needs a shard to have moved again since the last one, or its copies to stay out of reach.
-const COMMIT_TRIES: usize = 5;
+const COMMIT_TRIES: usize = 8;
 
 /// Segments that are being topped up at once.
 const TOP_UPS: usize = 8;
@@ -21,17 +21,25 @@ impl Shards {
         writes: Vec<(Arc<Table>, Written)>,
         other: Vec<Change>,
     ) -> Result<Version> {
-        let (mut segments, mut loaded) = (Vec::new(), Vec::new());
+        let (mut segments, mut loaded, mut tables) = (Vec::new(), Vec::new(), HashMap::new());
         for (table, written) in writes {
             segments.extend(written.segments);
             loaded.extend(written.statistics.map(|statistics| (table.id, statistics)));
+            tables.insert(table.id, table);
         }
         for _ in 0..COMMIT_TRIES {
             let added = (!segments.is_empty()).then(|| Change::AddSegments(segments.clone()));
             match self.0.catalog.commit(intent, other.iter().cloned().chain(added).collect()).await {
                 Err(error) if error.state == SqlState::STALE_HOLDERS => {
                     let latest = self.0.catalog.latest();
-                    let top_ups = stream::iter(segments).map(|segment| self.top_up(segment, &latest));
+                    let (cuts, mut pieces) = (starts(&latest), Vec::new());
+                    for segment in segments {
+                        match segment.straddles(&cuts) {
+                            true => pieces.extend(self.cut(&tables[&segment.table], segment, &cuts, intent.id()).await?),
+                            false => pieces.push(segment),
+                        }
+                    }
+                    let top_ups = stream::iter(pieces).map(|segment| self.top_up(segment, &latest));
                     segments = top_ups.buffered(TOP_UPS).collect().await;
                 }
                 Err(error) => return Err(error),
@@ -48,8 +56,9 @@ impl Shards {
 
     /// Has the copies that the shard gained since the write fetch the segment. The open intent keeps the old files.
     async fn top_up(&self, mut segment: Segment, latest: &Snapshot) -> Segment {
-        let copies = latest.shard(segment.shard).into_iter().flat_map(|shard| &shard.copies);
-        let lacking = copies.chain(latest.incoming(segment.shard)).filter(|copy| !segment.holders.contains(copy));
+        let shard = latest.shard_at(segment.hashes.0);
+        segment.shard = shard.id;
+        let lacking = shard.copies.iter().chain(latest.incoming(segment.shard)).filter(|copy| !segment.holders.contains(copy));
         let lacking: Vec<_> = lacking.copied().collect();
         let requests: Vec<_> = lacking.iter().map(|&copy| Request::TopUp(segment.clone(), copy)).collect();
         let answers = join_all(lacking.iter().zip(&requests).map(|(copy, request)| self.ask(copy.node, request))).await;

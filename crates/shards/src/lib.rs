@@ -4,17 +4,27 @@
 //! (`commit`). A scan reads exactly the segments that the catalog lists: one that is missing or damaged is fetched
 //! from another holder (`transfer`), and is never taken for empty.
 //!
+//! The `mover`, on the catalog's leader, says where copies should be. Each node's `keeper` fetches what its own copies
+//! lack and `cut`s the segments of shards that are to be split, and its `scrub` finds what its disk has lost.
+//!
 //! It must never know what a query does with the rows, or how a segment is laid out.
 
 mod commit;
+mod cut;
+mod gate;
+mod keeper;
+mod mover;
 mod node;
 mod place;
+mod scrub;
 mod stats;
 #[cfg(test)]
 mod tests;
+mod throttle;
 mod transfer;
 mod upkeep;
 mod write;
 
 pub use node::Shards;
+pub use upkeep::Policy;
 pub use write::Written;

@@ -1,6 +1,6 @@
 use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
 
-use catalog::{Catalog, Snapshot};
+use catalog::{Catalog, Segment, Snapshot};
 use futures::FutureExt;
 use memory::{Account, Governor};
 use model::{Batches, Column, Distribution, Error, NodeId, Result, ShardId, plan::Scan};
@@ -12,6 +12,7 @@ use transport::{Service, Transport};
 use crate::{
     place::{FileId, fingerprint},
     stats::Statistics,
+    throttle::{Pace, Throttle},
     transfer::FETCHES,
     upkeep,
 };
@@ -34,6 +35,10 @@ pub(crate) struct Node {
     pub statistics: Statistics,
     /// A fetch holds the lock that its segment falls on, so that the scans that miss one file fetch it once.
     pub fetching: [tokio::sync::Mutex<()>; FETCHES],
+    pub throttle: Throttle,
+    /// Held while a segment is being cut, so that only one at a time has buffers.
+    pub cutting: tokio::sync::Mutex<()>,
+    pub account: Account,
     scanner: Scanner,
     /// When each node last could not be reached.
     suspects: Mutex<HashMap<NodeId, Instant>>,
@@ -52,6 +57,9 @@ impl Shards {
             fetching: Default::default(),
             scanner: Scanner::new(governor.pool_bytes() / INDEX_CACHE_ONE_IN, &account),
             suspects: Mutex::default(),
+            throttle: Throttle::default(),
+            cutting: Default::default(),
+            account,
         });
         let weak = Arc::downgrade(&node);
         node.transport.serve(Service::Shards, move |_, channel| {
@@ -84,19 +92,32 @@ impl Shards {
             shards.retain(|shard| wanted.contains(shard));
         }
 
-        let (mut files, mut listed) = (Vec::new(), Vec::new());
+        let mut listed = Vec::new();
         for shard in shards {
             for segment in self.0.catalog.segments(snapshot, scan.table, shard).await? {
-                let file = FileId::on(self.0.me, &segment, snapshot);
-                let (path, summary) = (file.path(&self.0.disk), segment.summary.clone());
-                files.push(SegmentFile { path, fingerprint: fingerprint(&segment), rows: segment.rows, summary });
-                listed.push((file, segment));
+                listed.push((FileId::on(self.0.me, &segment, snapshot), segment));
             }
         }
-        let shards = self.clone();
+        self.read(listed, scan, delivered, lanes, account)
+    }
+
+    /// A file that turns out to be missing or damaged is fetched.
+    pub(crate) fn read(
+        &self,
+        listed: Vec<(FileId, Segment)>,
+        scan: &Scan,
+        delivered: &[Column],
+        lanes: usize,
+        account: &Account,
+    ) -> Result<Vec<Batches>> {
+        let describe = |(file, segment): &(FileId, Segment)| {
+            let (path, summary) = (file.path(&self.0.disk), segment.summary.clone());
+            SegmentFile { path, fingerprint: fingerprint(segment), rows: segment.rows, summary }
+        };
+        let (files, shards) = (listed.iter().map(describe).collect(), self.clone());
         let repair = move |position: usize| {
             let (shards, (file, segment)) = (shards.clone(), listed[position].clone());
-            async move { shards.repair(file, &segment).await }.boxed()
+            async move { shards.repair(file, &segment, Pace::Full).await }.boxed()
         };
         self.0.scanner.scan(files, scan, delivered, lanes, account, Box::new(repair))
     }

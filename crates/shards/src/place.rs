@@ -1,13 +1,13 @@
 use std::path::PathBuf;
 
 use catalog::{IntentId, Segment, SegmentId, Snapshot};
-use model::{NodeId, ShardCopy, ShardId};
+use model::{NodeId, ShardCopy};
 use serde::{Deserialize, Serialize};
 use storage::{Disk, Fingerprint};
 
 const CACHE_FOLDER: &str = "cache";
 
-/// Names a segment's file on some node's disk, such as `17.903/52-4-9f3c.parquet`.
+/// Names a segment's file on some node's disk, such as `903/52-4-9f3c.parquet`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FileId {
     pub place: Place,
@@ -16,21 +16,22 @@ pub(crate) struct FileId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Place {
-    /// Each generation has its own folder, so a late delete cannot hit a shard that came back.
-    Copy { shard: ShardId, generation: u64 },
+    /// Each generation has its own folder, so a late delete cannot hit a shard that came back. The shard is not in
+    /// the name, so a split touches no file.
+    Copy { generation: u64 },
     /// Segments that the node reads but does not keep, as those of replicated tables. They can be fetched again.
     Cache,
 }
 
 impl FileId {
     pub fn in_copy(segment: &Segment, copy: ShardCopy) -> Self {
-        Self { place: Place::Copy { shard: segment.shard, generation: copy.generation }, segment: segment.id }
+        Self { place: Place::Copy { generation: copy.generation }, segment: segment.id }
     }
 
     /// Where `node` has the segment, or should put it.
     pub fn on(node: NodeId, segment: &Segment, snapshot: &Snapshot) -> Self {
         let is_ours = |copy: &&ShardCopy| copy.node == node;
-        let copy = || snapshot.shard(segment.shard)?.copies.iter().find(is_ours);
+        let copy = || snapshot.shard_at(segment.hashes.0).copies.iter().find(is_ours);
         match segment.holders.iter().find(is_ours).or_else(copy) {
             Some(&copy) => Self::in_copy(segment, copy),
             None => Self { place: Place::Cache, segment: segment.id },
@@ -41,18 +42,16 @@ impl FileId {
         let SegmentId { intent, writer, number } = self.segment;
         let name = format!("{intent}-{writer}-{number:x}.parquet");
         match self.place {
-            Place::Copy { shard, generation } => disk.path(&format!("{shard}.{generation}"), &name),
+            Place::Copy { generation } => disk.path(&generation.to_string(), &name),
             Place::Cache => disk.path(CACHE_FOLDER, &name),
         }
     }
 
     /// None for a file that is not ours.
     pub fn parse(folder: &str, name: &str) -> Option<Self> {
-        let place = match folder.split_once('.') {
-            Some((shard, generation)) => {
-                Place::Copy { shard: ShardId(shard.parse().ok()?), generation: generation.parse().ok()? }
-            }
-            None => (folder == CACHE_FOLDER).then_some(Place::Cache)?,
+        let place = match folder {
+            CACHE_FOLDER => Place::Cache,
+            generation => Place::Copy { generation: generation.parse().ok()? },
         };
         let (intent, rest) = name.strip_suffix(".parquet")?.split_once('-')?;
         let (writer, number) = rest.split_once('-')?;

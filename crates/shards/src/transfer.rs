@@ -11,7 +11,9 @@ use transport::{Channel, Service};
 
 use crate::{
     Shards,
+    cut::Cut,
     place::{FileId, Place, fingerprint},
+    throttle::Pace,
 };
 
 /// What a transfer holds at a time, beside its channel's window.
@@ -26,9 +28,11 @@ pub(crate) enum Request {
     /// The file's bytes follow. It is answered once they are durable.
     Store(FileId, Fingerprint),
     /// The file's bytes follow the answer.
-    Fetch(FileId, Fingerprint),
+    Fetch(FileId, Fingerprint, Pace),
     /// Make the segment durable in this copy of yours, by fetching it from a holder.
     TopUp(Segment, ShardCopy),
+    /// The answer is a `Result<Vec<Segment>>`: the pieces, which are durable in the copy.
+    Cut(Box<Cut>, ShardCopy),
     /// To the node that keeps a table's statistics: these rows were committed at this version.
     Loaded(TableId, Version, Box<Collector>),
 }
@@ -36,26 +40,30 @@ pub(crate) enum Request {
 impl Shards {
     pub(crate) async fn serve(&self, mut channel: Channel) {
         let Ok(Some(message)) = channel.recv().await else { return };
-        let mut wanted = None;
+        let (request, mut wanted) = (model::decode(&message), None);
+        if let Ok(Request::Cut(cut, copy)) = &request {
+            return drop(channel.send(model::encode(&self.cut_here(cut, *copy).await)).await);
+        }
         let answer = async {
-            match model::decode(&message)? {
+            match request? {
                 Request::Store(file, fingerprint) => {
-                    self.name(self.receive(&mut channel, fingerprint).await?, file).await
+                    self.name(self.receive(&mut channel, fingerprint, Pace::Full).await?, file).await
                 }
-                Request::Fetch(file, fingerprint) => {
-                    wanted = Some((open_file(&file.path(&self.0.disk))?, fingerprint.bytes));
+                Request::Fetch(file, fingerprint, pace) => {
+                    wanted = Some((open_file(&file.path(&self.0.disk))?, fingerprint.bytes, pace));
                     Ok(())
                 }
-                Request::TopUp(segment, copy) => self.fetch(FileId::in_copy(&segment, copy), &segment).await,
+                Request::TopUp(segment, copy) => self.repair(FileId::in_copy(&segment, copy), &segment, Pace::Full).await,
+                Request::Cut(..) => unreachable!("it was answered above"),
                 Request::Loaded(table, version, rows) => self.keep_statistics(table, version, *rows).await,
             }
         };
         let answer: Result<()> = answer.await;
         // If sending fails, the other end sees the channel end early.
         if channel.send(model::encode(&answer)).await.is_ok()
-            && let Some((file, bytes)) = wanted
+            && let Some((file, bytes, pace)) = wanted
         {
-            let _ = send_file(&mut channel, &file, bytes).await;
+            let _ = self.send_file(&mut channel, &file, bytes, pace).await;
         }
     }
 
@@ -68,7 +76,7 @@ impl Shards {
         let mut channel = self.0.transport.open(copy.node, Service::Shards);
         let sending = async {
             channel.send(model::encode(&Request::Store(FileId::in_copy(segment, copy), fingerprint(segment)))).await?;
-            send_file(&mut channel, source, segment.bytes).await
+            self.send_file(&mut channel, source, segment.bytes, Pace::Full).await
         };
         let sent = sending.await;
         // A receiver that gave up, as on a full disk, has said why. Ending our side makes sure that it does not wait.
@@ -81,34 +89,44 @@ impl Shards {
     }
 
     /// Makes sure that the file is there and sound.
-    pub(crate) async fn repair(&self, file: FileId, segment: &Segment) -> Result<()> {
-        let _turn = self.0.fetching[range_of(segment.checksum, FETCHES)].lock().await;
-        let path = file.path(&self.0.disk);
-        let found = tokio::task::spawn_blocking(move || Fingerprint::of(&path)).await.map_err(Error::internal)?;
-        if found == Ok(fingerprint(segment)) {
-            return Ok(());
+    pub(crate) async fn repair(&self, file: FileId, segment: &Segment, pace: Pace) -> Result<()> {
+        // A scan must not wait for its turn behind a throttled fetch.
+        let _turn = match pace {
+            Pace::Full => Some(self.0.fetching[range_of(segment.checksum, FETCHES)].lock().await),
+            Pace::BytesPerSecond(_) => None,
+        };
+        if self.is_sound(file, segment).await {
+            // Whoever gave it its name may have failed to make that durable.
+            return if file.place == Place::Cache { Ok(()) } else { storage::sync_name(file.path(&self.0.disk)).await };
         }
-        if file.place != Place::Cache {
+        if segment.holders.iter().any(|&copy| copy.node == self.0.me && FileId::in_copy(segment, copy) == file) {
             tracing::warn!(path = %file.path(&self.0.disk).display(), "a segment is missing or damaged: fetching it");
         }
-        self.fetch(file, segment).await
+        self.fetch(file, segment, pace).await
     }
 
-    async fn fetch(&self, file: FileId, segment: &Segment) -> Result<()> {
+    /// Reads the whole file.
+    pub(crate) async fn is_sound(&self, file: FileId, segment: &Segment) -> bool {
+        let path = file.path(&self.0.disk);
+        let found = tokio::task::spawn_blocking(move || Fingerprint::of(&path)).await;
+        found.is_ok_and(|found| found == Ok(fingerprint(segment)))
+    }
+
+    async fn fetch(&self, file: FileId, segment: &Segment, pace: Pace) -> Result<()> {
         let mut sources = segment.holders.clone();
-        // When all nodes fill their caches at once, they share out the holders.
-        let first = self.0.me.0 as usize % sources.len().max(1);
+        // Nodes that fetch at the same time share out the holders.
+        let first = (self.0.me.0 as usize).wrapping_add(segment.checksum as usize) % sources.len().max(1);
         sources.rotate_left(first);
         // The shard may have moved since the manifest was read.
         let latest = self.0.catalog.latest();
-        let copies = latest.shard(segment.shard).into_iter().flat_map(|shard| &shard.copies);
+        let copies = latest.shard_at(segment.hashes.0).copies.iter();
         sources.extend(copies.filter(|copy| !segment.holders.contains(copy)));
         sources.retain(|&copy| copy.node != self.0.me || FileId::in_copy(segment, copy) != file);
         sources.sort_by_cached_key(|copy| self.0.is_suspect(copy.node));
 
         let mut failures = Vec::new();
         for source in sources {
-            match self.0.observe(source.node, self.fetch_from(source, segment).await) {
+            match self.0.observe(source.node, self.fetch_from(source, segment, pace).await) {
                 Ok(fetched) => return self.name(fetched, file).await,
                 Err(error) => failures.push((source.node, error)),
             }
@@ -122,20 +140,21 @@ impl Shards {
         Err(Error::new(state, message).with_detail(detail.join(" ")).blaming(self.0.me))
     }
 
-    async fn fetch_from(&self, source: ShardCopy, segment: &Segment) -> Result<NewFile> {
+    async fn fetch_from(&self, source: ShardCopy, segment: &Segment, pace: Pace) -> Result<NewFile> {
         let mut channel = self.0.transport.open(source.node, Service::Shards);
-        channel.send(model::encode(&Request::Fetch(FileId::in_copy(segment, source), fingerprint(segment)))).await?;
+        channel.send(model::encode(&Request::Fetch(FileId::in_copy(segment, source), fingerprint(segment), pace))).await?;
         model::decode::<Result<()>>(&channel.recv().await?.ok_or_else(|| hung_up(source.node))?)??;
-        self.receive(&mut channel, fingerprint(segment)).await
+        self.receive(&mut channel, fingerprint(segment), pace).await
     }
 
-    async fn receive(&self, channel: &mut Channel, expected: Fingerprint) -> Result<NewFile> {
+    async fn receive(&self, channel: &mut Channel, expected: Fingerprint, pace: Pace) -> Result<NewFile> {
         let (mut file, mut bytes) = (self.0.disk.create()?, 0);
         while bytes < expected.bytes
             && let Some(chunk) = channel.recv().await?
         {
             file.write_all(&chunk)?;
             bytes += chunk.len() as u64;
+            self.0.throttle.pass(chunk.len() as u64, pace).await;
         }
         if file.fingerprint() != expected {
             return Err(Error::new(SqlState::DATA_CORRUPTED, "the segment that arrived does not match its checksum"));
@@ -147,15 +166,16 @@ impl Shards {
         let path = file.path(&self.0.disk);
         if file.place == Place::Cache { new.rename(&path) } else { new.persist(path).await }
     }
-}
 
-async fn send_file(channel: &mut Channel, file: &File, bytes: u64) -> Result<()> {
+async fn send_file(&self, channel: &mut Channel, file: &File, bytes: u64, pace: Pace) -> Result<()> {
     for offset in (0..bytes).step_by(CHUNK_BYTES as usize) {
         let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
         file.read_exact_at(&mut chunk, offset)?;
+        self.0.throttle.pass(chunk.len() as u64, pace).await;
         channel.send(chunk.into()).await?;
     }
     Ok(())
+}
 }
 
 fn hung_up(node: NodeId) -> Error {

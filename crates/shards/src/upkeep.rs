@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    convert::Infallible,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -13,6 +14,7 @@ use crate::{
     Shards,
     node::Node,
     place::{FileId, Place},
+    throttle::Pace,
 };
 
 /// A sweep costs a call to the catalog's leader, which 1,000 nodes then make 33 times a second.
@@ -20,6 +22,17 @@ const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
 /// How long the filling of caches rests after it has failed. Meanwhile scans fetch what they need.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+/// How a node looks after copies.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    /// A node that is down for this long has its copies made again elsewhere. The catalog's leader's value counts.
+    pub lost_after: Duration,
+    /// What the node may send and fetch, together, to fill copies. It also bounds what it reads to cut and to scrub.
+    pub bytes_per_second: u64,
+    /// The rest between two readings of all its files.
+    pub scrub_every: Duration,
+}
 
 pub(crate) fn start(node: &Arc<Node>) {
     tokio::spawn(fill_caches(Arc::downgrade(node), node.catalog.changes()));
@@ -54,6 +67,17 @@ async fn fill_caches(node: Weak<Node>, mut changes: watch::Receiver<Version>) {
 }
 
 impl Shards {
+    /// Moves, splits, fills and scrubs copies for as long as it is polled.
+    pub async fn keep_copies(self, policy: Policy) -> Infallible {
+        let pace = Pace::BytesPerSecond(policy.bytes_per_second);
+        tokio::select! {
+            never = self.move_when_leading(policy.lost_after) => never,
+            never = self.fill_copies(pace) => never,
+            never = self.split_shards(pace) => never,
+            never = self.scrub(policy.scrub_every, pace) => never,
+        }
+    }
+
     /// Deletes the files of aborted writes, and those that no snapshot can see.
     pub(crate) async fn sweep(&self) -> Result<()> {
         let disk = self.0.disk.clone();
@@ -65,7 +89,7 @@ impl Shards {
         // Asked only now, so that the answer knows the intent of every file that was listed.
         let needed = self.0.catalog.needed().await?;
         files.retain(|file| match file.place {
-            Place::Copy { shard, generation } => !needed.segment(shard, generation, file.segment),
+            Place::Copy { generation } => !needed.segment(generation, file.segment),
             Place::Cache => !needed.replicated_segment(file.segment),
         });
         let disk = self.0.disk.clone();
@@ -86,7 +110,7 @@ impl Shards {
                 for segment in self.0.catalog.segments(&latest, table.id, latest.home_shard(table.id).id).await? {
                     let file = FileId::on(self.0.me, &segment, &latest);
                     if !file.path(&self.0.disk).exists() {
-                        self.repair(file, &segment).await?;
+                        self.repair(file, &segment, Pace::Full).await?;
                     }
                 }
                 Ok(())

@@ -7,7 +7,7 @@ use arrow::{
 use catalog::{IntentId, Segment, SegmentId, Snapshot};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream::FuturesUnordered};
 use memory::{Account, Reservation};
-use model::{Batches, Distribution, Error, Result, ShardId, SqlState, Table, hash::key_hashes};
+use model::{Batches, Distribution, Error, Result, SqlState, Table, hash::key_hashes};
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::{FinishedSegment, NewFile, SegmentWriter};
@@ -58,7 +58,11 @@ struct Load<'a> {
     snapshot: &'a Arc<Snapshot>,
     table: Arc<Table>,
     intent: IntentId,
-    writers: BTreeMap<ShardId, SegmentWriter>,
+    /// Where the ranges of hashes start that no segment may straddle: the shards, and the pieces of those being split.
+    starts: Vec<u64>,
+    /// By the position of their range.
+    writers: BTreeMap<usize, SegmentWriter>,
+    hashes: BTreeMap<usize, (u64, u64)>,
     copying: JoinSet<Result<Segment>>,
     segments: Vec<Segment>,
     statistics: Collector,
@@ -81,7 +85,9 @@ impl Shards {
             snapshot,
             table: Arc::new(table.clone()),
             intent,
+            starts: starts(snapshot),
             writers: BTreeMap::new(),
+            hashes: BTreeMap::new(),
             copying: JoinSet::new(),
             segments: Vec::new(),
             statistics: Collector::new(table.columns.iter().map(|column| column.ty), rand::random()),
@@ -98,7 +104,7 @@ impl Shards {
     async fn replicate(self, snapshot: Arc<Snapshot>, mut segment: Segment, file: NewFile) -> Result<Segment> {
         let unknown = || Error::internal(format!("version {} has no shard {}", snapshot.version(), segment.shard));
         let copies = &snapshot.shard(segment.shard).ok_or_else(unknown)?.copies;
-        let majority = copies.len() / 2 + 1;
+        let majority = copies.len().min(placement::COPIES) / 2 + 1;
         let mut waiting = [copies, snapshot.incoming(segment.shard)].concat();
         let (source, ours) = (file.reader()?, waiting.iter().find(|copy| copy.node == self.0.me).copied());
 
@@ -152,32 +158,17 @@ impl Load<'_> {
     async fn push(&mut self, batch: &RecordBatch) -> Result<()> {
         check_not_null(&self.table, batch)?;
         self.statistics.add(batch);
-        for (shard, rows) in self.rows_by_shard(batch) {
+        for Part { range, hashes, rows } in divide(&self.table, batch, &self.starts)? {
+            self.hashes.entry(range).and_modify(|seen| *seen = widen(*seen, hashes)).or_insert(hashes);
             let new = || SegmentWriter::new(self.shards.0.disk.clone(), self.table.clone());
-            let writer = self.writers.entry(shard).or_insert_with(new);
+            let writer = self.writers.entry(range).or_insert_with(new);
             let had_file = writer.has_file();
-            // Taking copies even when all rows go to one shard, so that a slice does not keep its parent alive.
-            writer.push(&take_record_batch(batch, &UInt32Array::from(rows))?)?;
+            writer.push(&rows)?;
             if writer.is_full() || writer.has_file() != had_file && self.has_too_many_files() {
-                self.end_segment(shard).await?;
+                self.end_segment(range).await?;
             }
         }
         self.fit_in_memory().await
-    }
-
-    fn rows_by_shard(&self, batch: &RecordBatch) -> Vec<(ShardId, Vec<u32>)> {
-        let all_rows = 0..batch.num_rows() as u32;
-        let Distribution::Hashed(key) = &self.table.distribution else {
-            let home = self.snapshot.home_shard(self.table.id).id;
-            return Vec::from_iter((!all_rows.is_empty()).then(|| (home, all_rows.collect())));
-        };
-        let key: Vec<_> = key.iter().map(|&position| batch.column(position).clone()).collect();
-        let shards = &self.snapshot.shard_map().shards;
-        let mut rows = vec![Vec::new(); shards.len()];
-        for (row, hash) in all_rows.zip(key_hashes(&key, batch.num_rows())) {
-            rows[shards.partition_point(|shard| shard.start <= hash) - 1].push(row);
-        }
-        shards.iter().map(|shard| shard.id).zip(rows).filter(|(_, rows)| !rows.is_empty()).collect()
     }
 
     /// Writes out the largest buffers until the account allows the rest.
@@ -187,12 +178,12 @@ impl Load<'_> {
         let mut largest_last = None;
         while bytes > LEAST_MEMORY_BYTES && !self.reservation.try_resize(fixed_bytes + bytes) {
             let by_size = || {
-                let mut sizes: Vec<_> = self.writers.iter().map(|(&shard, w)| (w.memory_bytes(), shard)).collect();
+                let mut sizes: Vec<_> = self.writers.iter().map(|(&range, w)| (w.memory_bytes(), range)).collect();
                 sizes.sort_unstable();
                 sizes
             };
-            let Some((held_bytes, shard)) = largest_last.get_or_insert_with(by_size).pop() else { break };
-            let writer = self.writers.get_mut(&shard).expect("it was just listed");
+            let Some((held_bytes, range)) = largest_last.get_or_insert_with(by_size).pop() else { break };
+            let writer = self.writers.get_mut(&range).expect("it was just listed");
             let is_mostly_rows = writer.buffered_bytes() > held_bytes / 2;
             writer.flush()?;
             bytes -= held_bytes;
@@ -200,7 +191,7 @@ impl Load<'_> {
             if is_mostly_rows && !self.has_too_many_files() {
                 bytes += left_bytes;
             } else {
-                self.end_segment(shard).await?;
+                self.end_segment(range).await?;
             }
         }
         self.reservation.resize(fixed_bytes + bytes);
@@ -211,14 +202,15 @@ impl Load<'_> {
         self.writers.values().filter(|writer| writer.has_file()).count() > OPEN_FILES
     }
 
-    async fn end_segment(&mut self, shard: ShardId) -> Result<()> {
-        let Some(writer) = self.writers.remove(&shard) else { return Ok(()) };
+    async fn end_segment(&mut self, range: usize) -> Result<()> {
+        let Some((writer, hashes)) = self.writers.remove(&range).zip(self.hashes.remove(&range)) else { return Ok(()) };
+        let shard = self.snapshot.shard_at(hashes.0).id;
         let FinishedSegment { file, rows, summary } = writer.finish()?;
         self.wait_for_copies(SEGMENTS_IN_FLIGHT - 1).await?;
         // A counter would start again after a restart, which an intent can outlive.
         let id = SegmentId { intent: self.intent, writer: self.shards.0.me, number: rand::random() };
         let storage::Fingerprint { bytes, checksum } = file.fingerprint();
-        let segment = Segment { id, table: self.table.id, shard, rows, bytes, checksum, holders: Vec::new(), summary };
+        let segment = Segment { id, table: self.table.id, shard, hashes, rows, bytes, checksum, holders: Vec::new(), summary };
         self.copying.spawn(self.shards.clone().replicate(self.snapshot.clone(), segment, file));
         Ok(())
     }
@@ -233,13 +225,50 @@ impl Load<'_> {
     }
 
     async fn finish(mut self) -> Result<Written> {
-        while let Some((&shard, _)) = self.writers.first_key_value() {
-            self.end_segment(shard).await?;
+        while let Some((&range, _)) = self.writers.first_key_value() {
+            self.end_segment(range).await?;
         }
         self.wait_for_copies(0).await?;
         let rows = self.statistics.rows();
         Ok(Written { rows, segments: self.segments, statistics: (rows > 0).then_some(self.statistics) })
     }
+}
+
+/// The rows of a batch that fall in one range of hashes.
+pub(crate) struct Part {
+    pub range: usize,
+    /// The lowest and the highest.
+    pub hashes: (u64, u64),
+    pub rows: RecordBatch,
+}
+
+/// `starts` begins with zero.
+pub(crate) fn divide(table: &Table, batch: &RecordBatch, starts: &[u64]) -> Result<Vec<Part>> {
+    let hashes = match &table.distribution {
+        Distribution::Hashed(key) => {
+            key_hashes(&Vec::from_iter(key.iter().map(|&position| batch.column(position).clone())), batch.num_rows())
+        }
+        Distribution::Replicated => vec![Snapshot::home_hash(table.id); batch.num_rows()],
+    };
+    let mut ranges = vec![(Vec::new(), (u64::MAX, 0)); starts.len()];
+    for (row, hash) in (0u32..).zip(hashes) {
+        let (rows, seen) = &mut ranges[starts.partition_point(|&start| start <= hash) - 1];
+        rows.push(row);
+        *seen = widen(*seen, (hash, hash));
+    }
+    // Taking copies even when all rows are in one range, so that a slice does not keep its parent alive.
+    let part = |(range, (rows, hashes))| Ok(Part { range, hashes, rows: take_record_batch(batch, &UInt32Array::from(rows))? });
+    ranges.into_iter().enumerate().filter(|(_, (rows, _))| !rows.is_empty()).map(part).collect()
+}
+
+pub(crate) fn widen(one: (u64, u64), other: (u64, u64)) -> (u64, u64) {
+    (one.0.min(other.0), one.1.max(other.1))
+}
+
+/// The start of every shard, and every cut, in order.
+pub(crate) fn starts(snapshot: &Snapshot) -> Vec<u64> {
+    let shards = snapshot.shard_map().shards.iter();
+    shards.flat_map(|shard| [&shard.start].into_iter().chain(snapshot.cuts(shard.id))).copied().collect()
 }
 
 fn check_not_null(table: &Table, batch: &RecordBatch) -> Result<()> {

@@ -57,6 +57,10 @@ impl Disk {
         if partial.exists() {
             fs::remove_dir_all(&partial)?;
         }
+        // Only empty folders go, and only now, while nobody can be about to put a file in one.
+        for folder in fs::read_dir(&dir).into_iter().flatten() {
+            let _ = fs::remove_dir(folder?.path());
+        }
         fs::create_dir_all(&partial)?;
         let dir = dir.canonicalize()?;
         dir.ancestors().take(2).try_for_each(sync_dir)?;
@@ -111,8 +115,7 @@ impl NewFile {
         let persist = move || {
             self.file.sync_all()?;
             self.rename(&path)?;
-            // The folder may be new, and whoever made it may not have synced the directory above it yet.
-            Ok(path.ancestors().skip(1).take(2).try_for_each(sync_dir)?)
+            Ok(sync_folders(&path)?)
         };
         tokio::task::spawn_blocking(persist).await.map_err(Error::internal)?
     }
@@ -155,6 +158,16 @@ pub fn open_file(path: &Path) -> Result<File> {
 /// The error that another copy of the file can cure.
 pub fn damaged(path: &Path, why: impl fmt::Display) -> Error {
     Error::new(SqlState::DATA_CORRUPTED, format!("segment {} is damaged: {why}", path.display()))
+}
+
+/// Makes sure that the name of a file that was once given to `NewFile::persist` survives a loss of power.
+pub async fn sync_name(path: PathBuf) -> Result<()> {
+    Ok(tokio::task::spawn_blocking(move || sync_folders(&path)).await.map_err(Error::internal)??)
+}
+
+/// The folder may be new, and whoever made it may not have synced the directory above it yet.
+fn sync_folders(file: &Path) -> io::Result<()> {
+    file.ancestors().skip(1).take(2).try_for_each(sync_dir)
 }
 
 fn sync_dir(dir: &Path) -> io::Result<()> {

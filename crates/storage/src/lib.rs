@@ -18,6 +18,6 @@ mod segment_writer;
 #[cfg(test)]
 mod tests;
 
-pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file};
+pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file, sync_name};
 pub use scan::{ROW_NUMBER, Repair, Scanner, SegmentFile};
 pub use segment_writer::{FinishedSegment, SegmentWriter};

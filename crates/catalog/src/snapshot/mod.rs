@@ -34,8 +34,10 @@ struct Cluster {
     voters: Vec<NodeId>,
     layout: Layout,
     incoming: BTreeMap<ShardId, Vec<ShardCopy>>,
+    cuts: BTreeMap<ShardId, Vec<u64>>,
     /// Until the first write it is only implied by the members, and is worked out if somebody asks.
     map: OnceLock<Arc<ShardMap>>,
+    is_map_stored: bool,
     positions: OnceLock<HashMap<ShardId, usize>>,
 }
 
@@ -118,6 +120,11 @@ impl Snapshot {
         })
     }
 
+    /// Until the first write, the map only follows from the members.
+    pub fn has_stored_map(&self) -> bool {
+        self.cluster.is_map_stored
+    }
+
     pub fn shard(&self, id: ShardId) -> Option<&Shard> {
         let shards = &self.shard_map().shards;
         let positions = self.cluster.positions.get_or_init(|| shards.iter().map(|shard| shard.id).zip(0..).collect());
@@ -129,10 +136,25 @@ impl Snapshot {
         self.cluster.incoming.get(&shard).map_or(&[], Vec::as_slice)
     }
 
-    /// The shard that keeps a replicated table's new segments.
-    pub fn home_shard(&self, table: TableId) -> &Shard {
-        let (shards, hash) = (&self.shard_map().shards, remix(table.0.into(), 0));
+    /// Where the shard will be split. No new segment may straddle these hashes.
+    pub fn cuts(&self, shard: ShardId) -> &[u64] {
+        self.cluster.cuts.get(&shard).map_or(&[], Vec::as_slice)
+    }
+
+    /// The shard that holds this key hash.
+    pub fn shard_at(&self, hash: u64) -> &Shard {
+        let shards = &self.shard_map().shards;
         &shards[shards.partition_point(|shard| shard.start <= hash) - 1]
+    }
+
+    /// Stands for the key hash of all of a replicated table's rows.
+    pub fn home_hash(table: TableId) -> u64 {
+        remix(table.0.into(), 0)
+    }
+
+    /// The shard that keeps a replicated table's segments.
+    pub fn home_shard(&self, table: TableId) -> &Shard {
+        self.shard_at(Self::home_hash(table))
     }
 
     /// In the order of their ids.
@@ -161,6 +183,9 @@ impl Cluster {
                 Record::Member(member) => cluster.members.push(member.clone()),
                 Record::Shard(placed) => {
                     shards.push(placed.shard.clone());
+                    if !placed.cuts.is_empty() {
+                        cluster.cuts.insert(placed.shard.id, placed.cuts.clone());
+                    }
                     if !placed.incoming.is_empty() {
                         cluster.incoming.insert(placed.shard.id, placed.incoming.clone());
                     }
@@ -169,6 +194,7 @@ impl Cluster {
             }
         }
         if !shards.is_empty() {
+            cluster.is_map_stored = true;
             shards.sort_unstable_by_key(|shard| shard.start);
             cluster.map = Arc::new(ShardMap { shards }).into();
         }

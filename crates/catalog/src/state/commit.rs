@@ -154,9 +154,13 @@ impl Commit<'_, '_> {
         }
         // Rows that were cut up by an earlier layout belong to no shard of this one, whichever copies hold them.
         let laid_out = self.draft.layout(self.base).map_or(0, |layout| layout.generation);
-        let placed = self.draft.shard(self.base, segment.shard);
-        let Some(placed) = placed.filter(|_| segment.holders.iter().all(|holder| holder.generation >= laid_out)) else {
+        if segment.holders.iter().any(|holder| holder.generation < laid_out) {
             return Err(conflict("the shards were laid out anew during the write"));
+        }
+        let placed = self.draft.shard(self.base, segment.shard);
+        let Some(placed) = placed.filter(|placed| !segment.straddles(&placed.cuts)) else {
+            let message = format!("shard {} has been split, or is about to be", segment.shard);
+            return Err(Error::new(SqlState::STALE_HOLDERS, message));
         };
         segment.holders = placed.all_copies().filter(|copy| segment.holders.contains(copy)).copied().collect();
         let copies = &placed.shard.copies;

@@ -1,6 +1,6 @@
 use std::{collections::BTreeMap, io};
 
-use model::{Error, Result, ShardCopy, ShardId, SqlState, TableId};
+use model::{Error, Result, Shard, ShardCopy, ShardId, SqlState, TableId};
 use placement::COPIES;
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
     rows::Rows,
 };
 use crate::{
-    MemberState, SegmentId, Step,
+    MemberState, Segment, SegmentId, Step,
     records::{Key, Placed, Record},
     segment::{Listing, ManifestId},
 };
@@ -19,9 +19,15 @@ use crate::{
 impl State {
     /// All the steps or none.
     pub(super) fn take_steps(&mut self, rows: &mut Rows, steps: Vec<Step>) -> Result<(), Fault> {
-        let mut moving = Moving { state: self, rows, draft: Draft::default(), rewritten: BTreeMap::new() };
+        let next_shard = self.ledger.next_shard;
+        let mut moving = Moving { state: self, rows, draft: Draft::default(), rewritten: BTreeMap::new(), next_shard };
+        if steps.len() > 1 && steps.iter().any(|step| matches!(step, Step::Split(_))) {
+            // Other steps would not see the listings that it moves.
+            return Err(Error::internal("a split must be taken on its own").into());
+        }
         steps.into_iter().try_for_each(|step| moving.take(step))?;
-        let Moving { mut draft, rewritten, .. } = moving;
+        let Moving { mut draft, rewritten, next_shard, .. } = moving;
+        self.ledger.next_shard = next_shard;
         draft.edits.extend(rewritten.into_values().map(|(manifest, listing)| Edit::Rewrite(manifest, listing)));
         Ok(self.publish(rows, draft)?)
     }
@@ -34,6 +40,7 @@ struct Moving<'a, 'transaction> {
     draft: Draft,
     /// The listings whose holders the earlier steps changed.
     rewritten: BTreeMap<(ShardId, TableId, SegmentId), (ManifestId, Listing)>,
+    next_shard: ShardId,
 }
 
 impl Moving<'_, '_> {
@@ -62,6 +69,10 @@ impl Moving<'_, '_> {
                 self.put(placed);
             }
             Step::Drop { shard, copy } => self.drop_copy(shard, copy)?,
+            Step::Cut { shard, at } => self.cut(shard, at)?,
+            Step::Split(shard) => self.split(shard)?,
+            Step::GiveUp(node) => self.state.turn_member(&mut self.draft, node, MemberState::Active, MemberState::Lost),
+            Step::TakeBack(node) => self.state.turn_member(&mut self.draft, node, MemberState::Lost, MemberState::Active),
             Step::Drain(node) => self.state.drain(&mut self.draft, node)?,
             Step::Remove(node) => self.state.remove_member(&mut self.draft, node)?,
         }
@@ -109,11 +120,13 @@ impl Moving<'_, '_> {
         placed.incoming.retain(|&other| other != copy);
         let listings = self.listings(shard)?;
         if was_complete {
-            let members = self.draft.members(&self.state.records).filter(|member| member.state == MemberState::Active);
-            let active: Vec<_> = members.map(|member| member.id).collect();
+            let those = |state| self.draft.members(&self.state.records).filter(move |member| member.state == state);
+            let active: Vec<_> = those(MemberState::Active).map(|member| member.id).collect();
+            // A lost node may return, so losing one is no reason to make do with fewer copies.
+            let wanted = COPIES.min(active.len() + those(MemberState::Lost).count());
             let staying: Vec<_> = placed.shard.copies.iter().filter(|other| active.contains(&other.node)).collect();
             let enough = |holders: &[ShardCopy]| {
-                staying.iter().filter(|other| holders.contains(other)).count() >= COPIES.min(active.len())
+                staying.iter().filter(|other| holders.contains(other)).count() >= wanted
             };
             if !enough(&placed.shard.copies) || !listings.iter().all(|(_, listing)| enough(&listing.segment.holders)) {
                 let message = format!("shard {shard} cannot spare its copy on node {}", copy.node);
@@ -122,6 +135,44 @@ impl Moving<'_, '_> {
         }
         listings.into_iter().for_each(|(manifest, listing)| self.rewrite(manifest, listing, copy, false));
         self.put(placed);
+        Ok(())
+    }
+
+    fn cut(&mut self, shard: ShardId, cuts: Vec<u64>) -> Result<()> {
+        let placed = self.shard(shard)?;
+        let is_inside = |&cut: &u64| self.draft.shard_at(&self.state.records, cut).is_some_and(|at| at.shard.id == shard);
+        let rises = [&[placed.shard.start][..], &cuts].concat().is_sorted_by(|one, next| one < next);
+        if !rises || !cuts.last().is_some_and(is_inside) {
+            return Err(Error::internal(format!("shard {shard} cannot be cut at {cuts:?}")));
+        }
+        if placed.cuts.is_empty() {
+            self.put(Placed { cuts, ..placed });
+        }
+        Ok(())
+    }
+
+    fn split(&mut self, shard: ShardId) -> Result<(), Fault> {
+        let (parent, listings) = (self.shard(shard)?, self.listings(shard)?);
+        if listings.iter().any(|(_, listing)| listing.segment.straddles(&parent.cuts)) {
+            return Err(Error::new(SqlState::STALE_HOLDERS, format!("shard {shard} has segments left to cut")).into());
+        }
+        let first = self.next_shard.0;
+        for &start in [parent.shard.start].iter().chain(&parent.cuts) {
+            let child = Shard { id: self.next_shard, start, copies: parent.shard.copies.clone() };
+            self.next_shard.0 += 1;
+            self.put(Placed { shard: child, incoming: parent.incoming.clone(), cuts: Vec::new() });
+        }
+        self.draft.remove(&self.state.records, Key::Shard(shard));
+        for (manifest, listing) in listings {
+            let child = ShardId(first + parent.cuts.partition_point(|&cut| cut <= listing.segment.hashes.0) as u32);
+            let segment = Segment { shard: child, ..listing.segment.clone() };
+            match manifest {
+                ManifestId::Replicated => self.draft.edits.push(Edit::Rewrite(manifest, Listing { segment, ..listing })),
+                ManifestId::Shard(_) => {
+                    self.draft.edits.extend([Edit::Remove(manifest, listing), Edit::Add(ManifestId::Shard(child), segment)]);
+                }
+            }
+        }
         Ok(())
     }
 

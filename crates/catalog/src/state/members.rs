@@ -37,8 +37,8 @@ impl State {
     pub(super) fn readmit(&mut self, rows: &mut Rows, node: NodeId, profile: Profile) -> Result<(), Fault> {
         let mut draft = Draft::default();
         let state = match draft.member(&self.records, node).map(|member| member.state) {
-            Some(MemberState::Draining) => MemberState::Draining,
-            Some(MemberState::Active | MemberState::Superseded) => MemberState::Active,
+            Some(state @ (MemberState::Draining | MemberState::Drained)) => state,
+            Some(MemberState::Active | MemberState::Lost | MemberState::Superseded) => MemberState::Active,
             None => {
                 let removed = Error::new(
                     SqlState::NOT_IN_PREREQUISITE_STATE,
@@ -53,7 +53,7 @@ impl State {
 
     pub(super) fn drain(&self, draft: &mut Draft, node: NodeId) -> Result<()> {
         let member = draft.member(&self.records, node).ok_or_else(|| no_such_node(node))?.clone();
-        if member.state != MemberState::Active {
+        if !matches!(member.state, MemberState::Active | MemberState::Lost) {
             return Ok(());
         }
         if !draft.members(&self.records).any(|other| other.id != node && other.state == MemberState::Active) {
@@ -61,6 +61,27 @@ impl State {
         }
         self.put_member(draft, Member { state: MemberState::Draining, ..member });
         Ok(())
+    }
+
+    /// Does nothing to a member in another state than `from`.
+    pub(super) fn turn_member(&self, draft: &mut Draft, node: NodeId, from: MemberState, to: MemberState) {
+        if let Some(member) = draft.member(&self.records, node).filter(|member| member.state == from).cloned() {
+            self.put_member(draft, Member { state: to, ..member });
+        }
+    }
+
+    /// A drain ends only when the horizon has passed the node's last copy, so that stopping it fails no query.
+    pub(super) fn end_drains(&mut self, rows: &mut Rows) -> io::Result<()> {
+        let (base, mut draft) = (&self.records, Draft::default());
+        let is_idle = |member: &&Member| {
+            member.state == MemberState::Draining
+                && draft.voters(base).is_none_or(|voters| !voters.contains(&member.id))
+                && base.copies_on(member.id).next().is_none()
+        };
+        for member in draft.members(base).filter(is_idle).cloned().collect::<Vec<_>>() {
+            draft.put(Key::Member(member.id), Record::Member(Member { state: MemberState::Drained, ..member }));
+        }
+        self.publish(rows, draft)
     }
 
     pub(super) fn remove_member(&self, draft: &mut Draft, node: NodeId) -> Result<()> {
@@ -98,7 +119,7 @@ impl State {
         }
         for shard in &Snapshot::new(&self.records, self.records.version, None).shard_map().shards {
             self.ledger.next_shard = ShardId(shard.id.0 + 1);
-            draft.put(Key::Shard(shard.id), Record::Shard(Placed { shard: shard.clone(), incoming: Vec::new() }));
+            draft.put(Key::Shard(shard.id), Record::Shard(Placed { shard: shard.clone(), incoming: Vec::new(), cuts: Vec::new() }));
         }
         self.publish(rows, draft)
     }

@@ -8,6 +8,7 @@ mod draft;
 pub mod feed;
 mod manifests;
 mod members;
+pub mod progress;
 pub mod rows;
 #[cfg(test)]
 mod tests;
@@ -162,7 +163,7 @@ impl State {
             rows.erase(&record_key(&entry))?;
         }
         self.ledger.listings -= manifests::forget_below(rows, self.records.horizon)?;
-        Ok(())
+        self.end_drains(rows)
     }
 }
 

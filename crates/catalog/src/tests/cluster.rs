@@ -186,6 +186,7 @@ pub fn segment(intent: IntentId, table: TableId, shard: &Shard) -> Segment {
         id,
         table,
         shard: shard.id,
+        hashes: (shard.start, shard.start),
         rows: 1,
         bytes: 100,
         checksum: 0,

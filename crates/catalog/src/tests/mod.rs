@@ -94,7 +94,7 @@ async fn files_are_needed_while_a_write_or_a_snapshot_can_use_them() {
     let catalog = cluster.node(0);
     let table = cluster.create_table(0, "orders").await;
     let shard = catalog.latest().shard_map().shards[0].clone();
-    let is_needed = async |id| catalog.needed().await.unwrap().segment(shard.id, shard.copies[0].generation, id);
+    let is_needed = async |id| catalog.needed().await.unwrap().segment(shard.copies[0].generation, id);
 
     let (kept, abandoned) = (catalog.begin_write().await.unwrap(), catalog.begin_write().await.unwrap());
     let (committed, orphan) = (segment(kept.id(), table.id, &shard), segment(abandoned.id(), table.id, &shard));

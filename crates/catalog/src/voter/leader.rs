@@ -257,8 +257,12 @@ impl Voter {
         let fit: Vec<_> = active.iter().copied().filter(|node| is_fit(&node.id)).collect();
         let mut wanted = placement::choose_voters(&fit, current);
         // A voter that is down keeps its vote while nobody can take it: it may return, and it has the log.
-        let waited_for: Vec<_> =
-            active.iter().map(|node| node.id).filter(|node| current.contains(node) && !is_fit(node)).collect();
+        let is_away = |member: &&Member| match member.state {
+            MemberState::Active => !is_fit(&member.id),
+            state => state == MemberState::Lost,
+        };
+        let away = snapshot.members().iter().filter(is_away).map(|member| member.id);
+        let waited_for: Vec<_> = away.filter(|node| current.contains(node)).collect();
         wanted.extend(waited_for.into_iter().take(placement::MAX_VOTERS - wanted.len()));
         wanted
     }

@@ -91,6 +91,10 @@ impl Voter {
                     self.machine.read(move |state, rows| state.segments(rows, version, manifest, table)).await.ok()?,
                 )
             }
+            Request::Progress(version) => {
+                self.reach(version).await?;
+                Answer::done(&self.machine.read(|state, rows| state.progress(rows)).await.ok()?)
+            }
             _ if !self.is_leader() => return None,
             Request::Pin { loans } => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;

@@ -2,6 +2,7 @@ use std::{
     fs::{self, File},
     io::{ErrorKind, Write},
     net::{Ipv4Addr, SocketAddr},
+    num::NonZeroUsize,
     path::{Path, PathBuf},
 };
 
@@ -9,7 +10,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::ports;
-use crate::{machine, size::Size};
+use crate::{machine, node::Upkeep, size::Size};
 
 /// The default budget stays between these. The lower one is what a node is designed to work well in.
 const DEFAULT_MEMORY_MIB: (usize, usize) = (128, 8192);
@@ -21,6 +22,10 @@ pub struct Layout {
     #[serde(rename = "memory_bytes")]
     pub memory: Size,
     pub threads: usize,
+    #[serde(default)]
+    pub upkeep: Upkeep,
+    /// If given, the nodes take turns in this many failure domains. Otherwise they are all in the machine's.
+    pub domains: Option<NonZeroUsize>,
     pub host: Ipv4Addr,
     /// The first node's SQL port, or 0 for any free ports.
     pub port: u16,
@@ -48,6 +53,8 @@ impl Layout {
             nodes: Vec::new(),
             memory: Size(share_mib.clamp(DEFAULT_MEMORY_MIB.0, DEFAULT_MEMORY_MIB.1) << 20),
             threads: machine::cores().div_ceil(nodes),
+            upkeep: Upkeep::default(),
+            domains: None,
             host: if port == 0 { ports::private_loopback() } else { Ipv4Addr::LOCALHOST },
             port,
             founded: false,

@@ -17,7 +17,7 @@ pub use layout::Layout;
 use process::Started;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{node::budget, size::Size};
+use crate::{node::{Upkeep, budget}, size::Size};
 
 const USUAL_PORT: u16 = 5433;
 
@@ -47,7 +47,7 @@ pub enum Command {
     },
 }
 
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct Up {
     /// Holds every node's data and log, and cluster.json
     #[arg(long)]
@@ -64,6 +64,11 @@ pub struct Up {
     /// The first node's SQL port, from which the others count up. 0 picks free ones [default: 5433]
     #[arg(long)]
     pub port: Option<u16>,
+    /// Pretend that the nodes are on this many machines, d1, d2 and so on, taking turns
+    #[arg(long, value_name = "D")]
+    pub domains: Option<NonZeroUsize>,
+    #[command(flatten)]
+    pub upkeep: Upkeep,
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -114,6 +119,8 @@ async fn up(arguments: Up) -> Result<Layout> {
     };
     layout.memory = arguments.memory.unwrap_or(layout.memory);
     layout.threads = arguments.threads.map_or(layout.threads, usize::from);
+    layout.domains = arguments.domains.or(layout.domains);
+    layout.upkeep = arguments.upkeep.or(layout.upkeep);
     if let Some(port) = arguments.port.filter(|&port| port != 0 && port != layout.port) {
         process::stop(&directory, &layout.nodes).await?;
         layout.move_sql_ports(port)?;

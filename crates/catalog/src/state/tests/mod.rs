@@ -106,10 +106,10 @@ impl Bench {
         replica.apply(self.state.update(&self.rows(), node, &replica.position()).unwrap());
     }
 
-    fn needs(&self, copy: ShardCopy, shard: ShardId, id: SegmentId) -> bool {
+    fn needs(&self, copy: ShardCopy, id: SegmentId) -> bool {
         let mut replica = Replica::default();
         self.pull(copy.node, &mut replica);
-        replica.needed(copy.node, self.state.intents().clone()).segment(shard, copy.generation, id)
+        replica.needed(copy.node, self.state.intents().clone()).segment(copy.generation, id)
     }
 
     fn collect(&mut self) {
@@ -276,14 +276,14 @@ fn a_shard_that_comes_back_is_another_copy() {
     let (old, away) = (shard.copies[0], bench.begin_copy(NodeId(4)));
     bench.fill(away, &[&loaded]).unwrap();
     bench.step(Step::Drop { shard: shard.id, copy: old }).unwrap();
-    assert!(bench.needs(old, shard.id, loaded.id), "an older snapshot still reads it");
+    assert!(bench.needs(old, loaded.id), "an older snapshot still reads it");
     let back = bench.begin_copy(old.node);
     assert!(bench.fill(old, &[&loaded]).is_err());
     bench.fill(back, &[&loaded]).unwrap();
     bench.step(Step::Drop { shard: shard.id, copy: old }).unwrap();
     bench.collect();
     assert!(bench.shard().copies.contains(&back));
-    assert_eq!((bench.needs(old, shard.id, loaded.id), bench.needs(back, shard.id, loaded.id)), (false, true));
+    assert_eq!((bench.needs(old, loaded.id), bench.needs(back, loaded.id)), (false, true));
 }
 
 #[test]

@@ -142,7 +142,7 @@ impl Run {
         }
         assert!(replica.at(Version(replica.version().0 + 1)).is_err());
         let needed = replica.needed(node, self.bench.state.intents().clone());
-        self.files.retain(|&(holder, generation, shard, id)| holder != node || needed.segment(shard, generation, id));
+        self.files.retain(|&(holder, generation, _, id)| holder != node || needed.segment(generation, id));
     }
 
     /// Every version from the horizon on finds each of its segments on two of the copies that it names.

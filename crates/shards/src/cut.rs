@@ -1,0 +1,156 @@
+//! Splits shards. Their segments are first cut into pieces that each lie within one of the shards to be. Then the split
+//! itself is one step in the catalog, which touches no file.
+//!
+//! Every holder cuts its own file. They all get the same bytes, so no row crosses the network.
+
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+
+use catalog::{Change, IntentId, Segment, SegmentId, Step};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use model::{Column, ColumnId, Error, Expr, Result, Shard, ShardCopy, SqlState, Table, plan::Scan};
+use serde::{Deserialize, Serialize};
+use storage::{FinishedSegment, Fingerprint, SegmentWriter};
+use transport::Service;
+
+use crate::{
+    Shards, Written, gate,
+    keeper::batches,
+    place::FileId,
+    throttle::Pace,
+    transfer::Request,
+    write::{Part, divide, widen},
+};
+
+/// What a segment's pieces may buffer together. It decides where row groups end, so it must not depend on the node.
+const BUFFER_BYTES: usize = 8 << 20;
+
+/// What each holder is asked to do.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Cut {
+    table: Table,
+    segment: Segment,
+    /// Zero, and then the cuts.
+    starts: Vec<u64>,
+    /// The other pieces' numbers count up from this one's.
+    first_id: SegmentId,
+}
+
+impl Shards {
+    pub(crate) async fn split_shards(&self, pace: Pace) -> Infallible {
+        self.on_every_change("a shard is not split yet", || async {
+            let latest = self.0.catalog.latest();
+            let mut outcome = Ok(());
+            for (shard, _) in self.own_copies(&latest) {
+                if !latest.cuts(shard.id).is_empty() {
+                    outcome = self.split(shard, latest.cuts(shard.id), pace).await.and(outcome);
+                }
+            }
+            outcome
+        })
+        .await
+    }
+
+    /// It is the owner's job. If two nodes take themselves for that, the second's commit finds the segments gone.
+    async fn split(&self, shard: &Shard, cuts: &[u64], pace: Pace) -> Result<()> {
+        let catalog = &self.0.catalog;
+        let pin = catalog.pin().await?;
+        if shard.copies.iter().find(|copy| !pin.down().contains(&copy.node)).is_none_or(|copy| copy.node != self.0.me) {
+            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "its owner is splitting it"));
+        }
+        drop(pin);
+        for batch in batches(catalog.kept_segments(shard.id, |segment| segment.straddles(cuts))) {
+            self.replace_by_pieces(batch, cuts, pace).await?;
+        }
+        gate::pass("split").await;
+        catalog.take_steps(vec![Step::Split(shard.id)]).await.map(drop)
+    }
+
+    async fn replace_by_pieces(&self, segments: Vec<Segment>, cuts: &[u64], pace: Pace) -> Result<()> {
+        gate::pass("cut").await;
+        let intent = self.0.catalog.begin_write().await?;
+        let pin = self.0.catalog.pin().await?;
+        let (mut writes, mut removals) = (Vec::new(), Vec::new());
+        for segment in segments {
+            let Some(table) = pin.snapshot().table_by_id(segment.table) else { continue };
+            self.0.throttle.pass(segment.bytes, pace).await;
+            removals.push(Change::RemoveSegments { table: table.id, shard: segment.shard, ids: vec![segment.id] });
+            let segments = self.cut(table, segment, cuts, intent.id()).await?;
+            writes.push((table.clone(), Written { segments, ..Written::default() }));
+        }
+        gate::pass("replace").await;
+        self.commit(&intent, writes, removals).await.map(drop)
+    }
+
+    /// Gives pieces that straddle none of the cuts, each with the holders that have it.
+    pub(crate) async fn cut(&self, table: &Table, segment: Segment, cuts: &[u64], intent: IntentId) -> Result<Vec<Segment>> {
+        let mut holders = segment.holders.clone();
+        if !holders.iter().all(|holder| self.0.is_suspect(holder.node)) {
+            holders.retain(|holder| !self.0.is_suspect(holder.node));
+        }
+        let starts = [0].into_iter().chain(cuts.iter().copied().filter(|&cut| segment.straddles(&[cut]))).collect();
+        let first_id = SegmentId { intent, writer: self.0.me, number: rand::random() };
+        let cut = Cut { table: table.clone(), segment, starts, first_id };
+        let ask = async |&holder: &ShardCopy| {
+            let request = Request::Cut(Box::new(cut.clone()), holder);
+            self.0.observe(holder.node, self.0.transport.call(holder.node, Service::Shards, &request).await)
+        };
+        let answers: Vec<Result<Vec<Segment>>> = join_all(holders.iter().map(ask)).await;
+        let Some(mut pieces) = answers.iter().flatten().next().cloned() else {
+            let lost = || Err(Error::new(SqlState::DATA_CORRUPTED, "no node holds a segment that must be cut"));
+            return answers.into_iter().next().unwrap_or_else(lost);
+        };
+        // A holder that got other bytes, as another release may, is left out and fetches the piece like any that it lacks.
+        for piece in &mut pieces {
+            let is_same = |other: &&Segment| (other.id, other.bytes, other.checksum) == (piece.id, piece.bytes, piece.checksum);
+            piece.holders = answers.iter().flatten().flatten().filter(is_same).map(|other| other.holders[0]).collect();
+        }
+        Ok(pieces)
+    }
+
+    /// The holder's side of `cut`.
+    pub(crate) async fn cut_here(&self, cut: &Cut, copy: ShardCopy) -> Result<Vec<Segment>> {
+        let _turn = self.0.cutting.lock().await;
+        let mut pieces = Vec::new();
+        for (range, (writer, hashes)) in self.divide_file(cut, copy).await? {
+            let FinishedSegment { file, rows, summary } = writer.finish()?;
+            let Fingerprint { bytes, checksum } = file.fingerprint();
+            let id = SegmentId { number: cut.first_id.number.wrapping_add(range as u64), ..cut.first_id };
+            let (table, shard) = (cut.segment.table, cut.segment.shard);
+            let piece = Segment { id, table, shard, hashes, rows, bytes, checksum, holders: vec![copy], summary };
+            pieces.push((piece, file));
+        }
+        if pieces.iter().map(|(piece, _)| piece.rows).sum::<u64>() != cut.segment.rows {
+            return Err(Error::internal(format!("the pieces of segment {:?} do not add up to it", cut.segment.id)));
+        }
+        let persist = async |(piece, file)| self.name(file, FileId::in_copy(&piece, copy)).await.map(|()| piece);
+        join_all(pieces.into_iter().map(persist)).await.into_iter().collect()
+    }
+
+    async fn divide_file(&self, cut: &Cut, copy: ShardCopy) -> Result<BTreeMap<usize, (SegmentWriter, (u64, u64))>> {
+        let table = Arc::new(cut.table.clone());
+        let columns = table.columns.iter().zip(0..).map(|(column, id)| Column { id: ColumnId(id), ty: column.ty });
+        let columns: Vec<_> = columns.collect();
+        let all = columns.iter().copied().enumerate().collect();
+        let scan = Scan { table: table.id, columns: all, filter: Expr::TRUE, shards: None };
+        let listed = vec![(FileId::in_copy(&cut.segment, copy), cut.segment.clone())];
+        let mut rows = stream::iter(self.read(listed, &scan, &columns, 1, &self.0.account)?).flatten();
+
+        let mut reservation = self.0.account.reservation();
+        let mut pieces = BTreeMap::new();
+        while let Some(batch) = rows.try_next().await? {
+            for Part { range, hashes, rows } in divide(&table, &batch, &cut.starts)? {
+                let new = || (SegmentWriter::new(self.0.disk.clone(), table.clone()), hashes);
+                let (writer, seen) = pieces.entry(range).or_insert_with(new);
+                writer.push(&rows)?;
+                *seen = widen(*seen, hashes);
+            }
+            while pieces.values().map(|(writer, _)| writer.buffered_bytes()).sum::<usize>() > BUFFER_BYTES {
+                let largest = pieces.values_mut().map(|(writer, _)| writer).max_by_key(|writer| writer.buffered_bytes());
+                largest.map(SegmentWriter::flush).transpose()?;
+            }
+            reservation.resize(pieces.values().map(|(writer, _)| writer.memory_bytes()).sum());
+            tokio::task::yield_now().await;
+        }
+        Ok(pieces)
+    }
+}

@@ -1,0 +1,114 @@
+//! Fetches what this node's copies lack. A new copy, one that missed writes and one that lost files are all the same:
+//! the catalog lists segments that it is not known to hold.
+
+use std::{convert::Infallible, time::Duration};
+
+use catalog::{MemberState, Segment, Snapshot, Step};
+use futures::{StreamExt, stream};
+use model::{Result, Shard, ShardCopy, ShardId};
+use tokio::time::sleep;
+
+use crate::{Shards, gate, place::FileId, throttle::Pace};
+
+/// A look goes through all of the node's manifests, so a stream of commits must not cause one each.
+const REST: Duration = Duration::from_millis(200);
+
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+
+/// Enough to hide round trips and fsyncs when segments are small.
+const FETCHES_AT_ONCE: usize = 4;
+
+/// Segments that are dealt with between two words to the catalog: what a crash costs, and how often progress shows.
+const BATCH_SEGMENTS: usize = 64;
+const BATCH_BYTES: u64 = 256 << 20;
+
+impl Shards {
+    pub(crate) async fn fill_copies(&self, pace: Pace) -> Infallible {
+        self.on_every_change("a copy is not filled yet", || async {
+            let latest = self.0.catalog.latest();
+            let is_there = |copy: &&ShardCopy| {
+                let state = latest.member(copy.node).map(|member| member.state);
+                !matches!(state, Some(MemberState::Lost | MemberState::Superseded))
+            };
+            // The shards that are closest to being lost go first.
+            let mut copies = self.own_copies(&latest);
+            copies.sort_by_key(|(shard, _)| shard.copies.iter().filter(is_there).count());
+            let mut outcome = Ok(());
+            for (shard, copy) in copies {
+                outcome = self.fill(shard.id, copy, pace).await.and(outcome);
+            }
+            outcome
+        })
+        .await
+    }
+
+    async fn fill(&self, shard: ShardId, copy: ShardCopy, pace: Pace) -> Result<()> {
+        let catalog = &self.0.catalog;
+        let mut outcome = Ok(());
+        for batch in batches(catalog.kept_segments(shard, |segment| !segment.holders.contains(&copy))) {
+            gate::pass("fetch").await;
+            let fetch = |segment: Segment| async move {
+                self.repair(FileId::in_copy(&segment, copy), &segment, pace).await.map(|()| (segment.table, segment.id))
+            };
+            let mut segments = Vec::new();
+            for fetched in stream::iter(batch).map(fetch).buffer_unordered(FETCHES_AT_ONCE).collect::<Vec<_>>().await {
+                outcome = fetched.map(|segment| segments.push(segment)).and(outcome);
+            }
+            if !segments.is_empty() {
+                gate::pass("hold").await;
+                catalog.take_steps(vec![Step::Hold { shard, copy, segments }]).await?;
+            }
+        }
+        if outcome.is_ok() && catalog.latest().incoming(shard).contains(&copy) {
+            gate::pass("complete").await;
+            catalog.take_steps(vec![Step::Complete { shard, copy }]).await?;
+        }
+        outcome
+    }
+
+    /// Complete or not.
+    pub(crate) fn own_copies<'a>(&self, snapshot: &'a Snapshot) -> Vec<(&'a Shard, ShardCopy)> {
+        // Without data the map may be only implied, and working it out after every join would be a waste.
+        if !snapshot.has_stored_map() {
+            return Vec::new();
+        }
+        let own = |shard: &'a Shard| {
+            let mut copies = shard.copies.iter().chain(snapshot.incoming(shard.id));
+            Some((shard, *copies.find(|copy| copy.node == self.0.me)?))
+        };
+        snapshot.shard_map().shards.iter().filter_map(own).collect()
+    }
+
+    /// Does `work` now, whenever the catalog has changed, and again after it has failed.
+    pub(crate) async fn on_every_change<F>(&self, failure: &str, work: impl Fn() -> F) -> Infallible
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let mut changes = self.0.catalog.changes();
+        loop {
+            changes.mark_unchanged();
+            if let Err(error) = work().await {
+                tracing::debug!(%error, "{failure}");
+                sleep(RETRY_AFTER).await;
+            } else {
+                sleep(REST).await;
+                let _ = changes.changed().await;
+            }
+        }
+    }
+}
+
+pub(crate) fn batches(segments: Vec<Segment>) -> Vec<Vec<Segment>> {
+    let (mut batches, mut bytes): (Vec<Vec<_>>, _) = (Vec::new(), 0);
+    for segment in segments {
+        bytes += segment.bytes;
+        match batches.last_mut() {
+            Some(last) if last.len() < BATCH_SEGMENTS && bytes <= BATCH_BYTES => last.push(segment),
+            _ => {
+                bytes = segment.bytes;
+                batches.push(vec![segment]);
+            }
+        }
+    }
+    batches
+}

@@ -1,0 +1,199 @@
+//! Says where copies should be. It runs on the catalog's leader, and copies no file itself.
+//!
+//! The catalog refuses every step that would endanger data, so nothing here needs to be right for the data to be safe,
+//! and a new leader carries on from what the catalog shows.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
+
+use catalog::{Catalog, Member, MemberState, Snapshot, Step};
+use futures::future::join_all;
+use model::{Error, NodeId, Result, Shard, ShardCopy, ShardId, ShardMap};
+use placement::{COPIES, Move};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Shards, gate};
+
+/// The rest between rounds while there is work. Otherwise a round follows a change of members or a long rest.
+const BUSY_REST: Duration = Duration::from_millis(200);
+
+/// A round costs a pin, which is about a third of a second's idle traffic.
+const IDLE_REST: Duration = Duration::from_secs(5);
+
+/// Nodes that are added together join one after the other. Planning after each would move the same data twice.
+const SETTLE: Duration = Duration::from_secs(2);
+
+/// A lost node that has come back answers at once.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Steps in one entry of the catalog's log, which keeps the state machine busy for milliseconds at most.
+const STEPS_AT_ONCE: usize = 128;
+
+struct Mover<'a> {
+    catalog: &'a Catalog,
+    lost_after: Duration,
+    down_since: BTreeMap<NodeId, Instant>,
+    /// The active members, and since when they have been these.
+    active: (Vec<Member>, Instant),
+    /// Kept until it is carried out, since planning anew halfway would change its mind and copy more.
+    plan: Vec<Move>,
+}
+
+impl Shards {
+    pub(crate) async fn move_when_leading(&self, lost_after: Duration) -> Infallible {
+        let catalog = &self.0.catalog;
+        loop {
+            let active = (Vec::new(), Instant::now());
+            let mut mover = Mover { catalog, lost_after, down_since: BTreeMap::new(), active, plan: Vec::new() };
+            while catalog.is_leader() {
+                let before = catalog.latest();
+                let is_busy = mover.round().await.unwrap_or_else(|error| {
+                    tracing::debug!(%error, "moves are put off");
+                    true
+                });
+                sleep(BUSY_REST).await;
+                if !is_busy {
+                    let mut changes = catalog.changes();
+                    let members_change = async {
+                        while catalog.latest().members() == before.members() && changes.changed().await.is_ok() {}
+                    };
+                    let _ = timeout(IDLE_REST.min(lost_after), members_change).await;
+                }
+            }
+            sleep(BUSY_REST).await;
+        }
+    }
+}
+
+impl Mover<'_> {
+    /// Returns whether there is work left.
+    async fn round(&mut self) -> Result<bool> {
+        let pin = self.catalog.pin().await?;
+        let (snapshot, down) = (pin.snapshot(), pin.down());
+        let verdicts = self.judge_members(snapshot, down).await;
+        if !verdicts.is_empty() {
+            tracing::info!(?verdicts, "the members change");
+            return self.catalog.take_steps(verdicts).await.map(|_| true);
+        }
+        let active: Vec<_> = snapshot.members().iter().filter(|member| member.placeable().is_some()).cloned().collect();
+        if active != self.active.0 {
+            (self.active, self.plan) = ((active, Instant::now()), Vec::new());
+        }
+        if self.active.1.elapsed() < SETTLE {
+            return Ok(true);
+        }
+        if !snapshot.has_stored_map() {
+            return Ok(false);
+        }
+
+        let map = snapshot.shard_map();
+        let is_splitting = map.shards.iter().any(|shard| !snapshot.cuts(shard.id).is_empty());
+        let cuts = placement::cuts(map, self.active.0.len());
+        if !is_splitting && !cuts.is_empty() {
+            tracing::info!(shards = cuts.len(), pieces = cuts[0].1.len() + 1, "splitting");
+            // All in one step, so that a new leader never finds some shards cut and others not.
+            let steps = cuts.into_iter().map(|(shard, at)| Step::Cut { shard, at }).collect();
+            return self.catalog.take_steps(steps).await.map(|_| true);
+        }
+        if self.plan.is_empty() || self.plan.iter().any(|planned| snapshot.shard(planned.shard).is_none()) {
+            self.plan = plan(snapshot.clone(), is_splitting).await?;
+        }
+        self.plan.retain(|planned| !is_done(snapshot, planned));
+        self.carry_out(snapshot, down).await?;
+        Ok(is_splitting || !self.plan.is_empty())
+    }
+
+    async fn judge_members(&mut self, snapshot: &Snapshot, down: &[NodeId]) -> Vec<Step> {
+        self.down_since = down.iter().map(|node| (*node, self.down_since.get(node).copied().unwrap_or_else(Instant::now))).collect();
+        let this = &*self;
+        let judge = async |&Member { id, state, .. }: &Member| {
+            let is_long_down = this.down_since.get(&id).is_some_and(|since| since.elapsed() >= this.lost_after);
+            let answers = async || timeout(ANSWER_TIMEOUT, this.catalog.answers(id)).await.unwrap_or(false);
+            match state {
+                MemberState::Active if is_long_down && !answers().await => Some(Step::GiveUp(id)),
+                MemberState::Lost if answers().await => Some(Step::TakeBack(id)),
+                MemberState::Drained if down.contains(&id) => Some(Step::Remove(id)),
+                _ => None,
+            }
+        };
+        join_all(snapshot.members().iter().map(judge)).await.into_iter().flatten().collect()
+    }
+
+    async fn carry_out(&self, snapshot: &Snapshot, down: &[NodeId]) -> Result<()> {
+        let (mut beginnings, mut endings) = (Vec::new(), Vec::new());
+        for planned in &self.plan {
+            let Some(shard) = snapshot.shard(planned.shard) else { continue };
+            beginnings.extend(begin(snapshot, shard, &planned.to));
+            endings.extend(end(snapshot, shard, &planned.to, down));
+        }
+        for steps in beginnings.chunks(STEPS_AT_ONCE) {
+            gate::pass("begin").await;
+            self.catalog.take_steps(steps.to_vec()).await?;
+        }
+        for shards in endings.chunks(STEPS_AT_ONCE) {
+            gate::pass("switch").await;
+            // One shard whose other copies are still catching up must not hold up the rest.
+            if self.catalog.take_steps(shards.concat()).await.is_err() {
+                join_all(shards.iter().map(|steps| self.catalog.take_steps(steps.clone()))).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Counts copies that are being filled as made. During a split it only repairs, since the pieces balance better.
+async fn plan(snapshot: Arc<Snapshot>, is_splitting: bool) -> Result<Vec<Move>> {
+    let plan = move || {
+        let nodes: Vec<_> = snapshot.members().iter().filter_map(Member::placeable).collect();
+        let whole = |shard: &Shard| Shard { copies: [&shard.copies, snapshot.incoming(shard.id)].concat(), ..*shard };
+        let map = ShardMap { shards: snapshot.shard_map().shards.iter().map(whole).collect() };
+        let mut moves = placement::rebalance(&map, &nodes);
+        if is_splitting {
+            let is_active = |copy: &&ShardCopy| nodes.iter().any(|node| node.id == copy.node);
+            let is_short = |shard: &Shard| shard.copies.iter().filter(is_active).count() < COPIES.min(nodes.len());
+            moves.retain(|planned| snapshot.shard(planned.shard).is_some_and(is_short));
+        }
+        moves
+    };
+    tokio::task::spawn_blocking(plan).await.map_err(Error::internal)
+}
+
+/// The order of the later copies is not worth a step.
+fn is_done(snapshot: &Snapshot, Move { shard, to }: &Move) -> bool {
+    snapshot.shard(*shard).is_none_or(|shard| {
+        let is_there = |node: &NodeId| shard.copies.iter().any(|copy| copy.node == *node);
+        shard.copies[0].node == to[0]
+            && to.iter().all(is_there)
+            && snapshot.incoming(shard.id).is_empty()
+            && surplus(snapshot, shard, to).is_empty()
+    })
+}
+
+/// Begins the copies that are missing, and gives up those being filled that are no longer wanted.
+fn begin(snapshot: &Snapshot, shard: &Shard, to: &[NodeId]) -> Vec<Step> {
+    let (id, incoming): (ShardId, _) = (shard.id, snapshot.incoming(shard.id));
+    let missing = to.iter().filter(|&&node| shard.copies.iter().chain(incoming).all(|copy| copy.node != node));
+    let unwanted = incoming.iter().filter(|copy| !to.contains(&copy.node));
+    missing.map(|&node| Step::Begin { shard: id, node }).chain(unwanted.map(|&copy| Step::Drop { shard: id, copy })).collect()
+}
+
+/// Once all wanted copies are complete and up, turns the reads to the first and drops the others.
+fn end(snapshot: &Snapshot, shard: &Shard, to: &[NodeId], down: &[NodeId]) -> Option<Vec<Step>> {
+    let ready = |node: &NodeId| shard.copies.iter().find(|copy| copy.node == *node && !down.contains(node)).copied();
+    let first = to.iter().map(ready).collect::<Option<Vec<_>>>()?[0];
+    let turn = (first != shard.copies[0]).then_some(Step::MakeFirst { shard: shard.id, copy: first });
+    let drops = surplus(snapshot, shard, to).into_iter().map(|copy| Step::Drop { shard: shard.id, copy });
+    Some(Vec::from_iter(turn.into_iter().chain(drops))).filter(|steps| !steps.is_empty())
+}
+
+/// With too few nodes for all copies, none is surplus while a lost node may yet return.
+fn surplus(snapshot: &Snapshot, shard: &Shard, to: &[NodeId]) -> Vec<ShardCopy> {
+    if to.len() < COPIES && snapshot.members().iter().any(|member| member.state == MemberState::Lost) {
+        return Vec::new();
+    }
+    shard.copies.iter().filter(|copy| !to.contains(&copy.node)).copied().collect()
+}

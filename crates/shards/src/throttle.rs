@@ -1,0 +1,35 @@
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
+
+/// Unused time is saved up to this much, which makes up for timers that are coarser than a chunk.
+const BURST: Duration = Duration::from_millis(20);
+
+/// Spaces out all of a node's background work, so that queries keep most of its disk and its link.
+#[derive(Default)]
+pub(crate) struct Throttle {
+    /// When the bytes that have passed so far are paid for.
+    paid_at: Mutex<Option<Instant>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Pace {
+    /// A client is waiting.
+    Full,
+    BytesPerSecond(u64),
+}
+
+impl Throttle {
+    pub async fn pass(&self, bytes: u64, pace: Pace) {
+        let Pace::BytesPerSecond(rate) = pace else { return };
+        let cost = Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
+        let paid_at = {
+            let (mut paid_at, earliest) = (self.paid_at.lock(), Instant::now() - BURST);
+            let start = paid_at.map_or(earliest, |paid_at| paid_at.max(earliest));
+            *paid_at.insert(start + cost)
+        };
+        sleep_until(paid_at).await;
+    }
+}
