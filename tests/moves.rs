@@ -21,9 +21,11 @@ async fn added_nodes_get_their_share_and_no_query_or_load_fails() {
 async fn destroying_a_whole_domain_under_load_loses_nothing() {
     let cluster = Cluster::start_with(6, "--memory 256MiB --threads 2 --domains 3 --lost-after 2").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(2).await);
-    let spread = "SELECT DISTINCT count(DISTINCT domain) FROM shardline.shards JOIN shardline.nodes USING (node) GROUP BY shard";
+    let spread =
+        "SELECT DISTINCT count(DISTINCT domain) FROM shardline.shards JOIN shardline.nodes USING (node) GROUP BY shard";
     assert_eq!(client.row(spread).await, "3");
-    let voters = "SELECT max(votes) FROM (SELECT count(*) AS votes FROM shardline.nodes WHERE is_voter GROUP BY domain) v";
+    let voters =
+        "SELECT max(votes) FROM (SELECT count(*) AS votes FROM shardline.nodes WHERE is_voter GROUP BY domain) v";
     assert_eq!(client.row(voters).await, "2");
 
     let crowd = shop.crowd(&cluster, [2, 3], Errors::Allowed).await;

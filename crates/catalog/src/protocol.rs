@@ -64,7 +64,9 @@ impl Request {
     pub fn service(&self) -> Service {
         match self {
             Self::Pin { .. } | Self::Renew { .. } | Self::Suspect(_) | Self::Compare(_) => Service::Heartbeat,
-            Self::Propose(_) | Self::Writes | Self::Pull { .. } | Self::Segments { .. } | Self::Progress(_) => Service::Catalog,
+            Self::Propose(_) | Self::Writes | Self::Pull { .. } | Self::Segments { .. } | Self::Progress(_) => {
+                Service::Catalog
+            }
         }
     }
 }

@@ -141,8 +141,7 @@ impl Needed {
 
     /// Whether some snapshot can still see this segment of a replicated table.
     pub fn replicated_segment(&self, id: SegmentId) -> bool {
-        !self.intents.is_over(id.intent)
-            || self.shards_of(id).next().is_some()
+        !self.intents.is_over(id.intent) || self.shards_of(id).next().is_some()
     }
 
     /// After a split, older snapshots list the segment under the shard that was split.

@@ -28,9 +28,9 @@ pub async fn bind(scope: &Scope, view: &View, parsed: &Parsed, parameters: Param
         names.moves = scope.node.catalog.progress().await?;
     }
     if queries_wanted {
-    let members = view.snapshot.members().iter().map(|member| member.id);
-    names.queries = scope.node.history.gather(members.filter(|node| !view.down().contains(node)).collect()).await;
-}
+        let members = view.snapshot.members().iter().map(|member| member.id);
+        names.queries = scope.node.history.gather(members.filter(|node| !view.down().contains(node)).collect()).await;
+    }
     sql::bind(parsed, &names, &scope.environment, parameters)
 }
 

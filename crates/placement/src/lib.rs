@@ -62,7 +62,8 @@ pub fn cuts(map: &ShardMap, nodes: usize) -> Vec<(ShardId, Vec<u64>)> {
     if count >= nodes * SHARDS_PER_NODE {
         return Vec::new();
     }
-    let is_enough = |shards: usize| shards >= nodes * SHARDS_PER_NODE && shards.div_ceil(nodes) * nodes * 5 <= shards * 6;
+    let is_enough =
+        |shards: usize| shards >= nodes * SHARDS_PER_NODE && shards.div_ceil(nodes) * nodes * 5 <= shards * 6;
     let pieces = (2..MOST_PIECES).find(|pieces| is_enough(pieces * count)).unwrap_or(MOST_PIECES) as u128;
     let cut = |(shard, width): (&Shard, u128)| {
         (shard.id, (1..pieces).map(|piece| shard.start + (width * piece / pieces) as u64).collect())

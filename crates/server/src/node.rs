@@ -86,8 +86,19 @@ impl Node {
 
 /// All of a node but its sockets and its lock, which is what the simulation runs.
 pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coordinator>, Arc<Governor>)> {
-    let Config { name, data_dir, address, sql_address, start, domain, memory_bytes, backstop, spill_bytes, threads, policy } =
-        config;
+    let Config {
+        name,
+        data_dir,
+        address,
+        sql_address,
+        start,
+        domain,
+        memory_bytes,
+        backstop,
+        spill_bytes,
+        threads,
+        policy,
+    } = config;
     let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
     backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop));
     governor.set_spill_quota(spill_bytes.unwrap_or(free_bytes(&data_dir)? / 2));
@@ -97,7 +108,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
         catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, slots };
     let catalog = Catalog::open(catalog).await?;
     let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
-        tokio::spawn(shards.clone().keep_copies(policy));
+    tokio::spawn(shards.clone().keep_copies(policy));
     let exchanges = Exchanges::new(transport.clone(), &governor);
     let executor =
         Executor::start(transport.clone(), catalog.clone(), shards.clone(), exchanges, governor.clone(), threads);

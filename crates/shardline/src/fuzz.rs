@@ -74,7 +74,7 @@ async fn on_clusters(arguments: &Arguments, mut campaign: Campaign) -> Result<()
     let Some(&nodes) = arguments.nodes.get(campaign.clusters.len()) else { return fuzz(campaign).await };
     let scratch = tempfile::TempDir::with_prefix("shardline-fuzz-")?;
     let (memory, threads) = (Some(arguments.memory), Some(arguments.threads));
-    let up = Up { dir: scratch.path().into(), nodes: Some(nodes), memory, threads, port: Some(0) };
+    let up = Up { dir: scratch.path().into(), nodes: Some(nodes), memory, threads, port: Some(0), ..Up::default() };
     let rest = async |layout: &Layout| {
         campaign.clusters.push(layout.dsns());
         let outcome = Box::pin(on_clusters(arguments, campaign)).await;

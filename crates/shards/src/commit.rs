@@ -35,7 +35,9 @@ impl Shards {
                     let (cuts, mut pieces) = (starts(&latest), Vec::new());
                     for segment in segments {
                         match segment.straddles(&cuts) {
-                            true => pieces.extend(self.cut(&tables[&segment.table], segment, &cuts, intent.id()).await?),
+                            true => {
+                                pieces.extend(self.cut(&tables[&segment.table], segment, &cuts, intent.id()).await?)
+                            }
                             false => pieces.push(segment),
                         }
                     }
@@ -58,7 +60,8 @@ impl Shards {
     async fn top_up(&self, mut segment: Segment, latest: &Snapshot) -> Segment {
         let shard = latest.shard_at(segment.hashes.0);
         segment.shard = shard.id;
-        let lacking = shard.copies.iter().chain(latest.incoming(segment.shard)).filter(|copy| !segment.holders.contains(copy));
+        let lacking =
+            shard.copies.iter().chain(latest.incoming(segment.shard)).filter(|copy| !segment.holders.contains(copy));
         let lacking: Vec<_> = lacking.copied().collect();
         let requests: Vec<_> = lacking.iter().map(|&copy| Request::TopUp(segment.clone(), copy)).collect();
         let answers = join_all(lacking.iter().zip(&requests).map(|(copy, request)| self.ask(copy.node, request))).await;

@@ -9,7 +9,7 @@ use catalog::{Change, IntentId, Segment, SegmentId, Step};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use model::{Column, ColumnId, Error, Expr, Result, Shard, ShardCopy, SqlState, Table, plan::Scan};
 use serde::{Deserialize, Serialize};
-use storage::{FinishedSegment, Fingerprint, SegmentWriter};
+use storage::{Fingerprint, FinishedSegment, SegmentWriter};
 use transport::Service;
 
 use crate::{
@@ -82,7 +82,13 @@ impl Shards {
     }
 
     /// Gives pieces that straddle none of the cuts, each with the holders that have it.
-    pub(crate) async fn cut(&self, table: &Table, segment: Segment, cuts: &[u64], intent: IntentId) -> Result<Vec<Segment>> {
+    pub(crate) async fn cut(
+        &self,
+        table: &Table,
+        segment: Segment,
+        cuts: &[u64],
+        intent: IntentId,
+    ) -> Result<Vec<Segment>> {
         let mut holders = segment.holders.clone();
         if !holders.iter().all(|holder| self.0.is_suspect(holder.node)) {
             holders.retain(|holder| !self.0.is_suspect(holder.node));
@@ -101,7 +107,8 @@ impl Shards {
         };
         // A holder that got other bytes, as another release may, is left out and fetches the piece like any that it lacks.
         for piece in &mut pieces {
-            let is_same = |other: &&Segment| (other.id, other.bytes, other.checksum) == (piece.id, piece.bytes, piece.checksum);
+            let is_same =
+                |other: &&Segment| (other.id, other.bytes, other.checksum) == (piece.id, piece.bytes, piece.checksum);
             piece.holders = answers.iter().flatten().flatten().filter(is_same).map(|other| other.holders[0]).collect();
         }
         Ok(pieces)
@@ -145,7 +152,8 @@ impl Shards {
                 *seen = widen(*seen, hashes);
             }
             while pieces.values().map(|(writer, _)| writer.buffered_bytes()).sum::<usize>() > BUFFER_BYTES {
-                let largest = pieces.values_mut().map(|(writer, _)| writer).max_by_key(|writer| writer.buffered_bytes());
+                let largest =
+                    pieces.values_mut().map(|(writer, _)| writer).max_by_key(|writer| writer.buffered_bytes());
                 largest.map(SegmentWriter::flush).transpose()?;
             }
             reservation.resize(pieces.values().map(|(writer, _)| writer.memory_bytes()).sum());

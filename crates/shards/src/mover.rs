@@ -3,12 +3,7 @@
 //! The catalog refuses every step that would endanger data, so nothing here needs to be right for the data to be safe,
 //! and a new leader carries on from what the catalog shows.
 
-use std::{
-    collections::BTreeMap,
-    convert::Infallible,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use catalog::{Catalog, Member, MemberState, Snapshot, Step};
 use futures::future::join_all;
@@ -108,7 +103,8 @@ impl Mover<'_> {
     }
 
     async fn judge_members(&mut self, snapshot: &Snapshot, down: &[NodeId]) -> Vec<Step> {
-        self.down_since = down.iter().map(|node| (*node, self.down_since.get(node).copied().unwrap_or_else(Instant::now))).collect();
+        self.down_since =
+            down.iter().map(|node| (*node, self.down_since.get(node).copied().unwrap_or_else(Instant::now))).collect();
         let this = &*self;
         let judge = async |&Member { id, state, .. }: &Member| {
             let is_long_down = this.down_since.get(&id).is_some_and(|since| since.elapsed() >= this.lost_after);
@@ -178,7 +174,10 @@ fn begin(snapshot: &Snapshot, shard: &Shard, to: &[NodeId]) -> Vec<Step> {
     let (id, incoming): (ShardId, _) = (shard.id, snapshot.incoming(shard.id));
     let missing = to.iter().filter(|&&node| shard.copies.iter().chain(incoming).all(|copy| copy.node != node));
     let unwanted = incoming.iter().filter(|copy| !to.contains(&copy.node));
-    missing.map(|&node| Step::Begin { shard: id, node }).chain(unwanted.map(|&copy| Step::Drop { shard: id, copy })).collect()
+    missing
+        .map(|&node| Step::Begin { shard: id, node })
+        .chain(unwanted.map(|&copy| Step::Drop { shard: id, copy }))
+        .collect()
 }
 
 /// Once all wanted copies are complete and up, turns the reads to the first and drops the others.

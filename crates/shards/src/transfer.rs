@@ -53,7 +53,9 @@ impl Shards {
                     wanted = Some((open_file(&file.path(&self.0.disk))?, fingerprint.bytes, pace));
                     Ok(())
                 }
-                Request::TopUp(segment, copy) => self.repair(FileId::in_copy(&segment, copy), &segment, Pace::Full).await,
+                Request::TopUp(segment, copy) => {
+                    self.repair(FileId::in_copy(&segment, copy), &segment, Pace::Full).await
+                }
                 Request::Cut(..) => unreachable!("it was answered above"),
                 Request::Loaded(table, version, rows) => self.keep_statistics(table, version, *rows).await,
             }
@@ -142,7 +144,9 @@ impl Shards {
 
     async fn fetch_from(&self, source: ShardCopy, segment: &Segment, pace: Pace) -> Result<NewFile> {
         let mut channel = self.0.transport.open(source.node, Service::Shards);
-        channel.send(model::encode(&Request::Fetch(FileId::in_copy(segment, source), fingerprint(segment), pace))).await?;
+        channel
+            .send(model::encode(&Request::Fetch(FileId::in_copy(segment, source), fingerprint(segment), pace)))
+            .await?;
         model::decode::<Result<()>>(&channel.recv().await?.ok_or_else(|| hung_up(source.node))?)??;
         self.receive(&mut channel, fingerprint(segment), pace).await
     }
@@ -167,15 +171,15 @@ impl Shards {
         if file.place == Place::Cache { new.rename(&path) } else { new.persist(path).await }
     }
 
-async fn send_file(&self, channel: &mut Channel, file: &File, bytes: u64, pace: Pace) -> Result<()> {
-    for offset in (0..bytes).step_by(CHUNK_BYTES as usize) {
-        let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
-        file.read_exact_at(&mut chunk, offset)?;
-        self.0.throttle.pass(chunk.len() as u64, pace).await;
-        channel.send(chunk.into()).await?;
+    async fn send_file(&self, channel: &mut Channel, file: &File, bytes: u64, pace: Pace) -> Result<()> {
+        for offset in (0..bytes).step_by(CHUNK_BYTES as usize) {
+            let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
+            file.read_exact_at(&mut chunk, offset)?;
+            self.0.throttle.pass(chunk.len() as u64, pace).await;
+            channel.send(chunk.into()).await?;
+        }
+        Ok(())
     }
-    Ok(())
-}
 }
 
 fn hung_up(node: NodeId) -> Error {

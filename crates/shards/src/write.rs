@@ -210,7 +210,8 @@ impl Load<'_> {
         // A counter would start again after a restart, which an intent can outlive.
         let id = SegmentId { intent: self.intent, writer: self.shards.0.me, number: rand::random() };
         let storage::Fingerprint { bytes, checksum } = file.fingerprint();
-        let segment = Segment { id, table: self.table.id, shard, hashes, rows, bytes, checksum, holders: Vec::new(), summary };
+        let segment =
+            Segment { id, table: self.table.id, shard, hashes, rows, bytes, checksum, holders: Vec::new(), summary };
         self.copying.spawn(self.shards.clone().replicate(self.snapshot.clone(), segment, file));
         Ok(())
     }
@@ -257,7 +258,8 @@ pub(crate) fn divide(table: &Table, batch: &RecordBatch, starts: &[u64]) -> Resu
         *seen = widen(*seen, (hash, hash));
     }
     // Taking copies even when all rows are in one range, so that a slice does not keep its parent alive.
-    let part = |(range, (rows, hashes))| Ok(Part { range, hashes, rows: take_record_batch(batch, &UInt32Array::from(rows))? });
+    let part =
+        |(range, (rows, hashes))| Ok(Part { range, hashes, rows: take_record_batch(batch, &UInt32Array::from(rows))? });
     ranges.into_iter().enumerate().filter(|(_, (rows, _))| !rows.is_empty()).map(part).collect()
 }
 

@@ -72,7 +72,9 @@ impl Moving<'_, '_> {
             Step::Cut { shard, at } => self.cut(shard, at)?,
             Step::Split(shard) => self.split(shard)?,
             Step::GiveUp(node) => self.state.turn_member(&mut self.draft, node, MemberState::Active, MemberState::Lost),
-            Step::TakeBack(node) => self.state.turn_member(&mut self.draft, node, MemberState::Lost, MemberState::Active),
+            Step::TakeBack(node) => {
+                self.state.turn_member(&mut self.draft, node, MemberState::Lost, MemberState::Active)
+            }
             Step::Drain(node) => self.state.drain(&mut self.draft, node)?,
             Step::Remove(node) => self.state.remove_member(&mut self.draft, node)?,
         }
@@ -125,9 +127,8 @@ impl Moving<'_, '_> {
             // A lost node may return, so losing one is no reason to make do with fewer copies.
             let wanted = COPIES.min(active.len() + those(MemberState::Lost).count());
             let staying: Vec<_> = placed.shard.copies.iter().filter(|other| active.contains(&other.node)).collect();
-            let enough = |holders: &[ShardCopy]| {
-                staying.iter().filter(|other| holders.contains(other)).count() >= wanted
-            };
+            let enough =
+                |holders: &[ShardCopy]| staying.iter().filter(|other| holders.contains(other)).count() >= wanted;
             if !enough(&placed.shard.copies) || !listings.iter().all(|(_, listing)| enough(&listing.segment.holders)) {
                 let message = format!("shard {shard} cannot spare its copy on node {}", copy.node);
                 return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
@@ -140,7 +141,8 @@ impl Moving<'_, '_> {
 
     fn cut(&mut self, shard: ShardId, cuts: Vec<u64>) -> Result<()> {
         let placed = self.shard(shard)?;
-        let is_inside = |&cut: &u64| self.draft.shard_at(&self.state.records, cut).is_some_and(|at| at.shard.id == shard);
+        let is_inside =
+            |&cut: &u64| self.draft.shard_at(&self.state.records, cut).is_some_and(|at| at.shard.id == shard);
         let rises = [&[placed.shard.start][..], &cuts].concat().is_sorted_by(|one, next| one < next);
         if !rises || !cuts.last().is_some_and(is_inside) {
             return Err(Error::internal(format!("shard {shard} cannot be cut at {cuts:?}")));
@@ -167,9 +169,13 @@ impl Moving<'_, '_> {
             let child = ShardId(first + parent.cuts.partition_point(|&cut| cut <= listing.segment.hashes.0) as u32);
             let segment = Segment { shard: child, ..listing.segment.clone() };
             match manifest {
-                ManifestId::Replicated => self.draft.edits.push(Edit::Rewrite(manifest, Listing { segment, ..listing })),
+                ManifestId::Replicated => {
+                    self.draft.edits.push(Edit::Rewrite(manifest, Listing { segment, ..listing }))
+                }
                 ManifestId::Shard(_) => {
-                    self.draft.edits.extend([Edit::Remove(manifest, listing), Edit::Add(ManifestId::Shard(child), segment)]);
+                    self.draft
+                        .edits
+                        .extend([Edit::Remove(manifest, listing), Edit::Add(ManifestId::Shard(child), segment)]);
                 }
             }
         }

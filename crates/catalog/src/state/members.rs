@@ -119,7 +119,10 @@ impl State {
         }
         for shard in &Snapshot::new(&self.records, self.records.version, None).shard_map().shards {
             self.ledger.next_shard = ShardId(shard.id.0 + 1);
-            draft.put(Key::Shard(shard.id), Record::Shard(Placed { shard: shard.clone(), incoming: Vec::new(), cuts: Vec::new() }));
+            draft.put(
+                Key::Shard(shard.id),
+                Record::Shard(Placed { shard: shard.clone(), incoming: Vec::new(), cuts: Vec::new() }),
+            );
         }
         self.publish(rows, draft)
     }

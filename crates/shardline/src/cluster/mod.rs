@@ -17,7 +17,10 @@ pub use layout::Layout;
 use process::Started;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{node::{Upkeep, budget}, size::Size};
+use crate::{
+    node::{Upkeep, budget},
+    size::Size,
+};
 
 const USUAL_PORT: u16 = 5433;
 
