@@ -1,0 +1,163 @@
+"""The faults. Each is a generator that breaks something, yields the machines that it hit, and then undoes the damage.
+
+Whoever runs them starts again any node that is left stopped.
+"""
+
+import os
+import shutil
+import signal
+import time
+from contextlib import suppress
+
+from machine import shell
+
+
+def kill(cluster, victim, rng):
+    victim.kill()
+    yield [victim]
+
+
+def pause(cluster, victim, rng):
+    victim.process.send_signal(signal.SIGSTOP)
+    yield [victim]
+    victim.process.send_signal(signal.SIGCONT)
+
+
+def cut_between(side, others, side_is_deaf=True, others_are_deaf=True):
+    for machine in side:
+        machine.ignore(others if side_is_deaf else [])
+    for machine in others:
+        machine.ignore(side if others_are_deaf else [])
+    yield side
+    for machine in side + others:
+        machine.ignore([])
+
+
+def cut(cluster, victim, rng):
+    yield from cut_between([victim], cluster.others(victim))
+
+
+def cut_inbound(cluster, victim, rng):
+    yield from cut_between([victim], cluster.others(victim), others_are_deaf=False)
+
+
+def cut_outbound(cluster, victim, rng):
+    yield from cut_between([victim], cluster.others(victim), side_is_deaf=False)
+
+
+def cut_some_links(cluster, victim, rng):
+    yield from cut_between([victim], rng.sample(cluster.others(victim), 2))
+
+
+def split(cluster, victim, rng):
+    side = rng.sample(cluster.machines, len(cluster.machines) // 2)
+    yield from cut_between(side, cluster.others(*side))
+
+
+def cut_power(machines):
+    for machine in machines:
+        machine.process.send_signal(signal.SIGSTOP)
+    for machine in machines:
+        machine.kill()
+        machine.stop_disk()
+    for machine in machines:
+        machine.remount()
+    return machines
+
+
+def power_loss(cluster, victim, rng):
+    yield cut_power([victim])
+
+
+def power_loss_everywhere(cluster, victim, rng):
+    yield cut_power(cluster.machines)
+
+
+def failing_disk(cluster, victim, rng):
+    victim.may_exit = True
+    victim.stop_disk()
+    yield [victim]
+    victim.kill()
+    victim.remount()
+
+
+def full_disk(cluster, victim, rng):
+    victim.may_exit = True
+    with open(victim.disk / "filler", "wb") as filler:
+        size, step = 0, 1 << 30
+        while step >= 4096:
+            try:
+                os.posix_fallocate(filler.fileno(), size, step)
+                size += step
+            except OSError:
+                step //= 2
+    yield [victim]
+    (victim.disk / "filler").unlink()
+
+
+def empty_disk(cluster, victim, rng):
+    cluster.settle()
+    victim.kill()
+    shutil.rmtree(victim.data)
+    yield [victim]
+
+
+def restore_old_disk(cluster, victim, stop):
+    """Copies the victim's directory, lets it work on for a while, stops nodes, and puts the copy back."""
+    cluster.settle()
+    old = victim.image.with_suffix(".old")
+    victim.process.send_signal(signal.SIGSTOP)
+    time.sleep(0.1)
+    shell(f"cp -a {victim.data} {old}")
+    victim.process.send_signal(signal.SIGCONT)
+    time.sleep(3)
+    cluster.settle()
+    cut_power(stop)
+    shell(f"rm -r {victim.data}; mv {old} {victim.data}; sync -f {victim.data}")
+    return stop
+
+
+def old_disk(cluster, victim, rng):
+    yield restore_old_disk(cluster, victim, [victim])
+
+
+def restart_all_with_old_disk(cluster, victim, rng):
+    yield restore_old_disk(cluster, victim, cluster.machines)
+
+
+def restart_all_with_empty_disk(cluster, victim, rng):
+    cluster.settle()
+    cut_power(cluster.machines)
+    shutil.rmtree(victim.data)
+    yield cluster.machines
+
+
+def damaged_files(cluster, victim, rng):
+    # Always on one machine: nothing tells a client when damage has been repaired, and no system survives it on all copies.
+    victim = cluster.machines[0]
+    files = sorted(victim.data.rglob("*.parquet"))
+    for path in rng.sample(files, min(len(files), 20)):
+        with suppress(FileNotFoundError), open(path, "r+b") as file:
+            size, how = os.fstat(file.fileno()).st_size, rng.choice(["flip", "flip", "truncate", "delete"])
+            if how == "delete":
+                path.unlink()
+            elif how == "truncate":
+                file.truncate(size // 2)
+            elif size:
+                at = rng.randrange(size)
+                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1 << rng.randrange(8)]), at)
+    if rng.random() < 0.5:
+        victim.kill()  # So that nothing it remembers hides the damage.
+    yield [victim]
+
+
+def clock_jump(cluster, victim, rng):
+    victim.set_clock(rng.choice([-1, 1]) * rng.choice([30, 3600, 400 * 86400]))
+    yield [victim]
+    victim.set_clock(0)
+
+
+FAULTS = [
+    kill, pause, cut, cut_inbound, cut_outbound, cut_some_links, split, power_loss, power_loss_everywhere, failing_disk,
+    full_disk, empty_disk, old_disk, restart_all_with_old_disk, restart_all_with_empty_disk, damaged_files, clock_jump,
+]  # fmt: skip

@@ -1,0 +1,96 @@
+"""A node on a pretended machine: its own network namespace, its own ext4 disk, and its own clock."""
+
+import fcntl
+import glob
+import os
+import struct
+import subprocess
+import threading
+
+from record import now
+from watch import watch
+
+BUDGET_MIB = 128
+DISK_BYTES = 1536 << 20
+# ext4's own means of testing power loss: stop all I/O at once, and write neither data nor journal.
+EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
+
+
+def shell(script):
+    subprocess.run(["sh", "-ec", script], check=True)
+
+
+def make_network():
+    shell("""mount -t tmpfs run /run; ip link set lo up
+        ip link add name switch type bridge; ip addr add 10.9.0.254/24 dev switch; ip link set switch up""")
+
+
+class Machine:
+    def __init__(self, number, binary, disks, logs, record):
+        self.name, self.ip = f"n{number}", f"10.9.0.{number}"
+        self.listen, self.sql = f"{self.ip}:7433", f"{self.ip}:5433"
+        self.binary, self.record, self.log = binary, record, logs / f"{self.name}.log"
+        self.disk, self.image, self.clock = (disks / f"{self.name}{end}" for end in ("", ".img", ".clock"))
+        self.data = self.disk / "data"
+        self.process = None
+        self.may_exit = False  # A node may stop by itself when its disk fails, and at no other time.
+        self.set_clock(0)
+        name = self.name
+        shell(f"""ip netns add {name}; ip link add name {name} type veth peer name eth0 netns {name}
+            ip link set {name} master switch up; ip -n {name} addr add {self.ip}/24 dev eth0
+            ip -n {name} link set eth0 up; ip -n {name} link set lo up
+            truncate -s {DISK_BYTES} {self.image}; mkfs.ext4 -q -m 0 {self.image}; mkdir {self.disk}""")
+        self.mount()
+
+    def mount(self):
+        shell(f"mount -o loop,discard,noinit_itable {self.image} {self.disk}")
+
+    def start(self, peers):
+        command = ["nsenter", f"--net=/run/netns/{self.name}", "env"]
+        command += [f"LD_PRELOAD={glob.glob('/usr/lib/*/faketime/libfaketimeMT.so.1')[0]}"]
+        command += [f"FAKETIME_TIMESTAMP_FILE={self.clock}", "FAKETIME_CACHE_DURATION=1", "DONT_FAKE_MONOTONIC=1"]
+        command += [self.binary, "node", "--name", self.name, "--domain", self.name, "--data", self.data]
+        command += ["--listen", self.listen, "--sql", self.sql, "--memory", f"{BUDGET_MIB}MiB", "--threads", "2"]
+        command += ["--join", ",".join(peer.listen for peer in peers if peer is not self)] if peers else ["--init"]
+        with self.log.open("a") as log:
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+        threading.Thread(target=self.watch, args=[self.process], daemon=True).start()
+
+    def watch(self, process):
+        watch(process, self.name, BUDGET_MIB << 20, self.record)
+        if process is self.process and not self.may_exit:
+            self.record.add("incident", node=self.name, at=now(), what=f"exited by itself with {process.returncode}")
+
+    def is_running(self):
+        return self.process is not None and self.process.poll() is None
+
+    def kill(self):
+        process, self.process = self.process, None
+        if process:
+            process.kill()
+            process.wait()
+
+    def stop_disk(self):
+        """Drops every write that was not synced. All I/O then fails, until `remount`."""
+        directory = os.open(self.disk, os.O_RDONLY)
+        fcntl.ioctl(directory, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+        os.close(directory)
+
+    def remount(self):
+        shell(f"umount {self.disk}")
+        self.mount()
+
+    def discard(self):
+        self.kill()
+        shell(f"umount {self.disk}; rm {self.image}; ip link set {self.name} down")
+
+    def set_clock(self, offset_s):
+        fresh = self.clock.with_suffix(".new")
+        fresh.write_text(f"{offset_s:+d}\n")
+        fresh.replace(self.clock)
+
+    def ignore(self, others):
+        """Silently drops what the others send here, in place of any earlier cut. Clients still get through."""
+        rules = "".join(f"ip saddr {other.ip} drop; " for other in others)
+        script = f"flush ruleset\ntable ip cut {{ chain input {{ type filter hook input priority 0; {rules} }}; }}\n"
+        subprocess.run(["nsenter", f"--net=/run/netns/{self.name}", "nft", "-f", "-"], input=script.encode(), check=True)

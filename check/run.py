@@ -1,0 +1,172 @@
+"""Runs the whole check on this machine: a cluster, clients, faults and rebalancing by seed, and then the verdict.
+
+It needs root, and works in namespaces of its own, which take all processes, mounts and links with them when it ends.
+"""
+
+import argparse
+import itertools
+import os
+import random
+import sys
+import time
+from pathlib import Path
+
+import psycopg
+
+import verify
+from clients import Clients, connect, execute
+from faults import FAULTS
+from machine import Machine, make_network, shell
+from record import Record, now
+
+RECOVERY_S = 120  # A node that does not answer this long after a fault has ended is taken to be stuck.
+HOLD_S = [0.3, 1, 1, 2, 2, 3, 5, 8]
+LONG_HOLD_S = 40  # Outlasts the 30 seconds within which an error is promised.
+
+
+class Stuck(Exception):
+    pass
+
+
+class Cluster:
+    def __init__(self, binary, directory, record):
+        self.binary, self.directory, self.record = binary, directory, record
+        self.machines, self.addresses, self.numbers = [], {}, itertools.count(1)
+        self.leaving = None
+
+    def others(self, *machines):
+        return [machine for machine in self.machines if machine not in machines]
+
+    def add(self):
+        machine = Machine(next(self.numbers), self.binary, Path("/run/disks"), self.directory, self.record)
+        machine.start(self.machines)
+        self.machines.append(machine)
+        self.await_answer(machine, "SELECT count(*) FROM shardline.nodes")
+        self.addresses[machine.name] = machine.sql
+
+    def ask(self, machine, sql):
+        try:
+            with connect(machine.sql) as connection:
+                return execute(connection, {"sql": sql}, 35).get("rows", [])
+        except psycopg.Error as error:
+            self.last_error = str(error)
+            return None
+
+    def wait(self, what, condition):
+        deadline, self.last_error = now() + RECOVERY_S, None
+        while not condition():
+            if now() > deadline:
+                raise Stuck(f"{what} within {RECOVERY_S} s; the last error was: {self.last_error}")
+            time.sleep(0.2)
+
+    def await_answer(self, machine, sql="SELECT count(*) FROM countries"):
+        def answers():
+            if not machine.is_running():
+                machine.start(self.machines)
+                time.sleep(0.2)
+            return self.ask(machine, sql)
+
+        self.wait(f"{machine.name} did not answer", answers)
+        machine.may_exit = False
+
+    def moves(self):
+        rows = self.ask(self.machines[0], "SELECT count(*) FROM shardline.moves")
+        return rows and rows[0][0]
+
+    def settle(self):
+        """Waits until the cluster says that it has three copies of everything, as one must before destroying a disk."""
+        thin = """SELECT shard FROM shardline.shards s JOIN shardline.nodes n USING (node) GROUP BY shard
+            HAVING count(*) FILTER (WHERE s.state = 'ready' AND n.state IN ('up', 'draining')) < 3"""
+        self.wait("three copies were not restored", lambda: self.ask(self.machines[0], thin) == [])
+
+    def rebalance(self, size, rng):
+        """Keeps shards moving: adds a node, drains another, removes that one once it is empty, and so on."""
+        if self.leaving:
+            held = f"SELECT shard FROM shardline.shards WHERE node = '{self.leaving.name}'"
+            if self.ask(self.machines[0], held) != []:
+                return
+            self.machines.remove(self.leaving)
+            self.leaving.discard()
+            self.leaving = None
+        if len(self.machines) <= size:
+            self.add()
+            self.record.add("rebalance", what="add", at=now())
+        elif self.moves() == 0:
+            machine, start = rng.choice(self.machines[1:]), now()
+            if self.ask(self.machines[0], f"SELECT shardline.drain('{machine.name}')") is not None:
+                self.leaving = machine
+                del self.addresses[machine.name]
+                self.record.add("rebalance", what="drain", node=machine.name, at=start)
+
+
+def inflict(cluster, fault, hold_s, rng):
+    steps = fault(cluster, rng.choice(cluster.others(cluster.leaving)), rng)
+    moves, start = cluster.moves(), now()
+    hit = list(next(steps))
+    broken = now()
+    time.sleep(hold_s)
+    undone = now()
+    next(steps, None)
+    try:
+        for machine in cluster.machines:
+            if not machine.is_running() and machine is not cluster.leaving:
+                machine.start(cluster.machines)
+        for machine in hit:
+            if machine is not cluster.leaving:
+                cluster.await_answer(machine)
+            elif not machine.is_running():
+                machine.may_exit = True  # It may have finished draining, and so be no member any more.
+                machine.start(cluster.machines)
+    finally:
+        names = [machine.name for machine in hit]
+        times = {"start": start, "broken": broken, "undone": undone, "end": now()}
+        cluster.record.add("fault", kind=fault.__name__, nodes=names, moves=moves, **times)
+
+
+def run(args):
+    make_network()
+    shell("mkdir /run/disks")
+    record, rng = Record(args.record / "run.jsonl"), random.Random(args.seed)
+    cluster = Cluster(args.binary.resolve(), args.record.resolve(), record)
+    for _ in range(args.nodes):
+        cluster.add()
+    clients = Clients(cluster.addresses, record, args.seed)
+    clients.set_up()
+    clients.start()
+    faults = [fault for fault in FAULTS if not args.faults or fault.__name__ in args.faults.split(",")]
+    deadline, deck = now() + args.seconds, []
+    try:
+        while now() < deadline:
+            deck = deck or rng.sample(faults, len(faults))
+            # Each step has its own generator, so that a seed gives the same faults however the cluster's timing falls.
+            step = random.Random(rng.random())
+            hold_s = LONG_HOLD_S if step.random() < 0.02 and now() + LONG_HOLD_S < deadline else step.choice(HOLD_S)
+            time.sleep(step.uniform(0.5, 2))
+            cluster.rebalance(args.nodes, random.Random(step.random()))
+            inflict(cluster, deck.pop(), hold_s, step)
+        cluster.settle()
+    except Stuck as stuck:
+        record.add("incident", at=now(), what=str(stuck))
+    finally:
+        clients.stop()
+    clients.read_everything()
+    for machine in cluster.machines:
+        machine.kill()
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, default=Path("target/release/shardline"))
+    parser.add_argument("--record", type=Path, required=True, help="a new directory for the record and the nodes' logs")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=90)
+    parser.add_argument("--nodes", type=int, default=5)
+    parser.add_argument("--faults", help="only these, with commas between: " + ", ".join(f.__name__ for f in FAULTS))
+    args = parser.parse_args()
+    if os.getpid() != 1:
+        namespaces = ["--net", "--mount", "--pid", "--ipc", "--fork", "--kill-child", "--mount-proc"]
+        os.execvp("unshare", ["unshare", *namespaces, sys.executable, *sys.argv])
+    args.record.mkdir(parents=True)
+    shell("mount -t tmpfs shm /dev/shm")  # libfaketime leaves files there when its process is killed.
+    run(args)
+    sys.exit(verify.main([args.record]))

@@ -1,0 +1,159 @@
+"""Checks records against the promises in docs/promises.md: verify.py DIRECTORY... Exits with 1 if one is broken."""
+
+import sys
+from collections import Counter, defaultdict
+
+import record
+import snapshots
+import workload
+
+ERROR_WITHIN_S = 30
+LEAST_AVAILABILITY = 0.99
+KINDS = {"read", "wide", "bump", "load", "correction", "replicated", "insert", "insert select", "copy", "update", "delete"}
+EXAMPLES = 4  # Of each broken promise. One bug can break thousands of answers.
+
+
+def check_counters(operations, broken):
+    """Each commit adds one to the number that it read, so the numbers read tell the whole history of a row."""
+    for counter in range(workload.COUNTERS):
+        bumps = []
+        for operation in operations:
+            if operation.get("counter") == counter and "rows" in (operation["statements"][1:] or [{}])[0]:
+                rows = operation["statements"][1]["rows"]
+                if len(rows) == 1:
+                    bumps.append((rows[0][0], operation))
+                else:
+                    broken("wrong rows", operation, f"counter {counter} is {rows}")
+        commits = defaultdict(list)
+        for n, bump in bumps:
+            if snapshots.may_have_committed(bump):
+                commits[n].append(bump)
+        for n, rivals in commits.items():
+            if sum(bump["outcome"] == "ok" for bump in rivals) > 1:
+                broken("lost update", rivals[-1], f"two commits changed counter {counter} from {n}")
+        known = [(bump["statements"][1]["end"], n) for n, bump in bumps]
+        known += [(snapshots.commit_end(bump), n + 1) for n, rivals in commits.items() for bump in rivals]
+        known.sort(reverse=True)
+        least = 0
+        for n, bump in bumps:
+            while known and known[-1][0] < bump["start"]:
+                least = max(least, known.pop()[1])
+            if n < least:
+                broken("acknowledged write not seen", bump, f"counter {counter} is {n}, after it was {least}")
+            if n and not any(snapshots.commit_start(b) < bump["statements"][1]["end"] for b in commits.get(n - 1, [])):
+                broken("wrong rows", bump, f"counter {counter} is {n}, which no commit made it")
+
+
+def overlap_s(a, b):
+    return min(a["end"], b["end"]) - max(a["start"], b["start"])
+
+
+def check_waits(operations, faults, broken):
+    for operation in operations:
+        for statement in operation["statements"]:
+            wait_s = statement["end"] - statement["start"]
+            if wait_s <= ERROR_WITHIN_S:
+                continue
+            own = [fault for fault in faults if operation["node"] in fault["nodes"]]
+            # A paused node can say nothing. A wide join may work for a long time before anything goes wrong.
+            wait_s -= sum(max(0, overlap_s(statement, fault)) for fault in own if fault["kind"] == "pause")
+            if operation["kind"] == "wide" and not statement.get("gave_up"):
+                starts = [fault["start"] for fault in faults if overlap_s(statement, fault) > 0]
+                wait_s = min(wait_s, statement["end"] - min(starts, default=statement["end"]))
+            cuts = [{"start": f["broken"], "end": f["undone"]} for f in own if f["kind"] == "cut"]
+            if wait_s > ERROR_WITHIN_S and "count" not in statement:
+                broken("late error", operation, f"after {wait_s:.1f} s: {operation['error']}")
+            elif any(overlap_s(statement, cut) > ERROR_WITHIN_S for cut in cuts):
+                broken("late error", operation, f"none in {wait_s:.1f} s from a node that was cut off")
+
+
+def queries_to_healthy_nodes(operations, faults, drains):
+    """Those sent to a node that no fault touched, while at most one other node was failing."""
+    for operation in operations:
+        if operation["kind"] in ("read", "wide"):
+            during = [fault for fault in faults if overlap_s(operation, fault) >= 0]
+            is_drained = operation["end"] >= drains.get(operation["node"], float("inf"))
+            if not is_drained and all(len(f["nodes"]) == 1 and operation["node"] not in f["nodes"] for f in during):
+                yield operation, during
+
+
+def verify(events):
+    """Returns the broken promises, as lists of evidence by name, and the figures."""
+    of = lambda name: [event for event in events if event["event"] == name]
+    operations, faults = sorted(of("operation"), key=lambda operation: operation["start"]), of("fault")
+    findings, figures = defaultdict(list), Counter()
+
+    def broken(promise, event, detail):
+        at = event.get("start", event.get("at", 0))
+        latest = max((f for f in faults if f["start"] <= event.get("end", at)), key=lambda f: f["start"], default=None)
+        context = f" [{at - latest['start']:+.1f} s from {latest['kind']} of {','.join(latest['nodes'])}]" if latest else ""
+        findings[promise].append(f"{at:.3f} {event.get('kind', '')} on {event.get('node')}: {detail}{context}")
+
+    snapshots.check(operations, broken)
+    check_counters(operations, broken)
+    check_waits(operations, faults, broken)
+    wide = [operation for operation in operations if operation["kind"] == "wide" and operation["outcome"] == "ok"]
+    expected = workload.wide_answer() if wide else None
+    for operation in wide:
+        if sorted(operation["statements"][0]["rows"]) != expected:
+            broken("wrong rows", operation, f"got {operation['statements'][0]['rows']}")
+    for operation in operations:
+        if operation.get("is_final") and operation["outcome"] != "ok":
+            broken("unreadable after all faults", operation, operation["error"])
+        figures["operations"] += 1
+        figures[f"operations {operation['outcome']}"] += 1
+        if "error" in operation:
+            figures[f"errors {operation['sqlstate'] or 'of the connection'}"] += 1
+    for sample in of("memory"):
+        if sample["bytes"] > sample["budget_bytes"]:
+            broken("memory", sample, f"{sample['bytes'] / 2**20:.1f} MiB")
+    for incident in of("incident"):
+        broken("incident", incident, incident["what"])
+
+    drains = {event["node"]: event["at"] for event in of("rebalance") if event["what"] == "drain"}
+    healthy = list(queries_to_healthy_nodes(operations, faults, drains))
+    exposed = [operation for operation, during in healthy if during]
+    failed = [operation for operation in exposed if operation["outcome"] != "ok"]
+    if len(failed) > (1 - LEAST_AVAILABILITY) * len(exposed):
+        for operation in failed:
+            broken("availability", operation, operation["error"])
+    figures["queries to healthy nodes while one fails"] = len(exposed)
+    figures["queries to healthy nodes while one fails, failed"] = len(failed)
+    figures["queries between faults"] = len(healthy) - len(exposed)
+    figures["queries between faults, failed"] = sum(o["outcome"] != "ok" for o, during in healthy if not during)
+    figures["faults"] = len(faults)
+    figures["faults that began while shards moved"] = sum(bool(fault.get("moves")) for fault in faults)
+    figures.update(f"faults: {fault['kind']}" for fault in faults)
+    figures.update(f"rebalances: {event['what']}" for event in of("rebalance"))
+    return findings, figures
+
+
+def gaps(events):
+    """What a record must hold, lest a cluster pass by refusing everything."""
+    succeeded = {event["kind"] for event in events if event.get("outcome") == "ok" and not event.get("is_final")}
+    missing = [f"no {kind} succeeded" for kind in sorted(KINDS - succeeded)]
+    missing += [f"no {name} was recorded" for name in {"fault", "memory"} - {event["event"] for event in events}]
+    return missing + ([] if any(event.get("is_final") for event in events) else ["no final reads"])
+
+
+def main(directories):
+    total, peak_bytes, is_broken = Counter(), 0, False
+    for directory in directories:
+        events = record.read(directory)
+        findings, figures = verify(events)
+        if missing := gaps(events):
+            findings["incomplete record"] = missing
+        total.update(figures)
+        peak_bytes = max([peak_bytes, *(event["bytes"] for event in events if event["event"] == "memory")])
+        for promise, evidence in findings.items():
+            is_broken = True
+            print(f"BROKEN in {directory}: {promise}, {len(evidence)} times", *evidence[:EXAMPLES], sep="\n    ")
+    for name, figure in sorted(total.items()):
+        print(f"{figure:>9} {name}")
+    print(f"{peak_bytes / 2**20:>9.1f} MiB at most in a node")
+    print("Promises were broken." if is_broken else "No promise was broken.")
+    return int(is_broken)
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))
