@@ -100,6 +100,9 @@ def verify(events):
     for operation in operations:
         if operation.get("is_final") and operation["outcome"] != "ok":
             broken("unreadable after all faults", operation, operation["error"])
+        if not operation["statements"]:
+            figures["attempts that got no connection"] += 1
+            continue
         figures["operations"] += 1
         figures[f"operations {operation['outcome']}"] += 1
         if "error" in operation:
