@@ -10,4 +10,5 @@ mod raw_client;
 mod routing;
 mod shop;
 mod sql_files;
+mod transactions;
 mod types;

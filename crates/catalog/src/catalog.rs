@@ -142,6 +142,12 @@ impl Catalog {
         Ok(segments)
     }
 
+    /// The deletion vectors that transactions committed after one version, at least up to another. Their files stay for
+    /// as long as `after` is pinned.
+    pub async fn deletions(&self, after: Version, through: Version) -> Result<Vec<Segment>> {
+        self.node.client.ask(Request::Deletions { after, through }).await
+    }
+
     /// Call it before `pin`: the shard map of an empty cluster holds still only while an intent is open.
     pub async fn begin_write(&self) -> Result<Intent> {
         Ok(Intent::new(self.node.clone(), IntentId(self.propose(Command::BeginWrite).await?)))
@@ -154,8 +160,8 @@ impl Catalog {
 
     /// All of the changes or none, and never twice: committing an intent again gives the first outcome.
     ///
-    /// After `STALE_HOLDERS` the intent is still open and `latest` has the present copies. After `COMPLETION_UNKNOWN`
-    /// the changes may or may not take effect. After any other error they never will.
+    /// After `STALE_HOLDERS` or `UNCHECKED_DELETIONS` the intent is still open and `latest` is up to date. After
+    /// `COMPLETION_UNKNOWN` the changes may or may not take effect. After any other error they never will.
     pub async fn commit(&self, intent: &Intent, changes: Vec<Change>) -> Result<Version> {
         let outcome = self.propose(Command::Commit { intent: intent.id(), changes }).await.map(Version);
         match &outcome {
@@ -164,7 +170,9 @@ impl Catalog {
                     .with_detail("No majority of the catalog's voters answered.")
                     .with_hint("Once the cluster is back, check whether it is there before you repeat it."));
             }
-            Err(error) if error.state == SqlState::STALE_HOLDERS => drop(self.pin().await?),
+            Err(error) if [SqlState::STALE_HOLDERS, SqlState::UNCHECKED_DELETIONS].contains(&error.state) => {
+                drop(self.pin().await?)
+            }
             Err(_) => intent.ended(),
             Ok(version) => {
                 intent.ended();

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use model::{Error, NodeId, ShardCopy, ShardId, SqlState, Table, TableId};
+use model::{Error, NodeId, ShardCopy, ShardId, SqlState, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Segment, SegmentId};
@@ -20,6 +20,12 @@ pub enum Change {
     DropView(String),
     /// Each must lie within one shard, straddle none of its cuts, and be held by a majority of its copies, or the commit fails with `STALE_HOLDERS`.
     AddSegments(Vec<Segment>),
+    /// Adds a transaction's deletion vectors, which share no row with those committed up to `checked`. If a later one
+    /// might, the commit fails with `UNCHECKED_DELETIONS`. If it surely does, or the table was truncated, with 40001.
+    DeleteRows {
+        vectors: Vec<Segment>,
+        checked: Version,
+    },
     /// Names segments that the writer read and now replaces. If one is already gone, the commit fails with 40001.
     RemoveSegments {
         table: TableId,
@@ -80,4 +86,9 @@ pub fn no_such_view(name: &str) -> Error {
 
 pub fn table_dropped() -> Error {
     Error::new(SqlState::UNDEFINED_TABLE, "the table was dropped by another statement")
+}
+
+pub fn concurrent_update() -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+        .with_hint("Nothing was written. Try again.")
 }

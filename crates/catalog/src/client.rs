@@ -44,7 +44,7 @@ impl Client {
     }
 
     async fn keep_asking<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        let any_voter = matches!(request, Request::Pull { .. } | Request::Segments { .. });
+        let any_voter = matches!(request, Request::Pull { .. } | Request::Segments { .. } | Request::Deletions { .. });
         let answered = if any_voter { &self.source } else { &self.leader };
         let mut pause = FIRST_PAUSE;
         loop {

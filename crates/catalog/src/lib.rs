@@ -28,7 +28,7 @@ mod tests;
 mod voter;
 
 pub use catalog::{Catalog, Config, Start};
-pub use change::{Change, Step};
+pub use change::{Change, Step, concurrent_update};
 pub use holdings::{Intent, Pin};
 pub use member::{Member, MemberState};
 pub use replica::Needed;

@@ -31,6 +31,8 @@ pub enum Request {
     Segments { version: Version, manifest: ManifestId, table: TableId },
     /// To any voter, for the `Progress` of all moves at this version or a later one.
     Progress(Version),
+    /// To any voter that has reached `through`, for the deletion vectors committed since `after`.
+    Deletions { after: Version, through: Version },
     /// To any node: the sender's version, for the receiver's. Whichever is behind then pulls.
     Compare(Version),
 }
@@ -64,9 +66,12 @@ impl Request {
     pub fn service(&self) -> Service {
         match self {
             Self::Pin { .. } | Self::Renew { .. } | Self::Suspect(_) | Self::Compare(_) => Service::Heartbeat,
-            Self::Propose(_) | Self::Writes | Self::Pull { .. } | Self::Segments { .. } | Self::Progress(_) => {
-                Service::Catalog
-            }
+            Self::Propose(_)
+            | Self::Writes
+            | Self::Pull { .. }
+            | Self::Segments { .. }
+            | Self::Progress(_)
+            | Self::Deletions { .. } => Service::Catalog,
         }
     }
 }

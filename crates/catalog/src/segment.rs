@@ -1,10 +1,10 @@
 use std::fmt;
 
 use bytes::Bytes;
-use model::{Distribution, NodeId, ShardCopy, ShardId, Table, TableId, Version};
+use model::{Distribution, NodeId, RowIds, SegmentKind, ShardCopy, ShardId, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
-/// One immutable file of rows, as a manifest lists it.
+/// One immutable file of rows or of deletions, as a manifest lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
     pub id: SegmentId,
@@ -13,6 +13,9 @@ pub struct Segment {
     pub shard: ShardId,
     /// The lowest and highest key hash of its rows. For a replicated table, both are the hash that picks its home.
     pub hashes: (u64, u64),
+    pub kind: SegmentKind,
+    /// Of the rows that it holds, or that it deletes.
+    pub ids: RowIds,
     pub rows: u64,
     pub bytes: u64,
     pub checksum: u64,
@@ -26,6 +29,17 @@ impl Segment {
     /// Whether it may have rows on both sides of one of these hashes, each of which starts a range.
     pub fn straddles(&self, cuts: &[u64]) -> bool {
         cuts.iter().any(|&cut| self.hashes.0 < cut && cut <= self.hashes.1)
+    }
+
+    /// What it adds to its table's rows.
+    pub fn net_rows(&self) -> i64 {
+        if self.kind == SegmentKind::Deletions { -(self.rows as i64) } else { self.rows as i64 }
+    }
+
+    /// Whether the two could hold or name a common row.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let share_hashes = self.hashes.0 <= other.hashes.1 && other.hashes.0 <= self.hashes.1;
+        self.table == other.table && self.ids.overlaps(other.ids) && share_hashes
     }
 }
 

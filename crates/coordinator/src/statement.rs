@@ -77,7 +77,7 @@ async fn explain(run: &mut Run, transaction: &mut Transaction, statement: Statem
     } else {
         run.plan_only(match statement {
             Statement::Query { query, .. } => (query, Goal::Answer),
-            Statement::Insert { table, query } => (query, Goal::Write(table)),
+            Statement::Insert { table, query } | Statement::Modify { table, query, .. } => (query, Goal::Write(table)),
             Statement::CreateTable { name, columns, distribution, query: Some(query), .. } => {
                 (query, Goal::Write(Arc::new(Table { id: Default::default(), name, columns, distribution })))
             }
@@ -100,6 +100,12 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         Statement::Insert { table, query } => {
             let written = run.write(query, table.clone(), None).await?;
             Ok(Outcome::Done { tag: "INSERT", rows: Some(transaction.add_rows(table, written)) })
+        }
+        Statement::Modify { tag, table, query } => {
+            let written = run.write(query, table.clone(), None).await?;
+            let rows = Some(written.deleted_rows());
+            transaction.add_rows(table, written);
+            Ok(Outcome::Done { tag, rows })
         }
         Statement::CreateTable { name, if_not_exists: true, .. }
             if run.view.snapshot.table(&name).is_some() || run.view.snapshot.view(&name).is_some() =>

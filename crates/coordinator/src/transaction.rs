@@ -16,6 +16,7 @@ pub struct Transaction {
     changes: Vec<Change>,
     /// Rows for tables as they are after `changes`.
     writes: Vec<(Arc<Table>, Written)>,
+    numbered_rows: u64,
 }
 
 /// What a statement sees: the pinned snapshot, and its transaction's earlier changes.
@@ -90,8 +91,9 @@ impl Transaction {
         self.changes.push(change);
     }
 
-    /// Gives the number of rows.
-    pub fn add_rows(&mut self, table: Arc<Table>, written: Written) -> u64 {
+    /// Gives the number of new rows.
+    pub fn add_rows(&mut self, table: Arc<Table>, mut written: Written) -> u64 {
+        written.number_rows(&mut self.numbered_rows);
         let rows = written.rows;
         match self.writes.iter_mut().find(|(earlier, _)| earlier.id == table.id) {
             Some((_, earlier)) => earlier.merge(written),
@@ -101,10 +103,8 @@ impl Transaction {
     }
 
     pub async fn commit(self, node: &Coordinator) -> Result<()> {
-        match &self.intent {
-            Some(intent) => node.shards.commit(intent, self.writes, self.changes).await.map(drop),
-            None => Ok(()),
-        }
+        let (Some(intent), Some(pin)) = (&self.intent, &self.pin) else { return Ok(()) };
+        node.shards.commit(intent, pin.snapshot().version(), self.writes, self.changes).await.map(drop)
     }
 }
 

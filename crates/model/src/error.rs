@@ -169,6 +169,8 @@ states! {
     SERIALIZATION_FAILURE = b"40001",
     /// Too few current copies hold a segment. The writer tops them up and commits again.
     STALE_HOLDERS = b"40S01",
+    /// Others have deleted rows near the writer's. It compares their vectors with its own, and commits again.
+    UNCHECKED_DELETIONS = b"40S02",
     /// The write may have happened.
     COMPLETION_UNKNOWN = b"40003",
     INSUFFICIENT_PRIVILEGE = b"42501",

@@ -32,7 +32,8 @@ pub enum Sink {
     /// The rows are the answer, in the order in which they arrive. Only on the coordinator.
     Answer,
     /// The rows, with all of the table's columns in order, become segments. Rows of a hashed table must be on their
-    /// shard's owner; rows of a replicated table must be on one node.
+    /// shard's owner; rows of a replicated table must be on one node. With three more columns each is a change: the
+    /// `RowId` to delete, or NULLs, and whether to add the row.
     Write,
     /// The rows, with all of a table's columns in order, are summed up as its statistics.
     Analyze,

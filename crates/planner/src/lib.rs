@@ -46,7 +46,7 @@ pub use stages::Planner;
 #[derive(Clone, Debug)]
 pub enum Goal {
     Answer,
-    /// The query's output is the table's columns, in order and in their types.
+    /// The query's output is the table's columns, in order and in their types, and may go on as `Sink::Write` says.
     Write(Arc<Table>),
 }
 

@@ -205,7 +205,7 @@ impl Lowering<'_> {
 
     fn scan(&self, scan: Logical, mut filter: Vec<Expr>, delivered: &[Column]) -> Kind {
         let Logical::Scan { table, alias, mut columns } = scan else { unreachable!("the caller has matched it") };
-        let never_null = columns.iter().filter(|&&(position, _)| table.columns[position].not_null);
+        let never_null = columns.iter().filter(|(at, _)| table.columns.get(*at).is_none_or(|it| it.not_null));
         let always_true = never_null.map(|&(_, column)| is_not_null(column)).collect_vec();
         filter.retain(|condition| !always_true.contains(condition));
         let read = filter.iter().flat_map(Expr::columns).collect_vec();

@@ -1,23 +1,28 @@
 use std::{collections::HashMap, sync::Arc};
 
-use catalog::{Change, Intent, Segment, Snapshot};
+use catalog::{Change, Intent, Segment, Snapshot, concurrent_update};
 use futures::{StreamExt, future::join_all, stream};
-use model::{Error, Result, SqlState, Table, Version};
+use model::{Error, Result, SegmentKind, SqlState, Table, Version};
 
-use crate::{Shards, Written, transfer::Request, write::starts};
+use crate::{Shards, Written, piece::starts, place::FileId, transfer::Request};
 
 /// Each further try needs a shard to have moved again since the last one, or its copies to stay out of reach.
 const COMMIT_TRIES: usize = 8;
+
+/// Each further check needs another transaction to have changed rows among ours while we made the last one.
+const DELETION_CHECKS: usize = 100;
 
 /// Segments that are being topped up at once.
 const TOP_UPS: usize = 8;
 
 impl Shards {
     /// Makes the writes count, all together or not at all. `other` applies first, so it may create or truncate their
-    /// tables. Errors mean what those of `Catalog::commit` do, but `STALE_HOLDERS` is never one of them.
+    /// tables. `read` is the version that the writer saw, which it must still pin. Errors mean what those of
+    /// `Catalog::commit` do, but none asks for another try.
     pub async fn commit(
         &self,
         intent: &Intent,
+        read: Version,
         writes: Vec<(Arc<Table>, Written)>,
         other: Vec<Change>,
     ) -> Result<Version> {
@@ -27,10 +32,23 @@ impl Shards {
             loaded.extend(written.statistics.map(|statistics| (table.id, statistics)));
             tables.insert(table.id, table);
         }
-        for _ in 0..COMMIT_TRIES {
-            let added = (!segments.is_empty()).then(|| Change::AddSegments(segments.clone()));
-            match self.0.catalog.commit(intent, other.iter().cloned().chain(added).collect()).await {
+        let (mut checked, mut checks, mut tries) = (read, 0, 0);
+        while tries < COMMIT_TRIES {
+            let (vectors, rows): (Vec<_>, Vec<_>) =
+                segments.iter().cloned().partition(|segment| segment.kind == SegmentKind::Deletions);
+            let mut changes = other.clone();
+            changes.extend((!rows.is_empty()).then_some(Change::AddSegments(rows)));
+            changes.extend((!vectors.is_empty()).then(|| Change::DeleteRows { vectors: vectors.clone(), checked }));
+            match self.0.catalog.commit(intent, changes).await {
+                Err(error) if error.state == SqlState::UNCHECKED_DELETIONS => {
+                    checks += 1;
+                    if checks > DELETION_CHECKS {
+                        return Err(concurrent_update().with_detail("Rows among its own kept changing."));
+                    }
+                    checked = self.check_deletions(&vectors, checked).await?;
+                }
                 Err(error) if error.state == SqlState::STALE_HOLDERS => {
+                    tries += 1;
                     let latest = self.0.catalog.latest();
                     let (cuts, mut pieces) = (starts(&latest), Vec::new());
                     for segment in segments {
@@ -54,6 +72,21 @@ impl Shards {
         Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the write was not saved, because its shards moved")
             .with_detail("Its segments could not be copied to the nodes that now keep them.")
             .with_hint("Run it again."))
+    }
+
+    /// Fails if another transaction has deleted one of our rows since `checked`. Gives the version up to which none has.
+    async fn check_deletions(&self, ours: &[Segment], checked: Version) -> Result<Version> {
+        let latest = self.0.catalog.latest();
+        for theirs in self.0.catalog.deletions(checked, latest.version()).await? {
+            for ours in ours.iter().filter(|ours| ours.overlaps(&theirs)) {
+                let (files, repair) =
+                    self.files([&theirs, ours].map(|it| (FileId::on(self.0.me, it, &latest), it.clone())).into());
+                if self.0.scanner.share_a_row([files[0].clone(), files[1].clone()], &self.0.account, repair).await? {
+                    return Err(concurrent_update());
+                }
+            }
+        }
+        Ok(latest.version())
     }
 
     /// Has the copies that the shard gained since the write fetch the segment. The open intent keeps the old files.

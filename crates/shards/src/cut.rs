@@ -6,19 +6,18 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use catalog::{Change, IntentId, Segment, SegmentId, Step};
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use model::{Column, ColumnId, Error, Expr, Result, Shard, ShardCopy, SqlState, Table, plan::Scan};
+use futures::{TryStreamExt, future::join_all};
+use model::{Error, Result, SegmentKind, Shard, ShardCopy, SqlState, Table};
 use serde::{Deserialize, Serialize};
-use storage::{Fingerprint, FinishedSegment, SegmentWriter};
 use transport::Service;
 
 use crate::{
     Shards, Written, gate,
     keeper::batches,
+    piece::{Piece, divide, scan_for},
     place::FileId,
     throttle::Pace,
     transfer::Request,
-    write::{Part, divide, widen},
 };
 
 /// What a segment's pieces may buffer together. It decides where row groups end, so it must not depend on the node.
@@ -78,7 +77,7 @@ impl Shards {
             writes.push((table.clone(), Written { segments, ..Written::default() }));
         }
         gate::pass("replace").await;
-        self.commit(&intent, writes, removals).await.map(drop)
+        self.commit(&intent, pin.snapshot().version(), writes, removals).await.map(drop)
     }
 
     /// Gives pieces that straddle none of the cuts, each with the holders that have it.
@@ -118,13 +117,10 @@ impl Shards {
     pub(crate) async fn cut_here(&self, cut: &Cut, copy: ShardCopy) -> Result<Vec<Segment>> {
         let _turn = self.0.cutting.lock().await;
         let mut pieces = Vec::new();
-        for (range, (writer, hashes)) in self.divide_file(cut, copy).await? {
-            let FinishedSegment { file, rows, summary } = writer.finish()?;
-            let Fingerprint { bytes, checksum } = file.fingerprint();
+        for (range, piece) in self.divide_file(cut, copy).await? {
             let id = SegmentId { number: cut.first_id.number.wrapping_add(range as u64), ..cut.first_id };
-            let (table, shard) = (cut.segment.table, cut.segment.shard);
-            let piece = Segment { id, table, shard, hashes, rows, bytes, checksum, holders: vec![copy], summary };
-            pieces.push((piece, file));
+            let (piece, file) = piece.finish(id, |_| cut.segment.shard)?;
+            pieces.push((Segment { holders: vec![copy], ..piece }, file));
         }
         if pieces.iter().map(|(piece, _)| piece.rows).sum::<u64>() != cut.segment.rows {
             return Err(Error::internal(format!("the pieces of segment {:?} do not add up to it", cut.segment.id)));
@@ -133,30 +129,24 @@ impl Shards {
         join_all(pieces.into_iter().map(persist)).await.into_iter().collect()
     }
 
-    async fn divide_file(&self, cut: &Cut, copy: ShardCopy) -> Result<BTreeMap<usize, (SegmentWriter, (u64, u64))>> {
+    async fn divide_file(&self, cut: &Cut, copy: ShardCopy) -> Result<BTreeMap<usize, Piece>> {
         let table = Arc::new(cut.table.clone());
-        let columns = table.columns.iter().zip(0..).map(|(column, id)| Column { id: ColumnId(id), ty: column.ty });
-        let columns: Vec<_> = columns.collect();
-        let all = columns.iter().copied().enumerate().collect();
-        let scan = Scan { table: table.id, columns: all, filter: Expr::TRUE, shards: None };
+        // The rows of a piece do not follow one another, so it must store their ids.
+        let kind = if cut.segment.kind == SegmentKind::Loaded { SegmentKind::Compacted } else { cut.segment.kind };
         let listed = vec![(FileId::in_copy(&cut.segment, copy), cut.segment.clone())];
-        let mut rows = stream::iter(self.read(listed, &scan, &columns, 1, &self.0.account)?).flatten();
+        let mut rows = self.read_stored(listed, &scan_for(&table, kind))?;
 
         let mut reservation = self.0.account.reservation();
         let mut pieces = BTreeMap::new();
         while let Some(batch) = rows.try_next().await? {
-            for Part { range, hashes, rows } in divide(&table, &batch, &cut.starts)? {
-                let new = || (SegmentWriter::new(self.0.disk.clone(), table.clone()), hashes);
-                let (writer, seen) = pieces.entry(range).or_insert_with(new);
-                writer.push(&rows)?;
-                *seen = widen(*seen, hashes);
+            for part in divide(&table, kind, &batch, &cut.starts)? {
+                pieces.entry(part.range).or_insert_with(|| Piece::new(&self.0.disk, &table, kind)).push(part)?;
             }
-            while pieces.values().map(|(writer, _)| writer.buffered_bytes()).sum::<usize>() > BUFFER_BYTES {
-                let largest =
-                    pieces.values_mut().map(|(writer, _)| writer).max_by_key(|writer| writer.buffered_bytes());
-                largest.map(SegmentWriter::flush).transpose()?;
+            while pieces.values().map(|piece| piece.writer.buffered_bytes()).sum::<usize>() > BUFFER_BYTES {
+                let largest = pieces.values_mut().max_by_key(|piece| piece.writer.buffered_bytes());
+                largest.map(|piece| piece.writer.flush()).transpose()?;
             }
-            reservation.resize(pieces.values().map(|(writer, _)| writer.memory_bytes()).sum());
+            reservation.resize(pieces.values().map(|piece| piece.writer.memory_bytes()).sum());
             tokio::task::yield_now().await;
         }
         Ok(pieces)

@@ -3,9 +3,9 @@ use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
 use catalog::{Catalog, Segment, Snapshot};
 use futures::FutureExt;
 use memory::{Account, Governor};
-use model::{Batches, Column, Distribution, Error, NodeId, Result, ShardId, plan::Scan};
+use model::{Batches, Column, Distribution, Error, NodeId, Result, SegmentKind, ShardId, plan::Scan};
 use parking_lot::Mutex;
-use storage::{Disk, Scanner, SegmentFile};
+use storage::{Disk, Repair, Scanner, SegmentFile};
 use tokio::time::Instant;
 use transport::{Service, Transport};
 
@@ -17,7 +17,8 @@ use crate::{
     upkeep,
 };
 
-/// The share of the pool that keeps segments' indexes. At 250 bytes for a column of 8,192 rows, little goes a long way.
+/// The share of the pool that keeps segments' indexes, and the share that keeps which of their rows are deleted. At
+/// 250 bytes for a column of 8,192 rows, little goes a long way.
 const INDEX_CACHE_ONE_IN: usize = 16;
 
 /// After this long, a node that failed us is waited for like any other.
@@ -39,7 +40,7 @@ pub(crate) struct Node {
     /// Held while a segment is being cut, so that only one at a time has buffers.
     pub cutting: tokio::sync::Mutex<()>,
     pub account: Account,
-    scanner: Scanner,
+    pub scanner: Scanner,
     /// When each node last could not be reached.
     suspects: Mutex<HashMap<NodeId, Instant>>,
 }
@@ -94,32 +95,40 @@ impl Shards {
 
         let mut listed = Vec::new();
         for shard in shards {
-            for segment in self.0.catalog.segments(snapshot, scan.table, shard).await? {
+            let mut segments = self.0.catalog.segments(snapshot, scan.table, shard).await?;
+            segments.sort_by_key(|segment| segment.ids.first);
+            for segment in segments {
                 listed.push((FileId::on(self.0.me, &segment, snapshot), segment));
             }
         }
-        self.read(listed, scan, delivered, lanes, account)
+        let (files, repair) = self.files(listed);
+        self.0.scanner.scan(files, scan, delivered, lanes, account, repair)
     }
 
-    /// A file that turns out to be missing or damaged is fetched.
-    pub(crate) fn read(
+    /// All that these files hold, in order, with no row deleted. A deletion vector is read as the table that it is.
+    pub(crate) fn read_stored(
         &self,
         listed: Vec<(FileId, Segment)>,
-        scan: &Scan,
-        delivered: &[Column],
-        lanes: usize,
-        account: &Account,
-    ) -> Result<Vec<Batches>> {
+        (scan, columns): &(Scan, Vec<Column>),
+    ) -> Result<Batches> {
+        let (mut files, repair) = self.files(listed);
+        files.iter_mut().for_each(|file| file.kind = SegmentKind::Compacted);
+        Ok(self.0.scanner.scan(files, scan, columns, 1, &self.0.account, repair)?.remove(0))
+    }
+
+    /// The files for a scan, and the way to fetch one that turns out to be missing or damaged.
+    pub(crate) fn files(&self, listed: Vec<(FileId, Segment)>) -> (Vec<SegmentFile>, Repair) {
         let describe = |(file, segment): &(FileId, Segment)| {
             let (path, summary) = (file.path(&self.0.disk), segment.summary.clone());
-            SegmentFile { path, fingerprint: fingerprint(segment), rows: segment.rows, summary }
+            let Segment { rows, kind, ids, hashes, .. } = *segment;
+            SegmentFile { path, fingerprint: fingerprint(segment), rows, kind, ids, hashes, summary }
         };
         let (files, shards) = (listed.iter().map(describe).collect(), self.clone());
         let repair = move |position: usize| {
             let (shards, (file, segment)) = (shards.clone(), listed[position].clone());
             async move { shards.repair(file, &segment, Pace::Full).await }.boxed()
         };
-        self.0.scanner.scan(files, scan, delivered, lanes, account, Box::new(repair))
+        (files, Arc::new(repair))
     }
 }
 

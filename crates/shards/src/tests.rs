@@ -63,7 +63,10 @@ impl Cluster {
         let catalog = &nodes[0].0.catalog;
         let table = Table { id: catalog.reserve_table_id().await.unwrap(), name: "t".into(), columns, distribution };
         let intent = catalog.begin_write().await.unwrap();
-        nodes[0].commit(&intent, Vec::new(), vec![Change::CreateTable(table.clone())]).await.unwrap();
+        nodes[0]
+            .commit(&intent, model::Version(0), Vec::new(), vec![Change::CreateTable(table.clone())])
+            .await
+            .unwrap();
         Self { _dir: dir, nodes, governor, table: Arc::new(table) }
     }
 
@@ -77,7 +80,10 @@ impl Cluster {
 
     async fn commit(&self, node: usize, (intent, written): (Intent, Written)) -> Vec<Segment> {
         let segments = written.segments.clone();
-        self.nodes[node].commit(&intent, vec![(self.table.clone(), written)], Vec::new()).await.unwrap();
+        self.nodes[node]
+            .commit(&intent, model::Version(0), vec![(self.table.clone(), written)], Vec::new())
+            .await
+            .unwrap();
         segments
     }
 
@@ -248,7 +254,10 @@ async fn files_go_once_their_write_is_aborted_or_no_snapshot_sees_them() {
     let catalog = &cluster.nodes[0].0.catalog;
     let old = catalog.pin().await.unwrap();
     let intent = catalog.begin_write().await.unwrap();
-    cluster.nodes[0].commit(&intent, Vec::new(), vec![Change::Truncate(cluster.table.id)]).await.unwrap();
+    cluster.nodes[0]
+        .commit(&intent, model::Version(0), Vec::new(), vec![Change::Truncate(cluster.table.id)])
+        .await
+        .unwrap();
     drop(cluster.write(0, rows(0..1000, 1)).await.unwrap());
     assert_eq!(cluster.files(), 2 * kept);
 

@@ -15,6 +15,13 @@ pub enum Statement {
         table: Arc<Table>,
         query: Query,
     },
+    /// DELETE or UPDATE. The query delivers changes: the table's columns, the `RowId` to delete or NULLs, and whether to
+    /// add the row. A change that only deletes has the old row's key. No id comes twice.
+    Modify {
+        tag: &'static str,
+        table: Arc<Table>,
+        query: Query,
+    },
     /// As `Insert`, with a query that reads `Logical::Input`. The client sends `columns`, in that order.
     Copy {
         table: Arc<Table>,
@@ -52,7 +59,7 @@ pub enum Statement {
     Analyze {
         tables: Vec<Arc<Table>>,
     },
-    /// Of a `Query`, an `Insert`, or a `CreateTable` with a query.
+    /// Of a `Query`, an `Insert`, a `Modify`, or a `CreateTable` with a query.
     Explain {
         analyze: bool,
         statement: Box<Statement>,

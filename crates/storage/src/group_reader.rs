@@ -6,10 +6,9 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use expression::Compiled;
-use model::{BATCH_BYTES, Column, Error, Expr, Result, Type, plan::Scan, schema_of};
+use model::{BATCH_BYTES, Column, Error, Expr, Result, RowId, Type, plan::Scan, schema_of};
 
 use crate::{
-    ROW_NUMBER,
     chunk_reader::{ChunkReader, PageSource, Selection},
     index::{Bounds, Chunk, Group},
     prune::{Holds, Test},
@@ -23,7 +22,9 @@ const SPARSE_ONE_IN: usize = 8;
 pub(crate) struct GroupReader<'a> {
     request: &'a Request,
     group: &'a Group,
-    /// One for each of the request's columns. The row number has none.
+    /// The id of the segment's first row, if it does not store them.
+    first_id: RowId,
+    /// One for each of the request's columns, but for ids that are not stored.
     chunks: Vec<Option<ChunkReader<'a>>>,
     /// The conditions that the group's bounds leave open, with their answer for each entry of a dictionary once known.
     open: Vec<(&'a Condition, Option<Vec<bool>>)>,
@@ -55,7 +56,7 @@ impl Request {
             let unlisted = || Error::internal("a scan uses a column that it does not list");
             columns.iter().map(|&column| find(column).ok_or_else(unlisted)).collect::<Result<Vec<_>>>()
         };
-        let stored_at = |column| find(column).map(|at| scan.columns[at].0).filter(|&position| position != ROW_NUMBER);
+        let stored_at = |column| find(column).map(|at| scan.columns[at].0);
         let condition = |expr: Expr| {
             let columns = expr.columns();
             Ok(Condition {
@@ -86,7 +87,7 @@ impl Request {
 
 impl<'a> GroupReader<'a> {
     /// None if the group's bounds rule out all of its rows.
-    pub fn new(request: &'a Request, group: &'a Group) -> Option<Self> {
+    pub fn new(request: &'a Request, group: &'a Group, first_id: RowId) -> Option<Self> {
         let mut open = Vec::new();
         for condition in &request.conditions {
             match condition.test.holds(&|position| &group.chunks[position].bounds) {
@@ -95,8 +96,9 @@ impl<'a> GroupReader<'a> {
                 Holds::Always => {}
             }
         }
-        let reader = |&(position, ty)| (position != ROW_NUMBER).then(|| ChunkReader::new(ty, &group.chunks[position]));
-        Some(Self { request, group, chunks: request.columns.iter().map(reader).collect(), open })
+        let reader =
+            |&(position, ty): &(usize, Type)| group.chunks.get(position).map(|chunk| ChunkReader::new(ty, chunk));
+        Some(Self { request, group, first_id, chunks: request.columns.iter().map(reader).collect(), open })
     }
 
     /// The rows to read at once, so that even the widest of them make a batch of at most `BATCH_BYTES`.
@@ -118,9 +120,18 @@ impl<'a> GroupReader<'a> {
         2 * self.stored().map(held).sum::<usize>()
     }
 
-    /// The rows in `range` that pass the filter, if any do.
-    pub fn read(&mut self, range: Range<usize>, source: &mut PageSource) -> Result<Option<RecordBatch>> {
-        let mut selection = Selection::new(range.clone(), None);
+    /// The rows in `range` that pass the filter, if any do. `wanted` has a bit for each row of the segment.
+    pub fn read(
+        &mut self,
+        range: Range<usize>,
+        wanted: Option<&BooleanBuffer>,
+        source: &mut PageSource,
+    ) -> Result<Option<RecordBatch>> {
+        let mask = wanted.map(|wanted| wanted.slice(self.group.first_row as usize + range.start, range.len()));
+        let mut selection = Selection::new(range.clone(), mask.filter(|mask| mask.count_set_bits() < mask.len()));
+        if selection.rows == 0 {
+            return Ok(None);
+        }
         for at in 0..self.open.len() {
             selection = Selection::new(range.clone(), Some(self.narrow(at, &selection, source)?));
             if selection.rows == 0 {
@@ -170,9 +181,12 @@ impl<'a> GroupReader<'a> {
         selection: &Selection,
         source: &mut PageSource,
     ) -> Result<RecordBatch> {
-        let first = self.group.first_row as i64 + selection.range.start as i64;
+        let first = (self.first_id.number + self.group.first_row) as i64 + selection.range.start as i64;
         let read = |&column: &usize| match (&mut self.chunks[column], &selection.mask) {
             (Some(chunk), _) => chunk.read(selection, source),
+            (None, _) if self.request.columns[column].0 == self.group.chunks.len() => {
+                Ok(Arc::new(Int64Array::from_value(self.first_id.write as i64, selection.rows)) as ArrayRef)
+            }
             (None, None) => {
                 Ok(Arc::new(Int64Array::from_iter_values(first..first + selection.rows as i64)) as ArrayRef)
             }

@@ -7,6 +7,7 @@
 
 mod chunk_reader;
 mod chunk_writer;
+mod deletions;
 mod disk;
 mod group_reader;
 mod index;
@@ -18,6 +19,7 @@ mod segment_writer;
 #[cfg(test)]
 mod tests;
 
+pub use deletions::row_ids;
 pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file, sync_name};
-pub use scan::{ROW_NUMBER, Repair, Scanner, SegmentFile};
+pub use scan::{Repair, Scanner, SegmentFile};
 pub use segment_writer::{FinishedSegment, SegmentWriter};

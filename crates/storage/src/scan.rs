@@ -1,16 +1,16 @@
 use std::{
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
 
-use arrow::{array::RecordBatch, compute::concat_batches};
+use arrow::{array::RecordBatch, buffer::BooleanBuffer, compute::concat_batches};
 use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture};
 use memory::{Account, Cache};
-use model::{BATCH_BYTES, BATCH_ROWS, Batches, Column, Result, SqlState, plan::Scan};
+use model::{BATCH_BYTES, BATCH_ROWS, Batches, Column, Result, RowIds, SegmentKind, SqlState, plan::Scan};
 
 use crate::{
     Fingerprint,
@@ -20,50 +20,65 @@ use crate::{
     open_file,
 };
 
-/// A position in `Scan::columns` that stands for a bigint: the row's number within its segment, from zero.
-pub const ROW_NUMBER: usize = usize::MAX;
+/// What the cache spends on a segment's live rows beside the bits themselves.
+const CACHE_ENTRY_BYTES: usize = 200;
 
 /// Reads segments, and remembers their indexes from one scan to the next.
 #[derive(Clone)]
 pub struct Scanner {
     indexes: Arc<Cache<Fingerprint, Arc<Index>>>,
+    /// Which rows of a segment are live.
+    live: Arc<Cache<Files, Arc<BooleanBuffer>>>,
 }
 
+/// Tells a segment and the deletion vectors that bear on it. Two segments may have equal files, but never equal ids.
+type Files = Vec<(Fingerprint, RowIds)>;
+
 /// A segment as the manifest lists it, and where its file should be.
+#[derive(Clone)]
 pub struct SegmentFile {
     pub path: PathBuf,
     pub fingerprint: Fingerprint,
     pub rows: u64,
+    pub kind: SegmentKind,
+    pub ids: RowIds,
+    /// The lowest and highest key hash of its rows.
+    pub hashes: (u64, u64),
     pub summary: Bytes,
 }
 
 /// Puts a good file in the place of the segment at this position in the scan's list, which was missing or damaged.
-pub type Repair = Box<dyn Fn(usize) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+pub type Repair = Arc<dyn Fn(usize) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 /// What the lanes of one scan share. Each takes the next row group when it is ready for one.
 struct Work {
     scanner: Scanner,
     request: Request,
     sources: Vec<Source>,
+    vectors: Vec<(usize, SegmentFile)>,
+    /// Whether it reads the deleted rows instead of the live ones.
+    deleted: bool,
     next_group: AtomicUsize,
     repair: Repair,
 }
 
 struct Source {
     position: usize,
-    path: PathBuf,
-    fingerprint: Fingerprint,
+    file: SegmentFile,
     index: Extent,
+    /// Lanes that read the segment at the same time work out its live rows once.
+    live: tokio::sync::Mutex<Weak<BooleanBuffer>>,
     /// The numbers that its row groups have among those of all sources.
     groups: std::ops::Range<usize>,
 }
 
 impl Scanner {
     pub fn new(cache_bytes: usize, account: &Account) -> Self {
-        Self { indexes: Arc::new(Cache::new(cache_bytes, account)) }
+        Self { indexes: Arc::new(Cache::new(cache_bytes, account)), live: Arc::new(Cache::new(cache_bytes, account)) }
     }
 
-    /// The rows of `files` that pass the scan's filter, in at least one and at most `lanes` lanes.
+    /// The rows of `files` that no deletion vector among them names and that pass the scan's filter, in at least one
+    /// and at most `lanes` lanes. The filter must not read the rows' ids.
     pub fn scan(
         &self,
         files: Vec<SegmentFile>,
@@ -73,20 +88,40 @@ impl Scanner {
         account: &Account,
         repair: Repair,
     ) -> Result<Vec<Batches>> {
-        let request = Request::new(scan, delivered)?;
-        let (mut sources, mut groups, mut rows) = (Vec::new(), 0, 0);
+        let work = Arc::new(self.work(files, Request::new(scan, delivered)?, repair)?);
+        let rows: u64 = work.sources.iter().map(|source| source.file.rows).sum();
+        Ok((0..lanes.min(rows as usize / BATCH_ROWS).max(1)).map(|_| lane(work.clone(), account.clone())).collect())
+    }
+
+    /// As `scan`, but of the rows that are deleted.
+    pub fn scan_deleted(
+        &self,
+        files: Vec<SegmentFile>,
+        scan: &Scan,
+        delivered: &[Column],
+        account: &Account,
+        repair: Repair,
+    ) -> Result<Batches> {
+        let work = self.work(files, Request::new(scan, delivered)?, repair)?;
+        Ok(lane(Arc::new(Work { deleted: true, ..work }), account.clone()))
+    }
+
+    fn work(&self, files: Vec<SegmentFile>, request: Request, repair: Repair) -> Result<Work> {
+        let (mut sources, mut vectors, mut groups) = (Vec::new(), Vec::new(), 0);
         for (position, file) in files.into_iter().enumerate() {
+            if file.kind == SegmentKind::Deletions {
+                vectors.push((position, file));
+                continue;
+            }
             let summary: Summary = model::decode(&file.summary)?;
             if request.may_match(|column| &summary.columns[column]) {
-                let SegmentFile { path, fingerprint, .. } = file;
-                let index = summary.index;
-                sources.push(Source { position, path, fingerprint, index, groups: groups..groups + summary.groups });
+                let (index, live) = (summary.index, Default::default());
+                sources.push(Source { position, file, index, live, groups: groups..groups + summary.groups });
                 groups += summary.groups;
-                rows += file.rows as usize;
             }
         }
-        let work = Arc::new(Work { scanner: self.clone(), request, sources, next_group: AtomicUsize::new(0), repair });
-        Ok((0..lanes.min(rows / BATCH_ROWS).max(1)).map(|_| lane(work.clone(), account.clone())).collect())
+        let next_group = AtomicUsize::new(0);
+        Ok(Work { scanner: self.clone(), request, sources, vectors, deleted: false, next_group, repair })
     }
 }
 
@@ -98,14 +133,40 @@ impl Work {
     }
 
     fn open(&self, source: &Source) -> Result<(PageSource, Arc<Index>)> {
-        let (file, path) = (open_file(&source.path)?, source.path.clone());
+        let (file, path) = (open_file(&source.file.path)?, source.file.path.clone());
         let mut pages = PageSource { file, path, stored: Vec::new(), uncompressed: Vec::new() };
-        let index = self.scanner.indexes.get_or_make(source.fingerprint, || {
+        let index = self.scanner.indexes.get_or_make(source.file.fingerprint, || {
             let index: Index = model::decode(source.index.read(&pages.file, &pages.path, &mut pages.stored)?)?;
             let bytes = index.memory_bytes();
             Ok::<_, model::Error>((Arc::new(index), bytes))
         })?;
         Ok((pages, index))
+    }
+
+    /// A bit for each row of the source that says whether to read it. None means all of them.
+    async fn wanted(&self, source: &Source, account: &Account) -> Result<Option<Arc<BooleanBuffer>>> {
+        let SegmentFile { ids, hashes, .. } = source.file;
+        let bears = |vector: &SegmentFile| {
+            vector.ids.overlaps(ids) && vector.hashes.0 <= hashes.1 && hashes.0 <= vector.hashes.1
+        };
+        let vectors: Vec<_> = self.vectors.iter().filter(|(_, vector)| bears(vector)).cloned().collect();
+        if vectors.is_empty() {
+            return Ok(self.deleted.then(|| Arc::new(BooleanBuffer::new_unset(source.file.rows as usize))));
+        }
+        let files = vectors.iter().map(|(_, vector)| vector).chain([&source.file]);
+        let key: Vec<_> = files.map(|file| (file.fingerprint, file.ids)).collect();
+        let mut shared = source.live.lock().await;
+        let live = match shared.upgrade().or_else(|| self.scanner.live.get_or_make(key.clone(), || Err(())).ok()) {
+            Some(live) => live,
+            None => {
+                let segment = (source.position, source.file.clone());
+                let live = self.scanner.live_rows(segment, vectors, account, self.repair.clone()).await?;
+                let bytes = live.inner().capacity() + size_of_val(&key[..]) + CACHE_ENTRY_BYTES;
+                self.scanner.live.get_or_make(key, || Ok::<_, model::Error>((Arc::new(live), bytes)))?
+            }
+        };
+        *shared = Arc::downgrade(&live);
+        Ok(Some(if self.deleted { Arc::new(!&*live) } else { live }))
     }
 
     /// Opens the source again once it is repaired, if `error` says that it is damaged.
@@ -123,7 +184,11 @@ fn lane(work: Arc<Work>, account: Account) -> Batches {
         let mut reservation = account.reservation();
         let mut output = Coalescer::default();
         let mut current: Option<(usize, (PageSource, Arc<Index>))> = None;
+        let mut wanted = None;
         while let Some((source, group)) = work.take_group() {
+            if current.as_ref().is_none_or(|(position, _)| *position != source.position) {
+                wanted = work.wanted(source, &account).await?;
+            }
             let opened = match current.take().filter(|(position, _)| *position == source.position) {
                 Some((_, opened)) => opened,
                 None => match work.open(source) {
@@ -133,17 +198,18 @@ fn lane(work: Arc<Work>, account: Account) -> Batches {
             };
             let (_, (pages, index)) = current.insert((source.position, opened));
             let group = &index.groups[group];
-            let Some(mut reader) = GroupReader::new(&work.request, group) else { continue };
-            reservation.resize(reader.memory_bytes() + output.bytes);
+            let Some(mut reader) = GroupReader::new(&work.request, group, source.file.ids.first) else { continue };
+            let wanted = wanted.as_deref();
+            reservation.resize(reader.memory_bytes() + output.bytes + wanted.map_or(0, |bits| bits.len() / 8));
             let step_rows = reader.step_rows();
             for start in (0..group.rows).step_by(step_rows) {
                 let range = start..group.rows.min(start + step_rows);
-                let batch = match reader.read(range.clone(), pages) {
+                let batch = match reader.read(range.clone(), wanted, pages) {
                     Ok(batch) => batch,
                     // Nothing of this range has been delivered, so it can be read again.
                     Err(error) => {
                         *pages = work.reopen(source, error).await?.0;
-                        reader.read(range, pages)?
+                        reader.read(range, wanted, pages)?
                     }
                 };
                 if let Some(batch) = batch.map(|batch| output.push(batch)).transpose()?.flatten() {

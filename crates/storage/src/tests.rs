@@ -98,7 +98,16 @@ impl Stored {
         let scan = Scan { table: TableId(1), columns, filter, shards: None };
         let fingerprint = Fingerprint { bytes: self.sound.len() as u64, checksum: 0 };
         let rows = self.rows.num_rows() as u64;
-        let file = SegmentFile { path: self.path.clone(), fingerprint, rows, summary: self.summary.clone() };
+        let (kind, ids, hashes) = Default::default();
+        let file = SegmentFile {
+            path: self.path.clone(),
+            fingerprint,
+            rows,
+            kind,
+            ids,
+            hashes,
+            summary: self.summary.clone(),
+        };
         let (path, sound, repairs) = (self.path.clone(), self.sound.clone(), self.repairs.clone());
         let repair = move |_| {
             repairs.fetch_add(1, Relaxed);
@@ -106,7 +115,7 @@ impl Stored {
         };
         let account = self.governor.account();
         let lanes =
-            Scanner::new(1 << 20, &account).scan(vec![file], &scan, &delivered, lanes, &account, Box::new(repair))?;
+            Scanner::new(1 << 20, &account).scan(vec![file], &scan, &delivered, lanes, &account, Arc::new(repair))?;
         Ok(try_join_all(lanes.into_iter().map(|lane| lane.try_collect::<Vec<_>>())).await?.concat())
     }
 
@@ -237,7 +246,7 @@ async fn a_filter_on_a_rising_column_reads_one_row_group_even_through_a_cast() {
         cast(0, Type::numeric(14, 2), Value::Numeric(2_000_000)),
         cast(1, Type::Timestamp, Value::Int(20_000 * 86_400_000_000)),
     ] {
-        let batches = stored.scan(filter, &[ROW_NUMBER, 2], 4).await.unwrap();
+        let batches = stored.scan(filter, &[stored.types.len() + 1, 2], 4).await.unwrap();
         assert_eq!(batches.len(), 1);
         assert_eq!(batches[0].column(0).as_primitive::<Int64Type>().values(), &[20_000]);
     }

@@ -52,11 +52,12 @@ impl Snapshot {
                 self.views.insert(name.clone(), sql.clone());
             }
             Change::DropView(name) => drop(self.views.remove(name).ok_or_else(|| no_such_view(name))?),
-            Change::AddSegments(segments) => {
+            Change::AddSegments(segments) | Change::DeleteRows { vectors: segments, .. } => {
                 for segment in segments {
                     let manifest = self.manifest(segment.table, segment.shard)?;
                     let (_, size) = self.sizes.entry(segment.table).or_default();
-                    (size.rows, size.bytes) = (size.rows + segment.rows, size.bytes + segment.bytes);
+                    (size.rows, size.bytes) =
+                        (size.rows.wrapping_add_signed(segment.net_rows()), size.bytes + segment.bytes);
                     self.uncommitted
                         .entry(segment.table)
                         .or_default()

@@ -1,17 +1,19 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use model::{Error, Result, ShardId, SqlState, Table, TableId};
+use model::{Error, Result, ShardId, SqlState, Table, TableId, Version};
 use placement::COPIES;
 
 use super::{
     Fault, Outcome, State,
     draft::Draft,
+    feed::too_old,
     manifests::{self, Edit},
+    removals::{self, Removal},
     rows::{ReadRows, Rows, Space},
 };
 use crate::{
     Change, IntentId, Segment, SegmentId,
-    change::{name_taken, no_such_view, table_dropped},
+    change::{concurrent_update, name_taken, no_such_view, table_dropped},
     records::{Key, Record, Records, Size},
     segment::ManifestId,
 };
@@ -51,7 +53,9 @@ impl State {
                 self.publish(rows, draft)?;
                 Ok(self.records.version.0)
             }
-            Err(stale) if stale.state == SqlState::STALE_HOLDERS => return Err(stale.into()),
+            Err(stale) if [SqlState::STALE_HOLDERS, SqlState::UNCHECKED_DELETIONS].contains(&stale.state) => {
+                return Err(stale.into());
+            }
             // The intent ends, or a delayed duplicate of this commit could succeed after its writer reported the failure.
             Err(refusal) => Err(refusal),
         };
@@ -110,6 +114,7 @@ impl Commit<'_, '_> {
                 self.draft.remove(self.base, Key::View(name));
             }
             Change::AddSegments(segments) => segments.into_iter().try_for_each(|segment| self.add_segment(segment))?,
+            Change::DeleteRows { vectors, checked } => self.delete_rows(vectors, checked)?,
             Change::RemoveSegments { table, shard, ids } => {
                 ids.into_iter().try_for_each(|id| self.remove_segment(table, shard, id))?
             }
@@ -142,6 +147,7 @@ impl Commit<'_, '_> {
         self.draft.edits.push(Edit::Clear(manifests, id));
         self.draft.put(Key::Size(id), Record::Size(Size::default()));
         self.draft.remove(self.base, Key::Statistics(id));
+        self.draft.removals.push(Removal::All(id));
         self.cleared.insert(id);
         Ok(())
     }
@@ -173,9 +179,38 @@ impl Commit<'_, '_> {
         let Size { rows, bytes } = self.size(segment.table);
         self.draft.put(
             Key::Size(segment.table),
-            Record::Size(Size { rows: rows + segment.rows, bytes: bytes + segment.bytes }),
+            Record::Size(Size { rows: rows.wrapping_add_signed(segment.net_rows()), bytes: bytes + segment.bytes }),
         );
         self.draft.edits.push(Edit::Add(manifest, segment));
+        Ok(())
+    }
+
+    fn delete_rows(&mut self, vectors: Vec<Segment>, checked: Version) -> Result<(), Fault> {
+        if checked < self.base.horizon {
+            return Err(too_old(checked).into());
+        }
+        vectors.iter().try_for_each(|vector| self.add_segment(vector.clone()))?;
+        let mut is_open = false;
+        for removal in removals::after(self.rows, checked)? {
+            // In a table that the writer has emptied, it can have deleted only its own rows.
+            for ours in vectors.iter().filter(|vector| !self.cleared.contains(&vector.table)) {
+                let is_sure = match &removal {
+                    Removal::All(table) => *table == ours.table,
+                    Removal::Rows(theirs) if ours.overlaps(theirs) => {
+                        is_open = true;
+                        ours.ids.first == theirs.ids.first || ours.ids.last == theirs.ids.last
+                    }
+                    Removal::Rows(_) => false,
+                };
+                if is_sure {
+                    return Err(concurrent_update().into());
+                }
+            }
+        }
+        if is_open {
+            return Err(Error::new(SqlState::UNCHECKED_DELETIONS, "others have changed rows nearby").into());
+        }
+        self.draft.removals.extend(vectors.into_iter().map(Removal::Rows));
         Ok(())
     }
 
@@ -184,9 +219,10 @@ impl Commit<'_, '_> {
         let untouched = !self.cleared.contains(&table) && self.named.insert((table, id));
         let listing =
             manifests::find(self.rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
-        let listing = listing.ok_or_else(|| conflict("could not serialize access due to concurrent update"))?;
+        let listing = listing.ok_or_else(concurrent_update)?;
         let Size { rows, bytes } = self.size(table);
-        let size = Size { rows: rows - listing.segment.rows, bytes: bytes - listing.segment.bytes };
+        let size =
+            Size { rows: rows.wrapping_add_signed(-listing.segment.net_rows()), bytes: bytes - listing.segment.bytes };
         self.draft.put(Key::Size(table), Record::Size(size));
         self.draft.edits.push(Edit::Remove(manifest, listing));
         Ok(())

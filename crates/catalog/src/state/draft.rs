@@ -2,7 +2,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use model::{NodeId, ShardId, Table, TableId};
 
-use super::manifests::Edit;
+use super::{manifests::Edit, removals::Removal};
 use crate::{
     Member,
     records::{Key, Layout, Placed, Record, Records, Size},
@@ -13,6 +13,7 @@ use crate::{
 pub struct Draft {
     records: BTreeMap<Key, Option<Record>>,
     pub edits: Vec<Edit>,
+    pub removals: Vec<Removal>,
 }
 
 impl Draft {

@@ -9,6 +9,7 @@ pub mod feed;
 mod manifests;
 mod members;
 pub mod progress;
+mod removals;
 pub mod rows;
 #[cfg(test)]
 mod tests;
@@ -145,6 +146,7 @@ impl State {
             return Ok(());
         }
         let version = self.next_version();
+        removals::record(rows, version, &draft.removals)?;
         let (records, edits) = draft.into_parts();
         for edit in edits {
             self.ledger.listings += manifests::edit(rows, edit, version)?;
@@ -163,6 +165,7 @@ impl State {
             rows.erase(&record_key(&entry))?;
         }
         self.ledger.listings -= manifests::forget_below(rows, self.records.horizon)?;
+        removals::forget_below(rows, self.records.horizon)?;
         self.end_drains(rows)
     }
 }

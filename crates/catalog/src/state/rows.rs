@@ -27,6 +27,8 @@ pub enum Space {
     Outcome = 5,
     /// The two halves of a join's token.
     Token = 6,
+    /// Version.
+    Removal = 7,
 }
 
 impl Space {

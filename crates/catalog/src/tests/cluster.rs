@@ -183,6 +183,8 @@ pub fn table(id: TableId, name: &str) -> Table {
 pub fn segment(intent: IntentId, table: TableId, shard: &Shard) -> Segment {
     let id = SegmentId { intent, writer: NodeId(1), number: shard.id.0.into() };
     Segment {
+        kind: Default::default(),
+        ids: Default::default(),
         id,
         table,
         shard: shard.id,

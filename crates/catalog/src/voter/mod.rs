@@ -95,6 +95,10 @@ impl Voter {
                 self.reach(version).await?;
                 Answer::done(&self.machine.read(|state, rows| state.progress(rows)).await.ok()?)
             }
+            Request::Deletions { after, through } => {
+                self.reach(through).await?;
+                Answer::of(self.machine.read(move |state, rows| state.deletions_after(rows, after)).await.ok()?)
+            }
             _ if !self.is_leader() => return None,
             Request::Pin { loans } => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;

@@ -8,6 +8,7 @@ mod from;
 mod function;
 mod group_by;
 mod join;
+mod modify;
 mod naming;
 mod parameters;
 mod query;

@@ -83,7 +83,7 @@ impl Binder<'_> {
         Ok(rows)
     }
 
-    fn with(&mut self, with: &ast::With) -> Result<()> {
+    pub fn with(&mut self, with: &ast::With) -> Result<()> {
         let ast::With { with_token: _, recursive, cte_tables } = with;
         let names = cte_tables.iter().map(|cte| identifier(&cte.alias.name)).collect_vec();
         if let Some(name) = names.iter().duplicates().next() {

@@ -22,6 +22,7 @@ impl Binder<'_> {
                 Ok(Statement::Query { query, names })
             }
             Syntax::Insert { table, columns, source } => self.insert(self.table(table)?, columns.as_deref(), source),
+            Syntax::Modify(modify) => self.modify(modify),
             Syntax::Copy { table, columns, options } => {
                 self.copy(self.table(table)?, columns.as_deref(), options.clone())
             }
@@ -50,7 +51,7 @@ impl Binder<'_> {
         Ok((self.builder.finish(plan, output, order)?, names))
     }
 
-    fn table(&self, name: &Name) -> Result<Arc<Table>> {
+    pub fn table(&self, name: &Name) -> Result<Arc<Table>> {
         let own = own_name(name)?;
         match self.schema.table(own) {
             Some(table) => Ok(table),

@@ -57,7 +57,7 @@ impl Binder<'_> {
         Ok(Statement::Copy { columns: targets.into_iter().cloned().collect(), table, options, query })
     }
 
-    fn cell(&mut self, cell: &Cell, target: &TableColumn) -> Result<Expr> {
+    pub fn cell(&mut self, cell: &Cell, target: &TableColumn) -> Result<Expr> {
         let value = match cell {
             Cell::Null => return Ok(tree::null(target.ty)),
             Cell::Number(digits) => expression::number_literal(digits)?,
@@ -95,7 +95,7 @@ impl Binder<'_> {
     }
 }
 
-fn targets<'t>(table: &'t Table, listed: Option<&[String]>) -> Result<Vec<&'t TableColumn>> {
+pub fn targets<'t>(table: &'t Table, listed: Option<&[String]>) -> Result<Vec<&'t TableColumn>> {
     let Some(listed) = listed else { return Ok(table.columns.iter().collect()) };
     super::statements::check_unique(listed.iter())?;
     let find = |name: &String| match table.columns.iter().find(|column| column.name == *name) {

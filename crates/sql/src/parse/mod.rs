@@ -3,6 +3,7 @@
 
 mod copy;
 mod dialect;
+mod modify;
 mod reader;
 mod session;
 mod split;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
 use model::{Result, TableColumn};
+pub use modify::Modify;
 pub use reader::{Name, identifier};
 use sqlparser::ast;
 pub use types::{sql_type, type_name, type_named};
@@ -71,6 +73,7 @@ impl Parsed {
 pub enum Syntax {
     Query(Box<ast::Query>),
     Insert { table: Name, columns: Option<Vec<String>>, source: Source },
+    Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CreateTable { name: Name, if_not_exists: bool, contents: Contents, distributed: Distributed },
     CreateView { name: Name, or_replace: bool, columns: Vec<String>, query: Box<ast::Query>, text: String },

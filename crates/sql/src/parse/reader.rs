@@ -168,6 +168,14 @@ impl Reader<'_> {
         self.parser.parse_expr().map_err(parser_error)
     }
 
+    pub fn cte(&mut self) -> Result<ast::Cte> {
+        self.parser.parse_cte().map_err(parser_error)
+    }
+
+    pub fn table_and_joins(&mut self) -> Result<ast::TableWithJoins> {
+        self.parser.parse_table_and_joins().map_err(parser_error)
+    }
+
     pub fn data_type(&mut self) -> Result<ast::DataType> {
         self.parser.parse_data_type().map_err(parser_error)
     }

@@ -13,9 +13,9 @@ use super::{
 /// The first words of PostgreSQL's other statements: these are refused, where any other word is a syntax error.
 #[rustfmt::skip]
 const OTHER_STATEMENTS: &[&str] = &[
-    "alter", "call", "checkpoint", "close", "cluster", "comment", "declare", "delete", "do", "execute", "fetch",
+    "alter", "call", "checkpoint", "close", "cluster", "comment", "declare", "do", "execute", "fetch",
     "grant", "import", "listen", "load", "lock", "merge", "move", "notify", "prepare", "reassign", "refresh", "reindex",
-    "release", "revoke", "savepoint", "security", "unlisten", "update", "vacuum",
+    "release", "revoke", "savepoint", "security", "unlisten", "vacuum",
 ];
 
 pub fn read(text: &StatementText) -> Result<Syntax> {
@@ -39,7 +39,9 @@ pub fn read(text: &StatementText) -> Result<Syntax> {
 impl Reader<'_> {
     fn statement(&mut self) -> Result<Syntax> {
         if self.at_query() {
-            Ok(Syntax::Query(self.query()?))
+            self.query_or_modify()
+        } else if self.at_any(&["delete", "update"]) {
+            self.modify()
         } else if self.eat("insert") {
             self.insert()
         } else if self.eat("copy") {
@@ -125,7 +127,7 @@ impl Reader<'_> {
         Ok(Syntax::Insert { table, columns, source })
     }
 
-    fn row(&mut self) -> Result<Vec<Cell>> {
+    pub fn row(&mut self) -> Result<Vec<Cell>> {
         let mut row = self.in_parentheses(|reader| {
             let alone = matches!(reader.peek(1), Token::Comma | Token::RParen);
             let cell = match reader.peek(0) {

@@ -1,0 +1,60 @@
+//! Which rows each version above the horizon took away, so that two transactions cannot both change one.
+//!
+//! It is apart from the manifests because it must outlast compaction, and knows nothing of moves and splits.
+
+use std::io;
+
+use model::{Result, TableId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    State,
+    feed::too_old,
+    rows::{ReadRows, Rows, Space},
+};
+use crate::Segment;
+
+/// Collecting reads this many versions at a time, to bound its memory.
+const COLLECT_BATCH_VERSIONS: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub enum Removal {
+    /// By DELETE or UPDATE, with this deletion vector.
+    Rows(Segment),
+    /// By TRUNCATE.
+    All(TableId),
+}
+
+pub fn record(rows: &mut Rows, version: Version, removals: &[Removal]) -> io::Result<()> {
+    if removals.is_empty() { Ok(()) } else { rows.write(&Space::Removal.key([version.0]), &(version, removals)) }
+}
+
+pub fn forget_below(rows: &mut Rows, horizon: Version) -> io::Result<()> {
+    let prefix = Space::Removal.key([]);
+    loop {
+        let mut oldest = rows.read_from::<(Version, Vec<Removal>)>(&prefix, &prefix, COLLECT_BATCH_VERSIONS)?;
+        oldest.retain(|(version, _)| *version <= horizon);
+        if oldest.is_empty() {
+            return Ok(());
+        }
+        oldest.iter().try_for_each(|(version, _)| rows.erase(&Space::Removal.key([version.0])))?;
+    }
+}
+
+/// `version` must not be below the horizon.
+pub fn after(rows: &impl ReadRows, version: Version) -> io::Result<Vec<Removal>> {
+    let start = Space::Removal.key([version.0 + 1]);
+    let versions = rows.read_from::<(Version, Vec<Removal>)>(&Space::Removal.key([]), &start, usize::MAX)?;
+    Ok(versions.into_iter().flat_map(|(_, removals)| removals).collect())
+}
+
+impl State {
+    /// The deletion vectors that transactions have committed since `version`.
+    pub fn deletions_after(&self, rows: &impl ReadRows, version: Version) -> io::Result<Result<Vec<Segment>>> {
+        if version < self.records.horizon {
+            return Ok(Err(too_old(version)));
+        }
+        let vector = |removal| if let Removal::Rows(vector) = removal { Some(vector) } else { None };
+        Ok(Ok(after(rows, version)?.into_iter().filter_map(vector).collect()))
+    }
+}

@@ -1,0 +1,171 @@
+use std::{collections::BTreeMap, sync::Arc};
+
+use arrow::{
+    array::{AsArray, Int64Array, RecordBatch},
+    compute::{filter_record_batch, is_not_null},
+};
+use catalog::{IntentId, Segment, SegmentId, Snapshot};
+use memory::{Account, Reservation};
+use model::{Error, Result, SegmentKind, SqlState, Table, Type, schema_of};
+use statistics::Collector;
+use tokio::task::JoinSet;
+
+use crate::{
+    Shards, Written,
+    piece::{Piece, divide, row_hashes, starts},
+};
+
+/// A write takes this much even when it is refused, since row groups of a few rows would slow every later scan.
+const LEAST_MEMORY_BYTES: usize = 4 << 20;
+
+/// Files that one write keeps open. It is far above the shards that a node should own.
+const OPEN_FILES: usize = 64;
+
+/// Finished segments on their way to their copies. With more, the write waits.
+const SEGMENTS_IN_FLIGHT: usize = 8;
+
+/// One node's part of one write: the segments that it is filling, and those on their way to their copies.
+pub(crate) struct Load<'a> {
+    shards: &'a Shards,
+    snapshot: &'a Arc<Snapshot>,
+    table: Arc<Table>,
+    intent: IntentId,
+    /// Where the ranges of hashes start that no segment may straddle: the shards, and the pieces of those being split.
+    starts: Vec<u64>,
+    pieces: BTreeMap<Slot, Piece>,
+    copying: JoinSet<Result<Segment>>,
+    segments: Vec<Segment>,
+    statistics: Collector,
+    reservation: Reservation,
+}
+
+/// A load fills one segment of each kind for each range of hashes.
+type Slot = (usize, SegmentKind);
+
+impl<'a> Load<'a> {
+    pub fn new(
+        shards: &'a Shards,
+        snapshot: &'a Arc<Snapshot>,
+        table: &Table,
+        intent: IntentId,
+        account: &Account,
+    ) -> Self {
+        Self {
+            shards,
+            snapshot,
+            table: Arc::new(table.clone()),
+            intent,
+            starts: starts(snapshot),
+            pieces: BTreeMap::new(),
+            copying: JoinSet::new(),
+            segments: Vec::new(),
+            statistics: Collector::new(table.columns.iter().map(|column| column.ty), rand::random()),
+            reservation: account.reservation(),
+        }
+    }
+
+    /// Takes new rows, or changes.
+    pub async fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        let width = self.table.columns.len();
+        if batch.num_columns() == width {
+            return self.add(batch).await;
+        }
+        let deleted = filter_record_batch(batch, &is_not_null(batch.column(width))?)?;
+        let hashes =
+            Int64Array::from_iter_values(row_hashes(&self.table, &deleted).into_iter().map(|hash| hash as i64));
+        let vector = vec![deleted.column(width).clone(), deleted.column(width + 1).clone(), Arc::new(hashes)];
+        self.put(SegmentKind::Deletions, &RecordBatch::try_new(schema_of([Type::BigInt; 3]), vector)?).await?;
+        let rows = batch.project(&Vec::from_iter(0..width))?;
+        self.add(&filter_record_batch(&rows, batch.column(width + 2).as_boolean())?).await
+    }
+
+    async fn add(&mut self, batch: &RecordBatch) -> Result<()> {
+        check_not_null(&self.table, batch)?;
+        self.statistics.add(batch);
+        self.put(SegmentKind::Loaded, batch).await
+    }
+
+    /// `batch` has the columns that a segment of this kind stores.
+    pub async fn put(&mut self, kind: SegmentKind, batch: &RecordBatch) -> Result<()> {
+        for part in divide(&self.table, kind, batch, &self.starts)? {
+            let slot = (part.range, kind);
+            let piece = self.pieces.entry(slot).or_insert_with(|| Piece::new(&self.shards.0.disk, &self.table, kind));
+            let had_file = piece.writer.has_file();
+            piece.push(part)?;
+            if piece.writer.is_full() || piece.writer.has_file() != had_file && self.has_too_many_files() {
+                self.end_segment(slot).await?;
+            }
+        }
+        self.fit_in_memory().await
+    }
+
+    /// Writes out the largest buffers until the account allows the rest.
+    async fn fit_in_memory(&mut self) -> Result<()> {
+        let mut bytes: usize = self.pieces.values().map(|piece| piece.writer.memory_bytes()).sum();
+        let fixed_bytes = self.statistics.memory_bytes();
+        let mut largest_last = None;
+        while bytes > LEAST_MEMORY_BYTES && !self.reservation.try_resize(fixed_bytes + bytes) {
+            let by_size = || {
+                let mut sizes: Vec<_> =
+                    self.pieces.iter().map(|(&slot, piece)| (piece.writer.memory_bytes(), slot)).collect();
+                sizes.sort_unstable();
+                sizes
+            };
+            let Some((held_bytes, slot)) = largest_last.get_or_insert_with(by_size).pop() else { break };
+            let writer = &mut self.pieces.get_mut(&slot).expect("it was just listed").writer;
+            let is_mostly_rows = writer.buffered_bytes() > held_bytes / 2;
+            writer.flush()?;
+            bytes -= held_bytes;
+            let left_bytes = writer.memory_bytes();
+            if is_mostly_rows && !self.has_too_many_files() {
+                bytes += left_bytes;
+            } else {
+                self.end_segment(slot).await?;
+            }
+        }
+        self.reservation.resize(fixed_bytes + bytes);
+        Ok(())
+    }
+
+    fn has_too_many_files(&self) -> bool {
+        self.pieces.values().filter(|piece| piece.writer.has_file()).count() > OPEN_FILES
+    }
+
+    async fn end_segment(&mut self, slot: Slot) -> Result<()> {
+        let Some(piece) = self.pieces.remove(&slot) else { return Ok(()) };
+        self.wait_for_copies(SEGMENTS_IN_FLIGHT - 1).await?;
+        // A counter would start again after a restart, which an intent can outlive.
+        let id = SegmentId { intent: self.intent, writer: self.shards.0.me, number: rand::random() };
+        let (segment, file) = piece.finish(id, |hash| self.snapshot.shard_at(hash).id)?;
+        self.copying.spawn(self.shards.clone().replicate(self.snapshot.clone(), segment, file));
+        Ok(())
+    }
+
+    async fn wait_for_copies(&mut self, left_in_flight: usize) -> Result<()> {
+        while self.copying.len() > left_in_flight
+            && let Some(copied) = self.copying.join_next().await
+        {
+            self.segments.push(copied.map_err(Error::internal)??);
+        }
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<Written> {
+        while let Some((&slot, _)) = self.pieces.first_key_value() {
+            self.end_segment(slot).await?;
+        }
+        self.wait_for_copies(0).await?;
+        let rows = self.statistics.rows();
+        Ok(Written { rows, segments: self.segments, statistics: (rows > 0).then_some(self.statistics) })
+    }
+}
+
+fn check_not_null(table: &Table, batch: &RecordBatch) -> Result<()> {
+    let mut columns = table.columns.iter().zip(batch.columns());
+    let Some((column, _)) = columns.find(|(column, values)| column.not_null && values.null_count() > 0) else {
+        return Ok(());
+    };
+    let (column, table) = (&column.name, &table.name);
+    let message = format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
+    Err(Error::new(SqlState::NOT_NULL_VIOLATION, message))
+}

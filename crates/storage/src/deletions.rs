@@ -1,0 +1,164 @@
+//! Deletion vectors. One is a segment like any other, so it is written, checked, pruned and repaired like any other.
+//!
+//! On disk each of its rows is a deleted row's id, and that row's key hash, by which a split divides the vector. They are
+//! in no order, so a vector of any size is written as a stream. A scan turns them into a bit for each row of a segment.
+
+use std::{collections::HashMap, sync::Arc};
+
+use arrow::{
+    array::{AsArray, BooleanBufferBuilder, RecordBatch},
+    buffer::BooleanBuffer,
+    datatypes::Int64Type,
+};
+use futures::TryStreamExt;
+use memory::Account;
+use model::{
+    Batches, Column, ColumnId, Comparison, Expr, Function, Result, RowId, RowIds, SegmentKind, TableId, Type, Value,
+    plan::Scan,
+};
+
+use crate::{Repair, Scanner, SegmentFile, index::Summary};
+
+const WORD_BITS: u64 = 64;
+
+/// The ids in the two columns from `position` on.
+pub fn row_ids(batch: &RecordBatch, position: usize) -> impl Iterator<Item = RowId> {
+    let ids = integers(batch, position).zip(integers(batch, position + 1));
+    ids.map(|(write, number)| RowId { write, number })
+}
+
+impl Scanner {
+    /// Whether two deletion vectors name a common row. `repair` knows them as positions 0 and 1.
+    pub async fn share_a_row(&self, vectors: [SegmentFile; 2], account: &Account, repair: Repair) -> Result<bool> {
+        let [one, other] = vectors;
+        let mut batches = self.ids_within(vec![(0, one)], other.ids, account, repair.clone())?;
+        while let Some(batch) = batches.try_next().await? {
+            let mut words = Words::default();
+            words.add(&batch);
+            let Some(ids) = RowIds::of(row_ids(&batch, 0)) else { continue };
+            let mut others = self.ids_within(vec![(1, other.clone())], ids, account, repair.clone())?;
+            while let Some(batch) = others.try_next().await? {
+                if row_ids(&batch, 0).any(|id| words.get(word_of(id)) & bit_of(id) != 0) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// A bit for each row of the segment, set unless one of the vectors names it. Each file comes with its position.
+    pub(crate) async fn live_rows(
+        &self,
+        (position, segment): (usize, SegmentFile),
+        vectors: Vec<(usize, SegmentFile)>,
+        account: &Account,
+        repair: Repair,
+    ) -> Result<BooleanBuffer> {
+        let (mut words, mut reservation) = (Words::default(), account.reservation());
+        let mut batches = self.ids_within(vectors, segment.ids, account, repair.clone())?;
+        while let Some(batch) = batches.try_next().await? {
+            words.add(&batch);
+            reservation.resize(words.0.capacity() * size_of::<(Word, u64)>());
+        }
+        let mut live = BooleanBufferBuilder::new(segment.rows as usize);
+        if words.0.is_empty() {
+            live.append_n(segment.rows as usize, true);
+        } else if segment.kind == SegmentKind::Loaded {
+            let RowIds { first, last } = segment.ids;
+            words.mark((first.number..=last.number).map(|number| RowId { number, ..first }), &mut live);
+        } else {
+            let stored = model::decode::<Summary>(&segment.summary)?.columns.len();
+            let mut ids = self.integers(vec![(position, segment)], stored - 2..stored, Expr::TRUE, account, repair)?;
+            while let Some(batch) = ids.try_next().await? {
+                words.mark(row_ids(&batch, 0), &mut live);
+            }
+        }
+        Ok(live.finish())
+    }
+
+    /// The ids in the vectors that are within this range.
+    fn ids_within(
+        &self,
+        files: Vec<(usize, SegmentFile)>,
+        ids: RowIds,
+        account: &Account,
+        repair: Repair,
+    ) -> Result<Batches> {
+        let compare = |position, comparison, value: u64| {
+            Expr::from(bigint(position)).compare(comparison, Expr::Literal(Value::Int(value as i64), Type::BigInt))
+        };
+        let not_beyond = |id: RowId, strictly, loosely| {
+            let RowId { write, number } = id;
+            let either = [compare(0, strictly, write), compare(1, loosely, number)];
+            [compare(0, loosely, write), Expr::call(Function::Or, either, Type::Boolean)]
+        };
+        let from = not_beyond(ids.first, Comparison::Greater, Comparison::GreaterOrEqual);
+        let to = not_beyond(ids.last, Comparison::Less, Comparison::LessOrEqual);
+        self.integers(files, 0..2, Expr::all(from.into_iter().chain(to)), account, repair)
+    }
+
+    /// Some bigint columns of the files, in order and with no row deleted.
+    fn integers(
+        &self,
+        files: Vec<(usize, SegmentFile)>,
+        positions: std::ops::Range<usize>,
+        filter: Expr,
+        account: &Account,
+        repair: Repair,
+    ) -> Result<Batches> {
+        let delivered: Vec<_> = positions.clone().map(bigint).collect();
+        let scan =
+            Scan { table: TableId(0), columns: positions.zip(delivered.clone()).collect(), filter, shards: None };
+        let as_rows = |(position, file)| (position, SegmentFile { kind: SegmentKind::Compacted, ..file });
+        let (listed_at, files): (Vec<_>, Vec<_>) = files.into_iter().map(as_rows).unzip();
+        let repair = Arc::new(move |position: usize| repair(listed_at[position]));
+        Ok(self.scan(files, &scan, &delivered, 1, account, repair)?.remove(0))
+    }
+}
+
+/// The write, and the row's number divided by 64.
+type Word = (u64, u64);
+
+/// A part of a vector, as a sparse bitmap.
+#[derive(Default)]
+struct Words(HashMap<Word, u64>);
+
+impl Words {
+    fn add(&mut self, batch: &RecordBatch) {
+        let ids: Vec<_> = row_ids(batch, 0).collect();
+        for ids in ids.chunk_by(|&one, &other| word_of(one) == word_of(other)) {
+            *self.0.entry(word_of(ids[0])).or_default() |= ids.iter().fold(0, |bits, &id| bits | bit_of(id));
+        }
+    }
+
+    fn get(&self, word: Word) -> u64 {
+        self.0.get(&word).copied().unwrap_or(0)
+    }
+
+    /// Appends for each id whether it is absent. Neighbouring rows nearly always share their word.
+    fn mark(&self, ids: impl Iterator<Item = RowId>, live: &mut BooleanBufferBuilder) {
+        let (mut word, mut bits) = (None, 0);
+        for id in ids {
+            if word != Some(word_of(id)) {
+                (word, bits) = (Some(word_of(id)), self.get(word_of(id)));
+            }
+            live.append(bits & bit_of(id) == 0);
+        }
+    }
+}
+
+fn word_of(id: RowId) -> Word {
+    (id.write, id.number / WORD_BITS)
+}
+
+fn bit_of(id: RowId) -> u64 {
+    1 << (id.number % WORD_BITS)
+}
+
+fn integers(batch: &RecordBatch, position: usize) -> impl Iterator<Item = u64> {
+    batch.column(position).as_primitive::<Int64Type>().values().iter().map(|&value| value as u64)
+}
+
+fn bigint(position: usize) -> Column {
+    Column { id: ColumnId(position as u32), ty: Type::BigInt }
+}
