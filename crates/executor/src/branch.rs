@@ -3,11 +3,11 @@ use std::{collections::HashMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use exchange::Sent;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream, SelectAll},
 };
 use model::{
-    Error, ExchangeId, NodeId, Result,
+    Error, ExchangeId, NodeId, Result, SqlState,
     plan::{Exchange, Nodes},
 };
 use transport::{Receiver, Sender, Service, tree};
@@ -77,7 +77,10 @@ impl Branch {
             branch.events.push(hear(child, receiver));
         }
         orders.stage.exchanges().into_iter().for_each(|(exchange, _)| branch.open_tally(exchange));
-        branch.events.push(fragments::run(&branch.participant, orders)?);
+        let me = branch.participant.me();
+        branch
+            .events
+            .push(fragments::run(&branch.participant, orders)?.map_err(move |error| own_up(me, error)).boxed());
         branch.unfinished = branch.children.len() + 1;
         Ok(branch)
     }
@@ -158,6 +161,16 @@ fn hear(child: NodeId, mut receiver: Receiver) -> BoxStream<'static, Result<Up>>
             yield up;
         }
     })
+}
+
+/// Another copy may have a sound disk.
+fn own_up(me: NodeId, error: Error) -> Error {
+    match error.state {
+        SqlState::IO_ERROR | SqlState::DATA_CORRUPTED if error.culprit.is_none() => {
+            error.with_context(format!("on the disk of node {me}")).blaming(me)
+        }
+        _ => error,
+    }
 }
 
 fn blame(child: NodeId, error: Error) -> Error {
