@@ -76,6 +76,12 @@ impl Refusal {
 }
 
 impl Expected {
+    /// No rows, or the aggregates of no rows.
+    pub fn is_blank(&self) -> bool {
+        let blank = |row: &Row| row.iter().flatten().all(|value| value == "0");
+        self.rows.as_ref().is_ok_and(|rows| rows.len() < 2 && rows.iter().all(blank))
+    }
+
     pub fn judge(&self, query: &Query, actual: Result<Vec<Row>, Refusal>) -> Verdict {
         match (&self.rows, actual) {
             (Ok(expected), Ok(actual)) => self.compare(expected, &actual, query.ordered),

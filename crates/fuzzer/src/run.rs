@@ -17,10 +17,15 @@ use crate::{
 };
 
 /// Enough that loading the tables is a small part of the work.
-pub const QUERIES_PER_SEED: u64 = 250;
+pub const QUERIES_PER_SEED: u64 = 400;
 
 /// One query in so many is also explained, to count what the plans contain.
 const EXPLAIN_EVERY: u64 = 8;
+
+const REPORT_EVERY: u64 = 1000;
+
+/// Random conditions often leave no rows, and a wrong plan easily gets that right. This share of such queries is asked.
+const BLANK_PERCENT: u64 = 20;
 
 /// A query that takes PostgreSQL longer is skipped. It compiles nothing, because that takes longer than it saves.
 const ORACLE_SETTINGS: &str = "SET statement_timeout = '2s'; SET TimeZone = 'UTC'; SET jit = off; \
@@ -84,6 +89,10 @@ impl Campaign {
                     continue;
                 }
             };
+            if expected.is_blank() && !dice.chance(BLANK_PERCENT) {
+                update(tally, |it| count(&mut it.skipped, "no rows"));
+                continue;
+            }
             let variants = self.variants(&dice);
             let Some((variant, sort, details)) = clients.ask_all(&query, &expected, &variants, number, tally).await
             else {
@@ -204,7 +213,10 @@ impl Clients {
     ) -> Option<(Variant, String, String)> {
         update(tally, |it| {
             it.queries += 1;
-            it.with_rows += u64::from(expected.rows.as_ref().is_ok_and(|rows| !rows.is_empty()));
+            if it.queries.is_multiple_of(REPORT_EVERY) {
+                println!("{} queries, {} failed", it.queries, it.failures);
+            }
+            it.with_rows += u64::from(!expected.is_blank());
         });
         let mut excuse = None;
         for (at, variant) in variants.iter().enumerate() {

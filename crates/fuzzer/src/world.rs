@@ -12,8 +12,8 @@ use crate::{
 
 /// Small worlds have the empty shards and the lone rows. Only in large ones is it worth the planner's while to
 /// measure, to reduce and to aggregate early.
-const SMALL_ROWS: [usize; 9] = [0, 1, 3, 6, 10, 16, 25, 40, 90];
-const LARGE_ROWS: [usize; 10] = [0, 4, 25, 120, 400, 900, 900, 2000, 3000, 6000];
+const SMALL_ROWS: [usize; 13] = [0, 1, 3, 6, 10, 10, 16, 16, 25, 25, 40, 60, 90];
+const LARGE_ROWS: [usize; 14] = [0, 4, 25, 60, 120, 250, 400, 900, 900, 1400, 2000, 3000, 4000, 6000];
 
 #[derive(Clone)]
 pub struct World {

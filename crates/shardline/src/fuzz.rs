@@ -19,7 +19,7 @@ const MAX_REFUSED_SHARE: f64 = 0.02;
 pub struct Arguments {
     #[arg(long, default_value_t = 10_000)]
     queries: u64,
-    /// The first seed. Each seed has its own tables and 250 queries [default: a fresh one]
+    /// The first seed. Each seed has its own tables and some hundred queries [default: a fresh one]
     #[arg(long)]
     seed: Option<u32>,
     /// How many seeds are worked on at once

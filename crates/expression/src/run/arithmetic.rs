@@ -102,7 +102,11 @@ fn checked_decimals(function: Function, call: &Call, left: Numeric, right: Numer
         Function::Add => zip::<Decimal128Type>(call, |a, b| fit(l(a).plus(r(b), to.scale))),
         Function::Subtract => zip::<Decimal128Type>(call, |a, b| fit(l(a).plus(r(b.wrapping_neg()), to.scale))),
         Function::Multiply => zip::<Decimal128Type>(call, |a, b| fit(l(a).times(r(b), to.scale))),
-        Function::Divide => zip::<Decimal128Type>(call, |a, b| fit(l(a).over(r(divisor(b)?), to.scale))),
+        // A dividend that was itself rounded may be a mere residue, for which zero is as good an answer as any.
+        Function::Divide => zip::<Decimal128Type>(call, |a, b| match fit(l(a).over(r(divisor(b)?), to.scale))? {
+            0 if a != 0 && !left.floating => Err(Fault::Underflow),
+            quotient => Ok(quotient),
+        }),
         _ => zip::<Decimal128Type>(call, |a, b| fit(l(a).remainder(r(divisor(b)?), to.scale))),
     }
 }

@@ -152,6 +152,9 @@ impl Generator<'_> {
     fn using(&self, left: &Relation, kind: &str, right: &Relation) -> Option<Relation> {
         let name = |column: &Column| column.sql.rsplit('.').next().unwrap_or_default().to_string();
         let partner = |it: &Column| left.columns.iter().filter(|other| name(other) == name(it)).exactly_one().ok();
+        if !right.columns.iter().map(name).all_unique() {
+            return None;
+        }
         let key = self.column(&right.columns, |it| partner(it).is_some_and(|other| other.kind == it.kind))?;
         let share = (key.collisions * partner(key)?.collisions).sqrt();
         let both = [&left.columns[..], &right.columns].concat();

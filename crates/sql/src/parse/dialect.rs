@@ -111,6 +111,9 @@ impl Dialect for Postgres {
             return Some(Err(ParserError::RecursionLimitExceeded));
         };
         self.tries_left.set(tries_left);
+        if is_at_disguised_query(parser) {
+            return Some(parser.parse_query().map(Expr::Subquery));
+        }
         let (op, precedence) = match parser.peek_token_ref().token {
             Token::Minus => (UnaryOperator::Minus, Precedence::Caret),
             Token::Plus => (UnaryOperator::Plus, Precedence::Caret),
@@ -163,6 +166,26 @@ impl Dialect for Postgres {
         supports_string_escape_constant,
         supports_unicode_string_literal
     );
+}
+
+/// Inside a bracket, `sqlparser` expects a query to start with SELECT or WITH. It misses `VALUES ..` and `(..) UNION ..`.
+fn is_at_disguised_query(parser: &Parser) -> bool {
+    let (start, token) = (parser.index(), |at: usize| &parser.token_at(at).token);
+    if start < 2 || *token(start - 1) != Token::LParen {
+        return false;
+    }
+    if *token(start) != Token::LParen {
+        return is_any(token(start), &["values"]) && *token(start + 1) == Token::LParen;
+    }
+    let mut depth = 0;
+    let inside = (start..).take_while(|&at| {
+        depth += i32::from(*token(at) == Token::LParen) - i32::from(*token(at) == Token::RParen);
+        depth > 0 && *token(at) != Token::EOF
+    });
+    let next = token(start + inside.count() + 1);
+    // In `sum((..) ORDER BY ..)`, the order is the aggregate's.
+    let in_call = matches!(token(start - 2), Token::Word(_)) && !is_any(token(start - 2), &["any", "all", "some"]);
+    is_any(next, &["union", "intersect", "except", "limit", "offset", "fetch"]) || is_any(next, &["order"]) && !in_call
 }
 
 /// The parser builds `1 + 1 + ..` in a loop, which its limit on recursion does not see.
