@@ -5,6 +5,7 @@ mod durability;
 mod harness;
 mod launcher;
 mod moves;
+mod oracles;
 mod protocol;
 mod raw_client;
 mod routing;

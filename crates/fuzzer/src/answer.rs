@@ -104,10 +104,15 @@ impl Expected {
         if expected == actual {
             return Verdict::Same;
         }
+        let first = expected.iter().zip(&actual).position(|(expected, actual)| expected != actual).unwrap_or(0);
         expected.sort_unstable();
         actual.sort_unstable();
         if expected == actual {
-            return if ordered { Verdict::Failed("wrong order".into(), String::new()) } else { Verdict::Same };
+            return if ordered {
+                Verdict::Failed("wrong order".into(), format!("at row {first}"))
+            } else {
+                Verdict::Same
+            };
         }
         let differences = expected.iter().merge_join_by(&actual, Ord::cmp).filter_map(|row| match row {
             EitherOrBoth::Left(row) => Some(format!("missing [{}]", show(row))),

@@ -75,7 +75,7 @@ impl Case {
                     it.rows.iter_mut().for_each(|row| drop(row.remove(at)));
                 }
             }
-            (it.commits, it.analyzed) = (1, false);
+            (it.commits, it.changes, it.analyzed) = (1, vec![], false);
             self.try_world(clients, world).await?;
         }
         // Halves of every table are tried before quarters of any.

@@ -15,6 +15,12 @@ use crate::{
 const SMALL_ROWS: [usize; 13] = [0, 1, 3, 6, 10, 10, 16, 16, 25, 25, 40, 60, 90];
 const LARGE_ROWS: [usize; 14] = [0, 4, 25, 60, 120, 250, 400, 900, 900, 1400, 2000, 3000, 4000, 6000];
 
+/// Now and then a table fills several batches on each node.
+const HUGE_ROWS: usize = 40_000;
+
+/// Keeps a statement within Shardline's limit on its length.
+const MAX_INSERT_ROWS: usize = 6000;
+
 #[derive(Clone)]
 pub struct World {
     pub seed: u64,
@@ -37,6 +43,8 @@ pub struct Table {
     /// The columns of the distribution key. A table without any is replicated.
     pub key: Vec<String>,
     pub commits: usize,
+    /// DELETE and UPDATE statements, with `@` for the table.
+    pub changes: Vec<String>,
     pub analyzed: bool,
 }
 
@@ -44,7 +52,8 @@ impl World {
     pub fn new(seed: u64) -> Self {
         let (dice, prefix) = (Dice::new(seed, u64::MAX, HashSet::new()), format!("w{seed}_"));
         let choices: &[usize] = if dice.chance(50) { &LARGE_ROWS } else { &SMALL_ROWS };
-        let sizes = (0..4 + dice.below(4)).map(|_| dice.pick(choices)).collect_vec();
+        let mut sizes = (0..4 + dice.below(4)).map(|_| dice.pick(choices)).collect_vec();
+        sizes.extend(dice.maybe(4, || HUGE_ROWS));
         // Keys meet only if several tables have columns of one kind.
         let key_kind = dice.weighted(&Kind::WEIGHTED);
         let (tables, mut relations): (Vec<_>, Vec<_>) =
@@ -61,7 +70,7 @@ impl World {
     /// The statements that make this world. Only Shardline is told how to distribute it.
     pub fn statements(&self, distributed: bool) -> Vec<String> {
         let mut statements = vec![];
-        for Table { name, columns, rows, key, commits, analyzed } in &self.tables {
+        for Table { name, columns, rows, key, commits, changes, analyzed } in &self.tables {
             let distribution = match (distributed, key.is_empty()) {
                 (false, _) => String::new(),
                 (true, true) => " DISTRIBUTED REPLICATED".into(),
@@ -69,10 +78,11 @@ impl World {
             };
             let definitions = columns.iter().map(|(name, declared)| format!("{name} {declared}")).join(", ");
             statements.push(format!("CREATE TABLE {name} ({definitions}){distribution}"));
-            for commit in rows.chunks(rows.len().div_ceil(*commits).max(1)) {
+            for commit in rows.chunks(rows.len().div_ceil(*commits).clamp(1, MAX_INSERT_ROWS)) {
                 let values = commit.iter().map(|row| format!("({})", row.join(", "))).join(", ");
                 statements.push(format!("INSERT INTO {name} VALUES {values}"));
             }
+            statements.extend(changes.iter().map(|change| change.replace('@', name)));
             if *analyzed || !distributed {
                 statements.push(format!("ANALYZE {name}"));
             }
@@ -128,15 +138,24 @@ fn table(dice: &Dice, name: String, rows: usize, sizes: &[usize], key_kind: Kind
         data.push(values);
     }
     let literal = |value: &Option<String>| value.as_ref().map_or("NULL".into(), |value| format!("'{value}'"));
+    let relation = Relation { sql: name.clone(), columns, rows: rows as f64 };
+    let changes = dice.some(2, 15, || {
+        let (column, rows) = (dice.pick(&relation.columns), generate::rows_of(dice, &relation));
+        match dice.chance(40) && column.collisions > 0.01 {
+            true => format!("UPDATE @ r SET {} = '{}' WHERE {rows}", column.sql, column.kind.nth(2)),
+            false => format!("DELETE FROM @ r WHERE {rows}"),
+        }
+    });
     let table = Table {
-        name: name.clone(),
+        name,
+        changes,
         columns: definitions,
         rows: (0..rows).map(|row| data.iter().map(|values| literal(&values[row])).collect()).collect(),
         key: key.iter().map(|part| part.to_string()).collect(),
         commits: 1 + dice.below(3),
         analyzed: dice.chance(50),
     };
-    (table, Relation { sql: name, columns, rows: rows as f64 })
+    (table, relation)
 }
 
 /// Refers to the rows of some table, or to a few categories, and perhaps has one hot value.

@@ -32,12 +32,26 @@ impl Generator<'_> {
             if self.has_room() {
                 let tables = self.tables.get();
                 match if star { self.lookup(&left, around) } else { self.join(&left, around) } {
-                    Some(joined) if joined.rows * around.rows.sqrt() <= MAX_PAIRS => left = joined,
+                    Some(joined) if joined.rows * around.rows.sqrt() <= MAX_PAIRS.max(1.5 * left.rows) => left = joined,
                     _ => self.tables.set(tables),
                 }
             }
         });
         left
+    }
+
+    /// More tables after commas, and the conditions that join them in the `WHERE`.
+    pub fn list(&self, from: &mut Relation, around: &Scope) -> Vec<String> {
+        let conditions = self.dice.some(3, 6, || {
+            let right = self.has_room().then(|| self.source(around, false))?;
+            let link = self.link(&from.columns, &right.columns, from.rows * right.rows, false);
+            let rows = (from.rows * right.rows * link.share).max(from.rows);
+            (rows * around.rows.sqrt() <= MAX_PAIRS).then_some(())?;
+            (from.sql, from.rows) = (format!("{}, {}", from.sql, right.sql), rows);
+            from.columns.extend(right.columns);
+            Some(link.conditions)
+        });
+        conditions.into_iter().flatten().flatten().collect()
     }
 
     fn source(&self, around: &Scope, large: bool) -> Relation {

@@ -88,6 +88,12 @@ pub fn view(dice: &Dice, relations: &[Relation]) -> Relation {
     generator.query(&Scope { rows: 1.0, ..Scope::default() }, None, false).0
 }
 
+/// Chooses some rows of a table that is called `r`.
+pub fn rows_of(dice: &Dice, table: &Relation) -> String {
+    let columns = table.columns.iter().map(|it| Column { sql: format!("r.{}", it.sql), ..it.clone() }).collect();
+    Generator::new(dice, &[], false).fill("{bool} AND {bool}", &Scope { columns, ..Scope::default() }, Kind::Bool, 0)
+}
+
 impl<'a> Generator<'a> {
     fn new(dice: &'a Dice, relations: &'a [Relation], allow_errors: bool) -> Self {
         let (named, tables, aliases, may_fail) = Default::default();

@@ -84,6 +84,11 @@ impl Generator<'_> {
         }
         let (list, columns) = self.select_list(items);
         let (prefix, leading) = match shape {
+            // PostgreSQL 15 takes two keys that a condition made equal to stay so after a set has made one NULL, and
+            // then sorts by only one of them.
+            Grouped if ["ROLLUP", "CUBE", "GROUPING SETS"].iter().any(|sets| from.contains(sets)) => {
+                return (Relation { sql: format!("SELECT {list} {from}"), columns, rows }, false);
+            }
             Distinct => ("DISTINCT ".into(), vec![]),
             DistinctOn => {
                 let keys = self.dice.several(2, 50, || self.any_column(&scope.columns).sql);
@@ -106,7 +111,8 @@ impl Generator<'_> {
     /// `FROM` and `WHERE`, and the scope of what is selected from them.
     pub fn filtered(&self, around: &Scope, top: bool) -> (String, Scope) {
         let _part = self.dice.part();
-        let from = self.from(around, if top { MAX_TABLES - 1 } else { 2 });
+        let mut from = self.from(around, if top { MAX_TABLES - 1 } else { 2 });
+        let joins = self.list(&mut from, around);
         let pairs = around.rows * from.rows;
         let mut link = self.link(&around.outer, &from.columns, pairs, false);
         let mut scope = around.with(from.columns, from.rows * link.share);
@@ -114,6 +120,7 @@ impl Generator<'_> {
             (link.conditions, scope.outer, scope.rows) = (vec![], vec![], from.rows.max(1.0) * around.rows);
         }
         link.conditions.extend(self.dice.some(3, if scope.depth > 0 { 28 } else { 20 }, || self.condition(&scope, 2)));
+        link.conditions.extend(joins);
         let filter = if link.conditions.is_empty() { "" } else { " WHERE " };
         (format!("FROM {}{filter}{}", from.sql, link.conditions.join(" AND ")), scope)
     }
