@@ -15,8 +15,8 @@ use crate::{
 const SMALL_ROWS: [usize; 13] = [0, 1, 3, 6, 10, 10, 16, 16, 25, 25, 40, 60, 90];
 const LARGE_ROWS: [usize; 14] = [0, 4, 25, 60, 120, 250, 400, 900, 900, 1400, 2000, 3000, 4000, 6000];
 
-/// Now and then a table fills several batches on each node.
-const HUGE_ROWS: usize = 40_000;
+/// Now and then a table fills several batches on each node. Its rows can still be numbered by a smallint.
+const HUGE_ROWS: usize = 32_000;
 
 /// Keeps a statement within Shardline's limit on its length.
 const MAX_INSERT_ROWS: usize = 6000;
