@@ -1,6 +1,7 @@
 //! Clusters that clean up after themselves, and clients that speak in rows of text.
 
 use std::{
+    collections::BTreeMap,
     fs,
     ops::Deref,
     path::{Path, PathBuf},
@@ -27,6 +28,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// A local cluster that is stopped and deleted when dropped. Nodes are numbered from 1, as in their names.
 pub struct Cluster {
     dir: TempDir,
+    /// A library that nodes load when they are started.
+    pub preload: Option<PathBuf>,
 }
 
 /// A node's entry in `cluster.json`.
@@ -52,7 +55,7 @@ impl Cluster {
     }
 
     pub fn unstarted() -> Self {
-        Self { dir: TempDir::with_prefix("shardline-").unwrap() }
+        Self { dir: TempDir::with_prefix("shardline-").unwrap(), preload: None }
     }
 
     pub fn dir(&self) -> &Path {
@@ -70,6 +73,7 @@ impl Cluster {
         let mut command = shardline();
         command.arg("cluster").args(arguments.split_whitespace()).arg("--dir").arg(self.dir());
         command.env("SHARDLINE_GATES", self.dir().join("gates"));
+        command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
         let Output { status, stderr, .. } = command.output().await.unwrap();
         if status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&stderr).into()) }
     }
@@ -86,6 +90,31 @@ impl Cluster {
 
     pub async fn connect(&self, number: usize) -> Client {
         Client::connect(&self.node(number).dsn).await.unwrap()
+    }
+
+    /// Holds every node that comes to this step of background work, until the gate is opened.
+    pub fn close_gate(&self, step: &str) {
+        fs::create_dir_all(self.dir().join("gates")).unwrap();
+        fs::write(self.dir().join("gates").join(step), "").unwrap();
+    }
+
+    pub fn open_gate(&self, step: &str) {
+        fs::remove_file(self.dir().join("gates").join(step)).unwrap();
+    }
+
+    /// Waits until some node is held at the step, and gives its number.
+    pub async fn held_at(&self, step: &str) -> usize {
+        let is_held = |node: &Node| self.dir().join("gates").join(format!("{step}.{}", node.pid)).exists();
+        eventually(&format!("a node comes to {step}"), async || self.nodes().iter().any(is_held)).await;
+        self.nodes().iter().position(is_held).unwrap() + 1
+    }
+
+    /// The files of a node's copies, with their contents.
+    pub fn segments(&self, number: usize) -> BTreeMap<PathBuf, Vec<u8>> {
+        let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path());
+        let folders = list(self.node(number).data.join("shards"));
+        let files = folders.filter(|folder| !folder.ends_with("cache") && !folder.ends_with("partial")).flat_map(list);
+        files.filter_map(|file| Some((file.clone(), fs::read(file).ok()?))).collect()
     }
 
     pub fn signal(&self, number: usize, signal: Signal) {

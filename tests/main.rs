@@ -8,6 +8,7 @@ mod moves;
 mod oracles;
 mod protocol;
 mod raw_client;
+mod repair;
 mod routing;
 mod shop;
 mod sql_files;

@@ -1,9 +1,16 @@
 //! Shards that move and split while clients load and query.
 
+use std::collections::BTreeMap;
+
+use nix::sys::signal::Signal;
+
 use crate::{
-    harness::Cluster,
+    harness::{Cluster, eventually},
     shop::{Errors, Shop, balanced},
 };
+
+/// The steps of a split and then of a move, in order.
+const STEPS: [&str; 8] = ["cut", "replace", "split", "begin", "fetch", "hold", "complete", "switch"];
 
 #[tokio::test]
 async fn added_nodes_get_their_share_and_no_query_or_load_fails() {
@@ -35,4 +42,119 @@ async fn destroying_a_whole_domain_under_load_loses_nothing() {
     crowd.leave().await;
     shop.check(&client).await;
     assert_eq!(client.row(spread).await, "2");
+}
+
+#[tokio::test]
+async fn queries_and_loads_that_are_held_at_each_step_of_a_split_and_a_move_end_right() {
+    let cluster = Cluster::start_with(3, "--memory 2GiB --threads 8").await;
+    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
+    let (mut readers, mut loads) = (Vec::new(), Vec::new());
+    let mut begin_both = async || {
+        let [reader, long, short] = [cluster.connect(1).await, cluster.connect(2).await, cluster.connect(3).await];
+        reader.run("BEGIN").await;
+        readers.push((Shop::batches(&reader).await.unwrap(), reader));
+        loads.push((shop.begin_load(&long).await.unwrap(), long));
+        (shop.begin_load(&short).await.unwrap(), short)
+    };
+    // One load lasts from each step to the next, and one from each step to the end.
+    let mut short = begin_both().await;
+    STEPS.iter().for_each(|step| cluster.close_gate(step));
+    cluster.launcher("add --nodes 3").await;
+    for step in STEPS {
+        cluster.held_at(step).await;
+        short.0.finish(&short.1).await.unwrap_or_else(|error| panic!("at {step}: {error:?}"));
+        shop.check(&client).await;
+        let kinds = client.rows("SELECT kind FROM shardline.moves WHERE bytes_done < bytes_total").await;
+        for (at, kind) in [("cut", "split"), ("fetch", "copy")] {
+            assert!(step != at || kinds.contains(&kind.into()), "at {step}: {kinds:?}");
+        }
+        short = begin_both().await;
+        cluster.open_gate(step);
+    }
+    balanced(&client, 6).await;
+    for (load, client) in loads.into_iter().chain([short]) {
+        load.finish(&client).await.unwrap();
+    }
+    for (seen, reader) in readers {
+        assert_eq!(Shop::batches(&reader).await.unwrap(), seen);
+    }
+    shop.check(&cluster.connect(6).await).await;
+    assert_eq!(client.row("SELECT count(*) FROM orders").await, (500 * (1 + 2 * (STEPS.len() + 1))).to_string());
+}
+
+#[tokio::test]
+async fn a_split_and_a_move_end_although_their_node_is_killed_at_each_step() {
+    let cluster = Cluster::start(5).await;
+    let shop = Shop::open(&cluster).await;
+    let crowd = shop.crowd(&cluster, [2, 3], Errors::Allowed).await;
+    STEPS.iter().for_each(|step| cluster.close_gate(step));
+    cluster.launcher("add --nodes 1").await;
+    for step in STEPS {
+        let node = cluster.held_at(step).await;
+        cluster.kill([node]).await;
+        shop.check(&cluster.connect(node % 6 + 1).await).await;
+        cluster.launcher(&format!("restart --node n{node}")).await;
+        cluster.open_gate(step);
+    }
+    let client = cluster.connect(6).await;
+    balanced(&client, 6).await;
+    crowd.leave().await;
+    shop.check(&client).await;
+}
+
+#[tokio::test]
+async fn growing_fetches_little_more_than_the_new_nodes_share() {
+    let cluster = Cluster::start(4).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT i, md5(i::text) FROM generate_series(1, 200000) i DISTRIBUTED BY (i)").await;
+    let bytes = |files: &BTreeMap<_, Vec<u8>>| files.values().map(Vec::len).sum::<usize>();
+    let before: Vec<_> = (1..=4).map(|node| cluster.segments(node)).collect();
+    let first_folder = before[0].keys().next().unwrap().parent().unwrap().file_name().unwrap();
+    cluster.launcher("add --nodes 3").await;
+    balanced(&client, 7).await;
+
+    let mut made: BTreeMap<_, _> = (1..=7).flat_map(|node| cluster.segments(node)).collect();
+    made.retain(|file, _| !file.parent().unwrap().ends_with(first_folder));
+    let least = before.iter().map(bytes).sum::<usize>() * 3 / 7;
+    assert!((least * 9 / 10..least * 12 / 10).contains(&bytes(&made)), "{} against {least}", bytes(&made));
+}
+
+#[tokio::test]
+async fn a_drained_node_leaves_and_no_query_or_load_fails() {
+    let cluster = Cluster::start(4).await;
+    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(2).await);
+    assert_eq!(client.state("DRAIN NODE nobody").await, "42704");
+    let crowd = shop.crowd(&cluster, [2, 3], Errors::Forbidden).await;
+    // The first node also leads the catalog.
+    cluster.launcher("drain --node n1").await;
+    balanced(&client, 3).await;
+    crowd.leave().await;
+    shop.check(&client).await;
+    assert_eq!(client.row("SELECT max(attempts) FROM shardline.queries").await, "1");
+    eventually("it is forgotten", async || client.row("SELECT count(*) FROM shardline.nodes").await == "3").await;
+    cluster.launcher("add --nodes 1").await;
+    assert_eq!(Vec::from_iter(cluster.nodes().into_iter().map(|node| node.name)), ["n2", "n3", "n4", "n5"]);
+}
+
+#[tokio::test]
+async fn shards_that_leave_a_paused_node_and_come_back_survive_the_late_delete() {
+    let cluster = Cluster::start_with(4, "--memory 256MiB --threads 2 --lost-after 2").await;
+    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
+    let old_files = cluster.segments(4);
+    cluster.signal(4, Signal::SIGSTOP);
+    balanced(&client, 3).await;
+    assert_eq!(client.row("SELECT state FROM shardline.nodes WHERE node = 'n4'").await, "lost");
+    cluster.signal(4, Signal::SIGCONT);
+    balanced(&client, 4).await;
+
+    eventually("the old copies are deleted", async || old_files.keys().all(|file| !file.exists())).await;
+    eventually("every segment is on exactly three disks", async || {
+        let mut disks = BTreeMap::new();
+        for (file, contents) in (1..=4).flat_map(|node| cluster.segments(node)) {
+            *disks.entry((file.file_name().unwrap().to_owned(), contents)).or_insert(0) += 1;
+        }
+        disks.values().all(|&disks| disks == 3)
+    })
+    .await;
+    shop.check(&client).await;
 }

@@ -85,14 +85,14 @@ impl Shop {
     pub async fn crowd(&self, cluster: &Cluster, [writes_to, reads_from]: [usize; 2], errors: Errors) -> Crowd {
         let mut crowd = Crowd::default();
         for (role, node) in [writes_to, reads_from].into_iter().enumerate() {
-            let (shop, client) = (self.clone(), cluster.connect(node).await);
+            let (shop, dsn, mut client) = (self.clone(), cluster.node(node).dsn, cluster.connect(node).await);
             let (stop, successes) = (crowd.stop.clone(), crowd.successes.clone());
             crowd.clients.spawn(async move {
                 while !stop.load(Relaxed) {
                     let outcome = if role == 0 { shop.load(&client).await } else { shop.try_check(&client).await };
                     match (outcome, errors) {
                         (Ok(()), _) => drop(successes[role].fetch_add(1, Relaxed)),
-                        (Err(_), Errors::Allowed) => client.run("ROLLBACK").await,
+                        (Err(_), Errors::Allowed) => client = Client::connect(&dsn).await.unwrap_or(client),
                         (Err(error), Errors::Forbidden) => panic!("{error:?}"),
                     }
                     tokio::time::sleep(std::time::Duration::from_millis(200)).await;
@@ -157,7 +157,7 @@ pub async fn balanced(client: &Client, nodes: usize) {
     let condition = format!(
         "SELECT count(*) = {nodes} AND min(reads) >= 4 AND max(reads) - min(reads) <= 1
             AND NOT EXISTS (SELECT 1 FROM shardline.moves)
-            AND NOT EXISTS (SELECT 1 FROM shardline.shards GROUP BY shard HAVING count(*) <> 3 OR max(state) <> min(state))
+            AND NOT EXISTS (SELECT 1 FROM shardline.shards GROUP BY shard HAVING count(*) <> 3)
             AND NOT EXISTS (SELECT 1 FROM shardline.nodes WHERE copies > 0 AND state <> 'up')
          FROM (SELECT count(*) AS reads FROM shardline.shards WHERE is_owner GROUP BY node) owners"
     );

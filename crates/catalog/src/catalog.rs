@@ -193,7 +193,7 @@ impl Catalog {
         self.node.follower.replica.lock().present(shard).filter(|segment| is_wanted(segment)).cloned().collect()
     }
 
-    /// Of all copies that are being filled, and all shards that are being split.
+    /// Of all copies that are new or lack segments, and all shards that are being split.
     pub async fn progress(&self) -> Result<Vec<Progress>> {
         self.node.client.ask(Request::Progress(self.node.follower.version())).await
     }

@@ -35,4 +35,4 @@ pub use replica::Needed;
 pub use segment::{IntentId, Segment, SegmentId};
 pub use slot::{Class, Slot, SlotLimits};
 pub use snapshot::Snapshot;
-pub use state::progress::Progress;
+pub use state::progress::{Progress, Task};

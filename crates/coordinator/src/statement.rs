@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
-use catalog::Change;
+use catalog::{Change, Step};
 use expression::Environment;
 use futures::{StreamExt, stream};
-use model::{Distribution, Error, Result, Table, TableColumn, Type, logical::Query, schema_of};
+use model::{Distribution, Error, Result, SqlState, Table, TableColumn, Type, logical::Query, schema_of};
 use planner::Goal;
 use sql::{Parameters, Parsed, Statement};
 use tokio::time::Instant;
@@ -128,6 +128,13 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             change_all(vec![change], "CREATE VIEW")
         }
         Statement::DropView { names } => change_all(names.into_iter().map(Change::DropView).collect(), "DROP VIEW"),
+        Statement::DrainNode { name } => {
+            // A node that came back with an empty disk has its predecessor's name.
+            let member = run.view.snapshot.members().iter().rfind(|member| member.name == name);
+            let unknown = || Error::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist"));
+            run.scope.node.catalog.take_steps(vec![Step::Drain(member.ok_or_else(unknown)?.id)]).await?;
+            Ok(Outcome::done("DRAIN NODE"))
+        }
         Statement::Analyze { mut tables } => {
             if tables.is_empty() {
                 tables.extend(run.view.snapshot.tables().cloned());

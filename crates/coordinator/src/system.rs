@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use catalog::{MemberState, Progress};
+use catalog::{MemberState, Progress, Task};
 use model::{Float, NodeId, Result, Table, TableColumn, Type, Value};
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
 
@@ -131,10 +131,15 @@ impl Visible<'_> {
             ("bytes_total", Type::BigInt),
         ];
         let rows = self.moves.iter().map(|progress| {
+            let (kind, to) = match progress.task {
+                Task::Copy(node) => ("copy", Some(node)),
+                Task::Repair(node) => ("repair", Some(node)),
+                Task::Split => ("split", None),
+            };
             [
                 Value::Int(progress.shard.0.into()),
-                text(if progress.to.is_some() { "copy" } else { "split" }),
-                progress.to.map_or(Value::Null, |node| self.name(node)),
+                text(kind),
+                to.map_or(Value::Null, |node| self.name(node)),
                 Value::Int(progress.done_bytes as i64),
                 Value::Int(progress.bytes as i64),
             ]

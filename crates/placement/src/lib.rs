@@ -53,17 +53,17 @@ pub fn lay_out(nodes: &[Node], first_id: ShardId, generation: u64) -> ShardMap {
     ShardMap { shards: layout.holders().enumerate().map(shard).collect() }
 }
 
-/// Where to cut each shard, if the cluster has outgrown its map.
+/// Where to cut each shard, if there are too few to share out evenly.
 ///
 /// All are cut into as many equal pieces, since reads can only be handed on between equal shards: the fewest pieces
 /// that give each node its `SHARDS_PER_NODE`, and the busiest at most a fifth more than the average.
 pub fn cuts(map: &ShardMap, nodes: usize) -> Vec<(ShardId, Vec<u64>)> {
     let count = map.shards.len();
-    if count >= nodes * SHARDS_PER_NODE {
-        return Vec::new();
-    }
     let is_enough =
         |shards: usize| shards >= nodes * SHARDS_PER_NODE && shards.div_ceil(nodes) * nodes * 5 <= shards * 6;
+    if nodes == 0 || is_enough(count) {
+        return Vec::new();
+    }
     let pieces = (2..MOST_PIECES).find(|pieces| is_enough(pieces * count)).unwrap_or(MOST_PIECES) as u128;
     let cut = |(shard, width): (&Shard, u128)| {
         (shard.id, (1..pieces).map(|piece| shard.start + (width * piece / pieces) as u64).collect())

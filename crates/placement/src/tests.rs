@@ -66,6 +66,38 @@ fn a_failed_nodes_reads_fall_to_several_others() {
     assert_eq!(heirs.len(), SHARDS_PER_NODE);
 }
 
+/// Splits as often as `cuts` asks for it.
+fn split(map: &mut ShardMap, nodes: usize) {
+    while let cuts @ [_, ..] = &cuts(map, nodes)[..] {
+        let pieces = map.shards.iter().zip(cuts).flat_map(|(shard, (_, cuts))| {
+            [&shard.start].into_iter().chain(cuts).map(|&start| (start, shard.copies.clone()))
+        });
+        map.shards = pieces.zip(0..).map(|((start, copies), id)| Shard { id: ShardId(id), start, copies }).collect();
+    }
+}
+
+#[test]
+fn a_cluster_that_grows_to_64_nodes_stays_even_and_copies_little_whatever_the_stride() {
+    for (stride, domains) in [(1, 1), (4, 4), (12, 1), (20, 4), (60, 1), (60, 4)] {
+        let all = nodes((0..64).map(|node| node % domains));
+        let mut map = lay_out(&all[..4], ShardId(0), 1);
+        for count in (4 + stride..=64).step_by(stride) {
+            split(&mut map, count);
+            let (nodes, shards) = (&all[..count], map.shards.len());
+            let moves = rebalance(&map, nodes);
+            let least = (shards * COPIES * stride).div_ceil(count);
+            assert!(carry_out(&mut map, &moves) * 10 <= least * 12, "{count} nodes by {stride}");
+            assert_safe(&map, nodes);
+            assert!((4..=8).contains(&(shards / count)), "{shards} shards on {count} nodes");
+            for places in [1, COPIES] {
+                let (least, most) = extremes(&map, nodes, places);
+                let even = (shards * places) as f64 / count as f64;
+                assert!(least as f64 >= even * 0.8 && most as f64 <= even * 1.2, "{least}..{most} on {count} nodes");
+            }
+        }
+    }
+}
+
 proptest! {
     #[test]
     fn any_fresh_map_is_safe_even_for_reads_and_at_rest(domains in prop::collection::vec(0..5usize, 1..40)) {

@@ -87,7 +87,9 @@ impl Mover<'_> {
 
         let map = snapshot.shard_map();
         let is_splitting = map.shards.iter().any(|shard| !snapshot.cuts(shard.id).is_empty());
-        let cuts = placement::cuts(map, self.active.0.len());
+        // A node that may yet return is no reason to rewrite all data.
+        let lost = snapshot.members().iter().filter(|member| member.state == MemberState::Lost).count();
+        let cuts = placement::cuts(map, self.active.0.len() + lost);
         if !is_splitting && !cuts.is_empty() {
             tracing::info!(shards = cuts.len(), pieces = cuts[0].1.len() + 1, "splitting");
             // All in one step, so that a new leader never finds some shards cut and others not.

@@ -55,6 +55,9 @@ pub enum Statement {
     DropView {
         names: Vec<String>,
     },
+    DrainNode {
+        name: String,
+    },
     /// No tables means all of them.
     Analyze {
         tables: Vec<Arc<Table>>,

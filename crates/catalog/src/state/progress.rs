@@ -6,36 +6,48 @@ use serde::{Deserialize, Serialize};
 use super::{State, draft::Draft, manifests, rows::ReadRows};
 use crate::{Segment, segment::ManifestId};
 
-/// How far a new copy, or the cutting of a shard's segments, has come.
+/// How far some work on a shard has come.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     pub shard: ShardId,
-    /// None for a split.
-    pub to: Option<NodeId>,
+    pub task: Task,
     pub done_bytes: u64,
     pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Task {
+    /// The node is making a new copy.
+    Copy(NodeId),
+    /// The node's copy has missed writes, or lost files.
+    Repair(NodeId),
+    Split,
 }
 
 impl State {
     pub fn progress(&self, rows: &impl ReadRows) -> io::Result<Vec<Progress>> {
         let (latest, replicated) = (Draft::default(), manifests::whole(rows, ManifestId::Replicated)?);
         let mut all = Vec::new();
-        for placed in latest.shards(&self.records).filter(|placed| placed.incoming.len() + placed.cuts.len() > 0) {
+        for placed in latest.shards(&self.records) {
             let shard = placed.shard.id;
             let hashed = manifests::whole(rows, ManifestId::Shard(shard))?;
             let present = hashed.iter().chain(&replicated).filter(|listing| listing.removed.is_none());
             let segments = present.map(|listing| &listing.segment).filter(|segment| segment.shard == shard);
-            let progress = |to, is_done: &dyn Fn(&&Segment) -> bool| Progress {
+            let progress = |task, is_done: &dyn Fn(&&Segment) -> bool| Progress {
                 shard,
-                to,
+                task,
                 done_bytes: segments.clone().filter(is_done).map(|segment| segment.bytes).sum(),
                 bytes: segments.clone().map(|segment| segment.bytes).sum(),
             };
             for copy in &placed.incoming {
-                all.push(progress(Some(copy.node), &|segment| segment.holders.contains(copy)));
+                all.push(progress(Task::Copy(copy.node), &|segment| segment.holders.contains(copy)));
+            }
+            for copy in &placed.shard.copies {
+                let repair = progress(Task::Repair(copy.node), &|segment| segment.holders.contains(copy));
+                all.extend((repair.done_bytes < repair.bytes).then_some(repair));
             }
             if !placed.cuts.is_empty() {
-                all.push(progress(None, &|segment| !segment.straddles(&placed.cuts)));
+                all.push(progress(Task::Split, &|segment| !segment.straddles(&placed.cuts)));
             }
         }
         Ok(all)

@@ -45,6 +45,13 @@ pub struct Member {
     pub sql: SocketAddr,
 }
 
+impl Member {
+    /// The number in its name, less one. It is its position until a node is drained.
+    pub fn ordinal(&self) -> usize {
+        self.name.trim_start_matches('n').parse::<usize>().map_or(0, |number| number.saturating_sub(1))
+    }
+}
+
 impl Layout {
     /// Has no nodes yet, and the defaults that suit `nodes` of them on this machine.
     pub fn new(nodes: usize, port: u16) -> Self {
@@ -65,9 +72,16 @@ impl Layout {
         self.nodes.iter().map(|node| node.dsn.clone()).collect()
     }
 
+    pub fn position(&self, name: &str) -> Result<usize> {
+        let last = self.nodes.last().map_or("", |node| &node.name);
+        let missing = || format!("there is no node {name}: they are {} to {last}", self.nodes[0].name);
+        self.nodes.iter().position(|node| node.name == name).with_context(missing)
+    }
+
     pub fn grow_to(&mut self, nodes: usize, directory: &Directory) -> Result<()> {
         let mut free = ports::free(self);
-        for at in self.nodes.len()..nodes {
+        while self.nodes.len() < nodes {
+            let at = self.nodes.last().map_or(0, |last| last.ordinal() + 1);
             let mut next_free = || free.next().context("this machine has no free ports left");
             let sql = if self.port == 0 { next_free()? } else { ports::counted(self, at)? };
             let name = format!("n{}", at + 1);
@@ -80,7 +94,7 @@ impl Layout {
     pub fn move_sql_ports(&mut self, port: u16) -> Result<()> {
         self.port = port;
         for at in 0..self.nodes.len() {
-            let sql = ports::counted(self, at)?;
+            let sql = ports::counted(self, self.nodes[at].ordinal())?;
             (self.nodes[at].sql, self.nodes[at].dsn) = (sql, dsn(sql));
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! The launcher: a cluster of node processes on this machine, all kept in one directory.
 
+mod drain;
 mod layout;
 mod ports;
 mod process;
@@ -35,6 +36,13 @@ pub enum Command {
         /// How many to add
         #[arg(long, value_name = "K")]
         nodes: NonZeroUsize,
+    },
+    /// Move a node's copies to the others, and then stop it and delete its directory
+    Drain {
+        #[arg(long)]
+        dir: PathBuf,
+        #[arg(long, value_name = "NAME")]
+        node: String,
     },
     /// Stop one node if it is running, and start it again
     Restart {
@@ -80,6 +88,7 @@ pub fn run(command: Command) -> Result<()> {
         match command {
             Command::Up(arguments) => print_summary(&up(arguments).await?),
             Command::Add { dir, nodes } => print_summary(&add(&dir, nodes.get()).await?),
+            Command::Drain { dir, node } => drain::drain(&dir, &node).await?,
             Command::Restart { dir, node } => restart(&dir, &node).await?,
             Command::Down { dir } => println!("Stopped {} nodes.", down(&dir).await?),
         }
@@ -172,8 +181,7 @@ fn start(directory: &Directory, layout: &mut Layout, positions: &[usize]) -> Res
 
 async fn restart(dir: &Path, name: &str) -> Result<()> {
     let (directory, mut layout) = Directory::open(dir)?;
-    let at = layout.nodes.iter().position(|node| node.name == name);
-    let at = at.with_context(|| format!("there is no node {name}: they are n1 to n{}", layout.nodes.len()))?;
+    let at = layout.position(name)?;
     process::stop(&directory, [&layout.nodes[at]]).await?;
     let started = start(&directory, &mut layout, &[at])?;
     let others_are_down = !layout.nodes.iter().all(|node| process::runs(&directory, node));

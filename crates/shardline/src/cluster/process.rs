@@ -72,7 +72,7 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
     command.args(["--listen", &node.listen.to_string(), "--sql", &node.sql.to_string()]);
     command.args(["--memory", &layout.memory.to_string(), "--threads", &layout.threads.to_string()]);
     command.args(layout.upkeep.arguments());
-    command.args(layout.domains.map(|domains| format!("--domain=d{}", at % domains + 1)));
+    command.args(layout.domains.map(|domains| format!("--domain=d{}", node.ordinal() % domains + 1)));
     if layout.founded {
         let others = layout.nodes.iter().filter(|other| other.name != node.name || layout.nodes.len() == 1);
         let seeds: Vec<_> = others.take(SEEDS).map(|other| other.listen.to_string()).collect();

@@ -37,6 +37,7 @@ impl Binder<'_> {
             }
             Syntax::Drop { views, names, if_exists, cascade } => self.drop(*views, names, *if_exists, *cascade),
             Syntax::Truncate(names) => Ok(Statement::Truncate { tables: self.named_tables(names)? }),
+            Syntax::DrainNode(name) => Ok(Statement::DrainNode { name: name.clone() }),
             Syntax::Analyze(names) => Ok(Statement::Analyze { tables: self.named_tables(names)? }),
             Syntax::Explain { analyze, statement } => {
                 Ok(Statement::Explain { analyze: *analyze, statement: Box::new(self.statement(statement)?) })

@@ -79,6 +79,7 @@ pub enum Syntax {
     CreateView { name: Name, or_replace: bool, columns: Vec<String>, query: Box<ast::Query>, text: String },
     Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },
     Truncate(Vec<Name>),
+    DrainNode(String),
     Analyze(Vec<Name>),
     Explain { analyze: bool, statement: Box<Syntax> },
     Session(SessionCommand),

@@ -64,6 +64,9 @@ impl Reader<'_> {
                 return Err(Error::unsupported("ANALYZE with options or a list of columns"));
             }
             Ok(Syntax::Analyze(names))
+        } else if self.eat("drain") {
+            self.expect("node")?;
+            Ok(Syntax::DrainNode(self.option_value()?))
         } else if self.eat("explain") {
             self.explain()
         } else if let Some(command) = self.session_command()? {

@@ -1,0 +1,121 @@
+//! Disks that lose files, damage them, go back in time or fail to sync.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use crate::{
+    harness::{Client, Cluster, eventually},
+    shop::{Errors, Shop, balanced},
+};
+
+#[tokio::test]
+async fn the_scrub_repairs_files_that_no_query_reads() {
+    let cluster = Cluster::start_with(3, "--memory 256MiB --threads 2 --scrub-every 1").await;
+    Shop::open(&cluster).await;
+    let sound = cluster.segments(2);
+    for (position, (file, contents)) in sound.iter().enumerate() {
+        let mut flipped = contents.clone();
+        flipped[position * 37 % contents.len()] ^= 1;
+        match position % 3 {
+            0 => fs::write(file, flipped).unwrap(),
+            1 => fs::write(file, &contents[..contents.len() / 2]).unwrap(),
+            _ => fs::remove_file(file).unwrap(),
+        }
+    }
+    eventually("the files are sound again", async || cluster.segments(2) == sound).await;
+}
+
+#[tokio::test]
+async fn a_node_on_an_old_copy_of_its_disk_gets_what_it_forgot_and_what_it_missed() {
+    let cluster = Cluster::start(3).await;
+    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
+    let (disk, old_disk) = (cluster.node(3).data, cluster.dir().join("old"));
+    cluster.kill([3]).await;
+    assert!(Command::new("cp").arg("-a").args([&disk, &old_disk]).status().unwrap().success());
+    cluster.launcher("restart --node n3").await;
+    shop.load(&client).await.unwrap();
+    balanced(&client, 3).await;
+
+    cluster.kill([3]).await;
+    shop.load(&client).await.unwrap();
+    assert_eq!(client.row("SELECT DISTINCT kind, to_node FROM shardline.moves").await, "repair|n3");
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(old_disk, disk).unwrap();
+    cluster.launcher("restart --node n3").await;
+    assert_suffices_alone(&cluster, &shop, &client).await;
+}
+
+#[tokio::test]
+async fn a_node_with_an_empty_disk_is_filled_under_load() {
+    let cluster = Cluster::start(3).await;
+    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
+    let crowd = shop.crowd(&cluster, [1, 2], Errors::Allowed).await;
+    cluster.kill([3]).await;
+    fs::remove_dir_all(cluster.node(3).data).unwrap();
+    cluster.launcher("restart --node n3").await;
+    shop.check(&cluster.connect(3).await).await;
+    balanced(&client, 3).await;
+    crowd.leave().await;
+    assert_suffices_alone(&cluster, &shop, &client).await;
+}
+
+/// Waits, without a query that could make it fetch them, until the third node has its files, and deletes the others'.
+async fn assert_suffices_alone(cluster: &Cluster, shop: &Shop, client: &Client) {
+    balanced(client, 3).await;
+    [1, 2].into_iter().flat_map(|node| cluster.segments(node)).for_each(|(file, _)| drop(fs::remove_file(file)));
+    shop.check(client).await;
+}
+
+#[tokio::test]
+async fn a_segment_that_is_missing_everywhere_fails_queries_and_holds_up_its_move() {
+    let cluster = Cluster::start(3).await;
+    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
+    cluster.close_gate("fetch");
+    cluster.launcher("add --nodes 1").await;
+    cluster.held_at("fetch").await;
+    let files: Vec<_> = (1..=3).flat_map(|node| cluster.segments(node)).collect();
+    files.iter().for_each(|(file, _)| drop(fs::remove_file(file)));
+    cluster.open_gate("fetch");
+
+    assert_eq!(client.state("SELECT sum(amount) FROM items").await, "XX001");
+    assert_eq!(client.row("SELECT DISTINCT state FROM shardline.shards WHERE node = 'n4'").await, "copying");
+    files.iter().for_each(|(file, contents)| fs::write(file, contents).unwrap());
+    balanced(&client, 4).await;
+    shop.check(&client).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_failed_fsync_is_never_acknowledged() {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload = Some(build_failing_fsync(&cluster));
+    cluster.launcher("up --port 0 --nodes 3 --memory 256MiB --threads 2").await;
+    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
+    let marker = |node, part| cluster.node(node).data.join(part).join("fsync-fails");
+
+    fs::write(marker(3, "shards"), "").unwrap();
+    shop.load(&client).await.unwrap();
+    assert_eq!(client.row("SELECT DISTINCT kind, to_node FROM shardline.moves").await, "repair|n3");
+    fs::write(marker(2, "shards"), "").unwrap();
+    assert_eq!(client.state("INSERT INTO orders VALUES (-1, 0)").await, "58030");
+    assert_eq!(client.row("SELECT count(*) FROM orders").await, "1000");
+    [2, 3].into_iter().for_each(|node| fs::remove_file(marker(node, "shards")).unwrap());
+    balanced(&client, 3).await;
+
+    let load = shop.begin_load(&client).await.unwrap();
+    [2, 3].into_iter().for_each(|node| fs::write(marker(node, "catalog"), "").unwrap());
+    load.finish(&client).await.unwrap_err();
+    [2, 3].into_iter().for_each(|node| fs::remove_file(marker(node, "catalog")).unwrap());
+    cluster.launcher("down").await;
+    cluster.launcher("up").await;
+    shop.check(&cluster.connect(2).await).await;
+}
+
+#[cfg(target_os = "linux")]
+fn build_failing_fsync(cluster: &Cluster) -> PathBuf {
+    let (source, library) = (cluster.dir().join("failing_fsync.rs"), cluster.dir().join("failing_fsync.so"));
+    fs::write(&source, include_str!("preload/failing_fsync.rs")).unwrap();
+    let mut rustc = Command::new("rustc");
+    rustc.args(["--edition=2024", "--crate-type=cdylib", "-o"]).args([&library, &source]);
+    assert!(rustc.status().unwrap().success());
+    library
+}
