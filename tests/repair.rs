@@ -111,6 +111,23 @@ async fn a_failed_fsync_is_never_acknowledged() {
 }
 
 #[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_whose_disk_fails_costs_no_query_and_gives_up_its_copies_until_it_works_again() {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload = Some(build_failing_fsync(&cluster));
+    cluster.launcher("up --port 0 --nodes 4 --memory 256MiB --threads 2 --lost-after 2").await;
+    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
+    let crowd = shop.crowd(&cluster, [1, 2], Errors::Forbidden).await;
+    let marker = cluster.node(4).data.join("shards/fsync-fails");
+    fs::write(&marker, "").unwrap();
+    cluster.segments(4).keys().for_each(|file| drop(fs::remove_file(file)));
+    balanced(&client, 3).await;
+    fs::remove_file(marker).unwrap();
+    balanced(&client, 4).await;
+    crowd.leave().await;
+}
+
+#[cfg(target_os = "linux")]
 fn build_failing_fsync(cluster: &Cluster) -> PathBuf {
     let (source, library) = (cluster.dir().join("failing_fsync.rs"), cluster.dir().join("failing_fsync.so"));
     fs::write(&source, include_str!("preload/failing_fsync.rs")).unwrap();

@@ -198,11 +198,6 @@ impl Catalog {
         self.node.client.ask(Request::Progress(self.node.follower.version())).await
     }
 
-    /// Whether the node answers now.
-    pub async fn answers(&self, node: NodeId) -> bool {
-        self.node.compare_with(node).await
-    }
-
     /// Which of this node's files must stay.
     pub async fn needed(&self) -> Result<Needed> {
         let Writes { version, horizon, intents } = self.node.client.ask(Request::Writes).await?;

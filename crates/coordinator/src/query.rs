@@ -216,6 +216,7 @@ impl Run {
         retries.avoided.push(culprit);
         if Instant::now() >= *retries.give_up.get_or_insert(Instant::now() + PATIENCE) {
             let no_copy = Assignment::new(self.view.snapshot.shard_map(), &retries.avoided).err();
+            let no_copy = no_copy.filter(|no_copy| no_copy.state == error.state);
             return Err(no_copy.map_or(error.clone(), |no_copy| no_copy.with_detail(&error.message)));
         }
         if failed_before || !self.can_avoid(&retries.avoided) {

@@ -7,6 +7,9 @@ use model::NodeId;
 
 use crate::{COPIES, Node};
 
+/// No data moves between two nodes whose disks differ by less than a tenth. Reads are evened out for free anyway.
+const UNEVEN_ONE_IN: u64 = 10;
+
 /// A shard map being worked on. Nodes, domains and shards are all positions here.
 pub struct Layout {
     ids: Vec<NodeId>,
@@ -112,8 +115,8 @@ impl Layout {
             let Placed { share, holders } = &self.shards[shard];
             let from = holders[place];
             let staying = || holders.iter().copied().filter(move |&node| node != from);
-            let mut lighter =
-                emptiest.iter().copied().take_while(|&to| evens_out(self.loads[from], self.loads[to], *share));
+            let is_worth_it = |to: u64, from: u64| evens_out(from, to, *share) && from - to > from / UNEVEN_ONE_IN;
+            let mut lighter = emptiest.iter().copied().take_while(|&to| is_worth_it(self.loads[to], self.loads[from]));
             let to =
                 lighter.find(|to| !holders.contains(to) && self.domains_of(staying().chain([*to])) >= self.spread)?;
             Some((shard, place, to))

@@ -38,25 +38,29 @@ impl Shards {
     pub(crate) async fn split_shards(&self, pace: Pace) -> Infallible {
         self.on_every_change("a shard is not split yet", || async {
             let latest = self.0.catalog.latest();
+            let mut copies = self.own_copies(&latest);
+            copies.retain(|(shard, _)| !latest.cuts(shard.id).is_empty());
+            if copies.is_empty() {
+                return Ok(());
+            }
+            let down = self.0.catalog.pin().await?.down().to_vec();
             let mut outcome = Ok(());
-            for (shard, _) in self.own_copies(&latest) {
-                if !latest.cuts(shard.id).is_empty() {
-                    outcome = self.split(shard, latest.cuts(shard.id), pace).await.and(outcome);
+            for (shard, _) in copies {
+                // If two nodes take themselves for the owner, the second's commit finds the segments gone.
+                outcome = match shard.copies.iter().find(|copy| !down.contains(&copy.node)) {
+                    Some(owner) if owner.node == self.0.me => self.split(shard, latest.cuts(shard.id), pace).await,
+                    // The owner may die with no change in the catalog, so we must look again.
+                    _ => Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "another node is splitting it")),
                 }
+                .and(outcome);
             }
             outcome
         })
         .await
     }
 
-    /// It is the owner's job. If two nodes take themselves for that, the second's commit finds the segments gone.
     async fn split(&self, shard: &Shard, cuts: &[u64], pace: Pace) -> Result<()> {
         let catalog = &self.0.catalog;
-        let pin = catalog.pin().await?;
-        if shard.copies.iter().find(|copy| !pin.down().contains(&copy.node)).is_none_or(|copy| copy.node != self.0.me) {
-            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "its owner is splitting it"));
-        }
-        drop(pin);
         for batch in batches(catalog.kept_segments(shard.id, |segment| segment.straddles(cuts))) {
             self.replace_by_pieces(batch, cuts, pace).await?;
         }

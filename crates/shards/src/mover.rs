@@ -11,7 +11,7 @@ use model::{Error, NodeId, Result, Shard, ShardCopy, ShardId, ShardMap};
 use placement::{COPIES, Move};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Shards, gate};
+use crate::{Shards, gate, transfer::Request};
 
 /// The rest between rounds while there is work. Otherwise a round follows a change of members or a long rest.
 const BUSY_REST: Duration = Duration::from_millis(200);
@@ -22,13 +22,14 @@ const IDLE_REST: Duration = Duration::from_secs(5);
 /// Nodes that are added together join one after the other. Planning after each would move the same data twice.
 const SETTLE: Duration = Duration::from_secs(2);
 
-/// A lost node that has come back answers at once.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Time for a node that has come back to answer, and to sync a file.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Steps in one entry of the catalog's log, which keeps the state machine busy for milliseconds at most.
 const STEPS_AT_ONCE: usize = 128;
 
 struct Mover<'a> {
+    shards: &'a Shards,
     catalog: &'a Catalog,
     lost_after: Duration,
     down_since: BTreeMap<NodeId, Instant>,
@@ -43,7 +44,7 @@ impl Shards {
         let catalog = &self.0.catalog;
         loop {
             let active = (Vec::new(), Instant::now());
-            let mut mover = Mover { catalog, lost_after, down_since: BTreeMap::new(), active, plan: Vec::new() };
+            let mut mover = Mover { shards: self, catalog, lost_after, down_since: BTreeMap::new(), active, plan: Vec::new() };
             while catalog.is_leader() {
                 let before = catalog.latest();
                 let is_busy = mover.round().await.unwrap_or_else(|error| {
@@ -110,10 +111,10 @@ impl Mover<'_> {
         let this = &*self;
         let judge = async |&Member { id, state, .. }: &Member| {
             let is_long_down = this.down_since.get(&id).is_some_and(|since| since.elapsed() >= this.lost_after);
-            let answers = async || timeout(ANSWER_TIMEOUT, this.catalog.answers(id)).await.unwrap_or(false);
+            let works = async || timeout(ANSWER_TIMEOUT, this.shards.ask(id, &Request::Probe)).await == Ok(Ok(()));
             match state {
-                MemberState::Active if is_long_down && !answers().await => Some(Step::GiveUp(id)),
-                MemberState::Lost if answers().await => Some(Step::TakeBack(id)),
+                MemberState::Active if is_long_down && !works().await => Some(Step::GiveUp(id)),
+                MemberState::Lost if works().await => Some(Step::TakeBack(id)),
                 MemberState::Drained if down.contains(&id) => Some(Step::Remove(id)),
                 _ => None,
             }

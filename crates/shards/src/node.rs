@@ -126,7 +126,8 @@ impl Shards {
         let (files, shards) = (listed.iter().map(describe).collect(), self.clone());
         let repair = move |position: usize| {
             let (shards, (file, segment)) = (shards.clone(), listed[position].clone());
-            async move { shards.repair(file, &segment, Pace::Full).await }.boxed()
+            // Whatever keeps this node from getting the file, another may have it.
+            async move { shards.repair(file, &segment, Pace::Full).await.map_err(|error| error.blaming(shards.0.me)) }.boxed()
         };
         (files, Arc::new(repair))
     }

@@ -3,12 +3,15 @@
 use std::{convert::Infallible, time::Duration};
 
 use catalog::{Segment, Step};
-use model::Result;
+use model::{Result, SqlState};
 use tokio::time::sleep;
 
 use crate::{Shards, keeper::batches, place::FileId, throttle::Pace};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
+
+/// A disk must fail this many probes in a row, spread over the time after which a silent node is taken for lost.
+const PROBES: u32 = 4;
 
 #[derive(Clone, Copy)]
 enum Depth {
@@ -29,6 +32,25 @@ impl Shards {
             sleep(every.mul_f64(rand::random_range(0.5..1.0))).await;
             depth = Depth::Checksums(pace);
         }
+    }
+
+    /// A node whose disk has failed still answers, so nobody else would take it for lost.
+    pub(crate) async fn watch_disk(&self, lost_after: Duration) -> Infallible {
+        let mut failures = 0;
+        loop {
+            sleep(lost_after / (PROBES - 1)).await;
+            failures = if self.probe().await.is_ok() { 0 } else { failures + 1 };
+            let is_active = self.0.catalog.latest().member(self.0.me).is_some_and(|me| me.placeable().is_some());
+            if failures >= PROBES && is_active {
+                let outcome = self.0.catalog.take_steps(vec![Step::GiveUp(self.0.me)]).await;
+                tracing::error!(?outcome, "the disk keeps failing, so this node gives up its copies");
+            }
+        }
+    }
+
+    /// A full disk passes: giving up its copies would only fill the others.
+    pub(crate) async fn probe(&self) -> Result<()> {
+        self.0.disk.probe().await.or_else(|error| if error.state == SqlState::DISK_FULL { Ok(()) } else { Err(error) })
     }
 
     /// Only tells the catalog, so that nobody counts on a bad file while the keeper fetches it again.

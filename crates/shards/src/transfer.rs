@@ -33,6 +33,8 @@ pub(crate) enum Request {
     TopUp(Segment, ShardCopy),
     /// The answer is a `Result<Vec<Segment>>`: the pieces, which are durable in the copy.
     Cut(Box<Cut>, ShardCopy),
+    /// Whether your disk works.
+    Probe,
     /// To the node that keeps a table's statistics: these rows were committed at this version.
     Loaded(TableId, Version, Box<Collector>),
 }
@@ -56,6 +58,7 @@ impl Shards {
                 Request::TopUp(segment, copy) => {
                     self.repair(FileId::in_copy(&segment, copy), &segment, Pace::Full).await
                 }
+                Request::Probe => self.probe().await,
                 Request::Cut(..) => unreachable!("it was answered above"),
                 Request::Loaded(table, version, rows) => self.keep_statistics(table, version, *rows).await,
             }

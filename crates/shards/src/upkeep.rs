@@ -74,6 +74,7 @@ impl Shards {
             never = self.move_when_leading(policy.lost_after) => never,
             never = self.fill_copies(pace) => never,
             never = self.split_shards(pace) => never,
+            never = self.watch_disk(policy.lost_after) => never,
             never = self.scrub(policy.scrub_every, pace) => never,
         }
     }

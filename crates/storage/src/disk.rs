@@ -76,6 +76,13 @@ impl Disk {
         Ok(NewFile { file: File::create_new(&path)?, path, hasher: Box::default(), bytes: 0 })
     }
 
+    /// Writes and syncs a file, which is then deleted.
+    pub async fn probe(&self) -> Result<()> {
+        let mut new = self.create()?;
+        let probe = move || new.write_all(b"?").and_then(|()| new.file.sync_all());
+        Ok(tokio::task::spawn_blocking(probe).await.map_err(Error::internal)??)
+    }
+
     /// The folder and name of every whole file.
     pub fn list(&self) -> Result<Vec<(String, String)>> {
         let name = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
