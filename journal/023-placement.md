@@ -28,11 +28,7 @@ repeated, and the state machine refuses one that would endanger data, so a mover
 test runs random steps, writes, truncations and collections against replicas that delete whatever they are told is not
 needed, and checks that every version above the horizon finds each of its segments on two of its copies.
 
-## Splits (not built)
+## Splits
 
-Until shards split, a cluster that has data gains nothing from more than four times the nodes that it had at its first write.
-The room left for it: shards have their own records and ids, placement weighs them by their share of the hash space, and a
-manifest is keyed apart from the shard that its segments name. So a split can end the parent's record and give two children
-its copies, generations and listings, with no file touched. A listed segment that names another shard than the one scanned is
-then filtered by hash until compaction rewrites it. Three things need care: a commit that names the parent must be listed in
-both children, an inherited segment must count once in a table's rows, and `Needed` must keep the parent's files.
+The first idea was to give two children their parent's files, and filter them by hash until compaction rewrites them.
+Journal 101 says why splits were built otherwise.

@@ -2,7 +2,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use catalog::{Change, Intent, Segment, Snapshot, concurrent_update};
 use futures::{StreamExt, future::join_all, stream};
-use model::{Error, Result, SegmentKind, SqlState, Table, Version};
+use model::{Error, Result, SegmentKind, ShardCopy, SqlState, Table, Version};
 
 use crate::{Shards, Written, piece::starts, place::FileId, transfer::Request};
 
@@ -32,6 +32,16 @@ impl Shards {
             loaded.extend(written.statistics.map(|statistics| (table.id, statistics)));
             tables.insert(table.id, table);
         }
+        // The catalog would accept two holders of three, but they might be the two that share a failure domain.
+        let latest = self.0.catalog.latest();
+        let is_overtaken = |segment: &Segment| {
+            let is_new = |copy: &ShardCopy| copy.generation > read.0 && !segment.holders.contains(copy);
+            latest.shard(segment.shard).is_some_and(|shard| shard.copies.iter().any(is_new))
+        };
+        let overtaken: Vec<_> = segments.extract_if(.., |segment| is_overtaken(segment)).collect();
+        let top_ups = stream::iter(overtaken).map(|segment| self.top_up(segment, &latest));
+        segments.extend(top_ups.buffered(TOP_UPS).collect::<Vec<_>>().await);
+
         let (mut checked, mut checks, mut tries) = (read, 0, 0);
         while tries < COMMIT_TRIES {
             let (vectors, rows): (Vec<_>, Vec<_>) =

@@ -235,6 +235,37 @@ async fn a_write_whose_shard_moved_before_its_commit_tops_up_the_new_copies() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_one_move_overtook_is_on_all_three_copies_when_it_commits() {
+    let cluster = Cluster::start(4, Distribution::Replicated).await;
+    let write = cluster.write(0, rows(0..1000, 1)).await.unwrap();
+    let segment = write.1.segments[0].clone();
+    let (catalog, shard) = (&cluster.nodes[0].0.catalog, segment.shard);
+    let mut nodes = cluster.nodes.iter().map(|shards| shards.0.me);
+    let node = nodes.find(|&node| segment.holders.iter().all(|copy| copy.node != node)).unwrap();
+    let copy = catalog.take_steps(vec![Step::Begin { shard, node }]).await.unwrap().incoming(shard)[0];
+    catalog.take_steps(vec![Step::Complete { shard, copy }, Step::Drop { shard, copy: segment.holders[0] }]).await.unwrap();
+    cluster.nodes[0].commit(&write.0, Version(copy.generation - 1), vec![(cluster.table.clone(), write.1)], Vec::new()).await.unwrap();
+    assert!(cluster.is_sound(&segment, copy));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn all_holders_cut_a_segment_into_the_same_bytes_even_one_whose_file_is_damaged() {
+    let cluster = Cluster::start(3, hashed()).await;
+    // Wide enough for the pieces to outgrow their shared buffer.
+    let segment = cluster.commit(0, cluster.write(0, rows(0..150_000, 64)).await.unwrap()).await.remove(0);
+    fs::write(cluster.path(&segment, segment.holders[1]), vec![0; segment.bytes as usize]).unwrap();
+    let (low, high) = segment.hashes;
+    let cuts = [1, 2, 3].map(|quarter| low + (high - low) / 4 * quarter);
+    let intent = cluster.nodes[0].0.catalog.begin_write().await.unwrap();
+    let pieces = cluster.nodes[0].cut(&cluster.table, segment.clone(), &cuts, intent.id()).await.unwrap();
+    assert_eq!((pieces.len(), pieces.iter().map(|piece| piece.rows).sum()), (4, segment.rows));
+    for piece in pieces {
+        assert!(!piece.straddles(&cuts) && piece.holders == segment.holders);
+        assert!(piece.holders.iter().all(|&copy| cluster.is_sound(&piece, copy)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_node_gets_a_replicated_table_unasked() {
     let cluster = Cluster::start(5, Distribution::Replicated).await;
     cluster.load(3, 0..100).await;

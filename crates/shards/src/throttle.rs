@@ -33,3 +33,18 @@ impl Throttle {
         sleep_until(paid_at).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    /// A busy machine can only make it slower.
+    #[tokio::test]
+    async fn transfers_share_one_rate() {
+        let (throttle, start) = (Throttle::default(), Instant::now());
+        join_all((0..10).map(|_| throttle.pass(10_000, Pace::BytesPerSecond(1_000_000)))).await;
+        assert!(start.elapsed() >= Duration::from_millis(99) - BURST);
+    }
+}

@@ -1,6 +1,7 @@
 //! The state machine alone, on a disk in memory.
 
 mod random;
+mod splits;
 
 use model::{Distribution, NodeId, Result, Shard, ShardCopy, ShardId, SqlState, Table, TableId, Version};
 use redb::{Database, WriteTransaction, backends::InMemoryBackend};
