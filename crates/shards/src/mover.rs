@@ -44,7 +44,8 @@ impl Shards {
         let catalog = &self.0.catalog;
         loop {
             let active = (Vec::new(), Instant::now());
-            let mut mover = Mover { shards: self, catalog, lost_after, down_since: BTreeMap::new(), active, plan: Vec::new() };
+            let mut mover =
+                Mover { shards: self, catalog, lost_after, down_since: BTreeMap::new(), active, plan: Vec::new() };
             while catalog.is_leader() {
                 let before = catalog.latest();
                 let is_busy = mover.round().await.unwrap_or_else(|error| {

@@ -243,8 +243,14 @@ async fn a_write_that_one_move_overtook_is_on_all_three_copies_when_it_commits()
     let mut nodes = cluster.nodes.iter().map(|shards| shards.0.me);
     let node = nodes.find(|&node| segment.holders.iter().all(|copy| copy.node != node)).unwrap();
     let copy = catalog.take_steps(vec![Step::Begin { shard, node }]).await.unwrap().incoming(shard)[0];
-    catalog.take_steps(vec![Step::Complete { shard, copy }, Step::Drop { shard, copy: segment.holders[0] }]).await.unwrap();
-    cluster.nodes[0].commit(&write.0, Version(copy.generation - 1), vec![(cluster.table.clone(), write.1)], Vec::new()).await.unwrap();
+    catalog
+        .take_steps(vec![Step::Complete { shard, copy }, Step::Drop { shard, copy: segment.holders[0] }])
+        .await
+        .unwrap();
+    cluster.nodes[0]
+        .commit(&write.0, Version(copy.generation - 1), vec![(cluster.table.clone(), write.1)], Vec::new())
+        .await
+        .unwrap();
     assert!(cluster.is_sound(&segment, copy));
 }
 

@@ -42,7 +42,9 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
     let (directory, mut layout) = Directory::open(dir)?;
     let node = layout.nodes.remove(layout.position(name)?);
     process::stop(&directory, [&node]).await?;
-    if let Err(error) = fs::remove_dir_all(&node.data) && error.kind() != ErrorKind::NotFound {
+    if let Err(error) = fs::remove_dir_all(&node.data)
+        && error.kind() != ErrorKind::NotFound
+    {
         return Err(error).with_context(|| format!("cannot delete {}", node.data.display()));
     }
     directory.write(&layout)?;
