@@ -22,6 +22,8 @@ pub fn normalize(node: Logical) -> Logical {
         }
         Logical::Aggregate { input, keys, calls } => Logical::Aggregate { input: below(input), keys, calls },
         Logical::Window { input, window } => Logical::Window { input: below(input), window },
+        // Clients ask for no rows to learn a query's columns, and expect neither a wait nor an error.
+        Logical::Limit { input, count: Some(0), .. } => Logical::Values { columns: input.columns(), rows: vec![] },
         Logical::Limit { input, order, offset, count } => Logical::Limit { input: below(input), order, offset, count },
         Logical::Union { inputs, columns } => {
             Logical::Union { inputs: inputs.into_iter().map(|(input, own)| (normalize(input), own)).collect(), columns }

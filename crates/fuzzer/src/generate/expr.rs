@@ -69,7 +69,15 @@ const FALLIBLE: &[&str] =
 /// Keep a key's values about as distinct as they were, but not where they were stored.
 fn key_templates(kind: Kind) -> &'static [&'static str] {
     match kind {
-        Kind::Int => &["(@ % 10000 + 1)", "(@)::bigint", "(@ / 2)", "coalesce(@, 0)", "nullif(@, 1)", "(@ + 0)"],
+        Kind::Int => &[
+            "(@ % 10000 + 1)",
+            "(@)::bigint",
+            "(@ / 2)",
+            "coalesce(@, 0)",
+            "nullif(@, 1)",
+            "(@ + 0)",
+            "CASE WHEN @ <> 0 THEN 9999 / @ END",
+        ],
         Kind::Numeric => &["(@ + 1)", "round(@)", "coalesce(@, 0)", "(@)::numeric(32,4)"],
         Kind::Float => &["(-@)", "(@)::real", "coalesce(@, 0)"],
         Kind::Text => &["rtrim(@)", "lower(@)", "coalesce(@, '')", "(@)::varchar(3)"],

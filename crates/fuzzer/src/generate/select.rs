@@ -121,6 +121,12 @@ impl Generator<'_> {
         }
         link.conditions.extend(self.dice.some(3, if scope.depth > 0 { 28 } else { 20 }, || self.condition(&scope, 2)));
         link.conditions.extend(joins);
+        // However the division is moved, it must never meet a row that the condition drops.
+        if let Some(divisor) = self.dice.maybe(8, || self.column(&scope.columns, |it| it.kind == Kind::Int)).flatten() {
+            link.conditions.push(format!("{} <> 0", divisor.sql));
+            let quotient = Column::new(format!("(1000 / {})", divisor.sql), Kind::Int, self.dice.address());
+            scope.columns.push(Column { plain: false, key_part: divisor.key_part, ..quotient });
+        }
         let filter = if link.conditions.is_empty() { "" } else { " WHERE " };
         (format!("FROM {}{filter}{}", from.sql, link.conditions.join(" AND ")), scope)
     }
@@ -145,8 +151,8 @@ impl Generator<'_> {
         let _part = self.dice.part();
         let sets = self.dice.chance(15);
         let keys = self.dice.some(3, 42, || {
-            let column = self.any_column(&scope.columns);
-            if sets { column } else { self.key(&column) }
+            let column = self.column(&scope.columns, |it| it.plain || !sets).expect("every table has a plain column");
+            if sets { column.clone() } else { self.key(column) }
         });
         let mut keys = keys.into_iter().unique_by(|key| key.sql.clone()).collect_vec();
         let list = keys.iter().map(|key| &key.sql).join(", ");
