@@ -1,0 +1,234 @@
+//! Random faults under random load.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::atomic::Ordering::SeqCst,
+    time::Duration,
+};
+
+use rand::{
+    Rng,
+    seq::{IndexedRandom, SliceRandom},
+};
+
+use crate::{
+    cluster::{Cluster, PATIENCE, Reply},
+    disk,
+    history::History,
+    runner::Runner,
+};
+
+const FAULTS: usize = 24;
+
+/// More machines than this make a seed slower, and no more telling.
+const MAX_MACHINES: usize = 7;
+
+/// Statements that clients have under way at one node.
+const SESSIONS: usize = 3;
+
+/// How long a healed cluster may take to notice, before a statement that fails is a bug.
+const RECOVERY: Duration = Duration::from_secs(15);
+
+struct Chaos {
+    cluster: Cluster,
+    history: History,
+    /// The one machine whose disk forgets what was synced: three copies promise no more than that.
+    forgetful: usize,
+    forgetting: Forgetting,
+    /// With the machine that each was sent to, and whether it writes.
+    unanswered: Vec<(usize, bool, Reply)>,
+}
+
+enum Forgetting {
+    RolledBackTo(PathBuf),
+    Wiped,
+    NoMore,
+}
+
+#[test]
+fn random_faults() {
+    Runner::new(0..48).expect_no_failure(run);
+}
+
+#[test]
+fn a_seed_gives_the_same_run_every_time() {
+    let runner = Runner::new(0..4);
+    let (first, second) = (runner.run(run), runner.run(run));
+    assert!(first.iter().all(|run| run.output.contains("the trace is")));
+    assert_eq!(first, second);
+    assert_ne!(first[0].output, first[1].output);
+}
+
+#[test]
+fn disks_that_ignore_syncs_are_found_out() {
+    let runs = Runner::new(0..8).run(|seed, root| {
+        disk::SYNCS_ARE_IGNORED.store(true, SeqCst);
+        run(seed, root);
+    });
+    assert!(runs.iter().any(|run| !run.passed));
+}
+
+fn run(seed: u64, root: &Path) {
+    let mut cluster = Cluster::found(seed, root, [3, 3, 4, 5, 5, 6][seed as usize % 6]);
+    let history = History::start(&mut cluster);
+    let forgetful = *cluster.machines().choose(&mut cluster.random).unwrap();
+    let forgetting = match cluster.random.random_bool(0.7) {
+        true => Forgetting::RolledBackTo(cluster.copy_disk(forgetful)),
+        false => Forgetting::Wiped,
+    };
+    let mut chaos = Chaos { cluster, history, forgetful, forgetting, unanswered: Vec::new() };
+    for _ in 0..FAULTS {
+        // Mostly within an election or two of the last, sometimes in mid-step, sometimes after leases have run out.
+        let longest_ms =
+            *[20, 500, 4000, 4000, 4000, 10_000, 10_000, 70_000].choose(&mut chaos.cluster.random).unwrap();
+        let calm = Duration::from_millis(chaos.cluster.random.random_range(0..longest_ms));
+        chaos.load_for(calm);
+        chaos.strike();
+    }
+    chaos.load_for(Duration::from_secs(5));
+    chaos.finish();
+}
+
+impl Chaos {
+    /// Ends with a statement under way, for the next fault to meet.
+    fn load_for(&mut self, time: Duration) {
+        let end = self.cluster.now() + time;
+        loop {
+            let writes = self.cluster.random.random_bool(0.6);
+            self.send(writes);
+            let longest_pause = (time / 3).max(Duration::from_secs(1));
+            let pause = self.cluster.random.random_range(Duration::ZERO..longest_pause);
+            let until = end.min(self.cluster.now() + pause);
+            while self.cluster.now() < until {
+                let (unanswered, left) = (&mut self.unanswered, until - self.cluster.now());
+                self.cluster.run_until(left, |_| unanswered.iter().any(|(.., reply)| reply.get().is_some()));
+                // A stale snapshot shows best in the moment after an acknowledgment.
+                if unanswered.extract_if(.., |(.., reply)| reply.get().is_some()).filter(|done| done.1).count() > 0 {
+                    self.cluster.run_for(Duration::from_micros(1));
+                    self.send(false);
+                }
+            }
+            if until == end {
+                break;
+            }
+        }
+        self.send(true);
+        let head_start = self.cluster.random.random_range(Duration::ZERO..Duration::from_millis(60));
+        self.cluster.run_for(head_start);
+    }
+
+    fn send(&mut self, writes: bool) {
+        self.unanswered.retain(|(machine, ..)| self.cluster.is_up(*machine));
+        let has_room = |machine| self.unanswered.iter().filter(|(other, ..)| *other == machine).count() < SESSIONS;
+        let mut machines = self.cluster.machines();
+        machines.retain(|&machine| self.cluster.is_up(machine) && has_room(machine));
+        if let Some(&machine) = machines.choose(&mut self.cluster.random) {
+            let send = if writes { History::write } else { History::read };
+            self.unanswered.push((machine, writes, send(&mut self.history, &mut self.cluster, machine)));
+        }
+    }
+
+    fn strike(&mut self) {
+        let cluster = &mut self.cluster;
+        let mut machines = cluster.machines();
+        machines.shuffle(&mut cluster.random);
+        let (some, others) = machines.split_at(cluster.random.random_range(1..=machines.len() / 2));
+        let one = some[0];
+        match cluster.random.random_range(0..20) {
+            0 => cluster.kill(one),
+            1 => cluster.cut_power(one),
+            2 => {
+                cluster.cut_power(one);
+                cluster.start(one);
+            }
+            3 => {
+                machines.iter().for_each(|&machine| cluster.cut_power(machine));
+                if cluster.random.random_bool(0.5) {
+                    self.forget();
+                }
+                machines.iter().for_each(|&machine| self.cluster.start(machine));
+            }
+            4 => cluster.set_paused(one, true),
+            5 | 6 => {
+                cluster.heal();
+                cluster.isolate(some);
+            }
+            7 => cluster.cut(some, others),
+            8 => cluster.cut(others, some),
+            9 => cluster.cut(&[one], &others[..1]),
+            10 => {
+                let leap = Duration::from_secs(*[0, 2, 40, 4000].choose(&mut cluster.random).unwrap());
+                cluster.jump_clocks(one, leap);
+            }
+            11 => {
+                let mut millis =
+                    |choices: [u64; 3]| Duration::from_millis(*choices.choose(&mut cluster.random).unwrap());
+                let (delay, disk_wait) = (millis([1, 10, 100]), millis([2, 2, 50]));
+                cluster.network().longest_delay = delay;
+                cluster.longest_disk_wait = disk_wait;
+                cluster.network().loss_share = *[0.0, 0.01, 0.1].choose(&mut cluster.random).unwrap();
+            }
+            12 if machines.len() < MAX_MACHINES => {
+                let new = cluster.add_machine();
+                cluster.start(new);
+            }
+            12..=14 => {
+                cluster.cut_power(self.forgetful);
+                self.forget();
+                // Those who remember are then often out of reach.
+                if self.cluster.random.random_bool(0.5) {
+                    self.cluster.heal();
+                    self.cluster.isolate(some);
+                }
+                self.cluster.start(self.forgetful);
+            }
+            _ => self.repair(),
+        }
+    }
+
+    fn forget(&mut self) {
+        match &mut self.forgetting {
+            Forgetting::RolledBackTo(copy) if self.cluster.random.random_bool(0.2) => {
+                *copy = self.cluster.copy_disk(self.forgetful)
+            }
+            Forgetting::RolledBackTo(copy) => self.cluster.restore_disk(self.forgetful, copy),
+            Forgetting::Wiped => {
+                self.cluster.wipe(self.forgetful);
+                self.forgetting = Forgetting::NoMore;
+            }
+            Forgetting::NoMore => {}
+        }
+    }
+
+    fn repair(&mut self) {
+        self.cluster.heal();
+        for machine in self.cluster.machines() {
+            self.cluster.set_paused(machine, false);
+            self.cluster.start(machine);
+        }
+    }
+
+    /// Once the faults end, every node must take writes and show all of them.
+    fn finish(mut self) {
+        self.repair();
+        let (cluster, history) = (&mut self.cluster, &mut self.history);
+        cluster.network().loss_share = 0.0;
+        cluster.network().longest_delay = Duration::from_millis(1);
+        cluster.longest_disk_wait = Duration::from_millis(2);
+        history.check();
+        cluster.await_all_up();
+        cluster.run_for(RECOVERY);
+        for machine in cluster.machines() {
+            for send in [History::write, History::read] {
+                let reply = send(history, cluster, machine);
+                cluster.run_until(PATIENCE, |_| reply.get().is_some());
+                assert!(matches!(reply.get(), Some((_, Ok(_)))), "n{machine} has not recovered: {:?}", reply.get());
+            }
+        }
+        history.check();
+        let answers = history.operations.iter().filter_map(|operation| operation.reply.get());
+        let (sent, succeeded) = (history.operations.len(), answers.filter(|(_, outcome)| outcome.is_ok()).count());
+        let trace = cluster.network().trace;
+        cluster.note(format_args!("{succeeded} of {sent} statements succeeded, and the trace is {trace:016x}"));
+    }
+}

@@ -1,0 +1,351 @@
+//! Machines, the time that passes for them, and what can be done to them.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use coordinator::{Coordinator, Outcome};
+use futures::TryStreamExt;
+use model::{Result, Value};
+use parking_lot::{Mutex, MutexGuard};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use server::{Config, Start};
+use transport::Transport;
+
+use crate::{
+    disk,
+    network::{Arrival, Network, Pipe},
+    process::Process,
+    system,
+};
+
+/// A node to which nothing happens is still run this often, so its timers fire up to this much late.
+const TICK: Duration = Duration::from_millis(10);
+
+/// What a cluster without faults may take for anything. It is virtual, so only a bug can use it up.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// The wall clocks start in 2030.
+const EPOCH: Duration = Duration::from_secs(1_900_000_000);
+
+/// The time, and the machine that is running, for the log.
+pub static PRESENT: Mutex<(Duration, usize)> = Mutex::new((Duration::ZERO, 0));
+
+/// Machines are numbered from 1, and each runs one node.
+pub struct Cluster {
+    pub random: StdRng,
+    pub longest_disk_wait: Duration,
+    network: Arc<Mutex<Network>>,
+    machines: Vec<Machine>,
+    root: PathBuf,
+    dirs: usize,
+}
+
+#[derive(Default)]
+struct Machine {
+    dir: PathBuf,
+    node: Option<Node>,
+    /// How far its steady clock has jumped ahead.
+    leap: Duration,
+    wall_clock_start: Duration,
+}
+
+struct Node {
+    process: Process,
+    transport: Transport,
+    coordinator: Arc<OnceLock<Arc<Coordinator>>>,
+    is_paused: bool,
+    due: Duration,
+    disk_due: Option<Duration>,
+}
+
+/// When a statement ended, and its last rows. It stays empty if the node dies first.
+pub type Reply = Arc<OnceLock<(Duration, Result<Vec<Vec<Value>>>)>>;
+
+impl Cluster {
+    /// A new cluster, with all nodes up.
+    pub fn found(seed: u64, root: &Path, machines: usize) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let network = Arc::new(Mutex::new(Network::new(StdRng::from_rng(&mut random))));
+        let longest_disk_wait = Duration::from_millis(2);
+        let mut cluster = Self { random, longest_disk_wait, network, machines: Vec::new(), root: root.into(), dirs: 0 };
+        for _ in 0..machines {
+            let machine = cluster.add_machine();
+            cluster.start_as(machine, if machine == 1 { Start::Init } else { Start::Join(vec![address(1)]) });
+        }
+        cluster.await_all_up();
+        cluster
+    }
+
+    pub fn machines(&self) -> Vec<usize> {
+        (1..=self.machines.len()).collect()
+    }
+
+    pub fn now(&self) -> Duration {
+        self.network().now
+    }
+
+    pub fn network(&self) -> MutexGuard<'_, Network> {
+        self.network.lock()
+    }
+
+    pub fn is_running(&self, machine: usize) -> bool {
+        self.machines[machine - 1].node.is_some()
+    }
+
+    /// Whether it would take a client's connection.
+    pub fn is_up(&self, machine: usize) -> bool {
+        self.machines[machine - 1].node.as_ref().is_some_and(|node| node.coordinator.get().is_some())
+    }
+
+    pub fn add_machine(&mut self) -> usize {
+        self.machines.push(Machine { wall_clock_start: EPOCH, ..Machine::default() });
+        self.wipe(self.machines.len());
+        self.machines.len()
+    }
+
+    /// Starts the node, unless it is running.
+    pub fn start(&mut self, machine: usize) {
+        let others = self.machines().into_iter().filter(|&other| other != machine);
+        self.start_as(machine, Start::Join(others.map(address).collect()));
+    }
+
+    pub fn start_as(&mut self, machine: usize, start: Start) {
+        if self.is_running(machine) {
+            return;
+        }
+        self.note(format_args!("n{machine} starts"));
+        self.network().dark.remove(&machine);
+        self.enter(machine);
+        let (process, network) = (Process::new(), self.network.clone());
+        let connect = move |to: SocketAddr| Pipe(network.clone(), network.lock().connect(machine, to.port().into()));
+        let transport = process.runtime.block_on(async { Transport::over_pipes(address(machine), connect) });
+        let config = Config {
+            name: format!("n{machine}"),
+            data_dir: self.machines[machine - 1].dir.clone(),
+            address: address(machine),
+            sql_address: address(machine),
+            start,
+            domain: format!("machine{machine}"),
+            memory_bytes: 256 << 20,
+            threads: 1,
+        };
+        let coordinator = Arc::new(OnceLock::new());
+        let (assembled, up) = (server::assemble(config, transport.clone()), coordinator.clone());
+        process.runtime.spawn(async move {
+            let assembled = assembled.await.unwrap_or_else(|error| panic!("n{machine} cannot start: {error}"));
+            up.get_or_init(|| assembled.0);
+        });
+        let node = Node { process, transport, coordinator, is_paused: false, due: self.now(), disk_due: None };
+        self.machines[machine - 1].node = Some(node);
+    }
+
+    pub fn kill(&mut self, machine: usize) {
+        self.note(format_args!("n{machine} is killed"));
+        self.stop(machine, false);
+    }
+
+    pub fn cut_power(&mut self, machine: usize) {
+        self.note(format_args!("n{machine} loses power"));
+        self.network().dark.insert(machine);
+        self.stop(machine, true);
+    }
+
+    fn stop(&mut self, machine: usize, loses_power: bool) {
+        if let Some(Node { transport, coordinator, .. }) = self.machines[machine - 1].node.take() {
+            std::mem::forget((transport, coordinator));
+        }
+        self.network().close_all(machine);
+        // The dead process still has its files open and locked, so its successor gets copies.
+        let (old, new) = (self.machines[machine - 1].dir.clone(), self.new_dir());
+        disk::copy(&old, &new, loses_power.then_some(&mut self.random));
+        self.replace_dir(machine, new);
+    }
+
+    pub fn set_paused(&mut self, machine: usize, is_paused: bool) {
+        if let Some(node) = self.machines[machine - 1].node.as_mut().filter(|node| node.is_paused != is_paused) {
+            node.is_paused = is_paused;
+            self.note(format_args!("n{machine} {}", if is_paused { "is paused" } else { "goes on" }));
+        }
+    }
+
+    /// Loses all that any of `senders` sends to any of `receivers`.
+    pub fn cut(&mut self, senders: &[usize], receivers: &[usize]) {
+        self.note(format_args!("nothing gets from {senders:?} to {receivers:?}"));
+        let pairs = senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to)));
+        self.network().cuts.extend(pairs.filter(|(from, to)| from != to));
+    }
+
+    pub fn isolate(&mut self, side: &[usize]) {
+        let others = self.machines_but(side);
+        self.cut(side, &others);
+        self.cut(&others, side);
+    }
+
+    pub fn machines_but(&self, side: &[usize]) -> Vec<usize> {
+        self.machines().into_iter().filter(|machine| !side.contains(machine)).collect()
+    }
+
+    pub fn heal(&mut self) {
+        self.note("the network heals");
+        self.network().cuts.clear();
+    }
+
+    /// A copy of the disk as a loss of power would leave it, like a snapshot of a virtual machine's.
+    pub fn copy_disk(&mut self, machine: usize) -> PathBuf {
+        self.note(format_args!("n{machine}'s disk is copied"));
+        let copy = self.new_dir();
+        disk::copy(&self.machines[machine - 1].dir, &copy, Some(&mut self.random));
+        copy
+    }
+
+    /// The node must not be running.
+    pub fn restore_disk(&mut self, machine: usize, copy: &Path) {
+        self.note(format_args!("n{machine}'s disk is rolled back"));
+        let dir = self.new_dir();
+        disk::copy(copy, &dir, None);
+        self.replace_dir(machine, dir);
+    }
+
+    /// The node must not be running.
+    pub fn wipe(&mut self, machine: usize) {
+        self.note(format_args!("n{machine} gets an empty disk"));
+        let dir = self.new_dir();
+        fs::create_dir(&dir).unwrap();
+        self.replace_dir(machine, dir);
+    }
+
+    /// The wall clock goes anywhere within a year, and the steady one leaps ahead, as when a machine wakes up.
+    pub fn jump_clocks(&mut self, machine: usize, leap: Duration) {
+        self.note(format_args!("n{machine}'s clocks jump, the steady one by {leap:?}"));
+        let half_a_year = Duration::from_secs(180 * 86_400);
+        self.machines[machine - 1].wall_clock_start =
+            self.random.random_range(EPOCH - half_a_year..EPOCH + half_a_year);
+        self.machines[machine - 1].leap += leap;
+    }
+
+    /// Runs the statements in a new session. The node must be up.
+    pub fn submit(&mut self, machine: usize, text: &str) -> Reply {
+        let now = self.now();
+        let node = self.machines[machine - 1].node.as_mut().unwrap();
+        let (coordinator, statements) = (node.coordinator.get().unwrap().clone(), sql::parse(text).unwrap());
+        let reply = Reply::default();
+        let answered = reply.clone();
+        node.due = now;
+        node.process.runtime.spawn(async move {
+            let outcome = async {
+                let (mut session, mut rows) = (coordinator.session("simulation", "simulation"), Vec::new());
+                for statement in &statements {
+                    if let Outcome::Rows { mut batches, .. } = session.execute(statement, &[]).await? {
+                        while let Some(batch) = batches.try_next().await? {
+                            let row = |row| batch.columns().iter().map(|c| Value::from_array(c, row)).collect();
+                            rows.extend((0..batch.num_rows()).map(row));
+                        }
+                    }
+                }
+                Ok(rows)
+            };
+            let outcome = outcome.await;
+            answered.get_or_init(|| (PRESENT.lock().0, outcome));
+        });
+        reply
+    }
+
+    pub fn execute(&mut self, machine: usize, text: &str) -> Result<Vec<Vec<Value>>> {
+        let reply = self.submit(machine, text);
+        assert!(self.run_until(PATIENCE, |_| reply.get().is_some()), "n{machine} never answered {text}");
+        reply.get().unwrap().1.clone()
+    }
+
+    pub fn await_all_up(&mut self) {
+        let starting = |cluster: &Self| {
+            Vec::from_iter(cluster.machines().into_iter().filter(|&m| cluster.is_running(m) && !cluster.is_up(m)))
+        };
+        let are_up = self.run_until(PATIENCE, |cluster| starting(cluster).is_empty());
+        assert!(are_up, "{:?} never came up", starting(self));
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        self.run_until(time, |_| false);
+    }
+
+    /// Says whether it came to pass in time.
+    pub fn run_until(&mut self, limit: Duration, mut holds: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.now() + limit;
+        while !holds(self) {
+            if self.now() >= end {
+                return false;
+            }
+            self.step(end);
+        }
+        true
+    }
+
+    /// Goes to the next moment at which anything is due, and lets it happen.
+    fn step(&mut self, latest: Duration) {
+        let awake = self.machines.iter().filter_map(|machine| machine.node.as_ref()).filter(|node| !node.is_paused);
+        let due = awake.flat_map(|node| [Some(node.due), node.disk_due]).chain([self.network().next_due()]).flatten();
+        let now = due.fold(latest, Duration::min).max(self.now() + Duration::from_micros(1));
+        self.network().now = now;
+        while let Some(arrival) = { self.network.clone().lock().deliver() } {
+            let (Arrival::Connection { machine, .. } | Arrival::Bytes { machine }) = arrival;
+            // With nobody listening the pipe is dropped, which refuses the connection.
+            let pipe = match arrival {
+                Arrival::Connection { end, .. } => Some(Pipe(self.network.clone(), end)),
+                Arrival::Bytes { .. } => None,
+            };
+            if let Some(node) = &mut self.machines[machine - 1].node {
+                node.due = now;
+                pipe.into_iter().for_each(|pipe| node.transport.accept(pipe));
+            }
+        }
+        (1..=self.machines.len()).for_each(|machine| self.run_if_due(machine, now));
+    }
+
+    fn run_if_due(&mut self, machine: usize, now: Duration) {
+        let is_due = |node: &Node| !node.is_paused && node.due.min(node.disk_due.unwrap_or(node.due)) <= now;
+        if !self.machines[machine - 1].node.as_ref().is_some_and(is_due) {
+            return;
+        }
+        self.enter(machine);
+        let node = self.machines[machine - 1].node.as_mut().unwrap();
+        if node.disk_due.take_if(|due| *due <= now).is_some() {
+            node.process.do_disk_work();
+            self.enter(machine);
+        }
+        let node = self.machines[machine - 1].node.as_mut().unwrap();
+        node.process.run();
+        node.due = now + TICK;
+        if node.process.has_disk_work() && node.disk_due.is_none() {
+            node.disk_due = Some(now + self.random.random_range(Duration::ZERO..self.longest_disk_wait));
+        }
+    }
+
+    fn enter(&self, machine: usize) {
+        let (now, Machine { leap, wall_clock_start, .. }) = (self.now(), &self.machines[machine - 1]);
+        // Code may look a while into the past, which a machine that has just booted does not have.
+        system::set_clocks(Duration::from_secs(86_400) + now + *leap, *wall_clock_start + now);
+        *PRESENT.lock() = (now, machine);
+    }
+
+    fn new_dir(&mut self) -> PathBuf {
+        self.dirs += 1;
+        self.root.join(self.dirs.to_string())
+    }
+
+    fn replace_dir(&mut self, machine: usize, dir: PathBuf) {
+        let _ = fs::remove_dir_all(std::mem::replace(&mut self.machines[machine - 1].dir, dir));
+    }
+
+    pub fn note(&self, what: impl std::fmt::Display) {
+        eprintln!("{:10.4} {what}", self.now().as_secs_f64());
+    }
+}
+
+fn address(machine: usize) -> SocketAddr {
+    ([10, 0, 0, 1], machine as u16).into()
+}

@@ -1,0 +1,97 @@
+//! Nodes use real files, in memory. This keeps track of what they have synced, to take the rest when the power fails.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ffi::OsString,
+    fs::{self, File},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{DirEntryExt, FileExt, MetadataExt},
+    },
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+};
+
+use parking_lot::Mutex;
+use rand::{Rng, rngs::StdRng};
+
+/// A planted bug: every sync returns at once and saves nothing.
+pub static SYNCS_ARE_IGNORED: AtomicBool = AtomicBool::new(false);
+
+/// By inode, which a file system in memory never uses twice.
+static DURABLE: Mutex<BTreeMap<u64, Durable>> = Mutex::new(BTreeMap::new());
+
+/// A file or a directory as of its last sync.
+#[derive(Clone, Default)]
+struct Durable {
+    bytes: usize,
+    /// What each write in place has replaced since, and where.
+    overwritten: Vec<(usize, Vec<u8>)>,
+    names: BTreeSet<(OsString, u64)>,
+}
+
+pub fn synced(file: &File) {
+    if !SYNCS_ARE_IGNORED.load(SeqCst) {
+        record(file);
+    }
+}
+
+fn record(file: &File) {
+    let metadata = file.metadata().unwrap();
+    let mut durable = Durable { bytes: metadata.len() as usize, ..Durable::default() };
+    if metadata.is_dir() {
+        let entries = fs::read_dir(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap().map(Result::unwrap);
+        durable.names = entries.map(|entry| (entry.file_name(), entry.ino())).collect();
+    }
+    DURABLE.lock().insert(metadata.ino(), durable);
+}
+
+pub fn overwriting(file: &File, offset: u64, length: usize) {
+    // What lies beyond the end of the file reads as zeros.
+    let mut old = vec![0; length];
+    let _ = file.read_at(&mut old, offset);
+    DURABLE.lock().entry(file.metadata().unwrap().ino()).or_default().overwritten.push((offset as usize, old));
+}
+
+/// Copies a directory. With `power_loss`, each write and each new name that was not synced may be missing.
+pub fn copy(from: &Path, to: &Path, mut power_loss: Option<&mut StdRng>) {
+    let durable = |inode| DURABLE.lock().get(&inode).cloned().unwrap_or_default();
+    let names = durable(from.metadata().unwrap().ino()).names;
+    let mut entries: Vec<_> = fs::read_dir(from).unwrap().map(Result::unwrap).collect();
+    entries.sort_by_key(fs::DirEntry::file_name);
+    fs::create_dir(to).unwrap();
+    for entry in entries {
+        let target = to.join(entry.file_name());
+        let is_named = names.contains(&(entry.file_name(), entry.ino()));
+        if !is_named && power_loss.as_mut().is_some_and(|random| random.random_bool(0.5)) {
+            continue;
+        }
+        if entry.file_type().unwrap().is_dir() {
+            copy(&entry.path(), &target, power_loss.as_deref_mut());
+            continue;
+        }
+        let mut bytes = fs::read(entry.path()).unwrap();
+        if let Some(random) = &mut power_loss {
+            durable(entry.ino()).lose_the_rest(&mut bytes, random);
+        }
+        fs::write(&target, bytes).unwrap();
+        record(&File::open(target).unwrap());
+    }
+    record(&File::open(to).unwrap());
+}
+
+impl Durable {
+    fn lose_the_rest(self, bytes: &mut Vec<u8>, random: &mut StdRng) {
+        if self.overwritten.is_empty() && bytes.len() > self.bytes {
+            bytes.truncate(random.random_range(self.bytes..=bytes.len()));
+        }
+        let lost_share = [0.1, 0.5, 1.0][random.random_range(0..3)];
+        for (offset, old) in self.overwritten.into_iter().rev() {
+            if let Some(place) = bytes.get_mut(offset..offset + old.len())
+                && random.random_bool(lost_share)
+            {
+                place.copy_from_slice(&old);
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! Whole clusters of real nodes, from SQL text down to the files, in one process and in virtual time.
+//!
+//! A seed decides everything: every delay, every fault, every random number that a node draws. So a seed that fails
+//! once fails every time, in the same way. It is all tests, and no node ever knows that it is simulated.
+//!
+//! ```text
+//! cargo test --release -p simulation                                    what CI runs
+//! SEEDS=1000..5000 cargo test --release -p simulation random_faults     more seeds
+//! SEED=1234 SHARDLINE_LOG=info cargo test --release -p simulation random_faults -- --nocapture
+//! ```
+//!
+//! `system` replaces the clocks and the entropy, `disk` knows what a loss of power takes, `network` stands in for TCP,
+//! and `process` runs one node a step at a time. `cluster` puts them together. `chaos` and `scenarios` are the tests,
+//! which `runner` gives a process for each seed, and `history` judges what their clients saw.
+#![cfg(all(test, target_os = "linux", target_env = "gnu"))]
+
+mod chaos;
+mod cluster;
+mod disk;
+mod history;
+mod network;
+mod process;
+mod runner;
+mod scenarios;
+mod system;

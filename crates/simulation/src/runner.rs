@@ -1,0 +1,111 @@
+//! Runs a test once for each seed, each time in a fresh process, so that no global of any library carries over.
+
+use std::{
+    env, fmt, fs,
+    ops::Range,
+    path::{Path, PathBuf},
+    process::{self, Command, Stdio},
+    thread,
+};
+
+use parking_lot::Mutex;
+use tracing_subscriber::{EnvFilter, fmt::format::Writer};
+
+use crate::{cluster::PRESENT, system};
+
+/// Real seconds after which a seed is taken to hang. One takes a few.
+const HANG_AFTER_SECONDS: u32 = 900;
+
+/// Planning is recursive, and all nodes share one stack.
+const STACK_BYTES: usize = 16 << 20;
+
+pub struct Runner {
+    seeds: Range<u64>,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Run {
+    pub seed: u64,
+    pub passed: bool,
+    pub output: String,
+}
+
+impl Runner {
+    /// `SEEDS=from..to` overrides the seeds.
+    pub fn new(seeds: Range<u64>) -> Self {
+        let parse = |text: String| {
+            let (from, to) = text.split_once("..").expect("SEEDS is from..to");
+            from.parse().unwrap()..to.parse().unwrap()
+        };
+        Self { seeds: env::var("SEEDS").map_or(seeds, parse) }
+    }
+
+    pub fn expect_no_failure(&self, test: fn(u64, &Path)) {
+        let failures: Vec<_> = self.run(test).into_iter().filter(|run| !run.passed).collect();
+        for Run { seed, output, .. } in &failures {
+            eprintln!("SEED={seed}: {}", output.lines().last().unwrap_or_default());
+        }
+        assert!(failures.is_empty(), "{} seeds failed. The first:\n{}", failures.len(), failures[0].output);
+    }
+
+    /// In a process that was given a `SEED`, it runs that one and never returns.
+    pub fn run(&self, test: fn(u64, &Path)) -> Vec<Run> {
+        if let Ok(seed) = env::var("SEED") {
+            simulate(seed.parse().unwrap(), test);
+        }
+        let name = thread::current().name().expect("a test's thread has its name").to_owned();
+        let (seeds, runs) = (Mutex::new(self.seeds.clone()), Mutex::new(Vec::new()));
+        let work = || {
+            while let Some(seed) = { seeds.lock().next() } {
+                let mut command = Command::new(env::current_exe().unwrap());
+                command.args([&name, "--exact", "--nocapture", "--test-threads=1"]).env("SEED", seed.to_string());
+                let child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+                let root = root_of(child.id());
+                let ended = child.wait_with_output().unwrap();
+                let _ = fs::remove_dir_all(root);
+                let output = String::from_utf8_lossy(&ended.stderr).into();
+                runs.lock().push(Run { seed, passed: ended.status.success(), output });
+            }
+        };
+        let workers = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+        thread::scope(|scope| (0..workers).for_each(|_| drop(scope.spawn(work))));
+        let mut runs = runs.into_inner();
+        runs.sort_by_key(|run| run.seed);
+        runs
+    }
+}
+
+fn simulate(seed: u64, test: fn(u64, &Path)) -> ! {
+    let root = root_of(process::id());
+    let _ = fs::remove_dir_all(&root);
+    fs::create_dir(&root).unwrap();
+    nix::unistd::alarm::set(HANG_AFTER_SECONDS);
+    if let Ok(filter) = EnvFilter::try_from_env("SHARDLINE_LOG") {
+        let present: fn(&mut Writer) -> fmt::Result = |writer| {
+            let (now, machine) = *PRESENT.lock();
+            write!(writer, "{:10.4} n{machine}", now.as_secs_f64())
+        };
+        let log = tracing_subscriber::fmt().with_env_filter(filter).with_timer(present);
+        log.with_ansi(false).with_writer(std::io::stderr).init();
+    }
+    // A panic in a node's task fails the seed too.
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{}", panic.to_string().replace('\n', " "));
+        end(1)
+    }));
+    system::take_over(seed);
+    // A new thread has drawn none of its random numbers yet.
+    let simulation = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || test(seed, &root));
+    simulation.unwrap().join().unwrap();
+    end(0)
+}
+
+fn end(code: i32) -> ! {
+    let _ = fs::remove_dir_all(root_of(process::id()));
+    process::exit(code)
+}
+
+/// Paths get into error messages, and so into the trace: all have one length.
+fn root_of(process: u32) -> PathBuf {
+    format!("/dev/shm/shardline-simulation-{process:010}").into()
+}

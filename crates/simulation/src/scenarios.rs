@@ -1,0 +1,224 @@
+//! One fault at a time, with what the client may expect of it. Time is virtual, so waits can be asserted exactly.
+
+use std::{path::Path, time::Duration};
+
+use model::{Result, SqlState, Value};
+use rand::Rng;
+
+use crate::{
+    cluster::{Cluster, PATIENCE, Reply},
+    history::History,
+    runner::Runner,
+};
+
+/// What the failure of one node may add to any statement.
+const LONGEST_DELAY: Duration = Duration::from_secs(5);
+
+/// A statement that takes this long has waited for a node that is gone.
+const PROMPT: Duration = Duration::from_secs(1);
+
+/// An error that says what is missing comes within this.
+const LONGEST_REFUSAL: Duration = Duration::from_secs(30);
+
+type Send = fn(&mut History, &mut Cluster, usize) -> Reply;
+
+struct Scene {
+    cluster: Cluster,
+    history: History,
+}
+
+impl Scene {
+    /// Node 1 leads the catalog, and every shard has rows.
+    fn new(seed: u64, root: &Path, machines: usize) -> Self {
+        let mut cluster = Cluster::found(seed, root, machines);
+        let history = History::start(&mut cluster);
+        let mut scene = Self { cluster, history };
+        (0..12).for_each(|_| scene.succeeds(History::write, 1));
+        let phase = scene.cluster.random.random_range(Duration::from_secs(2)..Duration::from_secs(4));
+        scene.cluster.run_for(phase);
+        scene
+    }
+
+    fn outcome(&mut self, send: Send, machine: usize) -> (Duration, Result<()>) {
+        let (sent, reply) = (self.cluster.now(), send(&mut self.history, &mut self.cluster, machine));
+        assert!(self.cluster.run_until(PATIENCE, |_| reply.get().is_some()), "n{machine} never answered");
+        self.cluster.run_for(Duration::from_micros(1));
+        self.history.check();
+        let (ended, outcome) = reply.get().unwrap().clone();
+        (ended - sent, outcome.map(drop))
+    }
+
+    fn succeeds(&mut self, send: Send, machine: usize) {
+        self.outcome(send, machine).1.unwrap();
+    }
+
+    fn is_refused(&mut self, send: Send, machine: usize, naming: &str) {
+        let (wait, outcome) = self.outcome(send, machine);
+        let error = outcome.unwrap_err();
+        assert!(error.state == SqlState::NODE_UNAVAILABLE && error.message.contains(naming), "{error:?}");
+        assert!(wait <= LONGEST_REFUSAL, "the error took {wait:?}");
+    }
+
+    fn all_serve(&mut self) {
+        self.cluster.await_all_up();
+        for machine in self.cluster.machines() {
+            if self.cluster.is_running(machine) {
+                self.succeeds(History::write, machine);
+                self.succeeds(History::read, machine);
+            }
+        }
+    }
+
+    /// Clients of the other nodes send statements from just before the fault until well after it.
+    fn only_delays(mut self, victim: usize, fault: fn(&mut Cluster, usize)) {
+        let (healthy, first) = (self.cluster.machines_but(&[victim]), self.history.operations.len());
+        let mut struck = Duration::ZERO;
+        for turn in 0..80 {
+            let send = if self.cluster.random.random_bool(0.3) { History::write } else { History::read };
+            send(&mut self.history, &mut self.cluster, healthy[turn % healthy.len()]);
+            if turn == 0 {
+                let head_start = self.cluster.random.random_range(Duration::ZERO..Duration::from_millis(20));
+                self.cluster.run_for(head_start);
+                fault(&mut self.cluster, victim);
+                struck = self.cluster.now();
+            }
+            self.cluster.run_for(Duration::from_millis(if turn < 50 { 150 } else { 1100 }));
+        }
+        self.cluster.run_for(LONGEST_DELAY);
+        self.history.check();
+        let mut longest = (Duration::ZERO, Duration::ZERO);
+        for operation in &self.history.operations[first..] {
+            let Some((ended, Ok(_))) = operation.reply.get() else {
+                panic!("{operation}: {:?}", operation.reply.get())
+            };
+            let is_late = operation.sent > struck + LONGEST_DELAY;
+            let slot = if is_late { &mut longest.1 } else { &mut longest.0 };
+            *slot = (*ended - operation.sent).max(*slot);
+        }
+        self.cluster.note(format_args!("the longest wait was {:.2?}, and later {:.2?}", longest.0, longest.1));
+        assert!(longest.0 <= LONGEST_DELAY && longest.1 < PROMPT, "n{victim} cost {longest:.2?}");
+    }
+}
+
+/// The seeds go through the leader, another voter, and (of six) a node that may not vote.
+fn one_node_fails(seed: u64, root: &Path, fault: fn(&mut Cluster, usize)) {
+    let (machines, victim) = [(3, 1), (6, 1), (3, 2), (6, 6)][seed as usize % 4];
+    Scene::new(seed, root, machines).only_delays(victim, fault);
+}
+
+#[test]
+fn a_killed_node_costs_a_short_delay() {
+    Runner::new(0..4).expect_no_failure(|seed, root| one_node_fails(seed, root, Cluster::kill));
+}
+
+#[test]
+fn a_node_without_power_costs_a_short_delay() {
+    Runner::new(0..4).expect_no_failure(|seed, root| one_node_fails(seed, root, Cluster::cut_power));
+}
+
+#[test]
+fn a_paused_node_costs_a_short_delay() {
+    Runner::new(0..4).expect_no_failure(|seed, root| one_node_fails(seed, root, |c, node| c.set_paused(node, true)));
+}
+
+#[test]
+fn a_node_that_cannot_send_costs_a_short_delay() {
+    let fault = |seed, root: &Path| one_node_fails(seed, root, |c, node| c.cut(&[node], &c.machines()));
+    Runner::new(0..4).expect_no_failure(fault);
+}
+
+#[test]
+fn a_node_that_cannot_hear_costs_a_short_delay() {
+    let fault = |seed, root: &Path| one_node_fails(seed, root, |c, node| c.cut(&c.machines(), &[node]));
+    Runner::new(0..4).expect_no_failure(fault);
+}
+
+#[test]
+fn the_minority_side_says_so_and_serves_nothing_stale() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut scene = Scene::new(seed, root, 5);
+        let minority = if seed % 2 == 0 { [1, 2] } else { [4, 5] };
+        scene.cluster.isolate(&minority);
+        scene.is_refused(History::read, minority[0], "catalog");
+        scene.is_refused(History::write, minority[1], "catalog");
+        scene.succeeds(History::read, 3);
+        scene.cluster.heal();
+        scene.all_serve();
+    });
+}
+
+#[test]
+fn a_shard_without_a_reachable_copy_is_named() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut scene = Scene::new(seed, root, 9);
+        // With two copies on the last of nine nodes, the voters keep their majority.
+        let holders = "SELECT substr(node, 2)::int FROM shardline.shards WHERE shard = (SELECT max(shard) FROM \
+            (SELECT shard FROM shardline.shards WHERE node > 'n5' GROUP BY shard HAVING count(*) > 1) s)";
+        let number = |row: Vec<Value>| if let Value::Int(number) = row[0] { number as usize } else { panic!() };
+        let lost: Vec<_> = scene.cluster.execute(1, holders).unwrap().into_iter().map(number).collect();
+        match seed % 2 {
+            0 => lost.iter().for_each(|&machine| scene.cluster.kill(machine)),
+            _ => scene.cluster.isolate(&lost),
+        }
+        let client = scene.cluster.machines_but(&lost)[0];
+        scene.is_refused(History::read, client, "no reachable copy");
+        scene.cluster.heal();
+        lost.iter().for_each(|&machine| scene.cluster.start(machine));
+        scene.all_serve();
+    });
+}
+
+#[test]
+fn the_whole_cluster_restarts_with_one_disk_empty_or_old() {
+    Runner::new(0..12).expect_no_failure(|seed, root| {
+        let mut scene = Scene::new(seed, root, [2, 3, 5][seed as usize % 3]);
+        let forgetful = 1 + seed as usize / 6 % 2;
+        let old = scene.cluster.copy_disk(forgetful);
+        scene.all_serve();
+        scene.cluster.machines().into_iter().for_each(|machine| scene.cluster.cut_power(machine));
+        match seed % 2 {
+            0 => scene.cluster.wipe(forgetful),
+            _ => scene.cluster.restore_disk(forgetful, &old),
+        }
+        scene.cluster.machines().into_iter().for_each(|machine| scene.cluster.start(machine));
+        scene.all_serve();
+    });
+}
+
+/// Only the leader and one other voter have a write. That voter forgets it, and meets the voter that never had it.
+#[test]
+fn a_voter_that_forgot_and_one_that_lags_wait_for_the_one_that_knows() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut scene = Scene::new(seed, root, 3);
+        let old = scene.cluster.copy_disk(2);
+        scene.cluster.isolate(&[3]);
+        scene.succeeds(History::write, 1);
+        [1, 2].into_iter().for_each(|machine| scene.cluster.cut_power(machine));
+        match seed % 2 {
+            0 => scene.cluster.wipe(2),
+            _ => scene.cluster.restore_disk(2, &old),
+        }
+        scene.cluster.heal();
+        scene.cluster.start(2);
+        scene.is_refused(History::read, 3, "catalog");
+        scene.cluster.start(1);
+        scene.all_serve();
+    });
+}
+
+#[test]
+fn two_empty_disks_of_three_never_outvote_the_third() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut scene = Scene::new(seed, root, 3);
+        scene.cluster.isolate(&[3]);
+        scene.succeeds(History::write, 1);
+        for machine in [1, 2] {
+            scene.cluster.cut_power(machine);
+            scene.cluster.wipe(machine);
+            scene.cluster.start(machine);
+        }
+        scene.cluster.heal();
+        scene.cluster.run_for(PATIENCE);
+        scene.is_refused(History::read, 3, "catalog");
+    });
+}

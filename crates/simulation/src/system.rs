@@ -1,0 +1,81 @@
+//! The few calls into the C library through which chance reaches a node, and through which it makes data durable.
+//!
+//! Defining them here catches every caller: our code, tokio's timers and `select!`, Raft's election timeouts, the order
+//! of a `HashMap`, redb. Seams in our own crates could reach only the first, and each new call would be a leak.
+#![expect(unsafe_code, reason = "the C library can only be replaced through its own interface")]
+
+use std::{
+    fs::File,
+    mem::ManuallyDrop,
+    os::fd::FromRawFd,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    time::Duration,
+};
+
+use model::hash::remix;
+use nix::libc::{self, c_int, c_uint, c_void, clockid_t, off64_t, timespec};
+
+use crate::disk;
+
+/// Until this is set, as in the process that runs the seeds, every call goes to the kernel.
+static SIMULATED: AtomicBool = AtomicBool::new(false);
+static SEED: AtomicU64 = AtomicU64::new(0);
+static BYTES_DRAWN: AtomicU64 = AtomicU64::new(0);
+static STEADY_MICROS: AtomicU64 = AtomicU64::new(0);
+static WALL_MICROS: AtomicU64 = AtomicU64::new(0);
+
+/// There is no way back, which is why each seed has a process.
+pub fn take_over(seed: u64) {
+    SEED.store(seed, SeqCst);
+    SIMULATED.store(true, SeqCst);
+}
+
+/// What `Instant` and `SystemTime` read from now on.
+pub fn set_clocks(steady: Duration, wall: Duration) {
+    STEADY_MICROS.store(steady.as_micros() as u64, SeqCst);
+    WALL_MICROS.store(wall.as_micros() as u64, SeqCst);
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_int {
+    if !SIMULATED.load(SeqCst) {
+        return unsafe { libc::syscall(libc::SYS_clock_gettime, clock, time) } as c_int;
+    }
+    let micros = if clock == libc::CLOCK_REALTIME { &WALL_MICROS } else { &STEADY_MICROS }.load(SeqCst) as i64;
+    unsafe { time.write(timespec { tv_sec: micros / 1_000_000, tv_nsec: micros % 1_000_000 * 1000 }) };
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn getrandom(buffer: *mut c_void, length: usize, flags: c_uint) -> isize {
+    if !SIMULATED.load(SeqCst) {
+        return unsafe { libc::syscall(libc::SYS_getrandom, buffer, length, flags) } as isize;
+    }
+    for at in 0..length {
+        let byte = remix(remix(BYTES_DRAWN.fetch_add(1, SeqCst), 0), SEED.load(SeqCst)) as u8;
+        unsafe { buffer.cast::<u8>().add(at).write(byte) };
+    }
+    length as isize
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fsync(descriptor: c_int) -> c_int {
+    if !SIMULATED.load(SeqCst) {
+        return unsafe { libc::syscall(libc::SYS_fsync, descriptor) } as c_int;
+    }
+    disk::synced(&ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) }));
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    unsafe { fsync(descriptor) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, length: usize, offset: off64_t) -> isize {
+    if SIMULATED.load(SeqCst) {
+        disk::overwriting(&ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) }), offset as u64, length);
+    }
+    unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, bytes, length, offset) as isize }
+}
