@@ -24,6 +24,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A node that is up answers a greeting at once, from memory.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Longer than an election, so that voters who can do without a wiped one show it.
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(8);
+
 /// The catalog gives ids from one, and its founder is the first to ask.
 const FOUNDER: NodeId = NodeId(1);
 
@@ -155,8 +158,19 @@ impl Node {
         result
     }
 
+    /// A node with an empty disk normally becomes a new member, which takes a majority. If there is none without the voter
+    /// that it used to be, as of two voters, or of three that all restart, it would wait for itself for ever. So it gets
+    /// that voter's id instead: an empty disk is only the oldest possible copy, and the floor makes those safe.
+    async fn missed_voter_at(&self, address: SocketAddr) -> Option<NodeId> {
+        let voters = self.directory.voter_addresses(false).into_iter();
+        let voter = voters.filter_map(|(voter, listed)| (listed == address).then_some(voter)).max()?;
+        let renewal = Request::Renew { oldest_pin: None, intents: Vec::new() };
+        timeout(MAJORITY_TIMEOUT, self.client.ask::<()>(renewal)).await.is_err().then_some(voter)
+    }
+
     pub async fn welcome(&self, knock: Knock) -> Result<Welcome> {
         let node = match knock {
+            Knock::Join { profile, .. } if let Some(voter) = self.missed_voter_at(profile.address).await => voter,
             // A founder must be the first to get an id, so nobody is let in before this node is in.
             Knock::Join { .. } if self.follower.latest().member(self.id).is_none() => {
                 return Err(Error::new(SqlState::NODE_UNAVAILABLE, "it is still starting"));

@@ -207,6 +207,11 @@ impl Catalog {
         Ok(replica.needed(self.node.id, intents))
     }
 
+    /// Nodes that have kept some node waiting in the last seconds. A pin's `down` may not list them yet.
+    pub fn doubted(&self) -> Vec<NodeId> {
+        self.node.transport.doubts().nodes()
+    }
+
     /// Asks the leader to check on a node that did not answer, so that later pins list it as down.
     pub fn suspect(&self, node: NodeId) {
         self.node.tell(Request::Suspect(vec![node]));

@@ -17,6 +17,9 @@ pub const PATIENCE: Duration = Duration::from_secs(if cfg!(test) { 12 } else { 2
 /// A leader that has lost its majority takes a proposal and never answers.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// What a voter gets that is known to be silent. The others go on naming it as their leader until they have a new one.
+const DOUBTED_TIMEOUT: Duration = Duration::from_millis(200);
+
 /// The pause after every voter was tried starts short, for a change that is nearly done, and doubles.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -56,14 +59,14 @@ impl Client {
                 }
                 tried.push(voter);
                 let result =
-                    match timeout(ATTEMPT_TIMEOUT, self.transport.call(voter, request.service(), &request)).await {
-                        Ok(Ok(Answer::Done(bytes))) => model::decode(&bytes),
-                        Ok(Ok(Answer::Refused(error))) => Err(error),
-                        Ok(Ok(Answer::AskAnother { leader })) => {
+                    match self.call(voter, &request).await {
+                        Some(Answer::Done(bytes)) => model::decode(&bytes),
+                        Some(Answer::Refused(error)) => Err(error),
+                        Some(Answer::AskAnother { leader }) => {
                             untried.extend(leader);
                             continue;
                         }
-                        Ok(Err(_)) | Err(_) => {
+                        None => {
                             answered.lock().take_if(|last| *last == voter);
                             *self.silent.lock() = Some(voter);
                             continue;
@@ -78,6 +81,20 @@ impl Client {
         }
     }
 
+    async fn call(&self, voter: NodeId, request: &Request) -> Option<Answer> {
+        let doubted = async {
+            sleep(DOUBTED_TIMEOUT).await;
+            while !self.transport.doubts().contains(voter) {
+                sleep(DOUBTED_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = self.transport.call(voter, request.service(), request) => answer.ok(),
+            _ = timeout(ATTEMPT_TIMEOUT, doubted) => None,
+        }
+    }
+
     /// The voters, the most promising last.
     fn candidates(&self, answered: Option<NodeId>, any_voter: bool) -> Vec<NodeId> {
         let mut voters = self.directory.voters();
@@ -85,7 +102,7 @@ impl Client {
         let turn = (self.me.0 as usize).checked_rem(voters.len()).unwrap_or(0);
         voters.rotate_left(turn);
         let silent = *self.silent.lock();
-        voters.sort_by_key(|&voter| (Some(voter) != silent, voter == self.me));
+        voters.sort_by_key(|&voter| (Some(voter) != silent && !self.transport.doubts().contains(voter), voter == self.me));
         if !(any_voter && voters.contains(&self.me)) {
             voters.extend(answered);
         }

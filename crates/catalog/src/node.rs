@@ -30,6 +30,9 @@ const RENEW_EVERY: Duration = Duration::from_secs(5);
 /// Each node calls the next this often. That is all that an idle node which does not vote ever sends.
 const NEIGHBOUR_EVERY: Duration = Duration::from_secs(2);
 
+/// A node that cannot reach a leader in this time is probably the one that is cut off, and should accuse nobody later.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// A node that should vote waits at most this long until it can, and then serves queries all the same.
 const SEATING_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -95,7 +98,7 @@ impl Node {
 
         let this = node.clone();
         tokio::spawn(node.closed.clone().run_until_cancelled_owned(async move {
-            tokio::join!(this.renew_leases(), this.watch_neighbour(), this.save_voters(identity, dir))
+            tokio::join!(this.renew_leases(), this.watch_neighbour(), this.report_silence(), this.save_voters(identity, dir))
         }));
         let _ = timeout(SEATING_TIMEOUT, node.await_seat()).await;
         Ok(node)
@@ -133,6 +136,10 @@ impl Node {
             (Request::Compare(version), _) => {
                 self.follower.announce(version);
                 Answer::done(&self.follower.version())
+            }
+            (Request::Doubt(nodes), _) => {
+                nodes.into_iter().for_each(|node| self.transport.doubts().add(node));
+                Answer::done(&())
             }
             (request, Some(voter)) => voter.answer(from, request).await,
             (_, None) => Answer::AskAnother { leader: self.client.leader() },
@@ -193,6 +200,13 @@ impl Node {
             if !silent.is_empty() {
                 let _ = self.client.ask::<()>(Request::Suspect(silent)).await;
             }
+        }
+    }
+
+    async fn report_silence(&self) -> Infallible {
+        loop {
+            let silent = self.transport.doubts().news().await;
+            let _ = timeout(REPORT_TIMEOUT, self.client.ask::<()>(Request::Silent(silent))).await;
         }
     }
 

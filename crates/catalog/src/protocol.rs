@@ -25,6 +25,10 @@ pub enum Request {
     Writes,
     /// To the leader: these nodes did not answer.
     Suspect(Vec<NodeId>),
+    /// To the leader: the sender has waited for these nodes in vain, and others need not.
+    Silent(Vec<NodeId>),
+    /// From the leader to every node, which passes that on.
+    Doubt(Vec<NodeId>),
     /// To any voter, for an `Update` that reaches at least `through`.
     Pull { position: Position, through: Version },
     /// To any voter.
@@ -65,7 +69,7 @@ impl Request {
     /// What is small and urgent takes the connection on which no data is ever queued.
     pub fn service(&self) -> Service {
         match self {
-            Self::Pin { .. } | Self::Renew { .. } | Self::Suspect(_) | Self::Compare(_) => Service::Heartbeat,
+            Self::Pin { .. } | Self::Renew { .. } | Self::Suspect(_) | Self::Silent(_) | Self::Doubt(_) | Self::Compare(_) => Service::Heartbeat,
             Self::Propose(_)
             | Self::Writes
             | Self::Pull { .. }

@@ -4,7 +4,7 @@ use catalog::Slot;
 use executor::{Attempt, Finished, Terms};
 use memory::Account;
 use model::{
-    Assignment, AttemptId, Batches, Distribution, Error, Expr, NodeId, QueryId, Result, Table, TableId,
+    Assignment, AttemptId, Batches, Distribution, Error, Expr, NodeId, QueryId, Result, SqlState, Table, TableId,
     logical::{Logical, Names, Query},
     plan::{Job, Nodes, Operator, Plan, Scan, Sink, Stage},
 };
@@ -16,9 +16,9 @@ use crate::{admission::Turn, statement::Scope, transaction::View};
 
 /// For this long after a failure we go on trying other copies. A node that restarts is back well within it, and
 /// the client hears of a lasting failure in under 30 seconds.
-const PATIENCE: Duration = Duration::from_secs(20);
+const PATIENCE: Duration = Duration::from_secs(16);
 
-/// When every copy of some shard has failed us, we wait this long and then give them all another chance.
+/// When every copy of some shard has failed us, we wait this long before one of them gets another chance.
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Runs one statement's plans on the cluster, and runs them again on other copies when a node fails.
@@ -46,8 +46,11 @@ pub struct Totals {
 
 /// The nodes that attempts avoid, and when to give up.
 struct Retries {
+    /// The latest to fail is last.
     avoided: Vec<NodeId>,
     give_up: Option<Instant>,
+    /// Names a shard whose copies have all failed.
+    no_copy: Option<Error>,
 }
 
 impl Run {
@@ -198,13 +201,11 @@ impl Run {
         Planner::new(query, goal, context)
     }
 
-    /// Nodes that are said to be down may be back: if we cannot do without them, we try them.
     fn retries(&self) -> Retries {
-        let mut avoided = self.view.down().to_vec();
-        if !self.can_avoid(&avoided) {
-            avoided.clear();
-        }
-        Retries { avoided, give_up: None }
+        let mut retries = Retries { avoided: self.scope.node.catalog.doubted(), give_up: None, no_copy: None };
+        self.view.down().iter().for_each(|&node| retries.avoid(node));
+        self.make_do(&mut retries.avoided);
+        retries
     }
 
     /// Gives the error back, unless another attempt may do better.
@@ -213,21 +214,44 @@ impl Run {
         tracing::warn!(query = %self.id, %error, "an attempt failed");
         self.scope.node.catalog.suspect(culprit);
         let failed_before = retries.avoided.contains(&culprit);
-        retries.avoided.push(culprit);
-        if Instant::now() >= *retries.give_up.get_or_insert(Instant::now() + PATIENCE) {
-            let no_copy = Assignment::new(self.view.snapshot.shard_map(), &retries.avoided).err();
-            let no_copy = no_copy.filter(|no_copy| no_copy.state == error.state);
-            return Err(no_copy.map_or(error.clone(), |no_copy| no_copy.with_detail(&error.message)));
-        }
-        if failed_before || !self.can_avoid(&retries.avoided) {
+        if failed_before {
             retries.avoided.clear();
+        }
+        retries.avoid(culprit);
+        let no_copy = self.make_do(&mut retries.avoided);
+        let pauses = failed_before || no_copy.is_some();
+        // A copy that answers, but has no sound file, is another matter than one that cannot be reached.
+        retries.no_copy = no_copy.or(retries.no_copy.take()).filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
+        if Instant::now() >= *retries.give_up.get_or_insert(Instant::now() + PATIENCE) {
+            return Err(retries.no_copy.take().map_or(error.clone(), |no_copy| no_copy.with_detail(&error.message)));
+        }
+        if pauses {
             tokio::time::sleep(PAUSE).await;
         }
         Ok(())
     }
 
-    fn can_avoid(&self, nodes: &[NodeId]) -> bool {
-        nodes.is_empty() || Assignment::new(self.view.snapshot.shard_map(), nodes).is_ok()
+    /// Nodes that were down may be back. If we cannot do without them all, those that failed longest ago get another
+    /// chance, and the error names the shard that needs them.
+    fn make_do(&self, avoided: &mut Vec<NodeId>) -> Option<Error> {
+        let mut no_copy = None;
+        while !avoided.is_empty()
+            && let Err(error) = Assignment::new(self.view.snapshot.shard_map(), avoided)
+        {
+            no_copy.get_or_insert(error);
+            let shards = &self.view.snapshot.shard_map().shards;
+            let cut_off = shards.iter().find(|shard| shard.copies.iter().all(|copy| avoided.contains(&copy.node)));
+            let helps = |node: &NodeId| cut_off.is_some_and(|shard| shard.copies.iter().any(|copy| copy.node == *node));
+            avoided.remove(avoided.iter().position(helps).unwrap_or(0));
+        }
+        no_copy
+    }
+}
+
+impl Retries {
+    fn avoid(&mut self, node: NodeId) {
+        self.avoided.retain(|&other| other != node);
+        self.avoided.push(node);
     }
 }
 

@@ -36,6 +36,7 @@ impl Participant {
 
     pub fn new(node: &Arc<Node>, terms: Terms, snapshot: Arc<Snapshot>, account: Account) -> Result<Arc<Self>> {
         let assignment = Arc::new(Assignment::new(snapshot.shard_map(), &terms.avoided)?);
+        node.shards.suspect(&terms.avoided);
         let participant = Arc::new(Self {
             node: node.clone(),
             exchanges: node.exchanges.attempt(terms.id, account.clone(), assignment.clone()),

@@ -105,6 +105,11 @@ impl Shards {
         self.0.scanner.scan(files, scan, delivered, lanes, account, repair)
     }
 
+    /// A statement does without these nodes, so its writes should not wait long for them either.
+    pub fn suspect(&self, nodes: &[NodeId]) {
+        self.0.suspects.lock().extend(nodes.iter().map(|&node| (node, Instant::now())));
+    }
+
     /// All that these files hold, in order, with no row deleted. A deletion vector is read as the table that it is.
     pub(crate) fn read_stored(
         &self,
@@ -136,7 +141,8 @@ impl Shards {
 
 impl Node {
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.suspects.lock().get(&node).is_some_and(|since| since.elapsed() < SUSPECT_FOR)
+        self.transport.doubts().contains(node)
+            || self.suspects.lock().get(&node).is_some_and(|since| since.elapsed() < SUSPECT_FOR)
     }
 
     /// Takes note of whether `node` could be reached.

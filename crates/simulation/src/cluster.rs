@@ -13,7 +13,7 @@ use futures::TryStreamExt;
 use model::{Result, Value};
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use server::{Config, Start};
+use server::{Config, Policy, Start};
 use transport::Transport;
 
 use crate::{
@@ -28,6 +28,10 @@ const TICK: Duration = Duration::from_millis(10);
 
 /// What a cluster without faults may take for anything. It is virtual, so only a bug can use it up.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Nodes are given up on early, so that copies are often on the move.
+const POLICY: Policy =
+    Policy { lost_after: Duration::from_secs(20), bytes_per_second: 1 << 20, scrub_every: Duration::from_secs(60) };
 
 /// The wall clocks start in 2030.
 const EPOCH: Duration = Duration::from_secs(1_900_000_000);
@@ -132,7 +136,10 @@ impl Cluster {
             start,
             domain: format!("machine{machine}"),
             memory_bytes: 256 << 20,
+            backstop: None,
+            spill_bytes: Some(1 << 30),
             threads: 1,
+            policy: POLICY,
         };
         let coordinator = Arc::new(OnceLock::new());
         let (assembled, up) = (server::assemble(config, transport.clone()), coordinator.clone());

@@ -3,6 +3,7 @@
 use std::{
     collections::{HashMap, VecDeque},
     fmt::Display,
+    io::{self, ErrorKind},
     sync::{Arc, Weak},
     time::Instant,
 };
@@ -135,6 +136,7 @@ impl Connection {
     /// has room already, by a channel's window or by the rules of the posts' handler.
     pub fn receive<'a>(self: &Arc<Self>, mut input: &'a [u8]) -> Result<&'a [u8], Violation> {
         let node = self.node.upgrade().ok_or("this node is stopping")?;
+        node.doubts.heard_from(self.peer);
         while let Some(frame) = Frame::read(&mut input)? {
             self.handle(&node, frame)?;
         }
@@ -193,7 +195,7 @@ impl Connection {
         let action = state.liveness.tick(waiting);
         if action == Some(Action::GiveUp) || state.control.len() > MAX_CONTROL_FRAMES {
             drop(state);
-            return self.fail("it does not answer");
+            return self.break_off(io::Error::new(ErrorKind::TimedOut, "it does not answer"));
         }
         if let Some(action) = action {
             self.send_control(
@@ -201,6 +203,15 @@ impl Connection {
                 Frame::empty(if action == Action::Ping { Kind::Ping } else { Kind::Pong }, 0),
             );
         }
+    }
+
+    /// Fails, and casts doubt on the peer if it took waiting to find that out.
+    pub fn break_off(&self, why: io::Error) {
+        let was_silent = matches!(why.kind(), ErrorKind::TimedOut | ErrorKind::HostUnreachable);
+        if let Some(node) = self.node.upgrade().filter(|_| was_silent && self.peer != UNIDENTIFIED) {
+            node.doubts.found_silent(self.peer);
+        }
+        self.fail(why);
     }
 
     /// Ends the connection and all that depends on it. Whatever was sent on it may be lost.

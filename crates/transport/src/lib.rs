@@ -9,6 +9,7 @@
 mod call;
 mod channel;
 mod connection;
+mod doubt;
 mod frame;
 mod liveness;
 mod node;
@@ -20,6 +21,7 @@ mod tests;
 pub mod tree;
 
 pub use channel::{Channel, Receiver, Sender};
+pub use doubt::Doubts;
 pub use node::Transport;
 pub use pipe::Pipe;
 pub use post::{Link, MAX_POST_BYTES, PostHandler, Watch};

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Channel, Link, PostHandler, Service, UNIDENTIFIED,
+    Channel, Doubts, Link, PostHandler, Service, UNIDENTIFIED,
     connection::Connection,
     frame::{Frame, Hello, Kind},
     liveness::TICK,
@@ -35,6 +35,7 @@ pub struct Transport(pub(crate) Arc<Node>);
 
 pub(crate) struct Node {
     pub unsent: Arc<Semaphore>,
+    pub doubts: Doubts,
     address: SocketAddr,
     io: Handle,
     dialer: Dialer,
@@ -83,6 +84,7 @@ impl Transport {
     pub(crate) fn new(address: SocketAddr, io: Handle, dialer: Dialer, running: oneshot::Sender<()>) -> Self {
         let node = Arc::new(Node {
             unsent: Arc::new(Semaphore::new(NODE_UNSENT_BYTES)),
+            doubts: Doubts::default(),
             address,
             io,
             dialer,
@@ -125,6 +127,10 @@ impl Transport {
     /// [`UNIDENTIFIED`] until `identify`.
     pub fn me(&self) -> NodeId {
         self.0.state.lock().me
+    }
+
+    pub fn doubts(&self) -> &Doubts {
+        &self.0.doubts
     }
 
     /// Where the next connection to `node` goes.

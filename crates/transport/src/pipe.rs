@@ -35,7 +35,7 @@ impl Transport {
             pipe.write(greeting);
             io.spawn(async move {
                 let Err(error) = pump(pipe, &connection, Vec::new(), hello.to == UNIDENTIFIED).await;
-                connection.fail(error);
+                connection.break_off(error);
             });
         };
         Self::new(address, io, Box::new(dial), oneshot::channel().0)
@@ -52,7 +52,7 @@ impl Transport {
             let (hello, rest) = input.split_first_chunk()?;
             let connection = node.upgrade()?.admit(Hello::read(hello)?)?;
             let Err(error) = pump(pipe, &connection, rest.to_vec(), false).await;
-            connection.fail(error);
+            connection.break_off(error);
             Some(())
         });
     }

@@ -68,7 +68,7 @@ pub async fn accept_all(listener: std::net::TcpListener, node: Weak<Node>) -> io
                     let Some(connection) = greet(&mut stream, node).await else { return };
                     drop(greeting);
                     let Err(error) = pump(&stream, &connection, Output::default(), false).await;
-                    connection.fail(error);
+                    connection.break_off(error);
                 });
             }
             Err(error) => {
@@ -99,7 +99,7 @@ pub async fn dial(address: SocketAddr, hello: Hello, connection: Arc<Connection>
         pump(&stream, &connection, output, hello.to == crate::UNIDENTIFIED).await
     };
     let Err(error) = dialing.await;
-    connection.fail(error);
+    connection.break_off(error);
 }
 
 fn tune(socket: SockRef) -> io::Result<()> {

@@ -55,7 +55,12 @@ impl Floor {
     /// None unless the others who testified meet every majority that this node can have been part of.
     pub fn learn(me: NodeId, own: &Testimony, others: &BTreeMap<NodeId, Testimony>) -> Option<Self> {
         let is_met = |voters: &BTreeSet<NodeId>| {
-            let silent = voters.iter().filter(|&&voter| voter != me && !others.contains_key(&voter)).count();
+            let testimony = |voter: NodeId| if voter == me { Some(own) } else { others.get(&voter) };
+            let is_blank = |voter: NodeId| testimony(voter).is_some_and(|testimony| testimony.last_log.is_none());
+            // One voter may have forgotten. An empty disk shows that it has, so a second one proves nothing.
+            let blanks_count = voters.iter().filter(|&&voter| is_blank(voter)).count() <= 1;
+            let is_witness = |voter| others.contains_key(&voter) && (blanks_count || !is_blank(voter));
+            let silent = voters.iter().filter(|&&voter| voter != me && !is_witness(voter)).count();
             silent == 0 || silent + usize::from(voters.contains(&me)) <= voters.len() / 2
         };
         let configurations = latest_voters(own, others).membership().get_joint_config();

@@ -7,11 +7,11 @@ use std::{
 use futures::{StreamExt, stream};
 use model::{Error, NodeId, Result};
 use openraft::{ChangeMembers, EmptyNode, ServerState, async_runtime::WatchReceiver};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{sync::watch, time::{Instant, sleep, timeout}};
 use transport::Channel;
 
 use super::{Voter, leases::Leases, queue::Queue};
-use crate::{Member, MemberState, Snapshot, Step, node::Node, state::Command};
+use crate::{Member, MemberState, Snapshot, Step, node::Node, protocol::{Answer, Request}, state::Command};
 
 const TICK: Duration = Duration::from_secs(1);
 
@@ -45,6 +45,8 @@ pub struct Office {
     /// To be checked on. A node that is heard from leaves this set, which voids a check that is under way.
     suspects: BTreeSet<NodeId>,
     down_since: BTreeMap<NodeId, Instant>,
+    /// Suspects that somebody has waited for in vain. Every node is told of each new one.
+    silent: watch::Sender<BTreeSet<NodeId>>,
 }
 
 impl Office {
@@ -56,7 +58,15 @@ impl Office {
         self.suspects.extend(nodes);
     }
 
+    pub fn found_silent(&mut self, nodes: Vec<NodeId>) {
+        for &node in &nodes {
+            self.silent.send_if_modified(|silent| silent.insert(node));
+        }
+        self.suspect(nodes);
+    }
+
     pub fn heard_from(&mut self, node: NodeId) {
+        self.silent.send_if_modified(|silent| { silent.remove(&node); false });
         self.suspects.remove(&node);
         self.down_since.remove(&node);
     }
@@ -93,6 +103,7 @@ impl Voter {
             never = self.end_leases() => never,
             never = self.announce_versions(node) => never,
             never = self.check_suspects(node) => never,
+            never = self.spread_doubts(node) => never,
             never = self.keep_voters(node) => never,
         }
     }
@@ -163,6 +174,25 @@ impl Voter {
             stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, announce).await;
             sleep(rest).await;
             let _ = changes.changed().await;
+        }
+    }
+
+    /// The leader's own check takes seconds more, during which every node would run into the same silence.
+    async fn spread_doubts(&self, node: &Node) -> Infallible {
+        let mut silent = self.office.lock().silent.subscribe();
+        loop {
+            let nodes = Vec::from_iter(silent.borrow_and_update().iter().copied());
+            if !nodes.is_empty() {
+                let members: Vec<_> = node.follower.latest().members().iter().map(|member| member.id).collect();
+                let listeners: Vec<_> = members.into_iter().filter(|member| !nodes.contains(member)).collect();
+                let request = &Request::Doubt(nodes);
+                let tell = |listener| async move {
+                    let told = node.transport.call::<_, Answer>(listener, request.service(), request);
+                    let _ = timeout(ANNOUNCE_TIMEOUT, told).await;
+                };
+                stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, tell).await;
+            }
+            let _ = silent.changed().await;
         }
     }
 

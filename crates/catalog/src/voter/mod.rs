@@ -130,7 +130,11 @@ impl Voter {
                 self.office.lock().suspect(nodes);
                 Answer::done(&())
             }
-            Request::Compare(_) => return None,
+            Request::Silent(nodes) => {
+                self.office.lock().found_silent(nodes);
+                Answer::done(&())
+            }
+            Request::Compare(_) | Request::Doubt(_) => return None,
         })
     }
 
