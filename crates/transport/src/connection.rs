@@ -136,7 +136,6 @@ impl Connection {
     /// has room already, by a channel's window or by the rules of the posts' handler.
     pub fn receive<'a>(self: &Arc<Self>, mut input: &'a [u8]) -> Result<&'a [u8], Violation> {
         let node = self.node.upgrade().ok_or("this node is stopping")?;
-        node.doubts.heard_from(self.peer);
         while let Some(frame) = Frame::read(&mut input)? {
             self.handle(&node, frame)?;
         }
@@ -146,6 +145,11 @@ impl Connection {
 
     fn handle(self: &Arc<Self>, node: &Node, frame: Frame) -> Result<(), Violation> {
         let mut state = self.state.lock();
+        // A node that cannot hear us still talks. Only an answer shows that it is of use.
+        let is_our_channel = frame.channel % 2 == state.next_channel % 2;
+        if frame.kind == Kind::Pong || is_our_channel && matches!(frame.kind, Kind::Message | Kind::LastMessage) {
+            node.doubts.heard_from(self.peer);
+        }
         match frame.kind {
             _ if state.failure.is_some() => return Err("the connection is closed"),
             Kind::Ping => self.send_control(&mut state, Frame::empty(Kind::Pong, 0)),
@@ -153,7 +157,7 @@ impl Connection {
             Kind::Open => {
                 let service = frame.payload.first().and_then(|&code| Service::ALL.get(usize::from(code)));
                 let service = *service.ok_or("it asked for an unknown service")?;
-                if frame.channel % 2 == state.next_channel % 2 || state.channels.contains_key(&frame.channel) {
+                if is_our_channel || state.channels.contains_key(&frame.channel) {
                     return Err("it opened a channel that is not its own");
                 }
                 match node.handler(service).filter(|_| state.channels.len() < MAX_CHANNELS) {

@@ -1,7 +1,7 @@
 //! Which nodes have lately kept somebody waiting in vain.
 //!
 //! Finding out that a node is silent takes seconds, and nobody should have to find it out twice. A doubt is only advice
-//! on whom to ask first: it ends no connection, and the first word from the node ends the doubt.
+//! on whom to ask first: it ends no connection, and the first answer from the node ends the doubt.
 
 use std::{collections::BTreeMap, time::Duration};
 

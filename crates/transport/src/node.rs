@@ -238,6 +238,7 @@ impl Node {
         if hello.to != UNIDENTIFIED && hello.from != UNIDENTIFIED {
             let chosen = state.chosen.entry((hello.from, hello.urgent)).or_insert_with(|| connection.clone()).clone();
             drop(state);
+            self.doubts.heard_from(hello.from);
             // The peer has lost the older connection, perhaps with its power. If so, a ping draws a reset at once.
             if chosen.created.elapsed() > CROSSING_TIME {
                 chosen.send_control(&mut chosen.state.lock(), Frame::empty(Kind::Ping, 0));
