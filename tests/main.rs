@@ -2,6 +2,7 @@
 
 mod copy;
 mod durability;
+mod faults;
 mod harness;
 mod launcher;
 mod moves;

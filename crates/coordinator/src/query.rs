@@ -1,7 +1,9 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::Slot;
+use catalog::Catalog;
 use executor::{Attempt, Finished, Terms};
+use futures::FutureExt;
 use memory::Account;
 use model::{
     Assignment, AttemptId, Batches, Distribution, Error, Expr, NodeId, QueryId, Result, SqlState, Table, TableId,
@@ -20,6 +22,10 @@ const PATIENCE: Duration = Duration::from_secs(16);
 
 /// When every copy of some shard has failed us, we wait this long before one of them gets another chance.
 const PAUSE: Duration = Duration::from_millis(500);
+
+/// An older attempt notices a silent node as soon as anybody, and has done too much to start again on hearsay.
+const YOUNG_FOR: Duration = Duration::from_secs(4);
+const DOUBTS_EVERY: Duration = Duration::from_millis(200);
 
 /// Runs one statement's plans on the cluster, and runs them again on other copies when a node fails.
 pub struct Run {
@@ -125,9 +131,11 @@ impl Run {
                 let (planner, stage) = self.plan(query.clone(), goal.clone(), &retries.avoided)?;
                 let slot = self.turn.wait(&self.scope.node, planner.rows_per_node(), false).await?;
                 let wanted_back = slot.wanted_back();
+                let doubt = new_doubt(self.scope.node.catalog.clone(), retries.avoided.clone());
                 tokio::select! {
                     finished = self.attempt(planner, stage, &query, &goal, None, &retries.avoided) => finished.map(Some),
                     () = wanted_back => Ok(None),
+                    Some(node) = doubt => Err(Error::unreachable(node, "it has stopped answering")),
                 }
             };
             match attempted.await {
@@ -253,6 +261,20 @@ impl Retries {
         self.avoided.retain(|&other| other != node);
         self.avoided.push(node);
     }
+}
+
+/// A node that somebody finds silent while an attempt is young. The attempt would need seconds more to find out itself.
+fn new_doubt(catalog: Catalog, mut known: Vec<NodeId>) -> impl Future<Output = Option<NodeId>> {
+    known.extend(catalog.doubted());
+    let watch = async move {
+        loop {
+            tokio::time::sleep(DOUBTS_EVERY).await;
+            if let Some(node) = catalog.doubted().into_iter().find(|node| !known.contains(node)) {
+                return node;
+            }
+        }
+    };
+    tokio::time::timeout(YOUNG_FOR, watch).map(Result::ok)
 }
 
 fn tables_read(query: &Query) -> Vec<TableId> {

@@ -123,7 +123,8 @@ impl Chaos {
         let mut machines = self.cluster.machines();
         machines.retain(|&machine| self.cluster.is_up(machine) && has_room(machine));
         if let Some(&machine) = machines.choose(&mut self.cluster.random) {
-            let send = if writes { History::write } else { History::read };
+            let write = if self.cluster.random.random_bool(0.15) { History::rewrite } else { History::write };
+            let send = if writes { write } else { History::read };
             self.unanswered.push((machine, writes, send(&mut self.history, &mut self.cluster, machine)));
         }
     }

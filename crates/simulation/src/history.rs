@@ -36,10 +36,19 @@ impl History {
     }
 
     pub fn write(&mut self, cluster: &mut Cluster, machine: usize) -> Reply {
+        self.write_after(cluster, machine, "")
+    }
+
+    /// Also replaces a third of all rows by themselves, which no read may notice.
+    pub fn rewrite(&mut self, cluster: &mut Cluster, machine: usize) -> Reply {
+        self.write_after(cluster, machine, &format!("UPDATE a SET k = k WHERE w % 3 = {};", self.operations.len() % 3))
+    }
+
+    fn write_after(&mut self, cluster: &mut Cluster, machine: usize, first: &str) -> Reply {
         let number = self.operations.len() as i64;
         let rows: Vec<_> = (0..ROWS_PER_WRITE).map(|row| format!("({number}, {})", number * 100 + row)).collect();
         let rows = rows.join(", ");
-        self.send(cluster, machine, &format!("BEGIN; INSERT INTO a VALUES {rows}; INSERT INTO b VALUES {rows}; COMMIT"))
+        self.send(cluster, machine, &format!("BEGIN; {first} INSERT INTO a VALUES {rows}; INSERT INTO b VALUES {rows}; COMMIT"))
     }
 
     pub fn read(&mut self, cluster: &mut Cluster, machine: usize) -> Reply {
