@@ -51,9 +51,12 @@ pub struct Totals {
 }
 
 /// The nodes that attempts avoid, and when to give up.
+#[derive(Default)]
 struct Retries {
     /// The latest to fail is last.
     avoided: Vec<NodeId>,
+    /// All that were ever avoided, even if we could not do without them.
+    considered: Vec<NodeId>,
     give_up: Option<Instant>,
     /// Names a shard whose copies have all failed.
     no_copy: Option<Error>,
@@ -131,7 +134,7 @@ impl Run {
                 let (planner, stage) = self.plan(query.clone(), goal.clone(), &retries.avoided)?;
                 let slot = self.turn.wait(&self.scope.node, planner.rows_per_node(), false).await?;
                 let wanted_back = slot.wanted_back();
-                let doubt = new_doubt(self.scope.node.catalog.clone(), retries.avoided.clone());
+                let doubt = new_doubt(self.scope.node.catalog.clone(), retries.considered.clone());
                 tokio::select! {
                     finished = self.attempt(planner, stage, &query, &goal, None, &retries.avoided) => finished.map(Some),
                     () = wanted_back => Ok(None),
@@ -210,8 +213,8 @@ impl Run {
     }
 
     fn retries(&self) -> Retries {
-        let mut retries = Retries { avoided: self.scope.node.catalog.doubted(), give_up: None, no_copy: None };
-        self.view.down().iter().for_each(|&node| retries.avoid(node));
+        let mut retries = Retries::default();
+        self.scope.node.catalog.doubted().iter().chain(self.view.down()).for_each(|&node| retries.avoid(node));
         self.make_do(&mut retries.avoided);
         retries
     }
@@ -260,16 +263,16 @@ impl Retries {
     fn avoid(&mut self, node: NodeId) {
         self.avoided.retain(|&other| other != node);
         self.avoided.push(node);
+        self.considered.push(node);
     }
 }
 
 /// A node that somebody finds silent while an attempt is young. The attempt would need seconds more to find out itself.
-fn new_doubt(catalog: Catalog, mut known: Vec<NodeId>) -> impl Future<Output = Option<NodeId>> {
-    known.extend(catalog.doubted());
+fn new_doubt(catalog: Catalog, considered: Vec<NodeId>) -> impl Future<Output = Option<NodeId>> {
     let watch = async move {
         loop {
             tokio::time::sleep(DOUBTS_EVERY).await;
-            if let Some(node) = catalog.doubted().into_iter().find(|node| !known.contains(node)) {
+            if let Some(node) = catalog.doubted().into_iter().find(|node| !considered.contains(node)) {
                 return node;
             }
         }
