@@ -31,7 +31,9 @@ async fn clients_see_only_a_delay_while_each_other_node_is_paused_and_killed_in_
     };
     let writing = async {
         while !done.load(Relaxed) {
-            writer.run(&format!("INSERT INTO marks SELECT {}, g FROM generate_series(1, 50) g", writes.load(Relaxed))).await;
+            writer
+                .run(&format!("INSERT INTO marks SELECT {}, g FROM generate_series(1, 50) g", writes.load(Relaxed)))
+                .await;
             writes.fetch_add(1, Relaxed);
         }
     };

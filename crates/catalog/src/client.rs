@@ -58,20 +58,19 @@ impl Client {
                     continue;
                 }
                 tried.push(voter);
-                let result =
-                    match self.call(voter, &request).await {
-                        Some(Answer::Done(bytes)) => model::decode(&bytes),
-                        Some(Answer::Refused(error)) => Err(error),
-                        Some(Answer::AskAnother { leader }) => {
-                            untried.extend(leader);
-                            continue;
-                        }
-                        None => {
-                            answered.lock().take_if(|last| *last == voter);
-                            *self.silent.lock() = Some(voter);
-                            continue;
-                        }
-                    };
+                let result = match self.call(voter, &request).await {
+                    Some(Answer::Done(bytes)) => model::decode(&bytes),
+                    Some(Answer::Refused(error)) => Err(error),
+                    Some(Answer::AskAnother { leader }) => {
+                        untried.extend(leader);
+                        continue;
+                    }
+                    None => {
+                        answered.lock().take_if(|last| *last == voter);
+                        *self.silent.lock() = Some(voter);
+                        continue;
+                    }
+                };
                 *answered.lock() = Some(voter);
                 self.silent.lock().take_if(|silent| *silent == voter);
                 return result;
@@ -102,7 +101,9 @@ impl Client {
         let turn = (self.me.0 as usize).checked_rem(voters.len()).unwrap_or(0);
         voters.rotate_left(turn);
         let silent = *self.silent.lock();
-        voters.sort_by_key(|&voter| (Some(voter) != silent && !self.transport.doubts().contains(voter), voter == self.me));
+        voters.sort_by_key(|&voter| {
+            (Some(voter) != silent && !self.transport.doubts().contains(voter), voter == self.me)
+        });
         if !(any_voter && voters.contains(&self.me)) {
             voters.extend(answered);
         }

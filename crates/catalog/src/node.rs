@@ -98,7 +98,12 @@ impl Node {
 
         let this = node.clone();
         tokio::spawn(node.closed.clone().run_until_cancelled_owned(async move {
-            tokio::join!(this.renew_leases(), this.watch_neighbour(), this.report_silence(), this.save_voters(identity, dir))
+            tokio::join!(
+                this.renew_leases(),
+                this.watch_neighbour(),
+                this.report_silence(),
+                this.save_voters(identity, dir)
+            )
         }));
         let _ = timeout(SEATING_TIMEOUT, node.await_seat()).await;
         Ok(node)

@@ -69,7 +69,12 @@ impl Request {
     /// What is small and urgent takes the connection on which no data is ever queued.
     pub fn service(&self) -> Service {
         match self {
-            Self::Pin { .. } | Self::Renew { .. } | Self::Suspect(_) | Self::Silent(_) | Self::Doubt(_) | Self::Compare(_) => Service::Heartbeat,
+            Self::Pin { .. }
+            | Self::Renew { .. }
+            | Self::Suspect(_)
+            | Self::Silent(_)
+            | Self::Doubt(_)
+            | Self::Compare(_) => Service::Heartbeat,
             Self::Propose(_)
             | Self::Writes
             | Self::Pull { .. }

@@ -1,7 +1,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use catalog::Slot;
 use catalog::Catalog;
+use catalog::Slot;
 use executor::{Attempt, Finished, Terms};
 use futures::FutureExt;
 use memory::Account;

@@ -48,7 +48,11 @@ impl History {
         let number = self.operations.len() as i64;
         let rows: Vec<_> = (0..ROWS_PER_WRITE).map(|row| format!("({number}, {})", number * 100 + row)).collect();
         let rows = rows.join(", ");
-        self.send(cluster, machine, &format!("BEGIN; {first} INSERT INTO a VALUES {rows}; INSERT INTO b VALUES {rows}; COMMIT"))
+        self.send(
+            cluster,
+            machine,
+            &format!("BEGIN; {first} INSERT INTO a VALUES {rows}; INSERT INTO b VALUES {rows}; COMMIT"),
+        )
     }
 
     pub fn read(&mut self, cluster: &mut Cluster, machine: usize) -> Reply {

@@ -42,9 +42,6 @@ impl Runner {
 
     pub fn expect_no_failure(&self, test: fn(u64, &Path)) {
         let failures: Vec<_> = self.run(test).into_iter().filter(|run| !run.passed).collect();
-        for Run { seed, output, .. } in &failures {
-            eprintln!("SEED={seed}: {}", output.lines().last().unwrap_or_default());
-        }
         assert!(failures.is_empty(), "{} seeds failed. The first:\n{}", failures.len(), failures[0].output);
     }
 
@@ -63,7 +60,8 @@ impl Runner {
                 let root = root_of(child.id());
                 let ended = child.wait_with_output().unwrap();
                 let _ = fs::remove_dir_all(root);
-                let output = String::from_utf8_lossy(&ended.stderr).into();
+                let output: String = String::from_utf8_lossy(&ended.stderr).into();
+                eprintln!("SEED={seed}: {}", output.lines().last().unwrap_or_default().trim());
                 runs.lock().push(Run { seed, passed: ended.status.success(), output });
             }
         };

@@ -7,11 +7,19 @@ use std::{
 use futures::{StreamExt, stream};
 use model::{Error, NodeId, Result};
 use openraft::{ChangeMembers, EmptyNode, ServerState, async_runtime::WatchReceiver};
-use tokio::{sync::watch, time::{Instant, sleep, timeout}};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 use transport::Channel;
 
 use super::{Voter, leases::Leases, queue::Queue};
-use crate::{Member, MemberState, Snapshot, Step, node::Node, protocol::{Answer, Request}, state::Command};
+use crate::{
+    Member, MemberState, Snapshot, Step,
+    node::Node,
+    protocol::{Answer, Request},
+    state::Command,
+};
 
 const TICK: Duration = Duration::from_secs(1);
 
@@ -66,7 +74,10 @@ impl Office {
     }
 
     pub fn heard_from(&mut self, node: NodeId) {
-        self.silent.send_if_modified(|silent| { silent.remove(&node); false });
+        self.silent.send_if_modified(|silent| {
+            silent.remove(&node);
+            false
+        });
         self.suspects.remove(&node);
         self.down_since.remove(&node);
     }
