@@ -96,13 +96,13 @@ impl Catalog {
         Slot::wait_for(self.node.clone(), class, gives_way).await
     }
 
-    async fn pin_at(&self, Pinned { version, mut down, .. }: Pinned) -> Result<Pin> {
+    async fn pin_at(&self, Pinned { version, mut down, slow, .. }: Pinned) -> Result<Pin> {
         let snapshot = self.at(version).await?;
         let is_gone = |member: &&Member| matches!(member.state, MemberState::Lost | MemberState::Superseded);
         down.extend(snapshot.members().iter().filter(is_gone).map(|member| member.id));
         down.sort_unstable();
         down.dedup();
-        Ok(Pin::new(self.node.clone(), snapshot, down))
+        Ok(Pin::new(self.node.clone(), snapshot, down, slow))
     }
 
     /// Exactly this version, or `SNAPSHOT_TOO_OLD`. It uses the network only if the feed has not come that far.
@@ -215,6 +215,11 @@ impl Catalog {
     /// Asks the leader to check on a node that did not answer, so that later pins list it as down.
     pub fn suspect(&self, node: NodeId) {
         self.node.tell(Request::Suspect(vec![node]));
+    }
+
+    /// Tells the leader that a query waited long for these nodes. If others say so too, later pins list them as slow.
+    pub fn complain_of(&self, nodes: Vec<NodeId>) {
+        self.node.tell(Request::Late { nodes, members: self.latest().members().len() });
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<u64> {

@@ -12,6 +12,7 @@ use crate::{IntentId, Snapshot, node::Node, protocol::Request, state::Command};
 pub struct Pin {
     snapshot: Arc<Snapshot>,
     down: Vec<NodeId>,
+    slow: Vec<NodeId>,
     node: Arc<Node>,
 }
 
@@ -37,9 +38,9 @@ impl Holdings {
 }
 
 impl Pin {
-    pub(crate) fn new(node: Arc<Node>, snapshot: Arc<Snapshot>, down: Vec<NodeId>) -> Self {
+    pub(crate) fn new(node: Arc<Node>, snapshot: Arc<Snapshot>, down: Vec<NodeId>, slow: Vec<NodeId>) -> Self {
         *node.holdings.lock().pins.entry(snapshot.version()).or_default() += 1;
-        Self { snapshot, down, node }
+        Self { snapshot, down, slow, node }
     }
 
     pub fn snapshot(&self) -> &Arc<Snapshot> {
@@ -49,6 +50,11 @@ impl Pin {
     /// The members that the leader could not reach, in order. It is a few seconds old, so it is only advice.
     pub fn down(&self) -> &[NodeId] {
         &self.down
+    }
+
+    /// The members that recent queries have waited for. This, too, is only advice.
+    pub fn slow(&self) -> &[NodeId] {
+        &self.slow
     }
 }
 

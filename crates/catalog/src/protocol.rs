@@ -29,6 +29,8 @@ pub enum Request {
     Silent(Vec<NodeId>),
     /// From the leader to every node, which passes that on.
     Doubt(Vec<NodeId>),
+    /// To the leader: a query waited long for these, out of so many members.
+    Late { nodes: Vec<NodeId>, members: usize },
     /// To any voter, for an `Update` that reaches at least `through`.
     Pull { position: Position, through: Version },
     /// To any voter.
@@ -55,6 +57,7 @@ pub enum Answer {
 pub struct Pinned {
     pub version: Version,
     pub down: Vec<NodeId>,
+    pub slow: Vec<NodeId>,
     pub slot_lent: bool,
 }
 
@@ -74,6 +77,7 @@ impl Request {
             | Self::Suspect(_)
             | Self::Silent(_)
             | Self::Doubt(_)
+            | Self::Late { .. }
             | Self::Compare(_) => Service::Heartbeat,
             Self::Propose(_)
             | Self::Writes

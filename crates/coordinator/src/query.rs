@@ -1,4 +1,4 @@
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::{BTreeSet, HashMap}, sync::Arc, time::Duration};
 
 use catalog::Catalog;
 use catalog::Slot;
@@ -170,14 +170,19 @@ impl Run {
         let target = if let Goal::Write(table) = goal { Some(&**table) } else { None };
         let mut attempt = self.start_attempt(avoided, target, &tables_read(query))?;
         attempt.set_input(input);
-        let mut last = None;
+        let (mut last, mut late) = (None, BTreeSet::new());
         while let Some(stage) = next {
             let mut finished = attempt.run(&stage).await?;
             self.totals.nodes = self.totals.nodes.max(finished.nodes);
             self.totals.wire_bytes += finished.wire_bytes;
             self.totals.spilled_bytes += finished.profile.spilled_bytes;
+            late.append(&mut finished.late);
             planner.ran(std::mem::take(&mut finished.measurements), std::mem::take(&mut finished.profile));
             (last, next) = (Some(finished), planner.next_stage()?);
+        }
+        // A write goes at the pace of its client and of other nodes' disks.
+        if !late.is_empty() && target.is_none() {
+            self.scope.node.catalog.complain_of(late.into_iter().collect());
         }
         if self.explain {
             self.explanation = planner.explain()?;
@@ -214,6 +219,7 @@ impl Run {
 
     fn retries(&self) -> Retries {
         let mut retries = Retries::default();
+        self.view.slow().iter().for_each(|&node| retries.avoid(node));
         self.scope.node.catalog.doubted().iter().chain(self.view.down()).for_each(|&node| retries.avoid(node));
         self.make_do(&mut retries.avoided);
         retries

@@ -34,6 +34,11 @@ impl View {
         self.pin.down()
     }
 
+    /// And those that were slow.
+    pub fn slow(&self) -> &[NodeId] {
+        self.pin.slow()
+    }
+
     /// The transaction's changes that a node must know of to read these tables.
     pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
         let matters = |change: &&Change| match change {

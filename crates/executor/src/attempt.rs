@@ -1,4 +1,4 @@
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{collections::{BTreeSet, HashMap}, sync::Arc, time::Instant};
 
 use catalog::Snapshot;
 use memory::{Account, Spooled};
@@ -32,6 +32,8 @@ pub struct Finished {
     pub nodes: usize,
     /// Rows, plans and reports.
     pub wire_bytes: u64,
+    /// The nodes that the others had to wait for.
+    pub late: BTreeSet<NodeId>,
     pub answer: Option<Arc<Spooled>>,
     pub written: Written,
     pub statistics: Option<Collector>,
@@ -76,7 +78,7 @@ impl Attempt {
         }
 
         let Report {
-            mut holds, written, statistics, mut operators, exchange_bytes, control_bytes, spilled_bytes, ..
+            mut holds, written, statistics, mut operators, exchange_bytes, control_bytes, spilled_bytes, late, ..
         } = report;
         let (mut measurements, mut profiles) = (Vec::new(), operators.iter_mut());
         for job in &stage.jobs {
@@ -96,6 +98,7 @@ impl Attempt {
             profile: Profile { operators, control_bytes, spilled_bytes, elapsed: started.elapsed() },
             nodes: others.len() + 1,
             wire_bytes: control_bytes + exchange_bytes.values().sum::<u64>(),
+            late,
             answer: self.participant.answer.lock().take(),
             written,
             statistics,

@@ -1,4 +1,4 @@
-use std::{collections::HashMap, ops::Range, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use exchange::Sent;
@@ -14,6 +14,7 @@ use transport::{Receiver, Sender, Service, tree};
 
 use crate::{
     fragments,
+    lateness::Arrivals,
     message::{Down, Orders, Up},
     participant::Participant,
     report::Report,
@@ -30,10 +31,13 @@ pub struct Branch {
     /// Each child's channel, and its part of `nodes`.
     children: Vec<(Sender, Range<usize>)>,
     exchanges: HashMap<ExchangeId, Tally>,
-    events: SelectAll<BoxStream<'static, Result<Up>>>,
+    /// Each with the child that it came from, or this node.
+    events: SelectAll<BoxStream<'static, (NodeId, Result<Up>)>>,
     /// Local fragments and children that are not yet done.
     unfinished: usize,
     report: Report,
+    /// When they were done, if the stage ends on all owners.
+    arrivals: Option<Arrivals>,
 }
 
 struct Tally {
@@ -41,6 +45,8 @@ struct Tally {
     /// This node and its children, as far as they have senders that are not yet done.
     unfinished: usize,
     sent: Sent,
+    /// When they were done, if all owners send.
+    arrivals: Option<Arrivals>,
 }
 
 impl Branch {
@@ -50,22 +56,24 @@ impl Branch {
         packed: Bytes,
         below: &[NodeId],
     ) -> Result<Self> {
-        let watched = participant.clone();
+        let (watched, me, started) = (participant.clone(), participant.me(), Instant::now());
+        let ends_everywhere = orders.stage.jobs.iter().all(|job| job.nodes == Nodes::Owners);
         let canceled = participant.account.canceled();
         let failure = async move {
             tokio::select! {
-                error = watched.exchanges.failed() => Err(error),
-                error = canceled => Err(error),
+                error = watched.exchanges.failed() => (me, Err(error)),
+                error = canceled => (me, Err(error)),
             }
         };
         let mut branch = Self {
-            nodes: [&[participant.me()], below].concat(),
+            nodes: [&[me], below].concat(),
             participant,
             children: Vec::new(),
             exchanges: HashMap::new(),
             events: stream::select_all([failure.into_stream().boxed()]),
             unfinished: 0,
             report: Report::default(),
+            arrivals: ends_everywhere.then(|| Arrivals::since(started)),
         };
         for (child, below) in tree::split(below) {
             let (mut sender, receiver) = branch.participant.node.transport.open(child, Service::Query).split();
@@ -74,13 +82,11 @@ impl Branch {
             sender.send(start).await.map_err(|error| blame(child, error))?;
             let first = branch.children.last().map_or(1, |(_, nodes)| nodes.end);
             branch.children.push((sender, first..first + 1 + below.len()));
-            branch.events.push(hear(child, receiver));
+            branch.events.push(hear(child, receiver).map(move |up| (child, up)).boxed());
         }
-        orders.stage.exchanges().into_iter().for_each(|(exchange, _)| branch.open_tally(exchange));
-        let me = branch.participant.me();
-        branch
-            .events
-            .push(fragments::run(&branch.participant, orders)?.map_err(move |error| own_up(me, error)).boxed());
+        orders.stage.exchanges().into_iter().for_each(|(exchange, _)| branch.open_tally(exchange, started));
+        let ours = fragments::run(&branch.participant, orders)?.map_err(move |error| own_up(me, error));
+        branch.events.push(ours.map(move |up| (me, up)).boxed());
         branch.unfinished = branch.children.len() + 1;
         Ok(branch)
     }
@@ -92,18 +98,22 @@ impl Branch {
     /// What to tell the parent next. Nothing is lost if it is cancelled.
     pub async fn next(&mut self) -> Result<Up> {
         loop {
-            match self.events.next().await.ok_or_else(|| Error::internal("a stage went on after it failed"))?? {
+            let (part, up) = self.events.next().await.ok_or_else(|| Error::internal("a stage went on after it failed"))?;
+            match up? {
                 Up::Failed(error) => return Err(error),
                 Up::Sent(exchange, sent) => {
                     let tally = self.tally(exchange)?;
                     tally.sent.merge(&sent);
+                    tally.arrivals.iter_mut().for_each(|arrivals| arrivals.add(part));
                     if count_down(&mut tally.unfinished)? {
                         return Ok(Up::Sent(exchange, std::mem::take(&mut tally.sent)));
                     }
                 }
                 Up::Done(report) => {
                     self.report.merge(*report);
+                    self.arrivals.iter_mut().for_each(|arrivals| arrivals.add(part));
                     if count_down(&mut self.unfinished)? {
+                        self.name_the_late();
                         return Ok(Up::Done(Box::new(std::mem::take(&mut self.report))));
                     }
                 }
@@ -131,12 +141,24 @@ impl Branch {
         Ok(())
     }
 
-    fn open_tally(&mut self, exchange: &Exchange) {
+    /// A child that was late is excused if a node below it was, since it had to wait for that one.
+    fn name_the_late(&mut self) {
+        let steps = self.exchanges.values().map(|tally| &tally.arrivals).chain([&self.arrivals]).flatten();
+        let is_excused = |child: &NodeId| {
+            let part = self.children.iter().map(|(_, part)| &self.nodes[part.clone()]).find(|part| part[0] == *child);
+            part.is_some_and(|part| part.iter().any(|node| self.report.late.contains(node)))
+        };
+        let late: Vec<_> = steps.flat_map(Arrivals::late).filter(|part| !is_excused(part)).collect();
+        self.report.late.extend(late);
+    }
+
+    fn open_tally(&mut self, exchange: &Exchange, started: Instant) {
         let senders = exchange.senders.resolve(&self.participant.assignment);
         let parts = self.children.iter().map(|(_, part)| part.clone()).chain(std::iter::once(0..1));
         let unfinished = parts.filter(|part| overlap(&self.nodes[part.clone()], senders)).count();
-        self.exchanges
-            .insert(exchange.id, Tally { receivers: exchange.receivers.clone(), unfinished, sent: Sent::default() });
+        let arrivals = (exchange.senders == Nodes::Owners).then(|| Arrivals::since(started));
+        let tally = Tally { receivers: exchange.receivers.clone(), unfinished, sent: Sent::default(), arrivals };
+        self.exchanges.insert(exchange.id, tally);
     }
 
     fn tally(&mut self, exchange: ExchangeId) -> Result<&mut Tally> {

@@ -85,6 +85,8 @@ async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Colu
         Sink::Write => {
             let (table, intent) =
                 participant.terms.write.as_ref().ok_or_else(|| Error::internal("a write has no intent"))?;
+            // A load over hundreds of nodes brings each a few rows at a time, and a write pays by the batch.
+            let rows = operators::even_out(rows, &operators::Context { account: account.clone(), lanes: 1 });
             report.written =
                 participant.node.shards.write(&participant.snapshot, table, *intent, rows, account).await?;
         }

@@ -6,6 +6,7 @@ mod attempt;
 mod branch;
 mod fragments;
 mod hold;
+mod lateness;
 mod message;
 mod participant;
 mod pipeline;

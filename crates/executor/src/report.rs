@@ -1,6 +1,6 @@
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use model::{ExchangeId, HeldId, ShardId, hash::remix, plan::OperatorProfile};
+use model::{ExchangeId, HeldId, NodeId, ShardId, hash::remix, plan::OperatorProfile};
 use serde::{Deserialize, Serialize};
 use shards::Written;
 use statistics::Collector;
@@ -20,6 +20,8 @@ pub struct Report {
     pub exchange_bytes: BTreeMap<ExchangeId, u64>,
     pub control_bytes: u64,
     pub spilled_bytes: u64,
+    /// The nodes that the others had to wait for.
+    pub late: BTreeSet<NodeId>,
 }
 
 /// The fragments that ran to their end, and the shards that they answered for.
@@ -68,5 +70,6 @@ impl Report {
         other.exchange_bytes.into_iter().for_each(|(id, bytes)| *self.exchange_bytes.entry(id).or_default() += bytes);
         self.control_bytes += other.control_bytes;
         self.spilled_bytes += other.spilled_bytes;
+        self.late.extend(other.late);
     }
 }

@@ -55,6 +55,11 @@ pub fn run_join(
     run_within(plan, inputs, &Limits::new(context), filter)
 }
 
+/// The same rows in the same order, in batches of the usual size.
+pub fn even_out(lane: Batches, context: &Context) -> Batches {
+    batch::even_out(lane, &Limits::new(context))
+}
+
 fn run_within(
     plan: &Plan,
     mut inputs: Vec<Vec<Batches>>,

@@ -13,7 +13,7 @@ use tokio::{
 };
 use transport::Channel;
 
-use super::{Voter, leases::Leases, queue::Queue};
+use super::{Voter, laggards::Laggards, leases::Leases, queue::Queue};
 use crate::{
     Member, MemberState, Snapshot, Step,
     node::Node,
@@ -50,6 +50,7 @@ const APPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Office {
     pub leases: Leases,
     pub queue: Queue,
+    pub laggards: Laggards,
     /// To be checked on. A node that is heard from leaves this set, which voids a check that is under way.
     suspects: BTreeSet<NodeId>,
     down_since: BTreeMap<NodeId, Instant>,
@@ -157,6 +158,7 @@ impl Voter {
                 ticks = 0;
             }
             self.office.lock().queue.tick();
+            self.office.lock().laggards.tick();
             ticks += 1;
             sleep(TICK).await;
         }

@@ -2,6 +2,7 @@
 
 mod disk;
 mod floor;
+mod laggards;
 mod leader;
 mod leases;
 mod log;
@@ -105,7 +106,7 @@ impl Voter {
                 let version = self.machine.applied().borrow().version;
                 let mut office = self.office.lock();
                 let slot_lent = loans.is_some_and(|in_use| office.queue.lend(from, in_use));
-                Answer::done(&Pinned { version, down: office.down(), slot_lent })
+                Answer::done(&Pinned { version, down: office.down(), slow: office.laggards.slow(), slot_lent })
             }
             Request::Writes => {
                 // Any applied state will do, however stale: an intent that is over stays over.
@@ -128,6 +129,10 @@ impl Voter {
             }
             Request::Suspect(nodes) => {
                 self.office.lock().suspect(nodes);
+                Answer::done(&())
+            }
+            Request::Late { nodes, members } => {
+                self.office.lock().laggards.complain(&nodes, members);
                 Answer::done(&())
             }
             Request::Silent(nodes) => {
