@@ -16,6 +16,7 @@ mod partitions;
 mod slots;
 mod sort;
 mod streaming;
+mod take;
 #[cfg(test)]
 mod tests;
 mod window;

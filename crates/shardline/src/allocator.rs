@@ -1,4 +1,5 @@
-//! The budget bounds what the kernel sees, so memory that is freed must go back to the kernel promptly.
+//! The budget bounds what the kernel sees, so memory that is freed must go back to the kernel. It stays for some
+//! seconds, since the next query would have to fault it in again, and the backstop returns it at once when that matters.
 
 use std::ptr::null_mut;
 
@@ -15,7 +16,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[expect(unsafe_code, reason = "jemalloc reads this symbol before main, when no call could reach it")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static OPTIONS: Option<&u8> =
-    b"narenas:2,dirty_decay_ms:500,muzzy_decay_ms:0,thp:never,background_thread:true,max_background_threads:1\0"
+    b"narenas:2,dirty_decay_ms:10000,muzzy_decay_ms:0,thp:never,background_thread:true,max_background_threads:1\0"
         .first();
 
 pub fn backstop(budget_bytes: usize) -> Option<Backstop> {

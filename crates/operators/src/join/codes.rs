@@ -65,6 +65,11 @@ impl Coder {
 }
 
 impl Digit {
+    #[cfg(test)]
+    pub fn from_zero(values: u64) -> Self {
+        Self { least: 0, values, weight: 1, nulls_match: false }
+    }
+
     fn add(&self, key: &ArrayRef, codes: &mut [u64]) {
         let &Self { least, values, weight, nulls_match } = self;
         let term = |value: i64| {

@@ -3,7 +3,7 @@
 use arrow::{
     array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array},
     buffer::{BooleanBuffer, NullBuffer},
-    compute::{FilterBuilder, take},
+    compute::FilterBuilder,
 };
 use model::Result;
 
@@ -15,6 +15,7 @@ use crate::{
     batch::{Widths, canonical_columns, fitting_rows, new_batch},
     limits::Limits,
     slots::NONE,
+    take::take,
 };
 
 /// Codes, cursors, pairs and the lookup's own lists.
@@ -218,11 +219,11 @@ impl<'a> Probe<'a> {
         let array = |source: &Source| -> Result<ArrayRef> {
             Ok(match *source {
                 Source::Probe(at) if in_one_piece => self.batch.column(at).slice(first as usize, rows),
-                Source::Probe(at) => take(self.batch.column(at), &probe_rows, None)?,
+                Source::Probe(at) => take(self.batch.column(at), &probe_rows)?,
                 Source::Build(at) if self.table.rows() == 0 => {
                     new_null_array(self.table.batch.column(at).data_type(), rows)
                 }
-                Source::Build(at) => take(self.table.batch.column(at), &build_rows, None)?,
+                Source::Build(at) => take(self.table.batch.column(at), &build_rows)?,
                 Source::Mark => unreachable!("a join with a mark delivers no pairs"),
             })
         };

@@ -21,7 +21,7 @@ use crate::{
     batch::{Widths, canonical_columns, fitting_rows, new_batch},
     lanes::breathe,
     limits::{Budget, Limits},
-    slots::{NONE, Slots, scatter},
+    slots::{NONE, Slots, Spread},
 };
 
 /// With one bit set for each key, this lets 6% of absent keys through.
@@ -35,6 +35,9 @@ const SPARSE_ARRAY_DIVISOR: usize = 4;
 
 /// An array this small is preferred however few of its codes are used.
 const SMALL_ARRAY_CODES: usize = 1 << 16;
+
+/// Evenly spread codes end half a slot from their homes on average. Beyond this many they are hashed instead.
+const MOST_MEAN_STEPS: usize = 2;
 
 /// Two of a billion keys share a hash for one seed in twenty.
 const MOST_SEEDS: usize = 16;
@@ -97,9 +100,14 @@ impl Table {
                     || codes as usize <= SMALL_ARRAY_CODES.max(rows * SPARSEST_ARRAY)
                         && array_bytes(codes) <= budget.most_bytes() / SPARSE_ARRAY_DIVISOR
                         && budget.try_resize(rows_bytes + array_bytes(codes) + chain_bytes(rows));
-                let mut index =
-                    if as_array { Index::Array(vec![NONE; codes as usize + 1]) } else { Index::hashed(rows) };
-                let next = index.fill(&coder, &keys, rows).await;
+                let first_try = match as_array {
+                    true => Index::Array(vec![NONE; codes as usize + 1]),
+                    false => Index::hashed(rows, Spread::InOrder(u64::MAX / codes)),
+                };
+                let (index, next) = match first_try.filled(&coder, &keys, rows).await {
+                    Some(filled) => filled,
+                    None => Index::scattered(&coder, &keys, rows).await,
+                };
                 (coder, index, next)
             }
             None => hash_without_collisions(shape, &keys, rows).await?,
@@ -194,8 +202,8 @@ async fn put_together(shape: &Shape, batches: Vec<RecordBatch>) -> Result<Record
 /// Tries seeds until no two different keys share a hash. Then a probe need only compare the first row of a chain.
 async fn hash_without_collisions(shape: &Shape, keys: &[ArrayRef], rows: usize) -> Result<(Coder, Index, Vec<u32>)> {
     'seeds: for _ in 0..MOST_SEEDS {
-        let (coder, mut index) = (Coder::hashed(shape), Index::hashed(rows));
-        let next = index.fill(&coder, keys, rows).await;
+        let coder = Coder::hashed(shape);
+        let (index, next) = Index::scattered(&coder, keys, rows).await;
         for range in in_batches(next.len()) {
             let mut equal_next = next[range.clone()].to_vec();
             forget_unequal(&sliced(keys, &range), keys, &mut equal_next);
@@ -218,8 +226,14 @@ fn sliced(arrays: &[ArrayRef], range: &Range<usize>) -> Vec<ArrayRef> {
 }
 
 impl Index {
-    fn hashed(rows: usize) -> Self {
-        Self::Hashed { slots: Slots::new(rows), sieve: vec![0; rows * SIEVE_BITS_PER_ROW / 64 + 1] }
+    fn hashed(rows: usize, spread: Spread) -> Self {
+        let mut slots = Slots::new(rows);
+        slots.spread = spread;
+        Self::Hashed { slots, sieve: vec![0; rows * SIEVE_BITS_PER_ROW / 64 + 1] }
+    }
+
+    async fn scattered(coder: &Coder, keys: &[ArrayRef], rows: usize) -> (Self, Vec<u32>) {
+        Self::hashed(rows, Spread::Scattered).filled(coder, keys, rows).await.expect("only codes in order can crowd")
     }
 
     fn held_bytes(&self) -> usize {
@@ -229,9 +243,12 @@ impl Index {
         }
     }
 
-    /// Returns the chains. Rows go in from the last, so that a chain leads forward through memory.
-    async fn fill(&mut self, coder: &Coder, keys: &[ArrayRef], rows: usize) -> Vec<u32> {
-        let mut next = Vec::new();
+    /// With the chains. Rows go in from the last, so that a chain leads forward through memory.
+    ///
+    /// None if codes that were to keep their order are too crowded for that.
+    async fn filled(mut self, coder: &Coder, keys: &[ArrayRef], rows: usize) -> Option<(Self, Vec<u32>)> {
+        let is_in_order = matches!(&self, Self::Hashed { slots, .. } if slots.spread != Spread::Scattered);
+        let (mut next, mut patience) = (Vec::new(), if is_in_order { 0 } else { usize::MAX });
         for range in in_batches(rows).rev() {
             let codes = coder.codes(&sliced(keys, &range), range.len());
             let coded_rows = range.zip(&codes).rev().filter(|(_, code)| **code != NO_CODE);
@@ -241,21 +258,23 @@ impl Index {
                     next[row] = old_first;
                 }
             };
-            match self {
+            match &mut self {
                 Self::Array(firsts) => coded_rows
                     .for_each(|(row, &code)| link(row, std::mem::replace(&mut firsts[code as usize], row as u32))),
                 Self::Hashed { slots, sieve } => {
                     slots.warm(&codes);
+                    patience = patience.saturating_add(codes.len() * MOST_MEAN_STEPS);
                     for (row, &code) in coded_rows {
-                        let (word, bit) = sieve_place(sieve, code);
+                        let (word, bit) = sieve_place(sieve, slots.spread.of(code));
                         sieve[word] |= bit;
-                        link(row, slots.replace(code, row as u32));
+                        link(row, slots.try_replace(code, row as u32, &mut patience)?);
                     }
                 }
             }
             breathe().await;
         }
-        next
+        let is_crowded = is_in_order && matches!(&self, Self::Hashed { slots, .. } if slots.has_long_runs());
+        (!is_crowded).then_some((self, next))
     }
 
     fn find(&self, codes: &[u64], selective: &mut bool) -> Vec<u32> {
@@ -268,7 +287,7 @@ impl Index {
         let found = if *selective {
             let (mut rows, mut count) = (vec![0; codes.len()], 0);
             for (row, &code) in codes.iter().enumerate() {
-                let (word, bit) = sieve_place(sieve, code);
+                let (word, bit) = sieve_place(sieve, slots.spread.of(code));
                 rows[count] = row as u32;
                 count += usize::from(sieve[word] & bit != 0);
             }
@@ -285,7 +304,33 @@ impl Index {
 }
 
 #[inline(always)]
-fn sieve_place(sieve: &[u64], code: u64) -> (usize, u64) {
-    let place = range_of(scatter(code), sieve.len() * 64);
+fn sieve_place(sieve: &[u64], spread_code: u64) -> (usize, u64) {
+    let place = range_of(spread_code, sieve.len() * 64);
     (place / 64, 1 << (place % 64))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+    use model::hash::remix;
+
+    use super::{super::codes::Digit, *};
+
+    async fn keeps_order(keys: Vec<i64>) -> bool {
+        let (rows, values) = (keys.len(), *keys.iter().max().unwrap() as u64 + 1);
+        let coder = Coder::Packed(vec![Digit::from_zero(values)]);
+        let index = Index::hashed(rows, Spread::InOrder(u64::MAX / values));
+        index.filled(&coder, &[Arc::new(Int64Array::from(keys))], rows).await.is_some()
+    }
+
+    #[tokio::test]
+    async fn only_evenly_spread_keys_keep_their_order() {
+        let of_one_node = (0..4_000_000).filter(|&key| remix(key as u64, 0).is_multiple_of(100));
+        assert!(keeps_order(of_one_node.clone().collect()).await);
+        assert!(!keeps_order(of_one_node.chain([1 << 40]).collect()).await);
+        // Each has a home of its own, but in the first half of the table no slot is left free.
+        assert!(!keeps_order((0..40_000).map(|key| key * 100).chain([8_000_300]).collect()).await);
+    }
 }
