@@ -1,8 +1,11 @@
 //! Any node answers, and asks no more nodes than it must.
 
-use futures::future::join_all;
+use std::time::Duration;
 
-use crate::harness::Cluster;
+use futures::future::join_all;
+use nix::sys::signal::Signal;
+
+use crate::harness::{Cluster, eventually};
 
 #[tokio::test]
 async fn every_node_sees_what_any_node_has_acknowledged() {
@@ -35,4 +38,25 @@ async fn a_query_on_one_key_touches_its_owner_and_no_other_node() {
         // The second is the coordinator.
         assert!(nodes_for(format!("a.k = {key}"), "3").await <= 2);
     }
+}
+
+#[tokio::test]
+async fn a_node_that_keeps_queries_waiting_has_its_shards_read_elsewhere() {
+    let cluster = Cluster::start(7).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE a AS SELECT g AS k FROM generate_series(1, 5000) g DISTRIBUTED BY (k)").await;
+    let last = "SELECT nodes, attempts FROM shardline.queries WHERE query = 'SELECT sum(k) FROM a' ORDER BY started_at DESC LIMIT 1";
+    let is_avoided = async || {
+        // Too short a stop for it to be taken for dead.
+        cluster.signal(7, Signal::SIGSTOP);
+        let wake = async {
+            tokio::time::sleep(Duration::from_millis(1200)).await;
+            cluster.signal(7, Signal::SIGCONT);
+        };
+        assert_eq!(tokio::join!(client.row("SELECT sum(k) FROM a"), wake).0, "12502500");
+        client.row(last).await == "6|1"
+    };
+    assert!(!is_avoided().await, "once is not enough");
+    eventually("the slow node is left out", is_avoided).await;
+    assert_eq!(client.row("SELECT count(*) FROM shardline.nodes WHERE state = 'up'").await, "7");
 }
