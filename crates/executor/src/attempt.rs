@@ -1,4 +1,8 @@
-use std::{collections::{BTreeSet, HashMap}, sync::Arc, time::Instant};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Instant,
+};
 
 use catalog::Snapshot;
 use memory::{Account, Spooled};
@@ -78,7 +82,15 @@ impl Attempt {
         }
 
         let Report {
-            mut holds, written, statistics, mut operators, exchange_bytes, control_bytes, spilled_bytes, late, ..
+            mut holds,
+            written,
+            statistics,
+            mut operators,
+            exchange_bytes,
+            control_bytes,
+            spilled_bytes,
+            late,
+            ..
         } = report;
         let (mut measurements, mut profiles) = (Vec::new(), operators.iter_mut());
         for job in &stage.jobs {

@@ -98,7 +98,8 @@ impl Branch {
     /// What to tell the parent next. Nothing is lost if it is cancelled.
     pub async fn next(&mut self) -> Result<Up> {
         loop {
-            let (part, up) = self.events.next().await.ok_or_else(|| Error::internal("a stage went on after it failed"))?;
+            let (part, up) =
+                self.events.next().await.ok_or_else(|| Error::internal("a stage went on after it failed"))?;
             match up? {
                 Up::Failed(error) => return Err(error),
                 Up::Sent(exchange, sent) => {

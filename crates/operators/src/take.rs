@@ -29,7 +29,9 @@ pub fn take(array: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
         let (from, to, length) = (start as usize, pair[0] as usize, (pair[1] - pair[0]) as usize);
         match bytes.get(from..from + SHORT_STRING_BYTES) {
             // Copying a fixed size is one instruction and not a call. The next string overwrites the excess.
-            Some(padded) if length <= SHORT_STRING_BYTES => strings[to..to + SHORT_STRING_BYTES].copy_from_slice(padded),
+            Some(padded) if length <= SHORT_STRING_BYTES => {
+                strings[to..to + SHORT_STRING_BYTES].copy_from_slice(padded)
+            }
             _ => strings[to..to + length].copy_from_slice(&bytes[from..from + length]),
         }
     }

@@ -2,58 +2,73 @@ use std::collections::BTreeMap;
 
 use model::NodeId;
 
-/// A node is slow once this many queries have waited for it, each soon after the one before.
-const COMPLAINTS: usize = 3;
+/// A complaint adds this much blame, and every statement takes one away. So blame grows only for a node that holds up
+/// more than a quarter of all statements, which neither a busy machine's noise nor one query's hot key does.
+const COMPLAINT_BLAME: usize = 4;
 
-/// The ticks, of a second each, for which a complaint counts, and for which a slow node is first left alone.
+/// Three complaints in a row.
+const SLOW_BLAME: usize = 10;
+
+/// The ticks, of a second each, for which a slow node is first left alone.
 const REST_TICKS: usize = 60;
 
-/// Each try of a node that is still slow costs a query its time, so the rests double, up to a quarter of an hour.
+/// Each try of a node that is still slow costs some queries their time, so the rests double, up to 16 minutes.
 const MOST_DOUBLINGS: usize = 4;
+
+/// A node that has not needed a rest for this long starts afresh.
+const FORGET_TICKS: usize = 600;
 
 /// The share of the nodes that may rest at once. If more are late, it is not their fault.
 const RESTING_ONE_IN: usize = 10;
 
 /// Nodes that answer, but so slowly that queries are better off reading their shards from other copies.
 #[derive(Default)]
-pub struct Laggards(BTreeMap<NodeId, Record>);
+pub struct Laggards {
+    blame: BTreeMap<NodeId, usize>,
+    rests: BTreeMap<NodeId, Rest>,
+    ticks: usize,
+}
 
-#[derive(Default)]
-struct Record {
-    complaints: usize,
-    resting_ticks: usize,
-    /// Since the last complaint or rest.
-    blameless_ticks: usize,
+struct Rest {
+    doublings: usize,
+    end_tick: usize,
 }
 
 impl Laggards {
     pub fn complain(&mut self, nodes: &[NodeId], members: usize) {
         for &node in nodes {
-            let has_room = self.slow().len() < members.div_ceil(RESTING_ONE_IN);
-            let record = self.0.entry(node).or_default();
+            let slow = self.slow();
             // Queries that began before the rest have nothing new to say.
-            if record.resting_ticks == 0 && has_room {
-                (record.complaints, record.blameless_ticks) = (record.complaints + 1, 0);
-                if let Some(doublings) = record.complaints.checked_sub(COMPLAINTS) {
-                    record.resting_ticks = REST_TICKS << doublings.min(MOST_DOUBLINGS);
-                    tracing::warn!(%node, seconds = record.resting_ticks, "queries will avoid a node that is slow");
-                }
+            if slow.contains(&node) || slow.len() >= members.div_ceil(RESTING_ONE_IN) {
+                continue;
+            }
+            let blame = self.blame.entry(node).or_default();
+            *blame += COMPLAINT_BLAME;
+            if *blame >= SLOW_BLAME {
+                let doublings = self.rests.get(&node).map_or(0, |earlier| MOST_DOUBLINGS.min(earlier.doublings + 1));
+                tracing::warn!(%node, seconds = REST_TICKS << doublings, "queries will avoid a node that is slow");
+                self.rests.insert(node, Rest { doublings, end_tick: self.ticks + (REST_TICKS << doublings) });
+                self.blame.remove(&node);
             }
         }
     }
 
-    pub fn slow(&self) -> Vec<NodeId> {
-        self.0.iter().filter(|(_, record)| record.resting_ticks > 0).map(|(&node, _)| node).collect()
+    /// The nodes that a statement which starts now should avoid.
+    pub fn start_statement(&mut self) -> Vec<NodeId> {
+        self.blame.retain(|_, blame| {
+            *blame -= 1;
+            *blame > 0
+        });
+        self.slow()
     }
 
     pub fn tick(&mut self) {
-        self.0.retain(|_, record| {
-            match record.resting_ticks {
-                0 => record.blameless_ticks += 1,
-                _ => record.resting_ticks -= 1,
-            }
-            record.blameless_ticks < REST_TICKS
-        });
+        self.ticks += 1;
+        self.rests.retain(|_, rest| self.ticks < rest.end_tick + FORGET_TICKS);
+    }
+
+    fn slow(&self) -> Vec<NodeId> {
+        self.rests.iter().filter(|(_, rest)| self.ticks < rest.end_tick).map(|(&node, _)| node).collect()
     }
 }
 
@@ -61,23 +76,33 @@ impl Laggards {
 mod tests {
     use super::*;
 
-    fn rest_after(laggards: &mut Laggards, complaints: usize) -> usize {
-        (0..complaints).for_each(|_| laggards.complain(&[NodeId(1)], 4));
+    /// Each `!` is a statement that waited for the node, and each `.` one that did not.
+    fn rest_after(laggards: &mut Laggards, statements: &str) -> usize {
+        for statement in statements.chars() {
+            laggards.start_statement();
+            laggards.complain(if statement == '!' { &[NodeId(1)] } else { &[] }, 4);
+        }
         std::iter::from_fn(|| (!laggards.slow().is_empty()).then(|| laggards.tick())).count()
+    }
+
+    #[test]
+    fn only_a_node_that_holds_up_many_statements_rests() {
+        assert_eq!(rest_after(&mut Laggards::default(), &"!!......".repeat(100)), 0);
+        assert_eq!(rest_after(&mut Laggards::default(), "!.!.!.!"), 60);
     }
 
     #[test]
     fn rests_grow_while_a_node_stays_slow_and_are_forgotten_when_it_recovers() {
         let mut laggards = Laggards::default();
-        assert_eq!([2, 5, 1, 1].map(|complaints| rest_after(&mut laggards, complaints)), [0, 60, 120, 240]);
-        (0..REST_TICKS).for_each(|_| laggards.tick());
-        assert_eq!([2, 1].map(|complaints| rest_after(&mut laggards, complaints)), [0, 60]);
+        assert_eq!(["!!!!!!", "!!!", "!!!"].map(|statements| rest_after(&mut laggards, statements)), [60, 120, 240]);
+        (0..FORGET_TICKS).for_each(|_| laggards.tick());
+        assert_eq!(rest_after(&mut laggards, "!!!"), 60);
     }
 
     #[test]
     fn at_most_a_tenth_of_the_nodes_rest() {
         let (mut laggards, all) = (Laggards::default(), Vec::from_iter((0..40).map(NodeId)));
-        (0..COMPLAINTS).for_each(|_| laggards.complain(&all, all.len()));
+        (0..3).for_each(|_| laggards.complain(&all, all.len()));
         assert_eq!(laggards.slow().len(), 4);
     }
 }

@@ -106,7 +106,12 @@ impl Voter {
                 let version = self.machine.applied().borrow().version;
                 let mut office = self.office.lock();
                 let slot_lent = loans.is_some_and(|in_use| office.queue.lend(from, in_use));
-                Answer::done(&Pinned { version, down: office.down(), slow: office.laggards.slow(), slot_lent })
+                Answer::done(&Pinned {
+                    version,
+                    down: office.down(),
+                    slow: office.laggards.start_statement(),
+                    slot_lent,
+                })
             }
             Request::Writes => {
                 // Any applied state will do, however stale: an intent that is over stays over.
