@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use futures::SinkExt;
 
-use crate::harness::{Cluster, refusal};
+use crate::harness::{Cluster, eventually, patiently, refusal};
 
 const TABLE: &str = "CREATE TABLE t (id bigint NOT NULL, price numeric(6,2), note text) DISTRIBUTED BY (id)";
 const COPY: &str = "COPY t FROM STDIN (FORMAT csv)";
@@ -93,4 +93,21 @@ async fn one_message_may_be_larger_than_the_node() {
         () = watch => {}
     }
     assert_eq!(client.row("SELECT count(*), sum(price) FROM t").await, "10000000|12500000.00");
+}
+
+#[tokio::test]
+async fn a_copy_outlives_a_worker_that_dies_under_it() {
+    const ROWS: usize = 600_000;
+    let cluster = Cluster::start(4).await;
+    let client = cluster.connect(1).await;
+    client.run(TABLE).await;
+    let mut sink = Box::pin(client.copy_in::<_, Bytes>(COPY).await.unwrap());
+    let text = Bytes::from(lines(ROWS));
+    sink.send(text.slice(..text.len() / 2)).await.unwrap();
+    let partial = cluster.node(4).data.join("shards/partial");
+    eventually("the worker has rows", async || std::fs::read_dir(&partial).unwrap().next().is_some()).await;
+    cluster.kill([4]).await;
+    sink.send(text.slice(text.len() / 2..)).await.unwrap();
+    assert_eq!(patiently(sink.as_mut().finish()).await.unwrap(), ROWS as u64);
+    assert_eq!(client.row("SELECT count(*), count(DISTINCT id) FROM t").await, format!("{ROWS}|{ROWS}"));
 }

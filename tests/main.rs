@@ -1,5 +1,6 @@
 //! Tests on real node processes, through a PostgreSQL client. They are one binary because each binary costs a link.
 
+mod compaction;
 mod copy;
 mod durability;
 mod faults;

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
+use nix::sys::signal::Signal;
 
 use crate::harness::{Client, Cluster, patiently, refusal};
 
@@ -143,4 +144,20 @@ async fn concurrent_transfers_neither_make_nor_lose_money() {
     }
     assert_eq!(client.rows("SELECT balance FROM accounts ORDER BY id").await, balances.map(|it| it.to_string()));
     assert!(conflicts.into_inner() > 0, "the tellers never met");
+}
+
+#[tokio::test]
+async fn a_commit_that_gets_no_answer_says_so_and_is_not_applied_twice() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT g AS id, 0 AS v FROM generate_series(1, 1000) g").await;
+    client.run("BEGIN; UPDATE t SET v = v + 1; INSERT INTO t VALUES (0, 1)").await;
+    // The coordinator sends its commit again and again, and the copies wait in the paused voters' sockets.
+    [2, 3].into_iter().for_each(|node| cluster.signal(node, Signal::SIGSTOP));
+    let state = client.state("COMMIT").await;
+    [2, 3].into_iter().for_each(|node| cluster.signal(node, Signal::SIGCONT));
+    assert_eq!(state, "40003");
+    client.run("CREATE TABLE later (a integer)").await;
+    let found = client.row("SELECT count(*), sum(v) FROM t").await;
+    assert!(found == "1000|0" || found == "1001|1001", "{found}");
 }

@@ -234,4 +234,9 @@ impl Catalog {
         let Some(voter) = self.node.seat.voter() else { return false };
         voter.reach(version).await.is_some()
     }
+
+    /// The positions in Raft's log that this node's disk still has.
+    pub(crate) fn kept_log(&self) -> std::ops::RangeInclusive<u64> {
+        self.node.seat.voter().expect("it votes").kept_log()
+    }
 }

@@ -31,6 +31,7 @@ pub use catalog::{Catalog, Config, Start};
 pub use change::{Change, Step, concurrent_update};
 pub use holdings::{Intent, Pin};
 pub use member::{Member, MemberState};
+pub use records::Size;
 pub use replica::Needed;
 pub use segment::{IntentId, Segment, SegmentId};
 pub use slot::{Class, Slot, SlotLimits};

@@ -1,10 +1,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use model::{NodeId, Shard, ShardCopy, ShardId, Table, TableId, Version};
+use model::{NodeId, SegmentKind, Shard, ShardCopy, ShardId, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::Member;
+use crate::{Member, Segment};
 
 /// All that every node knows, which is everything but manifests, at every version from the horizon on.
 ///
@@ -67,10 +67,24 @@ impl Placed {
     }
 }
 
+/// Sums over a table's segments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Size {
-    pub rows: u64,
+    /// Those that are deleted too, until a compaction drops them.
+    pub stored_rows: u64,
+    pub deleted_rows: u64,
+    pub segments: u64,
     pub bytes: u64,
+}
+
+impl Size {
+    /// Counts a segment in, or with a `sign` of -1, out.
+    pub fn count(&mut self, segment: &Segment, sign: i64) {
+        let rows = if segment.kind == SegmentKind::Deletions { &mut self.deleted_rows } else { &mut self.stored_rows };
+        for (sum, part) in [(rows, segment.rows), (&mut self.segments, 1), (&mut self.bytes, segment.bytes)] {
+            *sum = sum.saturating_add_signed(sign * part as i64);
+        }
+    }
 }
 
 impl Key {

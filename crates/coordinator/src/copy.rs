@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::{sync::Arc, task::{Poll, ready}};
 
 use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
@@ -12,6 +12,9 @@ use crate::{admission::Turn, history::Record, query::Run};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;
+
+/// A turn ends after this many bytes of rows, which bounds what is kept on disk to try again with, and what a failure wastes.
+const TURN_BYTES: usize = 4 << 30;
 
 /// A COPY in progress: an ordinary write whose rows come from the client. Dropping it undoes the COPY.
 pub struct CopyIn {
@@ -72,7 +75,13 @@ async fn write_in_turns(
         let Some(first) = received.lock().await.recv().await else { return Ok(written) };
         let wanted_back = run.turn.wait(&run.scope.node, 0.0, true).await?.wanted_back();
         let mut rest = received.clone().lock_owned().await;
-        let rest = stream::poll_fn(move |context| rest.poll_recv(context)).take_until(wanted_back);
+        let mut bytes = 0;
+        let rest = stream::poll_fn(move |context| {
+            let next = if bytes < TURN_BYTES { ready!(rest.poll_recv(context)) } else { None };
+            bytes += next.as_ref().map_or(0, memory::batch_bytes);
+            Poll::Ready(next)
+        });
+        let rest = rest.take_until(wanted_back);
         let input = stream::iter([first]).chain(rest).map(Ok).boxed();
         written.merge(run.write(query.clone(), table.clone(), Some(input)).await?);
         run.turn.give_way();

@@ -6,6 +6,7 @@ mod admission;
 mod copy;
 mod history;
 mod query;
+mod replay;
 mod session;
 mod settings;
 mod statement;

@@ -18,7 +18,7 @@ use planner::{Context, Goal, Planner};
 use shards::Written;
 use tokio::time::Instant;
 
-use crate::{admission::Turn, statement::Scope, transaction::View};
+use crate::{admission::Turn, replay::Replay, statement::Scope, transaction::View};
 
 /// For this long after a failure we go on trying other copies. A node that restarts is back well within it, and
 /// the client hears of a lasting failure in under 30 seconds.
@@ -128,10 +128,14 @@ impl Run {
 
     async fn query(&mut self, query: Query, goal: Goal, input: Option<Batches>) -> Result<Finished> {
         let mut retries = self.retries();
-        if input.is_some() {
-            // The client sends its rows only once.
-            let (planner, stage) = self.plan(query.clone(), goal.clone(), &retries.avoided)?;
-            return self.attempt(planner, stage, &query, &goal, input, &retries.avoided).await;
+        if let Some(replay) = input.map(|input| Replay::new(input, &self.account)) {
+            loop {
+                let (planner, stage) = self.plan(query.clone(), goal.clone(), &retries.avoided)?;
+                match self.attempt(planner, stage, &query, &goal, Some(replay.read()), &retries.avoided).await {
+                    Err(error) if replay.is_whole() => self.prepare_retry(&mut retries, error).await?,
+                    outcome => return outcome,
+                }
+            }
         }
         loop {
             let attempted = async {

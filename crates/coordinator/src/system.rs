@@ -58,6 +58,7 @@ impl Schema for Visible<'_> {
     fn system_table(&self, name: &str) -> Option<SystemTable> {
         match name {
             "shards" => Some(self.shards()),
+            "tables" => Some(self.tables()),
             "nodes" => Some(self.nodes()),
             "moves" => Some(self.moves()),
             "queries" => Some(self.queries()),
@@ -83,6 +84,22 @@ impl Visible<'_> {
             [("shard", Type::Integer), ("node", Type::Text), ("state", Type::Text), ("is_owner", Type::Boolean)],
             rows,
         )
+    }
+
+    fn tables(&self) -> SystemTable {
+        let snapshot = &self.view.snapshot;
+        let columns = [
+            ("name", Type::Text),
+            ("rows", Type::BigInt),
+            ("deleted_rows", Type::BigInt),
+            ("segments", Type::BigInt),
+            ("bytes", Type::BigInt),
+        ];
+        let rows = snapshot.tables().map(|table| {
+            let (size, int) = (snapshot.size(table.id), |number: u64| Value::Int(number as i64));
+            [text(&table.name), int(snapshot.rows(table.id)), int(size.deleted_rows), int(size.segments), int(size.bytes)]
+        });
+        table(columns, rows)
     }
 
     fn nodes(&self) -> SystemTable {

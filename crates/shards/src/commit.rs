@@ -4,7 +4,7 @@ use catalog::{Change, Intent, Segment, Snapshot, concurrent_update};
 use futures::{StreamExt, future::join_all, stream};
 use model::{Error, Result, SegmentKind, ShardCopy, SqlState, Table, Version};
 
-use crate::{Shards, Written, piece::starts, place::FileId, transfer::Request};
+use crate::{Shards, Written, piece::starts, transfer::Request};
 
 /// Each further try needs a shard to have moved again since the last one, or its copies to stay out of reach.
 const COMMIT_TRIES: usize = 8;
@@ -90,7 +90,7 @@ impl Shards {
         for theirs in self.0.catalog.deletions(checked, latest.version()).await? {
             for ours in ours.iter().filter(|ours| ours.overlaps(&theirs)) {
                 let (files, repair) =
-                    self.files([&theirs, ours].map(|it| (FileId::on(self.0.me, it, &latest), it.clone())).into());
+                    self.files(self.placed(&latest, [&theirs, ours]));
                 if self.0.scanner.share_a_row([files[0].clone(), files[1].clone()], &self.0.account, repair).await? {
                     return Err(concurrent_update());
                 }

@@ -28,7 +28,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 pub struct Policy {
     /// A node that is down for this long has its copies made again elsewhere. The catalog's leader's value counts.
     pub lost_after: Duration,
-    /// What the node may send and fetch, together, to fill copies. It also bounds what it reads to cut and to scrub.
+    /// What the node may send and fetch, together, to fill copies. It also bounds what it reads to cut, compact and scrub.
     pub bytes_per_second: u64,
     /// The rest between two readings of all its files.
     pub scrub_every: Duration,
@@ -67,7 +67,7 @@ async fn fill_caches(node: Weak<Node>, mut changes: watch::Receiver<Version>) {
 }
 
 impl Shards {
-    /// Moves, splits, fills and scrubs copies for as long as it is polled.
+    /// Moves, splits, fills, compacts and scrubs copies for as long as it is polled.
     pub async fn keep_copies(self, policy: Policy) -> Infallible {
         let pace = Pace::BytesPerSecond(policy.bytes_per_second);
         tokio::select! {
@@ -75,6 +75,7 @@ impl Shards {
             never = self.fill_copies(pace) => never,
             never = self.split_shards(pace) => never,
             never = self.watch_disk(policy.lost_after) => never,
+            never = self.compact_shards(pace) => never,
             never = self.scrub(policy.scrub_every, pace) => never,
         }
     }

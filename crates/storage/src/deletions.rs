@@ -11,7 +11,7 @@ use arrow::{
     datatypes::Int64Type,
 };
 use futures::TryStreamExt;
-use memory::Account;
+use memory::{Account, Reservation};
 use model::{
     Batches, Column, ColumnId, Comparison, Expr, Function, Result, RowId, RowIds, SegmentKind, TableId, Type, Value,
     plan::Scan,
@@ -33,12 +33,12 @@ impl Scanner {
         let [one, other] = vectors;
         let mut batches = self.ids_within(vec![(0, one)], other.ids, account, repair.clone())?;
         while let Some(batch) = batches.try_next().await? {
-            let mut words = Words::default();
-            words.add(&batch);
+            let mut named = RowSet::new(account);
+            named.add(&batch);
             let Some(ids) = RowIds::of(row_ids(&batch, 0)) else { continue };
             let mut others = self.ids_within(vec![(1, other.clone())], ids, account, repair.clone())?;
             while let Some(batch) = others.try_next().await? {
-                if row_ids(&batch, 0).any(|id| words.get(word_of(id)) & bit_of(id) != 0) {
+                if row_ids(&batch, 0).any(|id| named.contains(id)) {
                     return Ok(true);
                 }
             }
@@ -54,23 +54,22 @@ impl Scanner {
         account: &Account,
         repair: Repair,
     ) -> Result<BooleanBuffer> {
-        let (mut words, mut reservation) = (Words::default(), account.reservation());
+        let mut named = RowSet::new(account);
         let mut batches = self.ids_within(vectors, segment.ids, account, repair.clone())?;
         while let Some(batch) = batches.try_next().await? {
-            words.add(&batch);
-            reservation.resize(words.0.capacity() * size_of::<(Word, u64)>());
+            named.add(&batch);
         }
         let mut live = BooleanBufferBuilder::new(segment.rows as usize);
-        if words.0.is_empty() {
+        if named.words.is_empty() {
             live.append_n(segment.rows as usize, true);
         } else if segment.kind == SegmentKind::Loaded {
             let RowIds { first, last } = segment.ids;
-            words.mark((first.number..=last.number).map(|number| RowId { number, ..first }), &mut live);
+            named.mark((first.number..=last.number).map(|number| RowId { number, ..first }), &mut live);
         } else {
             let stored = model::decode::<Summary>(&segment.summary)?.columns.len();
             let mut ids = self.integers(vec![(position, segment)], stored - 2..stored, Expr::TRUE, account, repair)?;
             while let Some(batch) = ids.try_next().await? {
-                words.mark(row_ids(&batch, 0), &mut live);
+                named.mark(row_ids(&batch, 0), &mut live);
             }
         }
         Ok(live.finish())
@@ -119,20 +118,32 @@ impl Scanner {
 /// The write, and the row's number divided by 64.
 type Word = (u64, u64);
 
-/// A part of a vector, as a sparse bitmap.
-#[derive(Default)]
-struct Words(HashMap<Word, u64>);
+/// Row ids as a sparse bitmap. Those of one segment take a few bits each at most.
+pub struct RowSet {
+    words: HashMap<Word, u64>,
+    reservation: Reservation,
+}
 
-impl Words {
-    fn add(&mut self, batch: &RecordBatch) {
+impl RowSet {
+    pub fn new(account: &Account) -> Self {
+        Self { words: HashMap::new(), reservation: account.reservation() }
+    }
+
+    /// The ids in the first two columns.
+    pub fn add(&mut self, batch: &RecordBatch) {
         let ids: Vec<_> = row_ids(batch, 0).collect();
         for ids in ids.chunk_by(|&one, &other| word_of(one) == word_of(other)) {
-            *self.0.entry(word_of(ids[0])).or_default() |= ids.iter().fold(0, |bits, &id| bits | bit_of(id));
+            *self.words.entry(word_of(ids[0])).or_default() |= ids.iter().fold(0, |bits, &id| bits | bit_of(id));
         }
+        self.reservation.resize(self.words.capacity() * size_of::<(Word, u64)>());
+    }
+
+    pub fn contains(&self, id: RowId) -> bool {
+        self.get(word_of(id)) & bit_of(id) != 0
     }
 
     fn get(&self, word: Word) -> u64 {
-        self.0.get(&word).copied().unwrap_or(0)
+        self.words.get(&word).copied().unwrap_or(0)
     }
 
     /// Appends for each id whether it is absent. Neighbouring rows nearly always share their word.

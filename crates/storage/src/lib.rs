@@ -19,7 +19,7 @@ mod segment_writer;
 #[cfg(test)]
 mod tests;
 
-pub use deletions::row_ids;
+pub use deletions::{RowSet, row_ids};
 pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file, sync_name};
 pub use scan::{Repair, Scanner, SegmentFile};
 pub use segment_writer::{FinishedSegment, SegmentWriter};

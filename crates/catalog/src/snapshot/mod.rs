@@ -90,7 +90,11 @@ impl Snapshot {
 
     /// Exact, like `bytes`: both are sums over the table's segments.
     pub fn rows(&self, table: TableId) -> u64 {
-        self.sizes.get(&table).map_or(0, |(_, size)| size.rows)
+        self.sizes.get(&table).map_or(0, |(_, size)| size.stored_rows.saturating_sub(size.deleted_rows))
+    }
+
+    pub fn size(&self, table: TableId) -> Size {
+        self.sizes.get(&table).map(|&(_, size)| size).unwrap_or_default()
     }
 
     /// The size of the table's segments, one copy of each.

@@ -55,9 +55,7 @@ impl Snapshot {
             Change::AddSegments(segments) | Change::DeleteRows { vectors: segments, .. } => {
                 for segment in segments {
                     let manifest = self.manifest(segment.table, segment.shard)?;
-                    let (_, size) = self.sizes.entry(segment.table).or_default();
-                    (size.rows, size.bytes) =
-                        (size.rows.wrapping_add_signed(segment.net_rows()), size.bytes + segment.bytes);
+                    self.sizes.entry(segment.table).or_default().1.count(segment, 1);
                     self.uncommitted
                         .entry(segment.table)
                         .or_default()

@@ -176,11 +176,7 @@ impl Commit<'_, '_> {
                 format!("too few copies of shard {} hold the new rows", segment.shard),
             ));
         }
-        let Size { rows, bytes } = self.size(segment.table);
-        self.draft.put(
-            Key::Size(segment.table),
-            Record::Size(Size { rows: rows.wrapping_add_signed(segment.net_rows()), bytes: bytes + segment.bytes }),
-        );
+        self.count(&segment, 1);
         self.draft.edits.push(Edit::Add(manifest, segment));
         Ok(())
     }
@@ -220,16 +216,15 @@ impl Commit<'_, '_> {
         let listing =
             manifests::find(self.rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
         let listing = listing.ok_or_else(concurrent_update)?;
-        let Size { rows, bytes } = self.size(table);
-        let size =
-            Size { rows: rows.wrapping_add_signed(-listing.segment.net_rows()), bytes: bytes - listing.segment.bytes };
-        self.draft.put(Key::Size(table), Record::Size(size));
+        self.count(&listing.segment, -1);
         self.draft.edits.push(Edit::Remove(manifest, listing));
         Ok(())
     }
 
-    fn size(&self, table: TableId) -> Size {
-        self.draft.size(self.base, table).copied().unwrap_or_default()
+    fn count(&mut self, segment: &Segment, sign: i64) {
+        let mut size = self.draft.size(self.base, segment.table).copied().unwrap_or_default();
+        size.count(segment, sign);
+        self.draft.put(Key::Size(segment.table), Record::Size(size));
     }
 }
 

@@ -95,12 +95,16 @@ async fn nodes_that_missed_much_catch_up_from_the_state() {
     let table = cluster.create_table(0, "orders").await;
     let (leader, follower) = (cluster.leader().await, cluster.follower());
     let voter = (0..6).find(|node| ![leader, follower].contains(node)).unwrap();
+    let known = *cluster.node(voter).kept_log().end();
     cluster.stop(voter).await;
     cluster.stop(follower).await;
     for _ in 0..100 {
         let version = cluster.load(leader, &table).await.unwrap();
         cluster.node(leader).propose(Command::Collect(version)).await.unwrap();
     }
+    // Of 300 entries the log keeps only the last, so the voter can catch up only from a snapshot of the state.
+    eventually(async || cluster.node(leader).kept_log().count() < 100).await;
+    assert!(*cluster.node(leader).kept_log().start() > known + 100);
     cluster.restart(&[voter, follower]).await;
     assert_eq!(cluster.count(follower, &table).await.unwrap(), 2400);
     let version = cluster.node(leader).latest().version();

@@ -37,7 +37,7 @@ pub type Image = Box<dyn Iterator<Item = io::Result<Piece>> + Send + Sync>;
 /// The state, as Raft drives it.
 #[derive(Clone)]
 pub struct Machine {
-    disk: Disk,
+    pub(super) disk: Disk,
     /// None after a failed write, when it may be ahead of the disk.
     state: Arc<RwLock<Option<State>>>,
     applied: watch::Sender<Applied>,

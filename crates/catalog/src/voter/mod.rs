@@ -157,3 +157,16 @@ impl Voter {
             .map(drop)
     }
 }
+
+#[cfg(test)]
+impl Voter {
+    pub fn kept_log(&self) -> std::ops::RangeInclusive<u64> {
+        use redb::ReadableTable;
+        let ends = |transaction: &redb::ReadTransaction| {
+            let log = transaction.open_table(log::LOG)?;
+            let [first, last] = [log.first()?, log.last()?].map(|entry| entry.map_or(0, |(index, _)| index.value()));
+            Ok(first..=last)
+        };
+        self.machine.disk.read(ends).unwrap()
+    }
+}

@@ -323,5 +323,7 @@ fn a_node_of_400_is_sent_only_its_part_of_a_load_and_a_join() {
     pull_bytes(&bench);
     let segments = bench.snapshot().shard_map().shards.iter().map(|shard| segment(intent, ORDERS, shard)).collect();
     bench.commit(intent, vec![Change::AddSegments(segments)]).unwrap();
-    assert!(pull_bytes(&bench) < 600);
+    // Twelve listings, each with its ranges of hashes and of row ids.
+    let bytes = pull_bytes(&bench);
+    assert!(bytes < 700, "{bytes}");
 }

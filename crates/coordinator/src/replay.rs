@@ -1,0 +1,93 @@
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use arrow::array::RecordBatch;
+use futures::{StreamExt, TryStreamExt, stream};
+use memory::{Account, Spool};
+use model::{Batches, Error, Result};
+use tokio::sync::Mutex;
+
+/// Beyond this the rows go to disk. Memory serves the load better as larger row groups.
+const MEMORY_BYTES: u64 = 1 << 20;
+
+/// The rows of a COPY, which the client sends only once, kept so that another attempt can read them from the start.
+#[derive(Clone)]
+pub struct Replay {
+    state: Arc<Mutex<State>>,
+    is_whole: Arc<AtomicBool>,
+}
+
+struct State {
+    client: Batches,
+    received: usize,
+    /// None once there was no room. The COPY goes on, but would not survive a failure.
+    spool: Option<Spool>,
+}
+
+impl Replay {
+    pub fn new(client: Batches, account: &Account) -> Self {
+        // A spool would leave empty batches out, and so count differently.
+        let client = client.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).fuse().boxed();
+        let state = State { client, received: 0, spool: Some(Spool::new(account)) };
+        Self { state: Arc::new(Mutex::new(state)), is_whole: Arc::new(true.into()) }
+    }
+
+    /// Whether `read` can still start from the first row.
+    pub fn is_whole(&self) -> bool {
+        self.is_whole.load(Relaxed)
+    }
+
+    pub fn read(&self) -> Batches {
+        let next = |(replay, index): (Self, usize)| async move {
+            Ok(replay.batch(index).await?.map(|batch| (batch, (replay, index + 1))))
+        };
+        stream::try_unfold((self.clone(), 0), next).boxed()
+    }
+
+    /// A batch is kept in the same step that takes it from the client, so an attempt that is dropped cannot lose one.
+    async fn batch(&self, index: usize) -> Result<Option<RecordBatch>> {
+        let state = &mut *self.state.lock().await;
+        if index < state.received {
+            let kept = state.spool.as_ref().and_then(|spool| spool.batch(index));
+            return kept.ok_or_else(|| Error::internal("the rows of a COPY are no longer kept"))?.map(Some);
+        }
+        let Some(batch) = state.client.try_next().await? else { return Ok(None) };
+        state.received += 1;
+        let keep = |spool: &mut Spool| {
+            spool.push(batch.clone()).is_ok()
+                && (spool.bytes() <= MEMORY_BYTES || spool.spill().is_ok())
+        };
+        if !state.spool.as_mut().is_some_and(keep) {
+            state.spool = None;
+            self.is_whole.store(false, Relaxed);
+        }
+        Ok(Some(batch))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array};
+    use memory::Governor;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn rows_are_read_again_from_disk_and_pass_through_when_it_is_full() {
+        let batch = |n| RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![n; 8192])) as ArrayRef)]);
+        let batches: Vec<_> = (0..100).map(|n| batch(n).unwrap()).collect();
+        for (quota_bytes, has_room) in [(16 << 20, true), (2 << 20, false)] {
+            let dir = tempfile::tempdir().unwrap();
+            let governor = Governor::new(64 << 20, dir.path().into()).unwrap();
+            governor.set_spill_quota(quota_bytes);
+            let replay = Replay::new(stream::iter(batches.clone()).map(Ok).boxed(), &governor.account());
+            assert_eq!(replay.read().take(5).count().await, 5);
+            assert_eq!(replay.read().try_collect::<Vec<_>>().await.unwrap(), batches);
+            assert_eq!((replay.is_whole(), governor.spill_bytes() > 0), (has_room, has_room));
+            assert!(governor.used_bytes() < 10_000);
+            assert_eq!(replay.read().try_collect::<Vec<_>>().await.ok(), has_room.then(|| batches.clone()));
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Merges small segments and drops deleted rows. Rows keep their ids and their order.
+//!
+//! Deletion vectors name rows by id, so a DELETE that commits meanwhile applies to the new segments as it did to the old,
+//! and neither has to know of the other. A TRUNCATE, a cut or another compaction makes this one's commit fail.
+
+use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
+
+use arrow::{array::BooleanArray, compute::filter_record_batch};
+use catalog::{Change, IntentId, Segment, Snapshot};
+use futures::TryStreamExt;
+use model::{Batches, Column, Distribution, Error, Result, SegmentKind, Shard, ShardId, Table, TableId, Version};
+use storage::{RowSet, row_ids};
+use tokio::time::sleep;
+
+use crate::{
+    Shards, Written, gate,
+    load::Load,
+    piece::scan_for,
+    place::FileId,
+    runs::{first_run, mergeable},
+    throttle::Pace,
+};
+
+/// Each round is a commit, and finds more to merge the longer it has waited.
+const REST: Duration = Duration::from_secs(2);
+
+/// A segment is rewritten once one row in this many is deleted. That costs at most four rows written for each one dropped.
+const DECAYED_ONE_IN: u64 = 5;
+
+/// What one compaction replaces, all in one shard.
+struct Job {
+    shard: ShardId,
+    /// Neighbours, in the order of their ids.
+    segments: Vec<Segment>,
+    /// They include all that bear on `segments`.
+    vectors: Vec<Segment>,
+}
+
+/// The version of a table's segments at which a shard was found to need nothing.
+type Tidy = HashMap<(TableId, ShardId), Version>;
+
+impl Shards {
+    pub(crate) async fn compact_shards(&self, pace: Pace) -> Infallible {
+        let mut tidy = Tidy::new();
+        loop {
+            // Nodes that started together must not all commit together.
+            sleep(REST.mul_f64(rand::random_range(0.5..1.5))).await;
+            let tables = self.0.catalog.latest();
+            tidy.retain(|&(table, _), version| tables.segments_version(table) == *version);
+            for table in tables.tables() {
+                if let Err(error) = self.compact(table, &mut tidy, pace).await {
+                    tracing::debug!(%error, table = table.name, "a compaction is put off");
+                }
+            }
+        }
+    }
+
+    /// One commit, with a job for each of this node's shards that needs one.
+    async fn compact(&self, table: &Table, tidy: &mut Tidy, pace: Pace) -> Result<()> {
+        let (catalog, latest) = (&self.0.catalog, self.0.catalog.latest());
+        let mut jobs = Vec::new();
+        for shard in self.own_copies(&latest).into_iter().map(|(shard, _)| shard) {
+            if self.may_compact(&latest, table, shard) && !tidy.contains_key(&(table.id, shard.id)) {
+                match self.find_job(&latest, table, shard.id).await? {
+                    Some(job) => jobs.push((shard, job)),
+                    None => drop(tidy.insert((table.id, shard.id), latest.segments_version(table.id))),
+                }
+            }
+        }
+        if jobs.is_empty() {
+            return Ok(());
+        }
+        // The pin keeps the files of every job that can still commit.
+        let pin = catalog.pin().await?;
+        jobs.retain(|(shard, _)| shard.copies.iter().all(|copy| !pin.down().contains(&copy.node)));
+        if jobs.is_empty() {
+            return Ok(());
+        }
+        let intent = catalog.begin_write().await?;
+        gate::pass("compact").await;
+        let (mut written, mut removals) = (Written::default(), Vec::new());
+        for (shard, job) in jobs {
+            let replaced = || job.segments.iter().chain(&job.vectors);
+            self.0.throttle.pass(replaced().map(|segment| segment.bytes).sum::<u64>() * shard.copies.len() as u64, pace).await;
+            let new = self.rewrite(&latest, table, &job, intent.id()).await?;
+            // A majority is enough for new rows, but old ones must not end up with fewer copies than they had.
+            if new.segments.iter().all(|segment| shard.copies.iter().all(|copy| segment.holders.contains(copy))) {
+                let ids = replaced().map(|segment| segment.id).collect();
+                removals.push(Change::RemoveSegments { table: table.id, shard: job.shard, ids });
+                written.merge(new);
+            }
+        }
+        gate::pass("compacted").await;
+        self.commit(&intent, latest.version(), vec![(Arc::new(table.clone()), written)], removals).await.map(drop)
+    }
+
+    /// It is the job of the copy that queries read. A shard that is being copied or cut is left alone, or that work
+    /// would have to be done again.
+    fn may_compact(&self, snapshot: &Snapshot, table: &Table, shard: &Shard) -> bool {
+        let has_table = table.distribution != Distribution::Replicated || snapshot.home_shard(table.id).id == shard.id;
+        let is_still = snapshot.incoming(shard.id).is_empty() && snapshot.cuts(shard.id).is_empty();
+        has_table && is_still && shard.copies[0].node == self.0.me
+    }
+
+    async fn find_job(&self, snapshot: &Snapshot, table: &Table, shard: ShardId) -> Result<Option<Job>> {
+        let mut listed = self.0.catalog.segments(snapshot, table.id, shard).await?;
+        listed.sort_by_key(|segment| segment.ids.first);
+        let (mut vectors, all): (Vec<_>, Vec<_>) =
+            listed.into_iter().partition(|segment| segment.kind == SegmentKind::Deletions);
+        let mut segments = mergeable(&all, table.columns.len());
+        if segments.is_empty() && !vectors.is_empty() {
+            let mut decayed = Vec::new();
+            for segment in &all {
+                decayed.push(self.is_decayed(snapshot, table, segment, &vectors).await?);
+                if decayed.ends_with(&[true, false]) {
+                    break;
+                }
+            }
+            segments = first_run(&all, &decayed);
+        }
+        // Vectors have no order to keep, so those of like size are neighbours.
+        vectors.sort_by_key(|vector| std::cmp::Reverse(vector.rows));
+        let small: Vec<_> = mergeable(&vectors, 1).iter().map(|vector| vector.id).collect();
+        vectors.retain(|vector| small.contains(&vector.id) || segments.iter().any(|segment| vector.overlaps(segment)));
+        Ok((!segments.is_empty() || !vectors.is_empty()).then(|| Job { shard, segments: segments.to_vec(), vectors }))
+    }
+
+    async fn is_decayed(&self, snapshot: &Snapshot, table: &Table, segment: &Segment, vectors: &[Segment]) -> Result<bool> {
+        let vectors: Vec<_> = vectors.iter().filter(|vector| vector.overlaps(segment)).collect();
+        if vectors.iter().map(|vector| vector.rows).sum::<u64>() * DECAYED_ONE_IN < segment.rows {
+            return Ok(false);
+        }
+        let deleted = self.deleted_ids(snapshot, table, vectors.into_iter().chain([segment]))?;
+        let deleted = deleted.try_fold(0, async |rows, batch| Ok(rows + batch.num_rows() as u64)).await?;
+        Ok(deleted * DECAYED_ONE_IN >= segment.rows)
+    }
+
+    /// Writes the job's live rows, and what is left of its vectors without the rows that were dropped.
+    async fn rewrite(&self, snapshot: &Arc<Snapshot>, table: &Table, job: &Job, intent: IntentId) -> Result<Written> {
+        let account = &self.0.account;
+        let replaced = || job.segments.iter().chain(&job.vectors);
+        let mut load = Load::new(self, snapshot, table, intent, account);
+        let (scan, columns) = scan_for(table, SegmentKind::Compacted);
+        let (files, repair) = self.files(self.placed(snapshot, replaced()));
+        let mut live = self.0.scanner.scan(files, &scan, &columns, 1, account, repair)?.remove(0);
+        while let Some(batch) = live.try_next().await? {
+            load.put(SegmentKind::Compacted, &batch).await?;
+        }
+
+        let (mut dropped, mut deleted) = (RowSet::new(account), self.deleted_ids(snapshot, table, replaced())?);
+        while let Some(batch) = deleted.try_next().await? {
+            dropped.add(&batch);
+        }
+        let mut named = self.read_stored(self.placed(snapshot, &job.vectors), &scan_for(table, SegmentKind::Deletions))?;
+        while let Some(batch) = named.try_next().await? {
+            let stays: BooleanArray = row_ids(&batch, 0).map(|id| Some(!dropped.contains(id))).collect();
+            load.put(SegmentKind::Deletions, &filter_record_batch(&batch, &stays)?).await?;
+        }
+
+        let written = load.finish().await?;
+        if written.segments.iter().map(Segment::net_rows).sum::<i64>() != replaced().map(Segment::net_rows).sum() {
+            tracing::error!(table = table.name, shard = %job.shard, "a compaction would change the number of rows");
+            return Err(Error::internal("a compaction does not add up"));
+        }
+        Ok(written)
+    }
+
+    /// The ids of the rows in these segments that the vectors among them name.
+    fn deleted_ids<'a>(
+        &self,
+        snapshot: &Snapshot,
+        table: &Table,
+        listed: impl IntoIterator<Item = &'a Segment>,
+    ) -> Result<Batches> {
+        let (mut scan, _) = scan_for(table, SegmentKind::Compacted);
+        scan.columns.drain(..table.columns.len());
+        let ids: Vec<Column> = scan.columns.iter().map(|&(_, column)| column).collect();
+        let (files, repair) = self.files(self.placed(snapshot, listed));
+        self.0.scanner.scan_deleted(files, &scan, &ids, &self.0.account, repair)
+    }
+
+    pub(crate) fn placed<'a>(
+        &self,
+        snapshot: &Snapshot,
+        segments: impl IntoIterator<Item = &'a Segment>,
+    ) -> Vec<(FileId, Segment)> {
+        segments.into_iter().map(|segment| (FileId::on(self.0.me, segment, snapshot), segment.clone())).collect()
+    }
+}
