@@ -25,6 +25,26 @@ async fn the_scrub_repairs_files_that_no_query_reads() {
 }
 
 #[tokio::test]
+async fn a_node_on_an_old_copy_of_its_disk_gets_what_it_forgot_and_what_it_missed() {
+    let cluster = Cluster::start(3).await;
+    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
+    let (disk, old_disk) = (cluster.node(3).data, cluster.dir().join("old"));
+    cluster.kill([3]).await;
+    assert!(Command::new("cp").arg("-a").args([&disk, &old_disk]).status().unwrap().success());
+    cluster.launcher("restart --node n3").await;
+    shop.load(&client).await.unwrap();
+    balanced(&client, 3).await;
+
+    cluster.kill([3]).await;
+    shop.load(&client).await.unwrap();
+    assert_eq!(client.row("SELECT DISTINCT kind, to_node FROM shardline.moves").await, "repair|n3");
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(old_disk, disk).unwrap();
+    cluster.launcher("restart --node n3").await;
+    assert_suffices_alone(&cluster, &shop, &client).await;
+}
+
+#[tokio::test]
 async fn a_node_with_an_empty_disk_is_filled_under_load() {
     let cluster = Cluster::start(3).await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);

@@ -1,4 +1,7 @@
-use std::{sync::Arc, task::{Poll, ready}};
+use std::{
+    sync::Arc,
+    task::{Poll, ready},
+};
 
 use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};

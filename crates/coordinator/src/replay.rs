@@ -56,8 +56,7 @@ impl Replay {
         let Some(batch) = state.client.try_next().await? else { return Ok(None) };
         state.received += 1;
         let keep = |spool: &mut Spool| {
-            spool.push(batch.clone()).is_ok()
-                && (spool.bytes() <= MEMORY_BYTES || spool.spill().is_ok())
+            spool.push(batch.clone()).is_ok() && (spool.bytes() <= MEMORY_BYTES || spool.spill().is_ok())
         };
         if !state.spool.as_mut().is_some_and(keep) {
             state.spool = None;

@@ -97,7 +97,13 @@ impl Visible<'_> {
         ];
         let rows = snapshot.tables().map(|table| {
             let (size, int) = (snapshot.size(table.id), |number: u64| Value::Int(number as i64));
-            [text(&table.name), int(snapshot.rows(table.id)), int(size.deleted_rows), int(size.segments), int(size.bytes)]
+            [
+                text(&table.name),
+                int(snapshot.rows(table.id)),
+                int(size.deleted_rows),
+                int(size.segments),
+                int(size.bytes),
+            ]
         });
         table(columns, rows)
     }

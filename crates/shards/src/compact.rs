@@ -81,7 +81,10 @@ impl Shards {
         let (mut written, mut removals) = (Written::default(), Vec::new());
         for (shard, job) in jobs {
             let replaced = || job.segments.iter().chain(&job.vectors);
-            self.0.throttle.pass(replaced().map(|segment| segment.bytes).sum::<u64>() * shard.copies.len() as u64, pace).await;
+            self.0
+                .throttle
+                .pass(replaced().map(|segment| segment.bytes).sum::<u64>() * shard.copies.len() as u64, pace)
+                .await;
             let new = self.rewrite(&latest, table, &job, intent.id()).await?;
             // A majority is enough for new rows, but old ones must not end up with fewer copies than they had.
             if new.segments.iter().all(|segment| shard.copies.iter().all(|copy| segment.holders.contains(copy))) {
@@ -125,7 +128,13 @@ impl Shards {
         Ok((!segments.is_empty() || !vectors.is_empty()).then(|| Job { shard, segments: segments.to_vec(), vectors }))
     }
 
-    async fn is_decayed(&self, snapshot: &Snapshot, table: &Table, segment: &Segment, vectors: &[Segment]) -> Result<bool> {
+    async fn is_decayed(
+        &self,
+        snapshot: &Snapshot,
+        table: &Table,
+        segment: &Segment,
+        vectors: &[Segment],
+    ) -> Result<bool> {
         let vectors: Vec<_> = vectors.iter().filter(|vector| vector.overlaps(segment)).collect();
         if vectors.iter().map(|vector| vector.rows).sum::<u64>() * DECAYED_ONE_IN < segment.rows {
             return Ok(false);
@@ -151,7 +160,8 @@ impl Shards {
         while let Some(batch) = deleted.try_next().await? {
             dropped.add(&batch);
         }
-        let mut named = self.read_stored(self.placed(snapshot, &job.vectors), &scan_for(table, SegmentKind::Deletions))?;
+        let mut named =
+            self.read_stored(self.placed(snapshot, &job.vectors), &scan_for(table, SegmentKind::Deletions))?;
         while let Some(batch) = named.try_next().await? {
             let stays: BooleanArray = row_ids(&batch, 0).map(|id| Some(!dropped.contains(id))).collect();
             load.put(SegmentKind::Deletions, &filter_record_batch(&batch, &stays)?).await?;

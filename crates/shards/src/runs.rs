@@ -83,7 +83,10 @@ mod tests {
                 most_small = most_small.max(segments.iter().filter(|segment| segment.bytes < LARGE_BYTES).count());
             }
             let times = rewritten / (10_000 * insert_bytes);
-            assert!(most_small <= 2 * SMALL_SEGMENTS && times <= 16, "{insert_bytes}: {most_small} segments, {times} times");
+            assert!(
+                most_small <= 2 * SMALL_SEGMENTS && times <= 16,
+                "{insert_bytes}: {most_small} segments, {times} times"
+            );
         }
     }
 
