@@ -4,7 +4,7 @@ use model::Result;
 use crate::Coordinator;
 
 /// A statement is short if no thread is expected to handle more rows than this, which takes some tens of milliseconds.
-const SHORT_ROWS_PER_LANE: f64 = 500_000.0;
+const SHORT_ROWS_PER_LANE: f64 = 1_000_000.0;
 
 /// One statement's turn to run. It waits before its first stage, and so while it holds nothing on any other node.
 pub struct Turn {

@@ -1,5 +1,6 @@
 use std::{
     collections::{BTreeSet, HashMap},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -30,6 +31,9 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// An older attempt notices a silent node as soon as anybody, and has done too much to start again on hearsay.
 const YOUNG_FOR: Duration = Duration::from_secs(4);
 const DOUBTS_EVERY: Duration = Duration::from_millis(200);
+
+/// A statement that waits longer for its turn lets go of its plan, since hundreds may be waiting.
+const PLAN_KEPT: Duration = Duration::from_millis(20);
 
 /// Runs one statement's plans on the cluster, and runs them again on other copies when a node fails.
 pub struct Run {
@@ -139,9 +143,19 @@ impl Run {
         }
         loop {
             let attempted = async {
-                let (planner, stage) = self.plan(query.clone(), goal.clone(), &retries.avoided)?;
-                let slot = self.turn.wait(&self.scope.node, planner.rows_per_node(), false).await?;
-                let wanted_back = slot.wanted_back();
+                let planned = self.plan(query.clone(), goal.clone(), &retries.avoided)?;
+                let (wanted_back, planned) = {
+                    let mut turn = pin!(self.turn.wait(&self.scope.node, planned.0.rows_per_node(), false));
+                    match tokio::time::timeout(PLAN_KEPT, &mut turn).await {
+                        Ok(slot) => (slot?.wanted_back(), Some(planned)),
+                        Err(_) => {
+                            drop(planned);
+                            (turn.await?.wanted_back(), None)
+                        }
+                    }
+                };
+                let plan_again = || self.plan(query.clone(), goal.clone(), &retries.avoided);
+                let (planner, stage) = planned.map_or_else(plan_again, Ok)?;
                 let doubt = new_doubt(self.scope.node.catalog.clone(), retries.considered.clone());
                 tokio::select! {
                     finished = self.attempt(planner, stage, &query, &goal, None, &retries.avoided) => finished.map(Some),

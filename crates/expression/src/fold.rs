@@ -4,6 +4,9 @@ use model::{Comparison, Expr, Function, Type, Value};
 
 use crate::{evaluate_constant, facts};
 
+/// A plan is copied many times and sent to every node, so a call that makes a long text from short ones stays a call.
+const MOST_GROWTH_BYTES: usize = 256;
+
 /// Computes the constant parts and applies simple identities. A part that would raise an error is left alone.
 pub fn fold(expr: Expr) -> Expr {
     let Expr::Call { function, args, ty } = expr else { return expr };
@@ -23,8 +26,24 @@ pub(crate) fn fold_call(expr: Expr) -> Expr {
     let is_constant = matches!(&expr, Expr::Call { function, args, .. }
         if !facts::call_is_volatile(*function) && args.iter().all(|arg| matches!(arg, Expr::Literal(..))));
     match is_constant.then(|| evaluate_constant(&expr)) {
-        Some(Ok(value)) => Expr::Literal(value, expr.ty()),
+        Some(Ok(value)) if text_bytes(&value) <= MOST_GROWTH_BYTES + argument_bytes(&expr) => Expr::Literal(value, expr.ty()),
         _ => expr,
+    }
+}
+
+fn text_bytes(value: &Value) -> usize {
+    match value {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        _ => 0,
+    }
+}
+
+fn argument_bytes(expr: &Expr) -> usize {
+    match expr {
+        Expr::Call { args, .. } => args.iter().map(argument_bytes).sum(),
+        Expr::Literal(value, _) => text_bytes(value),
+        Expr::Column(_) => 0,
     }
 }
 

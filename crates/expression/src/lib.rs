@@ -18,6 +18,7 @@ mod environment;
 mod facts;
 mod fold;
 mod formats;
+mod limit;
 mod run;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ pub use environment::{Environment, TimeZone};
 pub use facts::{can_fail, is_strict, is_volatile};
 pub use fold::fold;
 pub use formats::{ColumnBuilder, ColumnWriter, parse_binary, parse_text};
+pub use limit::{is_beyond_limit, set_value_limit, value_limit_bytes, values_bytes, within_limit};
 pub use run::{Compiled, canonical, evaluate_constant};
 pub use typing::{
     ANY_NUMERIC, Coercion, Spread, average, call, case, cast, coalesce, common_type, in_list, number_literal, spread,

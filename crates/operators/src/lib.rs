@@ -75,7 +75,7 @@ fn run_within(
         (Operator::Values(rows), []) => Ok(vec![streaming::values(plan, rows, limits)]),
         (Operator::Series(series), []) => Ok(vec![streaming::series(plan, *series, limits)?]),
         (Operator::Filter(condition), [input]) => streaming::filter(plan, condition, take(input), limits),
-        (Operator::Map(exprs), [input]) => streaming::map(plan, exprs, take(input)),
+        (Operator::Map(exprs), [input]) => streaming::map(plan, exprs, take(input), limits),
         (Operator::Limit { offset, count }, [input]) => Ok(vec![streaming::limit(plan, *offset, *count, take(input))?]),
         (Operator::Union, _) => Ok(streaming::union(inputs)),
         (Operator::Join(join), [left, right]) => join::run(plan, join, [take(left), take(right)], limits, filter),

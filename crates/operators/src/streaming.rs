@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, Int64Array, RecordBatch},
+    array::{Int64Array, RecordBatch},
     compute::{cast, filter_record_batch},
 };
 use async_stream::try_stream;
-use expression::Compiled;
+use expression::{Compiled, is_beyond_limit, value_limit_bytes, values_bytes, within_limit};
 use futures::{StreamExt, stream};
 use model::{Batches, Column, Error, Expr, Result, SqlState, Value, logical::Series, plan::Plan};
 
@@ -48,16 +48,46 @@ pub fn filter(plan: &Plan, condition: &Expr, input: Vec<Batches>, limits: &Limit
     Ok(kept.into_iter().map(|lane| even_out(lane, limits)).collect())
 }
 
-pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>) -> Result<Vec<Batches>> {
+pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
     let mut columns = plan.inputs[0].columns.clone();
     let compiled = exprs.iter().map(|(_, expr)| Compiled::new(expr, &columns)).collect::<Result<Vec<_>>>()?;
     columns.extend(exprs.iter().map(|&(column, _)| column));
     let projection = Projection::new(&columns, &plan.columns)?;
-    Ok(each_batch(input, move |batch| {
-        let had = batch.columns().iter().cloned().map(Ok);
-        let arrays: Result<Vec<ArrayRef>> = had.chain(compiled.iter().map(|expr| expr.evaluate(batch))).collect();
-        projection.pick(&arrays?, batch.num_rows())
-    }))
+    let compute = Arc::new(move |batch: &RecordBatch| {
+        let (mut arrays, mut made_bytes) = (batch.columns().to_vec(), 0);
+        for expr in &compiled {
+            let array = expr.evaluate(batch)?;
+            made_bytes += if arrays.iter().any(|had| Arc::ptr_eq(had, &array)) { 0 } else { values_bytes(&array) };
+            within_limit(made_bytes)?;
+            arrays.push(array);
+        }
+        Ok((projection.pick(&arrays, batch.num_rows())?, made_bytes))
+    });
+    // Expressions can make far more than they are given, so a step takes as many rows as made a batch last time.
+    let target_bytes = (2 * limits.batch_bytes).min(value_limit_bytes() / 2);
+    let lane = |mut input: Batches| -> Batches {
+        let compute = compute.clone();
+        Box::pin(try_stream! {
+            let mut step_rows = usize::MAX;
+            while let Some(batch) = input.next().await {
+                let (batch, mut start) = (batch?, 0);
+                while start < batch.num_rows() {
+                    let rows = step_rows.min(batch.num_rows() - start);
+                    match compute(&batch.slice(start, rows)) {
+                        Err(error) if rows > 1 && is_beyond_limit(&error) => step_rows = rows.div_ceil(4),
+                        computed => {
+                            let (computed, made_bytes) = computed?;
+                            start += rows;
+                            step_rows = (rows * target_bytes / made_bytes.max(1)).clamp(1, step_rows.saturating_mul(2));
+                            yield computed;
+                        }
+                    }
+                    breathe().await;
+                }
+            }
+        })
+    };
+    Ok(input.into_iter().map(lane).collect())
 }
 
 /// Passes every batch of every lane through `change`.

@@ -22,6 +22,9 @@ use crate::postgres::FrontDoor;
 /// in flight, and pages that the allocator has not yet given back.
 const POOL_PERCENT: usize = 50;
 
+/// A sort merges dozens of runs, and holds a row of each.
+const VALUES_PER_BUDGET: usize = 64;
+
 /// The pool has this much, on each thread, for one heavy statement and its share of the short ones. Each can finish
 /// in far less, by spilling.
 const HEAVY_SLOT_BYTES: usize = 16 << 20;
@@ -102,6 +105,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
     let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
     backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop));
     governor.set_spill_quota(spill_bytes.unwrap_or(free_bytes(&data_dir)? / 2));
+    expression::set_value_limit(memory_bytes / VALUES_PER_BUDGET);
     let slots = slot_limits(governor.pool_bytes(), threads);
     let dir = data_dir.join("catalog");
     let catalog =

@@ -14,7 +14,7 @@ mod statement;
 mod tests;
 
 pub use bind::bind;
-pub use parse::{Parsed, parse};
+pub use parse::{Parsed, memory_needed, parse};
 pub use schema::{MemorySchema, Schema, SystemTable};
 pub use statement::{
     Bound, CopyFormat, CopyOptions, Isolation, Parameters, SessionCommand, Statement, TransactionModes,

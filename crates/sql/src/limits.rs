@@ -12,6 +12,11 @@ pub const ROWS_PIECE_BYTES: usize = 16 << 10;
 /// The text of all statements that are parsed together. An INSERT's values take about ten times their text.
 pub const MAX_TEXT_BYTES: usize = 4 << 20;
 
+/// What a statement takes from its text to its plan, as measured on long lists of conditions, values and rows.
+pub const BYTES_PER_TOKEN: usize = 1000;
+pub const BYTES_PER_INSERT_TOKEN: usize = 300;
+pub const BYTES_PER_TEXT_BYTE: usize = 16;
+
 /// Bounds the depth of a syntax tree, which is dropped recursively on whatever stack its last owner has.
 pub const MAX_SYNTAX_DEPTH: usize = 1500;
 
@@ -36,7 +41,8 @@ pub const MAX_GROUPING_SETS: usize = 4096;
 /// As many as the protocol can carry.
 pub const MAX_PARAMETERS: usize = u16::MAX as usize;
 
-/// A series of timestamps or numerics is written out in the plan. One of integers has no limit.
+/// For all of a statement's series of timestamps or numerics, which are written out in the plan. One of integers has
+/// no limit.
 pub const MAX_LISTED_SERIES_ROWS: usize = 100_000;
 
 /// Room for the deepest recursion that the limits above allow. Only the pages that are touched cost memory.

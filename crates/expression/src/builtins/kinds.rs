@@ -5,15 +5,13 @@ use std::marker::PhantomData;
 use arrow::{array::*, buffer::NullBuffer, datatypes::*};
 use model::{Error, Result, SqlState, Type};
 
+pub use crate::limit::within_limit;
 use crate::{
     ANY_NUMERIC, TimeZone,
     calendar::{self, Unit},
     decimal::{self, Decimal},
     run::Call,
 };
-
-/// The most text that one call may make for one batch. It keeps `repeat` and its kin from exhausting a node.
-pub const MAX_RESULT_BYTES: usize = 64 << 20;
 
 /// A SQL type, as a function of one row sees it.
 pub trait Kind {
@@ -191,14 +189,6 @@ pushes! {
         within_limit(out.builder.values_slice().len() + value.len())?;
         out.builder.append_value(value)
     };
-}
-
-pub fn within_limit(bytes: usize) -> Result<()> {
-    if bytes <= MAX_RESULT_BYTES {
-        return Ok(());
-    }
-    let detail = format!("A function may make {} MiB of text for one batch of rows.", MAX_RESULT_BYTES >> 20);
-    Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "requested length too large").with_detail(detail))
 }
 
 pub fn invalid(message: impl Into<String>) -> Error {

@@ -248,8 +248,7 @@ fn replace(text: &str, pattern: &str, new: &str, flags: &str) -> Result<String> 
     while let Some(groups) = text.get(at..).and_then(|_| regex.captures_at(text, at)) {
         let found = groups.get_match();
         out.push_str(&text[copied..found.start()]);
-        expand(new, &groups, &mut out);
-        within_limit(out.len())?;
+        expand(new, &groups, &mut out)?;
         (copied, at) = (found.end(), after(text, found));
         if !flags.contains('g') {
             break;
@@ -258,7 +257,7 @@ fn replace(text: &str, pattern: &str, new: &str, flags: &str) -> Result<String> 
     Ok(out + &text[copied..])
 }
 
-fn expand(mut template: &str, groups: &Captures, out: &mut String) {
+fn expand(mut template: &str, groups: &Captures, out: &mut String) -> Result<()> {
     let group = |at: u8| groups.get(at.into()).map_or("", |found| found.as_str());
     while let Some((before, rest)) = template.split_once('\\') {
         let (piece, used) = match rest.as_bytes().first() {
@@ -267,7 +266,9 @@ fn expand(mut template: &str, groups: &Captures, out: &mut String) {
             next => ("\\", usize::from(next == Some(&b'\\'))),
         };
         out.extend([before, piece]);
+        within_limit(out.len())?;
         template = &rest[used..];
     }
     out.push_str(template);
+    within_limit(out.len())
 }

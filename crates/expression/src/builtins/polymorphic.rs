@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Int64Array, Scalar},
+    array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Int64Array},
     compute::{self, kernels::zip::zip},
     datatypes::{Decimal128Type, Int64Type, TimestampMicrosecondType},
 };
@@ -14,7 +14,7 @@ use model::{
 
 use super::{
     Builtin, CAST_IN_ZONE, SATURATE,
-    kinds::{Bool, Bytea, Double, Input, Output, Push, Text, Zone, invalid},
+    kinds::{Bool, Bytea, Double, Input, Output, Push, Text, Zone, invalid, within_limit},
     text::quote_literal,
     total,
 };
@@ -29,8 +29,8 @@ pub const ALL: &[Builtin] = &[
     Builtin::new("nullif", &[], null_if).seeing_nulls(),
     Builtin::new("greatest", &[], |call| extreme(call, Comparison::Greater)).seeing_nulls(),
     Builtin::new("least", &[], |call| extreme(call, Comparison::Less)).seeing_nulls(),
-    Builtin::new("concat", &[], |call| printing(call, |parts| Ok(Some(joined(parts, ""))))).seeing_nulls(),
-    Builtin::new("concat_ws", &[], |call| printing(call, |parts| Ok(parts[0].map(|glue| joined(&parts[1..], glue)))))
+    Builtin::new("concat", &[], |call| printing(call, |parts| joined(parts, "").map(Some))).seeing_nulls(),
+    Builtin::new("concat_ws", &[], |call| printing(call, |parts| parts[0].map(|glue| joined(&parts[1..], glue)).transpose()))
         .seeing_nulls(),
     Builtin::new("format", &[], |call| printing(call, format)).seeing_nulls().failing(|_| true),
     Builtin::new(CAST_IN_ZONE, &[], cast_in_zone).failing(|args| is_text(args[0].ty())),
@@ -65,7 +65,7 @@ fn extreme(call: &Call, beats: Comparison) -> Result<ArrayRef> {
         let wins = compute::or_kleene(&run::compare(beats, next, &best)?, &compute::is_null(&best)?)?;
         let wins =
             BooleanArray::new(wins.nulls().map_or(wins.values().clone(), |known| wins.values() & known.inner()), None);
-        best = if next.len() == 1 { zip(&wins, &Scalar::new(next), &best)? } else { zip(&wins, next, &best)? };
+        best = zip(&wins, &run::spread(next.clone(), call.rows)?, &best)?;
     }
     Ok(best)
 }
@@ -75,6 +75,8 @@ fn printing(call: &Call, combine: fn(&[Option<&str>]) -> Result<Option<String>>)
     let writer = |(arg, &ty): (&ArrayRef, &Type)| (ColumnWriter::new(arg, ty, TimeZone::default()), arg.len() - 1);
     let writers: Vec<_> = call.args.iter().zip(call.types).map(writer).collect();
     let mut fields = vec![Vec::new(); writers.len()];
+    // One column may be an argument many times over.
+    within_limit(call.args.iter().map(|arg| crate::values_bytes(arg)).sum())?;
     let mut out = Output::<Text>::new(call);
     for row in 0..call.rows {
         let parts = writers.iter().zip(&mut fields).map(|((writer, last), field)| {
@@ -88,8 +90,9 @@ fn printing(call: &Call, combine: fn(&[Option<&str>]) -> Result<Option<String>>)
     Ok(out.finish())
 }
 
-fn joined(parts: &[Option<&str>], glue: &str) -> String {
-    parts.iter().flatten().copied().collect::<Vec<_>>().join(glue)
+fn joined(parts: &[Option<&str>], glue: &str) -> Result<String> {
+    within_limit(glue.len() * parts.len().saturating_sub(1))?;
+    Ok(parts.iter().flatten().copied().collect::<Vec<_>>().join(glue))
 }
 
 fn format(parts: &[Option<&str>]) -> Result<Option<String>> {

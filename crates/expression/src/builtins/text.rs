@@ -113,7 +113,7 @@ fn replace(text: &str, old: &str, new: &str) -> Result<String> {
     if old.is_empty() {
         return Ok(text.into());
     }
-    if text.len() * new.len() > MAX_RESULT_BYTES {
+    if text.len() * new.len() > crate::value_limit_bytes() {
         within_limit(text.matches(old).count() * new.len())?;
     }
     Ok(text.replace(old, new))

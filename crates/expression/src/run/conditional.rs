@@ -10,6 +10,7 @@ use arrow::{
 use model::{Function, Result};
 
 use super::{Node, Rows, Step};
+use crate::{values_bytes, within_limit};
 
 /// Picking out rows costs more for each than a comparison does, so it pays only when this few of them remain.
 const PICK_BELOW_ONE_IN: usize = 8;
@@ -106,7 +107,7 @@ impl Rows<'_> {
             None => wanted.set_indices_u32().collect(),
             Some(picks) => wanted.set_indices().map(|row| picks.value(row)).collect(),
         };
-        Self { columns: self.columns, count: picks.len(), picks: Some(picks.into()) }
+        Self { columns: self.columns, count: picks.len(), picks: Some(picks.into()), held_bytes: self.held_bytes }
     }
 }
 
@@ -115,11 +116,13 @@ struct Pieces {
     arrays: Vec<ArrayRef>,
     /// For each row, an array and a place in it.
     sources: Vec<(usize, usize)>,
+    /// What the constants will take once each row has its own.
+    repeated_bytes: usize,
 }
 
 impl Pieces {
     fn new(rows: usize) -> Self {
-        Self { arrays: Vec::new(), sources: vec![(0, 0); rows] }
+        Self { arrays: Vec::new(), sources: vec![(0, 0); rows], repeated_bytes: 0 }
     }
 
     fn add(&mut self, node: &Node, rows: &Rows, wanted: &BooleanBuffer) -> Result<()> {
@@ -130,6 +133,10 @@ impl Pieces {
         let pick = count < rows.count && !node.args.is_empty();
         let array = if pick { node.evaluate(&rows.among(wanted))? } else { node.evaluate(rows)? };
         let step = usize::from(array.len() > 1);
+        if array.len() == 1 && array.null_count() == 0 {
+            self.repeated_bytes += values_bytes(&array) * count;
+            within_limit(self.repeated_bytes)?;
+        }
         for (nth, row) in wanted.set_indices().enumerate() {
             self.sources[row] = (self.arrays.len(), step * if pick { nth } else { row });
         }

@@ -8,7 +8,7 @@ mod compare;
 mod conditional;
 mod kernel;
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array, new_empty_array, new_null_array},
@@ -21,7 +21,7 @@ pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};
 use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value};
 
-use crate::{builtins, facts};
+use crate::{builtins, facts, is_beyond_limit, values_bytes, within_limit};
 
 /// An expression that is ready to run.
 #[derive(Clone)]
@@ -46,6 +46,8 @@ struct Rows<'a> {
     columns: &'a [ArrayRef],
     picks: Option<UInt32Array>,
     count: usize,
+    /// The results that wait for the call above them.
+    held_bytes: &'a Cell<usize>,
 }
 
 impl Compiled {
@@ -54,19 +56,27 @@ impl Compiled {
     }
 
     pub fn evaluate(&self, batch: &RecordBatch) -> Result<ArrayRef> {
-        let rows = Rows::of(batch);
+        let held_bytes = Cell::new(0);
+        let rows = Rows::of(batch, &held_bytes);
         spread(self.0.evaluate(&rows)?, rows.count)
     }
 
     /// The rows for which the condition is true. The result has no nulls.
     pub fn select(&self, batch: &RecordBatch) -> Result<BooleanArray> {
-        Ok(BooleanArray::new(conditional::select(&self.0, &Rows::of(batch))?, None))
+        let (rows, half) = (batch.num_rows(), batch.num_rows() / 2);
+        match conditional::select(&self.0, &Rows::of(batch, &Cell::new(0))) {
+            Err(error) if rows > 1 && is_beyond_limit(&error) => {
+                let (first, second) = (self.select(&batch.slice(0, half))?, self.select(&batch.slice(half, rows - half))?);
+                Ok(compute::concat(&[&first, &second])?.as_boolean().clone())
+            }
+            selected => Ok(BooleanArray::new(selected?, None)),
+        }
     }
 }
 
 /// The value of an expression that reads no column.
 pub fn evaluate_constant(expr: &Expr) -> Result<Value> {
-    let array = Node::new(expr, &[])?.evaluate(&Rows { columns: &[], picks: None, count: 1 })?;
+    let array = Node::new(expr, &[])?.evaluate(&Rows { columns: &[], picks: None, count: 1, held_bytes: &Cell::new(0) })?;
     Ok(Value::from_array(&array, 0))
 }
 
@@ -96,6 +106,17 @@ impl Node {
 
     /// A value for each row, or one for all.
     fn evaluate(&self, rows: &Rows) -> Result<ArrayRef> {
+        let before_bytes = rows.held_bytes.get();
+        let array = self.compute(rows)?;
+        if !self.args.is_empty() || rows.picks.is_some() {
+            rows.held_bytes.set(before_bytes + values_bytes(&array));
+            // Two values of the greatest size can be compared.
+            within_limit(rows.held_bytes.get() / 2)?;
+        }
+        Ok(array)
+    }
+
+    fn compute(&self, rows: &Rows) -> Result<ArrayRef> {
         if rows.count == 0 {
             return Ok(new_empty_array(&self.ty.arrow()));
         }
@@ -145,12 +166,16 @@ fn apply(function: Function, call: &Call) -> Result<ArrayRef> {
 }
 
 impl<'a> Rows<'a> {
-    fn of(batch: &'a RecordBatch) -> Self {
-        Self { columns: batch.columns(), picks: None, count: batch.num_rows() }
+    fn of(batch: &'a RecordBatch, held_bytes: &'a Cell<usize>) -> Self {
+        Self { columns: batch.columns(), picks: None, count: batch.num_rows(), held_bytes }
     }
 }
 
 /// Repeats a constant for each row.
 pub fn spread(array: ArrayRef, rows: usize) -> Result<ArrayRef> {
-    if array.len() == rows { Ok(array) } else { Ok(take(&array, &UInt32Array::from(vec![0; rows]), None)?) }
+    if array.len() == rows {
+        return Ok(array);
+    }
+    within_limit(values_bytes(&array) * rows)?;
+    Ok(take(&array, &UInt32Array::from(vec![0; rows]), None)?)
 }

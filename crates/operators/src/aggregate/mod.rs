@@ -153,8 +153,13 @@ impl Task {
                 let batch = batch?;
                 if rows_to_pass > 0 {
                     rows_to_pass = rows_to_pass.saturating_sub(batch.num_rows());
-                    if let Some(states) = self.set_aside(table::states_of_single_rows(spec, &batch)?)? {
-                        yield states;
+                    // A row's states may be far wider than the row.
+                    let step_rows = (2 * limits.batch_bytes / table.group_bytes()).max(1);
+                    for start in (0..batch.num_rows()).step_by(step_rows) {
+                        let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
+                        if let Some(states) = self.set_aside(table::states_of_single_rows(spec, &rows)?)? {
+                            yield states;
+                        }
                     }
                     continue;
                 }

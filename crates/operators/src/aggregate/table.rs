@@ -67,7 +67,7 @@ impl<'a> Table<'a> {
         }
     }
 
-    fn group_bytes(&self) -> usize {
+    pub fn group_bytes(&self) -> usize {
         self.keys.group_bytes() + self.folds.iter().map(|folds| folds.group_bytes()).sum::<usize>()
     }
 

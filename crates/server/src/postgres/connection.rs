@@ -1,5 +1,7 @@
+use std::collections::VecDeque;
+
 use coordinator::{Outcome, Session, TransactionStatus};
-use memory::Account;
+use memory::{Account, Reservation};
 use model::{Error, Result, SqlState, Type, Value};
 use pgwire::messages::{
     PgWireFrontendMessage as Request,
@@ -155,13 +157,19 @@ impl Connection {
     /// The statements are one transaction, unless they say otherwise.
     async fn simple_query(&mut self, text: &str) -> Result<()> {
         self.send_completed()?;
-        let statements = sql::parse(text)?;
+        let (statements, mut memory) = self.read(text).await?;
+        let mut statements = VecDeque::from(statements);
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new())?;
         }
-        for statement in &statements {
+        while let Some(statement) = statements.pop_front() {
             self.send_completed()?;
-            if let Some(mut answer) = Box::pin(self.execute(statement, &[], Formats::TEXT)).await? {
+            if let Some(mut answer) = Box::pin(self.execute(&statement, &[], Formats::TEXT)).await? {
+                // The client may take its time over the rows.
+                drop(statement);
+                if statements.is_empty() {
+                    memory.resize(0);
+                }
                 self.wire.send(types::row_description(&answer.columns, &Formats::TEXT))?;
                 self.send_rows(&mut answer.cursor, None).await?;
             } else if self.wire.is_full() {
@@ -169,6 +177,13 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// The reservation is for as long as the statements are kept.
+    pub(super) async fn read(&mut self, text: &str) -> Result<(Vec<Parsed>, Reservation)> {
+        let (canceller, room) = (self.session.canceller(), &self.admission.door.room);
+        let memory = Box::pin(self.wire.while_connected(canceller.guard(None, room.for_statement(text)))).await?;
+        Ok((sql::parse(text)?, memory))
     }
 
     /// An answer is complete before its first row is sent, but the client may still decide that it has seen enough.
@@ -197,8 +212,8 @@ impl Connection {
             Outcome::Done { tag: "INSERT", rows: Some(rows) } => format!("INSERT 0 {rows}"),
             Outcome::Done { tag, rows: Some(rows) } => format!("{tag} {rows}"),
             Outcome::CopyIn(mut copy) => {
-                let threads = self.admission.door.threads;
-                copy::receive(&mut self.wire, &mut copy, time_zone, &self.account, threads).await?;
+                let door = &self.admission.door;
+                let _place = copy::receive(&mut self.wire, &mut copy, time_zone, &self.account, door).await?;
                 format!("COPY {}", self.wire.while_connected(self.session.finish_copy(copy)).await?)
             }
         };

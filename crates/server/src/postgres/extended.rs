@@ -118,7 +118,8 @@ impl Connection {
         }
 
         let declared = type_oids.iter().map(|&oid| types::declared(oid)).collect::<Result<Vec<_>>>()?;
-        let (types, columns) = match &sql::parse(&text)?[..] {
+        let (statements, _memory) = self.read(&text).await?;
+        let (types, columns) = match &statements[..] {
             [] => (declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), None),
             [statement] => {
                 let described = self.wire.while_connected(self.session.describe(statement, &declared)).await?;
@@ -224,7 +225,8 @@ impl Connection {
     }
 
     async fn run(&mut self, statement: &Statement, parameters: &[(Value, Type)], formats: Formats) -> Result<Progress> {
-        let Some(parsed) = sql::parse(&statement.text)?.pop() else {
+        let (mut statements, _memory) = self.read(&statement.text).await?;
+        let Some(parsed) = statements.pop() else {
             self.wire.send(EmptyQueryResponse::new())?;
             return Ok(Progress::NotRun);
         };

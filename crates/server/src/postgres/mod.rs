@@ -4,6 +4,7 @@
 mod connection;
 mod copy;
 mod extended;
+mod room;
 mod rows;
 mod startup;
 mod types;
@@ -15,12 +16,13 @@ use coordinator::{Canceller, Coordinator};
 use memory::Governor;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
+use room::Room;
 use tokio::{net::TcpListener, sync::Semaphore};
 
-/// What a session is taken to hold while idle: its buffers, its task and its settings.
-const SESSION_BYTES: usize = 32 << 10;
+/// What a session holds while its client is not reading: its buffers, a piece of its answer, its task and its settings.
+const SESSION_BYTES: usize = 64 << 10;
 
-/// Sessions may come to this part of the pool, which makes about 1,000 on a node of 128 MiB.
+/// Sessions may come to this part of the pool, which makes about 500 on a node of 128 MiB.
 const SESSIONS_POOL_DIVISOR: usize = 2;
 
 /// Connections beyond the limit on sessions, so that a full node can still hear a cancel request and say it is full.
@@ -32,6 +34,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub struct FrontDoor {
     coordinator: Arc<Coordinator>,
     governor: Arc<Governor>,
+    room: Room,
     threads: usize,
     sessions: Mutex<HashMap<CancelKey, Canceller>>,
 }
@@ -41,7 +44,7 @@ type CancelKey = (i32, i32);
 
 impl FrontDoor {
     pub fn new(coordinator: Arc<Coordinator>, governor: Arc<Governor>, threads: usize) -> Self {
-        Self { coordinator, governor, threads, sessions: Mutex::default() }
+        Self { coordinator, room: Room::new(&governor), governor, threads, sessions: Mutex::default() }
     }
 
     pub async fn serve(self, listener: TcpListener) -> Result<()> {

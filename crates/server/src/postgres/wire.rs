@@ -22,10 +22,10 @@ const HEADER_BYTES: usize = 5;
 const READ_BYTES: usize = 4 << 10;
 
 /// A COPY's data is read in pieces of up to this size, however large its messages are.
-const COPY_PIECE_BYTES: usize = 128 << 10;
+const COPY_PIECE_BYTES: usize = 64 << 10;
 
 /// Output is sent once it reaches this size, and nothing more is made until the client has taken it.
-const FLUSH_BYTES: usize = 64 << 10;
+const FLUSH_BYTES: usize = 16 << 10;
 
 /// While a statement runs, this much of what follows is read, to see whether the connection ends behind it.
 const READ_AHEAD_BYTES: usize = 64 << 10;

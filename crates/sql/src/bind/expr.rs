@@ -146,7 +146,15 @@ impl Binder<'_> {
         match expr {
             Expr::Literal(value, _) => Ok(value),
             _ if !expr.columns().is_empty() => Err(Error::unsupported(format!("{place} that is not a constant"))),
-            _ => expression::evaluate_constant(&expr),
+            _ => {
+                let value = expression::evaluate_constant(&expr)?;
+                self.computed_bytes += match &value {
+                    Value::Text(text) => text.len(),
+                    Value::Bytes(bytes) => bytes.len(),
+                    _ => 0,
+                };
+                expression::within_limit(self.computed_bytes).map(|()| value)
+            }
         }
     }
 

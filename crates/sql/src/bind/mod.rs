@@ -51,6 +51,9 @@ struct Binder<'a> {
     /// The tables and views that have been read, through views too.
     relations_named: Vec<String>,
     deferred: HashMap<Column, deferred::Deferred>,
+    /// What a short text has been written out to: the rows of series, and the text of computed constants.
+    series_rows: usize,
+    computed_bytes: usize,
 }
 
 /// A query, bound.
@@ -74,6 +77,8 @@ impl<'a> Binder<'a> {
             open_views: Vec::new(),
             relations_named: Vec::new(),
             deferred: HashMap::new(),
+            series_rows: 0,
+            computed_bytes: 0,
         }
     }
 }

@@ -59,7 +59,8 @@ impl Binder<'_> {
         // Each value comes from the one before, since a month is not always as long.
         let (mut rows, mut next, stop) = (Vec::new(), values[0].clone(), &values[1]);
         while if rising { next <= *stop } else { next >= *stop } {
-            let too_long = rows.len() == MAX_LISTED_SERIES_ROWS;
+            self.series_rows += 1;
+            let too_long = self.series_rows > MAX_LISTED_SERIES_ROWS;
             refuse(&[(too_long, "so long a series of anything but integers")])?;
             rows.push(vec![next.clone()]);
             next = self.evaluate("+", Expr::Literal(next, ty), step.clone(), ty)?;

@@ -17,6 +17,7 @@ pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
 use model::{Result, TableColumn};
 pub use modify::Modify;
 pub use reader::{Name, identifier};
+pub use split::memory_needed;
 use sqlparser::ast;
 pub use types::{sql_type, type_name, type_named};
 

@@ -1,6 +1,6 @@
 //! Finds where statements end without making tokens, so that a long script or INSERT is never all tokens at once.
 
-use crate::limits::ROWS_PIECE_BYTES;
+use crate::limits::{BYTES_PER_INSERT_TOKEN, BYTES_PER_TEXT_BYTE, BYTES_PER_TOKEN, ROWS_PIECE_BYTES};
 
 pub struct StatementText<'a> {
     pub whole: &'a str,
@@ -46,6 +46,26 @@ pub fn split(text: &str) -> Vec<StatementText<'_>> {
         at += token_length(&bytes[at..]);
     }
     statements
+}
+
+/// About the most that parsing, binding and planning `text` take, all copies included.
+pub fn memory_needed(text: &str) -> usize {
+    let (mut rest, mut bytes) = (text.as_bytes(), text.len() * BYTES_PER_TEXT_BYTE);
+    let (mut starts_statement, mut is_insert, mut token_bytes) = (true, false, BYTES_PER_TOKEN);
+    while !rest.is_empty() {
+        let blank = blank_length(rest);
+        let token;
+        (token, rest) = rest.split_at(blank.unwrap_or_else(|| token_length(rest)).min(rest.len()));
+        if blank.is_none() {
+            if starts_statement {
+                (is_insert, token_bytes) = (token.eq_ignore_ascii_case(b"insert"), BYTES_PER_TOKEN);
+            } else if is_insert && token.eq_ignore_ascii_case(b"values") {
+                token_bytes = BYTES_PER_INSERT_TOKEN;
+            }
+            (starts_statement, bytes) = (token == b";", bytes + token_bytes);
+        }
+    }
+    bytes
 }
 
 /// The length of the white space or the comment at the start of `rest`.

@@ -7,9 +7,6 @@ use memchr::{memchr_iter, memchr2};
 use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState};
 use sql::{CopyFormat, CopyOptions};
 
-/// A line must be held whole. The limit also catches a quote that is never closed, before it swallows the file.
-const LINE_LIMIT_BYTES: usize = 8 << 20;
-
 /// This is the only part of a COPY that must see the bytes in order, so it does no more than find where lines end.
 pub struct Lines {
     options: CopyOptions,
@@ -72,10 +69,12 @@ impl Lines {
                 return Ok(Some(self.cut()));
             }
         }
-        if !self.ended && self.buffer.len() - self.start > LINE_LIMIT_BYTES {
+        // A line must be held whole. The limit also catches a quote that is never closed, before it swallows the file.
+        let limit_bytes = expression::value_limit_bytes();
+        if !self.ended && self.buffer.len() - self.start > limit_bytes {
             let line = self.newlines + newlines(&self.buffer[..self.start]) + 1;
-            let message = format!("line {line} is longer than {} MiB", LINE_LIMIT_BYTES >> 20);
-            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Look for an unclosed quote."));
+            let message = format!("line {line} is longer than {limit_bytes} bytes");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Look for an unclosed quote, or give the nodes more memory."));
         }
         Ok(None)
     }

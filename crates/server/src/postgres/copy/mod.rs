@@ -18,9 +18,9 @@ use model::{BATCH_BYTES, Error, Result, SqlState};
 use parser::Parser;
 use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};
 use sql::CopyFormat;
-use tokio::task::JoinHandle;
+use tokio::{sync::SemaphorePermit, task::JoinHandle};
 
-use super::wire::Wire;
+use super::{FrontDoor, wire::Wire};
 
 /// Beyond a few parsers, the one task that reads the socket and finds the line ends cannot keep them fed.
 const PARSER_LIMIT: usize = 4;
@@ -28,24 +28,31 @@ const PARSER_LIMIT: usize = 4;
 /// A chunk that is being parsed: its text, and the batch that it becomes.
 const CHUNK_BYTES: usize = 3 * BATCH_BYTES;
 
-/// Pushes all of the client's rows into `copy`.
-pub async fn receive(
+/// Pushes all of the client's rows into `copy`. Gives its place on the node, which it needs until they are written.
+pub async fn receive<'door>(
     wire: &mut Wire,
     copy: &mut CopyIn,
     time_zone: TimeZone,
     account: &Account,
-    threads: usize,
-) -> Result<()> {
+    door: &'door FrontDoor,
+) -> Result<SemaphorePermit<'door>> {
     if copy.options.format == CopyFormat::Binary {
         return Err(Error::unsupported("COPY in binary format"));
     }
     wire.send(CopyInResponse::new(0, copy.columns.len() as i16, vec![0; copy.columns.len()]))?;
     wire.flush().await?;
 
+    // A client that has yet to send anything takes nobody's place.
+    let mut request = wire.receive().await?;
+    while matches!(request, Request::Flush(_) | Request::Sync(_)) {
+        request = wire.receive().await?;
+    }
+    let place = wire.while_connected(door.room.for_copy()).await?;
+
     let mut memory = account.reservation();
     memory.resize(CHUNK_BYTES);
     let mut parsers = 1;
-    while parsers < threads.min(PARSER_LIMIT) && memory.try_grow(CHUNK_BYTES) {
+    while parsers < door.threads.min(PARSER_LIMIT) && memory.try_grow(CHUNK_BYTES) {
         parsers += 1;
     }
     let mut lines = Lines::new(&copy.options);
@@ -53,7 +60,7 @@ pub async fn receive(
     let parser = Arc::new(Parser { table, columns, options, time_zone });
     let mut load = Load { copy, parser, parsing: VecDeque::new() };
     loop {
-        match wire.receive().await? {
+        match request {
             Request::CopyData(piece) => {
                 lines.push(&piece.data);
                 while let Some(chunk) = lines.next_chunk()? {
@@ -69,9 +76,10 @@ pub async fn receive(
             Request::Flush(_) | Request::Sync(_) => {}
             _ => return Err(wire.violation("unexpected message type during COPY from stdin")),
         }
+        request = wire.receive().await?;
     }
     load.parse(lines.finish());
-    load.deliver_down_to(0).await
+    load.deliver_down_to(0).await.map(|()| place)
 }
 
 struct Load<'a> {

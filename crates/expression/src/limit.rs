@@ -1,0 +1,45 @@
+//! How much text an expression may make at once. It is what keeps `repeat` and its kin from exhausting a node.
+//!
+//! An operator that hits the limit tries again with fewer rows, so only a single value or row can be too large.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use arrow::array::{Array, AsArray};
+use model::{Error, Result, SqlState};
+
+/// However large the budget. A value must fit into a frame and a page, with room to spare.
+const MOST_VALUE_BYTES: usize = 64 << 20;
+
+/// A static, because it comes out of the budget, which is the process's too.
+static VALUE_BYTES: AtomicUsize = AtomicUsize::new(MOST_VALUE_BYTES);
+
+pub fn set_value_limit(bytes: usize) {
+    VALUE_BYTES.store(bytes.min(MOST_VALUE_BYTES), Relaxed);
+}
+
+pub fn value_limit_bytes() -> usize {
+    VALUE_BYTES.load(Relaxed)
+}
+
+pub fn within_limit(bytes: usize) -> Result<()> {
+    if bytes <= value_limit_bytes() {
+        return Ok(());
+    }
+    Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "requested length too large")
+        .with_detail(format!("With this node's memory, a value or a row may take {} bytes.", value_limit_bytes()))
+        .with_hint("Work on smaller values, or give the nodes more memory."))
+}
+
+/// Whether fewer rows at a time might succeed.
+pub fn is_beyond_limit(error: &Error) -> bool {
+    error.state == SqlState::PROGRAM_LIMIT_EXCEEDED
+}
+
+/// The size of the values alone.
+pub fn values_bytes(array: &dyn Array) -> usize {
+    match (array.as_string_opt::<i32>(), array.as_binary_opt::<i32>()) {
+        (Some(texts), _) => (texts.offsets()[texts.len()] - texts.offsets()[0]) as usize,
+        (_, Some(bytes)) => (bytes.offsets()[bytes.len()] - bytes.offsets()[0]) as usize,
+        _ => array.data_type().primitive_width().unwrap_or(0) * array.len(),
+    }
+}

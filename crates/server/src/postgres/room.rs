@@ -1,0 +1,68 @@
+//! What clients can make a node hold before the cluster has admitted them: syntax trees, and the buffers of a COPY.
+
+use std::{sync::Arc, time::Duration};
+
+use memory::{Account, Governor, Reservation};
+use model::{Error, Result, SqlState};
+use tokio::{
+    sync::{Mutex, Semaphore, SemaphorePermit},
+    time::{sleep, timeout},
+};
+
+/// A statement that needs no more than this never queues behind a larger one. The backstop counts what it holds.
+const SMALL_STATEMENT_BYTES: usize = 400 << 10;
+
+/// Large statements together may take this part of the pool, so that they can still be run.
+const STATEMENTS_POOL_PERCENT: usize = 75;
+
+/// One COPY may run for each this much of the pool. Its lines, batches and encoders come to about a third of it.
+const POOL_BYTES_PER_COPY: usize = 12 << 20;
+
+/// A client that has waited this long is better off with an error, since another node may have room.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Memory comes back from running queries batch by batch, and nobody announces it.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+pub struct Room {
+    /// One for all clients: with one each, a crowd of them would shrink every query's share to nothing.
+    account: Account,
+    /// Large statements ask in the order of their arrival.
+    line: Mutex<()>,
+    copies: Semaphore,
+}
+
+impl Room {
+    pub fn new(governor: &Arc<Governor>) -> Self {
+        let copies = Semaphore::new(governor.pool_bytes().div_ceil(POOL_BYTES_PER_COPY));
+        Self { account: governor.account(), line: Mutex::new(()), copies }
+    }
+
+    /// Waits until there is memory to parse and plan `text`.
+    pub async fn for_statement(&self, text: &str) -> Result<Reservation> {
+        let (governor, mut reservation) = (self.account.governor(), self.account.reservation());
+        let (bytes, most_bytes) = (sql::memory_needed(text), governor.pool_bytes() / 100 * STATEMENTS_POOL_PERCENT);
+        if bytes > most_bytes {
+            return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too long for this node's memory")
+                .with_hint("Load many rows or keys into a table with COPY, or give the nodes more memory."));
+        }
+        let wait = async {
+            let in_line = if bytes > SMALL_STATEMENT_BYTES { Some(self.line.lock().await) } else { None };
+            let mut fits = || self.account.used_bytes() + bytes <= most_bytes && reservation.try_grow(bytes);
+            while !(governor.admits() && (in_line.is_none() || fits())) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        timeout(PATIENCE, wait).await.map_err(|_| busy("this node has no memory for another statement just now"))?;
+        Ok(reservation)
+    }
+
+    pub async fn for_copy(&self) -> Result<SemaphorePermit<'_>> {
+        let place = timeout(PATIENCE, self.copies.acquire()).await;
+        place.map_err(|_| busy("this node is receiving too many COPY statements"))?.map_err(Error::internal)
+    }
+}
+
+fn busy(message: &str) -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, message).with_hint("Try again later, or connect to another node.")
+}
