@@ -1,11 +1,15 @@
 //! Tests on real node processes, through a PostgreSQL client. They are one binary because each binary costs a link.
 
 mod compaction;
+mod admission;
 mod copy;
+mod deadlocks;
 mod durability;
 mod faults;
+mod gauge;
 mod harness;
 mod launcher;
+mod memory;
 mod moves;
 mod oracles;
 mod protocol;

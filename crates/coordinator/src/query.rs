@@ -72,7 +72,7 @@ struct Retries {
 
 impl Run {
     pub fn new(scope: Scope, view: View, lent: Option<Slot>, id: QueryId) -> Self {
-        let account = scope.node.governor.account();
+        let account = scope.node.governor.account_within(scope.memory_kib);
         Self {
             scope,
             view,
@@ -221,6 +221,7 @@ impl Run {
             avoided: avoided.to_vec(),
             write: target.cloned().zip(self.view.intent),
             profile: self.explain,
+            memory_kib: self.scope.memory_kib,
         };
         self.scope.node.executor.attempt(terms, self.view.snapshot.clone(), self.account.clone())
     }

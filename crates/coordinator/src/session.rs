@@ -282,6 +282,7 @@ impl Session {
             node: self.node.clone(),
             environment: self.environment(),
             settings: self.settings.planner,
+            memory_kib: self.settings.query_memory_kib,
             canceller: self.canceller(),
             deadline: self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
         }

@@ -10,6 +10,8 @@ pub struct Settings {
     pub planner: planner::Settings,
     pub time_zone: TimeZone,
     pub statement_timeout: Option<Duration>,
+    /// On each node.
+    pub query_memory_kib: Option<u32>,
     /// Those that were set, as SHOW prints them.
     texts: BTreeMap<&'static str, String>,
 }
@@ -52,6 +54,17 @@ const SETTINGS: &[Setting] = &[
             settings.planner.estimate_scale =
                 value.parse().ok().filter(|scale: &f64| scale.is_normal() && *scale > 0.0)?;
             Some(settings.planner.estimate_scale.to_string())
+        },
+    },
+    Setting {
+        name: "shardline.query_memory",
+        default: "0",
+        expected: "a size in kB, MB or GB, or 0 for a fair share",
+        apply: |settings, value| {
+            let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
+            let (_, kib) = KIB_PER_UNIT.iter().find(|(name, _)| *name == unit)?;
+            settings.query_memory_kib = Some(number.trim().parse::<u32>().ok()?.checked_mul(*kib)?).filter(|&kib| kib > 0);
+            Some(value.into())
         },
     },
     Setting {
@@ -162,6 +175,8 @@ fn switch(flag: &mut bool, value: &str) -> Option<String> {
     *flag = shown == "on";
     Some(shown)
 }
+
+const KIB_PER_UNIT: [(&str, u32); 4] = [("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1), ("", 1)];
 
 const MILLIS_PER_UNIT: [(&str, u64); 5] = [("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1), ("", 1)];
 

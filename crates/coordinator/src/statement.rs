@@ -26,6 +26,7 @@ pub struct Scope {
     pub node: Arc<Coordinator>,
     pub environment: Environment,
     pub settings: planner::Settings,
+    pub memory_kib: Option<u32>,
     pub canceller: Canceller,
     pub deadline: Option<Instant>,
 }

@@ -47,6 +47,8 @@ pub struct Terms {
     pub write: Option<(Table, IntentId)>,
     /// Whether to report on every operator.
     pub profile: bool,
+    /// What the session allows it on each node, if that is less than its share.
+    pub memory_kib: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]

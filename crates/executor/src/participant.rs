@@ -31,7 +31,7 @@ impl Participant {
             return Ok(known);
         }
         let snapshot = node.catalog.at(terms.version).await?.with_uncommitted(&terms.uncommitted)?;
-        Self::new(node, terms.clone(), snapshot, node.governor.account())
+        Self::new(node, terms.clone(), snapshot, node.governor.account_within(terms.memory_kib))
     }
 
     pub fn new(node: &Arc<Node>, terms: Terms, snapshot: Arc<Snapshot>, account: Account) -> Result<Arc<Self>> {

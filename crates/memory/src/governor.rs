@@ -39,6 +39,7 @@ pub struct Governor {
 
 #[derive(Debug, Default)]
 struct Demand {
+    limit_bytes: usize,
     used_bytes: AtomicUsize,
     peak_bytes: AtomicUsize,
     refused_at: Mutex<Option<Instant>>,
@@ -65,7 +66,13 @@ impl Governor {
 
     /// Opens an account for one query, or for one lasting user such as a cache.
     pub fn account(self: &Arc<Self>) -> Account {
-        let demand = Arc::<Demand>::default();
+        self.account_within(None)
+    }
+
+    /// One whose share is never more than the limit.
+    pub fn account_within(self: &Arc<Self>, limit_kib: Option<u32>) -> Account {
+        let limit_bytes = limit_kib.map_or(usize::MAX, |kib| (kib as usize) << 10);
+        let demand = Arc::new(Demand { limit_bytes, ..Demand::default() });
         self.demands.lock().push(demand.clone());
         Account(Arc::new(Ledger { governor: self.clone(), demand, spilled_bytes: Arc::default() }))
     }
@@ -196,7 +203,7 @@ impl Account {
     /// The most that this account can hope to hold just now. Buffers size themselves by it.
     pub fn share_bytes(&self) -> usize {
         let wanted = |demand: &Arc<Demand>| match *demand.refused_at.lock() {
-            Some(at) if at.elapsed() < CLAIM_LASTS => usize::MAX,
+            Some(at) if at.elapsed() < CLAIM_LASTS => demand.limit_bytes,
             _ => demand.used_bytes.load(Relaxed),
         };
         let governor = &self.0.governor;
@@ -211,7 +218,11 @@ impl Account {
             left_bytes -= bytes;
             claimants -= 1;
         }
-        left_bytes / claimants
+        self.limit_bytes().min(left_bytes / claimants)
+    }
+
+    pub fn limit_bytes(&self) -> usize {
+        self.0.demand.limit_bytes
     }
 
     /// How much more it would be granted just now.
@@ -251,7 +262,8 @@ impl Reservation {
         governor.check();
         let open_bytes = governor.open_bytes();
         // While half of the pool is free nobody is short, and shares are not worth working out.
-        let fair = governor.used_bytes().saturating_add(bytes) <= open_bytes / 2 || bytes <= self.account.spare_bytes();
+        let is_ample = governor.used_bytes().saturating_add(bytes) <= (open_bytes / 2).min(demand.limit_bytes);
+        let fair = is_ample || bytes <= self.account.spare_bytes();
         let grown = |used: usize| used.checked_add(bytes).filter(|&used| used <= open_bytes);
         let granted = fair && governor.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_ok();
         if granted {

@@ -87,9 +87,14 @@ impl std::error::Error for Error {}
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
+        const ENFILE: i32 = 23;
+        const EMFILE: i32 = 24;
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
                 Self::new(SqlState::DISK_FULL, error.to_string()).with_hint("Free some disk space, or add nodes.")
+            }
+            _ if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) => {
+                Self::new(SqlState::INSUFFICIENT_RESOURCES, error.to_string()).with_hint("Raise the limit on open files.")
             }
             _ => Self::new(SqlState::IO_ERROR, error.to_string()),
         }

@@ -29,13 +29,15 @@ impl Limits {
     pub fn new(context: &Context) -> Self {
         let lanes = context.lanes.max(1);
         let part_bytes = context.account.share_bytes() / SMALL_PARTS_PER_SHARE / lanes;
-        let batch_bytes = part_bytes.clamp(LEAST_BATCH_BYTES, BATCH_BYTES);
+        // A session that asks for less than the least gets it, and pays in time.
+        let limit_bytes = context.account.limit_bytes();
+        let batch_bytes = part_bytes.clamp(LEAST_BATCH_BYTES, BATCH_BYTES).min(limit_bytes / 2);
         Self {
             account: context.account.clone(),
             lanes,
             batch_rows: BATCH_ROWS.min(batch_bytes / 32),
             batch_bytes,
-            floor_bytes: part_bytes.clamp(LEAST_FLOOR_BYTES, 4 * BATCH_BYTES),
+            floor_bytes: part_bytes.clamp(LEAST_FLOOR_BYTES, 4 * BATCH_BYTES).min(limit_bytes),
         }
     }
 

@@ -50,9 +50,6 @@ pub struct Arguments {
     /// The most memory that the process may use [default: three quarters of the machine's, or the container's]
     #[arg(long, value_name = "SIZE", value_parser = budget)]
     memory: Option<Size>,
-    /// The most disk space that queries may spill to [default: half of what is free at the start]
-    #[arg(long, value_name = "SIZE")]
-    spill: Option<Size>,
     /// Threads that run queries [default: the machine's cores]
     #[arg(long, value_name = "T")]
     threads: Option<NonZeroUsize>,
@@ -69,7 +66,7 @@ pub struct Arguments {
     detach: bool,
 }
 
-/// How copies are looked after. The launcher hands these on to its nodes.
+/// How copies and the disk are looked after. The launcher hands these on to its nodes.
 #[derive(Args, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Upkeep {
     /// A node that is down for this long has its copies made again elsewhere [default: 300]
@@ -81,6 +78,9 @@ pub struct Upkeep {
     /// The longest rest between two checks of all of a node's files [default: 86400]
     #[arg(long, value_name = "SECONDS")]
     scrub_every: Option<NonZeroU64>,
+    /// The most disk space that queries may spill to [default: half of what is free at the start]
+    #[arg(long, value_name = "SIZE")]
+    spill: Option<Size>,
 }
 
 impl Upkeep {
@@ -89,6 +89,7 @@ impl Upkeep {
             lost_after: self.lost_after.or(other.lost_after),
             move_rate: self.move_rate.or(other.move_rate),
             scrub_every: self.scrub_every.or(other.scrub_every),
+            spill: self.spill.or(other.spill),
         }
     }
 
@@ -97,6 +98,7 @@ impl Upkeep {
             self.lost_after.map(|seconds| format!("--lost-after={seconds}")),
             self.move_rate.map(|size| format!("--move-rate={size}")),
             self.scrub_every.map(|seconds| format!("--scrub-every={seconds}")),
+            self.spill.map(|size| format!("--spill={size}")),
         ];
         arguments.into_iter().flatten()
     }
@@ -133,7 +135,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         domain: arguments.domain.unwrap_or_else(machine::host_name),
         memory_bytes,
         backstop: allocator::backstop(memory_bytes),
-        spill_bytes: arguments.spill.map(|size| size.0 as u64),
+        spill_bytes: arguments.upkeep.spill.map(|size| size.0 as u64),
         threads: arguments.threads.map_or_else(machine::cores, usize::from),
         policy: arguments.upkeep.policy(),
     };

@@ -1,0 +1,110 @@
+//! Who runs and who waits. A node of `REFERENCE` size has two heavy slots and eight short ones for the cluster.
+
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::{SinkExt, future::join_all};
+
+use crate::{
+    gauge::Gauge,
+    harness::{Client, Cluster, eventually, patiently},
+    memory::{REFERENCE, numbers},
+};
+
+const ENDLESS: &str = "SELECT count(*) FROM generate_series(1, 1000000000000000)";
+const HEAVY: &str = "SELECT count(*) FROM generate_series(1, 5000000)";
+const SHORT: &str = "SELECT count(*) FROM t a JOIN t b USING (s)";
+
+/// Starts `sql` on new connections. Dropping them ends it.
+async fn start(cluster: &Cluster, node: usize, count: usize, sql: &str) -> Vec<Client> {
+    let clients = join_all((0..count).map(|_| cluster.connect(node))).await;
+    for client in &clients {
+        drop(client.simple_query_raw(sql).await.unwrap());
+    }
+    let (watcher, running) = (cluster.connect(node).await, format!("state = 'running' AND query = '{sql}'"));
+    let running = format!("SELECT count(*) >= {count} FROM shardline.queries WHERE {running}");
+    eventually("all have begun", async || watcher.row(&running).await == "t").await;
+    clients
+}
+
+#[tokio::test]
+async fn three_hundred_connections_firing_at_once_all_get_their_answer() {
+    let cluster = Cluster::start_with(4, REFERENCE).await;
+    let gauge = Gauge::start(&cluster);
+    numbers(&cluster, 20_000).await;
+    let keys = (1..=2000).map(|key| key.to_string()).collect::<Vec<_>>().join(",");
+    let listed = format!("SELECT count(*) FROM t WHERE i IN ({keys})");
+    let queries = [
+        (SHORT, "20000"),
+        (HEAVY, "5000000"),
+        (&listed, "2000"),
+        ("SELECT count(*) FROM (SELECT DISTINCT repeat(s, 50) FROM t) d", "20000"),
+        ("SELECT count(*) FROM t a JOIN t b ON a.k = b.i JOIN t c ON b.k = c.i JOIN t d ON c.s = d.s", "19980"),
+    ];
+    for coordinators in [1, 4] {
+        let clients = join_all((0..300).map(|at| cluster.connect(at % coordinators + 1))).await;
+        let asked = clients.iter().zip(queries.iter().cycle());
+        join_all(asked.map(async |(client, (sql, answer))| assert_eq!(client.row(sql).await, *answer))).await;
+    }
+    gauge.assert_within(128);
+}
+
+#[tokio::test]
+async fn short_queries_pass_heavy_ones_and_a_dead_coordinator_s_slots_come_back() {
+    let cluster = Cluster::start_with(3, REFERENCE).await;
+    numbers(&cluster, 1000).await;
+    // The founder leads the catalog, so its death also makes the queue move to another node.
+    for (coordinator, asked) in [(3, 2), (1, 2)] {
+        let _endless = start(&cluster, coordinator, 20, ENDLESS).await;
+        let client = cluster.connect(asked).await;
+        assert_eq!(client.row(SHORT).await, "1000");
+        client.run("SET statement_timeout = '3s'").await;
+        assert_eq!(client.state(HEAVY).await, "57014");
+        client.run("RESET statement_timeout").await;
+        let (count, ()) = tokio::join!(client.row(HEAVY), cluster.kill([coordinator]));
+        assert_eq!(count, "5000000");
+        cluster.launcher(&format!("restart --node n{coordinator}")).await;
+    }
+}
+
+#[tokio::test]
+async fn queries_that_only_looked_short_give_way() {
+    let cluster = Cluster::start_with(2, REFERENCE).await;
+    let client = numbers(&cluster, 100_000).await;
+    let disguised = "SELECT count(*) FROM t WHERE length(md5(repeat(s, 30000))) = 1";
+    let _slow = start(&cluster, 2, 16, disguised).await;
+    assert_eq!(client.row("SELECT k FROM t WHERE i = 7").await, "7");
+}
+
+#[tokio::test]
+async fn idle_transactions_and_stalled_loads_starve_nobody_and_lose_no_row() {
+    let cluster = Cluster::start_with(3, REFERENCE).await;
+    let client = numbers(&cluster, 1000).await;
+    client.run("CREATE TABLE loaded (n bigint)").await;
+    let idle = join_all((0..20).map(|_| cluster.connect(1))).await;
+    for client in &idle {
+        client.run(&format!("BEGIN; {HEAVY}; {SHORT}")).await;
+    }
+
+    let (stalled, go_on) = (tokio::sync::Barrier::new(13), tokio::sync::Barrier::new(13));
+    let load = async |number: usize| {
+        let loader = cluster.connect(number % 3 + 1).await;
+        let mut sink = pin!(loader.copy_in::<_, Bytes>("COPY loaded FROM STDIN").await.unwrap());
+        sink.send("1\n".repeat(30_000).into()).await.unwrap();
+        stalled.wait().await;
+        go_on.wait().await;
+        sink.send("2\n".repeat(30_000).into()).await.unwrap();
+        sink.finish().await.unwrap()
+    };
+    let meanwhile = async {
+        stalled.wait().await;
+        for _ in 0..3 {
+            assert_eq!(client.row(HEAVY).await, "5000000");
+            assert_eq!(client.row(SHORT).await, "1000");
+        }
+        go_on.wait().await;
+    };
+    let (loaded, ()) = patiently(async { tokio::join!(join_all((0..12).map(load)), meanwhile) }).await;
+    assert_eq!(loaded, [60_000; 12]);
+    assert_eq!(client.row("SELECT count(*), sum(n) FROM loaded").await, "720000|1080000");
+}

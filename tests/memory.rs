@@ -1,0 +1,224 @@
+//! No node passes its budget, whatever it is asked, and what a query held comes back.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use nix::sys::signal::Signal;
+use tokio::time::sleep;
+use tokio_postgres::NoTls;
+
+use crate::{
+    gauge::{Gauge, MIB, anonymous_bytes, open_files, spill_files},
+    harness::{Client, Cluster, eventually, patiently, refusal, shardline},
+};
+
+pub const SMALLEST: &str = "--memory 64MiB --threads 1";
+pub const REFERENCE: &str = "--memory 128MiB --threads 2";
+
+/// Makes `t`, in which `i` and `s` are unique and `k` has a thousand values.
+pub async fn numbers(cluster: &Cluster, rows: u64) -> Client {
+    let client = cluster.connect(1).await;
+    let select = format!("SELECT i, i % 1000 AS k, md5(i::text) AS s FROM generate_series(1, {rows}) i");
+    client.run(&format!("CREATE TABLE t AS {select} DISTRIBUTED BY (i)")).await;
+    client
+}
+
+fn list(count: usize, glue: &str, item: impl Fn(usize) -> String) -> String {
+    (0..count).map(item).collect::<Vec<_>>().join(glue)
+}
+
+#[tokio::test]
+async fn state_of_ten_times_the_cluster_s_memory_spills() {
+    let cluster = Cluster::start_with(2, SMALLEST).await;
+    let gauge = Gauge::start(&cluster);
+    let client = numbers(&cluster, 350_000).await;
+    // 350,000 rows of 4,000 bytes.
+    client.run("CREATE VIEW wide AS SELECT i, repeat(s, 125) AS w FROM t").await;
+    for (query, answer) in [
+        ("SELECT count(*) FROM wide a JOIN wide b ON a.i = b.i AND a.w >= b.w", "350000"),
+        ("SELECT count(*), max(length(m)) FROM (SELECT max(w) AS m FROM wide GROUP BY i) g", "350000|4000"),
+        ("SELECT count(*), max(length(w)) FROM (SELECT w FROM wide ORDER BY w OFFSET 349990) s", "10|4000"),
+        ("SELECT sum(r) FROM (SELECT rank() OVER (ORDER BY w) AS r FROM wide) p", "61250175000"),
+    ] {
+        assert_eq!(client.row(query).await, answer);
+        let spilled = format!("SELECT spilled_bytes FROM shardline.queries WHERE query = '{query}'");
+        assert!(client.row(&spilled).await.parse::<u64>().unwrap() > 10 * 128 * MIB, "{query}");
+    }
+    gauge.assert_within(64);
+}
+
+#[tokio::test]
+async fn a_broadcast_side_and_a_single_key_may_be_larger_than_the_budget() {
+    let cluster = Cluster::start_with(3, SMALLEST).await;
+    let gauge = Gauge::start(&cluster);
+    let client = numbers(&cluster, 100_000).await;
+    client.run("CREATE TABLE w AS SELECT i, k, repeat(s, 32) AS w FROM t DISTRIBUTED BY (i)").await;
+    client.run("SET shardline.join_strategy = broadcast").await;
+    assert_eq!(client.row("SELECT count(*) FROM w a JOIN w b ON a.w = b.w").await, "100000");
+    client.run("SET shardline.join_strategy = shuffle").await;
+    // Each side has one key that is too large, and which the other side has once.
+    let (a, b) = ("CASE WHEN a.i = 1 THEN 1 ELSE 2 END", "CASE WHEN b.i = 1 THEN 2 ELSE 1 END");
+    assert_eq!(client.row(&format!("SELECT count(*) FROM w a JOIN w b ON {a} = {b} AND a.w <> b.w")).await, "199998");
+    gauge.assert_within(64);
+}
+
+#[tokio::test]
+async fn statements_that_blow_up_are_answered_or_refused() {
+    let cluster = Cluster::start_with(2, REFERENCE).await;
+    let gauge = Gauge::start(&cluster);
+    let client = numbers(&cluster, 10_000).await;
+    let long = "x".repeat(50_000);
+    let keys = |count| format!("SELECT count(*) FROM t WHERE k IN ({})", list(count, ",", |key| key.to_string()));
+    let sums = list(1000, ",", |at| format!("sum(i::numeric + {at})"));
+    for (query, answer) in [
+        ("SELECT sum(length(repeat(s, 1000))) FROM t".into(), "320000000"),
+        ("SELECT count(*) FROM t WHERE repeat(s, 1000) LIKE '%z'".into(), "0"),
+        (format!("SELECT length(max(CASE WHEN k > 0 THEN '{long}' ELSE s END)) FROM t"), "50000"),
+        (format!("SELECT length(max(greatest(s, '{long}'))) FROM t"), "50000"),
+        (format!("SELECT greatest({sums}) FROM t"), "59995000"),
+        ("SELECT count(*) FROM (SELECT repeat(s, 30000) FROM t WHERE i <= 300 GROUP BY 1) g".into(), "300"),
+        (keys(10_000), "10000"),
+    ] {
+        assert_eq!(client.row(&query).await, answer);
+    }
+    for (query, state) in [
+        ("SELECT repeat('x', 60000000)".into(), "54000"),
+        (format!("SELECT {}", list(500, ",", |at| format!("repeat('{at}', 300000)"))), "54000"),
+        (format!("VALUES {}", list(500, ",", |at| format!("(repeat('{at}', 300000))"))), "54000"),
+        ("SELECT regexp_replace(repeat('x', 20000), 'x', repeat('y', 20000), 'g')".into(), "54000"),
+        ("SELECT string_agg(repeat(s, 1000), ',') FROM t".into(), "53200"),
+        (keys(100_000), "54001"),
+        (format!("INSERT INTO t (i) VALUES {}", list(150_000, ",", |_| "(1+1)".into())), "54001"),
+    ] {
+        assert_eq!(client.state(&query).await, state, "{query:.80}");
+    }
+    let line = format!("1\t1\t{}\n", "x".repeat(20 << 20));
+    assert_eq!(refusal(client.copy("COPY t FROM STDIN", line).await).code().code(), "54000");
+    gauge.assert_within(128);
+}
+
+#[tokio::test]
+async fn a_shuffle_larger_than_the_cluster_finishes_with_one_receiver_stopped_most_of_the_time() {
+    let cluster = Cluster::start_with(8, SMALLEST).await;
+    let gauge = Gauge::start(&cluster);
+    let client = numbers(&cluster, 600_000).await;
+    client.run("SET shardline.join_strategy = shuffle").await;
+    // Digests, because the wire would shrink anything that repeats. They come to 576 MB.
+    let digests = list(30, " || ", |at| format!("md5(s || '{at}')"));
+    let query = format!("SELECT count(*) FROM (SELECT DISTINCT {digests} FROM t) d");
+    let stutter = async {
+        loop {
+            cluster.signal(8, Signal::SIGSTOP);
+            sleep(Duration::from_millis(180)).await;
+            cluster.signal(8, Signal::SIGCONT);
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let neighbour = async {
+        let other = cluster.connect(2).await;
+        loop {
+            assert_eq!(other.row("SELECT count(DISTINCT k) FROM t WHERE i <= 5000").await, "1000");
+        }
+    };
+    tokio::select! {
+        count = client.row(&query) => assert_eq!(count, "600000"),
+        _ = stutter => {}
+        _ = neighbour => {}
+    }
+    cluster.signal(8, Signal::SIGCONT);
+    gauge.assert_within(64);
+}
+
+#[tokio::test]
+async fn hundreds_of_clients_that_load_or_do_not_read_hold_only_their_share() {
+    let cluster = Cluster::start_with(2, REFERENCE).await;
+    let gauge = Gauge::start(&cluster);
+    let client = numbers(&cluster, 20_000).await;
+    let clients = join_all((0..200).map(|_| cluster.connect(1))).await;
+    // Nobody reads these answers, which come to 700 MB.
+    let unread = clients.iter().map(|client| client.simple_query_raw("SELECT *, repeat(s, 20) FROM t WHERE i <= 5000"));
+    let unread = patiently(join_all(unread)).await;
+    let running = "SELECT count(*) FROM shardline.queries WHERE state = 'running' AND query LIKE 'SELECT *%'";
+    eventually("all answers are spooled", async || client.row(running).await == "0").await;
+    assert_eq!(client.row("SELECT count(*) FROM t a JOIN t b USING (s)").await, "20000");
+    drop(unread);
+    drop(clients);
+
+    let rows = bytes::Bytes::from("1\t1\tabcdefghijklmnopqrstuvwxyz\n".repeat(30_000));
+    let load = async |_| cluster.connect(1).await.copy("COPY t FROM STDIN", rows.clone()).await.unwrap();
+    assert_eq!(join_all((0..100).map(load)).await, [30_000; 100]);
+    gauge.assert_within(128);
+}
+
+#[tokio::test]
+async fn however_a_query_ends_every_node_closes_its_spill_files() {
+    let cluster = Cluster::start_with(3, SMALLEST).await;
+    numbers(&cluster, 100_000).await;
+    let spilling = |at: &[usize]| at.iter().filter(|&&number| spill_files(&cluster.node(number)) > 0).count();
+    let endless = "SELECT count(*) FROM t a JOIN t b ON a.k % 2 = b.k % 2 AND repeat(a.s, 40) < repeat(b.s, 40)";
+    for ending in ["cancel", "lost client", "dead coordinator"] {
+        let client = cluster.connect(1).await;
+        client.run("SET shardline.query_memory = '256kB'; SET shardline.join_strategy = broadcast").await;
+        let stream = client.simple_query_raw(endless).await.unwrap();
+        eventually("the other nodes spill", async || spilling(&[2, 3]) == 2).await;
+        match ending {
+            "cancel" => client.cancel_token().cancel_query(NoTls).await.unwrap(),
+            "lost client" => drop((stream, client)),
+            _ => cluster.kill([1]).await,
+        }
+        eventually(&format!("the files close after a {ending}"), async || spilling(&[1, 2, 3]) == 0).await;
+    }
+    assert_eq!(std::fs::read_dir(cluster.node(1).data.join("spill")).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn the_spill_quota_fails_one_query_and_harms_nothing_else() {
+    let cluster = Cluster::start_with(2, "--memory 64MiB --threads 1 --spill 20MiB").await;
+    let client = numbers(&cluster, 100_000).await;
+    let sort = |rows| format!("SELECT count(*) FROM (SELECT repeat(s, 50) FROM t WHERE i <= {rows} ORDER BY 1 OFFSET 1) s");
+    client.run("SET shardline.query_memory = '1MB'").await;
+    let error = refusal(client.simple_query(&sort(100_000)).await);
+    assert_eq!((error.code().code(), error.hint().is_some()), ("53100", true));
+    eventually("the files close", async || cluster.nodes().iter().all(|node| spill_files(node) == 0)).await;
+    assert_eq!(client.row(&sort(5000)).await, "4999");
+    client.run("INSERT INTO t SELECT * FROM t").await;
+    assert_eq!(client.row("SELECT count(*) FROM t").await, "200000");
+}
+
+#[tokio::test]
+async fn ten_thousand_queries_leave_nothing_behind() {
+    let cluster = Cluster::start_with(3, REFERENCE).await;
+    numbers(&cluster, 2000).await;
+    let ask = async |rounds: usize| {
+        let one_client = async |number: usize| {
+            let client = cluster.connect(number % 3 + 1).await;
+            for round in 0..rounds {
+                let spilling = "SET LOCAL shardline.query_memory = '8kB'; SELECT count(DISTINCT s) FROM t WHERE i <= 500";
+                assert_eq!(client.rows(&format!("BEGIN; {spilling}; COMMIT")).await, ["500"]);
+                assert_eq!(client.row("SELECT count(*) FROM t a JOIN t b ON a.k = b.i").await, "1998");
+                assert_eq!(client.row(&format!("SELECT k FROM t WHERE i = {}", round + 1)).await, (round + 1).to_string());
+                assert_eq!(client.state("SELECT sum(1 / (a.i - 7)) FROM t a JOIN t b USING (s)").await, "22012");
+            }
+        };
+        join_all((0..5).map(one_client)).await;
+    };
+    let files = |node| open_files(node).iter().filter(|file| !file.starts_with("socket:")).count();
+    let nodes = cluster.nodes();
+    ask(5).await;
+    sleep(Duration::from_secs(2)).await;
+    let before: Vec<_> = nodes.iter().map(|node| (anonymous_bytes(node), files(node), open_files(node).len())).collect();
+    ask(495).await;
+    for (node, (bytes, plain_files, all_files)) in nodes.iter().zip(before) {
+        // A peer may since have opened its second connection. A leak of 300 bytes a query would pass the margin.
+        let is_back = || files(node) <= plain_files && open_files(node).len() <= all_files + 4 && spill_files(node) == 0;
+        eventually("files are where they were", async || is_back()).await;
+        println!("{} held {bytes} bytes, and now {}.", node.name, anonymous_bytes(node));
+        eventually("memory is where it was", async || anonymous_bytes(node) <= bytes + 3 * MIB).await;
+    }
+}
+
+#[tokio::test]
+async fn too_small_a_budget_is_refused_with_the_minimum() {
+    let output = shardline().args(["node", "--data", "unused", "--init", "--memory", "32MiB"]).output().await.unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("at least 64MiB"));
+}
