@@ -41,7 +41,7 @@ async fn state_of_ten_times_the_cluster_s_memory_spills() {
         ("SELECT sum(r) FROM (SELECT rank() OVER (ORDER BY w) AS r FROM wide) p", "61250175000"),
     ] {
         assert_eq!(client.row(query).await, answer);
-        let spilled = format!("SELECT spilled_bytes FROM shardline.queries WHERE query = '{query}'");
+        let spilled = format!("SELECT bytes_spilled FROM shardline.queries WHERE query = '{query}'");
         assert!(client.row(&spilled).await.parse::<u64>().unwrap() > 10 * 128 * MIB, "{query}");
     }
     gauge.assert_within(64);
