@@ -56,6 +56,7 @@ impl<'a> Pipelines<'a> {
     /// `filters` come from joins above, which have no use for rows that fail them.
     fn lanes(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
         let lanes = match &plan.operator {
+            Operator::Scan(scan) if expression::can_swell(&scan.filter) => self.scan_then_filter(plan, scan, filters)?,
             Operator::Scan(scan) => self.scan(scan, &plan.columns, filters),
             Operator::Held { id, positions } => self.share(self.held(*id, positions.clone())?),
             Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),
@@ -94,6 +95,19 @@ impl<'a> Pipelines<'a> {
             Some(&number) => lanes.into_iter().map(|lane| self.meters[number].clone().watch(lane)).collect(),
             None => lanes,
         })
+    }
+
+    /// A scan filters a whole batch without a pause, while a filter above it takes few rows at a time and can be stopped.
+    fn scan_then_filter(&mut self, plan: &Plan, scan: &Scan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
+        // What can fail comes last, since any other condition may be its guard.
+        let is_late = |condition: &Expr| expression::can_swell(condition) || expression::can_fail(condition);
+        let (late, early): (Vec<_>, Vec<_>) = scan.filter.clone().conjuncts().into_iter().partition(is_late);
+        let scan = Scan { filter: Expr::all(early), ..scan.clone() };
+        let columns: Vec<_> = scan.columns.iter().map(|&(_, column)| column).collect();
+        let lanes = self.scan(&scan, &columns, filters);
+        let inputs = vec![Plan { operator: Operator::Scan(scan), inputs: Vec::new(), columns }];
+        let filter = Plan { operator: Operator::Filter(Expr::all(late)), inputs, columns: plan.columns.clone() };
+        operators::run(&filter, vec![lanes], &self.context)
     }
 
     /// The scan starts when the first of its lanes is polled, by when the joins above know their build sides' keys.

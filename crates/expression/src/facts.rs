@@ -20,6 +20,13 @@ pub fn can_fail(expr: &Expr) -> bool {
     matches!(expr, Expr::Call { function, args, ty } if call_can_fail(*function, args, *ty) || args.iter().any(can_fail))
 }
 
+/// Whether it can make a text of any length from a short one, so that one batch might take it minutes.
+pub fn can_swell(expr: &Expr) -> bool {
+    let Expr::Call { function, args, .. } = expr else { return false };
+    let swells = matches!(function, Function::Builtin(id) if matches!(builtins::get(*id).name(), "repeat" | "lpad" | "rpad"));
+    swells || args.iter().any(can_swell)
+}
+
 /// Whether a NULL in any argument makes the result NULL.
 pub fn is_strict(function: Function) -> bool {
     use Function::*;

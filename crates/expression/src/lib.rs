@@ -27,7 +27,7 @@ mod typing;
 pub use builtins::key_bucket;
 pub use display::display;
 pub use environment::{Environment, TimeZone};
-pub use facts::{can_fail, is_strict, is_volatile};
+pub use facts::{can_fail, can_swell, is_strict, is_volatile};
 pub use fold::fold;
 pub use formats::{ColumnBuilder, ColumnWriter, parse_binary, parse_text};
 pub use limit::{is_beyond_limit, set_value_limit, value_limit_bytes, values_bytes, within_limit};

@@ -43,8 +43,9 @@ pub fn series(plan: &Plan, Series { column, start, stop, step }: Series, limits:
 pub fn filter(plan: &Plan, condition: &Expr, input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
     let columns = &plan.inputs[0].columns;
     let (condition, projection) = (Compiled::new(condition, columns)?, Projection::new(columns, &plan.columns)?);
-    let kept =
-        each_batch(input, move |batch| Ok(filter_record_batch(&projection.apply(batch)?, &condition.select(batch)?)?));
+    let kept = in_steps(input, limits, move |batch| {
+        Ok((filter_record_batch(&projection.apply(batch)?, &condition.select_at_once(batch)?)?, 0))
+    });
     Ok(kept.into_iter().map(|lane| even_out(lane, limits)).collect())
 }
 
@@ -53,7 +54,7 @@ pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &
     let compiled = exprs.iter().map(|(_, expr)| Compiled::new(expr, &columns)).collect::<Result<Vec<_>>>()?;
     columns.extend(exprs.iter().map(|&(column, _)| column));
     let projection = Projection::new(&columns, &plan.columns)?;
-    let compute = Arc::new(move |batch: &RecordBatch| {
+    Ok(in_steps(input, limits, move |batch| {
         let (mut arrays, mut made_bytes) = (batch.columns().to_vec(), 0);
         for expr in &compiled {
             let array = expr.evaluate(batch)?;
@@ -62,8 +63,17 @@ pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &
             arrays.push(array);
         }
         Ok((projection.pick(&arrays, batch.num_rows())?, made_bytes))
-    });
-    // Expressions can make far more than they are given, so a step takes as many rows as made a batch last time.
+    }))
+}
+
+/// Expressions can make far more than they are given, so a step takes as many rows as made a batch last time.
+/// `compute` gives its result, and how many of its bytes are new.
+fn in_steps(
+    input: Vec<Batches>,
+    limits: &Limits,
+    compute: impl Fn(&RecordBatch) -> Result<(RecordBatch, usize)> + Send + Sync + 'static,
+) -> Vec<Batches> {
+    let compute = Arc::new(compute);
     let target_bytes = (2 * limits.batch_bytes).min(value_limit_bytes() / 2);
     let lane = |mut input: Batches| -> Batches {
         let compute = compute.clone();
@@ -78,7 +88,7 @@ pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &
                         computed => {
                             let (computed, made_bytes) = computed?;
                             start += rows;
-                            step_rows = (rows * target_bytes / made_bytes.max(1)).clamp(1, step_rows.saturating_mul(2));
+                            step_rows = (rows * target_bytes / made_bytes.max(1)).clamp(1, step_rows.saturating_add(step_rows / 8 + 1));
                             yield computed;
                         }
                     }
@@ -87,7 +97,7 @@ pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &
             }
         })
     };
-    Ok(input.into_iter().map(lane).collect())
+    input.into_iter().map(lane).collect()
 }
 
 /// Passes every batch of every lane through `change`.

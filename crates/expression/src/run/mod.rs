@@ -64,13 +64,18 @@ impl Compiled {
     /// The rows for which the condition is true. The result has no nulls.
     pub fn select(&self, batch: &RecordBatch) -> Result<BooleanArray> {
         let (rows, half) = (batch.num_rows(), batch.num_rows() / 2);
-        match conditional::select(&self.0, &Rows::of(batch, &Cell::new(0))) {
+        match self.select_at_once(batch) {
             Err(error) if rows > 1 && is_beyond_limit(&error) => {
                 let (first, second) = (self.select(&batch.slice(0, half))?, self.select(&batch.slice(half, rows - half))?);
                 Ok(compute::concat(&[&first, &second])?.as_boolean().clone())
             }
-            selected => Ok(BooleanArray::new(selected?, None)),
+            selected => selected,
         }
+    }
+
+    /// As `select`, for a caller that tries fewer rows itself when these are beyond the limit.
+    pub fn select_at_once(&self, batch: &RecordBatch) -> Result<BooleanArray> {
+        Ok(BooleanArray::new(conditional::select(&self.0, &Rows::of(batch, &Cell::new(0)))?, None))
     }
 }
 
