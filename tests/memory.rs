@@ -175,7 +175,8 @@ async fn however_a_query_ends_every_node_closes_its_spill_files() {
 async fn the_spill_quota_fails_one_query_and_harms_nothing_else() {
     let cluster = Cluster::start_with(2, "--memory 64MiB --threads 1 --spill 20MiB").await;
     let client = numbers(&cluster, 100_000).await;
-    let sort = |rows| format!("SELECT count(*) FROM (SELECT repeat(s, 50) FROM t WHERE i <= {rows} ORDER BY 1 OFFSET 1) s");
+    let sort =
+        |rows| format!("SELECT count(*) FROM (SELECT repeat(s, 50) FROM t WHERE i <= {rows} ORDER BY 1 OFFSET 1) s");
     client.run("SET shardline.query_memory = '1MB'").await;
     let error = refusal(client.simple_query(&sort(100_000)).await);
     assert_eq!((error.code().code(), error.hint().is_some()), ("53100", true));
@@ -193,10 +194,14 @@ async fn ten_thousand_queries_leave_nothing_behind() {
         let one_client = async |number: usize| {
             let client = cluster.connect(number % 3 + 1).await;
             for round in 0..rounds {
-                let spilling = "SET LOCAL shardline.query_memory = '8kB'; SELECT count(DISTINCT s) FROM t WHERE i <= 500";
+                let spilling =
+                    "SET LOCAL shardline.query_memory = '8kB'; SELECT count(DISTINCT s) FROM t WHERE i <= 500";
                 assert_eq!(client.rows(&format!("BEGIN; {spilling}; COMMIT")).await, ["500"]);
                 assert_eq!(client.row("SELECT count(*) FROM t a JOIN t b ON a.k = b.i").await, "1998");
-                assert_eq!(client.row(&format!("SELECT k FROM t WHERE i = {}", round + 1)).await, (round + 1).to_string());
+                assert_eq!(
+                    client.row(&format!("SELECT k FROM t WHERE i = {}", round + 1)).await,
+                    (round + 1).to_string()
+                );
                 assert_eq!(client.state("SELECT sum(1 / (a.i - 7)) FROM t a JOIN t b USING (s)").await, "22012");
             }
         };
@@ -206,11 +211,13 @@ async fn ten_thousand_queries_leave_nothing_behind() {
     let nodes = cluster.nodes();
     ask(5).await;
     sleep(Duration::from_secs(2)).await;
-    let before: Vec<_> = nodes.iter().map(|node| (anonymous_bytes(node), files(node), open_files(node).len())).collect();
+    let before: Vec<_> =
+        nodes.iter().map(|node| (anonymous_bytes(node), files(node), open_files(node).len())).collect();
     ask(495).await;
     for (node, (bytes, plain_files, all_files)) in nodes.iter().zip(before) {
         // A peer may since have opened its second connection. A leak of 300 bytes a query would pass the margin.
-        let is_back = || files(node) <= plain_files && open_files(node).len() <= all_files + 4 && spill_files(node) == 0;
+        let is_back =
+            || files(node) <= plain_files && open_files(node).len() <= all_files + 4 && spill_files(node) == 0;
         eventually("files are where they were", async || is_back()).await;
         println!("{} held {bytes} bytes, and now {}.", node.name, anonymous_bytes(node));
         eventually("memory is where it was", async || anonymous_bytes(node) <= bytes + 3 * MIB).await;

@@ -63,7 +63,8 @@ const SETTINGS: &[Setting] = &[
         apply: |settings, value| {
             let (number, unit) = value.split_at(value.find(char::is_alphabetic).unwrap_or(value.len()));
             let (_, kib) = KIB_PER_UNIT.iter().find(|(name, _)| *name == unit)?;
-            settings.query_memory_kib = Some(number.trim().parse::<u32>().ok()?.checked_mul(*kib)?).filter(|&kib| kib > 0);
+            settings.query_memory_kib =
+                Some(number.trim().parse::<u32>().ok()?.checked_mul(*kib)?).filter(|&kib| kib > 0);
             Some(value.into())
         },
     },

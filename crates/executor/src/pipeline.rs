@@ -56,7 +56,9 @@ impl<'a> Pipelines<'a> {
     /// `filters` come from joins above, which have no use for rows that fail them.
     fn lanes(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
         let lanes = match &plan.operator {
-            Operator::Scan(scan) if expression::can_swell(&scan.filter) => self.scan_then_filter(plan, scan, filters)?,
+            Operator::Scan(scan) if expression::can_swell(&scan.filter) => {
+                self.scan_then_filter(plan, scan, filters)?
+            }
             Operator::Scan(scan) => self.scan(scan, &plan.columns, filters),
             Operator::Held { id, positions } => self.share(self.held(*id, positions.clone())?),
             Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),

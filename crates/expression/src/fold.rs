@@ -26,7 +26,9 @@ pub(crate) fn fold_call(expr: Expr) -> Expr {
     let is_constant = matches!(&expr, Expr::Call { function, args, .. }
         if !facts::call_is_volatile(*function) && args.iter().all(|arg| matches!(arg, Expr::Literal(..))));
     match is_constant.then(|| evaluate_constant(&expr)) {
-        Some(Ok(value)) if text_bytes(&value) <= MOST_GROWTH_BYTES + argument_bytes(&expr) => Expr::Literal(value, expr.ty()),
+        Some(Ok(value)) if text_bytes(&value) <= MOST_GROWTH_BYTES + argument_bytes(&expr) => {
+            Expr::Literal(value, expr.ty())
+        }
         _ => expr,
     }
 }

@@ -94,7 +94,8 @@ impl From<io::Error> for Error {
                 Self::new(SqlState::DISK_FULL, error.to_string()).with_hint("Free some disk space, or add nodes.")
             }
             _ if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) => {
-                Self::new(SqlState::INSUFFICIENT_RESOURCES, error.to_string()).with_hint("Raise the limit on open files.")
+                Self::new(SqlState::INSUFFICIENT_RESOURCES, error.to_string())
+                    .with_hint("Raise the limit on open files.")
             }
             _ => Self::new(SqlState::IO_ERROR, error.to_string()),
         }

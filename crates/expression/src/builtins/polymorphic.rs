@@ -30,8 +30,10 @@ pub const ALL: &[Builtin] = &[
     Builtin::new("greatest", &[], |call| extreme(call, Comparison::Greater)).seeing_nulls(),
     Builtin::new("least", &[], |call| extreme(call, Comparison::Less)).seeing_nulls(),
     Builtin::new("concat", &[], |call| printing(call, |parts| joined(parts, "").map(Some))).seeing_nulls(),
-    Builtin::new("concat_ws", &[], |call| printing(call, |parts| parts[0].map(|glue| joined(&parts[1..], glue)).transpose()))
-        .seeing_nulls(),
+    Builtin::new("concat_ws", &[], |call| {
+        printing(call, |parts| parts[0].map(|glue| joined(&parts[1..], glue)).transpose())
+    })
+    .seeing_nulls(),
     Builtin::new("format", &[], |call| printing(call, format)).seeing_nulls().failing(|_| true),
     Builtin::new(CAST_IN_ZONE, &[], cast_in_zone).failing(|args| is_text(args[0].ty())),
     Builtin::new(SATURATE, &[], saturate),

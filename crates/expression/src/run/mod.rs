@@ -66,7 +66,8 @@ impl Compiled {
         let (rows, half) = (batch.num_rows(), batch.num_rows() / 2);
         match self.select_at_once(batch) {
             Err(error) if rows > 1 && is_beyond_limit(&error) => {
-                let (first, second) = (self.select(&batch.slice(0, half))?, self.select(&batch.slice(half, rows - half))?);
+                let (first, second) =
+                    (self.select(&batch.slice(0, half))?, self.select(&batch.slice(half, rows - half))?);
                 Ok(compute::concat(&[&first, &second])?.as_boolean().clone())
             }
             selected => selected,
@@ -81,7 +82,8 @@ impl Compiled {
 
 /// The value of an expression that reads no column.
 pub fn evaluate_constant(expr: &Expr) -> Result<Value> {
-    let array = Node::new(expr, &[])?.evaluate(&Rows { columns: &[], picks: None, count: 1, held_bytes: &Cell::new(0) })?;
+    let array =
+        Node::new(expr, &[])?.evaluate(&Rows { columns: &[], picks: None, count: 1, held_bytes: &Cell::new(0) })?;
     Ok(Value::from_array(&array, 0))
 }
 

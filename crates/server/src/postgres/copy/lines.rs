@@ -74,7 +74,8 @@ impl Lines {
         if !self.ended && self.buffer.len() - self.start > limit_bytes {
             let line = self.newlines + newlines(&self.buffer[..self.start]) + 1;
             let message = format!("line {line} is longer than {limit_bytes} bytes");
-            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Look for an unclosed quote, or give the nodes more memory."));
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                .with_hint("Look for an unclosed quote, or give the nodes more memory."));
         }
         Ok(None)
     }

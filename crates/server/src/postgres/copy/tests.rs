@@ -93,6 +93,7 @@ fn a_bad_line_is_named_by_its_number() {
 
 #[test]
 fn an_unclosed_quote_cannot_swallow_memory() {
+    expression::set_value_limit(8 << 20);
     let input = format!("1,2\n\"{}", "3,4\n".repeat(4 << 20));
     let error = read_in_pieces(&csv(), input.as_bytes(), 1 << 16).unwrap_err();
     assert_eq!((error.state, error.message.starts_with("line 2 ")), (SqlState::PROGRAM_LIMIT_EXCEEDED, true));
