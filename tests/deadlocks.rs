@@ -47,6 +47,7 @@ async fn an_ordered_result_whose_senders_have_disjoint_ranges() {
 }
 
 #[tokio::test]
+#[ignore = "needs prlimit"]
 async fn queries_that_each_hold_files_and_want_more() {
     let cluster = Cluster::start_with(2, SMALLEST).await;
     let client = numbers(&cluster, 20_000).await;

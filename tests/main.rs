@@ -1,7 +1,7 @@
 //! Tests on real node processes, through a PostgreSQL client. They are one binary because each binary costs a link.
 
-mod compaction;
 mod admission;
+mod compaction;
 mod copy;
 mod deadlocks;
 mod durability;

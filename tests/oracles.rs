@@ -10,6 +10,12 @@ async fn fuzzed_queries_agree_with_postgres() {
 }
 
 #[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn fuzzed_queries_agree_with_postgres_when_every_operator_spills() {
+    succeeds("fuzz --seed 11 --queries 1000 --nodes 3 --set shardline.query_memory=1kB --out ../../target/fuzz").await;
+}
+
+#[tokio::test]
 #[ignore = "needs Python with duckdb"]
 async fn tpch_agrees_with_duckdb() {
     under_every_strategy("--workload tpch --scale 0.05").await;
