@@ -178,7 +178,8 @@ class Clients:
         rng = random.Random(self.seed)
         for node in list(self.addresses):
             for name in workload.QUERIES:
-                self.send(rng, "read", [workload.query(name)], node, is_final=True)
+                if self.send(rng, "read", [workload.query(name)], node, is_final=True) != "ok":
+                    return  # One failure breaks the promise, and each can take 30 seconds.
         for counter in range(workload.COUNTERS):
             read = {"sql": f"SELECT n FROM counters WHERE id = {counter}"}
             self.send(rng, "bump", in_transaction([read], "ROLLBACK"), counter=counter, is_final=True)

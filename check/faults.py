@@ -151,6 +151,25 @@ def damaged_files(cluster, victim, rng):
     yield [victim]
 
 
+def damaged_catalog(cluster, victim, rng):
+    """The node may refuse to start, and then gets an empty disk, as its operator would give it."""
+    cluster.settle()
+    victim = cluster.machines[0]
+    victim.kill()
+    path = max((path for path in (victim.data / "catalog").iterdir()), key=lambda path: path.stat().st_size)
+    content = bytearray(path.read_bytes())
+    used = [at for at in range(0, len(content), 61) if content[at]]
+    for at in rng.sample(used, min(len(used), rng.choice([1, 10, 100]))):
+        content[at] ^= 1 << rng.randrange(8)
+    path.write_bytes(content)
+    victim.may_exit = True
+    victim.start(cluster.machines)
+    yield [victim]
+    cluster.wait("the node neither stopped nor answered", lambda: not victim.is_running() or cluster.ask(victim, "SELECT 1"))
+    if not victim.is_running():
+        shutil.rmtree(victim.data)
+
+
 def clock_jump(cluster, victim, rng):
     victim.set_clock(rng.choice([-1, 1]) * rng.choice([30, 3600, 400 * 86400]))
     yield [victim]
@@ -159,5 +178,6 @@ def clock_jump(cluster, victim, rng):
 
 FAULTS = [
     kill, pause, cut, cut_inbound, cut_outbound, cut_some_links, split, power_loss, power_loss_everywhere, failing_disk,
-    full_disk, empty_disk, old_disk, restart_all_with_old_disk, restart_all_with_empty_disk, damaged_files, clock_jump,
+    full_disk, empty_disk, old_disk, restart_all_with_old_disk, restart_all_with_empty_disk, damaged_files,
+    damaged_catalog, clock_jump,
 ]  # fmt: skip

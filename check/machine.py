@@ -49,6 +49,7 @@ class Machine:
         command = ["nsenter", f"--net=/run/netns/{self.name}", "env"]
         command += [f"LD_PRELOAD={glob.glob('/usr/lib/*/faketime/libfaketimeMT.so.1')[0]}"]
         command += [f"FAKETIME_TIMESTAMP_FILE={self.clock}", "FAKETIME_CACHE_DURATION=1", "DONT_FAKE_MONOTONIC=1"]
+        command += ["FAKETIME_FORCE_MONOTONIC_FIX=0"]  # With that fix, timed waits return at once and threads spin.
         command += [self.binary, "node", "--name", self.name, "--domain", self.name, "--data", self.data]
         command += ["--listen", self.listen, "--sql", self.sql, "--memory", f"{BUDGET_MIB}MiB", "--threads", "2"]
         command += ["--join", ",".join(peer.listen for peer in peers if peer is not self)] if peers else ["--init"]

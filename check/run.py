@@ -75,14 +75,14 @@ class Cluster:
 
     def settle(self):
         """Waits until the cluster says that it has three copies of everything, as one must before destroying a disk."""
-        thin = """SELECT shard FROM shardline.shards s JOIN shardline.nodes n USING (node) GROUP BY shard
-            HAVING count(*) FILTER (WHERE s.state = 'ready' AND n.state IN ('up', 'draining')) < 3"""
+        thin = "SELECT shard FROM shardline.shards GROUP BY shard HAVING count(*) FILTER (WHERE state = 'ready') < 3"
+        thin += " UNION ALL SELECT shard FROM shardline.moves WHERE kind = 'repair'"
         self.wait("three copies were not restored", lambda: self.ask(self.machines[0], thin) == [])
 
     def rebalance(self, size, rng):
         """Keeps shards moving: adds a node, drains another, removes that one once it is empty, and so on."""
         if self.leaving:
-            held = f"SELECT shard FROM shardline.shards WHERE node = '{self.leaving.name}'"
+            held = f"SELECT node FROM shardline.nodes WHERE node = '{self.leaving.name}' AND state <> 'drained'"
             if self.ask(self.machines[0], held) != []:
                 return
             self.machines.remove(self.leaving)
@@ -93,7 +93,7 @@ class Cluster:
             self.record.add("rebalance", what="add", at=now())
         elif self.moves() == 0:
             machine, start = rng.choice(self.machines[1:]), now()
-            if self.ask(self.machines[0], f"SELECT shardline.drain('{machine.name}')") is not None:
+            if self.ask(self.machines[0], f"DRAIN NODE '{machine.name}'") is not None:
                 self.leaving = machine
                 del self.addresses[machine.name]
                 self.record.add("rebalance", what="drain", node=machine.name, at=start)
@@ -106,8 +106,8 @@ def inflict(cluster, fault, hold_s, rng):
     broken = now()
     time.sleep(hold_s)
     undone = now()
-    next(steps, None)
     try:
+        next(steps, None)
         for machine in cluster.machines:
             if not machine.is_running() and machine is not cluster.leaving:
                 machine.start(cluster.machines)
