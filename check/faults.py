@@ -54,6 +54,35 @@ def split(cluster, victim, rng):
     yield from cut_between(side, cluster.others(*side))
 
 
+def all_copies_down(cluster, victim, rng):
+    """Takes every copy of one shard away, and as few voters as can be, so that queries still get a snapshot."""
+    copies = """SELECT string_agg(node, ',') FROM shardline.shards JOIN shardline.nodes n USING (node)
+        WHERE n.state <> 'replaced' GROUP BY shard ORDER BY count(*) FILTER (WHERE is_voter), shard LIMIT 1"""
+    names = cluster.wait("the shards were not listed", lambda: cluster.ask(victim, copies))[0][0].split(",")
+    holders = [machine for machine in cluster.machines if machine.name in names]
+    if rng.random() < 0.5:
+        yield from cut_between(holders, cluster.others(*holders))
+    else:
+        yield cut_power(holders)
+
+
+def all_copies_hidden(cluster, victim, rng):
+    """Some files vanish from every node at once, and come back later. Nothing can repair that in between."""
+    names = sorted({path.name for path in victim.data.rglob("*.parquet")})
+    names = set(rng.sample(names, len(names) // 10))
+    hidden = {}
+    for machine in cluster.machines:
+        for path in [path for path in machine.data.rglob("*.parquet") if path.name in names]:
+            with suppress(FileNotFoundError):
+                hidden[path] = path.rename(machine.disk / f"hidden-{len(hidden)}")
+    yield cluster.machines
+    for path, aside in hidden.items():
+        with suppress(FileNotFoundError):
+            aside.rename(path)
+    for machine in cluster.machines:
+        shell(f"sync -f {machine.disk}")
+
+
 def cut_power(machines):
     for machine in machines:
         machine.process.send_signal(signal.SIGSTOP)
@@ -179,5 +208,5 @@ def clock_jump(cluster, victim, rng):
 FAULTS = [
     kill, pause, cut, cut_inbound, cut_outbound, cut_some_links, split, power_loss, power_loss_everywhere, failing_disk,
     full_disk, empty_disk, old_disk, restart_all_with_old_disk, restart_all_with_empty_disk, damaged_files,
-    damaged_catalog, clock_jump,
+    damaged_catalog, clock_jump, all_copies_down, all_copies_hidden,
 ]  # fmt: skip

@@ -15,7 +15,7 @@ import psycopg
 
 import verify
 from clients import Clients, connect, execute
-from faults import FAULTS
+from faults import FAULTS, all_copies_down
 from machine import Machine, make_network, shell
 from record import Record, now
 
@@ -54,10 +54,11 @@ class Cluster:
 
     def wait(self, what, condition):
         deadline, self.last_error = now() + RECOVERY_S, None
-        while not condition():
+        while not (result := condition()):
             if now() > deadline:
                 raise Stuck(f"{what} within {RECOVERY_S} s; the last error was: {self.last_error}")
             time.sleep(0.2)
+        return result
 
     def await_answer(self, machine, sql="SELECT count(*) FROM countries"):
         def answers():
@@ -136,11 +137,16 @@ def run(args):
     faults = [fault for fault in FAULTS if not args.faults or fault.__name__ in args.faults.split(",")]
     deadline, deck = now() + args.seconds, []
     try:
+        calm_until = now() + args.calm_seconds
+        while now() < calm_until:
+            cluster.rebalance(args.nodes, random.Random(args.seed))
+            time.sleep(1)
         while now() < deadline:
             deck = deck or rng.sample(faults, len(faults))
             # Each step has its own generator, so that a seed gives the same faults however the cluster's timing falls.
             step = random.Random(rng.random())
-            hold_s = LONG_HOLD_S if step.random() < 0.02 and now() + LONG_HOLD_S < deadline else step.choice(HOLD_S)
+            is_long = step.random() < (0.5 if deck[-1] is all_copies_down else 0.02)
+            hold_s = LONG_HOLD_S if is_long else step.choice(HOLD_S)
             time.sleep(step.uniform(0.5, 2))
             cluster.rebalance(args.nodes, random.Random(step.random()))
             inflict(cluster, deck.pop(), hold_s, step)
@@ -160,6 +166,7 @@ if __name__ == "__main__":
     parser.add_argument("--record", type=Path, required=True, help="a new directory for the record and the nodes' logs")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=90)
+    parser.add_argument("--calm-seconds", type=float, default=10, help="of rebalancing alone, before the first fault")
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--faults", help="only these, with commas between: " + ", ".join(f.__name__ for f in FAULTS))
     args = parser.parse_args()

@@ -117,6 +117,9 @@ class Verdicts(unittest.TestCase):
         self.expect("availability", fault("kill", "n2"), failure, *[read(1)] * 98)
         self.expect(None, fault("kill", "n1"), failure)
 
+    def test_nothing_fails_before_the_first_fault(self):
+        self.expect("failure without a fault", load(-5, outcome="failed"), fault("kill", "n2"))
+
     def test_memory(self):
         self.expect("memory", {"event": "memory", "node": "n1", "at": 0, "bytes": 11, "budget_bytes": 10})
 

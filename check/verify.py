@@ -114,6 +114,12 @@ def verify(events):
         broken("incident", incident, incident["what"])
 
     drains = {event["node"]: event["at"] for event in of("rebalance") if event["what"] == "drain"}
+    first_fault = min((fault["start"] for fault in faults), default=0)
+    for operation in operations:
+        is_conflict = operation["kind"] == "bump" and operation.get("sqlstate") == "40001"
+        is_calm = operation["end"] < min(first_fault, drains.get(operation["node"], first_fault))
+        if is_calm and operation["outcome"] != "ok" and not is_conflict:
+            broken("failure without a fault", operation, operation["error"])
     healthy = list(queries_to_healthy_nodes(operations, faults, drains))
     exposed = [operation for operation, during in healthy if during]
     failed = [operation for operation in exposed if operation["outcome"] != "ok"]
