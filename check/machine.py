@@ -52,6 +52,7 @@ class Machine:
         command += ["FAKETIME_FORCE_MONOTONIC_FIX=0"]  # With that fix, timed waits return at once and threads spin.
         command += [self.binary, "node", "--name", self.name, "--domain", self.name, "--data", self.data]
         command += ["--listen", self.listen, "--sql", self.sql, "--memory", f"{BUDGET_MIB}MiB", "--threads", "2"]
+        command += ["--move-rate", "2MiB"]  # Slow enough for faults to fall inside moves.
         command += ["--join", ",".join(peer.listen for peer in peers if peer is not self)] if peers else ["--init"]
         with self.log.open("a") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)

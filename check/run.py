@@ -20,6 +20,7 @@ from machine import Machine, make_network, shell
 from record import Record, now
 
 RECOVERY_S = 120  # A node that does not answer this long after a fault has ended is taken to be stuck.
+MOVES_BEGIN_S = 4  # Twice the documented wait after a join.
 HOLD_S = [0.3, 1, 1, 2, 2, 3, 5, 8]
 LONG_HOLD_S = 40  # Outlasts the 30 seconds within which an error is promised.
 
@@ -32,7 +33,7 @@ class Cluster:
     def __init__(self, binary, directory, record):
         self.binary, self.directory, self.record = binary, directory, record
         self.machines, self.addresses, self.numbers = [], {}, itertools.count(1)
-        self.leaving = None
+        self.leaving, self.emptied = None, []  # Draining nodes: one with copies, and those that only await snapshots.
 
     def others(self, *machines):
         return [machine for machine in self.machines if machine not in machines]
@@ -43,6 +44,7 @@ class Cluster:
         self.machines.append(machine)
         self.await_answer(machine, "SELECT count(*) FROM shardline.nodes")
         self.addresses[machine.name] = machine.sql
+        self.added_at = now()
 
     def ask(self, machine, sql):
         try:
@@ -81,23 +83,28 @@ class Cluster:
         self.wait("three copies were not restored", lambda: self.ask(self.machines[0], thin) == [])
 
     def rebalance(self, size, rng):
-        """Keeps shards moving: adds a node, drains another, removes that one once it is empty, and so on."""
-        if self.leaving:
-            held = f"SELECT node FROM shardline.nodes WHERE node = '{self.leaving.name}' AND state <> 'drained'"
-            if self.ask(self.machines[0], held) != []:
-                return
+        """Keeps shards moving: adds a node, drains another when the moves are done, and so on."""
+        nodes = self.ask(self.machines[0], "SELECT node, state, copies > 0 OR is_voter FROM shardline.nodes")
+        if nodes is None:
+            return
+        for machine in list(self.emptied):
+            if all(state == "drained" for name, state, _ in nodes if name == machine.name):
+                self.emptied.remove(machine)
+                machine.discard()
+        if self.leaving and not any(is_needed for name, _, is_needed in nodes if name == self.leaving.name):
             self.machines.remove(self.leaving)
-            self.leaving.discard()
+            self.emptied.append(self.leaving)
             self.leaving = None
         if len(self.machines) <= size:
             self.add()
             self.record.add("rebalance", what="add", at=now())
-        elif self.moves() == 0:
-            machine, start = rng.choice(self.machines[1:]), now()
-            if self.ask(self.machines[0], f"DRAIN NODE '{machine.name}'") is not None:
-                self.leaving = machine
-                del self.addresses[machine.name]
-                self.record.add("rebalance", what="drain", node=machine.name, at=start)
+        elif not self.leaving and now() > self.added_at + MOVES_BEGIN_S and self.moves() == 0:
+            # The drain may take effect even if its statement fails.
+            self.leaving = rng.choice(self.machines[1:])
+            del self.addresses[self.leaving.name]
+            self.record.add("rebalance", what="drain", node=self.leaving.name, at=now())
+            drain = f"DRAIN NODE '{self.leaving.name}'"
+            self.wait("the drain was not accepted", lambda: self.ask(self.machines[0], drain) is not None)
 
 
 def inflict(cluster, fault, hold_s, rng):
@@ -156,7 +163,7 @@ def run(args):
     finally:
         clients.stop()
     clients.read_everything()
-    for machine in cluster.machines:
+    for machine in cluster.machines + cluster.emptied:
         machine.kill()
 
 

@@ -141,7 +141,7 @@ def gaps(events):
     """What a record must hold, lest a cluster pass by refusing everything."""
     succeeded = {event["kind"] for event in events if event.get("outcome") == "ok" and not event.get("is_final")}
     missing = [f"no {kind} succeeded" for kind in sorted(KINDS - succeeded)]
-    missing += [f"no {name} was recorded" for name in {"fault", "memory"} - {event["event"] for event in events}]
+    missing += [f"no {name} was recorded" for name in {"fault", "memory", "rebalance"} - {event["event"] for event in events}]
     return missing + ([] if any(event.get("is_final") for event in events) else ["no final reads"])
 
 
