@@ -59,6 +59,8 @@ pub struct State {
     data: VecDeque<(Frame, Option<Room>)>,
     partial_post: Vec<u8>,
     liveness: Liveness,
+    /// If this is a probe: the silent connection that it asks about.
+    probing_for: Option<Weak<Connection>>,
 }
 
 /// A share of the socket's and the node's limits on unsent data.
@@ -153,7 +155,13 @@ impl Connection {
         match frame.kind {
             _ if state.failure.is_some() => return Err("the connection is closed"),
             Kind::Ping => self.send_control(&mut state, Frame::empty(Kind::Pong, 0)),
-            Kind::Pong => {}
+            Kind::Pong => {
+                if let Some(silent) = state.probing_for.take() {
+                    drop(state);
+                    silent.upgrade().inspect(|silent| silent.state.lock().liveness.excuse());
+                    self.fail("the probe is answered");
+                }
+            }
             Kind::Open => {
                 let service = frame.payload.first().and_then(|&code| Service::ALL.get(usize::from(code)));
                 let service = *service.ok_or("it asked for an unknown service")?;
@@ -193,7 +201,7 @@ impl Connection {
         state.channels.is_empty() && state.control.is_empty() && state.data.is_empty()
     }
 
-    pub fn tick(&self) {
+    pub fn tick(self: &Arc<Self>) {
         let mut state = self.state.lock();
         let waiting = !state.channels.is_empty() || state.watchers > 0 || !state.data.is_empty();
         let action = state.liveness.tick(waiting);
@@ -201,12 +209,26 @@ impl Connection {
             drop(state);
             return self.break_off(io::Error::new(ErrorKind::TimedOut, "it does not answer"));
         }
-        if let Some(action) = action {
-            self.send_control(
-                &mut state,
-                Frame::empty(if action == Action::Ping { Kind::Ping } else { Kind::Pong }, 0),
-            );
+        match action {
+            Some(Action::Ping) => self.send_control(&mut state, Frame::empty(Kind::Ping, 0)),
+            Some(Action::Pong) => self.send_control(&mut state, Frame::empty(Kind::Pong, 0)),
+            Some(Action::Probe) if self.peer != UNIDENTIFIED => {
+                drop(state);
+                self.probe();
+            }
+            _ => {}
         }
+    }
+
+    /// The probe is anonymous, so that neither its coming nor its end is news of us to the peer.
+    fn probe(self: &Arc<Self>) {
+        let Some(node) = self.node.upgrade() else { return };
+        let probe = Self::new(&node, UNIDENTIFIED, true, true);
+        let mut state = probe.state.lock();
+        (state.probing_for, state.watchers) = (Some(Arc::downgrade(self)), 1);
+        probe.send_control(&mut state, Frame::empty(Kind::Ping, 0));
+        drop(state);
+        node.dial_probe(&probe, self.peer);
     }
 
     /// Fails, and casts doubt on the peer if it took waiting to find that out.

@@ -2,6 +2,9 @@
 //!
 //! Silence is counted in our own ticks and not on a clock. If this process is the one that was stalled, it has missed
 //! its ticks too, and blames nobody.
+//!
+//! A silent connection is not yet a silent peer. On a crowded link TCP loses packets and backs off for seconds, and a
+//! ping waits behind them. So we also ask on a new connection, which has nothing in front of it.
 
 use std::time::Duration;
 
@@ -13,6 +16,9 @@ const PING_AFTER_TICKS: u8 = 3;
 /// Leaves the peer two seconds to answer the ping.
 const GIVE_UP_AFTER_TICKS: u8 = 7;
 
+/// A connection that stays silent though its peer has answered this many probes is broken in some way of its own.
+const MAX_EXCUSES: u8 = 12;
+
 /// On a slow link the peer's ping may be stuck behind its own data, so a steady stream is answered unasked.
 const PONG_AFTER_TICKS: u8 = 2;
 
@@ -21,12 +27,15 @@ pub struct Liveness {
     streaming: bool,
     silent_ticks: u8,
     unanswered_ticks: u8,
+    excuses: u8,
 }
 
 #[derive(Debug, PartialEq)]
 pub enum Action {
     Ping,
     Pong,
+    /// Ping the peer on a new connection.
+    Probe,
     GiveUp,
 }
 
@@ -34,7 +43,14 @@ impl Liveness {
     /// `mid_frame` says that the bytes ended inside a frame, so that more are on their way.
     pub fn heard(&mut self, mid_frame: bool) {
         self.streaming |= mid_frame;
-        self.silent_ticks = 0;
+        (self.silent_ticks, self.excuses) = (0, 0);
+    }
+
+    /// The peer has answered a probe.
+    pub fn excuse(&mut self) {
+        if self.silent_ticks > PING_AFTER_TICKS && self.excuses < MAX_EXCUSES {
+            (self.silent_ticks, self.excuses) = (0, self.excuses + 1);
+        }
     }
 
     pub fn spoke(&mut self) {
@@ -50,6 +66,7 @@ impl Liveness {
         match self.silent_ticks {
             GIVE_UP_AFTER_TICKS.. => Some(Action::GiveUp),
             PING_AFTER_TICKS => Some(Action::Ping),
+            ticks if ticks > PING_AFTER_TICKS => Some(Action::Probe),
             _ if self.unanswered_ticks >= PONG_AFTER_TICKS => {
                 self.unanswered_ticks = 0;
                 Some(Action::Pong)
@@ -63,7 +80,7 @@ impl Liveness {
 mod tests {
     use super::*;
 
-    /// `h` is a whole frame heard, `p` part of one, `w` a tick while waiting and `i` an idle tick.
+    /// `h` is a whole frame heard, `p` part of one, `e` an answered probe, `w` a tick while waiting and `i` an idle tick.
     fn transcript(events: &str) -> String {
         let mut liveness = Liveness::default();
         let step = |event| {
@@ -71,10 +88,15 @@ mod tests {
                 liveness.heard(event == 'p');
                 return ' ';
             }
+            if event == 'e' {
+                liveness.excuse();
+                return ' ';
+            }
             match liveness.tick(event == 'w') {
                 None => '.',
                 Some(Action::Ping) => '?',
                 Some(Action::Pong) => '!',
+                Some(Action::Probe) => '*',
                 Some(Action::GiveUp) => 'X',
             }
         };
@@ -84,9 +106,16 @@ mod tests {
     #[test]
     fn only_a_peer_that_we_wait_for_is_pinged_and_given_up() {
         assert_eq!(transcript("iiiihiiiiiiii"), ".... ........");
-        assert_eq!(transcript("wwwwwww"), "..?...X");
+        assert_eq!(transcript("wwwwwww"), "..?***X");
         assert_eq!(transcript("wwwhwwwhwww"), "..? ..? ..?");
-        assert_eq!(transcript("wwwiiii"), "..?...X");
+        assert_eq!(transcript("wwwiiii"), "..?***X");
+    }
+
+    #[test]
+    fn a_peer_that_answers_probes_is_waited_for_but_not_for_ever() {
+        let excused = usize::from(MAX_EXCUSES);
+        assert_eq!(transcript(&("wwwwe".repeat(excused + 1) + "www")), "..?* ".repeat(excused + 1) + "**X");
+        assert!(!transcript(&"wwwwewwwweh".repeat(excused)).contains('X'));
     }
 
     #[test]

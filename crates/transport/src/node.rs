@@ -147,7 +147,7 @@ impl Transport {
     pub fn open_address(&self, address: SocketAddr, service: Service) -> Channel {
         let connection = Connection::new(&self.0, UNIDENTIFIED, service.is_urgent(), true);
         let channel = connection.open(service);
-        self.0.dial(&mut self.0.state.lock(), &connection, Some(address));
+        self.0.dial(&mut self.0.state.lock(), &connection, UNIDENTIFIED, Some(address));
         channel
     }
 
@@ -202,7 +202,7 @@ impl Node {
             self.io.spawn(socket::short_circuit(other_end, connection.clone()));
         } else {
             let address = state.addresses.get(&to).copied();
-            if !self.dial(&mut state, &connection, address) {
+            if !self.dial(&mut state, &connection, to, address) {
                 return connection;
             }
         }
@@ -210,8 +210,14 @@ impl Node {
         connection
     }
 
+    pub fn dial_probe(&self, probe: &Arc<Connection>, to: NodeId) {
+        let mut state = self.state.lock();
+        let address = state.addresses.get(&to).copied();
+        self.dial(&mut state, probe, to, address);
+    }
+
     /// Says whether there is any hope. If not, the new connection has failed already.
-    fn dial(&self, state: &mut State, connection: &Arc<Connection>, address: Option<SocketAddr>) -> bool {
+    fn dial(&self, state: &mut State, connection: &Arc<Connection>, to: NodeId, address: Option<SocketAddr>) -> bool {
         let Some(address) = address.filter(|_| state.running.is_some()) else {
             let why = if state.running.is_some() { "its address is not known" } else { "this node is stopping" };
             connection.state.lock().failure = Some(connection.error(why));
@@ -219,7 +225,7 @@ impl Node {
         };
         // A call to an address is anonymous, so that a node of another cluster can answer that it is one.
         let from = if connection.peer == UNIDENTIFIED { UNIDENTIFIED } else { state.me };
-        let hello = Hello { cluster: state.cluster, from, to: connection.peer, urgent: connection.urgent };
+        let hello = Hello { cluster: state.cluster, from, to, urgent: connection.urgent };
         state.all.push(connection.clone());
         (self.dialer)(&self.io, address, hello, connection.clone());
         true

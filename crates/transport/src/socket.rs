@@ -38,8 +38,9 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 #[cfg(target_os = "linux")]
 const KERNEL_UNSENT_BYTES: u32 = 32 << 10;
 
-/// The kernel ends a connection whose bytes go unacknowledged for this long. That finds a cut without a single ping.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(4);
+/// The kernel ends a connection whose bytes go unacknowledged for this long. That finds a cut that only posts
+/// cross, without a single ping. It is long because a crowded link, too, leaves bytes unacknowledged for seconds.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(15);
 
 const READ_BYTES: usize = 128 << 10;
 

@@ -177,3 +177,22 @@ async fn unsent_posts_are_capped_and_a_note_passes_them() {
         assert_eq!(received.recv().await, Some(length));
     }
 }
+
+/// As on a crowded link, where TCP backs off: one connection carries nothing for longer than a dead peer is given.
+#[tokio::test]
+async fn a_stalled_connection_to_a_living_peer_is_waited_for() {
+    let (a, b) = pair();
+    let (proxy, peer) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), b.local_address());
+    a.set_address(B, proxy.local_addr().unwrap());
+    tokio::spawn(async move {
+        let mut stall = Duration::from_secs(6);
+        while let Ok((mut near, _)) = proxy.accept().await {
+            let stall = std::mem::take(&mut stall);
+            tokio::spawn(async move {
+                sleep(stall).await;
+                tokio::io::copy_bidirectional(&mut near, &mut tokio::net::TcpStream::connect(peer).await?).await
+            });
+        }
+    });
+    assert!(divide(&a, B, 1).await.is_ok());
+}
