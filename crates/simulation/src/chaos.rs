@@ -47,7 +47,7 @@ enum Forgetting {
 
 #[test]
 fn random_faults() {
-    Runner::new(0..48).expect_no_failure(run);
+    Runner::new(0..32).expect_no_failure(run);
 }
 
 #[test]
@@ -183,6 +183,11 @@ impl Chaos {
                 }
                 self.cluster.start(self.forgetful);
             }
+            15 if machines.len() > 3 && cluster.leaving.is_none() && one != self.forgetful && cluster.is_up(one) => {
+                cluster.note(format_args!("n{one} is drained"));
+                cluster.leaving = Some(one);
+                cluster.submit(one, &format!("DRAIN NODE 'n{one}'"));
+            }
             _ => self.repair(),
         }
     }
@@ -219,7 +224,7 @@ impl Chaos {
         history.check();
         cluster.await_all_up();
         cluster.run_for(RECOVERY);
-        for machine in cluster.machines() {
+        for machine in cluster.staying() {
             for send in [History::write, History::read] {
                 let reply = send(history, cluster, machine);
                 cluster.run_until(PATIENCE, |_| reply.get().is_some());

@@ -14,6 +14,8 @@ use model::{Result, Value};
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use server::{Config, Policy, Start};
+use sql::SessionCommand;
+use tokio::sync::watch;
 use transport::Transport;
 
 use crate::{
@@ -43,6 +45,10 @@ pub static PRESENT: Mutex<(Duration, usize)> = Mutex::new((Duration::ZERO, 0));
 pub struct Cluster {
     pub random: StdRng,
     pub longest_disk_wait: Duration,
+    /// The machine whose node was told to drain, and which the cluster may since have forgotten.
+    pub leaving: Option<usize>,
+    /// While this is true, clients wait before their COMMIT.
+    pub holds_commits: watch::Sender<bool>,
     network: Arc<Mutex<Network>>,
     machines: Vec<Machine>,
     root: PathBuf,
@@ -76,7 +82,16 @@ impl Cluster {
         let mut random = StdRng::seed_from_u64(seed);
         let network = Arc::new(Mutex::new(Network::new(StdRng::from_rng(&mut random))));
         let longest_disk_wait = Duration::from_millis(2);
-        let mut cluster = Self { random, longest_disk_wait, network, machines: Vec::new(), root: root.into(), dirs: 0 };
+        let mut cluster = Self {
+            random,
+            longest_disk_wait,
+            leaving: None,
+            holds_commits: watch::Sender::new(false),
+            network,
+            machines: Vec::new(),
+            root: root.into(),
+            dirs: 0,
+        };
         for _ in 0..machines {
             let machine = cluster.add_machine();
             cluster.start_as(machine, if machine == 1 { Start::Init } else { Start::Join(vec![address(1)]) });
@@ -141,11 +156,13 @@ impl Cluster {
             threads: 1,
             policy: POLICY,
         };
-        let coordinator = Arc::new(OnceLock::new());
+        let (coordinator, is_leaving) = (Arc::new(OnceLock::new()), self.leaving == Some(machine));
         let (assembled, up) = (server::assemble(config, transport.clone()), coordinator.clone());
         process.runtime.spawn(async move {
-            let assembled = assembled.await.unwrap_or_else(|error| panic!("n{machine} cannot start: {error}"));
-            up.get_or_init(|| assembled.0);
+            match assembled.await {
+                Ok((coordinator, _)) => drop(up.set(coordinator)),
+                Err(error) => assert!(is_leaving && error.message.contains("was removed"), "n{machine}: {error}"),
+            }
         });
         let node = Node { process, transport, coordinator, is_paused: false, due: self.now(), disk_due: None };
         self.machines[machine - 1].node = Some(node);
@@ -197,6 +214,10 @@ impl Cluster {
         self.machines().into_iter().filter(|machine| !side.contains(machine)).collect()
     }
 
+    pub fn staying(&self) -> Vec<usize> {
+        self.machines_but(self.leaving.as_slice())
+    }
+
     pub fn heal(&mut self) {
         self.note("the network heals");
         self.network().cuts.clear();
@@ -241,12 +262,15 @@ impl Cluster {
         let node = self.machines[machine - 1].node.as_mut().unwrap();
         let (coordinator, statements) = (node.coordinator.get().unwrap().clone(), sql::parse(text).unwrap());
         let reply = Reply::default();
-        let answered = reply.clone();
+        let (answered, mut held) = (reply.clone(), self.holds_commits.subscribe());
         node.due = now;
         node.process.runtime.spawn(async move {
             let outcome = async {
                 let (mut session, mut rows) = (coordinator.session("simulation", "simulation"), Vec::new());
                 for statement in &statements {
+                    if let Some(SessionCommand::Commit) = statement.session_command() {
+                        let _ = held.wait_for(|held| !held).await;
+                    }
                     if let Outcome::Rows { mut batches, .. } = session.execute(statement, &[]).await? {
                         while let Some(batch) = batches.try_next().await? {
                             let row = |row| batch.columns().iter().map(|c| Value::from_array(c, row)).collect();
@@ -270,7 +294,7 @@ impl Cluster {
 
     pub fn await_all_up(&mut self) {
         let starting = |cluster: &Self| {
-            Vec::from_iter(cluster.machines().into_iter().filter(|&m| cluster.is_running(m) && !cluster.is_up(m)))
+            Vec::from_iter(cluster.staying().into_iter().filter(|&m| cluster.is_running(m) && !cluster.is_up(m)))
         };
         let are_up = self.run_until(PATIENCE, |cluster| starting(cluster).is_empty());
         assert!(are_up, "{:?} never came up", starting(self));

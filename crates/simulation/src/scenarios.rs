@@ -4,6 +4,7 @@ use std::{path::Path, time::Duration};
 
 use model::{Result, SqlState, Value};
 use rand::Rng;
+use server::Start;
 
 use crate::{
     cluster::{Cluster, PATIENCE, Reply},
@@ -220,5 +221,69 @@ fn two_empty_disks_of_three_never_outvote_the_third() {
         scene.cluster.heal();
         scene.cluster.run_for(PATIENCE);
         scene.is_refused(History::read, 3, "catalog");
+    });
+}
+
+/// The leader has one acknowledgment of a commit, from a voter that then forgets it. It gets a second only after that
+/// voter has asked the others, who did not have the entry yet.
+#[test]
+fn a_forgotten_acknowledgment_is_not_counted_towards_a_commit() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut scene = Scene::new(seed, root, 5);
+        let Scene { cluster, history } = &mut scene;
+        let old = cluster.copy_disk(2);
+        cluster.holds_commits.send_replace(true);
+        history.write(cluster, 1);
+        cluster.run_for(Duration::from_millis(100));
+        cluster.isolate(&[1, 2]);
+        cluster.holds_commits.send_replace(false);
+        cluster.run_for(Duration::from_millis(20));
+
+        cluster.heal();
+        cluster.isolate(&[1]);
+        cluster.cut_power(2);
+        cluster.restore_disk(2, &old);
+        cluster.start_as(2, Start::Join(Vec::new()));
+        cluster.run_for(Duration::from_millis(1200));
+        cluster.heal();
+        cluster.isolate(&[1, 3]);
+        cluster.run_for(Duration::from_secs(5));
+
+        [1, 3].into_iter().for_each(|machine| cluster.cut_power(machine));
+        let _ = scene.outcome(History::read, 4);
+        scene.cluster.heal();
+        [1, 3].into_iter().for_each(|machine| scene.cluster.start(machine));
+        scene.all_serve();
+    });
+}
+
+#[test]
+fn the_cluster_restarts_without_its_leader() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut scene = Scene::new(seed, root, 5);
+        // Some of the others may stay up.
+        let restarted = 2..=5 - seed as usize % 4;
+        (1..=*restarted.end()).for_each(|machine| scene.cluster.cut_power(machine));
+        restarted.for_each(|machine| scene.cluster.start(machine));
+        scene.all_serve();
+    });
+}
+
+#[test]
+fn a_voter_that_the_log_has_left_behind_loses_power_while_it_takes_the_state() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut scene = Scene::new(seed, root, 3);
+        scene.cluster.cut_power(3);
+        scene.succeeds(History::write, 1);
+        scene.cluster.execute(1, &"CREATE OR REPLACE VIEW v AS SELECT 1;".repeat(1100)).unwrap();
+        for millis in (10..1500).step_by(150) {
+            scene.cluster.start(3);
+            scene.cluster.run_for(Duration::from_millis(millis));
+            scene.cluster.cut_power(3);
+        }
+        scene.cluster.start(3);
+        scene.all_serve();
+        scene.cluster.cut_power(1);
+        scene.all_serve();
     });
 }

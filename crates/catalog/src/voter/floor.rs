@@ -51,6 +51,29 @@ pub fn latest_voters<'a>(own: &'a Testimony, others: &'a BTreeMap<NodeId, Testim
     &accounts.max_by_key(|testimony| (testimony.last_log, *testimony.voters.log_id())).unwrap_or(own).voters
 }
 
+/// A vote that the witnesses must first take on, if any.
+///
+/// A leader that did not testify may hold this voter's forgotten acknowledgment of an entry that no witness has yet, and
+/// commit the entry later with the help of one of them. So with a voter silent, a witness counts only once it has promised
+/// itself to a node that did testify, and therefore turns every earlier leader away.
+pub fn fence(me: NodeId, own: &Testimony, others: &BTreeMap<NodeId, Testimony>) -> Option<Vote> {
+    let highest = others.values().chain([own]).filter_map(|testimony| Some(testimony.vote?.leader_id)).max()?;
+    let fence = match highest.node_id == me || others.contains_key(&highest.node_id) {
+        true => Vote::new(highest.term, highest.node_id),
+        false => Vote::new(highest.term + 1, me),
+    };
+    let is_fenced = |voter: &NodeId| {
+        others.get(voter).and_then(|other| other.vote).is_some_and(|vote| vote.leader_id >= fence.leader_id)
+    };
+    let is_safe = |voters: &BTreeSet<NodeId>| {
+        let rest = || voters.iter().filter(|&&voter| voter != me);
+        !voters.contains(&me)
+            || rest().all(|voter| others.contains_key(voter))
+            || rest().filter(|voter| !is_fenced(voter)).count() < voters.len() / 2
+    };
+    (!latest_voters(own, others).membership().get_joint_config().iter().all(is_safe)).then_some(fence)
+}
+
 impl Floor {
     /// None unless the others who testified meet every majority that this node can have been part of.
     pub fn learn(me: NodeId, own: &Testimony, others: &BTreeMap<NodeId, Testimony>) -> Option<Self> {

@@ -43,6 +43,8 @@ pub enum Message {
     Image(Vote, Progress),
     /// Asks for the `Testimony` and the voters' addresses, which a voter gives even before its Raft has started.
     Testify,
+    /// Asks the voter to take on this vote, which no candidate is after. It says no while it hears from a leader.
+    Fence(Vote),
 }
 
 /// `AppendResult`, which has no form for the wire of its own.

@@ -7,9 +7,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use model::{Error, NodeId, Result, SqlState, Version};
-use openraft::{async_runtime::WatchReceiver, storage::RaftLogStorage};
+use openraft::{RaftLogReader, async_runtime::WatchReceiver, raft::VoteRequest, storage::RaftLogStorage};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::{
@@ -19,9 +19,9 @@ use tokio::{
 use transport::Channel;
 
 use super::{
-    Raft, Voter,
+    Raft, Vote, Voter,
     disk::{Disk, blocking},
-    floor::{Floor, Testimony, latest_voters},
+    floor::{Floor, Testimony, fence, latest_voters},
     log::Log,
     machine::Machine,
     network::{Appended, Message, Network, receive, receive_image},
@@ -126,14 +126,22 @@ impl Seat {
                 sleep(LONE_VOTER_LISTENS_FOR).await;
             }
             let floor = loop {
-                match self.learn_floor(node, &network).await? {
-                    Some(floor) => break floor,
-                    None => sleep(PAUSE).await,
+                let (own, others) = self.hear_witnesses(node, &network).await?;
+                match (Floor::learn(node.id, &own, &others), fence(node.id, &own, &others)) {
+                    (Some(floor), None) => break floor,
+                    (Some(_), Some(vote)) => {
+                        let ask = async |&witness| network.peer(witness).call(Message::Fence(vote)).await;
+                        let answers = timeout(TESTIMONY_TIMEOUT, join_all(others.keys().map(ask))).await;
+                        // A leader that the others still hear is left in peace.
+                        if answers.is_ok_and(|answers| !answers.contains(&Ok(false))) {
+                            raise_vote(&mut log, Some(vote)).await?;
+                        }
+                    }
+                    (None, _) => {}
                 }
+                sleep(PAUSE).await;
             };
-            if let Some(vote) = floor.raised(own.vote) {
-                log.save_vote(&vote).await?;
-            }
+            raise_vote(&mut log, floor.vote).await?;
             *network.floor.lock() = floor;
         }
 
@@ -172,7 +180,8 @@ impl Seat {
             }
             if !voter.is_leader() && called.max(learned).elapsed() > RELEARN_AFTER {
                 // Only the word of others may lower it.
-                if let Some(floor) = self.learn_floor(node, network).await?.filter(|floor| floor.vote.is_some()) {
+                let (own, others) = self.hear_witnesses(node, network).await?;
+                if let Some(floor) = Floor::learn(node.id, &own, &others).filter(|floor| floor.vote.is_some()) {
                     voter.floor.lock().last_log = floor.last_log;
                 }
                 learned = Instant::now();
@@ -182,7 +191,7 @@ impl Seat {
     }
 
     /// Asks every voter that it knows of, and every further one that their answers name.
-    async fn learn_floor(&self, node: &Node, network: &Network) -> Result<Option<Floor>> {
+    async fn hear_witnesses(&self, node: &Node, network: &Network) -> Result<(Testimony, BTreeMap<NodeId, Testimony>)> {
         let own = self.testify().await?;
         let mut others = BTreeMap::new();
         let mut asked = BTreeSet::from([node.id]);
@@ -196,7 +205,7 @@ impl Seat {
             let mut answers: FuturesUnordered<_> = named.difference(&asked).copied().map(ask).collect();
             asked.extend(named);
             if answers.is_empty() {
-                return Ok(Floor::learn(node.id, &own, &others));
+                return Ok((own, others));
             }
             while let Some((voter, answer)) = answers.next().await {
                 if let Ok(Ok((testimony, addresses))) = answer {
@@ -228,6 +237,17 @@ impl Seat {
     async fn answer(&self, node: &Node, from: NodeId, message: Message, channel: &mut Channel) -> Result<Bytes> {
         match message {
             Message::Testify => sent(self.testify().await.map(|own| (own, node.directory.voter_addresses(true)))),
+            Message::Fence(vote) => match self.voter() {
+                Some(voter) => {
+                    let request = VoteRequest::new(vote, voter.raft.data_metrics().borrow_watched().last_log);
+                    sent(voter.raft.vote(request).await.map(|answer| answer.vote.leader_id >= vote.leader_id))
+                }
+                None => {
+                    // It takes the vote on by itself, when it hears the witnesses.
+                    self.called.send_replace(Some((from, Instant::now())));
+                    Err(not_ready())
+                }
+            },
             Message::Append(request) => {
                 sent(self.called_by(from).await?.raft.append_entries(request).await.map(Appended::from))
             }
@@ -258,7 +278,7 @@ impl Seat {
         self.voter().ok_or_else(not_ready)
     }
 
-    fn willing(&self, candidate: NodeId, request: &openraft::raft::VoteRequest<super::Types>) -> Result<Arc<Voter>> {
+    fn willing(&self, candidate: NodeId, request: &VoteRequest<super::Types>) -> Result<Arc<Voter>> {
         let Some(voter) = self.voter() else {
             // With a disk from before its promotion, the node learns only from a candidate that it is needed.
             self.called.send_replace(Some((candidate, Instant::now())));
@@ -271,6 +291,14 @@ impl Seat {
             Err(Error::new(SqlState::NODE_UNAVAILABLE, "the candidate is behind this voter's floor"))
         }
     }
+}
+
+/// Only while Raft is not running.
+async fn raise_vote(log: &mut Log, vote: Option<Vote>) -> Result<()> {
+    if let Some(vote) = (Floor { vote, last_log: None }).raised(log.read_vote().await?) {
+        log.save_vote(&vote).await?;
+    }
+    Ok(())
 }
 
 /// A voter follows the feed like any node, from itself.
