@@ -97,11 +97,7 @@ impl Catalog {
     }
 
     async fn pin_at(&self, Pinned { version, mut down, slow, .. }: Pinned) -> Result<Pin> {
-        let snapshot = if std::env::var("PLANT").is_ok_and(|plant| plant == "feed") {
-            self.latest()
-        } else {
-            self.at(version).await?
-        };
+        let snapshot = self.at(version).await?;
         let is_gone = |member: &&Member| matches!(member.state, MemberState::Lost | MemberState::Superseded);
         down.extend(snapshot.members().iter().filter(is_gone).map(|member| member.id));
         down.sort_unstable();

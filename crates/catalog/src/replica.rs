@@ -135,7 +135,7 @@ impl Needed {
         // A generation is the version that made the copy, so a later one is a copy that we have yet to hear of.
         let unheard_of = generation > self.version.0;
         unheard_of
-            || !self.intents.is_over(id.intent) && !std::env::var("PLANT").is_ok_and(|plant| plant == "sweep")
+            || !self.intents.is_over(id.intent)
             || self.shards_of(id).any(|shard| self.copies.contains(&(shard, generation)))
     }
 

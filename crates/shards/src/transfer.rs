@@ -102,11 +102,7 @@ impl Shards {
         };
         if self.is_sound(file, segment).await {
             // Whoever gave it its name may have failed to make that durable.
-            return if file.place == Place::Cache || std::env::var("PLANT").is_ok_and(|plant| plant == "segment_sync") {
-                Ok(())
-            } else {
-                storage::sync_name(file.path(&self.0.disk)).await
-            };
+            return if file.place == Place::Cache { Ok(()) } else { storage::sync_name(file.path(&self.0.disk)).await };
         }
         if segment.holders.iter().any(|&copy| copy.node == self.0.me && FileId::in_copy(segment, copy) == file) {
             tracing::warn!(path = %file.path(&self.0.disk).display(), "a segment is missing or damaged: fetching it");

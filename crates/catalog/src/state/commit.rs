@@ -59,9 +59,7 @@ impl State {
             // The intent ends, or a delayed duplicate of this commit could succeed after its writer reported the failure.
             Err(refusal) => Err(refusal),
         };
-        if !std::env::var("PLANT").is_ok_and(|plant| plant == "twice") {
-            self.end(rows, intent, &outcome)?;
-        }
+        self.end(rows, intent, &outcome)?;
         Ok(outcome?)
     }
 

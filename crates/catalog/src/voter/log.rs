@@ -75,17 +75,7 @@ impl Log {
         work: impl FnOnce(&redb::WriteTransaction) -> Result<(), redb::Error> + Send + 'static,
     ) -> io::Result<()> {
         let disk = self.0.clone();
-        blocking(move || {
-            disk.write(
-                if std::env::var("PLANT").is_ok_and(|plant| plant == "log_sync") {
-                    Durability::None
-                } else {
-                    Durability::Immediate
-                },
-                work,
-            )
-        })
-        .await
+        blocking(move || disk.write(Durability::Immediate, work)).await
     }
 }
 

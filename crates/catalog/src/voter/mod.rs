@@ -102,9 +102,7 @@ impl Voter {
             }
             _ if !self.is_leader() => return None,
             Request::Pin { loans } => {
-                if !std::env::var("PLANT").is_ok_and(|plant| plant == "read_index") {
-                    self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
-                }
+                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
                 let version = self.machine.applied().borrow().version;
                 let mut office = self.office.lock();
                 let slot_lent = loans.is_some_and(|in_use| office.queue.lend(from, in_use));

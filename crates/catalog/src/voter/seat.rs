@@ -121,17 +121,13 @@ impl Seat {
         let own = self.testify().await?;
         let founding = founding && own.last_log.is_none();
         let network = Network { transport: node.transport.clone(), floor: Arc::default() };
-        if !founding && !std::env::var("PLANT").is_ok_and(|plant| plant == "floor") {
+        if !founding {
             if own.voters.voter_ids().eq([node.id]) {
                 sleep(LONE_VOTER_LISTENS_FOR).await;
             }
             let floor = loop {
                 let (own, others) = self.hear_witnesses(node, &network).await?;
-                match (
-                    Floor::learn(node.id, &own, &others),
-                    fence(node.id, &own, &others)
-                        .filter(|_| !std::env::var("PLANT").is_ok_and(|plant| plant == "fence")),
-                ) {
+                match (Floor::learn(node.id, &own, &others), fence(node.id, &own, &others)) {
                     (Some(floor), None) => break floor,
                     (Some(_), Some(vote)) => {
                         let ask = async |&witness| network.peer(witness).call(Message::Fence(vote)).await;
