@@ -59,9 +59,10 @@ pub fn lay_out(nodes: &[Node], first_id: ShardId, generation: u64) -> ShardMap {
 /// that give each node its `SHARDS_PER_NODE`, and the busiest at most a fifth more than the average.
 pub fn cuts(map: &ShardMap, nodes: usize) -> Vec<(ShardId, Vec<u64>)> {
     let count = map.shards.len();
-    let is_enough =
-        |shards: usize| shards >= nodes * SHARDS_PER_NODE && shards.div_ceil(nodes) * nodes * 5 <= shards * 6;
-    if nodes == 0 || is_enough(count) {
+    let is_even = |shards: usize| shards.div_ceil(nodes) * nodes * 5 <= shards * 6;
+    let is_enough = |shards: usize| shards >= nodes * SHARDS_PER_NODE && is_even(shards);
+    // A split rewrites all data, so a cluster that grows by up to a fifth makes do with a shard less for some nodes.
+    if nodes == 0 || count > nodes * (SHARDS_PER_NODE - 1) && is_even(count) {
         return Vec::new();
     }
     let pieces = (2..MOST_PIECES).find(|pieces| is_enough(pieces * count)).unwrap_or(MOST_PIECES) as u128;

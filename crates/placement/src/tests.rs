@@ -77,6 +77,16 @@ fn split(map: &mut ShardMap, nodes: usize) {
 }
 
 #[test]
+fn a_ninth_more_nodes_take_a_tenth_of_the_copies_and_split_nothing() {
+    let all = nodes((0..445).map(|node| node % 8));
+    let mut map = lay_out(&all[..400], ShardId(0), 1);
+    assert_eq!(cuts(&map, all.len()), []);
+    let moves = rebalance(&map, &all);
+    assert!((450..=540).contains(&carry_out(&mut map, &moves)));
+    assert_eq!(extremes(&map, &all, 1), (3, 4));
+}
+
+#[test]
 fn a_cluster_that_grows_to_64_nodes_stays_even_and_copies_little_whatever_the_stride() {
     for (stride, domains) in [(1, 1), (4, 4), (12, 1), (20, 4), (60, 1), (60, 4)] {
         let all = nodes((0..64).map(|node| node % domains));
@@ -88,11 +98,11 @@ fn a_cluster_that_grows_to_64_nodes_stays_even_and_copies_little_whatever_the_st
             let least = (shards * COPIES * stride).div_ceil(count);
             assert!(carry_out(&mut map, &moves) * 10 <= least * 12, "{count} nodes by {stride}");
             assert_safe(&map, nodes);
-            assert!((4..=8).contains(&(shards / count)), "{shards} shards on {count} nodes");
+            assert!((3..=8).contains(&(shards / count)), "{shards} shards on {count} nodes");
             for places in [1, COPIES] {
                 let (least, most) = extremes(&map, nodes, places);
                 let even = (shards * places) as f64 / count as f64;
-                assert!(least as f64 >= even * 0.8 && most as f64 <= even * 1.2, "{least}..{most} on {count} nodes");
+                assert!(least as f64 >= even * 0.75 && most as f64 <= even * 1.2, "{least}..{most} on {count} nodes");
             }
         }
     }
