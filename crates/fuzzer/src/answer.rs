@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use itertools::{EitherOrBoth, Itertools};
+use tokio::sync::{Mutex, MutexGuard};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage, types::Type};
 
 use crate::generate::Query;
@@ -35,6 +36,31 @@ pub enum Verdict {
     Excused(&'static str),
     /// What sort of failure it is, which the shrinker preserves, and its particulars.
     Failed(String, String),
+}
+
+/// A connection to Shardline. A query that breaks it does not fail those that follow.
+pub struct Node {
+    dsn: String,
+    settings: String,
+    client: Mutex<Client>,
+}
+
+impl Node {
+    pub async fn connect(dsn: &str, settings: &str) -> Result<Self> {
+        let client = connect(dsn).await?;
+        client.batch_execute(settings).await?;
+        Ok(Self { dsn: dsn.into(), settings: settings.into(), client: client.into() })
+    }
+
+    pub async fn client(&self) -> MutexGuard<'_, Client> {
+        let mut client = self.client.lock().await;
+        if client.is_closed()
+            && let Ok(again) = Self::connect(&self.dsn, &self.settings).await
+        {
+            *client = again.client.into_inner();
+        }
+        client
+    }
 }
 
 pub async fn connect(dsn: &str) -> Result<Client> {

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use tokio_postgres::Client;
 
 use crate::{
-    answer::{self, Expected, Refusal, Verdict, connect},
+    answer::{self, Expected, Node, Refusal, Verdict, connect},
     dice::Dice,
     generate::{self, Query},
     shrink,
@@ -58,7 +58,7 @@ pub struct Variant {
 /// Connections to PostgreSQL and to every node.
 pub struct Clients {
     pub postgres: Client,
-    pub clusters: Vec<Vec<Client>>,
+    pub clusters: Vec<Vec<Node>>,
 }
 
 impl Campaign {
@@ -120,14 +120,9 @@ impl Campaign {
     async fn connect(&self) -> Result<Clients> {
         let postgres = connect(&self.postgres).await?;
         postgres.batch_execute(ORACLE_SETTINGS).await?;
-        let node = async |dsn: &String| {
-            let client = connect(dsn).await?;
-            for setting in &self.settings {
-                let (name, value) = setting.split_once('=').context("a setting is NAME=VALUE")?;
-                client.batch_execute(&format!("SET {name} = '{value}'")).await?;
-            }
-            anyhow::Ok(client)
-        };
+        let set = |setting: &String| setting.split_once('=').map(|(name, value)| format!("SET {name} = '{value}';"));
+        let settings: String = self.settings.iter().map(set).collect::<Option<_>>().context("a setting is NAME=VALUE")?;
+        let node = async |dsn: &String| Node::connect(dsn, &settings).await;
         let clusters = try_join_all(self.clusters.iter().map(|nodes| try_join_all(nodes.iter().map(node)))).await?;
         Ok(Clients { postgres, clusters })
     }
@@ -164,9 +159,9 @@ impl Clients {
         answer::rows(&self.postgres, &script).await.map_err(failed).context("loading PostgreSQL")?;
         let statements = world.statements(true);
         let load = async |&cluster: &usize| {
-            for (statement, client) in statements.iter().zip(self.clusters[cluster].iter().cycle()) {
+            for (statement, node) in statements.iter().zip(self.clusters[cluster].iter().cycle()) {
                 let start = || statement.chars().take(2000).collect::<String>();
-                answer::rows(client, statement).await.map_err(failed).with_context(start)?;
+                answer::rows(&*node.client().await, statement).await.map_err(failed).with_context(start)?;
             }
             anyhow::Ok(())
         };
@@ -176,7 +171,7 @@ impl Clients {
     pub async fn unload(&self, world: &World, clusters: &[usize]) -> Result<()> {
         let sql = world.drop_statement();
         answer::rows(&self.postgres, &format!("SET LOCAL statement_timeout = 0; {sql}")).await.map_err(failed)?;
-        let drops = clusters.iter().map(|&cluster| answer::rows(&self.clusters[cluster][0], &sql));
+        let drops = clusters.iter().map(async |&cluster| answer::rows(&*self.clusters[cluster][0].client().await, &sql).await);
         try_join_all(drops).await.map(drop).map_err(failed)
     }
 
@@ -191,7 +186,7 @@ impl Clients {
     }
 
     pub async fn ask(&self, query: &Query, expected: &Expected, variant: &Variant, with_types: bool) -> Verdict {
-        let client = &self.clusters[variant.cluster][variant.node];
+        let client = &*self.clusters[variant.cluster][variant.node].client().await;
         let rows = answer::rows(client, &format!("{}; {}", variant.settings, query.sql)).await;
         if with_types && rows.is_ok() {
             match answer::types(client, &query.sql).await {
@@ -236,7 +231,7 @@ impl Clients {
         } else if number.is_multiple_of(EXPLAIN_EVERY) && !query.may_fail {
             let variant = &variants[number as usize % variants.len()];
             let sql = format!("{}; EXPLAIN ANALYZE {}", variant.settings, query.sql);
-            match answer::rows(&self.clusters[variant.cluster][variant.node], &sql).await {
+            match answer::rows(&*self.clusters[variant.cluster][variant.node].client().await, &sql).await {
                 Ok(lines) => update(tally, |it| it.count_plan(&lines.into_iter().flatten().flatten().collect_vec())),
                 Err(error) => return Some((variant.clone(), "error in EXPLAIN ANALYZE".into(), error.message)),
             }

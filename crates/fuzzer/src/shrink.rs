@@ -31,7 +31,7 @@ pub struct Case {
 impl Case {
     /// The world must be loaded, and stays so.
     pub async fn shrink(&mut self, clients: &Clients, number: u64) -> Result<()> {
-        if ["error hung", "error lost"].contains(&self.sort.as_str()) {
+        if self.sort == "error hung" {
             return Ok(());
         }
         self.shrink_query(clients, number).await;

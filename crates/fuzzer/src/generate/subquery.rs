@@ -37,6 +37,15 @@ impl Generator<'_> {
 
     pub fn scalar_subquery(&self, scope: &Scope, kind: Kind) -> String {
         let _part = self.dice.part();
+        let divisor = self.dice.maybe(8, || self.column(&scope.columns, |it| it.plain && it.kind == Kind::Int));
+        if let (Some(divisor), Kind::Int, true) = (divisor.flatten(), kind, scope.rows < 500.0) {
+            let (from, inner) = self.filtered(&scope.inside(), false);
+            let (divisor, dividend) = (&divisor.sql, self.fill("{small}", &inner.bare(), kind, 0));
+            // The column keeps the aggregate from belonging to the outer query.
+            let own = self.any_column(&inner.columns).sql;
+            let value = format!("max({dividend} / {divisor}) FILTER (WHERE {own} IS NOT NULL)");
+            return format!("CASE WHEN {divisor} <> 0 THEN (SELECT {value} {from}) END");
+        }
         let around = self.surroundings(scope, 70);
         let has_aggregate = !matches!(kind, Kind::Interval | Kind::Uuid | Kind::Bytes);
         if !self.dice.chance(30) && has_aggregate {

@@ -75,6 +75,7 @@ impl Binder<'_> {
 
     /// Adds to `plan` what the placeholders of `expr` need, and returns `expr` without them.
     pub fn resolve(&mut self, plan: &mut Logical, mut expr: Expr) -> Result<Expr> {
+        self.guard_subqueries(plan, &mut expr, &[]);
         for placeholder in self.placeholders(&expr) {
             expr = self.resolve_one(plan, expr, placeholder, false)?;
         }
@@ -155,7 +156,8 @@ impl Binder<'_> {
         let (local, correlated): (Vec<_>, Vec<_>) =
             plain.into_iter().partition(|part| part.columns().iter().all(|column| own.contains(column)));
         let mut plan = tree::filter(plan, local);
-        for part in with_subqueries {
+        for mut part in with_subqueries {
+            self.guard_subqueries(&mut plan, &mut part, &[]);
             plan = match self.as_any(&part) {
                 Some((subquery, negated)) => match self.instantiate(&mut plan, &subquery)? {
                     (inner, Question::Any(test)) => self.builder.require(plan, inner, test, negated)?,

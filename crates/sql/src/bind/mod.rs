@@ -7,6 +7,7 @@ mod expr;
 mod from;
 mod function;
 mod group_by;
+mod guards;
 mod join;
 mod modify;
 mod naming;

@@ -5,7 +5,7 @@
 
 use itertools::izip;
 use model::{
-    AggregateCall, Column, Expr, Result,
+    AggregateCall, Column, Expr, Function, Result, Type,
     logical::{JoinKind, Logical, WindowFunction},
 };
 
@@ -47,6 +47,10 @@ impl Builder {
         if tree::is_volatile(&plan) {
             outer.push(self.number(left, WindowFunction::RowNumber, Vec::new(), Vec::new()));
         }
+        // 0.0 and -0.0 are equal, and so are '1 mon' and '30 days', yet the subquery can tell them apart.
+        let twins = outer.iter().filter(|column| matches!(column.ty, Type::Real | Type::Double | Type::Interval));
+        let spellings: Vec<_> = twins.map(|&column| Expr::call(Function::Cast, [column.into()], Type::Text)).collect();
+        outer.extend(self.compute(left, spellings));
         self.make_rereadable(left)?;
         let known = self.never_null(left);
         let (copy, renaming) = self.copy(left)?;

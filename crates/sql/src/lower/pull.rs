@@ -115,7 +115,8 @@ impl Builder {
     ) -> Option<(Pulled, Vec<Column>)> {
         let Pulled { plan, conditions, exprs } = self.pull(plan, outer)?;
         let (wanted, exprs): (Vec<_>, _) = exprs.into_iter().partition(|(column, _)| needed.contains(column));
-        if wanted.iter().any(|(_, expr)| tree::reads(expr, outer)) {
+        // These are computed for all groups, also for those that no outer row asks for.
+        if wanted.iter().any(|(_, expr)| tree::reads(expr, outer) || !tree::hazards(expr).is_empty()) {
             return None;
         }
         let inner = tree::delivered(&plan);

@@ -116,6 +116,21 @@ pub fn reads(expr: &Expr, columns: &Columns) -> bool {
     found
 }
 
+/// The columns read by those parts of `expr` that fail for ordinary values, as a division by zero does. Queries guard
+/// against such errors and expect the guard to hold, which they do not for an overflow.
+pub fn hazards(expr: &Expr) -> Vec<Column> {
+    let mut columns = Vec::new();
+    expr.walk(&mut |part| match part {
+        Expr::Call { function: Function::Divide | Function::Modulo, args, .. } => columns.extend(args[1].columns()),
+        Expr::Call { function: Function::Cast, args, .. } if !matches!(args[0].ty(), Type::Text | Type::Varchar(_)) => {}
+        Expr::Call { function: Function::Cast | Function::Builtin(_), .. } if expression::can_fail(part) => {
+            columns.extend(part.columns());
+        }
+        _ => {}
+    });
+    columns
+}
+
 pub fn delivered(plan: &Logical) -> Columns {
     plan.columns().into_iter().collect()
 }

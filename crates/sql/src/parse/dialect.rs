@@ -41,6 +41,15 @@ impl Postgres {
         Ok(itertools::Itertools::tree_reduce(operands.into_iter(), pair).expect("there is a first operand"))
     }
 
+    fn in_list(parser: &mut Parser, value: &Expr) -> Parse<Expr> {
+        let negated = parser.parse_keyword(Keyword::NOT);
+        parser.expect_keyword(Keyword::IN)?;
+        parser.expect_token(&Token::LParen)?;
+        let list = parser.parse_comma_separated(Parser::parse_expr)?;
+        parser.expect_token(&Token::RParen)?;
+        Ok(Expr::InList { expr: Box::new(value.clone()), list, negated })
+    }
+
     fn symmetric(parser: &mut Parser, value: &Expr, negated: bool) -> Parse<Expr> {
         let Expr::Between { expr, low, high, .. } = parser.parse_between(value.clone(), false)? else {
             unreachable!("parse_between gives a BETWEEN")
@@ -143,6 +152,8 @@ impl Dialect for Postgres {
             Some(Self::symmetric(parser, left, false))
         } else if parser.parse_keywords(&[NOT, BETWEEN, SYMMETRIC]) {
             Some(Self::symmetric(parser, left, true))
+        } else if is_at_bracketed_list(parser) {
+            Some(Self::in_list(parser, left))
         } else if is_any(&parser.peek_token_ref().token, &["isnull"]) {
             parser.advance_token();
             Some(Ok(Expr::IsNull(boxed())))
@@ -177,15 +188,28 @@ fn is_at_disguised_query(parser: &Parser) -> bool {
     if *token(start) != Token::LParen {
         return is_any(token(start), &["values"]) && *token(start + 1) == Token::LParen;
     }
-    let mut depth = 0;
+    let next = after_brackets(parser, start);
+    // In `sum((..) ORDER BY ..)`, the order is the aggregate's.
+    let in_call = matches!(token(start - 2), Token::Word(_)) && !is_any(token(start - 2), &["any", "all", "some"]);
+    is_any(next, &["union", "intersect", "except", "limit", "offset", "fetch"]) || is_any(next, &["order"]) && !in_call
+}
+
+/// Whether `[NOT] IN ((..), ..` follows, whose first item `sqlparser` would take for the whole if it is a query.
+fn is_at_bracketed_list(parser: &Parser) -> bool {
+    let start = parser.index() + usize::from(parser.peek_keyword(Keyword::NOT));
+    is_any(&parser.token_at(start).token, &["in"])
+        && [1, 2].iter().all(|ahead| parser.token_at(start + ahead).token == Token::LParen)
+        && *after_brackets(parser, start + 2) == Token::Comma
+}
+
+/// The token after the bracket that closes the one at `start`.
+fn after_brackets<'p>(parser: &'p Parser, start: usize) -> &'p Token {
+    let (mut depth, token) = (0, |at: usize| &parser.token_at(at).token);
     let inside = (start..).take_while(|&at| {
         depth += i32::from(*token(at) == Token::LParen) - i32::from(*token(at) == Token::RParen);
         depth > 0 && *token(at) != Token::EOF
     });
-    let next = token(start + inside.count() + 1);
-    // In `sum((..) ORDER BY ..)`, the order is the aggregate's.
-    let in_call = matches!(token(start - 2), Token::Word(_)) && !is_any(token(start - 2), &["any", "all", "some"]);
-    is_any(next, &["union", "intersect", "except", "limit", "offset", "fetch"]) || is_any(next, &["order"]) && !in_call
+    token(start + inside.count() + 1)
 }
 
 /// The parser builds `1 + 1 + ..` in a loop, which its limit on recursion does not see.

@@ -38,6 +38,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
                 || is_any(last, &["as", "union", "intersect", "except", "all", "distinct", "explain"])
         });
         let ends_frame = last.is_some_and(|last| is_any(last, &["row", "preceding", "following"]));
+        let starts_subquery = tokens.iter().nth_back(1).is_some_and(|it| it.token == Token::LParen);
         let is = |word| is_any(&token.token, &[word]);
         if is("distributed") && before(&["by", "replicated", "randomly"]) {
             // The query of a CREATE TABLE AS must end here, and not take the word for an alias.
@@ -53,6 +54,13 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             return Err(Error::unsupported("EXCLUDE in a window frame"));
         } else if is("group") && last.is_some_and(|last| is_any(last, &["within"])) {
             return Err(Error::unsupported("WITHIN GROUP"));
+        } else if token.token == Token::RParen && last.is_some_and(|last| is_any(last, &["select"])) && starts_subquery {
+            return Err(Error::unsupported("a subquery with neither columns nor FROM"));
+        } else if matches!(token.token, Token::Lt | Token::Gt) && last.is_some_and(|last| is_any(last, &["using"])) {
+            return Err(Error::unsupported("ORDER BY .. USING"));
+        } else if is("only") && last.is_some_and(|last| is_any(last, &["from", "join"])) {
+            // No table inherits from another.
+            continue;
         } else if is("by") && before(&["distinct"]) {
             return Err(Error::unsupported("GROUP BY DISTINCT"));
         } else if let Token::Word(word) = &mut token.token
