@@ -19,7 +19,7 @@ const LARGE_ROWS: [usize; 14] = [0, 4, 25, 60, 120, 250, 400, 900, 900, 1400, 20
 const HUGE_ROWS: usize = 32_000;
 
 /// Keeps a statement within Shardline's limit on its length.
-const MAX_INSERT_ROWS: usize = 6000;
+const MAX_INSERT_ROWS: usize = 2000;
 
 #[derive(Clone)]
 pub struct World {

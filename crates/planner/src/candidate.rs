@@ -118,7 +118,9 @@ impl Candidate {
 
     /// Its cost, and a little for its rows, since partial results of one set may be more or less merged.
     pub fn score(&self) -> f64 {
-        self.cost + if self.summarized.is_some() { self.rows() } else { 0.0 }
+        let score = self.cost + if self.summarized.is_some() { self.rows() } else { 0.0 };
+        // An estimate that makes no sense may cost a good plan, but never leave a query without any.
+        if score.is_nan() { f64::INFINITY } else { score }
     }
 
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
@@ -154,7 +156,7 @@ impl Choices {
 
     /// Drops the plans that cost more than `slack` beyond the cheapest of their form.
     pub fn trim(&mut self, slack: impl Fn(&Candidate) -> f64) {
-        let limits = [false, true].map(|form| self.cheapest(form).map_or(0.0, |best| best.score() + slack(best)));
+        let limits = [false, true].map(|form| self.cheapest(form).map_or(0.0, |best| best.score() + slack(best).max(0.0)));
         self.0.retain(|it| it.score() <= limits[usize::from(it.summarized.is_some())]);
     }
 

@@ -104,7 +104,8 @@ impl Pair<'_> {
         }
         let mut estimate = input.estimate.clone();
         for it in Arc::make_mut(&mut estimate.columns).iter_mut().filter(|it| nullable.contains(&it.column)) {
-            estimate.rows *= 1.0 - std::mem::take(&mut it.null_share);
+            // As for every filter, a row is left: what is then measured is divided by what was expected.
+            estimate.rows = (estimate.rows * (1.0 - std::mem::take(&mut it.null_share))).max(estimate.rows.min(1.0));
         }
         Arc::new(input.then(Operator::Filter(Expr::all(nullable.into_iter().map(is_not_null))), estimate))
     }
