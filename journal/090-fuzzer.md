@@ -1,0 +1,61 @@
+# A fuzzer whose queries have exactly one right answer
+
+**Problem.** Our SQL files hold the queries that we thought of, on tables so small that the planner inlines them. A wrong
+distributed plan needs a certain join, on certain keys, of tables of a certain size, under a certain estimate.
+
+## Choices
+The alternatives were reasoned about, and not built.
+
+- **PostgreSQL is the oracle,** because it defines our meaning. DuckDB would start more easily, but differs in division,
+  casts and types, and every such difference would have become a tolerance.
+- **No tolerance at all.** Comparing averages within an epsilon works only in the last select list, and not for one that is
+  joined on or sorted by. Instead the generator rounds averages, orders by every column before a `LIMIT`, and allows one
+  window function for each query block that depends on the order among peers. Any query can then be a subquery of another.
+- **Errors are opt-in.** 92% of queries are written so that no row can raise one, and there any error is a failure. Excusing
+  every data error would have hidden a division moved below its guard.
+- **Shrinking takes back choices.** Editing a syntax tree can make a query with several right answers, and that query then
+  "still fails". Each random choice has an address instead, and the shrinker generates again with one more of them forced to
+  the simplest. The generator stays plain string-making, and all that it makes is still valid.
+
+## Wrong guesses
+- Only 832 of the first 2,000 queries had any rows, and a wrong plan easily gets nothing right. Four fifths of such queries
+  are now dropped, uncounted, and about 70% of the rest have rows.
+- We took the oracle to be right. Five failures in the first 30,000 queries were PostgreSQL's: after `a.x = b.x`, it answers
+  `GROUP BY ROLLUP (a.x, b.x) ORDER BY b.x` in the order of `a.x`, with NULLs in the middle. The generator no longer puts an
+  order directly on grouping sets.
+- We expected wrong rows from the planner, and found none. It has a validator and its own random tests.
+
+## Bugs found
+Each has its case in `tests/sql/fuzzed.slt`.
+
+| Bug | Found by |
+|---|---|
+| `x = ANY ((..) UNION (..))` was a syntax error | the fuzzer, after 816 queries |
+| The planner panicked and the connection was lost. A side whose keys were expected to be all NULL had a row; scaling by 1/0 made a cost NaN, and no plan survived the comparison | the fuzzer, after about 60,000 queries in all |
+| `LIMIT 0` ran its input, and raised its errors | the fuzzer, made for one run to fail on the errors that it excuses |
+| `CASE WHEN z <> 0 THEN (SELECT .. / z) END` divided by zero, as did `z = 0 OR EXISTS (..)` and a group that no outer row asks for | by hand, after that run. The fuzzer now writes the first form |
+| **A wrong answer:** a correlated subquery was computed once for `0` and `-0`, or for `1 mon` and `30 days`, though it could tell them apart | by hand |
+| `x IN ((SELECT ..), 5)` was a syntax error | by hand |
+
+The one wrong answer is one that the fuzzer cannot find: to have one right answer, it never tells equal values apart. It also
+writes no volatile function and no parameter. `tests/sql/distribution.slt` covers the former.
+
+## Can it fail?
+Seven bugs were planted, one at a time, with the plan validator switched off so that only a wrong answer could give them away.
+Each run started from seed 1000, with eight seeds at a time.
+
+| Planted bug | Found after | Shrunk file |
+|---|---|---|
+| The preserved side of a left join may be replicated | 2 queries | 696 bytes |
+| Grouping trusts a key that an outer join has padded | 97 | 760 bytes |
+| The left rows of an anti join may be dropped if they cannot match | 175 | 807 bytes |
+| A negative `integer` hashes unlike the same `bigint` | 326 | 604 bytes |
+| Doubles hash by their bits, so -0 and NaN go astray | 1,855 | 697 bytes |
+| `IS NOT DISTINCT FROM` trusts a padded key | 2,800 | 242 KB: the rows did not shrink far |
+| Tables are colocated if the first parts of their keys are joined | 2,836 | 932 bytes |
+
+The rarest took nearly 3,000 queries, which is why CI runs 6,000.
+
+## Results
+TPC-H at scale factor 1 on 8 nodes: 22 of 22 answers equal DuckDB's.
+
