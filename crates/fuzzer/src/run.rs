@@ -121,7 +121,8 @@ impl Campaign {
         let postgres = connect(&self.postgres).await?;
         postgres.batch_execute(ORACLE_SETTINGS).await?;
         let set = |setting: &String| setting.split_once('=').map(|(name, value)| format!("SET {name} = '{value}';"));
-        let settings: String = self.settings.iter().map(set).collect::<Option<_>>().context("a setting is NAME=VALUE")?;
+        let settings: String =
+            self.settings.iter().map(set).collect::<Option<_>>().context("a setting is NAME=VALUE")?;
         let node = async |dsn: &String| Node::connect(dsn, &settings).await;
         let clusters = try_join_all(self.clusters.iter().map(|nodes| try_join_all(nodes.iter().map(node)))).await?;
         Ok(Clients { postgres, clusters })
@@ -171,7 +172,8 @@ impl Clients {
     pub async fn unload(&self, world: &World, clusters: &[usize]) -> Result<()> {
         let sql = world.drop_statement();
         answer::rows(&self.postgres, &format!("SET LOCAL statement_timeout = 0; {sql}")).await.map_err(failed)?;
-        let drops = clusters.iter().map(async |&cluster| answer::rows(&*self.clusters[cluster][0].client().await, &sql).await);
+        let drops =
+            clusters.iter().map(async |&cluster| answer::rows(&*self.clusters[cluster][0].client().await, &sql).await);
         try_join_all(drops).await.map(drop).map_err(failed)
     }
 

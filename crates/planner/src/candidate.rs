@@ -156,7 +156,8 @@ impl Choices {
 
     /// Drops the plans that cost more than `slack` beyond the cheapest of their form.
     pub fn trim(&mut self, slack: impl Fn(&Candidate) -> f64) {
-        let limits = [false, true].map(|form| self.cheapest(form).map_or(0.0, |best| best.score() + slack(best).max(0.0)));
+        let limits =
+            [false, true].map(|form| self.cheapest(form).map_or(0.0, |best| best.score() + slack(best).max(0.0)));
         self.0.retain(|it| it.score() <= limits[usize::from(it.summarized.is_some())]);
     }
 

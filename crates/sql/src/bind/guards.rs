@@ -36,7 +36,9 @@ impl Binder<'_> {
                 _ => Vec::new(),
             };
             // To leave a guard out is always safe.
-            all.retain(|it| self.placeholders(it).is_empty() && !expression::can_fail(it) && !expression::is_volatile(it));
+            all.retain(|it| {
+                self.placeholders(it).is_empty() && !expression::can_fail(it) && !expression::is_volatile(it)
+            });
             all.extend_from_slice(guards);
             self.guard_subqueries(plan, &mut args[at], &all);
         }
@@ -46,7 +48,9 @@ impl Binder<'_> {
     fn guarded(&mut self, plan: &mut Logical, placeholder: Column, guards: &[Expr]) -> Option<Expr> {
         let Work::Subquery(subquery) = &self.deferred[&placeholder].work else { return None };
         let (present, mut hazards) = (tree::delivered(plan), Vec::new());
-        tree::walk(&subquery.plan, &mut |operator| hazards.extend(tree::exprs(operator).into_iter().flat_map(tree::hazards)));
+        tree::walk(&subquery.plan, &mut |operator| {
+            hazards.extend(tree::exprs(operator).into_iter().flat_map(tree::hazards))
+        });
         if let Question::Any(test) = &subquery.question {
             hazards.extend(tree::hazards(test));
         }
@@ -56,7 +60,8 @@ impl Binder<'_> {
             return None;
         }
         let Subquery { plan: mut inner, mut question } = subquery.clone();
-        let masked = hazards.iter().map(|&column| tree::when(Expr::all(guards.iter().copied().cloned()), column.into()));
+        let masked =
+            hazards.iter().map(|&column| tree::when(Expr::all(guards.iter().copied().cloned()), column.into()));
         let masked = self.builder.compute(plan, masked.collect_vec());
         let renaming = hazards.into_iter().zip(masked).collect();
         tree::rename(&mut inner, &renaming);

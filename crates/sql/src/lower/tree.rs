@@ -122,7 +122,8 @@ pub fn hazards(expr: &Expr) -> Vec<Column> {
     let mut columns = Vec::new();
     expr.walk(&mut |part| match part {
         Expr::Call { function: Function::Divide | Function::Modulo, args, .. } => columns.extend(args[1].columns()),
-        Expr::Call { function: Function::Cast, args, .. } if !matches!(args[0].ty(), Type::Text | Type::Varchar(_)) => {}
+        Expr::Call { function: Function::Cast, args, .. } if !matches!(args[0].ty(), Type::Text | Type::Varchar(_)) => {
+        }
         Expr::Call { function: Function::Cast | Function::Builtin(_), .. } if expression::can_fail(part) => {
             columns.extend(part.columns());
         }

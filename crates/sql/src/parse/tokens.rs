@@ -54,7 +54,8 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             return Err(Error::unsupported("EXCLUDE in a window frame"));
         } else if is("group") && last.is_some_and(|last| is_any(last, &["within"])) {
             return Err(Error::unsupported("WITHIN GROUP"));
-        } else if token.token == Token::RParen && last.is_some_and(|last| is_any(last, &["select"])) && starts_subquery {
+        } else if token.token == Token::RParen && last.is_some_and(|last| is_any(last, &["select"])) && starts_subquery
+        {
             return Err(Error::unsupported("a subquery with neither columns nor FROM"));
         } else if matches!(token.token, Token::Lt | Token::Gt) && last.is_some_and(|last| is_any(last, &["using"])) {
             return Err(Error::unsupported("ORDER BY .. USING"));
