@@ -97,7 +97,7 @@ impl Run {
 
     pub fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
         let assignment = Assignment::new(self.view.snapshot.shard_map(), self.view.down())?;
-        self.explanation = self.planner(query, goal, Arc::new(assignment))?.explain()?;
+        self.explanation = self.explained(&self.planner(query, goal, Arc::new(assignment))?);
         Ok(())
     }
 
@@ -207,9 +207,13 @@ impl Run {
             self.scope.node.catalog.complain_of(late.into_iter().collect());
         }
         if self.explain {
-            self.explanation = planner.explain()?;
+            self.explanation = self.explained(&planner);
         }
         last.ok_or_else(|| Error::internal("a plan has no stage"))
+    }
+
+    fn explained(&self, planner: &Planner) -> Vec<String> {
+        planner.explain(&|node| self.view.snapshot.member(node).map_or(node.to_string(), |it| it.name.clone()))
     }
 
     fn start_attempt(&mut self, avoided: &[NodeId], target: Option<&Table>, read: &[TableId]) -> Result<Attempt> {

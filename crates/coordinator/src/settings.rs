@@ -69,6 +69,15 @@ const SETTINGS: &[Setting] = &[
         },
     },
     Setting {
+        name: "shardline.without",
+        default: "none",
+        expected: "none, all, or a list of the techniques that EXPLAIN names, such as 'hot_keys, reduction'",
+        apply: |settings, value| {
+            settings.planner.without = value.parse().ok()?;
+            Some(settings.planner.without.to_string())
+        },
+    },
+    Setting {
         name: "statement_timeout",
         default: "0",
         expected: "a time in ms, s, min or h",

@@ -6,15 +6,16 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{Array, RecordBatch, RecordBatchOptions},
+    array::{Array, AsArray, RecordBatch, RecordBatchOptions},
     compute::interleave,
+    datatypes::Int64Type,
 };
 use futures::TryStreamExt;
 use memory::{Account, Reservation};
 use model::{
     Assignment, Batches, Column, Error, NodeId, Result,
     hash::{key_hashes, range_of},
-    plan::{Exchange, Route},
+    plan::{Exceptions, Exchange, Hot, Route},
 };
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -75,9 +76,13 @@ async fn run_all(tasks: impl Iterator<Item = impl Future<Output = Result<()>> + 
     Ok(())
 }
 
-/// Rows with the same receivers make a group. A shuffle has one for each receiver, and other exchanges only one.
+/// Rows with the same receivers make a group. A shuffle has one for each receiver, and a last one for the rows
+/// that are copied to all. Other exchanges have only that.
 struct Router {
     rule: Rule,
+    /// The positions of the columns that the rule reads.
+    keys: Vec<usize>,
+    exceptions: Exceptions,
     groups: usize,
     me: NodeId,
     /// The outbox's receivers: those of the exchange, or else only the root of its tree.
@@ -93,8 +98,9 @@ struct Router {
 
 enum Rule {
     Everyone,
-    Spread { keys: Vec<usize> },
-    ToShards { keys: Vec<usize>, assignment: Arc<Assignment>, group_of_shard: Vec<u32> },
+    Spread,
+    ToNode,
+    ToShards { assignment: Arc<Assignment>, group_of_shard: Vec<u32> },
 }
 
 impl Router {
@@ -110,17 +116,17 @@ impl Router {
             let position = columns.iter().position(|column| column.id == key.id);
             position.ok_or_else(|| Error::internal("an exchange's key is not among its columns"))
         };
-        let positions = |keys: &[Column]| keys.iter().map(position).collect::<Result<_>>();
-        let (rule, groups) = match &exchange.route {
-            Route::Gather | Route::Broadcast => (Rule::Everyone, 1),
-            Route::Spread(keys) => (Rule::Spread { keys: positions(keys)? }, receivers.len()),
+        let (rule, keys) = match &exchange.route {
+            Route::Gather | Route::Broadcast => (Rule::Everyone, &[][..]),
+            Route::Spread(keys) => (Rule::Spread, &keys[..]),
+            Route::ToNode(stamp) => (Rule::ToNode, std::slice::from_ref(stamp)),
             Route::ToShards(keys) => {
                 let group = |(_, owner): &(_, NodeId)| receivers.binary_search(owner).map_or(DROPPED, |at| at as u32);
                 let group_of_shard = assignment.shards().iter().map(group).collect();
-                let assignment = assignment.clone();
-                (Rule::ToShards { keys: positions(keys)?, assignment, group_of_shard }, receivers.len())
+                (Rule::ToShards { assignment: assignment.clone(), group_of_shard }, &keys[..])
             }
         };
+        let groups = if let Rule::Everyone = rule { 1 } else { receivers.len() + 1 };
         if !receivers.is_sorted() {
             return Err(Error::internal("an exchange's receivers are not in order"));
         }
@@ -132,6 +138,8 @@ impl Router {
         let senders = exchange.senders.resolve(assignment).len();
         Ok(Self {
             rule,
+            keys: keys.iter().map(position).collect::<Result<_>>()?,
+            exceptions: exchange.exceptions.clone(),
             groups,
             me: traffic.me,
             outbox: Outbox::new(traffic, account, receivers.iter().map(|&to| (to, stream)), senders),
@@ -166,16 +174,7 @@ impl Router {
 
     /// Returns the buffer if it is full.
     fn add(&self, batch: RecordBatch) -> Option<Buffer> {
-        let hashes = |keys: &[usize]| {
-            key_hashes(&keys.iter().map(|&key| batch.column(key).clone()).collect::<Vec<_>>(), batch.num_rows())
-        };
-        let groups = match &self.rule {
-            Rule::Everyone => vec![0; batch.num_rows()],
-            Rule::Spread { keys } => hashes(keys).iter().map(|&hash| range_of(hash, self.groups) as u32).collect(),
-            Rule::ToShards { keys, assignment, group_of_shard } => {
-                hashes(keys).iter().map(|&hash| group_of_shard[assignment.position_of(hash)]).collect()
-            }
-        };
+        let groups = self.groups_of(&batch);
         let bytes = memory::held_bytes(&batch) + batch.num_rows() * ROW_OVERHEAD_BYTES;
 
         let mut buffer = self.buffer.lock();
@@ -186,6 +185,39 @@ impl Router {
             || total_bytes <= self.buffer_limit_bytes && buffer.reservation.try_grow(bytes);
         buffer.reservation.resize(total_bytes);
         (!fits).then(|| std::mem::replace(&mut *buffer, Buffer::new(&self.account)))
+    }
+
+    fn groups_of(&self, batch: &RecordBatch) -> Vec<u32> {
+        let keys: Vec<_> = self.keys.iter().map(|&key| batch.column(key).clone()).collect();
+        let group_of = |node: NodeId| self.receivers.binary_search(&node).ok().map(|at| at as u32);
+        let hashes = || key_hashes(&keys, batch.num_rows());
+        let (hashes, mut groups): (_, Vec<_>) = match &self.rule {
+            Rule::Everyone => return vec![0; batch.num_rows()],
+            Rule::ToNode => {
+                let nodes = keys[0].as_primitive::<Int64Type>().values().iter();
+                return nodes.map(|&node| group_of(NodeId(node as u32)).unwrap_or(DROPPED)).collect();
+            }
+            Rule::Spread => {
+                let hashes = hashes();
+                let groups = hashes.iter().map(|&hash| range_of(hash, self.receivers.len()) as u32).collect();
+                (hashes, groups)
+            }
+            Rule::ToShards { assignment, group_of_shard } => {
+                let hashes = hashes();
+                let groups = hashes.iter().map(|&hash| group_of_shard[assignment.position_of(hash)]).collect();
+                (hashes, groups)
+            }
+        };
+        let stay = group_of(self.me).unwrap_or(self.me.0 % self.receivers.len() as u32);
+        if let Hot::Stay(hot) | Hot::Copied(hot) = &self.exceptions.hot {
+            let instead = if let Hot::Stay(_) = self.exceptions.hot { stay } else { self.groups as u32 - 1 };
+            let rows = groups.iter_mut().zip(&hashes);
+            rows.filter(|(_, hash)| hot.binary_search(hash).is_ok()).for_each(|(group, _)| *group = instead);
+        }
+        for nulls in keys.iter().filter(|_| self.exceptions.nulls_stay).filter_map(|key| key.nulls()) {
+            (!nulls.inner()).set_indices().for_each(|row| groups[row] = stay);
+        }
+        groups
     }
 
     async fn flush(&self, sorted: &Sorted, groups: impl Iterator<Item = usize>) -> Result<()> {
@@ -206,16 +238,16 @@ impl Router {
     }
 
     fn receivers_of(&self, group: usize) -> Range<usize> {
-        if let Rule::Everyone = self.rule { 0..self.receivers.len() } else { group..group + 1 }
+        if group == self.groups - 1 { 0..self.receivers.len() } else { group..group + 1 }
     }
 
     async fn push(&self, batch: RecordBatch, group: usize) -> Result<()> {
         let is_local = |&receiver: &usize| self.receivers[receiver] == self.me && self.relayed_to.is_none();
         let (local, remote): (Vec<_>, Vec<_>) = self.receivers_of(group).partition(is_local);
         let mut sent = Sent::default();
-        match self.rule {
-            Rule::Everyone => sent.rows = RowCounts::for_everyone(batch.num_rows() as u64),
-            _ => sent.rows.add(self.receivers[group], batch.num_rows() as u64),
+        match group == self.groups - 1 {
+            true => sent.rows = RowCounts::for_everyone(batch.num_rows() as u64),
+            false => sent.rows.add(self.receivers[group], batch.num_rows() as u64),
         }
         if !remote.is_empty() {
             let frame = codec::encode_in_any_order(&batch)?;

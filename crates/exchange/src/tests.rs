@@ -78,7 +78,13 @@ fn attempts(nodes: &[Node]) -> Vec<Attempt> {
 }
 
 fn among_all(id: u16, route: Route) -> Exchange {
-    Exchange { id: ExchangeId(id), route, senders: Nodes::Owners, receivers: Nodes::Owners }
+    Exchange {
+        id: ExchangeId(id),
+        route,
+        exceptions: Default::default(),
+        senders: Nodes::Owners,
+        receivers: Nodes::Owners,
+    }
 }
 
 fn gather(id: u16, to: u32) -> Exchange {

@@ -69,8 +69,8 @@ async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Colu
     match sink {
         Sink::Hold(spec) => {
             let (held, part) = hold(&spec, &columns, rows, account).await?;
-            // An incomplete result is never read.
-            if part.is_complete() {
+            // An incomplete result is never read, nor is a sample.
+            if part.is_complete() && !spec.is_sample {
                 participant.held.lock().insert(spec.id, held);
             }
             report.holds.insert(spec.id, part);

@@ -10,7 +10,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use model::{
-    Batches, Column, Error, Expr, HeldId, NodeId, Result, ShardId,
+    Batches, Column, Error, Expr, HeldId, NodeId, Result, ShardId, Value,
     logical::JoinKind,
     plan::{Operator, OperatorProfile, Plan, Scan, Side},
 };
@@ -70,6 +70,11 @@ impl<'a> Pipelines<'a> {
                         .take()
                         .ok_or_else(|| Error::internal("the client's rows are not here"))?,
                 ]
+            }
+            &Operator::Stamp(stamp) => {
+                let me = Expr::Literal(Value::Int(self.participant.me().0.into()), stamp.ty);
+                let map = Plan { operator: Operator::Map(vec![(stamp, me)]), ..plan.clone() };
+                operators::run(&map, vec![self.lanes(&plan.inputs[0], filters)?], &self.context)?
             }
             Operator::Join(join) => {
                 // Only a probe side waits for the build sides above it, so only there are their filters ready in time.

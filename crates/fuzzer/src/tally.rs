@@ -33,12 +33,10 @@ impl Tally {
             let (text, indent) = (line.trim_start(), line.len() - line.trim_start().len());
             joins.retain(|&above| above < indent);
             features.extend(FEATURES.split('|').find(|it| text.starts_with(it)).map(str::to_owned));
-            features.extend(
-                ["spilled", "gave up", "key_bucket", " distinct from top "]
-                    .into_iter()
-                    .filter(|it| text.contains(it))
-                    .map(str::to_owned),
-            );
+            features.extend(["spilled", "gave up"].into_iter().filter(|it| text.contains(it)).map(str::to_owned));
+            if let Some(techniques) = text.strip_prefix("Techniques: ") {
+                features.extend(techniques.split(", ").map(|name| format!("Technique {name}")));
+            }
             if text.starts_with("Partial aggregate") && !joins.is_empty() {
                 features.push("Partial aggregate below a join".into());
             }

@@ -48,6 +48,8 @@ pub struct Hold {
     pub inline_rows: u32,
     /// A node that has this much stops, and the result is measured as incomplete.
     pub cap_bytes: Option<u64>,
+    /// The job reads only some of its shards. Its rows are measured, and then forgotten.
+    pub is_sample: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -97,6 +99,8 @@ pub enum Operator {
     Filter(Expr),
     /// Keeps the order of its input. With no expressions it only chooses columns.
     Map(Vec<(Column, Expr)>),
+    /// Adds a bigint column with the id of the node that runs it, for `Route::ToNode`.
+    Stamp(Column),
     /// Its inputs are the left and the right side.
     Join(Join),
     Aggregate(Aggregation),
@@ -132,6 +136,7 @@ pub struct Scan {
 pub struct Exchange {
     pub id: ExchangeId,
     pub route: Route,
+    pub exceptions: Exceptions,
     pub senders: Nodes,
     /// The nodes of the fragment that reads it.
     pub receivers: Nodes,
@@ -147,6 +152,27 @@ pub enum Route {
     ToShards(Vec<Column>),
     /// To the receiver at `range_of(hash, receivers)`.
     Spread(Vec<Column>),
+    /// To the node whose id is in this column. A row whose node is no receiver is dropped.
+    ToNode(Column),
+}
+
+/// The rows that do not go where their key hashes to. A row that *stays* goes to its sender, or, if that is no
+/// receiver, to any one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Exceptions {
+    /// Rows with a NULL in their key stay.
+    pub nulls_stay: bool,
+    pub hot: Hot,
+}
+
+/// The hashes of hot keys, in order, and what becomes of their rows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Hot {
+    #[default]
+    None,
+    Stay(Vec<u64>),
+    /// They go to every receiver.
+    Copied(Vec<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

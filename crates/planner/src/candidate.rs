@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use model::{
     Column, Expr,
-    plan::{Join, Operator, Route, Side},
+    plan::{Exceptions, Join, Operator, Route, Side},
 };
 
-use crate::{conditions::hashes_as, cost, estimate::Estimate, graph::Set, partitioning::Partitioning};
+use crate::{Technique, conditions::hashes_as, cost, estimate::Estimate, graph::Set, partitioning::Partitioning};
 
 /// More partitionings than this are rarely all of use, and each multiplies the work of the joins above.
 const MAX_CHOICES: usize = 6;
@@ -22,6 +22,8 @@ pub struct Candidate {
     pub cost: f64,
     /// If its rows are partial results of the aggregation above the joins: how many are left for each original row.
     pub summarized: Option<f64>,
+    /// The way to send less that this step is there for.
+    pub technique: Option<Technique>,
 }
 
 #[derive(Clone, Debug)]
@@ -32,7 +34,7 @@ pub enum Step {
     /// With the side to build from.
     Join(Arc<Join>, Side),
     /// With the bytes that it is expected to move.
-    Exchange(Route, f64),
+    Exchange(Route, Exceptions, f64),
     /// The input is to be held and measured, and the plan above made again, before anything above runs.
     Checkpoint(Checkpoint),
 }
@@ -50,14 +52,19 @@ pub struct Checkpoint {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Origin {
     Shared(usize),
-    Relations { graph: usize, set: Set },
+    /// One of `Search::twins`, on every node.
+    Twin(usize),
+    Relations {
+        graph: usize,
+        set: Set,
+    },
 }
 
 impl Candidate {
     pub fn source(operator: Operator, name: &str, estimate: Estimate, partitioning: Partitioning) -> Self {
         let step = Step::Source(Arc::new(operator), name.into());
         let partitioning = partitioning.map(|column| estimate.has(column).then_some(column));
-        Self { step, inputs: vec![], estimate, partitioning, cost: 0.0, summarized: None }
+        Self { step, inputs: vec![], estimate, partitioning, cost: 0.0, summarized: None, technique: None }
     }
 
     /// How many nodes share its rows.
@@ -78,6 +85,7 @@ impl Candidate {
             partitioning: self.partitioning.clone(),
             cost: self.cost + cost,
             summarized: self.summarized,
+            technique: None,
         }
     }
 
@@ -95,6 +103,7 @@ impl Candidate {
             partitioning,
             cost: self.cost + cost::work(self.rows(), self.nodes()),
             summarized: self.summarized,
+            technique: None,
         }
     }
 
@@ -116,6 +125,18 @@ impl Candidate {
         Arc::new(Self { estimate: Estimate { rows, ..self.estimate.clone() }, ..self.clone() })
     }
 
+    pub fn using(self: Arc<Self>, technique: Technique) -> Arc<Self> {
+        Arc::new(Self { technique: Some(technique), ..Arc::unwrap_or_clone(self) })
+    }
+
+    pub fn is_exchange(&self) -> bool {
+        matches!(self.step, Step::Exchange(..))
+    }
+
+    pub fn is_aggregate(&self) -> bool {
+        matches!(&self.step, Step::Local(operator) if matches!(**operator, Operator::Aggregate(_)))
+    }
+
     /// Its cost, and a little for its rows, since partial results of one set may be more or less merged.
     pub fn score(&self) -> f64 {
         let score = self.cost + if self.summarized.is_some() { self.rows() } else { 0.0 };
@@ -124,12 +145,28 @@ impl Candidate {
     }
 
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
-        visit(self);
-        self.inputs.iter().for_each(|input| input.walk(visit));
+        self.find(&mut vec![], &mut |it| {
+            visit(it);
+            false
+        });
     }
 
     pub fn any(&self, test: &impl Fn(&Self) -> bool) -> bool {
-        test(self) || self.inputs.iter().any(|input| input.any(test))
+        self.find(&mut vec![], &mut |it| test(it))
+    }
+
+    /// What is below a checkpoint may be read several times, at every level of a plan, and is looked at only once.
+    fn find<'a>(&'a self, seen: &mut Vec<&'a Arc<Self>>, test: &mut impl FnMut(&'a Self) -> bool) -> bool {
+        if test(self) {
+            return true;
+        }
+        if let Step::Checkpoint(_) = self.step {
+            if seen.iter().any(|it| Arc::ptr_eq(it, &self.inputs[0])) {
+                return false;
+            }
+            seen.push(&self.inputs[0]);
+        }
+        self.inputs.iter().any(|input| input.find(seen, test))
     }
 }
 

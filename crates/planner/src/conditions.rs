@@ -137,7 +137,7 @@ pub fn rejects_nulls(condition: &Expr, columns: &[Column]) -> bool {
     }
 }
 
-fn becomes_null(expr: &Expr, columns: &[Column]) -> bool {
+pub fn becomes_null(expr: &Expr, columns: &[Column]) -> bool {
     match expr {
         Expr::Column(column) => columns.contains(column),
         Expr::Literal(..) => false,

@@ -67,6 +67,23 @@ impl Traffic {
         Self::new(wire_bytes, wire_bytes * busiest, senders.max(receivers), work(rows.rows, 1.0 / busiest))
     }
 
+    /// Each sender sends its own part of this share of the rows to every receiver.
+    pub fn copies(rows: &Estimate, share: f64, senders: f64, receivers: f64) -> Self {
+        let count = (rows.rows * share).max(1.0);
+        let senders = drawn(senders, count).max(1.0);
+        let once = count * encoded_row_bytes(rows, count / senders) + senders * PAIR_BYTES;
+        Self::new(
+            once * receivers,
+            once * (receivers / senders).max(1.0),
+            receivers,
+            work(count * receivers, receivers),
+        )
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self { wire_bytes: self.wire_bytes + other.wire_bytes, cost: self.cost + other.cost }
+    }
+
     fn new(wire_bytes: f64, busiest_bytes: f64, nodes: f64, work: f64) -> Self {
         Self { wire_bytes, cost: wire_bytes + BUSIEST_WEIGHT * nodes.sqrt() * busiest_bytes + work }
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use model::{
-    Aggregate, AggregateCall, Column, ColumnStats, Comparison, Expr, Function, Type, Value, logical::JoinKind,
-    plan::JoinKey,
+    Aggregate, AggregateCall, Column, ColumnId, ColumnStats, Comparison, Expr, Function, Type, Value,
+    logical::JoinKind, plan::JoinKey,
 };
 
 use crate::conditions::hashes_as;
@@ -43,6 +43,8 @@ pub struct ColumnEstimate {
     pub null_share: f64,
     /// The share of the commonest value.
     pub hot_share: f64,
+    /// The column whose commonest values it has, as `CommonValues` knows them.
+    pub values_of: ColumnId,
     /// If the value of rank `r` has about `zipf / r` of the rows. Otherwise zero.
     pub zipf: f64,
     pub width_bytes: f64,
@@ -80,6 +82,7 @@ impl ColumnEstimate {
             carriers: source_rows,
             null_share: 0.0,
             hot_share: 0.0,
+            values_of: column.id,
             zipf: 0.0,
             width_bytes,
             compressed_share: TEXT_SHARE,
@@ -201,7 +204,8 @@ impl Matching {
             for it in columns.iter_mut().filter(|it| it.column == key.left || it.column == key.right) {
                 it.distinct = (a.distinct * b.distinct / a.domain.max(b.domain)).max(1.0);
                 it.domain = a.domain.min(b.domain);
-                it.hot_share = a.hot_share.max(b.hot_share);
+                let hotter = if a.hot_share >= b.hot_share { a } else { b };
+                (it.hot_share, it.values_of) = (hotter.hot_share, hotter.values_of);
                 it.null_share = 0.0;
             }
         }
@@ -268,7 +272,9 @@ impl Estimate {
             (Expr::Call { function: Function::Compare(Comparison::Equal) | Function::IsNull, .. }, _) => 2.0,
             // A cast or a shift of one column looks much like it.
             (_, &[source]) if hashes_as(expr).is_some() || source.ty == column.ty => {
-                return ColumnEstimate { column, ..self.of(source) };
+                let source = self.of(source);
+                let values_of = if hashes_as(expr).is_some() { source.values_of } else { column.id };
+                return ColumnEstimate { column, values_of, ..source };
             }
             (Expr::Call { function: Function::Coalesce, .. }, _) => {
                 sources.iter().map(|&source| self.of(source).distinct).fold(1.0, f64::max)
@@ -285,6 +291,20 @@ impl Estimate {
     pub fn filtered(&self, share: f64) -> Self {
         let columns = self.columns.iter().map(|it| it.thinned(self.rows, share)).collect();
         Self { rows: (self.rows * share).max(self.rows.min(1.0)), most_rows: self.most_rows, columns }
+    }
+
+    /// After it has turned out to have this many rows. More rows bring more values, as far as the domain has them.
+    pub fn resized(&self, rows: f64) -> Self {
+        let factor = rows / self.rows.max(f64::MIN_POSITIVE);
+        if factor <= 1.0 {
+            return self.filtered(factor);
+        }
+        let grown = |&it: &ColumnEstimate| ColumnEstimate {
+            distinct: (it.distinct * factor).min(it.domain).min(rows).max(1.0),
+            carriers: (it.carriers * factor).min(it.source_rows),
+            ..it
+        };
+        Self { rows, most_rows: self.most_rows.max(rows), columns: self.columns.iter().map(grown).collect() }
     }
 
     /// The different values that `keys` take together.
@@ -330,7 +350,13 @@ impl Estimate {
         let estimate = |&column: &Column| {
             let Some(call) = calls.iter().find(|call| call.output == column) else {
                 let key = self.of(column);
-                return ColumnEstimate { hot_share: key.hot_share.min(1.0 / key.distinct), zipf: 0.0, ..key };
+                let hot_share = key.hot_share.min(1.0 / key.distinct);
+                return ColumnEstimate {
+                    hot_share,
+                    null_share: key.null_share.min(1.0 / key.distinct),
+                    zipf: 0.0,
+                    ..key
+                };
             };
             let guess = ColumnEstimate::guess(column, rows);
             let range_bits = match (call.function, call.args.first()) {

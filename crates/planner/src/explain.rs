@@ -2,14 +2,15 @@
 
 use itertools::Itertools;
 use model::{
-    AggregateCall, Column, Expr, SortKey,
+    AggregateCall, Column, Expr, NodeId, SortKey,
     logical::{JoinKind, Names},
-    plan::{Join, Measurement, Operator, OperatorProfile, Route, Side},
+    plan::{Hot, Join, Measurement, Operator, OperatorProfile, Route, Side},
 };
 
 use crate::{
-    Context,
+    Context, Technique, Techniques,
     candidate::{Candidate, Origin, Step},
+    hindsight,
     partitioning::{Partitioning, Place},
     stages::Round,
 };
@@ -23,6 +24,9 @@ const MAX_TABLES: usize = 3;
 pub struct Explainer<'a> {
     names: &'a Names,
     context: &'a Context,
+    node_name: &'a dyn Fn(NodeId) -> String,
+    /// Those that have been shown.
+    techniques: Techniques,
     lines: Vec<String>,
     /// The shared results that have been shown.
     shown: Vec<Origin>,
@@ -30,12 +34,18 @@ pub struct Explainer<'a> {
 }
 
 impl<'a> Explainer<'a> {
-    pub fn new(names: &'a Names, context: &'a Context) -> Self {
-        Self { names, context, lines: vec![], shown: vec![], expected_bytes: 0.0 }
+    pub fn new(
+        names: &'a Names,
+        context: &'a Context,
+        node_name: &'a dyn Fn(NodeId) -> String,
+        techniques: Techniques,
+    ) -> Self {
+        Self { names, context, node_name, techniques, lines: vec![], shown: vec![], expected_bytes: 0.0 }
     }
 
     pub fn expected(mut self, plan: &Candidate) -> Vec<String> {
         self.tree(plan, 0, plan.nodes(), &mut [].iter());
+        self.name_techniques();
         self.lines.push(format!("Expected to move {}", bytes(self.expected_bytes)));
         self.lines
     }
@@ -55,19 +65,39 @@ impl<'a> Explainer<'a> {
                 let measurement = round.measurements.iter().find(|it| it.id == pending.hold.id);
                 let (expected, found) = (count(pending.candidate.rows()), measurement.map(found).unwrap_or_default());
                 self.lines.push(format!("  Hold #{}: expected {expected} rows, {found}", pending.hold.id));
-                self.tree(&pending.candidate, 2, pending.candidate.nodes(), &mut actual);
+                self.tree(&pending.candidate, 2, self.holders(&pending.candidate), &mut actual);
+            }
+            for sample in &round.samples {
+                let rows = round.measurements.iter().find(|it| it.id == sample.hold.id).map_or(0, |it| it.rows);
+                let (shards, name) = (sample.shards.len(), tables(&sample.candidate));
+                let (expected, found) = (count(sample.candidate.rows()), count(rows as f64 * sample.one_in));
+                self.lines.push(format!(
+                    "  Sample {shards} shards of {name}: expected {expected} rows in all, found about {found}"
+                ));
+                self.techniques = self.techniques.with(Technique::Sampling);
             }
             match rounds.get(at + 1) {
                 Some(next) => self.changes(round, next),
-                None if round.holds.is_empty() => self.tree(&round.plan, 1, round.plan.nodes(), &mut actual),
+                None if round.is_last() => self.tree(&round.plan, 1, round.plan.nodes(), &mut actual),
                 None => {}
             }
         }
         let rows: u64 = rounds.iter().flat_map(|round| &round.profile.operators).map(|it| it.wire_bytes).sum();
         let control: u64 = rounds.iter().map(|round| round.profile.control_bytes).sum();
         let [total, rows, control] = [rows + control, rows, control].map(|it| bytes(it as f64));
+        self.name_techniques();
         self.lines.push(format!("Moved {total}: {rows} of rows, {control} of plans and reports"));
         self.lines
+    }
+
+    fn name_techniques(&mut self) {
+        if !self.techniques.is_empty() {
+            self.lines.push(format!("Techniques: {}", self.techniques));
+        }
+    }
+
+    fn holders(&self, held: &Candidate) -> f64 {
+        if held.partitioning.is_replicated() { self.context.assignment.owners().len() as f64 } else { held.nodes() }
     }
 
     /// How the plan for the rest of the query differs after a stage's measurements.
@@ -82,18 +112,30 @@ impl<'a> Explainer<'a> {
             (false, true) => format!("  Planned again: no need to {dropped}"),
             (false, false) => format!("  Planned again: will {added}, and not {dropped}"),
         });
+        let (kept, new) = (hindsight::bytes_if_kept(round), hindsight::expected_bytes(&next.plan));
+        if !(dropped.is_empty() && added.is_empty()) && kept > new {
+            let bound = if round.measurements.iter().all(|it| it.complete) { "about" } else { "at least" };
+            let [saved, kept, new] = [kept - new, kept, new].map(bytes);
+            self.lines.push(format!("  This saves {bound} {saved}: the old plan would move {kept}, the new one {new}"));
+        }
     }
 
     /// What a plan moves for its joins.
     fn moves(&self, plan: &Candidate) -> Vec<String> {
         let mut moves = vec![];
         plan.walk(&mut |candidate| {
+            if let Some(Technique::Reduction | Technique::PassedKeys) = candidate.technique {
+                let [rows, keys] = [0, 1].map(|at| briefly(&tables(&candidate.inputs[at])));
+                return moves.push(format!("reduce {rows} by the keys of {keys}"));
+            }
             for input in candidate.inputs.iter().filter(|_| matches!(candidate.step, Step::Join(..))) {
                 moves.extend(match &input.step {
-                    Step::Exchange(Route::Gather, _) => Some(format!("gather {}", briefly(&tables(input)))),
-                    Step::Exchange(Route::Broadcast, _) => Some(format!("broadcast {}", briefly(&tables(input)))),
-                    Step::Exchange(Route::ToShards(key) | Route::Spread(key), _) => {
-                        Some(format!("shuffle {} by {}", briefly(&tables(input)), self.columns(key)))
+                    Step::Exchange(Route::Gather, ..) => Some(format!("gather {}", briefly(&tables(input)))),
+                    Step::Exchange(Route::Broadcast, ..) => Some(format!("broadcast {}", briefly(&tables(input)))),
+                    Step::Exchange(Route::ToNode(_), ..) => Some(format!("fetch {}", briefly(&tables(input)))),
+                    Step::Exchange(Route::ToShards(key) | Route::Spread(key), exceptions, _) => {
+                        let except = if let Hot::Stay(_) = exceptions.hot { " except its hot keys" } else { "" };
+                        Some(format!("shuffle {} by {}{except}", briefly(&tables(input)), self.columns(key)))
                     }
                     _ => None,
                 });
@@ -106,6 +148,7 @@ impl<'a> Explainer<'a> {
     fn tree(&mut self, plan: &Candidate, depth: usize, nodes: f64, actual: &mut std::slice::Iter<OperatorProfile>) {
         let indent = "  ".repeat(depth);
         let (mut below, mut figures) = (nodes, format!("{} rows", count(plan.rows())));
+        self.techniques = plan.technique.into_iter().fold(self.techniques, Techniques::with);
         let title = match &plan.step {
             Step::Checkpoint(checkpoint) => {
                 let first = !self.shown.contains(&checkpoint.origin);
@@ -115,12 +158,12 @@ impl<'a> Explainer<'a> {
                     return self.lines.push(format!("{indent}Read again: {}", briefly(&tables(input))));
                 }
                 self.lines.push(format!("{indent}Hold and measure, then plan the rest again"));
-                return self.tree(input, depth + 1, input.nodes(), actual);
+                return self.tree(input, depth + 1, self.holders(input), actual);
             }
             Step::Source(operator, name) => self.source(operator, name),
             Step::Local(operator) => self.operator(operator),
             Step::Join(join, build) => self.join(plan, join, *build),
-            Step::Exchange(route, wire_bytes) => {
+            Step::Exchange(route, exceptions, wire_bytes) => {
                 below = plan.inputs[0].nodes();
                 self.expected_bytes += wire_bytes;
                 figures += &format!(", {}", bytes(*wire_bytes));
@@ -129,8 +172,15 @@ impl<'a> Explainer<'a> {
                     Route::Broadcast => "Broadcast".into(),
                     Route::ToShards(key) => format!("Shuffle to the shards of {}", self.columns(key)),
                     Route::Spread(key) => format!("Shuffle by {}", self.columns(key)),
+                    Route::ToNode(_) => "Send to the node that asked".into(),
                 };
-                format!("{kind}: {below} -> {nodes} {}", if nodes == 1.0 { "node" } else { "nodes" })
+                let hot = match &exceptions.hot {
+                    Hot::None => String::new(),
+                    Hot::Stay(keys) => format!(", {} hot keys stay", keys.len()),
+                    Hot::Copied(keys) => format!(", {} hot keys go to all", keys.len()),
+                };
+                let nulls = if exceptions.nulls_stay { ", NULLs stay" } else { "" };
+                format!("{kind}: {below} -> {nodes} {}{hot}{nulls}", if nodes == 1.0 { "node" } else { "nodes" })
             }
         };
         if let Some(actual) = actual.next() {
@@ -139,12 +189,14 @@ impl<'a> Explainer<'a> {
                 real += &format!(", {}", bytes(actual.wire_bytes as f64));
             }
             if nodes > 1.0 && actual.rows > 0 {
-                real += &format!(", most on node {}: {}", actual.busiest.0, count(actual.busiest.1 as f64));
+                real +=
+                    &format!(", most on {}: {}", (self.node_name)(actual.busiest.0), count(actual.busiest.1 as f64));
             }
             figures = format!("expected {figures}; actual {real}, {:.1} ms", actual.micros as f64 / 1e3);
         }
         // An operator that leaves its rows where they were says nothing new.
-        let is_news = !matches!(plan.step, Step::Local(_)) || plan.inputs.len() > 1;
+        let is_fetched = matches!(plan.step, Step::Exchange(Route::ToNode(_), ..));
+        let is_news = !(is_fetched || matches!(plan.step, Step::Local(_))) || plan.inputs.len() > 1;
         let place = if is_news { format!("  [{}]", self.partitioning(&plan.partitioning)) } else { String::new() };
         self.lines.push(format!("{indent}{title}  ({figures}){place}"));
         plan.inputs.iter().for_each(|input| self.tree(input, depth + 1, below, actual));
@@ -170,6 +222,7 @@ impl<'a> Explainer<'a> {
         let clause = |word: &str, text: String| if text.is_empty() { text } else { format!(" {word} {text}") };
         match operator {
             Operator::Filter(condition) => format!("Filter {}", self.expr(condition)),
+            Operator::Stamp(_) => "Stamp with the node".into(),
             Operator::Map(exprs) if exprs.is_empty() => "Choose columns".into(),
             Operator::Map(exprs) => format!("Compute {}", exprs.iter().map(|(_, expr)| self.expr(expr)).join(", ")),
             Operator::Aggregate(it) => {
@@ -210,9 +263,10 @@ impl<'a> Explainer<'a> {
         let routes = plan
             .inputs
             .iter()
-            .filter_map(|it| if let Step::Exchange(route, _) = &it.step { Some(route) } else { None });
+            .filter_map(|it| if let Step::Exchange(route, ..) = &it.step { Some(route) } else { None });
         let strategy = match routes.collect_vec()[..] {
             [Route::Broadcast] => "broadcast",
+            [Route::ToNode(_)] => "fetched",
             [Route::Gather, ..] => "gathered",
             [_] => "shuffle one side",
             [_, _] => "shuffle both sides",
@@ -272,6 +326,7 @@ pub fn tables(plan: &Candidate) -> String {
         match &plan.step {
             Step::Source(_, name) => names.extend(name.split(" + ")),
             Step::Join(join, _) if join.kind == JoinKind::Semi => collect(&plan.inputs[0], names),
+            Step::Exchange(Route::ToNode(_), ..) => collect(&plan.inputs[0].inputs[1], names),
             _ => plan.inputs.iter().for_each(|input| collect(input, names)),
         }
     }

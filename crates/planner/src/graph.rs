@@ -15,7 +15,7 @@ use model::{
 };
 
 use crate::{
-    conditions::{equality, is_movable, join_key, reads_only},
+    conditions::{becomes_null, equality, is_movable, join_key, reads_only, substitute},
     tree::{Grouping, Lowering, Node},
 };
 
@@ -57,6 +57,9 @@ pub struct Attachment {
 pub struct Summary {
     pub grouping: Arc<Grouping>,
     pub arguments: Set,
+    /// A row that a left join has padded counts for nothing, just like a padded partial result. This is not so for
+    /// `count(*)` or `sum(coalesce(x, 1))`.
+    pub ignores_padding: bool,
     key_sources: Vec<Column>,
 }
 
@@ -166,9 +169,12 @@ impl Graph {
             && grouping.exprs_for(&arguments).iter().all(|(_, expr)| is_movable(expr))
             && !self.relations.iter().filter_map(|relation| relation.attachment.as_ref()).any(fixed)
         {
-            let arguments = self.relations_of(&grouping.sources(&arguments));
+            let sources = grouping.sources(&arguments);
+            let is_padded = |&it: &Column| becomes_null(&substitute(&it.into(), &grouping.exprs), &sources);
+            let ignores_padding = grouping.calls.iter().all(|call| call.args.first().is_some_and(is_padded));
+            let arguments = self.relations_of(&sources);
             let key_sources = grouping.sources(&grouping.keys);
-            self.summary = Some(Summary { grouping: grouping.clone(), arguments, key_sources });
+            self.summary = Some(Summary { grouping: grouping.clone(), arguments, ignores_padding, key_sources });
         }
     }
 

@@ -3,18 +3,17 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::{
-    HeldId,
-    plan::{Hold, Measurement, Operator},
-};
+use model::plan::{Hold, Measurement, Operator};
 
 use crate::{
-    Context, JoinStrategy,
+    Context, Technique,
     candidate::{Candidate, Checkpoint, Origin, Step},
     cost::encoded_row_bytes,
     estimate::{ColumnEstimate, Estimate},
     graph::{Set, includes},
+    sample::Sampled,
     search::{Search, values},
+    skew::CommonValues,
 };
 
 /// A result this small comes back with its measurement, and goes out again within the plans.
@@ -38,6 +37,10 @@ pub struct Knowledge {
     held: Vec<(Origin, Held)>,
     /// Results that reached their cap, with the rows that were seen.
     too_large: Vec<(Origin, f64)>,
+    pub sampled: Vec<Sampled>,
+    pub common: CommonValues,
+    /// How many ids have been given out.
+    pub holds: u16,
 }
 
 pub struct Held {
@@ -93,34 +96,42 @@ impl Knowledge {
     }
 
     /// The checkpoints of `plan` that wait for no other, which can all be held in one stage.
-    pub fn next_holds(&self, plan: &Candidate, context: &Context) -> Vec<Pending> {
-        let mut pending: Vec<Pending> = vec![];
+    pub fn next_holds(&mut self, plan: &Candidate, context: &Context) -> Vec<Pending> {
+        let mut ready: Vec<(Checkpoint, &Arc<Candidate>)> = vec![];
         plan.walk(&mut |candidate| {
             let Step::Checkpoint(checkpoint) = candidate.step else { return };
             let input = &candidate.inputs[0];
-            let is_taken = pending.iter().any(|it| overlap(it.checkpoint.origin, checkpoint.origin));
+            let is_taken = ready.iter().any(|it| overlap(it.0.origin, checkpoint.origin));
             if !is_taken && !input.any(&|it| matches!(it.step, Step::Checkpoint(_))) {
-                let id = HeldId((self.held.len() + self.too_large.len() + pending.len() + 1) as u16);
-                pending.push(Pending {
-                    checkpoint,
-                    candidate: input.clone(),
-                    hold: self.hold(id, checkpoint, input, context),
-                });
+                ready.push((checkpoint, input));
             }
         });
-        pending
+        // A subquery whose groups must move waits for the results that are free, since their keys may spare it most.
+        if context.settings.uses(Technique::PassedKeys) && ready.iter().any(|it| !it.1.any(&Candidate::is_exchange)) {
+            let moves_groups = |it: &Candidate| it.is_aggregate() && it.inputs[0].is_exchange();
+            ready.retain(|(checkpoint, input)| {
+                !(matches!(checkpoint.origin, Origin::Relations { .. }) && input.any(&moves_groups))
+            });
+        }
+        let pending = |(checkpoint, input): (Checkpoint, &Arc<Candidate>)| Pending {
+            checkpoint,
+            candidate: input.clone(),
+            hold: self.hold(checkpoint, input, context),
+        };
+        ready.into_iter().map(pending).collect()
     }
 
-    fn hold(&self, id: HeldId, checkpoint: Checkpoint, input: &Candidate, context: &Context) -> Hold {
+    fn hold(&mut self, checkpoint: Checkpoint, input: &Candidate, context: &Context) -> Hold {
         // Giving up must waste no bytes on the wire, and must not happen twice.
         let may_give_up = !matches!(checkpoint.origin, Origin::Shared(_))
             && !self.is_too_large(checkpoint.origin)
-            && !input.any(&|it| matches!(it.step, Step::Exchange(..)));
+            && !input.any(&Candidate::is_exchange);
         let expected_bytes = input.rows() * input.estimate.row_bytes() / input.nodes();
         let cap_bytes = (context.memory_bytes / 2).max((expected_bytes * CAP_FACTOR) as u64);
-        let inlines = context.settings.adaptive && context.settings.join_strategy == JoinStrategy::Auto;
+        let inlines = context.settings.is_free() && !input.partitioning.is_replicated();
         Hold {
-            id,
+            id: self.next_id(),
+            is_sample: false,
             // A sketch costs bytes in every node's report, so it is asked for only where statistics are silent.
             sketched: input.estimate.columns.iter().filter(|it| it.guessed).map(|it| it.column).collect(),
             inline_rows: if inlines { INLINE_ROWS.min(INLINE_BYTES / input.estimate.row_bytes()) as u32 } else { 0 },
@@ -128,12 +139,15 @@ impl Knowledge {
         }
     }
 
-    pub fn learn(&mut self, pending: &Pending, measurement: &Measurement, name: &str) {
+    pub fn learn(&mut self, pending: &Pending, measurement: &Measurement, name: &str, nodes: usize) {
         let Pending { checkpoint, candidate, hold } = pending;
         let rows = measurement.rows as f64;
         // A summarized or reduced result tells of the whole in proportion.
         let full_rows = checkpoint.full_rows * rows / candidate.rows().max(f64::MIN_POSITIVE);
         let full_rows = if full_rows.is_finite() { full_rows.max(rows) } else { rows };
+        for (&column, stats) in hold.sketched.iter().zip(&measurement.sketched) {
+            self.common.note(column, stats, nodes);
+        }
         if !measurement.complete {
             return self.too_large.push((checkpoint.origin, full_rows));
         }

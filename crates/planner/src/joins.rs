@@ -1,16 +1,17 @@
 //! The search for a join order: dynamic programming over the sets of a graph, with the exchanges chosen as it goes.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use itertools::Itertools;
-use model::{Column, Expr, Function, Type, Value, logical::JoinKind, plan::Operator};
 
 use crate::{
-    candidate::{Candidate, Choices, Origin, Step},
-    conditions::equality,
+    Technique,
+    candidate::{Candidate, Choices, Origin},
     cost::Traffic,
+    estimate::Estimate,
     graph::{Graph, Set, members},
     held::Held,
+    learned::Learned,
     order::Units,
     search::Search,
     strategy::Pair,
@@ -77,12 +78,19 @@ impl Search<'_> {
         let held = self.knowledge.units(graph.id);
         let rest = held.iter().fold(graph.all(), |rest, (set, _)| rest & !set);
         let fresh = members(rest).map(|at| {
-            let learned = held.iter().flat_map(|&(set, held)| learned(graph, at, set, held)).collect_vec();
-            let mut choices = self.plan(&graph.relations[at].node, &learned);
+            let (node, learned) = (&graph.relations[at].node, Learned::new(graph, at, &held));
+            let mut choices = self.plan(node, &Learned { keys: vec![], ..learned.clone() });
             let estimate = choices.best().estimate.clone();
             let rows = self.knowledge.corrected(Origin::Relations { graph: graph.id, set: 1 << at }, &estimate);
             if rows != estimate.rows {
                 choices = choices.iter().map(|it| it.with_rows(rows)).collect();
+            } else if !learned.keys.is_empty() && node.is_grouped() && self.uses(Technique::PassedKeys) {
+                // The joins above are estimated from the whole relation, or they would count its reduction twice.
+                let like_whole = |it: &Arc<Candidate>| {
+                    let estimate = Estimate { columns: estimate.columns.clone(), ..it.estimate };
+                    Arc::new(Candidate { estimate, ..Candidate::clone(it) })
+                };
+                choices = self.plan(node, &learned).iter().map(like_whole).collect();
             }
             Group { set: 1 << at, rows, choices }
         });
@@ -93,35 +101,4 @@ impl Search<'_> {
         };
         held.iter().map(unit).chain(fresh).collect()
     }
-}
-
-/// What the literal rows of a tiny held `set` tell of the rows of another `relation` that can matter: its keys must
-/// be among theirs. The scan below then reads only the shards that hold those keys.
-fn learned(graph: &Graph, relation: usize, set: Set, held: &Held) -> Vec<Expr> {
-    let Candidate { step: Step::Source(operator, _), estimate, .. } = &*held.candidate else { return vec![] };
-    let Operator::Values(rows) = &**operator else { return vec![] };
-    let own = &graph.relations[relation];
-    let mut pairs: Vec<(Column, Column)> = vec![];
-    for class in &graph.classes {
-        let columns = || class.iter().map(|member| member.1);
-        pairs.extend(columns().find(|&it| estimate.has(it)).zip(columns().find(|it| own.node.columns.contains(it))));
-    }
-    // The left rows tell which rows of an attached relation matter. Only a semi join works the other way too.
-    let down = own.attachment.as_ref().filter(|it| it.kind != JoinKind::Full && graph.attachment(set).is_none());
-    let up = graph.attachment(set).filter(|it| it.kind == JoinKind::Semi && own.attachment.is_none());
-    for condition in down.or(up).iter().flat_map(|attachment| &attachment.on) {
-        if let Some((&Expr::Column(a), &Expr::Column(b), nulls_match)) = equality(condition)
-            && !(nulls_match && rows.iter().flatten().contains(&Value::Null))
-        {
-            pairs.extend([(a, b), (b, a)].into_iter().find(|(a, b)| estimate.has(*a) && own.node.columns.contains(b)));
-        }
-    }
-    let among = |(source, column): (Column, Column)| {
-        let at = estimate.columns.iter().position(|it| it.column == source).expect("it was found there");
-        let values = rows.iter().map(|row| &row[at]).filter(|value| **value != Value::Null).sorted().dedup();
-        let args =
-            [column.into()].into_iter().chain(values.map(|it| Expr::Literal(it.clone(), column.ty))).collect_vec();
-        if args.len() == 1 { Expr::FALSE } else { Expr::call(Function::In, args, Type::Boolean) }
-    };
-    pairs.into_iter().map(among).collect()
 }

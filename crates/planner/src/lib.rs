@@ -7,9 +7,9 @@
 //!
 //! 1. `search` finds the cheapest `candidate`s of every operator, one for each `partitioning`. For joins, `joins`
 //!    goes through the orders (`order`), `strategy` through the exchanges (`movement`), and `shrink` through the ways
-//!    to send less. `estimate`, `selectivity` and `cost` price them all.
+//!    to send less (`technique` lists them). `estimate`, `selectivity` and `cost` price them all.
 //! 2. If the best plan stakes much on an estimate, it has checkpoints. The stage computes only what is below them
-//!    (`held`), and the next search starts from those results and their true sizes.
+//!    (`held`) or tries large scans on a few shards (`sample`), and the next search starts from what they showed.
 //! 3. `validate` proves the stage right, without trusting any of the above.
 
 mod candidate;
@@ -17,21 +17,28 @@ mod conditions;
 mod cost;
 mod estimate;
 mod explain;
+mod fetch;
 mod graph;
 mod held;
+mod hindsight;
 mod joins;
 mod late;
+mod learned;
 mod movement;
 mod normalize;
+mod once;
 mod order;
 mod partitioning;
 mod prune;
 mod reduce;
+mod sample;
 mod search;
 mod selectivity;
 mod shrink;
+mod skew;
 mod stages;
 mod strategy;
+mod technique;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -41,6 +48,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use model::{Assignment, NodeId, Table, TableId, TableStats};
 pub use stages::Planner;
+pub use technique::{Technique, Techniques};
 
 /// What becomes of the query's rows.
 #[derive(Clone, Debug)]
@@ -70,11 +78,24 @@ pub struct Settings {
     pub adaptive: bool,
     /// Multiplies the estimate of every filtered scan.
     pub estimate_scale: f64,
+    /// The ways to send less that are switched off.
+    pub without: Techniques,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { join_strategy: JoinStrategy::Auto, adaptive: true, estimate_scale: 1.0 }
+        Self { join_strategy: JoinStrategy::Auto, adaptive: true, estimate_scale: 1.0, without: Techniques::default() }
+    }
+}
+
+impl Settings {
+    fn uses(&self, technique: Technique) -> bool {
+        !self.without.has(technique)
+    }
+
+    /// Whether the planner may add stages of its own accord.
+    fn is_free(&self) -> bool {
+        self.adaptive && self.join_strategy == JoinStrategy::Auto
     }
 }
 

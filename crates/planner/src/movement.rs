@@ -3,9 +3,13 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::{Column, NodeId, plan::Route};
+use model::{
+    Column, NodeId,
+    plan::{Exceptions, Hot, Route},
+};
 
 use crate::{
+    Technique,
     candidate::{Candidate, Step},
     cost::{self, Traffic},
     estimate::Estimate,
@@ -48,21 +52,71 @@ impl Search<'_> {
 
     /// Each row on the node of `place` that its `key` hashes to.
     pub fn shuffle(&self, input: &Arc<Candidate>, key: &[Column], place: &Place) -> Arc<Candidate> {
-        let input = self.pinned(input);
-        let (rows, skew) = (&input.estimate, cost::skew(&input.estimate, key));
-        match place {
-            Place::Exactly(nodes) if nodes.len() == 1 => self.gather(&input, nodes[0]),
-            Place::Exactly(nodes) => {
-                let traffic = spread(rows, input.nodes(), nodes.len() as f64, skew);
-                exchange(&input, Route::Spread(key.to_vec()), Partitioning::hashed(place.clone(), key), traffic)
-            }
-            Place::Owners(_) | Place::Anywhere => {
-                let (sender, traffic) = self.senders_to_shards(&input, key, skew);
-                // If the join above runs on fewer owners, the rows of the others are dropped.
-                let everywhere = Partitioning::hashed(Place::Owners(self.owners.clone()), key);
-                exchange(&sender, Route::ToShards(key.to_vec()), everywhere, traffic)
-            }
+        self.shuffle_except(input, key, place, Exceptions::default(), 0.0)
+    }
+
+    /// `hot_share` is that of the rows whose keys are among the hot exceptions.
+    pub fn shuffle_except(
+        &self,
+        input: &Arc<Candidate>,
+        key: &[Column],
+        place: &Place,
+        exceptions: Exceptions,
+        hot_share: f64,
+    ) -> Arc<Candidate> {
+        let mut input = self.pinned(input);
+        let (route, place) = match place {
+            Place::Exactly(nodes) if nodes.len() == 1 => return self.gather(&input, nodes[0]),
+            Place::Exactly(_) => (Route::Spread(key.to_vec()), place.clone()),
+            // If the join above runs on fewer owners, the rows of the others are dropped.
+            Place::Owners(_) | Place::Anywhere => (Route::ToShards(key.to_vec()), Place::Owners(self.owners.clone())),
+        };
+        let (senders, receivers) = (input.nodes(), place.nodes().len() as f64);
+        let nulls = key.iter().filter(|_| exceptions.nulls_stay).map(|&it| input.estimate.of(it).null_share);
+        let stay = nulls.fold(if let Hot::Stay(_) = exceptions.hot { hot_share } else { 0.0 }, f64::max);
+        let rows =
+            Estimate { rows: input.rows() * (1.0 - stay * (receivers / senders).min(1.0)), ..input.estimate.clone() };
+        let skew = if stay > 0.0 { 0.0 } else { cost::skew(&rows, key) };
+        let mut traffic = spread(&rows, senders, receivers, skew);
+        let mut technique = matches!(place, Place::Exactly(_)).then_some(Technique::FewReceivers);
+        if let Hot::Copied(_) = exceptions.hot {
+            traffic = traffic.and(Traffic::copies(&input.estimate, hot_share, senders, receivers));
+        } else if matches!(place, Place::Owners(_))
+            && exceptions == Exceptions::default()
+            && let Some((relays, last)) = self.relays(&rows, senders, skew, traffic)
+        {
+            input = self.shuffle(&input, key, &self.some_nodes(relays)).using(Technique::Relays);
+            traffic = last;
         }
+        let mut partitioning = Partitioning::hashed(place, key);
+        if exceptions.nulls_stay {
+            partitioning.key.iter_mut().for_each(|it| it.padded = true);
+            technique = Some(Technique::NullKeys);
+        }
+        technique = if exceptions.hot == Hot::None { technique } else { Some(Technique::HotKeys) };
+        let step = Step::Exchange(route, exceptions, traffic.wire_bytes);
+        Arc::new(Candidate { partitioning, technique, ..input.wrapped(step, traffic.cost) })
+    }
+
+    /// For an input that is partitioned by `key` already: copies the rows of hot keys, this share of all, to every node.
+    pub fn copy_in_place(&self, input: &Arc<Candidate>, key: &[Column], hot: Vec<u64>, share: f64) -> Arc<Candidate> {
+        let (place, nodes) = (input.partitioning.place.clone(), input.nodes());
+        let route =
+            if let Place::Exactly(_) = place { Route::Spread(key.to_vec()) } else { Route::ToShards(key.to_vec()) };
+        let traffic = Traffic::copies(&input.estimate, share, (hot.len() as f64).min(nodes), nodes);
+        // The other rows cross no wire, but they wait in the node's outbox.
+        let waiting = cost::table(input.rows() / nodes, input.estimate.row_bytes(), nodes, self.memory_bytes());
+        let step = Step::Exchange(route, Exceptions { nulls_stay: false, hot: Hot::Copied(hot) }, traffic.wire_bytes);
+        Arc::new(Candidate {
+            partitioning: Partitioning::hashed(place, key),
+            ..input.wrapped(step, traffic.cost + waiting)
+        })
+    }
+
+    /// Each row on the node that its `stamp` names. To the rows that asked for them, they are as good as replicated.
+    pub fn send_back(&self, input: &Arc<Candidate>, stamp: Column, receivers: f64) -> Arc<Candidate> {
+        let traffic = spread(&input.estimate, input.nodes(), receivers, 0.0);
+        exchange(input, Route::ToNode(stamp), Partitioning::REPLICATED, traffic)
     }
 
     /// The places worth shuffling these inputs to: the shard map, which later joins may share, and as few nodes as
@@ -76,32 +130,25 @@ impl Search<'_> {
             };
             inputs.iter().map(of).sum()
         };
-        let few =
-            self.counts_below(self.owners.len()).map(|count| (count, price(count))).min_by(|a, b| a.1.total_cmp(&b.1));
+        let counts = self.counts_below(self.owners.len()).filter(|_| self.uses(Technique::FewReceivers));
+        let few = counts.map(|count| (count, price(count))).min_by(|a, b| a.1.total_cmp(&b.1));
         [Place::Owners(self.owners.clone())].into_iter().chain(few.map(|(count, _)| self.some_nodes(count))).collect()
     }
 
     /// From 400 nodes to 400, the pairs alone cost 32 MB, so a small result goes through a few relays. Each has one
     /// range of the hash space, and so rows for only a few of the shards.
-    fn senders_to_shards(&self, input: &Arc<Candidate>, key: &[Column], skew: f64) -> (Arc<Candidate>, Traffic) {
-        let (rows, senders) = (&input.estimate, input.nodes());
+    ///
+    /// Gives their number and the second hop, if two cost less than the `direct` one.
+    fn relays(&self, rows: &Estimate, senders: f64, skew: f64, direct: Traffic) -> Option<(usize, Traffic)> {
         let (owners, shards) = (self.owners.len() as f64, self.context.assignment.shards().len() as f64);
-        let direct = spread(rows, senders, owners, skew);
-        let (mut best, mut least) = (None, direct.cost);
         // A second hop sends the rows twice, and can save only what the pairs cost.
-        let may_pay = direct.wire_bytes < 4.0 * cost::PAIR_BYTES * senders * owners;
-        for count in self.counts_below(senders as usize).take_while(|_| may_pay) {
+        let may_pay = direct.wire_bytes < 4.0 * cost::PAIR_BYTES * senders * owners && self.uses(Technique::Relays);
+        let hops = self.counts_below(senders as usize).take_while(|_| may_pay).map(|count| {
             let relays = count as f64;
             let last = Traffic::shuffle(rows, relays, owners, (relays * owners).min(shards + relays), skew);
-            let cost = spread(rows, senders, relays, skew).cost + last.cost;
-            if cost < least {
-                (best, least) = (Some((count, last)), cost);
-            }
-        }
-        match best {
-            Some((count, last)) => (self.shuffle(input, key, &self.some_nodes(count)), last),
-            None => (input.clone(), direct),
-        }
+            (count, last, spread(rows, senders, relays, skew).cost + last.cost)
+        });
+        hops.filter(|it| it.2 < direct.cost).min_by(|a, b| a.2.total_cmp(&b.2)).map(|it| (it.0, it.1))
     }
 
     fn counts_below(&self, limit: usize) -> impl Iterator<Item = usize> {
@@ -123,5 +170,8 @@ fn spread(rows: &Estimate, senders: f64, receivers: f64, skew: f64) -> Traffic {
 }
 
 fn exchange(input: &Arc<Candidate>, route: Route, partitioning: Partitioning, traffic: Traffic) -> Arc<Candidate> {
-    Arc::new(Candidate { partitioning, ..input.wrapped(Step::Exchange(route, traffic.wire_bytes), traffic.cost) })
+    Arc::new(Candidate {
+        partitioning,
+        ..input.wrapped(Step::Exchange(route, Exceptions::default(), traffic.wire_bytes), traffic.cost)
+    })
 }

@@ -73,7 +73,9 @@ fn push(node: Logical, mut conditions: Vec<Expr>) -> Logical {
         }
         // A condition on the keys drops whole groups. With no keys there is a row even when nothing is left.
         Logical::Aggregate { input, keys, calls } if !keys.is_empty() => {
-            let down = take(&mut conditions, |condition| drops_whole_groups(condition, &keys));
+            let mut down = take(&mut conditions, |condition| drops_whole_groups(condition, &keys));
+            let weaker = conditions.iter().filter_map(|condition| implied(condition, &keys));
+            down.extend(weaker.filter(|condition| drops_whole_groups(condition, &keys)));
             Logical::Aggregate { input: Box::new(push(*input, down)), keys, calls }
         }
         Logical::Window { input, window } => {
@@ -98,7 +100,7 @@ fn push(node: Logical, mut conditions: Vec<Expr>) -> Logical {
 }
 
 /// 0.0 and -0.0 form one group, and so do '1 day' and '24 hours', yet a condition can tell them apart.
-fn drops_whole_groups(condition: &Expr, keys: &[Column]) -> bool {
+pub fn drops_whole_groups(condition: &Expr, keys: &[Column]) -> bool {
     let has_twins = |column: &Column| matches!(column.ty, Type::Real | Type::Double | Type::Interval);
     is_movable(condition) && reads_only(condition, keys) && !condition.columns().iter().any(has_twins)
 }

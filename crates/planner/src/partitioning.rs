@@ -27,12 +27,21 @@ pub enum Place {
     Exactly(Arc<[NodeId]>),
 }
 
+impl Place {
+    pub fn nodes(&self) -> &[NodeId] {
+        match self {
+            Self::Anywhere => &[],
+            Self::Owners(nodes) | Self::Exactly(nodes) => nodes,
+        }
+    }
+}
+
 /// A column that hashes as one part of the key. After a join, several may stand for the same part.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct KeyColumn {
     pub part: usize,
     pub column: Column,
-    /// An outer join has made it NULL in some rows, which are not where NULL hashes to.
+    /// Its NULLs are not where they hash to: an outer join has made them, or a shuffle has let them stay.
     pub padded: bool,
 }
 
@@ -49,10 +58,7 @@ impl Partitioning {
     }
 
     pub fn nodes(&self) -> &[NodeId] {
-        match &self.place {
-            Place::Anywhere => &[],
-            Place::Owners(nodes) | Place::Exactly(nodes) => nodes,
-        }
+        self.place.nodes()
     }
 
     pub fn is_replicated(&self) -> bool {
@@ -95,8 +101,13 @@ impl Partitioning {
 
     /// The columns to shuffle the other side by, so that its rows meet their matches on this `side`.
     pub fn meeting_key(&self, keys: &[JoinKey], side: Side) -> Option<Vec<Column>> {
-        let partner = |part| Some(column_of(keys.iter().find(|key| self.follows(part, key, side))?, opposite(side)));
-        (0..self.parts()).map(partner).collect::<Option<Vec<_>>>().filter(|key| !key.is_empty())
+        Some(self.meeting_keys(keys, side)?.iter().map(|key| column_of(key, opposite(side))).collect())
+    }
+
+    /// For each part of the key, the one of a join's `keys` that it follows.
+    pub fn meeting_keys(&self, keys: &[JoinKey], side: Side) -> Option<Vec<JoinKey>> {
+        let followed = |part| keys.iter().copied().find(|key| self.follows(part, key, side));
+        (0..self.parts()).map(followed).collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty())
     }
 
     /// The partitioning of a join that moves nothing, if that gives the right rows.

@@ -13,11 +13,12 @@ use model::{
 };
 
 use crate::{
-    JoinStrategy,
+    Technique,
     candidate::{Candidate, Step},
     cost::STAGE_BYTES,
     estimate::{ColumnEstimate, Estimate},
     partitioning::{column_of, may_reduce, opposite},
+    search::Search,
     shrink::{Mover, WORTH_SHARE, is_certain},
     strategy::Pair,
 };
@@ -33,7 +34,7 @@ impl Pair<'_> {
         let is_worth = share < WORTH_SHARE && mover.wire_bytes > 2.0 * STAGE_BYTES * input.nodes();
         let is_legal = may_reduce(self.join.kind, side) && !self.join.keys.is_empty();
         let is_done = search.knowledge.held(self.origin(side)).is_some_and(|held| held.reduced);
-        if !(is_worth && is_legal && settings.adaptive && settings.join_strategy == JoinStrategy::Auto) || is_done {
+        if !(is_worth && is_legal && settings.is_free() && settings.uses(Technique::Reduction)) || is_done {
             return None;
         }
         let choices = &self.group(other).choices;
@@ -50,9 +51,10 @@ impl Pair<'_> {
         let held = Arc::new(Candidate { cost: held.cost - source.cost, summarized: None, ..Candidate::clone(&held) });
 
         let turned = |key: &JoinKey| JoinKey { left: column_of(key, side), right: column_of(key, other), ..*key };
-        let exact =
-            self.semi_join(input, &held, self.join.keys.iter().map(turned).collect(), input.estimate.filtered(share));
-        let forms = exact.into_iter().chain(self.by_buckets(side, mover, &held, share)).map(|it| mover.changed(it));
+        let keys = self.join.keys.iter().map(turned).collect();
+        let exact = search.semi_join(input, &held, keys, input.estimate.filtered(share));
+        let hashed = self.by_buckets(side, mover, &held, share);
+        let forms = exact.into_iter().chain(hashed).map(|it| mover.changed(it.using(Technique::Reduction)));
 
         Some(Mover { reduced_by: Some(source.clone()), ..forms.min_by(|a, b| a.price(1.0).total_cmp(&b.price(1.0)))? })
     }
@@ -61,12 +63,12 @@ impl Pair<'_> {
     /// buckets for each key, their sorted differences take `b + 1.5` bits, where a Bloom filter takes `1.44 b`, and
     /// unlike Bloom filters, the parts from many nodes are no larger than the whole.
     fn by_buckets(&self, side: Side, mover: &Mover, source: &Arc<Candidate>, share: f64) -> Option<Arc<Candidate>> {
-        let (input, [ours, theirs]) = (&mover.candidate, self.search.buckets);
+        let (input, [ours, theirs]) = (&mover.candidate, self.search.spare.buckets);
         let keys = source.estimate.groups(&self.key_columns(opposite(side)));
         // Where one more bit for each key, to each node, costs what it saves in rows that pass by chance.
         let per_key = mover.wire_bytes * (1.0 - share) * 8.0 * std::f64::consts::LN_2 / (keys * input.nodes());
         let buckets = (keys * per_key).min(2_f64.powi(62));
-        if per_key < MIN_BUCKETS_PER_KEY {
+        if per_key < MIN_BUCKETS_PER_KEY || !self.search.uses(Technique::KeyBuckets) {
             return None;
         }
         let with_bucket = |plan: &Arc<Candidate>, side: Side, mut columns: Vec<Column>, bucket: Column| {
@@ -77,34 +79,34 @@ impl Pair<'_> {
             );
             let last = &mut Arc::make_mut(&mut plan.estimate.columns)[columns.len() - 1];
             *last = ColumnEstimate { distinct: keys, range_bits: Some(buckets.log2()), ..*last };
-            Arc::new(plan)
+            Arc::new(plan).using(Technique::KeyBuckets)
         };
-        self.semi_join(
+        self.search.semi_join(
             &with_bucket(input, side, input.estimate.delivered(), ours),
             &with_bucket(source, opposite(side), vec![], theirs),
             vec![JoinKey { left: ours, right: theirs, nulls_match: false }],
             input.estimate.filtered(share + (1.0 - share) / per_key),
         )
     }
+}
 
-    fn semi_join(
+impl Search<'_> {
+    /// The rows of `input` that match `source`, which stay where they are.
+    pub fn semi_join(
         &self,
         input: &Arc<Candidate>,
         source: &Arc<Candidate>,
         keys: Vec<JoinKey>,
         result: Estimate,
     ) -> Option<Arc<Candidate>> {
-        let search = self.search;
-        let distinct = Arc::new(search.partially_grouped(
-            source,
-            &keys.iter().map(|key| key.right).unique().collect_vec(),
-            vec![],
-        ));
+        let columns = keys.iter().map(|key| key.right).unique().collect_vec();
+        let distinct = || Arc::new(self.partially_grouped(source, &columns, vec![]));
         let moved = match input.partitioning.meeting_key(&keys, Side::Left) {
-            Some(key) => search.shuffle(&distinct, &key, &input.partitioning.place),
-            None => search.broadcast(&distinct, input.nodes()),
+            _ if source.partitioning.is_replicated() => source.clone(),
+            Some(key) => self.shuffle(&distinct(), &key, &input.partitioning.place),
+            None => self.broadcast(&distinct(), input.nodes()),
         };
         let join = Join { kind: JoinKind::Semi, build: Side::Right, keys, residual: Expr::TRUE };
-        search.join(&Arc::new(join), input, &moved, result).map(Arc::new)
+        self.join(&Arc::new(join), input, &moved, result).map(Arc::new)
     }
 }

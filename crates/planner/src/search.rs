@@ -11,12 +11,13 @@ use model::{
 };
 
 use crate::{
-    Context,
+    Context, Technique,
     candidate::{Candidate, Choices, Origin, Step},
-    conditions::{is_movable, substitute},
     cost,
     estimate::{ColumnEstimate, Estimate},
     held::Knowledge,
+    learned::Learned,
+    once::Twin,
     partitioning::{Partitioning, Place},
     prune, selectivity,
     tree::{Grouping, Kind, Node, Scan},
@@ -35,22 +36,28 @@ pub struct Search<'a> {
     pub context: &'a Context,
     pub owners: Arc<[NodeId]>,
     pub knowledge: &'a Knowledge,
-    /// Columns for the buckets of the two sides' keys, which live only as long as one semi join.
-    pub buckets: [Column; 2],
+    pub spare: Spare,
+    pub twins: &'a [Twin],
     /// For each shared result that has a reader, the result as its readers find it.
     pub shared: Vec<Option<Arc<Candidate>>>,
 }
 
+/// Columns that live only as long as one join, one for each of its sides.
+#[derive(Clone, Copy)]
+pub struct Spare {
+    pub buckets: [Column; 2],
+    pub stamps: [Column; 2],
+}
+
 impl Search<'_> {
-    /// `learned` are conditions that may be applied to the node's rows, where that is cheap, but need not be.
-    pub fn plan(&self, node: &Node, learned: &[Expr]) -> Choices {
-        let columns = &node.columns;
-        let each = |input: &Node, learned, step: &dyn Fn(&Arc<Candidate>) -> Arc<Candidate>| {
+    pub fn plan(&self, node: &Node, learned: &Learned) -> Choices {
+        let (columns, nothing) = (&node.columns, &Learned::default());
+        let each = |input: &Node, learned: &Learned, step: &dyn Fn(&Arc<Candidate>) -> Arc<Candidate>| {
             self.plan(input, learned).iter().map(step).collect()
         };
         let only = |candidate: Candidate| [Arc::new(candidate).project(columns, vec![])].into_iter().collect();
         match &node.kind {
-            Kind::Scan(scan) => only(self.scan(scan, learned, columns)),
+            Kind::Scan(scan) => only(self.scan(scan, &learned.conditions, columns)),
             Kind::Shared(index, sources) => only(self.read_shared(*index, sources, columns)),
             Kind::Values(rows) => only(values(rows.clone(), columns, "values")),
             Kind::Series(series) => {
@@ -72,31 +79,40 @@ impl Search<'_> {
                 let input = if is_volatile(condition) { &self.pinned(input) } else { input };
                 Arc::new(input.then(Operator::Filter(condition.clone()), estimate.project(columns, &[])))
             }),
-            Kind::Map(input, exprs) => {
-                let learned = learned.iter().map(|it| substitute(it, exprs));
-                each(input, &learned.filter(is_movable).collect_vec(), &|input| {
-                    let volatile = exprs.iter().any(|(_, expr)| is_volatile(expr));
-                    let input = if volatile { &self.pinned(input) } else { input };
-                    input.project(columns, exprs.clone())
-                })
-            }
+            Kind::Map(input, exprs) => each(input, &learned.below(exprs), &|input| {
+                let volatile = exprs.iter().any(|(_, expr)| is_volatile(expr));
+                let input = if volatile { &self.pinned(input) } else { input };
+                let mapped = Arc::unwrap_or_clone(input.project(columns, exprs.clone()));
+                Arc::new(Candidate { estimate: self.knowledge.with_sampled_keys(mapped.estimate), ..mapped })
+            }),
             Kind::Joins(graph) => self.joins(graph),
             Kind::Aggregate(input, grouping) => {
-                self.plan(input, &[]).iter().flat_map(|input| self.aggregate(input, grouping, columns)).collect()
+                let learned = if self.uses(Technique::PassedKeys) { learned } else { nothing };
+                let learned = learned.of_groups(&grouping.keys);
+                let inputs = self.plan(input, &Learned { keys: vec![], ..learned.below(&grouping.exprs) });
+                inputs.iter().flat_map(|input| self.aggregate(input, grouping, columns, &learned)).collect()
             }
             Kind::Window(input, window) => {
-                self.plan(input, &[]).iter().flat_map(|input| self.window(input, window, columns)).collect()
+                self.plan(input, nothing).iter().flat_map(|input| self.window(input, window, columns)).collect()
             }
             Kind::Limit { inputs, order, offset, count } => {
-                let plans = inputs.iter().flat_map(|input| self.plan(input, &[]).iter().cloned().collect_vec());
-                plans.map(|input| self.limit(&input, order, *offset, *count, columns)).collect()
+                let plans = |(at, input): (usize, &Node)| {
+                    let limited = |input| self.limit(input, order, *offset, *count, columns);
+                    let named = |it: Arc<Candidate>| if at > 0 { it.using(Technique::LateColumns) } else { it };
+                    self.plan(input, nothing).iter().map(limited).map(named).collect_vec()
+                };
+                inputs.iter().enumerate().flat_map(plans).collect()
             }
             Kind::Union(inputs) if let [(input, own)] = &inputs[..] => {
                 let renames = columns.iter().zip(own).map(|(&column, &own)| (column, own.into())).collect_vec();
-                each(input, &[], &|input| input.project(columns, renames.clone()))
+                each(input, &learned.below(&renames), &|input| input.project(columns, renames.clone()))
             }
             Kind::Union(inputs) => only(self.union(inputs, columns)),
         }
+    }
+
+    pub fn uses(&self, technique: Technique) -> bool {
+        self.context.settings.uses(technique)
     }
 
     pub fn memory_bytes(&self) -> f64 {
@@ -116,16 +132,19 @@ impl Search<'_> {
             let nodes = shards.as_ref().map_or(self.owners.clone(), |shards| prune::owners(shards).into());
             partitioning = Partitioning::hashed(Place::Owners(nodes), &key);
         }
-        let operator = Operator::Scan(plan::Scan {
+        let read = plan::Scan {
             table: scan.table.id,
             columns: scan.columns.clone(),
             filter: Expr::all(filter),
             shards: shards.map(|shards| shards.into_iter().map(|(shard, _)| shard).collect()),
-        });
-        let estimate = selectivity::filter(&scan.estimate, learned).project(delivered, &[]);
+        };
+        let mut estimate = selectivity::filter(&scan.estimate, learned).project(delivered, &[]);
+        if let Some(rows) = self.knowledge.sampled_rows(&read) {
+            estimate = estimate.resized(rows);
+        }
         let Table { name, .. } = &*scan.table;
         let name = if scan.alias == *name { name.clone() } else { format!("{name} {}", scan.alias) };
-        Candidate::source(operator, &name, estimate, partitioning)
+        Candidate::source(Operator::Scan(read), &name, self.knowledge.with_sampled_keys(estimate), partitioning)
     }
 
     fn read_shared(&self, index: usize, sources: &[Column], columns: &[Column]) -> Candidate {
@@ -146,6 +165,7 @@ impl Search<'_> {
             partitioning: shared.partitioning.map(readers),
             cost: 0.0,
             summarized: None,
+            technique: None,
         }
     }
 
@@ -155,20 +175,38 @@ impl Search<'_> {
         match self.knowledge.held(origin) {
             Some(held) => held.candidate.clone(),
             None => {
-                let best = self.pinned(self.plan(node, &[]).best());
+                let best = self.pinned(self.plan(node, &Learned::default()).best());
                 self.checkpoint(&best, origin, best.rows(), false, 0.0)
             }
         }
     }
 
-    /// In one phase where each group is on one node already. Otherwise the rows move, or their partial results.
-    fn aggregate(&self, input: &Arc<Candidate>, grouping: &Grouping, columns: &[Column]) -> Vec<Arc<Candidate>> {
+    fn aggregate(
+        &self,
+        input: &Arc<Candidate>,
+        grouping: &Grouping,
+        columns: &[Column],
+        learned: &Learned,
+    ) -> Vec<Arc<Candidate>> {
         let (keys, merges) = (&grouping.keys, grouping.merges());
         let calls = if input.summarized.is_some() { merges.as_ref().expect("it was split") } else { &grouping.calls };
         let reads =
             calls.iter().flat_map(|call| call.args.iter().copied().chain(call.order.iter().map(|it| it.column)));
         let reads = keys.iter().copied().chain(reads).unique().collect_vec();
         let input = input.project(&reads, grouping.exprs_for(&reads));
+        let inputs = self.with_passed_keys(&input, learned).into_iter();
+        inputs.flat_map(|input| self.phases(input, keys, calls, merges.as_deref(), columns)).collect()
+    }
+
+    /// In one phase where each group is on one node already. Otherwise the rows move, or their partial results.
+    fn phases(
+        &self,
+        input: Arc<Candidate>,
+        keys: &[Column],
+        calls: &[AggregateCall],
+        merges: Option<&[AggregateCall]>,
+        columns: &[Column],
+    ) -> Vec<Arc<Candidate>> {
         let groups = if keys.is_empty() { 1.0 } else { input.estimate.groups(keys) };
         let finish = |input: &Arc<Candidate>, calls: &[AggregateCall]| {
             let mut result = self.grouped(input, keys, calls.to_vec(), false, columns, groups);
@@ -189,8 +227,8 @@ impl Search<'_> {
         if merges.is_none() || is_founded {
             plans.extend(self.regroup(&input, keys).iter().map(|moved| finish(moved, calls)));
         }
-        if let Some(merges) = &merges {
-            let partial = Arc::new(self.partially_grouped(&input, keys, calls.clone()));
+        if let Some(merges) = merges {
+            let partial = Arc::new(self.partially_grouped(&input, keys, calls.to_vec()));
             plans.extend(self.regroup(&partial, keys).iter().map(|moved| finish(moved, merges)));
         }
         plans
@@ -202,7 +240,7 @@ impl Search<'_> {
         self.grouped(input, keys, calls, true, &columns, input.estimate.partial_groups(keys, nodes))
     }
 
-    fn grouped(
+    pub fn grouped(
         &self,
         input: &Arc<Candidate>,
         keys: &[Column],
@@ -279,7 +317,7 @@ impl Search<'_> {
 
     /// Inputs that rest on the owners stay there, and the others join them.
     fn union(&self, inputs: &[(Node, Vec<Column>)], columns: &[Column]) -> Candidate {
-        let best = |(node, own): &(Node, Vec<Column>)| self.plan(node, &[]).best().project(own, vec![]);
+        let best = |(node, own): &(Node, Vec<Column>)| self.plan(node, &Learned::default()).best().project(own, vec![]);
         let mut inputs = inputs.iter().map(best).collect_vec();
         let on_owners = |input: &Arc<Candidate>| matches!(input.partitioning.place, Place::Owners(_));
         let everywhere = Place::Owners(self.owners.clone());
@@ -301,7 +339,15 @@ impl Search<'_> {
             estimate.columns = like.map(|(&it, &column)| ColumnEstimate { column, ..it }).collect();
         }
         let (step, cost) = (Step::Local(Arc::new(Operator::Union)), total(|it| it.cost));
-        Candidate { step, inputs, estimate, partitioning: Partitioning::hashed(place, &[]), cost, summarized: None }
+        Candidate {
+            step,
+            inputs,
+            estimate,
+            partitioning: Partitioning::hashed(place, &[]),
+            cost,
+            summarized: None,
+            technique: None,
+        }
     }
 
     /// The query's rows on the coordinator, in order.

@@ -11,7 +11,7 @@ use model::{
 };
 
 use crate::{
-    JoinStrategy,
+    Technique,
     candidate::{Candidate, Origin, Step},
     conditions::is_not_null,
     cost::{self, STAGE_BYTES},
@@ -29,10 +29,10 @@ pub const WORTH_SHARE: f64 = 0.9;
 const CERTAIN: f64 = 1.5;
 
 /// A shuffle waits for a measurement only if it would cost as much as this many stages.
-const SHUFFLE_STAGES: f64 = 8.0;
+pub const SHUFFLE_STAGES: f64 = 8.0;
 
 /// The same for a side that has crossed an exchange, whose stage cannot run beside the first and so adds to the wait.
-const LATER_SHUFFLE_STAGES: f64 = 200.0;
+pub const LATER_SHUFFLE_STAGES: f64 = 200.0;
 
 /// A filter that is expected to keep less than one row in this many has much room to be wrong, and little to hold.
 const DOUBTFUL_FILTER: f64 = 20.0;
@@ -88,7 +88,9 @@ impl Pair<'_> {
         let trimmed = |plan| Mover::plain(plan).changed(self.without_null_keys(side, &self.search.pinned(plan)));
         let mut movers = plans.map(trimmed).collect_vec();
         let grouped = |it: &Mover| {
-            Some(it.changed(self.distinct(side, &it.candidate).or_else(|| self.summarized(side, &it.candidate))?))
+            self.search.uses(Technique::EarlyAggregation).then_some(())?;
+            let grouped = self.distinct(side, &it.candidate).or_else(|| self.summarized(side, &it.candidate))?;
+            Some(it.changed(grouped.using(Technique::EarlyAggregation)))
         };
         movers.extend(movers.iter().filter_map(grouped).collect_vec());
         movers.extend(movers.iter().filter_map(|mover| self.reduced(side, mover)).collect_vec());
@@ -98,7 +100,7 @@ impl Pair<'_> {
     /// Rows with a NULL key match nothing, and would all go to one node.
     fn without_null_keys(&self, side: Side, input: &Arc<Candidate>) -> Arc<Candidate> {
         let strict = self.join.keys.iter().filter(|key| !key.nulls_match).map(|key| column_of(key, side));
-        let nullable = strict.filter(|&column| input.estimate.of(column).null_share > 0.01).collect_vec();
+        let nullable = strict.filter(|&column| self.may_pile_up_nulls(input, column)).collect_vec();
         if nullable.is_empty() || !may_reduce(self.join.kind, side) {
             return input.clone();
         }
@@ -108,6 +110,7 @@ impl Pair<'_> {
             estimate.rows = (estimate.rows * (1.0 - std::mem::take(&mut it.null_share))).max(estimate.rows.min(1.0));
         }
         Arc::new(input.then(Operator::Filter(Expr::all(nullable.into_iter().map(is_not_null))), estimate))
+            .using(Technique::NullKeys)
     }
 
     /// A join that asks only whether there is a match needs each right row once.
@@ -121,8 +124,10 @@ impl Pair<'_> {
     /// Does a part of the aggregation above the joins now.
     fn summarized(&self, side: Side, input: &Arc<Candidate>) -> Option<Arc<Candidate>> {
         let (graph, set) = (self.graph, self.group(side).set);
-        let summary =
-            graph.summary.as_ref().filter(|it| includes(set, it.arguments) && graph.attachment(set).is_none())?;
+        let summary = graph.summary.as_ref().filter(|it| includes(set, it.arguments))?;
+        if graph.attachment(set).is_some_and(|it| it.kind != JoinKind::Left || !summary.ignores_padding) {
+            return None;
+        }
         let grouping = &summary.grouping;
         let is_result = |column: Column| grouping.calls.iter().any(|call| call.output == column);
         let mut keys = input.estimate.delivered();
@@ -164,8 +169,7 @@ impl Pair<'_> {
     /// The two sides of a shuffle that moves `ours`, each measured first if that may well change the plan.
     pub fn before_shuffle(&self, side: Side, ours: &Mover, theirs: &Mover) -> (Arc<Candidate>, Arc<Candidate>) {
         let (settings, knowledge) = (&self.search.context.settings, self.search.knowledge);
-        let is_allowed =
-            settings.adaptive && settings.join_strategy == JoinStrategy::Auto && knowledge.has_stages_left();
+        let is_allowed = settings.is_free() && knowledge.has_stages_left();
         let measure = |side: Side, it: &Mover, other: &Mover| {
             let is_new = knowledge.held(self.origin(side)).is_none() && !knowledge.is_too_large(self.origin(side));
             match is_allowed && is_new && self.is_worth_measuring(it, other, ours.wire_bytes) {

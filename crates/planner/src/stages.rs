@@ -2,19 +2,24 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use model::{
-    Assignment, Column, ExchangeId, NodeId, Result, SortKey, Type,
-    logical::{Names, Query},
+    Assignment, Column, ExchangeId, Expr, NodeId, Result, SortKey, Type,
+    logical::{Logical, Names, Query},
     plan::{Exchange, Job, Join, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
 
 use crate::{
-    Context, Goal,
+    Context, Goal, Technique, Techniques,
     candidate::{Candidate, Choices, Step},
+    conditions::any,
     explain::{self, Explainer},
     held::{Knowledge, Pending},
+    learned::Learned,
     normalize::normalize,
-    search::Search,
+    once::{self, Twin},
+    sample::Sample,
+    search::{Search, Spare},
     tree::{Lowering, Node},
     validate::Validator,
 };
@@ -30,7 +35,10 @@ pub struct Planner {
     output: Vec<Column>,
     order: Vec<SortKey>,
     names: Names,
-    buckets: [Column; 2],
+    spare: Spare,
+    twins: Vec<Twin>,
+    /// Those that were applied before the search.
+    techniques: Techniques,
     goal: Goal,
     context: Context,
     knowledge: Knowledge,
@@ -43,10 +51,18 @@ pub struct Planner {
 pub struct Round {
     /// The plan for all that was left of the query.
     pub plan: Arc<Candidate>,
-    /// The parts of it that the stage held. With none, the stage ran all of it.
+    /// The parts of it that the stage held.
     pub holds: Vec<Pending>,
+    pub samples: Vec<Sample>,
     pub measurements: Vec<Measurement>,
     pub profile: Profile,
+}
+
+impl Round {
+    /// Whether the stage runs all of the plan.
+    pub fn is_last(&self) -> bool {
+        self.holds.is_empty() && self.samples.is_empty()
+    }
 }
 
 impl Planner {
@@ -55,51 +71,75 @@ impl Planner {
         let mut lowering = Lowering {
             names: &mut names,
             stats: &context.stats,
-            estimate_scale: context.settings.estimate_scale,
+            settings: context.settings,
             shared: Default::default(),
             graphs: 0,
         };
         let wanted: Vec<_> = output.iter().copied().chain(order.iter().map(|key| key.column)).collect();
         let root = lowering.lower(normalize(root), &wanted);
-        let lower = |(index, logical)| {
-            let wanted = lowering.shared.remove(&index)?;
-            Some(lowering.lower(normalize(logical), &wanted))
+        let mut techniques = Techniques::default();
+        let lower = |(index, mut logical)| {
+            let readers = lowering.shared.remove(&index)?;
+            let condition = any(readers.filters.into_iter().unique().collect());
+            if condition != Expr::TRUE && context.settings.uses(Technique::SharedFilters) {
+                techniques = techniques.with(Technique::SharedFilters);
+                logical = Logical::Filter { input: Box::new(logical), condition };
+            }
+            Some(lowering.lower(normalize(logical), &readers.columns))
         };
         let mut shared: Vec<_> = shared.into_iter().enumerate().rev().map(lower).collect();
         shared.reverse();
-        let validator = Validator::new(&context, &goal, shared.iter().flatten().chain([&root]).flat_map(Node::tables));
-        let buckets = [(); 2].map(|()| names.column("key bucket", Type::BigInt));
-        let (knowledge, rounds) = (Knowledge::default(), vec![]);
+        let scans = shared.iter().flatten().chain([&root]).flat_map(Node::scans).collect_vec();
+        let validator = Validator::new(&context, &goal, scans.iter().map(|scan| &scan.table));
+        let mut knowledge = Knowledge::default();
+        for scan in &scans {
+            for &(position, column) in &scan.columns {
+                if let Some(stats) = context.stats.get(&scan.table.id).and_then(|it| it.columns.get(position)) {
+                    knowledge.common.note(column, stats, context.assignment.owners().len());
+                }
+            }
+        }
+        let twins = if context.settings.is_free() { once::twins(scans) } else { vec![] };
+        let [buckets, stamps] = ["key bucket", "node"].map(|name| [(); 2].map(|()| names.column(name, Type::BigInt)));
         Ok(Self {
             shared,
             root,
             output,
             order,
             names,
-            buckets,
+            spare: Spare { buckets, stamps },
+            twins,
+            techniques,
             goal,
             context,
             knowledge,
             validator,
             exchanges: 0,
-            rounds,
+            rounds: vec![],
         })
     }
 
     /// The next stage to run, validated, or `None` once the stage with the answer or the write has been given out.
     pub fn next_stage(&mut self) -> Result<Option<Stage>> {
-        if self.rounds.last().is_some_and(|round| round.holds.is_empty()) {
+        if self.rounds.last().is_some_and(Round::is_last) {
             return Ok(None);
         }
         let plan = self.search();
-        let holds = self.knowledge.next_holds(&plan, &self.context);
+        let mut holds = self.knowledge.next_holds(&plan, &self.context);
+        let is_free = |pending: &Pending| !pending.candidate.any(&Candidate::is_exchange);
+        let samples = match self.context.settings.adaptive && self.context.settings.uses(Technique::Sampling) {
+            true => self.knowledge.next_samples(&plan, holds.iter().any(is_free), &self.context),
+            false => vec![],
+        };
+        holds.retain(|it| is_free(it) || !samples.iter().any(|sample| sample.bears_on(&it.candidate)));
         let mut jobs: Vec<_> = holds.iter().map(|it| self.job(&it.candidate, Sink::Hold(it.hold.clone()))).collect();
+        jobs.extend(samples.iter().map(|sample| self.sample_job(sample)));
         if jobs.is_empty() {
             jobs.push(self.job(&plan, if matches!(self.goal, Goal::Answer) { Sink::Answer } else { Sink::Write }));
         }
         let stage = Stage { jobs };
         self.validator.check(&stage)?;
-        self.rounds.push(Round { plan, holds, measurements: vec![], profile: Profile::default() });
+        self.rounds.push(Round { plan, holds, samples, measurements: vec![], profile: Profile::default() });
         Ok(Some(stage))
     }
 
@@ -126,27 +166,40 @@ impl Planner {
     /// Reports on the stage last given out, with one measurement for each of its held results.
     pub fn ran(&mut self, measurements: Vec<Measurement>, profile: Profile) {
         let round = self.rounds.last_mut().expect("a stage has been given out");
+        let of = |id| measurements.iter().find(|it| it.id == id).expect("every hold is measured");
+        let nodes = self.context.assignment.owners().len();
         for pending in &round.holds {
-            let measurement = measurements.iter().find(|it| it.id == pending.hold.id).expect("every hold is measured");
-            self.knowledge.learn(pending, measurement, &explain::tables(&pending.candidate));
+            self.knowledge.learn(pending, of(pending.hold.id), &explain::tables(&pending.candidate), nodes);
         }
+        round.samples.iter().for_each(|sample| self.knowledge.learn_sample(sample, of(sample.hold.id), nodes));
         (round.measurements, round.profile) = (measurements, profile);
     }
 
     /// Before any stage has run, the plan on estimates. After the last, what happened.
-    pub fn explain(&self) -> Result<Vec<String>> {
-        let explainer = Explainer::new(&self.names, &self.context);
-        Ok(if self.rounds.is_empty() { explainer.expected(&self.search()) } else { explainer.analyzed(&self.rounds) })
+    pub fn explain(&self, node_name: &dyn Fn(NodeId) -> String) -> Vec<String> {
+        let explainer = Explainer::new(&self.names, &self.context, node_name, self.techniques);
+        if self.rounds.is_empty() { explainer.expected(&self.search()) } else { explainer.analyzed(&self.rounds) }
     }
 
     /// The cheapest plan for all that has not been computed yet.
     fn search(&self) -> Arc<Candidate> {
+        let plan = self.search_in(&self.context);
+        if !once::shares_in_vain(&plan) {
+            return plan;
+        }
+        let mut context = self.context.clone();
+        context.settings.without = context.settings.without.with(Technique::BroadcastOnce);
+        self.search_in(&context)
+    }
+
+    fn search_in(&self, context: &Context) -> Arc<Candidate> {
         let owners = self.context.assignment.owners().into();
         let mut search = Search {
-            context: &self.context,
+            context,
             owners,
             knowledge: &self.knowledge,
-            buckets: self.buckets,
+            spare: self.spare,
+            twins: &self.twins,
             shared: vec![],
         };
         for (index, node) in self.shared.iter().enumerate() {
@@ -157,12 +210,31 @@ impl Planner {
             Goal::Answer => search.answer(plan, &self.output, &self.order),
             Goal::Write(table) => search.write(plan, &self.output, table),
         };
-        search.plan(&self.root, &[]).iter().map(finish).collect::<Choices>().best().clone()
+        search.plan(&self.root, &Learned::default()).iter().map(finish).collect::<Choices>().best().clone()
     }
 
     fn job(&mut self, candidate: &Candidate, sink: Sink) -> Job {
-        let nodes = self.nodes_of(candidate);
+        let nodes = match candidate.technique {
+            Some(Technique::BroadcastOnce) => {
+                let all = self.context.assignment.owners().iter().copied().merge([self.context.coordinator]);
+                listed(&all.dedup().collect_vec(), &self.context.assignment)
+            }
+            _ => self.nodes_of(candidate),
+        };
         Job { plan: self.emit(candidate, &nodes), nodes, sink }
+    }
+
+    fn sample_job(&mut self, sample: &Sample) -> Job {
+        let nodes = Nodes::Listed(crate::prune::owners(&sample.shards));
+        let mut plan = self.emit(&sample.candidate, &nodes);
+        let mut lowest = &mut plan;
+        while !lowest.inputs.is_empty() {
+            lowest = &mut lowest.inputs[0];
+        }
+        if let Operator::Scan(scan) = &mut lowest.operator {
+            scan.shards = Some(sample.shards.iter().map(|it| it.0).collect());
+        }
+        Job { plan, nodes, sink: Sink::Hold(sample.hold.clone()) }
     }
 
     /// The plan of a candidate without checkpoints, in a fragment that runs on `nodes`.
@@ -171,11 +243,11 @@ impl Planner {
         let operator = match &candidate.step {
             Step::Source(operator, _) | Step::Local(operator) => Operator::clone(operator),
             Step::Join(join, build) => Operator::Join(Join { build: *build, ..Join::clone(join) }),
-            Step::Exchange(route, _) => {
+            Step::Exchange(route, exceptions, _) => {
                 below = self.nodes_of(&candidate.inputs[0]);
                 self.exchanges += 1;
-                let (id, route) = (ExchangeId(self.exchanges), route.clone());
-                Operator::Exchange(Exchange { id, route, senders: below.clone(), receivers: nodes.clone() })
+                let (id, route, exceptions) = (ExchangeId(self.exchanges), route.clone(), exceptions.clone());
+                Operator::Exchange(Exchange { id, route, exceptions, senders: below.clone(), receivers: nodes.clone() })
             }
             Step::Checkpoint(_) => unreachable!("what is below a checkpoint runs in an earlier stage"),
         };

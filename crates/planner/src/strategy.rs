@@ -8,11 +8,11 @@ use itertools::Itertools;
 use model::{
     Column, Expr,
     logical::JoinKind,
-    plan::{Join, Operator, Side},
+    plan::{Hot, Join, Operator, Route, Side},
 };
 
 use crate::{
-    JoinStrategy,
+    JoinStrategy, Technique,
     candidate::{Candidate, Choices, Origin, Step},
     cost,
     estimate::{ColumnEstimate, Estimate, Matching},
@@ -22,6 +22,7 @@ use crate::{
     search::Search,
     selectivity,
     shrink::Mover,
+    skew::Shuffled,
 };
 
 pub struct Pair<'a> {
@@ -97,6 +98,10 @@ impl<'a> Pair<'a> {
                     self.shuffle_one(choices, side, movers, stays);
                 }
             }
+            let settings = &self.search.context.settings;
+            if has_keys && may_replicate(kind, side) && settings.is_free() && settings.uses(Technique::Fetching) {
+                self.fetch(choices, side);
+            }
         }
         if shuffles {
             let pairs = movers[0].iter().cartesian_product(&movers[1]).filter(|(left, right)| left.goes_with(right));
@@ -113,7 +118,7 @@ impl<'a> Pair<'a> {
         for mover in partners {
             let moved = match stays.partitioning.only_node() {
                 Some(node) => self.search.gather(&self.measured(side, mover, 1.0), node),
-                None => self.search.broadcast(&self.measured(side, mover, stays.nodes()), stays.nodes()),
+                None => self.search.broadcast_once(&self.measured(side, mover, stays.nodes()), stays.nodes()),
             };
             self.offer(choices, side, &moved, stays);
         }
@@ -121,15 +126,18 @@ impl<'a> Pair<'a> {
 
     /// Moves one side to where its matches are.
     fn shuffle_one(&self, choices: &mut Choices, side: Side, movers: &[Mover], stays: &Arc<Candidate>) {
-        let key = stays.partitioning.meeting_key(&self.join.keys, opposite(side));
-        let (key, place) = match (key, stays.partitioning.only_node()) {
-            (Some(key), _) => (key, stays.partitioning.place.clone()),
+        let keys = stays.partitioning.meeting_keys(&self.join.keys, opposite(side));
+        let (keys, place) = match (keys, stays.partitioning.only_node()) {
+            (Some(keys), _) => (keys, stays.partitioning.place.clone()),
             (None, Some(node)) => (vec![], Partitioning::single(node).place),
             (None, None) => return,
         };
+        let [key, own_key] =
+            [side, opposite(side)].map(|side| keys.iter().map(|key| column_of(key, side)).collect_vec());
         for mover in partners(movers, stays, 1.0) {
             let (moves, stays) = self.before_shuffle(side, mover, &Mover::plain(stays));
-            self.offer(choices, side, &self.search.shuffle(&moves, &key, &place), &stays);
+            let moves = Shuffled { plan: &moves, key: &key, in_place: false };
+            self.meet(choices, side, moves, Shuffled { plan: &stays, key: &own_key, in_place: true }, &place);
         }
     }
 
@@ -139,7 +147,8 @@ impl<'a> Pair<'a> {
         let (left, right) = self.before_shuffle(Side::Left, left, right);
         let (lefts, rights) = (self.key_columns(Side::Left), self.key_columns(Side::Right));
         let mut shuffle = |a: &[Column], b: &[Column], place: &Place| {
-            self.offer(choices, Side::Left, &search.shuffle(&left, a, place), &search.shuffle(&right, b, place));
+            let [left, right] = [(&left, a), (&right, b)].map(|(plan, key)| Shuffled { plan, key, in_place: false });
+            self.meet(choices, Side::Left, left, right, place);
         };
         let everywhere = Place::Owners(search.owners.clone());
         if lefts.is_empty() {
@@ -157,7 +166,19 @@ impl<'a> Pair<'a> {
     }
 
     /// Adds the join of `ours`, on `side`, with `theirs` as they stand, if that is legal.
-    fn offer(&self, choices: &mut Choices, side: Side, ours: &Arc<Candidate>, theirs: &Arc<Candidate>) -> bool {
+    pub fn offer(&self, choices: &mut Choices, side: Side, ours: &Arc<Candidate>, theirs: &Arc<Candidate>) -> bool {
+        self.offer_as(choices, &self.join, side, ours, theirs)
+    }
+
+    /// `join` gives the same rows as the pair's own.
+    pub fn offer_as(
+        &self,
+        choices: &mut Choices,
+        join: &Arc<Join>,
+        side: Side,
+        ours: &Arc<Candidate>,
+        theirs: &Arc<Candidate>,
+    ) -> bool {
         // Two partial results would have to be multiplied by each other's counts.
         if ours.summarized.is_some() && theirs.summarized.is_some() {
             return false;
@@ -174,10 +195,13 @@ impl<'a> Pair<'a> {
             JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) => left.estimate.most_rows,
             _ => (left.estimate.most_rows + 1.0) * (right.estimate.most_rows + 1.0),
         };
-        let rows = self.rows * summarized.unwrap_or(1.0);
+        let mut rows = self.rows * summarized.unwrap_or(1.0);
+        if self.join.kind == JoinKind::Left && right.summarized.is_some() {
+            rows = rows.max(self.left.rows).min(self.rows);
+        }
         let estimate =
             Estimate { rows: rows / self.after.as_ref().map_or(1.0, |it| it.1), most_rows, columns: columns.clone() };
-        let Some(joined) = self.search.join(&self.join, left, right, estimate) else { return false };
+        let Some(joined) = self.search.join(join, left, right, estimate) else { return false };
         let mut joined = Arc::new(joined);
         if let Some((condition, _)) = &self.after {
             let set = self.left.set | self.right.set;
@@ -226,20 +250,27 @@ impl Search<'_> {
         right: &Arc<Candidate>,
         estimate: Estimate,
     ) -> Option<Candidate> {
-        let partitioning = Partitioning::joined(join.kind, &join.keys, &left.partitioning, &right.partitioning)?;
+        let mut partitioning = Partitioning::joined(join.kind, &join.keys, &left.partitioning, &right.partitioning)?;
+        // The rows of a hot key are on every node, so a grouping above must not take them to be together.
+        if matches!(&left.step, Step::Exchange(_, exceptions, _) if exceptions.hot != Hot::None) {
+            partitioning.key.clear();
+        }
         let nodes = partitioning.nodes().len().max(1) as f64;
-        let table = |side: &Candidate| {
-            cost::table(side.rows() / side.nodes(), side.estimate.row_bytes(), nodes, self.memory_bytes())
+        let on_each = |side: &Candidate| match side.step {
+            Step::Exchange(Route::ToNode(_), ..) => side.rows() / nodes,
+            _ => side.rows() / side.nodes(),
         };
+        let table =
+            |side: &Candidate| cost::table(on_each(side), side.estimate.row_bytes(), nodes, self.memory_bytes());
         let (build, probe, building) = match (table(left), table(right)) {
             (building, other) if building < other => (Side::Left, right, building),
             (_, building) => (Side::Right, left, building),
         };
-        let probes = probe.rows() / probe.nodes() * nodes;
+        let probes = on_each(probe) * nodes;
         let tried = if join.keys.is_empty() { left.rows() * right.rows() } else { estimate.rows };
         // A replicated table is read, and what is made of it is computed, on every node.
         let total = |side: &Candidate| match side.step {
-            Step::Exchange(..) => side.cost,
+            Step::Exchange(..) | Step::Checkpoint(_) => side.cost,
             _ => side.cost * if side.partitioning.is_replicated() { nodes } else { 1.0 },
         };
         Some(Candidate {
@@ -249,6 +280,7 @@ impl Search<'_> {
             estimate,
             cost: total(left) + total(right) + building + cost::work(probes + tried, nodes),
             summarized: left.summarized.or(right.summarized),
+            technique: None,
         })
     }
 }

@@ -10,6 +10,7 @@ use model::{
 };
 
 use crate::{
+    Settings, Technique,
     conditions::{is_movable, is_not_null, substitute},
     estimate::Estimate,
     graph::Graph,
@@ -47,17 +48,25 @@ pub enum Kind {
 }
 
 impl Node {
-    /// The tables that it scans.
-    pub fn tables(&self) -> Vec<&Arc<Table>> {
+    /// Whether its rows are the groups of an aggregation.
+    pub fn is_grouped(&self) -> bool {
         match &self.kind {
-            Kind::Scan(scan) => vec![&scan.table],
+            Kind::Filter(input, _) | Kind::Map(input, _) => input.is_grouped(),
+            Kind::Union(inputs) => matches!(&inputs[..], [(input, _)] if input.is_grouped()),
+            kind => matches!(kind, Kind::Aggregate(..)),
+        }
+    }
+
+    pub fn scans(&self) -> Vec<&Scan> {
+        match &self.kind {
+            Kind::Scan(scan) => vec![scan],
             Kind::Shared(..) | Kind::Values(_) | Kind::Series(_) | Kind::Input(_) => vec![],
             Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, _) => {
-                input.tables()
+                input.scans()
             }
-            Kind::Limit { inputs, .. } => inputs.iter().flat_map(Node::tables).collect(),
-            Kind::Joins(graph) => graph.relations.iter().flat_map(|relation| relation.node.tables()).collect(),
-            Kind::Union(inputs) => inputs.iter().flat_map(|(input, _)| input.tables()).collect(),
+            Kind::Limit { inputs, .. } => inputs.iter().flat_map(Node::scans).collect(),
+            Kind::Joins(graph) => graph.relations.iter().flat_map(|relation| relation.node.scans()).collect(),
+            Kind::Union(inputs) => inputs.iter().flat_map(|(input, _)| input.scans()).collect(),
         }
     }
 }
@@ -110,10 +119,18 @@ impl Grouping {
 pub struct Lowering<'a> {
     pub names: &'a mut Names,
     pub stats: &'a HashMap<TableId, Arc<TableStats>>,
-    pub estimate_scale: f64,
-    /// For each shared result that has a reader, the columns that are read.
-    pub shared: HashMap<usize, Vec<Column>>,
+    pub settings: Settings,
+    /// For each shared result that has a reader.
+    pub shared: HashMap<usize, Readers>,
     pub graphs: usize,
+}
+
+/// What is wanted of a shared result, in terms of its own columns.
+#[derive(Default)]
+pub struct Readers {
+    pub columns: Vec<Column>,
+    /// The condition of each reader. A row that meets none need not be computed.
+    pub filters: Vec<Expr>,
 }
 
 impl Lowering<'_> {
@@ -126,7 +143,9 @@ impl Lowering<'_> {
             Logical::Scan { .. } => self.scan(logical, vec![], &columns),
             Logical::Shared { index, columns: pairs } => {
                 let sources = pairs.iter().filter(|(_, own)| columns.contains(own)).map(|pair| pair.0).collect_vec();
-                self.shared.entry(index).or_default().extend(&sources);
+                let readers = self.shared.entry(index).or_default();
+                readers.columns.extend(&sources);
+                readers.filters.push(Expr::TRUE);
                 Kind::Shared(index, sources)
             }
             Logical::Values { columns: all, rows } => {
@@ -164,7 +183,7 @@ impl Lowering<'_> {
                 // The copy that `late` makes reads nothing but its keys, and so is not copied in its turn.
                 let is_wide = columns.iter().any(|column| order.iter().all(|key| key.column != *column));
                 let late = count
-                    .filter(|_| is_wide)
+                    .filter(|_| is_wide && self.settings.uses(Technique::LateColumns))
                     .and_then(|count| late::keys_first(&input, &order, count.saturating_add(offset), self.names));
                 let inputs = [*input].into_iter().chain(late).map(|input| self.lower(input, &wanted)).collect();
                 Kind::Limit { inputs, order, offset, count }
@@ -200,6 +219,13 @@ impl Lowering<'_> {
             return Node { kind: Kind::Joins(self.graph(filter, &columns)), columns };
         }
         let input = self.lower(input, &[columns.clone(), now.columns()].concat());
+        if let Kind::Shared(index, sources) = &input.kind
+            && is_movable(&now)
+            && let Some(filter) = self.shared.get_mut(index).and_then(|readers| readers.filters.last_mut())
+        {
+            let renames = input.columns.iter().zip(sources).map(|(&own, &source)| (own, source.into())).collect_vec();
+            *filter = substitute(&now, &renames);
+        }
         Node { kind: Kind::Filter(Box::new(input), now), columns }
     }
 
@@ -211,7 +237,7 @@ impl Lowering<'_> {
         let read = filter.iter().flat_map(Expr::columns).collect_vec();
         columns.retain(|(_, column)| delivered.contains(column) || read.contains(column));
         let stats = self.stats.get(&table.id).map(Arc::as_ref);
-        let estimate = selectivity::scan(stats, &columns, &filter, self.estimate_scale);
+        let estimate = selectivity::scan(stats, &columns, &filter, self.settings.estimate_scale);
         Kind::Scan(Scan { table, alias, columns, filter, estimate })
     }
 

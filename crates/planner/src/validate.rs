@@ -13,7 +13,7 @@ use itertools::Itertools;
 use model::{
     Assignment, Column, Distribution, Error, Expr, HeldId, NodeId, Result, Table, TableId,
     logical::JoinKind,
-    plan::{Exchange, Job, Join, Operator, Plan, Route, Scan, Sink, Stage},
+    plan::{Exceptions, Exchange, Hot, Job, Join, Operator, Plan, Route, Scan, Sink, Stage},
 };
 
 use crate::{Context, Goal, conditions::hashes_as, prune, search::is_repeatable, tree::window_reads};
@@ -23,7 +23,8 @@ pub struct Validator {
     coordinator: NodeId,
     goal: Goal,
     tables: HashMap<TableId, Arc<Table>>,
-    held: HashMap<HeldId, (Vec<Column>, Rows)>,
+    /// With the nodes that hold each.
+    held: HashMap<HeldId, (Vec<Column>, Rows, Vec<NodeId>)>,
 }
 
 /// Where an operator's rows are.
@@ -34,6 +35,10 @@ struct Rows {
     key: Vec<Part>,
     /// The nodes that the key spreads rows over. `None` if it follows the shard map.
     spread: Option<Vec<NodeId>>,
+    /// The keys whose rows are not where they hash to. Only a join with the opposite exception may read them.
+    hot: Hot,
+    /// A column that names the node that each row is on.
+    stamp: Option<Column>,
 }
 
 /// The columns that hash as one part of a key, each with whether its NULLs do too.
@@ -42,7 +47,7 @@ type Part = Vec<(Column, bool)>;
 impl Rows {
     fn on(nodes: impl IntoIterator<Item = NodeId>, key: &[Column]) -> Self {
         let key = key.iter().map(|&column| vec![(column, true)]).collect();
-        Self { homes: Some(nodes.into_iter().collect()), key, spread: None }
+        Self { homes: Some(nodes.into_iter().collect()), key, ..Self::default() }
     }
 
     /// Whether `nodes` together get every row exactly once.
@@ -55,7 +60,7 @@ impl Rows {
 
     fn keeps_together(&self, columns: &[Column]) -> bool {
         let told = |part: &Part| part.iter().any(|(column, nulls)| *nulls && columns.contains(column));
-        !self.key.is_empty() && self.key.iter().all(told)
+        !self.key.is_empty() && self.key.iter().all(told) || self.stamp.is_some_and(|it| columns.contains(&it))
     }
 
     /// Notes that `copy` hashes as `original`, or, unless `nulls`, is NULL.
@@ -77,8 +82,12 @@ impl Validator {
     pub fn check(&mut self, stage: &Stage) -> Result<()> {
         let results: Vec<_> = stage.jobs.iter().map(|job| self.job(job)).try_collect()?;
         for (job, rows) in stage.jobs.iter().zip(results) {
-            if let Sink::Hold(hold) = &job.sink {
-                self.held.insert(hold.id, (job.plan.columns.clone(), rows));
+            // No later stage can read a sample, since it is not noted here.
+            if let Sink::Hold(hold) = &job.sink
+                && !hold.is_sample
+            {
+                self.held
+                    .insert(hold.id, (job.plan.columns.clone(), rows, job.nodes.resolve(&self.assignment).to_vec()));
             }
         }
         Ok(())
@@ -86,6 +95,14 @@ impl Validator {
 
     fn job(&self, job: &Job) -> Result<Rows> {
         let nodes = job.nodes.resolve(&self.assignment);
+        match (&job.sink, &job.plan.operator) {
+            (Sink::Hold(hold), _) if hold.is_sample => return Ok(Rows::default()),
+            // Each of these nodes holds all of it.
+            (Sink::Hold(_), Operator::Exchange(it)) if it.route == Route::Broadcast => {
+                return self.operator(&job.plan, nodes, None);
+            }
+            _ => {}
+        }
         let rows = self.fragment(&job.plan, nodes, None)?;
         match (&job.sink, &self.goal) {
             (Sink::Hold(_), _) => {}
@@ -108,7 +125,7 @@ impl Validator {
     fn fragment(&self, plan: &Plan, nodes: &[NodeId], wanted: Option<u64>) -> Result<Rows> {
         require(!nodes.is_empty() && nodes.is_sorted_by(|a, b| a < b), "a fragment's nodes are not in order")?;
         let rows = self.operator(plan, nodes, wanted)?;
-        require(rows.counts_once_on(nodes), "a fragment would miss rows or repeat them")?;
+        require(rows.counts_once_on(nodes) && rows.hot == Hot::None, "a fragment would miss rows or repeat them")?;
         Ok(rows)
     }
 
@@ -122,6 +139,8 @@ impl Validator {
             _ => None,
         };
         let inputs: Vec<_> = plan.inputs.iter().map(|input| self.operator(input, nodes, keeps)).try_collect()?;
+        let is_join = matches!(plan.operator, Operator::Join(_));
+        require(is_join || inputs.iter().all(|it| it.hot == Hot::None), "hot keys are left out of place")?;
         let mut rows = match self.distributed(plan, &inputs, nodes, wanted) {
             Some(rows) => rows,
             // Any operator is right on one node that has all of its input.
@@ -134,6 +153,7 @@ impl Validator {
         if rows.key.iter().any(Vec::is_empty) {
             rows.key.clear();
         }
+        rows.stamp = rows.stamp.filter(|it| plan.columns.contains(it));
         Ok(rows)
     }
 
@@ -144,22 +164,33 @@ impl Validator {
         let is_right = match &plan.operator {
             Operator::Scan(scan) => return self.scan(scan),
             Operator::Held { id, positions } => {
-                let (columns, held) = self.held.get(id)?;
+                let (columns, held, holders) = self.held.get(id)?;
+                if held.homes.is_none() && !nodes.iter().all(|node| holders.contains(node)) {
+                    return None;
+                }
                 let renamed = |&(column, nulls): &(Column, bool)| {
                     let readers = positions.iter().zip(&plan.columns).filter(move |it| columns[*it.0] == column);
                     readers.map(move |it| (*it.1, nulls))
                 };
                 let key = held.key.iter().map(|part| part.iter().flat_map(renamed).collect()).collect();
-                return Some(Rows { key, ..held.clone() });
+                return Some(Rows { key, stamp: None, ..held.clone() });
             }
             Operator::Input => return (nodes == [self.coordinator]).then(|| Rows::on([self.coordinator], &[])),
-            Operator::Join(join) => return joined(join, &inputs[0], &inputs[1]),
+            Operator::Join(join) => {
+                let is_sent_back =
+                    |it: &Plan| matches!(it.operator, Operator::Exchange(Exchange { route: Route::ToNode(_), .. }));
+                return joined(join, &inputs[0], &inputs[1], is_sent_back(&plan.inputs[0]));
+            }
             Operator::Union if inputs.iter().all(|input| input.homes.is_none()) => true,
             Operator::Union => {
                 let homes = inputs.iter().map(|input| input.homes.clone()).collect::<Option<Vec<_>>>()?;
                 return Some(Rows::on(homes.into_iter().flatten(), &[]));
             }
             Operator::Values(_) | Operator::Series(_) | Operator::Sort { count: None, .. } => true,
+            Operator::Stamp(stamp) => {
+                rows.stamp = Some(*stamp);
+                !replicated
+            }
             Operator::Filter(condition) => !(replicated && is_volatile(condition)),
             Operator::Map(exprs) => {
                 for (column, expr) in exprs {
@@ -198,24 +229,48 @@ impl Validator {
         require(exchange.receivers.resolve(&self.assignment) == nodes, "an exchange's receivers are not its readers")?;
         require(input.columns == plan.columns, "an exchange changes its columns")?;
         self.fragment(input, exchange.senders.resolve(&self.assignment), wanted)?;
-        Ok(match (&exchange.route, &input.operator) {
+        let mut rows = match (&exchange.route, &input.operator) {
             (Route::Gather, _) => {
                 require(nodes.len() == 1, "a gather has several receivers")?;
                 Rows::on([nodes[0]], &[])
             }
             (Route::Broadcast, _) => Rows::default(),
-            (Route::ToShards(key), Operator::Values(rows)) => {
+            (&Route::ToNode(stamp), _) => {
+                Rows { stamp: Some(stamp), ..Rows::on(self.assignment.owners().iter().copied(), &[]) }
+            }
+            (Route::ToShards(key), Operator::Values(rows)) if exchange.exceptions == Exceptions::default() => {
                 Rows::on(prune::owners_of_rows(&self.assignment, &input.columns, rows, key), key)
             }
             (Route::ToShards(key), _) => Rows::on(self.assignment.owners().iter().copied(), key),
             (Route::Spread(key), _) => Rows { spread: Some(nodes.to_vec()), ..Rows::on(nodes.iter().copied(), key) },
-        })
+        };
+        let Exceptions { nulls_stay, hot } = &exchange.exceptions;
+        require(!rows.key.is_empty() || exchange.exceptions == Exceptions::default(), "exceptions without a key")?;
+        if let Hot::Stay(hashes) | Hot::Copied(hashes) = hot {
+            require(hashes.is_sorted(), "hot keys are not in order")?;
+        }
+        // Rows that stay may be on any receiver.
+        rows.homes.iter_mut().filter(|_| *nulls_stay || *hot != Hot::None).for_each(|homes| homes.extend(nodes));
+        rows.key.iter_mut().flatten().for_each(|it| it.1 &= !nulls_stay);
+        Ok(Rows { hot: hot.clone(), ..rows })
     }
 }
 
-fn joined(join: &Join, left: &Rows, right: &Rows) -> Option<Rows> {
+fn joined(join: &Join, left: &Rows, right: &Rows, left_was_fetched: bool) -> Option<Rows> {
     let (keeps_left, keeps_right) =
         (!matches!(join.kind, JoinKind::Inner | JoinKind::Semi), join.kind == JoinKind::Full);
+    // For its hot keys it is a broadcast join.
+    let has_hot_keys = match (&left.hot, &right.hot) {
+        (Hot::None, Hot::None) => false,
+        (Hot::Stay(ours), Hot::Copied(theirs)) if ours == theirs && !keeps_right => true,
+        (Hot::Copied(ours), Hot::Stay(theirs)) if ours == theirs && join.kind == JoinKind::Inner => true,
+        _ => return None,
+    };
+    // Rows that match have the same stamp, and so are on one node.
+    if join.keys.iter().any(|key| (Some(key.left), Some(key.right)) == (left.stamp, right.stamp)) && !keeps_right {
+        let follows_right = join.kind == JoinKind::Inner && left_was_fetched;
+        return Some(if follows_right { right } else { left }.clone());
+    }
     let (a, b) = match (&left.homes, &right.homes) {
         (None, None) => return (!is_volatile(&join.residual)).then(Rows::default),
         (Some(_), None) => {
@@ -252,8 +307,9 @@ fn joined(join: &Join, left: &Rows, right: &Rows) -> Option<Rows> {
     };
     Some(Rows {
         homes: Some(homes),
-        key: left.key.iter().zip(&right.key).map(merge).collect(),
+        key: left.key.iter().zip(&right.key).filter(|_| !has_hot_keys).map(merge).collect(),
         spread: left.spread.clone(),
+        ..Rows::default()
     })
 }
 
@@ -277,6 +333,8 @@ fn check_columns(plan: &Plan) -> Result<()> {
         Operator::Exchange(Exchange { route: Route::ToShards(key) | Route::Spread(key), .. }) => {
             (key.clone(), and(vec![]))
         }
+        &Operator::Exchange(Exchange { route: Route::ToNode(stamp), .. }) => (vec![stamp], and(vec![])),
+        &Operator::Stamp(stamp) => (vec![], and(vec![stamp])),
         Operator::Exchange(_) | Operator::Limit { .. } => (vec![], and(vec![])),
         Operator::Filter(condition) => (condition.columns(), and(vec![])),
         Operator::Map(exprs) => {

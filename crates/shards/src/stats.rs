@@ -65,7 +65,11 @@ impl Shards {
         let rows = snapshot.rows(table);
         let published = snapshot.stats_version(table).zip(snapshot.stats(table)).and_then(|(version, bytes)| {
             let decode = || {
-                let stats = model::decode::<Collector>(&bytes)?.finish();
+                // An empty stand-in is cached in their place, so that this is said once for each version.
+                let stats = model::decode::<Collector>(&bytes).map(|it| it.finish()).unwrap_or_else(|error| {
+                    tracing::error!(%error, %table, "statistics cannot be read: plans use guesses until the next ANALYZE");
+                    TableStats::default()
+                });
                 let bytes = memory_bytes(&stats);
                 Result::<_>::Ok((Arc::new(stats), bytes))
             };

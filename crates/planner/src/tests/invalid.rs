@@ -5,7 +5,10 @@ use std::{collections::HashMap, sync::Arc};
 use model::{
     Column, ColumnId, Distribution, ExchangeId, Expr, Function, NodeId, ShardId, Table, TableColumn, TableId, Type,
     logical::JoinKind,
-    plan::{Aggregation, Exchange, Job, Join, JoinKey, Nodes, Operator, Plan, Route, Scan, Side, Sink, Stage},
+    plan::{
+        Aggregation, Exceptions, Exchange, Hot, Job, Join, JoinKey, Nodes, Operator, Plan, Route, Scan, Side, Sink,
+        Stage,
+    },
 };
 
 use super::context;
@@ -37,7 +40,16 @@ fn above(operator: Operator, input: Plan) -> Plan {
 }
 
 fn exchange(route: Route, senders: Nodes, receivers: Nodes, input: Plan) -> Plan {
-    above(Operator::Exchange(Exchange { id: ExchangeId(0), route, senders, receivers }), input)
+    above(
+        Operator::Exchange(Exchange {
+            id: ExchangeId(0),
+            route,
+            exceptions: Exceptions::default(),
+            senders,
+            receivers,
+        }),
+        input,
+    )
 }
 
 fn moved(route: Route, input: Plan) -> Plan {
@@ -100,6 +112,49 @@ fn a_padded_key_does_not_keep_groups_together() {
     let by = |kind, key| is_valid(distinct(join(kind, scan(BY_FIRST, 0), scan(BY_FIRST, 2), &[(0, 2)]), key));
     assert_eq!([by(JoinKind::Inner, 2), by(JoinKind::Left, 0)], [true, true]);
     assert_eq!([by(JoinKind::Left, 2), by(JoinKind::Full, 0), by(JoinKind::Inner, 1)], [false, false, false]);
+}
+
+/// A table that is shuffled by its second column, `first + 1`.
+fn shuffled_except(first: u32, nulls_stay: bool, hot: Hot) -> Plan {
+    let mut plan = moved(Route::ToShards(vec![column(first + 1)]), scan(BY_FIRST, first));
+    if let Operator::Exchange(exchange) = &mut plan.operator {
+        exchange.exceptions = Exceptions { nulls_stay, hot };
+    }
+    plan
+}
+
+#[test]
+fn hot_keys_stay_only_where_their_partners_are_copied() {
+    let with = |kind, left, right| {
+        is_valid(join(kind, shuffled_except(0, false, left), shuffled_except(2, false, right), &[(1, 3)]))
+    };
+    let (stay, copied) = (|| Hot::Stay(vec![7]), || Hot::Copied(vec![7]));
+    assert!(with(JoinKind::Inner, stay(), copied()) && with(JoinKind::Inner, copied(), stay()));
+    assert!(with(JoinKind::Left, stay(), copied()));
+    assert!(!with(JoinKind::Left, copied(), stay()) && !with(JoinKind::Full, stay(), copied()));
+    assert!(!with(JoinKind::Inner, stay(), Hot::None) && !with(JoinKind::Inner, copied(), copied()));
+    assert!(!with(JoinKind::Inner, stay(), Hot::Copied(vec![8])));
+    assert!(!is_valid(shuffled_except(0, false, copied())));
+}
+
+#[test]
+fn keys_that_stayed_are_not_grouped_in_one_phase() {
+    let grouped = |nulls_stay, left, right| {
+        let (left, right) = (shuffled_except(0, nulls_stay, left), shuffled_except(2, false, right));
+        is_valid(distinct(join(JoinKind::Left, left, right, &[(1, 3)]), 1))
+    };
+    assert!(grouped(false, Hot::None, Hot::None));
+    assert!(!grouped(false, Hot::Stay(vec![7]), Hot::Copied(vec![7])) && !grouped(true, Hot::None, Hot::None));
+}
+
+#[test]
+fn fetched_rows_meet_only_the_rows_with_their_stamp() {
+    let stamped =
+        Plan { columns: [0, 1, 8].map(column).into(), ..above(Operator::Stamp(column(8)), scan(BY_FIRST, 0)) };
+    let fetched = moved(Route::ToNode(column(3)), scan(BY_FIRST, 2));
+    let on = |kind, keys: &[(u32, u32)]| is_valid(join(kind, stamped.clone(), fetched.clone(), keys));
+    assert!(on(JoinKind::Left, &[(1, 2), (8, 3)]));
+    assert!(!on(JoinKind::Left, &[(1, 2)]) && !on(JoinKind::Full, &[(1, 2), (8, 3)]));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use expression::Environment;
 use itertools::Itertools;
 use model::{
     ColumnStats, TableId, TableStats, Type, Value,
-    plan::{Measurement, Nodes, Operator, Profile, Route, Sink, Stage},
+    plan::{Hold, Measurement, Nodes, Operator, Profile, Route, Sink, Stage},
 };
 use sql::{MemorySchema, Parameters, Statement};
 
@@ -47,7 +47,7 @@ impl Warehouse {
     }
 
     fn explain(&self, text: &str) -> String {
-        self.planner(text).explain().unwrap().join("\n")
+        self.planner(text).explain(&|node| node.to_string()).join("\n")
     }
 
     fn table(&self, name: &str) -> TableId {
@@ -128,20 +128,21 @@ fn query(number: usize) -> String {
     queries().remove(number - 1).1
 }
 
-/// Reports that the one result that `stage` holds has this many rows.
-fn report(planner: &mut Planner, stage: &Stage, rows: u64, complete: bool, inline: Option<Vec<Vec<Value>>>) {
-    let Sink::Hold(hold) = &stage.jobs.iter().exactly_one().unwrap().sink else { panic!("nothing is held") };
-    let measurement = Measurement {
+/// Reports that the one result that `stage` holds has this many rows, and that its samples are too short to tell much.
+fn report(planner: &mut Planner, stage: &Stage, rows: u64, complete: bool) {
+    let holds = stage.jobs.iter().map(|job| if let Sink::Hold(hold) = &job.sink { hold } else { panic!("not held") });
+    assert_eq!(holds.clone().filter(|hold| !hold.is_sample).count(), 1);
+    let measurement = |hold: &Hold| Measurement {
         id: hold.id,
-        complete,
-        rows,
+        complete: complete && !hold.is_sample,
+        rows: if hold.is_sample { 1 } else { rows },
         memory_bytes: rows * 100,
         wire_bytes: rows * 40,
         busiest_node_rows: rows / 400,
         sketched: vec![],
-        inline,
+        inline: None,
     };
-    planner.ran(vec![measurement], Profile::default());
+    planner.ran(holds.map(measurement).collect(), Profile::default());
 }
 
 #[test]
@@ -202,7 +203,7 @@ fn a_broadcast_waits_for_its_measurement_and_is_called_off_by_it() {
         let mut planner = warehouse.planner(RICH_BUYERS);
         let first = planner.next_stage().unwrap().unwrap();
         assert_eq!(warehouse.moved(&first), []);
-        report(&mut planner, &first, rows, complete, None);
+        report(&mut planner, &first, rows, complete);
         warehouse.moved(&planner.next_stage().unwrap().unwrap())
     };
     assert!(after(100_000, true).contains(&("held".into(), Route::Broadcast)));
@@ -219,7 +220,7 @@ fn a_shuffle_is_called_off_when_little_survives() {
     assert!(!warehouse.explain(RICH_BUYERS).contains("Broadcast"));
     let mut planner = warehouse.planner(RICH_BUYERS);
     let first = planner.next_stage().unwrap().unwrap();
-    report(&mut planner, &first, 1000, true, None);
+    report(&mut planner, &first, 1000, true);
     assert!(warehouse.moved(&planner.next_stage().unwrap().unwrap()).contains(&("held".into(), Route::Broadcast)));
 }
 
@@ -283,6 +284,27 @@ fn a_condition_that_can_fail_stays_above_its_guard() {
         Operator::Filter(_) => assert!(matches!(plan.inputs[0].operator, Operator::Join(_))),
         _ => {}
     });
+}
+
+/// Each side that reduces another is read twice, so a plan that is walked as a tree can double with every join.
+#[test]
+fn a_chain_of_forty_reductions_is_planned() {
+    let joins = (1..40).map(|at| format!(" JOIN customers c{at} ON c{at}.email = c{}.email", at - 1)).join("");
+    let text = format!("SELECT count(*) FROM customers c0{joins} WHERE c0.region_id = 1");
+    let mut planner = Warehouse::new(3, 1.0, 1.0, 32 << 20).planner(&text);
+    assert!(planner.next_stage().unwrap().is_some() && planner.rows_per_node() > 0.0);
+}
+
+#[test]
+fn scratch() {
+    for (nodes, growth) in [(400, 25.0)] {
+        let warehouse = Warehouse::new(nodes, growth, 1.0, 32 << 20);
+        for (name, text) in queries() {
+            let started = std::time::Instant::now();
+            let plan = warehouse.explain(&text);
+            println!("## {name} {:?}\n{plan}", started.elapsed());
+        }
+    }
 }
 
 #[test]

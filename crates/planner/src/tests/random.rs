@@ -20,7 +20,7 @@ use super::{
     context,
     simulator::{Row, Rows, Simulator},
 };
-use crate::{Goal, JoinStrategy, Planner};
+use crate::{Goal, JoinStrategy, Planner, Technique};
 
 const TABLES: u32 = 4;
 const COLUMNS: usize = 3;
@@ -34,24 +34,13 @@ fn planned_queries_give_the_rows_of_the_query_as_written() {
     let mut seen = BTreeMap::new();
     (0..queries).for_each(|seed| check(seed, &mut seen));
     println!("{seen:?}");
-    for feature in [
-        "broadcast",
-        "to shards",
-        "spread",
-        "pruned",
-        "held",
-        "gave up",
-        "summarized",
-        "reduced",
-        "buckets",
-        "late",
-        "write",
-    ] {
-        assert!(seen.get(feature).is_some_and(|&count| count >= 5), "{feature} is hardly tried: {seen:?}");
+    let features = ["broadcast", "to shards", "spread", "pruned", "held", "gave up", "write"].map(String::from);
+    for feature in features.into_iter().chain(Technique::all().map(|it| it.to_string())) {
+        assert!(seen.get(&feature).is_some_and(|&count| count >= 5), "{feature} is hardly tried: {seen:?}");
     }
 }
 
-fn check(seed: u64, seen: &mut BTreeMap<&'static str, usize>) {
+fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
     let mut rng = StdRng::seed_from_u64(seed);
     let tables: HashMap<_, _> = (0..TABLES).map(|id| (TableId(id), table(&mut rng, id))).collect();
     let stats = (0..TABLES).filter_map(|id| Some((TableId(id), false_stats(&mut rng)?))).collect();
@@ -74,9 +63,8 @@ fn check(seed: u64, seen: &mut BTreeMap<&'static str, usize>) {
     });
     let is_ordered = !query.order.is_empty() && target.is_none();
     let mut planner = Planner::new(query.clone(), target.clone().map_or(Goal::Answer, Goal::Write), context).unwrap();
-    let first_plan = planner.explain().unwrap().join("\n");
-    *seen.entry("buckets").or_default() += usize::from(first_plan.contains("key_bucket"));
-    *seen.entry("late").or_default() += usize::from(first_plan.contains("top c"));
+    let explain = |planner: &Planner| planner.explain(&|node| node.to_string()).join("\n");
+    let first_plan = explain(&planner);
     let mut got = vec![];
     while let Some(stage) = planner.next_stage().unwrap_or_else(|error| panic!("seed {seed}: {error:?}\n{first_plan}"))
     {
@@ -92,7 +80,7 @@ fn check(seed: u64, seen: &mut BTreeMap<&'static str, usize>) {
             let all = parts.iter().flat_map(|part| part.1.clone()).collect_vec();
             if let Sink::Hold(hold) = &job.sink {
                 let measurement = false_measurement(&mut rng, hold, all);
-                *seen.entry(if measurement.complete { "held" } else { "gave up" }).or_default() += 1;
+                *seen.entry(if measurement.complete { "held" } else { "gave up" }.into()).or_default() += 1;
                 simulator.held.extend(
                     parts.into_iter().filter(|_| measurement.complete).map(|(node, rows)| ((hold.id, node), rows)),
                 );
@@ -100,7 +88,7 @@ fn check(seed: u64, seen: &mut BTreeMap<&'static str, usize>) {
                 continue;
             }
             if let Some(target) = &target {
-                *seen.entry("write").or_default() += 1;
+                *seen.entry("write".into()).or_default() += 1;
                 let at_home = |(node, rows): &(NodeId, Vec<Row>)| {
                     rows.iter().all(|row| simulator.home(target, row).is_none_or(|it| it.1 == *node))
                 };
@@ -114,38 +102,22 @@ fn check(seed: u64, seen: &mut BTreeMap<&'static str, usize>) {
         got.sort();
         expected.sort();
     }
-    assert!(
-        got == expected,
-        "seed {seed}\n{query:?}\n{}\n{got:?}\n{expected:?}",
-        planner.explain().unwrap().join("\n")
-    );
+    let story = explain(&planner);
+    assert!(got == expected, "seed {seed}\n{query:?}\n{story}\n{got:?}\n{expected:?}");
+    let techniques = story.lines().filter_map(|line| line.strip_prefix("Techniques: "));
+    techniques.flat_map(|list| list.split(", ")).for_each(|name| *seen.entry(name.into()).or_default() += 1);
 }
 
-fn note_features(plan: &Plan, seen: &mut BTreeMap<&'static str, usize>) {
-    let has = |plan: &Plan, test: fn(&Operator) -> bool| {
-        let mut found = false;
-        plan.walk(&mut |it| found |= test(&it.operator));
-        found
-    };
+fn note_features(plan: &Plan, seen: &mut BTreeMap<String, usize>) {
     plan.walk(&mut |plan| {
         let feature = match &plan.operator {
             Operator::Exchange(it) if it.route == Route::Broadcast => "broadcast",
             Operator::Exchange(it) if matches!(it.route, Route::ToShards(_)) => "to shards",
             Operator::Exchange(it) if matches!(it.route, Route::Spread(_)) => "spread",
             Operator::Scan(scan) if scan.shards.is_some() => "pruned",
-            Operator::Join(it)
-                if it.kind == JoinKind::Semi && has(&plan.inputs[1], |it| matches!(it, Operator::Held { .. })) =>
-            {
-                "reduced"
-            }
-            Operator::Join(_)
-                if has(plan, |it| matches!(it, Operator::Aggregate(it) if it.partial && !it.calls.is_empty())) =>
-            {
-                "summarized"
-            }
             _ => return,
         };
-        *seen.entry(feature).or_default() += 1;
+        *seen.entry(feature.into()).or_default() += 1;
     });
 }
 
@@ -177,17 +149,26 @@ fn false_stats(rng: &mut StdRng) -> Option<Arc<TableStats>> {
     let rows = magnitude(rng, 9.0);
     let column = |_| {
         let null_share = if rng.random_bool(0.3) { 0.1 } else { 0.0 };
-        ColumnStats { distinct: magnitude(rng, 7.0).min(rows), null_share, width_bytes: 8.0, ..Default::default() }
+        let (distinct, frequent) = (magnitude(rng, 7.0).min(rows), false_frequent(rng));
+        ColumnStats { distinct, null_share, frequent, width_bytes: 8.0, ..Default::default() }
     };
     let columns = (0..COLUMNS).map(column).collect();
     rng.random_bool(0.9).then(|| Arc::new(TableStats { rows: rows as u64, columns, sample: None }))
+}
+
+fn false_frequent(rng: &mut StdRng) -> Vec<(Value, f64)> {
+    let count = *[0, 0, 1, 2].choose(rng).unwrap();
+    (0..count).map(|rank| (Value::Int(rng.random_range(0..5)), 0.4 / f64::from(rank + 1))).collect()
 }
 
 fn false_measurement(rng: &mut StdRng, hold: &Hold, rows: Vec<Row>) -> Measurement {
     let complete = hold.cap_bytes.is_none() || rng.random_bool(0.85);
     let is_honest = complete && rng.random_bool(0.4);
     let count = if is_honest { rows.len() as u64 } else { magnitude(rng, 8.0) as u64 };
-    let sketch = ColumnStats { distinct: magnitude(rng, 6.0), width_bytes: 8.0, ..Default::default() };
+    let sketch = |column: &Column| {
+        let frequent = if column.ty == Type::Boolean { vec![] } else { false_frequent(rng) };
+        ColumnStats { distinct: magnitude(rng, 6.0), frequent, width_bytes: 8.0, ..Default::default() }
+    };
     Measurement {
         id: hold.id,
         complete,
@@ -195,7 +176,7 @@ fn false_measurement(rng: &mut StdRng, hold: &Hold, rows: Vec<Row>) -> Measureme
         memory_bytes: count * 16,
         wire_bytes: count * 4,
         busiest_node_rows: count,
-        sketched: vec![sketch; hold.sketched.len()],
+        sketched: hold.sketched.iter().map(sketch).collect(),
         inline: (is_honest && rows.len() <= hold.inline_rows as usize).then_some(rows),
     }
 }

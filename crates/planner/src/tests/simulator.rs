@@ -13,7 +13,7 @@ use model::{
     SortKey, Table, TableId, Value,
     hash::{key_hashes, range_of},
     logical::{JoinKind, Logical, Window, WindowFunction},
-    plan::{Operator, Plan, Route},
+    plan::{Exchange, Hot, Operator, Plan, Route},
     schema_of,
 };
 
@@ -29,7 +29,7 @@ pub struct Simulator {
     pub assignment: Arc<Assignment>,
     pub tables: HashMap<TableId, (Arc<Table>, Vec<Row>)>,
     pub held: HashMap<(HeldId, NodeId), Vec<Row>>,
-    pub sent: HashMap<ExchangeId, Rows>,
+    pub sent: HashMap<ExchangeId, Vec<(NodeId, Rows)>>,
 }
 
 impl Simulator {
@@ -77,22 +77,14 @@ impl Simulator {
                 let assignment = self.assignment.clone();
                 if !self.sent.contains_key(&exchange.id) {
                     let senders = exchange.senders.resolve(&assignment).iter();
-                    let rows = senders.flat_map(|&sender| self.plan(&plan.inputs[0], sender).rows).collect();
-                    self.sent.insert(exchange.id, literal(rows));
+                    let rows = senders.map(|&sender| (sender, self.plan(&plan.inputs[0], sender))).collect();
+                    self.sent.insert(exchange.id, rows);
                 }
-                let (all, receivers) = (&self.sent[&exchange.id], exchange.receivers.resolve(&assignment));
-                let owner = |hash| assignment.shards()[assignment.position_of(hash)].1;
-                let mut rows = match &exchange.route {
-                    Route::Gather | Route::Broadcast => all.clone(),
-                    Route::ToShards(key) => all.keep(all.hashes(key).map(|hash| owner(hash) == node)),
-                    Route::Spread(key) => {
-                        all.keep(all.hashes(key).map(|hash| receivers[range_of(hash, receivers.len())] == node))
-                    }
-                };
+                let parts = self.sent[&exchange.id].iter().map(|it| self.received(exchange, it.0, &it.1, node));
                 // No order survives an exchange.
-                rows.rows.reverse();
-                rows
+                literal(parts.flat_map(|part| part.rows).rev().collect())
             }
+            Operator::Stamp(stamp) => input(0).map(&[(*stamp, Expr::Literal(Value::Int(node.0.into()), stamp.ty))]),
             Operator::Filter(condition) => input(0).filter(condition),
             Operator::Map(exprs) => input(0).map(exprs),
             Operator::Join(join) => {
@@ -110,6 +102,28 @@ impl Simulator {
             Operator::Series(_) | Operator::Input => unimplemented!(),
         };
         rows.project(&plan.columns)
+    }
+
+    /// Those of a sender's rows that go to `node`.
+    fn received(&self, exchange: &Exchange, sender: NodeId, rows: &Rows, node: NodeId) -> Rows {
+        let receivers = exchange.receivers.resolve(&self.assignment);
+        let key = match &exchange.route {
+            Route::Gather | Route::Broadcast => return rows.clone(),
+            Route::ToNode(stamp) => {
+                return rows.keep(rows.project(&[*stamp]).rows.iter().map(|row| row[0] == Value::Int(node.0.into())));
+            }
+            Route::ToShards(key) | Route::Spread(key) => key,
+        };
+        let stays_on =
+            if receivers.contains(&sender) { sender } else { receivers[sender.0 as usize % receivers.len()] };
+        let goes_here = |(hash, key): (u64, Row)| match (&exchange.exceptions.hot, &exchange.route) {
+            _ if exchange.exceptions.nulls_stay && key.contains(&Value::Null) => stays_on == node,
+            (Hot::Stay(hot), _) if hot.contains(&hash) => stays_on == node,
+            (Hot::Copied(hot), _) if hot.contains(&hash) => true,
+            (_, Route::Spread(_)) => receivers[range_of(hash, receivers.len())] == node,
+            _ => self.assignment.shards()[self.assignment.position_of(hash)].1 == node,
+        };
+        rows.keep(rows.hashes(key).zip(rows.project(key).rows).map(goes_here))
     }
 
     /// The shard of a row of a table, and its owner.
