@@ -31,12 +31,19 @@ pub enum Step {
     /// An operator without inputs, and what EXPLAIN calls it.
     Source(Arc<Operator>, Arc<str>),
     Local(Arc<Operator>),
-    /// With the side to build from.
-    Join(Arc<Join>, Side),
+    /// With the side to build from and, if it is one of the query's own joins, which.
+    Join(Arc<Join>, Side, Option<Sides>),
     /// With the bytes that it is expected to move.
     Exchange(Route, Exceptions, f64),
     /// The input is to be held and measured, and the plan above made again, before anything above runs.
     Checkpoint(Checkpoint),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Sides {
+    pub graph: usize,
+    pub left: Set,
+    pub right: Set,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -162,7 +162,7 @@ impl<'a> Explainer<'a> {
             }
             Step::Source(operator, name) => self.source(operator, name),
             Step::Local(operator) => self.operator(operator),
-            Step::Join(join, build) => self.join(plan, join, *build),
+            Step::Join(join, build, _) => self.join(plan, join, *build),
             Step::Exchange(route, exceptions, wire_bytes) => {
                 below = plan.inputs[0].nodes();
                 self.expected_bytes += wire_bytes;
@@ -325,7 +325,7 @@ pub fn tables(plan: &Candidate) -> String {
     fn collect<'a>(plan: &'a Candidate, names: &mut Vec<&'a str>) {
         match &plan.step {
             Step::Source(_, name) => names.extend(name.split(" + ")),
-            Step::Join(join, _) if join.kind == JoinKind::Semi => collect(&plan.inputs[0], names),
+            Step::Join(join, ..) if join.kind == JoinKind::Semi => collect(&plan.inputs[0], names),
             Step::Exchange(Route::ToNode(_), ..) => collect(&plan.inputs[0].inputs[1], names),
             _ => plan.inputs.iter().for_each(|input| collect(input, names)),
         }

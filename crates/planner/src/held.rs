@@ -7,7 +7,7 @@ use model::plan::{Hold, Measurement, Operator};
 
 use crate::{
     Context, Technique,
-    candidate::{Candidate, Checkpoint, Origin, Step},
+    candidate::{Candidate, Checkpoint, Origin, Sides, Step},
     cost::encoded_row_bytes,
     estimate::{ColumnEstimate, Estimate},
     graph::{Set, includes},
@@ -29,6 +29,9 @@ const CAP_FACTOR: f64 = 4.0;
 /// A result that reached its cap, and that nothing else bounds, is taken to be this many times what was seen of it.
 const BEYOND_CAP_FACTOR: f64 = 8.0;
 
+/// A measurement within this factor of its estimate gives no reason to join in another order.
+const CONFIRMED: f64 = 1.3;
+
 /// The size on the wire is measured on frames of this many rows.
 const MEASURED_FRAME_ROWS: f64 = 512.0;
 
@@ -39,6 +42,8 @@ pub struct Knowledge {
     too_large: Vec<(Origin, f64)>,
     pub sampled: Vec<Sampled>,
     pub common: CommonValues,
+    /// The joins of the last plan, if its stage found what it expected. Their order is not searched for again.
+    pub order: Vec<Sides>,
     /// How many ids have been given out.
     pub holds: u16,
 }
@@ -57,6 +62,18 @@ pub struct Pending {
     pub checkpoint: Checkpoint,
     pub candidate: Arc<Candidate>,
     pub hold: Hold,
+}
+
+impl Pending {
+    pub fn is_confirmed_by(&self, measurement: &Measurement) -> bool {
+        let error = (measurement.rows as f64 / self.candidate.rows()).ln().abs();
+        let is_whole = matches!(self.checkpoint.origin, Origin::Twin(_));
+        is_whole
+            || measurement.complete
+                && measurement.inline.is_none()
+                && self.hold.sketched.is_empty()
+                && error < CONFIRMED.ln()
+    }
 }
 
 impl Knowledge {

@@ -68,7 +68,7 @@ impl Pricing<'_> {
                 self.bytes += expected * price(rows).wire_bytes / price(input.rows()).wire_bytes.max(1.0);
                 rows
             }
-            Step::Join(join, _) => {
+            Step::Join(join, ..) => {
                 let [left, right] =
                     [0, 1].map(|at| self.rows(&plan.inputs[at], nodes) / plan.inputs[at].rows().max(1.0));
                 match join.kind {

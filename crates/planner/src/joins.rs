@@ -30,6 +30,15 @@ impl Search<'_> {
     pub fn joins(&self, graph: &Graph) -> Choices {
         let mut groups: HashMap<Set, Group> = self.units(graph).into_iter().map(|group| (group.set, group)).collect();
         let mut sets = groups.keys().copied().sorted().collect_vec();
+        let kept = self.knowledge.order.iter().filter(|it| it.graph == graph.id).unique();
+        for it in kept.sorted_by_key(|it| (it.left | it.right).count_ones()) {
+            if groups.contains_key(&it.left) && groups.contains_key(&it.right) {
+                self.join_sets(graph, &mut groups, it.left, it.right);
+            }
+        }
+        if let Some(all) = groups.remove(&graph.all()) {
+            return all.choices;
+        }
         let (neighbours, mut estimates) = (graph.neighbours(), HashMap::new());
         loop {
             let units = Units::new(graph, &neighbours, &sets);

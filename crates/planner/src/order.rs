@@ -7,6 +7,9 @@ use crate::graph::{Graph, Set, members};
 /// Every pair is costed with all of its exchanges, and again after each stage. This many take a few milliseconds.
 const MAX_PAIRS: usize = 400;
 
+/// The pairs of a wider join carry more columns and keys, so it gets fewer in proportion.
+const FULL_BUDGET_RELATIONS: usize = 10;
+
 /// The graph with some relations already joined into units, which are not taken apart again.
 pub struct Units<'a> {
     graph: &'a Graph,
@@ -32,6 +35,7 @@ impl<'a> Units<'a> {
 
     /// All legal joins, smaller results first, or `None` if they are too many.
     pub fn pairs(&self) -> Option<Vec<(Set, Set)>> {
+        let budget = MAX_PAIRS * FULL_BUDGET_RELATIONS / self.graph.relations.len().max(FULL_BUDGET_RELATIONS);
         let mut pairs = vec![];
         for unit in 0..self.sets.len() {
             self.grow(1 << unit, up_to(unit), &mut |first| {
@@ -40,7 +44,7 @@ impl<'a> Units<'a> {
                 members(around).try_for_each(|start| {
                     self.grow(1 << start, excluded | (around & up_to(start)), &mut |second| {
                         pairs.push((self.relations(first), self.relations(second)));
-                        (pairs.len() <= MAX_PAIRS).then_some(())
+                        (pairs.len() <= budget).then_some(())
                     })
                 })
             })?;

@@ -49,6 +49,12 @@ pub struct Sampled {
 }
 
 impl Sample {
+    /// The rows of the whole scan, if they are not what was expected.
+    pub fn refuted_by(&self, measurement: &Measurement) -> Option<f64> {
+        let (found, expected) = ((measurement.rows as f64).max(0.5) * self.one_in, self.candidate.rows());
+        (found > expected * REFUTED || measurement.complete && found * REFUTED < expected).then_some(found)
+    }
+
     /// Whether `plan` reads the scan, and so had better wait for what the sample shows.
     pub fn bears_on(&self, plan: &Candidate) -> bool {
         plan.any(&|it| it.inputs.is_empty() && scan_below(it) == scan_below(&self.candidate))
@@ -93,14 +99,12 @@ impl Knowledge {
 
     pub fn learn_sample(&mut self, sample: &Sample, measurement: &Measurement, nodes: usize) {
         let scan = scan_below(&sample.candidate).expect("only scans are sampled").clone();
-        let (found, expected) = ((measurement.rows as f64).max(0.5) * sample.one_in, sample.candidate.rows());
-        let is_refuted = found > expected * REFUTED || measurement.complete && found * REFUTED < expected;
         let mut shares = vec![];
         for (&key, stats) in sample.hold.sketched.iter().zip(&measurement.sketched) {
             self.common.note(key, stats, nodes);
             shares.push((key, stats.frequent.first().map_or(0.0, |it| it.1), stats.null_share));
         }
-        self.sampled.push(Sampled { scan, rows: is_refuted.then_some(found), shares });
+        self.sampled.push(Sampled { scan, rows: sample.refuted_by(measurement), shares });
     }
 
     pub fn sampled_rows(&self, scan: &Scan) -> Option<f64> {

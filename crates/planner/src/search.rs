@@ -26,8 +26,8 @@ use crate::{
 /// The rows of a COPY are not known until they have come. They are priced as a load worth spreading.
 const INPUT_ROWS: f64 = 1e8;
 
-/// A grouping on up to this many keys is also tried partitioned by each one alone, which a join above may want.
-const MAX_SINGLE_KEYS: usize = 4;
+/// Rows that meet by several keys are also tried partitioned by each of this many alone, which a join above may want.
+pub const MAX_SINGLE_KEYS: usize = 4;
 
 /// Below this many rows for each node, an estimate is the product of too many small shares to be relied on.
 const SURE_ROWS: f64 = 4096.0;

@@ -172,6 +172,13 @@ impl Planner {
             self.knowledge.learn(pending, of(pending.hold.id), &explain::tables(&pending.candidate), nodes);
         }
         round.samples.iter().for_each(|sample| self.knowledge.learn_sample(sample, of(sample.hold.id), nodes));
+        self.knowledge.order.clear();
+        if round.holds.iter().all(|it| it.is_confirmed_by(of(it.hold.id)))
+            && round.samples.iter().all(|it| it.refuted_by(of(it.hold.id)).is_none())
+        {
+            let order = &mut self.knowledge.order;
+            round.plan.walk(&mut |it| order.extend(if let Step::Join(_, _, sides) = it.step { sides } else { None }));
+        }
         (round.measurements, round.profile) = (measurements, profile);
     }
 
@@ -242,7 +249,7 @@ impl Planner {
         let mut below = nodes.clone();
         let operator = match &candidate.step {
             Step::Source(operator, _) | Step::Local(operator) => Operator::clone(operator),
-            Step::Join(join, build) => Operator::Join(Join { build: *build, ..Join::clone(join) }),
+            Step::Join(join, build, _) => Operator::Join(Join { build: *build, ..Join::clone(join) }),
             Step::Exchange(route, exceptions, _) => {
                 below = self.nodes_of(&candidate.inputs[0]);
                 self.exchanges += 1;

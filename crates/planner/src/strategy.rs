@@ -13,13 +13,13 @@ use model::{
 
 use crate::{
     JoinStrategy, Technique,
-    candidate::{Candidate, Choices, Origin, Step},
+    candidate::{Candidate, Choices, Origin, Sides, Step},
     cost,
     estimate::{ColumnEstimate, Estimate, Matching},
     graph::Graph,
     joins::Group,
     partitioning::{Partitioning, Place, column_of, may_replicate, opposite},
-    search::Search,
+    search::{MAX_SINGLE_KEYS, Search},
     selectivity,
     shrink::Mover,
     skew::Shuffled,
@@ -161,7 +161,7 @@ impl<'a> Pair<'a> {
             shuffle(&lefts, &rights, &place);
         }
         if lefts.len() > 1 {
-            lefts.iter().zip(&rights).for_each(|(&a, &b)| shuffle(&[a], &[b], &everywhere));
+            lefts.iter().zip(&rights).take(MAX_SINGLE_KEYS).for_each(|(&a, &b)| shuffle(&[a], &[b], &everywhere));
         }
     }
 
@@ -201,7 +201,10 @@ impl<'a> Pair<'a> {
         }
         let estimate =
             Estimate { rows: rows / self.after.as_ref().map_or(1.0, |it| it.1), most_rows, columns: columns.clone() };
-        let Some(joined) = self.search.join(join, left, right, estimate) else { return false };
+        let Some(mut joined) = self.search.join(join, left, right, estimate) else { return false };
+        if let Step::Join(_, _, sides) = &mut joined.step {
+            *sides = Some(Sides { graph: self.graph.id, left: self.left.set, right: self.right.set });
+        }
         let mut joined = Arc::new(joined);
         if let Some((condition, _)) = &self.after {
             let set = self.left.set | self.right.set;
@@ -274,7 +277,7 @@ impl Search<'_> {
             _ => side.cost * if side.partitioning.is_replicated() { nodes } else { 1.0 },
         };
         Some(Candidate {
-            step: Step::Join(join.clone(), build),
+            step: Step::Join(join.clone(), build, None),
             inputs: vec![left.clone(), right.clone()],
             partitioning: partitioning.map(|column| estimate.has(column).then_some(column)),
             estimate,

@@ -204,7 +204,9 @@ fn a_broadcast_waits_for_its_measurement_and_is_called_off_by_it() {
         let first = planner.next_stage().unwrap().unwrap();
         assert_eq!(warehouse.moved(&first), []);
         report(&mut planner, &first, rows, complete);
-        warehouse.moved(&planner.next_stage().unwrap().unwrap())
+        let second = planner.next_stage().unwrap().unwrap();
+        println!("{second:?}");
+        warehouse.moved(&second)
     };
     assert!(after(100_000, true).contains(&("held".into(), Route::Broadcast)));
     for moved in [after(250_000_000, true), after(100_000_000, false)] {
@@ -293,18 +295,6 @@ fn a_chain_of_forty_reductions_is_planned() {
     let text = format!("SELECT count(*) FROM customers c0{joins} WHERE c0.region_id = 1");
     let mut planner = Warehouse::new(3, 1.0, 1.0, 32 << 20).planner(&text);
     assert!(planner.next_stage().unwrap().is_some() && planner.rows_per_node() > 0.0);
-}
-
-#[test]
-fn scratch() {
-    for (nodes, growth) in [(400, 25.0)] {
-        let warehouse = Warehouse::new(nodes, growth, 1.0, 32 << 20);
-        for (name, text) in queries() {
-            let started = std::time::Instant::now();
-            let plan = warehouse.explain(&text);
-            println!("## {name} {:?}\n{plan}", started.elapsed());
-        }
-    }
 }
 
 #[test]

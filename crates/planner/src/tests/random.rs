@@ -30,7 +30,7 @@ const MAX_ROWS: usize = 150;
 
 #[test]
 fn planned_queries_give_the_rows_of_the_query_as_written() {
-    let queries = std::env::var("PLANNER_QUERIES").map_or(3000, |count| count.parse().unwrap());
+    let queries = std::env::var("PLANNER_QUERIES").map_or(6000, |count| count.parse().unwrap());
     let mut seen = BTreeMap::new();
     (0..queries).for_each(|seed| check(seed, &mut seen));
     println!("{seen:?}");
@@ -50,6 +50,10 @@ fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
     context.settings.adaptive = rng.random_bool(0.7);
     let forced = *[JoinStrategy::Broadcast, JoinStrategy::Shuffle].choose(&mut rng).unwrap();
     context.settings.join_strategy = if rng.random_bool(0.25) { forced } else { JoinStrategy::Auto };
+    // With its rivals away, even a technique that seldom wins gets its turn.
+    if rng.random_bool(0.3) {
+        context.settings.without = Technique::all().filter(|_| rng.random_bool(0.3)).collect();
+    }
     let assignment = context.assignment.clone();
     let mut simulator =
         Simulator { assignment: assignment.clone(), tables, held: HashMap::new(), sent: HashMap::new() };
@@ -239,15 +243,14 @@ impl Generator<'_> {
             let rows = (0..3).map(|_| vec![value(self.rng), value(self.rng)]).collect();
             return Logical::Values { columns: vec![self.column(Type::BigInt), self.column(Type::BigInt)], rows };
         }
-        let table = self.simulator.tables[&TableId(self.rng.random_range(0..TABLES))].0.clone();
-        let columns = table.columns.iter().enumerate().map(|(at, column)| (at, self.column(column.ty))).collect();
-        Logical::Scan { alias: table.name.clone(), table, columns }
+        let table = TableId(self.rng.random_range(0..TABLES));
+        self.scan(table)
     }
 
     fn operator(&mut self, depth: u32) -> Logical {
         let input = Box::new(self.relation(depth));
         let columns = input.columns();
-        match self.rng.random_range(0..16) {
+        match self.rng.random_range(0..18) {
             0 => self.aggregate(*input),
             1 => Logical::Map { exprs: vec![(self.column(Type::BigInt), self.number(&columns))], input },
             2 => {
@@ -272,8 +275,43 @@ impl Generator<'_> {
                     columns: vec![self.column(Type::BigInt), self.column(Type::BigInt)],
                 }
             }
+            5 => self.join_groups(input),
+            6 => self.join_twice(input),
             _ => self.join(input, depth),
         }
+    }
+
+    fn scan(&mut self, table: TableId) -> Logical {
+        let table = self.simulator.tables[&table].0.clone();
+        let columns = table.columns.iter().enumerate().map(|(at, column)| (at, self.column(column.ty))).collect();
+        Logical::Scan { alias: table.name.clone(), table, columns }
+    }
+
+    /// As a correlated subquery with an aggregate does.
+    fn join_groups(&mut self, left: Box<Logical>) -> Logical {
+        let input = Box::new(self.leaf());
+        let (key, output) = (self.column(Type::BigInt), self.column(Type::BigInt));
+        let input = Box::new(Logical::Map { exprs: vec![(key, self.number(&input.columns()[1..]))], input });
+        let calls = vec![AggregateCall { function: Aggregate::Count, args: vec![], order: vec![], output }];
+        let comparison = *[Comparison::Equal, Comparison::Equal, Comparison::NotDistinct].choose(self.rng).unwrap();
+        let on = self.number(&left.columns()).compare(comparison, key.into());
+        let kind = *[JoinKind::Inner, JoinKind::Left, JoinKind::Anti, JoinKind::Full].choose(self.rng).unwrap();
+        Logical::Join { kind, left, right: Box::new(Logical::Aggregate { input, keys: vec![key], calls }), on }
+    }
+
+    /// One table in two roles.
+    fn join_twice(&mut self, mut left: Box<Logical>) -> Logical {
+        let (table, columns) = (TableId(self.rng.random_range(0..TABLES)), left.columns());
+        let mut roles = vec![];
+        for _ in 0..2 {
+            let right = Box::new(self.scan(table));
+            roles.push(self.number(&right.columns()[1..2]));
+            let on = self.number(&columns).compare(Comparison::Equal, self.number(&right.columns()[..1]));
+            let kind = *[JoinKind::Inner, JoinKind::Left].choose(self.rng).unwrap();
+            left = Box::new(Logical::Join { kind, left, right, on });
+        }
+        let sum = Expr::call(Function::Add, roles, Type::BigInt);
+        Logical::Map { input: left, exprs: vec![(self.column(Type::BigInt), sum)] }
     }
 
     fn join(&mut self, left: Box<Logical>, most_depth: u32) -> Logical {
