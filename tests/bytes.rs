@@ -122,6 +122,7 @@ async fn a_build_side_that_is_far_larger_than_expected_is_not_broadcast() {
     let measuring = ask(&client, &["estimate_scale = 0.0001"], sql).await;
     assert_eq!((&trusting.0, &measuring.0), (&answer, &answer));
     assert!(measuring.1 < 1.25 * informed && trusting.1 > 10.0 * informed, "{informed}, {measuring:?}, {trusting:?}");
+    client.run("SET shardline.without = reduction").await;
     let story = explain(&client, sql).await;
     assert!(story.contains("not broadcast shipments s") && story.contains("This saves"), "{story}");
 }

@@ -15,6 +15,11 @@ pub const STAGE_BYTES: f64 = 400.0;
 /// bytes for a little less waiting.
 const BUSIEST_WEIGHT: f64 = 0.125;
 
+/// A node's link carries this much in a sixth of a second at 25 Mbit/s. More is a wait that an analyst feels, so it
+/// counts as if this share of the waiting nodes had carried it too.
+const FELT_BYTES: f64 = 512e3;
+const FELT_SHARE: f64 = 0.25;
+
 /// Handling one row. It is set low, so that it decides only between plans that move about the same.
 const ROW: f64 = 0.02;
 
@@ -85,7 +90,9 @@ impl Traffic {
     }
 
     fn new(wire_bytes: f64, busiest_bytes: f64, nodes: f64, work: f64) -> Self {
-        Self { wire_bytes, cost: wire_bytes + BUSIEST_WEIGHT * nodes.sqrt() * busiest_bytes + work }
+        let waiting =
+            BUSIEST_WEIGHT * nodes.sqrt() * busiest_bytes + FELT_SHARE * nodes * (busiest_bytes - FELT_BYTES).max(0.0);
+        Self { wire_bytes, cost: wire_bytes + waiting + work }
     }
 }
 

@@ -106,6 +106,8 @@ impl Knowledge {
     /// The rows to plan with. An estimate that a capped hold has refuted gives way to the worst case.
     pub fn corrected(&self, origin: Origin, estimate: &Estimate) -> f64 {
         match self.too_large.iter().find(|it| it.0 == origin) {
+            // A sample has put it right since.
+            Some(&(_, seen)) if estimate.rows > seen * CONFIRMED => estimate.rows,
             Some(&(_, seen)) if estimate.most_rows.is_finite() => estimate.most_rows.max(seen),
             Some(&(_, seen)) => estimate.rows.max(seen * BEYOND_CAP_FACTOR),
             None => estimate.rows,

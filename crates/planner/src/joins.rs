@@ -1,6 +1,6 @@
 //! The search for a join order: dynamic programming over the sets of a graph, with the exchanges chosen as it goes.
 
-use std::{collections::HashMap, sync::Arc};
+use std::collections::HashMap;
 
 use itertools::Itertools;
 
@@ -8,7 +8,6 @@ use crate::{
     Technique,
     candidate::{Candidate, Choices, Origin},
     cost::Traffic,
-    estimate::Estimate,
     graph::{Graph, Set, members},
     held::Held,
     learned::Learned,
@@ -77,8 +76,14 @@ impl Search<'_> {
         let pair = Pair::new(self, graph, &groups[&left], &groups[&right], known.as_ref().map(|group| group.rows));
         let mut choices = known.map(|group| group.choices).unwrap_or_default();
         pair.plan(&mut choices);
+        let (rows, left, right) = (pair.rows, &groups[&left], &groups[&right]);
+        if let Some((right, left)) = self.passing_keys(graph, right, left, pair.matching.right) {
+            Pair::new(self, graph, &left, &right, Some(rows)).plan(&mut choices);
+        }
+        if let Some((left, right)) = self.passing_keys(graph, left, right, pair.matching.left) {
+            Pair::new(self, graph, &left, &right, Some(rows)).plan(&mut choices);
+        }
         choices.trim(slack);
-        let rows = pair.rows;
         groups.insert(set, Group { set, rows, choices });
     }
 
@@ -94,12 +99,7 @@ impl Search<'_> {
             if rows != estimate.rows {
                 choices = choices.iter().map(|it| it.with_rows(rows)).collect();
             } else if !learned.keys.is_empty() && node.is_grouped() && self.uses(Technique::PassedKeys) {
-                // The joins above are estimated from the whole relation, or they would count its reduction twice.
-                let like_whole = |it: &Arc<Candidate>| {
-                    let estimate = Estimate { columns: estimate.columns.clone(), ..it.estimate };
-                    Arc::new(Candidate { estimate, ..Candidate::clone(it) })
-                };
-                choices = self.plan(node, &learned).iter().map(like_whole).collect();
+                choices = self.plan_reduced(node, &learned, &estimate);
             }
             Group { set: 1 << at, rows, choices }
         });

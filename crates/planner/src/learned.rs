@@ -14,14 +14,20 @@ use model::{
 
 use crate::{
     Technique,
-    candidate::{Candidate, Step},
+    candidate::{Candidate, Choices, Origin, Step},
     conditions::{equality, is_movable, substitute},
-    estimate::Matching,
+    cost::STAGE_BYTES,
+    estimate::{Estimate, Matching},
     graph::{Graph, Set},
     held::Held,
+    joins::Group,
     search::Search,
-    shrink::WORTH_SHARE,
+    shrink::{SHUFFLE_STAGES, WORTH_SHARE},
+    tree::Node,
 };
+
+/// Each try plans a subquery again, with all that are nested in it, so one search makes only this many.
+const MAX_PASSES: usize = 16;
 
 /// Any of it may be applied to a node's rows, where that is cheap, but none need be.
 #[derive(Clone, Default)]
@@ -68,6 +74,41 @@ impl Learned {
 }
 
 impl Search<'_> {
+    /// The two sides of a join again, if `source` were held first and its keys passed into the subquery, of whose groups
+    /// it wants this share.
+    pub fn passing_keys(&self, graph: &Graph, subquery: &Group, source: &Group, share: f64) -> Option<(Group, Group)> {
+        let (at, origin) =
+            (subquery.set.trailing_zeros() as usize, Origin::Relations { graph: graph.id, set: source.set });
+        let (node, whole, plan) = (&graph.relations[at].node, subquery.choices.best(), source.choices.cheapest(false)?);
+        let stage = STAGE_BYTES * self.owners.len() as f64;
+        let is_worth =
+            subquery.set.is_power_of_two() && node.is_grouped() && whole.cost * (1.0 - share) > SHUFFLE_STAGES * stage;
+        let is_new = || self.knowledge.held(origin).is_none() && !self.knowledge.is_too_large(origin);
+        let is_allowed =
+            self.context.settings.is_free() && self.uses(Technique::PassedKeys) && self.passes.get() < MAX_PASSES;
+        if !(is_worth && share < WORTH_SHARE && is_allowed && is_new()) || plan.partitioning.is_replicated() {
+            return None;
+        }
+        // A subquery that has been computed already has no input left to reduce.
+        let keys =
+            Some(keys(graph, at, source.set, plan)).filter(|keys| !keys.is_empty() && !whole.inputs.is_empty())?;
+        self.passes.set(self.passes.get() + 1);
+        // The source is paid for where it is joined.
+        let held = self.checkpoint(plan, origin, source.rows, false, stage - plan.cost);
+        let learned = Learned { conditions: vec![], keys: vec![(held, keys)] };
+        let choices = self.plan_reduced(node, &learned, &whole.estimate);
+        Some((Group { choices, ..*subquery }, Group { choices: [plan.clone()].into_iter().collect(), ..*source }))
+    }
+
+    /// The plans keep the columns' estimates from the `whole` relation, or the joins above would count its reduction twice.
+    pub fn plan_reduced(&self, node: &Node, learned: &Learned, whole: &Estimate) -> Choices {
+        let like_whole = |it: &Arc<Candidate>| {
+            let estimate = Estimate { columns: whole.columns.clone(), ..it.estimate };
+            Arc::new(Candidate { estimate, ..Candidate::clone(it) })
+        };
+        self.plan(node, learned).iter().map(like_whole).collect()
+    }
+
     /// The forms of an aggregation's input: as it is, and without the groups that some held result has no use for.
     pub fn with_passed_keys(&self, input: &Arc<Candidate>, learned: &Learned) -> Vec<Arc<Candidate>> {
         let reduced = |(held, keys): &(Arc<Candidate>, Vec<JoinKey>)| {

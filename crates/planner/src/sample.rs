@@ -79,7 +79,7 @@ impl Knowledge {
             }
         });
         let all = context.assignment.shards();
-        let shards = all.iter().copied().step_by(all.len().div_ceil(SHARDS)).unique_by(|it| it.1).collect_vec();
+        let shards = all.iter().copied().unique_by(|it| it.1).take(SHARDS).collect_vec();
         let mut samples = vec![];
         for (plan, scan) in scans.into_iter().unique_by(|it| it.1.columns.first()) {
             let own = keys.iter().copied().filter(|&key| plan.estimate.has(key)).unique().collect_vec();

@@ -1,6 +1,6 @@
 //! Finds the cheapest plans of each operator from those of its inputs. Joins are in `joins` and `strategy`.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use expression::is_volatile;
 use itertools::Itertools;
@@ -38,6 +38,8 @@ pub struct Search<'a> {
     pub knowledge: &'a Knowledge,
     pub spare: Spare,
     pub twins: &'a [Twin],
+    /// How often keys have been passed into a subquery on trial.
+    pub passes: Cell<usize>,
     /// For each shared result that has a reader, the result as its readers find it.
     pub shared: Vec<Option<Arc<Candidate>>>,
 }

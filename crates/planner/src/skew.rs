@@ -46,12 +46,12 @@ impl CommonValues {
     }
 
     /// The hashes of the keys that have more than `least` of the rows, with their shares, commonest first.
-    fn hot(&self, plan: &Candidate, key: &[Column], least: f64) -> Vec<(u64, f64)> {
+    fn hot(&self, plan: &Candidate, key: &[Column], least: f64, nulls_match: bool) -> Vec<(u64, f64)> {
         let values = |&column: &Column| {
             let it = plan.estimate.of(column);
             let (source, common) = self.0.get(&it.values_of).filter(|_| it.hot_share.max(it.null_share) > least)?;
             let all = common.iter().map(move |(value, share)| (value, share.min(it.hot_share)));
-            let all = all.chain([(&Value::Null, it.null_share)]);
+            let all = all.chain(nulls_match.then_some((&Value::Null, it.null_share)));
             // A key of several columns is taken to be hot where the commonest values of all of them meet.
             let tried = if key.len() == 1 { MAX_HOT_KEYS } else { 1 };
             Some(
@@ -111,12 +111,12 @@ impl Pair<'_> {
         {
             return None;
         }
-        let common = &search.knowledge.common;
-        let keys = common.hot(hot.plan, hot.key, least);
+        let (common, nulls_match) = (&search.knowledge.common, self.join.keys.iter().any(|key| key.nulls_match));
+        let keys = common.hot(hot.plan, hot.key, least, nulls_match);
         let shares = || keys.iter().map(|it| it.1);
         let (hottest, share) = (shares().reduce(f64::max)?, shares().sum::<f64>().min(1.0));
         let (theirs, usual) =
-            (common.hot(partners.plan, partners.key, 0.0), partners.plan.estimate.groups(partners.key));
+            (common.hot(partners.plan, partners.key, 0.0, nulls_match), partners.plan.estimate.groups(partners.key));
         let partner_share = |key: &(u64, f64)| theirs.iter().find(|it| it.0 == key.0).map_or(1.0 / usual, |it| it.1);
         let copied = keys.iter().map(partner_share).sum::<f64>().min(1.0);
 
@@ -136,7 +136,7 @@ impl Pair<'_> {
     /// `share` is that of the hot rows.
     fn shuffled(&self, side: Side, it: Shuffled, place: &Place, hot: Hot, share: f64) -> Arc<Candidate> {
         // On a side that may be reduced, such rows have been dropped.
-        let is_strict = |column| self.join.keys.iter().any(|key| column_of(key, side) == column && !key.nulls_match);
+        let is_strict = |column| self.join.keys.iter().all(|key| column_of(key, side) != column || !key.nulls_match);
         let nulls_stay = !may_reduce(self.join.kind, side)
             && it.key.iter().all(|&column| is_strict(column))
             && it.key.iter().any(|&column| self.may_pile_up_nulls(it.plan, column));

@@ -207,6 +207,7 @@ impl Planner {
             knowledge: &self.knowledge,
             spare: self.spare,
             twins: &self.twins,
+            passes: 0.into(),
             shared: vec![],
         };
         for (index, node) in self.shared.iter().enumerate() {

@@ -131,7 +131,7 @@ fn query(number: usize) -> String {
 /// Reports that the one result that `stage` holds has this many rows, and that its samples are too short to tell much.
 fn report(planner: &mut Planner, stage: &Stage, rows: u64, complete: bool) {
     let holds = stage.jobs.iter().map(|job| if let Sink::Hold(hold) = &job.sink { hold } else { panic!("not held") });
-    assert_eq!(holds.clone().filter(|hold| !hold.is_sample).count(), 1);
+    assert!(holds.clone().filter(|hold| !hold.is_sample).count() <= 1);
     let measurement = |hold: &Hold| Measurement {
         id: hold.id,
         complete: complete && !hold.is_sample,
@@ -204,9 +204,12 @@ fn a_broadcast_waits_for_its_measurement_and_is_called_off_by_it() {
         let first = planner.next_stage().unwrap().unwrap();
         assert_eq!(warehouse.moved(&first), []);
         report(&mut planner, &first, rows, complete);
-        let second = planner.next_stage().unwrap().unwrap();
-        println!("{second:?}");
-        warehouse.moved(&second)
+        let mut next = planner.next_stage().unwrap().unwrap();
+        if matches!(&next.jobs[0].sink, Sink::Hold(hold) if hold.is_sample) {
+            report(&mut planner, &next, 0, false);
+            next = planner.next_stage().unwrap().unwrap();
+        }
+        warehouse.moved(&next)
     };
     assert!(after(100_000, true).contains(&("held".into(), Route::Broadcast)));
     for moved in [after(250_000_000, true), after(100_000_000, false)] {
@@ -295,6 +298,15 @@ fn a_chain_of_forty_reductions_is_planned() {
     let text = format!("SELECT count(*) FROM customers c0{joins} WHERE c0.region_id = 1");
     let mut planner = Warehouse::new(3, 1.0, 1.0, 32 << 20).planner(&text);
     assert!(planner.next_stage().unwrap().is_some() && planner.rows_per_node() > 0.0);
+}
+
+#[test]
+fn a_large_shuffle_uses_most_nodes() {
+    let (_, stage) = Warehouse::new(400, 25.0, 1.0, 32 << 20).static_stage(&query(8));
+    let shuffles =
+        stage.exchanges().into_iter().filter(|it| matches!(it.0.route, Route::Spread(_) | Route::ToShards(_)));
+    let most = shuffles.map(|it| if let Nodes::Listed(nodes) = &it.0.receivers { nodes.len() } else { 400 }).max();
+    assert!(most > Some(200), "{most:?}");
 }
 
 #[test]
