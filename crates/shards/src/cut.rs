@@ -96,9 +96,6 @@ impl Shards {
         if !holders.iter().all(|holder| self.0.is_suspect(holder.node)) {
             holders.retain(|holder| !self.0.is_suspect(holder.node));
         }
-        if std::env::var_os("SHARDLINE_CUT_ON_ONE_HOLDER").is_some() {
-            holders.truncate(1);
-        }
         let starts = [0].into_iter().chain(cuts.iter().copied().filter(|&cut| segment.straddles(&[cut]))).collect();
         let first_id = SegmentId { intent, writer: self.0.me, number: rand::random() };
         let cut = Cut { table: table.clone(), segment, starts, first_id };
