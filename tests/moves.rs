@@ -21,7 +21,7 @@ async fn added_nodes_get_their_share_and_no_query_or_load_fails() {
     let client = cluster.connect(5).await;
     balanced(&client, 5).await;
     crowd.leave().await;
-    shop.check(&client).await;
+    shop.check_placement(&client).await;
 }
 
 #[tokio::test]
@@ -40,7 +40,7 @@ async fn destroying_a_whole_domain_under_load_loses_nothing() {
     [1, 4].into_iter().for_each(|node| std::fs::remove_dir_all(cluster.node(node).data).unwrap());
     balanced(&client, 4).await;
     crowd.leave().await;
-    shop.check(&client).await;
+    shop.check_placement(&client).await;
     assert_eq!(client.row(spread).await, "2");
 }
 
@@ -78,7 +78,7 @@ async fn queries_and_loads_that_are_held_at_each_step_of_a_split_and_a_move_end_
     for (seen, reader) in readers {
         assert_eq!(Shop::batches(&reader).await.unwrap(), seen);
     }
-    shop.check(&cluster.connect(6).await).await;
+    shop.check_placement(&cluster.connect(6).await).await;
     assert_eq!(client.row("SELECT count(*) FROM orders").await, (500 * (1 + 2 * (STEPS.len() + 1))).to_string());
 }
 
@@ -99,7 +99,7 @@ async fn a_split_and_a_move_end_although_their_node_is_killed_at_each_step() {
     let client = cluster.connect(6).await;
     balanced(&client, 6).await;
     crowd.leave().await;
-    shop.check(&client).await;
+    shop.check_placement(&client).await;
 }
 
 #[tokio::test]
@@ -129,7 +129,7 @@ async fn a_drained_node_leaves_and_no_query_or_load_fails() {
     cluster.launcher("drain --node n1").await;
     balanced(&client, 3).await;
     crowd.leave().await;
-    shop.check(&client).await;
+    shop.check_placement(&client).await;
     assert_eq!(client.row("SELECT max(attempts) FROM shardline.queries").await, "1");
     eventually("it is forgotten", async || client.row("SELECT count(*) FROM shardline.nodes").await == "3").await;
     cluster.launcher("add --nodes 1").await;

@@ -45,6 +45,22 @@ async fn a_node_on_an_old_copy_of_its_disk_gets_what_it_forgot_and_what_it_misse
 }
 
 #[tokio::test]
+async fn a_node_that_lost_the_files_of_a_write_before_its_commit_gets_them_again() {
+    let cluster = Cluster::start(3).await;
+    let (_, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
+    let before = cluster.segments(3);
+    client.run("BEGIN; INSERT INTO orders SELECT -i, 0 FROM generate_series(1, 100) i").await;
+    let mut staged = cluster.segments(3);
+    staged.retain(|file, _| !before.contains_key(file));
+    assert!(!staged.is_empty());
+    cluster.kill([3]).await;
+    staged.keys().for_each(|file| fs::remove_file(file).unwrap());
+    cluster.launcher("restart --node n3").await;
+    client.run("COMMIT").await;
+    eventually("the files are back", async || staged.keys().all(|file| file.exists())).await;
+}
+
+#[tokio::test]
 async fn a_node_with_an_empty_disk_is_filled_under_load() {
     let cluster = Cluster::start(3).await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);

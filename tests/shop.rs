@@ -81,6 +81,14 @@ impl Shop {
         assert!(plan.contains("gather") && !plan.contains("shuffle") && !plan.contains("broadcast"), "{plan}");
     }
 
+    /// A batch's orders and items would still meet if both were put in the wrong shard. Keys hashed afresh would not.
+    pub async fn check_placement(&self, client: &Client) {
+        self.check(client).await;
+        client.run("CREATE TABLE fresh AS SELECT id + 1 - 1 AS id FROM orders DISTRIBUTED BY (id)").await;
+        let met = client.row("SELECT count(*) FROM orders JOIN fresh USING (id)").await;
+        assert_eq!(met, client.row("SELECT count(*) FROM orders").await);
+    }
+
     /// Keeps loading through one node and reading through another.
     pub async fn crowd(&self, cluster: &Cluster, [writes_to, reads_from]: [usize; 2], errors: Errors) -> Crowd {
         let mut crowd = Crowd::default();

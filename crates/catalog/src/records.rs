@@ -56,6 +56,8 @@ pub struct Layout {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Placed {
     pub shard: Shard,
+    /// The highest key hash in the shard.
+    pub last: u64,
     pub incoming: Vec<ShardCopy>,
     /// Where it will be split, in order.
     pub cuts: Vec<u64>,

@@ -112,7 +112,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
         catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, slots };
     let catalog = Catalog::open(catalog).await?;
     let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
-    tokio::spawn(shards.clone().keep_copies(policy));
+    shards.start_keeping(policy).await;
     let exchanges = Exchanges::new(transport.clone(), &governor);
     let executor =
         Executor::start(transport.clone(), catalog.clone(), shards.clone(), exchanges, governor.clone(), threads);

@@ -14,23 +14,25 @@ const RETRY_AFTER: Duration = Duration::from_secs(2);
 const PROBES: u32 = 4;
 
 #[derive(Clone, Copy)]
-enum Depth {
+pub(crate) enum Depth {
     /// Whether each file is there. It takes a moment, and finds what an old copy of the disk lacks.
     Names,
     Checksums(Pace),
 }
 
 impl Shards {
-    pub(crate) async fn scrub(&self, every: Duration, pace: Pace) -> Infallible {
-        let mut depth = Depth::Names;
+    pub(crate) async fn scrub(&self, every: Duration, depth: Depth) -> Infallible {
         loop {
-            while let Err(error) = self.check_files(depth).await {
-                tracing::debug!(%error, "the scrub starts over");
-                sleep(RETRY_AFTER).await;
-            }
             // Nodes that started together must not all read together.
             sleep(every.mul_f64(rand::random_range(0.5..1.0))).await;
-            depth = Depth::Checksums(pace);
+            self.scrub_once(depth).await;
+        }
+    }
+
+    pub(crate) async fn scrub_once(&self, depth: Depth) {
+        while let Err(error) = self.check_files(depth).await {
+            tracing::debug!(%error, "the scrub starts over");
+            sleep(RETRY_AFTER).await;
         }
     }
 

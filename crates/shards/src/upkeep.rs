@@ -14,6 +14,7 @@ use crate::{
     Shards,
     node::Node,
     place::{FileId, Place},
+    scrub::Depth,
     throttle::Pace,
 };
 
@@ -22,6 +23,9 @@ const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
 /// How long the filling of caches rests after it has failed. Meanwhile scans fetch what they need.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+/// Looking for missing files once would not do: a write may commit after a node has come back without its files.
+const NAMES_EVERY: Duration = Duration::from_secs(20);
 
 /// How a node looks after copies.
 #[derive(Clone, Copy, Debug)]
@@ -67,8 +71,14 @@ async fn fill_caches(node: Weak<Node>, mut changes: watch::Receiver<Version>) {
 }
 
 impl Shards {
-    /// Moves, splits, fills, compacts and scrubs copies for as long as it is polled.
-    pub async fn keep_copies(self, policy: Policy) -> Infallible {
+    /// Starts to move, split, fill, compact and scrub copies, for as long as the runtime lasts. It returns once the catalog knows
+    /// which files this disk has lost, so that nobody counts on a node that came back with an old one.
+    pub async fn start_keeping(&self, policy: Policy) {
+        self.scrub_once(Depth::Names).await;
+        tokio::spawn(self.clone().keep_copies(policy));
+    }
+
+    async fn keep_copies(self, policy: Policy) -> Infallible {
         let pace = Pace::BytesPerSecond(policy.bytes_per_second);
         tokio::select! {
             never = self.move_when_leading(policy.lost_after) => never,
@@ -76,7 +86,8 @@ impl Shards {
             never = self.split_shards(pace) => never,
             never = self.watch_disk(policy.lost_after) => never,
             never = self.compact_shards(pace) => never,
-            never = self.scrub(policy.scrub_every, pace) => never,
+            never = self.scrub(NAMES_EVERY, Depth::Names) => never,
+            never = self.scrub(policy.scrub_every, Depth::Checksums(pace)) => never,
         }
     }
 

@@ -168,6 +168,9 @@ impl Commit<'_, '_> {
             let message = format!("shard {} has been split, or is about to be", segment.shard);
             return Err(Error::new(SqlState::STALE_HOLDERS, message));
         };
+        if segment.hashes.0 < placed.shard.start || segment.hashes.1 > placed.last {
+            return Err(Error::internal(format!("segment {:?} has rows outside shard {}", segment.id, segment.shard)));
+        }
         segment.holders = placed.all_copies().filter(|copy| segment.holders.contains(copy)).copied().collect();
         let copies = &placed.shard.copies;
         if copies.iter().filter(|copy| segment.holders.contains(copy)).count() <= copies.len().min(COPIES) / 2 {

@@ -141,10 +141,8 @@ impl Moving<'_, '_> {
 
     fn cut(&mut self, shard: ShardId, cuts: Vec<u64>) -> Result<()> {
         let placed = self.shard(shard)?;
-        let is_inside =
-            |&cut: &u64| self.draft.shard_at(&self.state.records, cut).is_some_and(|at| at.shard.id == shard);
         let rises = [&[placed.shard.start][..], &cuts].concat().is_sorted_by(|one, next| one < next);
-        if !rises || !cuts.last().is_some_and(is_inside) {
+        if !rises || cuts.last().is_none_or(|&cut| cut > placed.last) {
             return Err(Error::internal(format!("shard {shard} cannot be cut at {cuts:?}")));
         }
         if placed.cuts.is_empty() {
@@ -159,10 +157,11 @@ impl Moving<'_, '_> {
             return Err(Error::new(SqlState::STALE_HOLDERS, format!("shard {shard} has segments left to cut")).into());
         }
         let first = self.next_shard.0;
-        for &start in [parent.shard.start].iter().chain(&parent.cuts) {
+        let lasts = parent.cuts.iter().map(|cut| cut - 1).chain([parent.last]);
+ for (&start, last) in [parent.shard.start].iter().chain(&parent.cuts).zip(lasts) {
             let child = Shard { id: self.next_shard, start, copies: parent.shard.copies.clone() };
             self.next_shard.0 += 1;
-            self.put(Placed { shard: child, incoming: parent.incoming.clone(), cuts: Vec::new() });
+            self.put(Placed { shard: child, last, incoming: parent.incoming.clone(), cuts: Vec::new() });
         }
         self.draft.remove(&self.state.records, Key::Shard(shard));
         for (manifest, listing) in listings {

@@ -45,11 +45,6 @@ impl Draft {
         self.records.get(key).map_or_else(|| base.latest(key), Option::as_ref)
     }
 
-    /// The shard that holds this key hash. It looks at them all.
-    pub fn shard_at<'a>(&'a self, base: &'a Records, hash: u64) -> Option<&'a Placed> {
-        self.shards(base).filter(|placed| placed.shard.start <= hash).max_by_key(|placed| placed.shard.start)
-    }
-
     fn all<'a>(&'a self, base: &'a Records) -> impl Iterator<Item = &'a Record> {
         let unchanged = base.at(base.version).filter(|(key, ..)| !self.records.contains_key(key));
         unchanged.map(|(.., record)| record).chain(self.records.values().flatten())

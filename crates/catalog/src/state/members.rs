@@ -117,11 +117,13 @@ impl State {
         if draft.shards(&self.records).next().is_some() {
             return Ok(());
         }
-        for shard in &Snapshot::new(&self.records, self.records.version, None).shard_map().shards {
+        let map = Snapshot::new(&self.records, self.records.version, None).shard_map().clone();
+        let lasts = map.shards.iter().skip(1).map(|next| next.start - 1).chain([u64::MAX]);
+        for (shard, last) in map.shards.iter().zip(lasts) {
             self.ledger.next_shard = ShardId(shard.id.0 + 1);
             draft.put(
                 Key::Shard(shard.id),
-                Record::Shard(Placed { shard: shard.clone(), incoming: Vec::new(), cuts: Vec::new() }),
+                Record::Shard(Placed { shard: shard.clone(), last, incoming: Vec::new(), cuts: Vec::new() }),
             );
         }
         self.publish(rows, draft)

@@ -34,6 +34,8 @@ fn a_shard_splits_only_when_no_segment_straddles_a_cut_and_every_version_keeps_i
     }
     assert_eq!(bench.snapshot().rows(ORDERS), 2);
     assert_eq!(refusal(bench.commit(late.id.intent, add(&late))), SqlState::STALE_HOLDERS);
+    let astray = Segment { shard: children[0].id, ..spanning(bench.begin(), 0, (0, cut)) };
+    assert!(bench.commit(astray.id.intent, add(&astray)).is_err());
     bench.commit(late.id.intent, add(&Segment { shard: children[1].id, ..late.clone() })).unwrap();
 
     // The first child leaves a node that keeps the second, under the same generation.
