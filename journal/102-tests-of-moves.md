@@ -20,7 +20,7 @@ Names are the start of a test's name. `moves` and `repair` run on real processes
 | An old disk | `repair::a_node_on_an_old_copy`, `repair::a_node_that_lost_the_files_of_a_write` |
 | Keep 4 to 8 shards a node; move little | `placement::a_cluster_that_grows_to_64`, `moves::growing_fetches_little`, `shards::all_holders_cut` |
 | One power cut takes all three copies | `moves::destroying_a_whole_domain` |
-| The mover dies | `moves::a_split_and_a_move_end_although` |
+| The mover dies | `moves::a_split_and_a_move_end_although`, `moves::a_split_ends_although` |
 | A rebalance fails nothing | `moves::added_nodes`, `moves::a_drained_node_leaves`, `catalog::a_drain_ends_only` |
 | Damage, a failed fsync, a failed disk | `repair::the_scrub_repairs`, `repair::a_failed_fsync`, `repair::a_node_whose_disk_fails` |
 
@@ -33,6 +33,7 @@ Names are the start of a test's name. `moves` and `repair` run on real processes
 | 21% uneven at 31 nodes, and too much copied at 62 (journal 101). | the growth test |
 | A write that one move had overtaken was acknowledged on two copies, perhaps of one domain, with the third within reach. | reading |
 | A node that lost a write's files before its commit was listed as their holder until the next scrub, a day later. | reading |
+| A split while a node was down replaced a segment that had three holders by pieces that had two. It now waits. | reading the compactor, which takes care of this |
 | The catalog believed a writer about which shard a segment's rows belong to. | a planted bug |
 
 ## Planted bugs

@@ -103,6 +103,19 @@ async fn a_split_and_a_move_end_although_their_node_is_killed_at_each_step() {
 }
 
 #[tokio::test]
+async fn a_split_ends_although_a_node_is_lost_for_good_in_the_middle_of_it() {
+    let cluster = Cluster::start_with(4, "--memory 256MiB --threads 2 --lost-after 2").await;
+    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
+    cluster.close_gate("cut");
+    cluster.launcher("add --nodes 2").await;
+    cluster.held_at("cut").await;
+    cluster.kill([2]).await;
+    cluster.open_gate("cut");
+    balanced(&client, 5).await;
+    shop.check_placement(&client).await;
+}
+
+#[tokio::test]
 async fn growing_fetches_little_more_than_the_new_nodes_share() {
     let cluster = Cluster::start(4).await;
     let client = cluster.connect(1).await;

@@ -99,7 +99,7 @@ impl Shards {
     }
 
     /// Has the copies that the shard gained since the write fetch the segment. The open intent keeps the old files.
-    async fn top_up(&self, mut segment: Segment, latest: &Snapshot) -> Segment {
+    pub(crate) async fn top_up(&self, mut segment: Segment, latest: &Snapshot) -> Segment {
         let shard = latest.shard_at(segment.hashes.0);
         segment.shard = shard.id;
         let lacking =

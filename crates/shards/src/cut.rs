@@ -39,20 +39,11 @@ impl Shards {
         self.on_every_change("a shard is not split yet", || async {
             let latest = self.0.catalog.latest();
             let mut copies = self.own_copies(&latest);
-            copies.retain(|(shard, _)| !latest.cuts(shard.id).is_empty());
-            if copies.is_empty() {
-                return Ok(());
-            }
-            let down = self.0.catalog.pin().await?.down().to_vec();
+            // If the owner changes meanwhile and both cut, the second's commit finds the segments gone.
+            copies.retain(|(shard, copy)| !latest.cuts(shard.id).is_empty() && shard.copies[0] == *copy);
             let mut outcome = Ok(());
             for (shard, _) in copies {
-                // If two nodes take themselves for the owner, the second's commit finds the segments gone.
-                outcome = match shard.copies.iter().find(|copy| !down.contains(&copy.node)) {
-                    Some(owner) if owner.node == self.0.me => self.split(shard, latest.cuts(shard.id), pace).await,
-                    // The owner may die with no change in the catalog, so we must look again.
-                    _ => Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "another node is splitting it")),
-                }
-                .and(outcome);
+                outcome = self.split(shard, latest.cuts(shard.id), pace).await.and(outcome);
             }
             outcome
         })
@@ -70,14 +61,26 @@ impl Shards {
 
     async fn replace_by_pieces(&self, segments: Vec<Segment>, cuts: &[u64], pace: Pace) -> Result<()> {
         gate::pass("cut").await;
-        let intent = self.0.catalog.begin_write().await?;
+        // Old rows must not end up with fewer copies than they had, so a split waits for a node that is down.
+        let wait = || Err(Error::new(SqlState::NODE_UNAVAILABLE, "a holder cannot take the pieces"));
         let pin = self.0.catalog.pin().await?;
+        if segments.iter().flat_map(|segment| &segment.holders).any(|holder| pin.down().contains(&holder.node)) {
+            return wait();
+        }
+        let intent = self.0.catalog.begin_write().await?;
         let (mut writes, mut removals) = (Vec::new(), Vec::new());
         for segment in segments {
             let Some(table) = pin.snapshot().table_by_id(segment.table) else { continue };
             self.0.throttle.pass(segment.bytes, pace).await;
             removals.push(Change::RemoveSegments { table: table.id, shard: segment.shard, ids: vec![segment.id] });
-            let segments = self.cut(table, segment, cuts, intent.id()).await?;
+            let (holders, mut segments) = (segment.holders.clone(), Vec::new());
+            let is_safe = |piece: &Segment| holders.iter().all(|holder| piece.holders.contains(holder));
+            for piece in self.cut(table, segment, cuts, intent.id()).await? {
+                segments.push(if is_safe(&piece) { piece } else { self.top_up(piece, pin.snapshot()).await });
+            }
+            if !segments.iter().all(is_safe) {
+                return wait();
+            }
             writes.push((table.clone(), Written { segments, ..Written::default() }));
         }
         gate::pass("replace").await;
