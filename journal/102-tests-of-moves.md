@@ -38,5 +38,5 @@ Names are the start of a test's name. `moves` and `repair` run on real processes
 
 ## Planted bugs
 
-Ignoring fsync's error fails the fsync test. OLD_DISK Listing a segment that straddles a cut under one child failed *no* test at first: a batch's
+Ignoring fsync's error fails the fsync test. Listing a segment that straddles a cut under one child failed *no* test at first: a batch's
 orders and items went to the same wrong shard, and still met. The tests now also join with keys hashed afresh, and found 9,384 of 9,500 rows.
