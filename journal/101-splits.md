@@ -9,7 +9,7 @@ transactions that are open, and must end although loads never stop.
 |---|---|---|---|
 | Children inherit the parent's files, and scans filter them by hash | | | Reasoned about. A sixteenth of a shard would move with all of its files, and every scan, count and deletion would have to know of shared segments. |
 | One node rewrites a shard and swaps it for its children in one commit | | | Reasoned about. Every load that commits meanwhile makes it start again. |
-| Cut first, split later; one holder cuts, and the others fetch the pieces | 4.36 | 1.80 | Built: commit LOSER. |
+| Cut first, split later; one holder cuts, and the others fetch the pieces | 4.36 | 1.80 | Built: the commit "Add a switch to compare cutting on one holder with cutting on all". |
 | **Cut first, split later; every holder cuts its own file** | 0.96 | 1.06 | Chosen. |
 
 The figures are wire bytes over the least possible, measured as in journal 100.
@@ -33,4 +33,5 @@ The same test found that the step from 61 to 62 nodes copied more than 1.2 times
 even out among themselves. Now no data moves between disks that differ by less than a tenth.
 
 **The price.** A split rewrites all data on all three copies, at the throttle's rate, and needs room for both until the horizon has passed. A fresh
-map has exactly four shards a node, so the first added node causes one. After that it takes a doubling.
+map has exactly four shards a node, so at first the first added node caused one. Now a cluster that grows by up to a fifth makes do with three
+shards on some nodes, as long as the busiest stays within a fifth of the average. After that it takes about a doubling.

@@ -88,16 +88,17 @@ async fn a_split_and_a_move_end_although_their_node_is_killed_at_each_step() {
     let shop = Shop::open(&cluster).await;
     let crowd = shop.crowd(&cluster, [2, 3], Errors::Allowed).await;
     STEPS.iter().for_each(|step| cluster.close_gate(step));
-    cluster.launcher("add --nodes 1").await;
+    // One more would not be enough to cause a split.
+    cluster.launcher("add --nodes 2").await;
     for step in STEPS {
         let node = cluster.held_at(step).await;
         cluster.kill([node]).await;
-        shop.check(&cluster.connect(node % 6 + 1).await).await;
+        shop.check(&cluster.connect(node % 7 + 1).await).await;
         cluster.launcher(&format!("restart --node n{node}")).await;
         cluster.open_gate(step);
     }
-    let client = cluster.connect(6).await;
-    balanced(&client, 6).await;
+    let client = cluster.connect(7).await;
+    balanced(&client, 7).await;
     crowd.leave().await;
     shop.check_placement(&client).await;
 }

@@ -154,7 +154,8 @@ async fn plan(snapshot: Arc<Snapshot>, is_splitting: bool) -> Result<Vec<Move>> 
         let mut moves = placement::rebalance(&map, &nodes);
         if is_splitting {
             let is_active = |copy: &ShardCopy| nodes.iter().any(|node| node.id == copy.node);
-            let is_hurt = |shard: Shard| shard.copies.len() < COPIES.min(nodes.len()) || !shard.copies.iter().all(is_active);
+            let is_hurt =
+                |shard: Shard| shard.copies.len() < COPIES.min(nodes.len()) || !shard.copies.iter().all(is_active);
             moves.retain(|planned| snapshot.shard(planned.shard).map(whole).is_some_and(is_hurt));
         }
         moves

@@ -158,7 +158,7 @@ impl Moving<'_, '_> {
         }
         let first = self.next_shard.0;
         let lasts = parent.cuts.iter().map(|cut| cut - 1).chain([parent.last]);
- for (&start, last) in [parent.shard.start].iter().chain(&parent.cuts).zip(lasts) {
+        for (&start, last) in [parent.shard.start].iter().chain(&parent.cuts).zip(lasts) {
             let child = Shard { id: self.next_shard, start, copies: parent.shard.copies.clone() };
             self.next_shard.0 += 1;
             self.put(Placed { shard: child, last, incoming: parent.incoming.clone(), cuts: Vec::new() });
