@@ -212,9 +212,9 @@ impl Catalog {
         self.node.transport.doubts().nodes()
     }
 
-    /// Asks the leader to check on a node that did not answer, so that later pins list it as down.
-    pub fn suspect(&self, node: NodeId) {
-        self.node.tell(Request::Suspect(vec![node]));
+    /// Asks the leader to check on nodes that may not answer, so that later pins list those that do not as down.
+    pub fn suspect(&self, nodes: Vec<NodeId>) {
+        self.node.tell(Request::Suspect(nodes));
     }
 
     /// Tells the leader that a query waited long for these nodes. If others say so too, later pins list them as slow.

@@ -247,7 +247,9 @@ impl Run {
     fn retries(&self) -> Retries {
         let mut retries = Retries::default();
         self.view.slow().iter().for_each(|&node| retries.avoid(node));
-        self.scope.node.catalog.doubted().iter().chain(self.view.down()).for_each(|&node| retries.avoid(node));
+        let doubted = self.scope.node.catalog.doubted();
+        doubted.iter().flat_map(|&node| self.neighbours(node)).for_each(|node| retries.avoid(node));
+        doubted.iter().chain(self.view.down()).for_each(|&node| retries.avoid(node));
         self.make_do(&mut retries.avoided);
         retries
     }
@@ -256,13 +258,20 @@ impl Run {
     async fn prepare_retry(&self, retries: &mut Retries, error: Error) -> Result<()> {
         let Some(culprit) = error.culprit else { return Err(error) };
         tracing::warn!(query = %self.id, %error, "an attempt failed");
-        self.scope.node.catalog.suspect(culprit);
+        let neighbours = self.neighbours(culprit);
+        self.scope.node.catalog.suspect([&neighbours[..], &[culprit]].concat());
         let failed_before = retries.avoided.contains(&culprit);
         if failed_before {
             retries.avoided.clear();
         }
         retries.avoid(culprit);
         let no_copy = self.make_do(&mut retries.avoided);
+        let with_neighbours = [&retries.avoided[..], &neighbours].concat();
+        if Assignment::new(self.view.snapshot.shard_map(), &with_neighbours).is_ok() {
+            // They are not yet known to have failed, so they are the first to get another chance.
+            retries.considered.extend(&neighbours);
+            retries.avoided.splice(..0, neighbours);
+        }
         let pauses = failed_before || no_copy.is_some();
         // A copy that answers, but has no sound file, is another matter than one that cannot be reached.
         retries.no_copy = no_copy.or(retries.no_copy.take()).filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
@@ -273,6 +282,18 @@ impl Run {
             tokio::time::sleep(PAUSE).await;
         }
         Ok(())
+    }
+
+    /// The other nodes of `node`'s failure domain, if the cluster can do without that domain. A machine takes all of its
+    /// nodes with it, and finding that out for each in turn would cost an attempt for each.
+    fn neighbours(&self, node: NodeId) -> Vec<NodeId> {
+        let snapshot = &self.view.snapshot;
+        let domain = snapshot.member(node).map(|member| &member.domain);
+        let mut nodes: Vec<_> =
+            snapshot.members().iter().filter(|other| Some(&other.domain) == domain).map(|other| other.id).collect();
+        let can_be_spared = Assignment::new(snapshot.shard_map(), &nodes).is_ok();
+        nodes.retain(|&other| can_be_spared && other != node);
+        nodes
     }
 
     /// Nodes that were down may be back. If we cannot do without them all, those that failed longest ago get another

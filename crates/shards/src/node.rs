@@ -150,7 +150,7 @@ impl Node {
         match &outcome {
             Err(error) if error.culprit == Some(node) => {
                 if !self.is_suspect(node) {
-                    self.catalog.suspect(node);
+                    self.catalog.suspect(vec![node]);
                 }
                 self.suspects.lock().insert(node, Instant::now());
             }
