@@ -1,0 +1,31 @@
+# What to compact, and when
+
+**Problem.** Every INSERT makes a file in each shard that it touches. After 10,000 of them a scan took up to 44 times as long as
+after one bulk load. The goal is 1.5 times.
+
+## Options (only the last was built)
+
+| Option | Why not |
+|---|---|
+| Merge by size, wherever the segments lie | It mixes old rows with new, and a range of dates no longer rules out row groups. |
+| Merge everything below the full size | It would rewrite every bulk load, while the first queries run. |
+| **Merge neighbours in the order of their row ids, once there are enough small ones** | Chosen. |
+
+Four tiny segments or sixteen small ones start a merge, and a segment waits until those after it add half its size. One with a
+fifth of its rows deleted is rewritten. The first copy's node does it, within the throttle that moves use, and only while all copies
+are up, so that old rows never end up with fewer. It checks that the rows add up before it commits.
+
+## Measured
+
+10,000 inserts of 10 rows on 4 nodes, against one load of the same rows, on a machine with ten times more work than cores.
+Medians in ms, with each load's figure taken in turns with the inserts'.
+
+| | segments | GROUP BY | `sum` | `sum` of 1% of the days |
+|---|---|---|---|---|
+| compaction held back: inserts / load | 76,002 / 16 | 530 / 12.5 | 306 / 7.0 | 81 / 4.9 |
+| compacting, 5 s after the last insert | 19 / 16 | 13.0 / 8.2 | 9.9 / 5.5 | 8.9 / 4.8 |
+
+Let go, compaction turned the 76,002 segments into 16 in 14 seconds. Stored ids made the table 693 KB instead of 414.
+
+**Right after the inserts the goal is missed,** at 1.6 to 1.9 times. The extra 4 ms are the same for the scan that reads almost nothing,
+so they are not in the files. We suspect the replaced listings, which a node keeps until the horizon has passed and walks on every scan.
