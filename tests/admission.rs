@@ -86,9 +86,9 @@ async fn idle_transactions_and_stalled_loads_starve_nobody_and_lose_no_row() {
         client.run(&format!("BEGIN; {HEAVY}; {SHORT}")).await;
     }
 
-    let (stalled, go_on) = (tokio::sync::Barrier::new(13), tokio::sync::Barrier::new(13));
+    let (stalled, go_on) = (tokio::sync::Barrier::new(17), tokio::sync::Barrier::new(17));
     let load = async |number: usize| {
-        let loader = cluster.connect(number % 3 + 1).await;
+        let loader = cluster.connect(number % 2 + 1).await;
         let mut sink = pin!(loader.copy_in::<_, Bytes>("COPY loaded FROM STDIN").await.unwrap());
         sink.send("1\n".repeat(30_000).into()).await.unwrap();
         stalled.wait().await;
@@ -102,9 +102,11 @@ async fn idle_transactions_and_stalled_loads_starve_nobody_and_lose_no_row() {
             assert_eq!(client.row(HEAVY).await, "5000000");
             assert_eq!(client.row(SHORT).await, "1000");
         }
+        // The stalled loads are more than node 1 has places for.
+        assert_eq!(client.copy("COPY loaded FROM STDIN", "0\n").await.unwrap(), 1);
         go_on.wait().await;
     };
-    let (loaded, ()) = patiently(async { tokio::join!(join_all((0..12).map(load)), meanwhile) }).await;
-    assert_eq!(loaded, [60_000; 12]);
-    assert_eq!(client.row("SELECT count(*), sum(n) FROM loaded").await, "720000|1080000");
+    let (loaded, ()) = patiently(async { tokio::join!(join_all((0..16).map(load)), meanwhile) }).await;
+    assert_eq!(loaded, [60_000; 16]);
+    assert_eq!(client.row("SELECT count(*), sum(n) FROM loaded").await, "960001|1440000");
 }

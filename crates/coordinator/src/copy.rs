@@ -58,6 +58,11 @@ impl CopyIn {
         Err(Error::internal("a COPY ended before its rows did"))
     }
 
+    /// Waits until no pushed batch is queued. If the write has failed, the next call says so.
+    pub async fn drain(&self) {
+        drop(self.rows.reserve_many(QUEUED_BATCHES).await);
+    }
+
     pub(crate) async fn finish(self) -> Result<(Arc<Table>, Written)> {
         drop(self.rows);
         Ok((self.table, join(self.write).await?))

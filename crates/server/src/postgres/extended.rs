@@ -155,6 +155,10 @@ impl Connection {
             if portals.len() >= PORTAL_LIMIT || held_bytes > self.prepared.limit_bytes {
                 return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many open portals"));
             }
+            if !self.prepared.account.governor().admits() {
+                return Err(Error::new(SqlState::OUT_OF_MEMORY, "this node has no memory for another portal just now")
+                    .with_hint("Close some, or connect to another node."));
+            }
         }
         let (supplied, required) = (bind.parameters.len(), statement.parameters.len());
         if supplied != required {

@@ -57,6 +57,10 @@ impl Room {
         Ok(reservation)
     }
 
+    pub fn is_full_of_copies(&self) -> bool {
+        self.copies.available_permits() == 0
+    }
+
     pub async fn for_copy(&self) -> Result<SemaphorePermit<'_>> {
         let place = timeout(PATIENCE, self.copies.acquire()).await;
         place.map_err(|_| busy("this node is receiving too many COPY statements"))?.map_err(Error::internal)

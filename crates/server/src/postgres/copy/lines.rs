@@ -128,6 +128,14 @@ impl Lines {
         (self.start, self.searched) = (next, next);
     }
 
+    /// The whole lines so far, however few. Only the unfinished one stays in memory.
+    pub fn cut_short(&mut self) -> Chunk {
+        let chunk = self.cut();
+        // It will be searched again from its start.
+        (self.buffer, self.quoted) = (BytesMut::from(&self.buffer[..]), false);
+        chunk
+    }
+
     fn cut(&mut self) -> Chunk {
         let bytes = self.buffer.split_to(self.start).freeze();
         let newlines_before = self.newlines;

@@ -7,7 +7,7 @@ mod parser;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use coordinator::CopyIn;
@@ -18,7 +18,7 @@ use model::{BATCH_BYTES, Error, Result, SqlState};
 use parser::Parser;
 use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};
 use sql::CopyFormat;
-use tokio::{sync::SemaphorePermit, task::JoinHandle};
+use tokio::{sync::SemaphorePermit, task::JoinHandle, time::{Instant, timeout}};
 
 use super::{FrontDoor, wire::Wire};
 
@@ -27,6 +27,9 @@ const PARSER_LIMIT: usize = 4;
 
 /// A chunk that is being parsed: its text, and the batch that it becomes.
 const CHUNK_BYTES: usize = 3 * BATCH_BYTES;
+
+/// A client that has kept us waiting for this long in all hands in what it has sent, and lets another have its place.
+const SLOW_CLIENT: Duration = Duration::from_secs(1);
 
 /// Pushes all of the client's rows into `copy`. Gives its place on the node, which it needs until they are written.
 pub async fn receive<'door>(
@@ -43,11 +46,8 @@ pub async fn receive<'door>(
     wire.flush().await?;
 
     // A client that has yet to send anything takes nobody's place.
-    let mut request = wire.receive().await?;
-    while matches!(request, Request::Flush(_) | Request::Sync(_)) {
-        request = wire.receive().await?;
-    }
-    let place = wire.while_connected(door.room.for_copy()).await?;
+    let (mut request, mut place) = await_rows(wire, door).await?;
+    let mut patience = SLOW_CLIENT;
 
     let mut memory = account.reservation();
     memory.resize(CHUNK_BYTES);
@@ -76,10 +76,38 @@ pub async fn receive<'door>(
             Request::Flush(_) | Request::Sync(_) => {}
             _ => return Err(wire.violation("unexpected message type during COPY from stdin")),
         }
-        request = wire.receive().await?;
+        request = loop {
+            let asked = Instant::now();
+            if !patience.is_zero()
+                && let Ok(request) = timeout(patience, wire.receive()).await
+            {
+                patience = patience.saturating_sub(asked.elapsed());
+                break request?;
+            }
+            patience = SLOW_CLIENT;
+            if door.room.is_full_of_copies() {
+                load.parse(lines.cut_short());
+                load.deliver_down_to(0).await?;
+                load.copy.drain().await;
+                drop(place);
+                memory.resize(0);
+                (request, place) = await_rows(wire, door).await?;
+                memory.resize(parsers * CHUNK_BYTES);
+                break request;
+            }
+        };
     }
     load.parse(lines.finish());
     load.deliver_down_to(0).await.map(|()| place)
+}
+
+async fn await_rows<'door>(wire: &mut Wire, door: &'door FrontDoor) -> Result<(Request, SemaphorePermit<'door>)> {
+    loop {
+        match wire.receive().await? {
+            Request::Flush(_) | Request::Sync(_) => {}
+            request => return Ok((request, wire.while_connected(door.room.for_copy()).await?)),
+        }
+    }
 }
 
 struct Load<'a> {

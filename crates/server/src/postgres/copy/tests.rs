@@ -22,6 +22,10 @@ fn read_in_pieces(options: &CopyOptions, input: &[u8], piece_bytes: usize) -> Re
         while let Some(chunk) = lines.next_chunk()? {
             batches.push(parser.parse(&chunk)?);
         }
+        // As if the client had stalled here.
+        if piece_bytes == 3 {
+            batches.push(parser.parse(&lines.cut_short())?);
+        }
     }
     batches.push(parser.parse(&lines.finish())?);
     let rows = batches.iter().flat_map(|batch| {
