@@ -13,7 +13,7 @@ smallest Larkspur query moves about 5 KB in all.
 | When is the class known? | Plan on the latest local snapshot, then ask: plans twice whenever that snapshot is stale. Ask for a short slot with the pin, and trade it after planning. | Trade. Only a heavy query pays a second round trip. |
 | How does a short slot come back? | A release message, which is another call for every query. Not at all. | Not at all: it is a *loan*, ended by the node's next pin or after two ticks. At most half of the short slots are lent, so stale loans never block. A borrower that runs for over a second opens a channel. |
 
-A pin grows by three bytes, and there is no further packet. When more than half of the short slots are busy, a short query does pay a round trip for its claim.
+A pin and its answer grow by three bytes, and there is no further packet. When more than half of the short slots are busy, a short query does pay a round trip for its claim.
 
 **The class** is the planner's estimate of the rows that one node handles: at most a million for each thread is short. Estimates can be wrong, and an
 expensive expression does not show in them. So while others wait, those that have held a short slot for four seconds may keep half of the slots, and the latest of

@@ -69,6 +69,7 @@ async fn statements_that_blow_up_are_answered_or_refused() {
     let client = numbers(&cluster, 10_000).await;
     let long = "x".repeat(50_000);
     let keys = |count| format!("SELECT count(*) FROM t WHERE k IN ({})", list(count, ",", |key| key.to_string()));
+    client.run(&format!("CREATE VIEW listed AS {}", keys(20_000))).await;
     let sums = list(1000, ",", |at| format!("sum(i::numeric + {at})"));
     for (query, answer) in [
         ("SELECT sum(length(repeat(s, 1000))) FROM t".into(), "320000000"),
@@ -78,13 +79,15 @@ async fn statements_that_blow_up_are_answered_or_refused() {
         (format!("SELECT greatest({sums}) FROM t"), "59995000"),
         ("SELECT count(*) FROM (SELECT repeat(s, 30000) FROM t WHERE i <= 300 GROUP BY 1) g".into(), "300"),
         (keys(10_000), "10000"),
+        ("SELECT * FROM listed".into(), "10000"),
     ] {
         assert_eq!(client.row(&query).await, answer);
     }
     for (query, state) in [
         ("SELECT repeat('x', 60000000)".into(), "54000"),
         (format!("SELECT {}", list(500, ",", |at| format!("repeat('{at}', 300000)"))), "54000"),
-        (format!("VALUES {}", list(500, ",", |at| format!("(repeat('{at}', 300000))"))), "54000"),
+        (format!("VALUES {}", list(500, ",", |at| format!("(repeat('{at}', 300000))"))), "54001"),
+        (list(40, " UNION ALL ", |_| "SELECT * FROM listed".into()), "54001"),
         ("SELECT regexp_replace(repeat('x', 20000), 'x', repeat('y', 20000), 'g')".into(), "54000"),
         ("SELECT string_agg(repeat(s, 1000), ',') FROM t".into(), "53200"),
         (keys(100_000), "54001"),
@@ -92,6 +95,8 @@ async fn statements_that_blow_up_are_answered_or_refused() {
     ] {
         assert_eq!(client.state(&query).await, state, "{query:.80}");
     }
+    let repeated = format!("SELECT 1 FROM t WHERE {}", list(400, " OR ", |at| format!("s || '{at}' = $1")));
+    assert_eq!(refusal(client.query(&repeated, &[&"x".repeat(1 << 20)]).await).code().code(), "54001");
     let line = format!("1\t1\t{}\n", "x".repeat(20 << 20));
     assert_eq!(refusal(client.copy("COPY t FROM STDIN", line).await).code().code(), "54000");
     gauge.assert_within(128);

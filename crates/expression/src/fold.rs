@@ -2,7 +2,7 @@
 
 use model::{Comparison, Expr, Function, Type, Value};
 
-use crate::{evaluate_constant, facts};
+use crate::{evaluate_constant, facts, text_bytes};
 
 /// A plan is copied many times and sent to every node, so a call that makes a long text from short ones stays a call.
 const MOST_GROWTH_BYTES: usize = 256;
@@ -30,14 +30,6 @@ pub(crate) fn fold_call(expr: Expr) -> Expr {
             Expr::Literal(value, expr.ty())
         }
         _ => expr,
-    }
-}
-
-fn text_bytes(value: &Value) -> usize {
-    match value {
-        Value::Text(text) => text.len(),
-        Value::Bytes(bytes) => bytes.len(),
-        _ => 0,
     }
 }
 

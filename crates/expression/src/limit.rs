@@ -5,7 +5,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{Array, AsArray};
-use model::{Error, Result, SqlState};
+use model::{Error, Result, SqlState, Value};
 
 /// However large the budget. A value must fit into a frame and a page, with room to spare.
 const MOST_VALUE_BYTES: usize = 64 << 20;
@@ -33,6 +33,14 @@ pub fn within_limit(bytes: usize) -> Result<()> {
 /// Whether fewer rows at a time might succeed.
 pub fn is_beyond_limit(error: &Error) -> bool {
     error.state == SqlState::PROGRAM_LIMIT_EXCEEDED
+}
+
+pub fn text_bytes(value: &Value) -> usize {
+    match value {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        _ => 0,
+    }
 }
 
 /// The size of the values alone.

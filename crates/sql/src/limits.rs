@@ -17,6 +17,9 @@ pub const BYTES_PER_TOKEN: usize = 1000;
 pub const BYTES_PER_INSERT_TOKEN: usize = 300;
 pub const BYTES_PER_TEXT_BYTE: usize = 16;
 
+/// A view counts as a constant of this fraction of its memory. The longest view that can be made can then be read.
+pub const BYTES_PER_WRITTEN_OUT_BYTE: usize = 32;
+
 /// Bounds the depth of a syntax tree, which is dropped recursively on whatever stack its last owner has.
 pub const MAX_SYNTAX_DEPTH: usize = 1500;
 

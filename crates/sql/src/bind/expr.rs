@@ -148,12 +148,7 @@ impl Binder<'_> {
             _ if !expr.columns().is_empty() => Err(Error::unsupported(format!("{place} that is not a constant"))),
             _ => {
                 let value = expression::evaluate_constant(&expr)?;
-                self.computed_bytes += match &value {
-                    Value::Text(text) => text.len(),
-                    Value::Bytes(bytes) => bytes.len(),
-                    _ => 0,
-                };
-                expression::within_limit(self.computed_bytes).map(|()| value)
+                self.write_out(expression::text_bytes(&value)).map(|()| value)
             }
         }
     }

@@ -137,6 +137,7 @@ impl Binder<'_> {
         if self.open_views.iter().any(|open| open == name) {
             return fail(SqlState::INVALID_OBJECT_DEFINITION, format!("view \"{name}\" is defined in terms of itself"));
         }
+        self.write_out(crate::memory_needed(text) / crate::limits::BYTES_PER_WRITTEN_OUT_BYTE)?;
         self.open_views.push(name.into());
         let outside = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes));
         let rows = self.view_query(text);

@@ -27,7 +27,11 @@ use std::collections::HashMap;
 use expression::Environment;
 use model::{Column, Error, Expr, Result, SortKey, SqlState, logical::Logical};
 
-use crate::{Bound, Parameters, Parsed, Schema, limits::on_large_stack, lower::Builder};
+use crate::{
+    Bound, Parameters, Parsed, Schema,
+    limits::{on_large_stack, too_complex},
+    lower::Builder,
+};
 
 /// Resolves the names in `parsed`, and types its expressions.
 pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, parameters: Parameters) -> Result<Bound> {
@@ -52,9 +56,9 @@ struct Binder<'a> {
     /// The tables and views that have been read, through views too.
     relations_named: Vec<String>,
     deferred: HashMap<Column, deferred::Deferred>,
-    /// What a short text has been written out to: the rows of series, and the text of computed constants.
+    /// What a short text has been written out to: the rows of series, and constants, parameters and views.
     series_rows: usize,
-    computed_bytes: usize,
+    written_out_bytes: usize,
 }
 
 /// A query, bound.
@@ -79,8 +83,20 @@ impl<'a> Binder<'a> {
             relations_named: Vec::new(),
             deferred: HashMap::new(),
             series_rows: 0,
-            computed_bytes: 0,
+            written_out_bytes: 0,
         }
+    }
+
+    /// Counts what the statement grows by beyond its text, for which its node has made no room.
+    fn write_out(&mut self, bytes: usize) -> Result<()> {
+        self.written_out_bytes += bytes;
+        if self.written_out_bytes > expression::value_limit_bytes() {
+            return Err(too_complex(
+                "With its views, parameters and constants written out, it is too long for this node.",
+            )
+            .with_hint("Put long values or lists into a table, or give the nodes more memory."));
+        }
+        Ok(())
     }
 }
 

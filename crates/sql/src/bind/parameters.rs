@@ -68,7 +68,8 @@ impl Binder<'_> {
         let at = number.checked_sub(1).filter(|at| *at < MAX_PARAMETERS).ok_or_else(missing)?;
         let Inference { given, types, stand_ins } = &mut self.parameters;
         if let Parameters::Values(values) = given {
-            return values.get(at).map(|(value, ty)| Expr::Literal(value.clone(), *ty)).ok_or_else(missing);
+            let (value, ty) = values.get(at).ok_or_else(missing)?;
+            return self.write_out(expression::text_bytes(value)).map(|()| Expr::Literal(value.clone(), *ty));
         }
         types.resize(types.len().max(number), None);
         Ok(types[at].map(tree::null).unwrap_or_else(|| {

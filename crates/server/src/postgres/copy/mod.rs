@@ -18,7 +18,11 @@ use model::{BATCH_BYTES, Error, Result, SqlState};
 use parser::Parser;
 use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};
 use sql::CopyFormat;
-use tokio::{sync::SemaphorePermit, task::JoinHandle, time::{Instant, timeout}};
+use tokio::{
+    sync::SemaphorePermit,
+    task::JoinHandle,
+    time::{Instant, timeout},
+};
 
 use super::{FrontDoor, wire::Wire};
 
