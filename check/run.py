@@ -159,7 +159,8 @@ def run(args):
             inflict(cluster, deck.pop(), hold_s, step)
         cluster.settle()
     except Stuck as stuck:
-        record.add("incident", at=now(), what=str(stuck))
+        views = {v: cluster.ask(cluster.machines[0], f"SELECT * FROM shardline.{v}") for v in ("nodes", "shards", "moves")}
+        record.add("incident", at=now(), what=str(stuck), views=views)
     finally:
         clients.stop()
     clients.read_everything()
