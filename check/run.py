@@ -160,6 +160,8 @@ def run(args):
         cluster.settle()
     except Stuck as stuck:
         views = {v: cluster.ask(cluster.machines[0], f"SELECT * FROM shardline.{v}") for v in ("nodes", "shards", "moves")}
+        time.sleep(10)  # A second look tells slow from stuck.
+        views["moves later"] = cluster.ask(cluster.machines[0], "SELECT * FROM shardline.moves")
         record.add("incident", at=now(), what=str(stuck), views=views)
     finally:
         clients.stop()
