@@ -36,6 +36,8 @@ pub enum Knock {
     Join { token: u128, profile: Profile },
     /// From a member that has started again, and may have moved.
     Greet { badge: Badge, address: SocketAddr, voters: Vec<NodeId> },
+    /// Asks for the node's own badge.
+    Who,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -168,6 +170,13 @@ impl Node {
         timeout(MAJORITY_TIMEOUT, self.client.ask::<()>(renewal)).await.is_err().then_some(voter)
     }
 
+    /// The later member that answers at a voter's address. That voter's disk is taken for lost.
+    pub async fn successor_of(&self, voter: NodeId) -> Option<NodeId> {
+        let (_, address) = self.directory.voter_addresses(false).into_iter().find(|(other, _)| *other == voter)?;
+        let Badge { cluster, node } = knock(&self.transport, address, &Knock::Who).await.ok()?.badge;
+        (cluster == self.cluster && node > voter).then_some(node)
+    }
+
     pub async fn welcome(&self, knock: Knock) -> Result<Welcome> {
         let node = match knock {
             Knock::Join { profile, .. } if let Some(voter) = self.missed_voter_at(profile.address).await => voter,
@@ -178,6 +187,7 @@ impl Node {
             Knock::Join { token, profile } => {
                 NodeId(self.client.ask(Request::Propose(Command::Join { token, profile })).await?)
             }
+            Knock::Who => self.id,
             Knock::Greet { badge, .. } if badge.cluster != self.cluster => {
                 let message =
                     format!("this directory belongs to another cluster than the node at {}", self.profile.address);

@@ -17,7 +17,7 @@ use rand::{Rng, rngs::StdRng};
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
 
 /// What the transport sets on its sockets.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(4);
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub struct Network {
     pub now: Duration,

@@ -287,3 +287,18 @@ fn a_voter_that_the_log_has_left_behind_loses_power_while_it_takes_the_state() {
         scene.all_serve();
     });
 }
+
+#[test]
+fn the_others_restart_before_a_wiped_voter_has_been_replaced() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut scene = Scene::new(seed, root, 3);
+        scene.cluster.cut_power(3);
+        scene.cluster.wipe(3);
+        scene.cluster.start(3);
+        // It has its new id by now, and no vote yet.
+        scene.cluster.run_for(Duration::from_millis(15 + 5 * seed));
+        scene.cluster.machines().into_iter().for_each(|machine| scene.cluster.cut_power(machine));
+        scene.cluster.machines().into_iter().for_each(|machine| scene.cluster.start(machine));
+        scene.all_serve();
+    });
+}

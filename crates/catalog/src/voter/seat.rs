@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use model::{Error, NodeId, Result, SqlState, Version};
 use openraft::{RaftLogReader, async_runtime::WatchReceiver, raft::VoteRequest, storage::RaftLogStorage};
 use parking_lot::Mutex;
@@ -199,16 +199,24 @@ impl Seat {
         loop {
             let named: BTreeSet<_> =
                 latest_voters(&own, &others).voter_ids().chain(node.directory.voters()).chain(caller).collect();
-            let ask = |voter| async move {
-                (voter, timeout(TESTIMONY_TIMEOUT, network.peer(voter).call(Message::Testify)).await)
+            let first_voters = latest_voters(&own, &others).membership().get_joint_config().first().cloned();
+            let first_voters = &first_voters.unwrap_or_default();
+            let hear = async |voter| match network.peer(voter).call(Message::Testify).await {
+                Ok(answer) => Some(answer),
+                // A voter that was wiped and has joined anew would be waited for in vain. It testifies as the empty disk
+                // that it is. But voters that have merely swapped addresses have lost nothing.
+                Err(_) => {
+                    node.successor_of(voter).await.filter(|new| !first_voters.contains(new)).map(|_| Default::default())
+                }
             };
+            let ask = |voter| timeout(TESTIMONY_TIMEOUT, hear(voter)).map(move |answer| (voter, answer));
             let mut answers: FuturesUnordered<_> = named.difference(&asked).copied().map(ask).collect();
             asked.extend(named);
             if answers.is_empty() {
                 return Ok((own, others));
             }
             while let Some((voter, answer)) = answers.next().await {
-                if let Ok(Ok((testimony, addresses))) = answer {
+                if let Ok(Some((testimony, addresses))) = answer {
                     node.directory.fill_in(addresses);
                     others.insert(voter, testimony);
                 }
