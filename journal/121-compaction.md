@@ -24,8 +24,9 @@ Medians in ms, with each load's figure taken in turns with the inserts'.
 |---|---|---|---|---|
 | compaction held back: inserts / load | 76,002 / 16 | 530 / 12.5 | 306 / 7.0 | 81 / 4.9 |
 | compacting, 5 s after the last insert | 19 / 16 | 13.0 / 8.2 | 9.9 / 5.5 | 8.9 / 4.8 |
+| another run, 48 s after the last insert | 17 / 16 | 9.4 / 9.1 | 5.2 / 4.5 | 5.9 / 5.1 |
 
 Let go, compaction turned the 76,002 segments into 16 in 14 seconds. Stored ids made the table 693 KB instead of 414.
 
-**Right after the inserts the goal is missed,** at 1.6 to 1.9 times. The extra 4 ms are the same for the scan that reads almost nothing,
+**Within a minute the goal is met, at 1.0 to 1.2 times. Right after the inserts it is missed,** at 1.6 to 1.9 times. The extra 4 ms are the same for the scan that reads almost nothing,
 so they are not in the files. We suspect the replaced listings, which a node keeps until the horizon has passed and walks on every scan.
