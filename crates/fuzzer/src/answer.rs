@@ -48,7 +48,8 @@ pub struct Node {
 impl Node {
     pub async fn connect(dsn: &str, settings: &str) -> Result<Self> {
         let client = connect(dsn).await?;
-        client.batch_execute(settings).await?;
+        // A query that is only abandoned goes on, and may fill the disk with what it spills.
+        client.batch_execute(&format!("SET statement_timeout = {}; {settings}", PATIENCE.as_millis() / 2)).await?;
         Ok(Self { dsn: dsn.into(), settings: settings.into(), client: client.into() })
     }
 

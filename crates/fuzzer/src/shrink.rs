@@ -31,7 +31,7 @@ pub struct Case {
 impl Case {
     /// The world must be loaded, and stays so.
     pub async fn shrink(&mut self, clients: &Clients, number: u64) -> Result<()> {
-        if self.sort == "error hung" {
+        if ["error hung", "error 57014"].contains(&self.sort.as_str()) {
             return Ok(());
         }
         self.shrink_query(clients, number).await;

@@ -1,9 +1,10 @@
 //! The fuzzer's command line.
 
-use std::{num::NonZeroUsize, path::PathBuf, time::Instant};
+use std::{fs, num::NonZeroUsize, path::PathBuf, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use futures::future::{join_all, try_join_all};
 use fuzzer::{Campaign, PrivatePostgres, QUERIES_PER_SEED};
 
 use crate::{
@@ -69,22 +70,34 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
 }
 
-/// Starts the next cluster that the campaign lacks, and goes on inside its lifetime.
-async fn on_clusters(arguments: &Arguments, mut campaign: Campaign) -> Result<()> {
-    let Some(&nodes) = arguments.nodes.get(campaign.clusters.len()) else { return fuzz(campaign).await };
+/// The first cluster's lifetime, which a signal ends, encloses those of the others.
+async fn on_clusters(arguments: &Arguments, campaign: Campaign) -> Result<()> {
     let scratch = tempfile::TempDir::with_prefix("shardline-fuzz-")?;
-    let (memory, threads) = (Some(arguments.memory), Some(arguments.threads));
-    let up = Up { dir: scratch.path().into(), nodes: Some(nodes), memory, threads, port: Some(0), ..Up::default() };
-    let rest = async |layout: &Layout| {
-        campaign.clusters.push(layout.dsns());
-        let outcome = Box::pin(on_clusters(arguments, campaign)).await;
-        for node in layout.nodes.iter().filter(|_| outcome.is_err()) {
-            std::fs::create_dir_all(&arguments.out)?;
-            std::fs::copy(&node.log, arguments.out.join(format!("{}-of-{nodes}.log", node.name)))?;
+    let up = |at: usize| Up {
+        dir: scratch.path().join(at.to_string()),
+        nodes: Some(arguments.nodes[at]),
+        memory: Some(arguments.memory),
+        threads: Some(arguments.threads),
+        port: Some(0),
+        ..Up::default()
+    };
+    let others = 1..arguments.nodes.len();
+    let work = async |first: &Layout| {
+        let rest = try_join_all(others.clone().map(|at| cluster::up(up(at)))).await?;
+        let layouts: Vec<_> = [first].into_iter().chain(&rest).collect();
+        let outcome = fuzz(Campaign { clusters: layouts.iter().map(|it| it.dsns()).collect(), ..campaign }).await;
+        for Layout { nodes, .. } in layouts.iter().filter(|_| outcome.is_err()) {
+            fs::create_dir_all(&arguments.out)?;
+            for node in nodes {
+                fs::copy(&node.log, arguments.out.join(format!("{}-of-{}.log", node.name, nodes.len())))?;
+            }
         }
         outcome
     };
-    cluster::while_up(up, rest).await?.context("interrupted")
+    let outcome = cluster::while_up(up(0), work).await;
+    // One that was never started has nothing to stop.
+    join_all(others.map(async |at| cluster::down(&up(at).dir).await)).await;
+    outcome?.context("interrupted")
 }
 
 async fn fuzz(campaign: Campaign) -> Result<()> {

@@ -119,7 +119,7 @@ pub async fn while_up<T>(arguments: Up, work: impl AsyncFnOnce(&Layout) -> Resul
     outcome
 }
 
-async fn up(arguments: Up) -> Result<Layout> {
+pub async fn up(arguments: Up) -> Result<Layout> {
     let directory = Directory::create(&arguments.dir)?;
     // A cluster that was never founded has nothing to keep, least of all the ports on which it failed.
     let mut layout = match directory.read()?.filter(|layout| layout.founded) {
@@ -198,7 +198,7 @@ async fn restart(dir: &Path, name: &str) -> Result<()> {
 }
 
 /// Returns how many nodes were running.
-async fn down(dir: &Path) -> Result<usize> {
+pub async fn down(dir: &Path) -> Result<usize> {
     let (directory, layout) = Directory::open(dir)?;
     process::stop(&directory, &layout.nodes).await
 }
