@@ -9,7 +9,7 @@ transactions that are open, and must end although loads never stop.
 |---|---|---|---|
 | Children inherit the parent's files, and scans filter them by hash | | | Reasoned about. A sixteenth of a shard would move with all of its files, and every scan, count and deletion would have to know of shared segments. |
 | One node rewrites a shard and swaps it for its children in one commit | | | Reasoned about. Every load that commits meanwhile makes it start again. |
-| Cut first, split later; one holder cuts, and the others fetch the pieces | 4.36 | 1.80 | Built: the commit "Add a switch to compare cutting on one holder with cutting on all". |
+| Cut first, split later; one holder cuts, and the others fetch the pieces | 4.36 | 1.80 | Built: commit 632a317. |
 | **Cut first, split later; every holder cuts its own file** | 0.96 | 1.06 | Chosen. |
 
 The figures are wire bytes over the least possible, measured as in journal 100.
