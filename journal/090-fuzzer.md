@@ -35,6 +35,7 @@ Each has its case in `tests/sql/fuzzed.slt`.
 | `LIMIT 0` ran its input, and raised its errors | the fuzzer, made for one run to fail on the errors that it excuses |
 | `CASE WHEN z <> 0 THEN (SELECT .. / z) END` divided by zero, as did `z = 0 OR EXISTS (..)` and a group that no outer row asks for | by hand, after that run. The fuzzer now writes the first form |
 | **A wrong answer:** a correlated subquery was computed once for `0` and `-0`, or for `1 mon` and `30 days`, though it could tell them apart | by hand |
+| That fix missed the `ON` of an outer join | the fuzzer, about 90,000 queries after it learned the form |
 | `x IN ((SELECT ..), 5)` was a syntax error | by hand |
 
 The one wrong answer is one that the fuzzer cannot find: to have one right answer, it never tells equal values apart. It also
@@ -59,3 +60,17 @@ The rarest took nearly 3,000 queries, which is why CI runs 6,000.
 ## Results
 TPC-H at scale factor 1 on 8 nodes: 22 of 22 answers equal DuckDB's.
 
+**The goal of 100,000 clean queries on fresh seeds is not met yet.** Four runs on fresh seeds followed the fixes above, but for
+that of the `ON` (and, in the first, of the NaN). They came before the planner learned to keep hot keys in place, to fetch and to sample.
+
+| First seed | Nodes | Queries | Wrong rows | Other failures |
+|---|---|---|---|---|
+| 3347995828 | 2, 3, 6 | 18,000 | 0 | 0 |
+| 3851584696 | 1, 3, 6 | 50,004 | 0 | 0 |
+| 1449906096 | 2, 3, 5 | 17,000 | 0 | 2 gave no answer; the run ended when the disk was full |
+| 3983910019 | 2, 3, 5 | 15,000 | 0 | the division by zero in an `ON` |
+
+The one that ran to its end refused none. **Still open:** query 141 of seed 1449906111 has a set operation that reads columns of
+two enclosing queries. We compute it for every combination of their values, an estimated 1.1 billion rows, although an equality
+ties the two together. The second query without an answer was a simple one of the same seed, probably queued behind it on one
+connection. The abandoned query may be what filled the disk, so the fuzzer now cancels a query after a minute.

@@ -133,19 +133,20 @@ impl Binder<'_> {
             return self.filter(joined, Expr::all(with_subqueries));
         }
         // An outer join cannot filter afterwards. A subquery that reads one side only is evaluated on that side.
-        let (in_left, in_right) = (tree::delivered(&left), tree::delivered(&right));
         let mut for_each_pair = Vec::new();
         for mut part in with_subqueries {
-            let sides = |binder: &Self, expr: &Expr| {
+            let sides = |binder: &Self, expr: &Expr, plans: [&Logical; 2]| {
                 let read = binder.reads(expr);
-                [&in_left, &in_right].map(|side| read.iter().any(|column| side.contains(column)))
+                plans.map(|side| side.columns().iter().any(|column| read.contains(column)))
             };
-            if kind != Kind::Full && !sides(self, &part)[0] {
+            if kind != Kind::Full && !sides(self, &part, [&left, &right])[0] {
                 right = self.filter(right, part)?;
                 continue;
             }
+            self.guard_subqueries(&mut left, &mut part, &[]);
+            self.guard_subqueries(&mut right, &mut part, &[]);
             for placeholder in self.placeholders(&part) {
-                part = match sides(self, &placeholder.into()) {
+                part = match sides(self, &placeholder.into(), [&left, &right]) {
                     [true, true] => part,
                     [false, true] => self.resolve_one(&mut right, part, placeholder, false)?,
                     [_, false] => self.resolve_one(&mut left, part, placeholder, false)?,
