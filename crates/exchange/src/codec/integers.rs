@@ -140,7 +140,7 @@ impl Series {
     /// About what `pco` would take. It cuts the values into ranges by their frequency, and so does this, on a sample.
     fn pco_bits(&self) -> f64 {
         let count = self.offsets.len();
-        if count < PCO_MIN_VALUES || *super::LIGHT {
+        if count < PCO_MIN_VALUES {
             return f64::INFINITY;
         }
         let mut sample: Vec<_> = self.offsets.iter().step_by((count / SAMPLE_VALUES) | 1).copied().collect();

@@ -28,10 +28,6 @@ const MAX_ROWS: usize = 1 << 26;
 /// Enough rows to show how well a column compresses, and few enough to cost next to nothing.
 const SAMPLE_ROWS: usize = 512;
 
-/// A trial: neither sort rows nor run `pco` on integers.
-static LIGHT: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("SHARDLINE_LIGHT_CODEC").is_some());
-
 /// Encodes the rows in their order.
 pub fn encode(batch: &RecordBatch) -> Bytes {
     let mut out = Vec::new();

@@ -25,7 +25,7 @@ const MEAN_OVER_GEOMETRIC_MEAN: f64 = 1.78;
 /// The rows in a better order, if there is one.
 pub fn best(batch: &RecordBatch) -> Option<UInt32Array> {
     let rows = batch.num_rows();
-    if rows < MIN_ROWS || *super::LIGHT {
+    if rows < MIN_ROWS {
         return None;
     }
     let columns: Vec<_> = batch.columns().iter().filter_map(Numbers::new).collect();
