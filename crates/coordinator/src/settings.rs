@@ -69,6 +69,15 @@ const SETTINGS: &[Setting] = &[
         },
     },
     Setting {
+        name: "shardline.size_scale",
+        default: "1",
+        expected: "a number from 1 to 1000000",
+        apply: |settings, value| {
+            settings.planner.size_scale = value.parse().ok().filter(|scale| (1.0..=1e6).contains(scale))?;
+            Some(settings.planner.size_scale.to_string())
+        },
+    },
+    Setting {
         name: "shardline.without",
         default: "none",
         expected: "none, all, or a list of the techniques that EXPLAIN names, such as 'hot_keys, reduction'",

@@ -142,9 +142,13 @@ impl Campaign {
         let first = dice.below(self.clusters.len());
         let variant = |(at, (strategy, adaptive, scale))| {
             let cluster = (first + at) % self.clusters.len();
+            // Most ways to send less pay only on large tables, and some only when their rivals are away.
+            let size = dice.pick(&[1, 30, 1000, 100_000]);
+            let without = dice.pick(&["none", "none", "reduction", "early_aggregation, few_receivers"]);
             let settings = format!(
                 "SET shardline.join_strategy = {strategy}; SET shardline.adaptive = {adaptive}; \
-                 SET shardline.estimate_scale = {scale}"
+                 SET shardline.estimate_scale = {scale}; SET shardline.size_scale = {size}; \
+                 SET shardline.without = '{without}'"
             );
             Variant { cluster, node: dice.below(self.clusters[cluster].len()), settings }
         };

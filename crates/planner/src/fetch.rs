@@ -19,7 +19,7 @@ use crate::{
     cost::{self, STAGE_BYTES},
     estimate::{ColumnEstimate, Estimate},
     partitioning::{column_of, opposite},
-    shrink::{Mover, is_certain},
+    shrink::{Mover, SHUFFLE_STAGES, is_certain},
     strategy::Pair,
 };
 
@@ -40,7 +40,9 @@ impl Pair<'_> {
         if asker.nodes() < 2.0 || needed > MAX_NEEDED_SHARE || !is_lighter {
             return;
         }
-        if search.knowledge.is_too_large(self.origin(other)) {
+        // Two exchanges in a row, and mostly a stage, add to the wait.
+        let is_small = asker.rows() * asker.estimate.row_bytes() < SHUFFLE_STAGES * STAGE_BYTES * asker.nodes();
+        if is_small || search.knowledge.is_too_large(self.origin(other)) {
             return;
         }
         // It is read twice, and both readings must find each row on the same node.

@@ -78,13 +78,21 @@ pub struct Settings {
     pub adaptive: bool,
     /// Multiplies the estimate of every filtered scan.
     pub estimate_scale: f64,
+    /// Plans as if every table and held result had this many times its rows, so that small data gets the plans of large.
+    pub size_scale: f64,
     /// The ways to send less that are switched off.
     pub without: Techniques,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { join_strategy: JoinStrategy::Auto, adaptive: true, estimate_scale: 1.0, without: Techniques::default() }
+        Self {
+            join_strategy: JoinStrategy::Auto,
+            adaptive: true,
+            estimate_scale: 1.0,
+            size_scale: 1.0,
+            without: Techniques::default(),
+        }
     }
 }
 

@@ -66,7 +66,12 @@ impl Round {
 }
 
 impl Planner {
-    pub fn new(query: Query, goal: Goal, context: Context) -> Result<Self> {
+    pub fn new(query: Query, goal: Goal, mut context: Context) -> Result<Self> {
+        let scale = context.settings.size_scale;
+        for stats in context.stats.values_mut().filter(|_| scale != 1.0).map(Arc::make_mut) {
+            stats.rows = (stats.rows as f64 * scale) as u64;
+            stats.columns.iter_mut().for_each(|column| column.distinct *= scale);
+        }
         let Query { shared, root, output, order, mut names } = query;
         let mut lowering = Lowering {
             names: &mut names,
@@ -164,7 +169,11 @@ impl Planner {
     }
 
     /// Reports on the stage last given out, with one measurement for each of its held results.
-    pub fn ran(&mut self, measurements: Vec<Measurement>, profile: Profile) {
+    pub fn ran(&mut self, mut measurements: Vec<Measurement>, profile: Profile) {
+        let scaled = |count: u64| (count as f64 * self.context.settings.size_scale) as u64;
+        for it in &mut measurements {
+            (it.rows, it.wire_bytes) = (scaled(it.rows), scaled(it.wire_bytes));
+        }
         let round = self.rounds.last_mut().expect("a stage has been given out");
         let of = |id| measurements.iter().find(|it| it.id == id).expect("every hold is measured");
         let nodes = self.context.assignment.owners().len();

@@ -268,8 +268,13 @@ fn joined(join: &Join, left: &Rows, right: &Rows, left_was_fetched: bool) -> Opt
     };
     // Rows that match have the same stamp, and so are on one node.
     if join.keys.iter().any(|key| (Some(key.left), Some(key.right)) == (left.stamp, right.stamp)) && !keeps_right {
-        let follows_right = join.kind == JoinKind::Inner && left_was_fetched;
-        return Some(if follows_right { right } else { left }.clone());
+        let turned = join.kind == JoinKind::Inner && left_was_fetched;
+        let mut rows = if turned { right } else { left }.clone();
+        for key in &join.keys {
+            let (ours, theirs) = if turned { (key.right, key.left) } else { (key.left, key.right) };
+            rows.equate(ours, theirs, !keeps_left);
+        }
+        return Some(rows);
     }
     let (a, b) = match (&left.homes, &right.homes) {
         (None, None) => return (!is_volatile(&join.residual)).then(Rows::default),

@@ -154,6 +154,8 @@ fn fetched_rows_meet_only_the_rows_with_their_stamp() {
     let fetched = moved(Route::ToNode(column(3)), scan(BY_FIRST, 2));
     let on = |kind, keys: &[(u32, u32)]| is_valid(join(kind, stamped.clone(), fetched.clone(), keys));
     assert!(on(JoinKind::Left, &[(1, 2), (8, 3)]));
+    // Its result is partitioned as the rows that asked are, and by whatever the join makes equal to their key.
+    assert!(is_valid(distinct(join(JoinKind::Inner, stamped.clone(), fetched.clone(), &[(0, 2), (8, 3)]), 2)));
     assert!(!on(JoinKind::Left, &[(1, 2)]) && !on(JoinKind::Full, &[(1, 2), (8, 3)]));
 }
 
