@@ -26,4 +26,4 @@ Also decided, by reasoning only:
 - Sketches are asked for only where statistics are silent, since every node pays for them in its report.
 - Up to 128 rows come back with the measurement. They go out again as literals and as IN lists, which prune shards.
 
-**Not done.** The large side is never run on a few shards to learn its size, so an estimate that is too high stays so.
+**Not done** then, and done since (entry 162). The large side is never run on a few shards to learn its size, so an estimate that is too high stays so.

@@ -25,6 +25,6 @@ The planner picks `b` where one more bit costs what it saves. A Bloom filter was
 one customer and lie on one node, so grouping by customer was thought to save too little. Columns now remember how many rows of
 their own table are left.
 
-**Not done.** Keys are not passed into a subquery that is aggregated before it is joined: TPC-H 17 groups all line items, 1.7 MB at
+**Not done** then, and done since (entries 161 and 162). Keys are not passed into a subquery that is aggregated before it is joined: TPC-H 17 groups all line items, 1.7 MB at
 scale 0.5, to use 105 groups. The right side of a left join is not aggregated early (TPC-H 13). Hot keys are priced, and partial
 aggregation removes them, but they are not kept in place. One dimension that is joined twice is sent twice (Larkspur 14).
