@@ -73,6 +73,12 @@ pub struct Output {
     rooms: Vec<Room>,
 }
 
+impl State {
+    fn is_owed_a_pong(&self) -> bool {
+        self.failure.is_none() && self.liveness.has_pinged()
+    }
+}
+
 impl Connection {
     pub fn new(node: &Arc<Node>, peer: NodeId, urgent: bool, dialed: bool) -> Arc<Self> {
         Arc::new(Self {
@@ -233,7 +239,9 @@ impl Connection {
 
     /// Fails, and casts doubt on the peer if it took waiting to find that out.
     pub fn break_off(&self, why: io::Error) {
-        let was_silent = matches!(why.kind(), ErrorKind::TimedOut | ErrorKind::HostUnreachable);
+        // A node that cannot hear us may hang up before we do, with our ping unanswered.
+        let was_silent = matches!(why.kind(), ErrorKind::TimedOut | ErrorKind::HostUnreachable)
+            || self.state.lock().is_owed_a_pong();
         if let Some(node) = self.node.upgrade().filter(|_| was_silent && self.peer != UNIDENTIFIED) {
             node.doubts.found_silent(self.peer);
         }

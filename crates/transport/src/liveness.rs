@@ -53,6 +53,10 @@ impl Liveness {
         }
     }
 
+    pub fn has_pinged(&self) -> bool {
+        self.silent_ticks >= PING_AFTER_TICKS
+    }
+
     pub fn spoke(&mut self) {
         (self.streaming, self.unanswered_ticks) = (false, 0);
     }
