@@ -43,6 +43,8 @@ only if that voter happened to call it, and otherwise waited for ever: 7 of 8 ru
 
 ## What it does not cover
 
+Journal 132 closes the second for entries, and says why the rest stays open.
+
 - Two voters rolled back at once, when the voters that remember cannot be reached.
 - A voter that is stopped, rolled back and started while a vote or an entry that it had accepted is still on its way to the
   others, and that cannot reach the sender (Michael et al., DISC 2017). It waits a second for *all* voters, which narrows this.

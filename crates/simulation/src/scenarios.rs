@@ -131,7 +131,7 @@ fn a_node_that_cannot_send_costs_a_short_delay() {
 #[test]
 fn a_node_that_cannot_hear_costs_a_short_delay() {
     let fault = |seed, root: &Path| one_node_fails(seed, root, |c, node| c.cut(&c.machines(), &[node]));
-    Runner::new(0..4).expect_no_failure(fault);
+    Runner::new(0..8).expect_no_failure(fault);
 }
 
 #[test]
