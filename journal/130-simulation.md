@@ -51,7 +51,7 @@ In that commit the bug about segments is on the wrong line, where no seed notice
 5. One rolled-back voter of five could lose an acknowledged commit. Journal 022 had suspected it. Random faults never hit it, and
    a scenario written for it did at the first try (journal 132).
 
-Beside those, 451 runs of `random_faults` passed, on 403 seeds and four successive versions of the code. A run has 24 steps, a
+Beside those, 562 runs of `random_faults` passed, on 514 seeds and five successive versions of the code. A run has 24 steps, a
 quarter of them repairs. That is few: the vote rule's absence shows in one seed of twelve, and bug 5 in none, so rarer bugs may
 well remain. `SEEDS=from..to` runs more.
 
