@@ -160,18 +160,15 @@ impl Catalog {
 
     /// All of the changes or none, and never twice: committing an intent again gives the first outcome.
     ///
-    /// After `STALE_HOLDERS` or `UNCHECKED_DELETIONS` the intent is still open and `latest` is up to date. After
-    /// `COMPLETION_UNKNOWN` the changes may or may not take effect. After any other error they never will.
+    /// After `STALE_HOLDERS` or `UNCHECKED_DELETIONS` the intent is still open and `latest` is up to date: commit again
+    /// or `give_up`. After `COMPLETION_UNKNOWN` the changes may or may not take effect. After any other error they never
+    /// will.
     pub async fn commit(&self, intent: &Intent, changes: Vec<Change>) -> Result<Version> {
         let outcome = self.propose(Command::Commit { intent: intent.id(), changes }).await.map(Version);
         match &outcome {
-            Err(error) if error.state == SqlState::NODE_UNAVAILABLE => {
-                return Err(Error::new(SqlState::COMPLETION_UNKNOWN, "the write may or may not have been committed")
-                    .with_detail("No majority of the catalog's voters answered.")
-                    .with_hint("Once the cluster is back, check whether it is there before you repeat it."));
-            }
+            Err(error) if error.state == SqlState::NODE_UNAVAILABLE => return Err(unknown_outcome()),
             Err(error) if [SqlState::STALE_HOLDERS, SqlState::UNCHECKED_DELETIONS].contains(&error.state) => {
-                drop(self.pin().await?)
+                drop(self.pin().await.map_err(|_| unknown_outcome())?)
             }
             Err(_) => intent.ended(),
             Ok(version) => {
@@ -181,6 +178,14 @@ impl Catalog {
             }
         }
         outcome
+    }
+
+    /// Ends an intent whose commit was refused for now, and gives `reason` only once that commit can never take effect.
+    /// It may have been sent more than once, and a late duplicate may have been accepted: then this gives its version.
+    pub async fn give_up(&self, intent: &Intent, reason: Error) -> Result<Version> {
+        self.propose(Command::Abort(vec![intent.id()])).await.map_err(|_| unknown_outcome())?;
+        let first_outcome = self.commit(intent, Vec::new()).await;
+        first_outcome.map_err(|error| if error.state == SqlState::COMPLETION_UNKNOWN { error } else { reason })
     }
 
     /// Takes all of the steps or none, and returns a snapshot that shows them.
@@ -225,6 +230,12 @@ impl Catalog {
     pub(crate) async fn propose(&self, command: Command) -> Result<u64> {
         self.node.client.ask(Request::Propose(command)).await
     }
+}
+
+fn unknown_outcome() -> Error {
+    Error::new(SqlState::COMPLETION_UNKNOWN, "the write may or may not have been committed")
+        .with_detail("No majority of the catalog's voters answered.")
+        .with_hint("Once the cluster is back, check whether it is there before you repeat it.")
 }
 
 #[cfg(test)]

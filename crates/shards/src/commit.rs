@@ -2,7 +2,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use catalog::{Change, Intent, Segment, Snapshot, concurrent_update};
 use futures::{StreamExt, future::join_all, stream};
-use model::{Error, Result, SegmentKind, ShardCopy, SqlState, Table, Version};
+use model::{Error, Result, SegmentKind, ShardCopy, SqlState, Table, TableId, Version};
 
 use crate::{Shards, Written, piece::starts, transfer::Request};
 
@@ -43,45 +43,54 @@ impl Shards {
         segments.extend(top_ups.buffered(TOP_UPS).collect::<Vec<_>>().await);
 
         let (mut checked, mut checks, mut tries) = (read, 0, 0);
-        while tries < COMMIT_TRIES {
+        let version = loop {
             let (vectors, rows): (Vec<_>, Vec<_>) =
                 segments.iter().cloned().partition(|segment| segment.kind == SegmentKind::Deletions);
             let mut changes = other.clone();
             changes.extend((!rows.is_empty()).then_some(Change::AddSegments(rows)));
             changes.extend((!vectors.is_empty()).then(|| Change::DeleteRows { vectors: vectors.clone(), checked }));
-            match self.0.catalog.commit(intent, changes).await {
+            let prepared = match self.0.catalog.commit(intent, changes).await {
                 Err(error) if error.state == SqlState::UNCHECKED_DELETIONS => {
                     checks += 1;
-                    if checks > DELETION_CHECKS {
-                        return Err(concurrent_update().with_detail("Rows among its own kept changing."));
+                    match checks > DELETION_CHECKS {
+                        true => Err(concurrent_update().with_detail("Rows among its own kept changing.")),
+                        false => self.check_deletions(&vectors, checked).await.map(|version| checked = version),
                     }
-                    checked = self.check_deletions(&vectors, checked).await?;
                 }
                 Err(error) if error.state == SqlState::STALE_HOLDERS => {
                     tries += 1;
-                    let latest = self.0.catalog.latest();
-                    let (cuts, mut pieces) = (starts(&latest), Vec::new());
-                    for segment in segments {
-                        match segment.straddles(&cuts) {
-                            true => {
-                                pieces.extend(self.cut(&tables[&segment.table], segment, &cuts, intent.id()).await?)
-                            }
-                            false => pieces.push(segment),
-                        }
+                    match tries == COMMIT_TRIES {
+                        true => Err(shards_moved()),
+                        false => self.follow_moves(&mut segments, &tables, intent).await,
                     }
-                    let top_ups = stream::iter(pieces).map(|segment| self.top_up(segment, &latest));
-                    segments = top_ups.buffered(TOP_UPS).collect().await;
                 }
-                Err(error) => return Err(error),
-                Ok(version) => {
-                    join_all(loaded.into_iter().map(|(table, rows)| self.report_load(table, version, rows))).await;
-                    return Ok(version);
-                }
+                outcome => break outcome?,
+            };
+            if let Err(reason) = prepared {
+                break self.0.catalog.give_up(intent, reason).await?;
+            }
+        };
+        join_all(loaded.into_iter().map(|(table, rows)| self.report_load(table, version, rows))).await;
+        Ok(version)
+    }
+
+    /// Cuts the segments where shards have been split, and takes them to where their shards are now.
+    async fn follow_moves(
+        &self,
+        segments: &mut Vec<Segment>,
+        tables: &HashMap<TableId, Arc<Table>>,
+        intent: &Intent,
+    ) -> Result<()> {
+        let latest = self.0.catalog.latest();
+        let (cuts, mut pieces) = (starts(&latest), Vec::new());
+        for segment in std::mem::take(segments) {
+            match segment.straddles(&cuts) {
+                true => pieces.extend(self.cut(&tables[&segment.table], segment, &cuts, intent.id()).await?),
+                false => pieces.push(segment),
             }
         }
-        Err(Error::new(SqlState::SERIALIZATION_FAILURE, "the write was not saved, because its shards moved")
-            .with_detail("Its segments could not be copied to the nodes that now keep them.")
-            .with_hint("Run it again."))
+        *segments = stream::iter(pieces).map(|segment| self.top_up(segment, &latest)).buffered(TOP_UPS).collect().await;
+        Ok(())
     }
 
     /// Fails if another transaction has deleted one of our rows since `checked`. Gives the version up to which none has.
@@ -113,4 +122,10 @@ impl Shards {
             .extend(lacking.into_iter().zip(answers).filter_map(|(copy, answer)| answer.ok().map(|()| copy)));
         segment
     }
+}
+
+fn shards_moved() -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, "the write was not saved, because its shards moved")
+        .with_detail("Its segments could not be copied to the nodes that now keep them.")
+        .with_hint("Run it again.")
 }

@@ -255,6 +255,40 @@ async fn a_write_that_one_move_overtook_is_on_all_three_copies_when_it_commits()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_was_given_up_stays_failed_when_its_duplicate_arrives() {
+    let cluster = Cluster::start(4, Distribution::Replicated).await;
+    let (intent, mut written) = cluster.write(0, rows(0..1000, 1)).await.unwrap();
+    let (catalog, segment) = (&cluster.nodes[0].0.catalog, &mut written.segments[0]);
+    let (shard, mut nodes) = (segment.shard, cluster.nodes.iter().map(|shards| shards.0.me));
+    let node = nodes.find(|&node| segment.holders.iter().all(|copy| copy.node != node)).unwrap();
+    let copy = catalog.take_steps(vec![Step::Begin { shard, node }]).await.unwrap().incoming(shard)[0];
+    // One holder does not count yet, and no top-up finds the file.
+    segment.holders.iter().for_each(|&holder| fs::remove_file(cluster.path(segment, holder)).unwrap());
+    segment.holders = vec![segment.holders[0], copy];
+    let duplicate = vec![Change::AddSegments(written.segments.clone())];
+    let failed = cluster.nodes[0].commit(&intent, Version(0), vec![(cluster.table.clone(), written)], Vec::new()).await;
+    assert_eq!(failed.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
+
+    catalog.take_steps(vec![Step::Complete { shard, copy }]).await.unwrap();
+    assert!(catalog.commit(&intent, duplicate).await.is_err());
+    cluster.assert_holds(1, 0..0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn giving_up_reports_a_duplicate_that_got_through_and_without_a_majority_claims_nothing() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let (catalog, reason) = (&cluster.nodes[0].0.catalog, catalog::concurrent_update);
+    let (intent, written) = cluster.write(0, rows(0..1000, 1)).await.unwrap();
+    let version = catalog.commit(&intent, vec![Change::AddSegments(written.segments)]).await.unwrap();
+    assert_eq!(catalog.give_up(&intent, reason()).await, Ok(version));
+
+    let intent = catalog.begin_write().await.unwrap();
+    eventually(async || catalog.latest().voters().len() == 3).await;
+    cluster.nodes[1..].iter().for_each(|shards| shards.0.transport.close());
+    assert_eq!(catalog.give_up(&intent, reason()).await.unwrap_err().state, SqlState::COMPLETION_UNKNOWN);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn all_holders_cut_a_segment_into_the_same_bytes_even_one_whose_file_is_damaged() {
     let cluster = Cluster::start(3, hashed()).await;
     // Wide enough for the pieces to outgrow their shared buffer.
