@@ -24,7 +24,7 @@ const CACHED_SNAPSHOTS: usize = 8;
 #[derive(Default)]
 pub struct Replica {
     records: Records,
-    manifests: BTreeMap<ManifestId, BTreeMap<TableId, BTreeMap<SegmentId, Listing>>>,
+    manifests: BTreeMap<ManifestId, BTreeMap<TableId, Listings>>,
     snapshots: VecDeque<Arc<Snapshot>>,
 }
 
@@ -48,7 +48,7 @@ impl Replica {
         for (id, listings) in update.manifests {
             let mut manifest = followed.remove(&id).unwrap_or_default();
             for listing in listings {
-                manifest.entry(listing.segment.table).or_default().insert(listing.segment.id, listing);
+                manifest.entry(listing.segment.table).or_default().insert(listing);
             }
             self.manifests.insert(id, manifest);
         }
@@ -62,8 +62,8 @@ impl Replica {
         self.records.forget_below(horizon);
         self.snapshots.retain(|snapshot| snapshot.version() >= horizon);
         for manifest in self.manifests.values_mut() {
-            manifest.values_mut().for_each(|table| table.retain(|_, listing| listing.outlives(horizon)));
-            manifest.retain(|_, table| !table.is_empty());
+            manifest.values_mut().for_each(|table| table.forget_below(horizon));
+            manifest.retain(|_, table| table.all().next().is_some());
         }
     }
 
@@ -93,30 +93,65 @@ impl Replica {
     /// None if this node does not follow the manifest.
     pub fn segments(&self, version: Version, manifest: ManifestId, table: TableId) -> Result<Option<Vec<Segment>>> {
         self.covers(version)?;
-        Ok(self.manifests.get(&manifest).map(|manifest| {
-            let listings = manifest.get(&table).into_iter().flat_map(BTreeMap::values);
-            listings.filter(|listing| listing.is_seen_at(version)).map(|listing| listing.segment.clone()).collect()
-        }))
+        let followed = self.manifests.get(&manifest);
+        Ok(followed.map(|manifest| manifest.get(&table).map_or_else(Vec::new, |listings| listings.seen_at(version))))
     }
 
     /// The shard's segments at the latest version, if this node follows it.
     pub fn present(&self, shard: ShardId) -> impl Iterator<Item = &Segment> {
         let manifests = [ManifestId::Shard(shard), ManifestId::Replicated].map(|id| self.manifests.get(&id));
-        let listings = manifests.into_iter().flatten().flat_map(BTreeMap::values).flat_map(BTreeMap::values);
-        let present = listings.filter(move |listing| listing.removed.is_none() && listing.segment.shard == shard);
-        present.map(|listing| &listing.segment)
+        let tables = manifests.into_iter().flatten().flat_map(BTreeMap::values);
+        let present = tables.flat_map(|table| table.present.values()).map(|listing| &listing.segment);
+        present.filter(move |segment| segment.shard == shard)
     }
 
     /// `intents` must be as they were at this replica's version or earlier.
     pub fn needed(&self, node: NodeId, intents: Intents) -> Needed {
         let tables = self.manifests.values().flat_map(BTreeMap::values);
-        let listed = tables.flat_map(BTreeMap::values).map(|listing| (listing.segment.id, listing.segment.shard));
+        let listed = tables.flat_map(Listings::all).map(|listing| (listing.segment.id, listing.segment.shard));
         Needed {
             version: self.version(),
             intents,
             copies: self.records.copies_on(node).collect(),
             listed: listed.collect(),
         }
+    }
+}
+
+/// One table's part of a manifest. After many small inserts nearly all of it has been replaced by compaction, so those
+/// listings are kept where a scan of a later version does not meet them.
+#[derive(Default)]
+struct Listings {
+    present: BTreeMap<SegmentId, Listing>,
+    /// By the version that removed them.
+    removed: BTreeMap<Version, BTreeMap<SegmentId, Listing>>,
+}
+
+impl Listings {
+    fn insert(&mut self, listing: Listing) {
+        let id = listing.segment.id;
+        self.present.remove(&id);
+        match listing.removed {
+            Some(version) => self.removed.entry(version).or_default().insert(id, listing),
+            None => self.present.insert(id, listing),
+        };
+    }
+
+    fn forget_below(&mut self, horizon: Version) {
+        self.removed.retain(|&version, _| version > horizon);
+    }
+
+    /// In the order of their ids.
+    fn seen_at(&self, version: Version) -> Vec<Segment> {
+        let removed_later = self.removed.range(Version(version.0 + 1)..).flat_map(|(_, listings)| listings.values());
+        let seen = self.present.values().chain(removed_later).filter(|listing| listing.is_seen_at(version));
+        let mut segments: Vec<_> = seen.map(|listing| listing.segment.clone()).collect();
+        segments.sort_by_key(|segment| segment.id);
+        segments
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Listing> {
+        self.present.values().chain(self.removed.values().flat_map(BTreeMap::values))
     }
 }
 
