@@ -133,7 +133,15 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             // A node that came back with an empty disk has its predecessor's name.
             let member = run.view.snapshot.members().iter().rfind(|member| member.name == name);
             let unknown = || Error::new(SqlState::UNDEFINED_OBJECT, format!("node \"{name}\" does not exist"));
-            run.scope.node.catalog.take_steps(vec![Step::Drain(member.ok_or_else(unknown)?.id)]).await?;
+            let drained = run.scope.node.catalog.take_steps(vec![Step::Drain(member.ok_or_else(unknown)?.id)]).await;
+            drained.map_err(|error| match error.state {
+                SqlState::NODE_UNAVAILABLE => {
+                    Error::new(SqlState::COMPLETION_UNKNOWN, "the drain may or may not have begun")
+                        .with_detail("No majority of the catalog's voters answered.")
+                        .with_hint("It is safe to repeat.")
+                }
+                _ => error,
+            })?;
             Ok(Outcome::done("DRAIN NODE"))
         }
         Statement::Analyze { mut tables } => {
