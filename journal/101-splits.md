@@ -34,4 +34,8 @@ even out among themselves. Now no data moves between disks that differ by less t
 
 **The price.** A split rewrites all data on all three copies, at the throttle's rate, and needs room for both until the horizon has passed. A fresh
 map has exactly four shards a node, so at first the first added node caused one. Now a cluster that grows by up to a fifth makes do with three
-shards on some nodes, as long as the busiest stays within a fifth of the average. After that it takes about a doubling.
+shards on some nodes, as long as all stay within a fifth of the average. After that it takes about a doubling.
+
+For a while only the busiest node was held to that, and the growth test's lower bound was eased from 0.8 of the average to 0.75. Both are
+back, since the promise is 20% either way. It has an odd price: growth by less than a fifteenth splits, because a node with three shards is then
+more than a fifth below the average, while growth by a tenth does not.

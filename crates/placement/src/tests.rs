@@ -102,7 +102,7 @@ fn a_cluster_that_grows_to_64_nodes_stays_even_and_copies_little_whatever_the_st
             for places in [1, COPIES] {
                 let (least, most) = extremes(&map, nodes, places);
                 let even = (shards * places) as f64 / count as f64;
-                assert!(least as f64 >= even * 0.75 && most as f64 <= even * 1.2, "{least}..{most} on {count} nodes");
+                assert!(least as f64 >= even * 0.8 && most as f64 <= even * 1.2, "{least}..{most} on {count} nodes");
             }
         }
     }
