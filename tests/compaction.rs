@@ -91,6 +91,8 @@ async fn a_compaction_that_is_killed_at_each_step_or_overtaken_by_truncate_chang
         cluster.open_gate(step);
     }
     let client = cluster.connect(1).await;
+    eventually("the deleted rows go", async || matches!(stored(&client).await, [..=48, 2000])).await;
+    assert_eq!(client.row(TOTALS).await, "2000|2000|500");
     provoke_merge(&client).await;
     eventually("all is merged", async || matches!(stored(&client).await, [..=48, 2800])).await;
     assert_eq!(client.row(TOTALS).await, "2800|2800|500");

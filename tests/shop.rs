@@ -165,7 +165,7 @@ pub async fn balanced(client: &Client, nodes: usize) {
     let condition = format!(
         "SELECT count(*) = {nodes} AND min(reads) >= 4 AND max(reads) - min(reads) <= 1
             AND NOT EXISTS (SELECT 1 FROM shardline.moves)
-            AND NOT EXISTS (SELECT 1 FROM shardline.shards GROUP BY shard HAVING count(*) <> 3)
+            AND NOT EXISTS (SELECT 1 FROM shardline.shards GROUP BY shard HAVING count(*) <> 3 OR max(state) <> min(state))
             AND NOT EXISTS (SELECT 1 FROM shardline.nodes WHERE copies > 0 AND state <> 'up')
          FROM (SELECT count(*) AS reads FROM shardline.shards WHERE is_owner GROUP BY node) owners"
     );

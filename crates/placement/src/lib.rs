@@ -59,7 +59,8 @@ pub fn lay_out(nodes: &[Node], first_id: ShardId, generation: u64) -> ShardMap {
 /// that give each node its `SHARDS_PER_NODE`, and none more than a fifth above or below the average.
 pub fn cuts(map: &ShardMap, nodes: usize) -> Vec<(ShardId, Vec<u64>)> {
     let count = map.shards.len();
-    let is_even = |shards: usize| shards.div_ceil(nodes) * nodes * 5 <= shards * 6 && shards / nodes * nodes * 5 >= shards * 4;
+    let is_even =
+        |shards: usize| shards.div_ceil(nodes) * nodes * 5 <= shards * 6 && shards / nodes * nodes * 5 >= shards * 4;
     let is_enough = |shards: usize| shards >= nodes * SHARDS_PER_NODE && is_even(shards);
     // A split rewrites all data, so some nodes make do with a shard less if that is even enough.
     if nodes == 0 || count > nodes * (SHARDS_PER_NODE - 1) && is_even(count) {

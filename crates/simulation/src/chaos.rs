@@ -47,7 +47,7 @@ enum Forgetting {
 
 #[test]
 fn random_faults() {
-    Runner::new(0..32).expect_no_failure(run);
+    Runner::new(0..48).expect_no_failure(run);
 }
 
 #[test]
