@@ -50,7 +50,7 @@ worth the most where joins need it most, on keys and partial aggregates.
 
 The price is CPU: on large frames we take up to twice as long as IPC with zstd, and five times on bare keys. For the
 orders, 75 ns more a row saves 6 bytes, which take 1,900 ns at 25 Mbit/s and 48 ns at 1 Gbit/s. So on a fast network this
-encoding loses a little time. There is no lighter mode for such networks yet.
+encoding loses a little time. A lighter mode was tried later, and not kept (entry 161).
 
 Two settings were tried together on frames of 50,000 rows. `pco` at level 4 instead of 8 gave 1 to 5% more bytes on
 numbers, for a gain in time that was within the noise. zstd at level 3 instead of 1 saved 3% on the customers. Neither

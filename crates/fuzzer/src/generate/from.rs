@@ -108,7 +108,7 @@ impl Generator<'_> {
         self.aliased(Relation { sql: format!("({})", query.sql), ..query }, "")
     }
 
-    fn aliased(&self, relation: Relation, column_names: &str) -> Relation {
+    pub fn aliased(&self, relation: Relation, column_names: &str) -> Relation {
         let (alias, identity) = (self.alias('r'), self.dice.address());
         let qualify =
             |it: Column| Column { sql: format!("{alias}.{}", it.sql), identity: mix(identity ^ it.identity), ..it };

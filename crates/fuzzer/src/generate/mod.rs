@@ -7,6 +7,7 @@ mod expr;
 mod from;
 mod select;
 mod subquery;
+mod warehouse;
 
 use std::cell::{Cell, RefCell};
 
@@ -77,6 +78,9 @@ struct Generator<'a> {
 
 pub fn query(dice: &Dice, relations: &[Relation]) -> Query {
     let generator = Generator::new(dice, relations, dice.chance(8));
+    if let Some(sql) = dice.chance(8).then(|| generator.warehouse_query()).flatten() {
+        return Query { sql, ordered: false, may_fail: false };
+    }
     let scope = Scope { rows: 1.0, depth: dice.weighted(&[(25, 0), (45, 1), (22, 2), (8, 3)]), ..Scope::default() };
     let (relation, ordered) = generator.query(&scope, None, true);
     Query { sql: relation.sql, ordered, may_fail: generator.may_fail.get() }
