@@ -55,3 +55,7 @@ tables never finished planning: a side that reduces another appears twice, and t
 - The planner knew that a fetching join makes its keys equal, and the validator did not, so it refused a right plan.
 
 Its tables were too small for most techniques to pay, hence `shardline.size_scale`.
+
+One query in 30,000 gave no answer in time, and still does, with every technique off too. A correlated `EXISTS` joins three copies of
+a table on a key that most of its rows share. PostgreSQL filters each copy by the outer row first; we unnest it, and join the copies
+first. The outer keys are passed only into aggregations, not into a subquery's joins.
