@@ -111,6 +111,13 @@ class Verdicts(unittest.TestCase):
         self.expect(None, late, fault("pause", "n1"))
         self.expect("late error", operation("read", 0, [{"sql": "", "count": 0}], seconds=51), fault("cut", "n1"))
 
+    def test_a_wait_ends_when_its_own_machine_loses_power(self):
+        lost = {**operation("read", -1, [{"sql": ""}], "failed", seconds=50), "sqlstate": None}
+        self.expect(None, lost, fault("power_loss", "n1"))
+        self.expect("late error", lost, fault("power_loss", "n2"), *[read(1)] * 199)
+        self.expect("late error", {**lost, "sqlstate": "58000"}, fault("power_loss", "n1"))
+        self.expect("late error", lost, {**fault("power_loss", "n1"), "broken": 30})
+
     def test_availability(self):
         failure = operation("read", 1, [], "failed")
         self.expect(None, fault("kill", "n2"), failure, *[read(1)] * 199)

@@ -60,6 +60,10 @@ def check_waits(operations, faults, broken):
             if operation["kind"] == "wide" and not statement.get("gave_up"):
                 starts = [fault["start"] for fault in faults if overlap_s(statement, fault) > 0]
                 wait_s = min(wait_s, statement["end"] - min(starts, default=statement["end"]))
+            # A machine that loses power closes no connection. From then on the client waits for its own TCP, not for a node.
+            deaths = [f for f in own if f["kind"].startswith("power_loss") and statement["start"] < f["broken"] < statement["end"]]
+            if deaths and operation.get("sqlstate") is None and "count" not in statement:
+                wait_s = min(wait_s, min(f["broken"] for f in deaths) - statement["start"])
             cuts = [{"start": f["broken"], "end": f["undone"]} for f in own if f["kind"] == "cut"]
             if wait_s > ERROR_WITHIN_S and "count" not in statement:
                 broken("late error", operation, f"after {wait_s:.1f} s: {operation['error']}")
