@@ -1,6 +1,7 @@
-use std::{mem, sync::Arc};
+use std::{mem, panic::AssertUnwindSafe, sync::Arc};
 
 use expression::Environment;
+use futures::FutureExt;
 use model::{Error, Result, SqlState, Type, Value};
 use sql::{Isolation, Parameters, Parsed, SessionCommand, TransactionModes};
 use tokio::{sync::Notify, time::Instant};
@@ -123,7 +124,7 @@ impl Session {
         self.check_not_failed()?;
         let scope = self.scope();
         let work = statement::describe(&scope, &self.transaction, parsed, declared);
-        scope.canceller.guard(scope.deadline, work).await.inspect_err(|_| self.fail())
+        scope.canceller.guard(scope.deadline, catch_panic(work)).await.inspect_err(|_| self.fail())
     }
 
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
@@ -169,7 +170,7 @@ impl Session {
         self.transaction.start();
         let scope = self.scope();
         let work = statement::execute(&scope, &mut self.transaction, parsed, Parameters::Values(parameters));
-        let outcome = scope.canceller.guard(scope.deadline, work).await?;
+        let outcome = scope.canceller.guard(scope.deadline, catch_panic(work)).await?;
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
         if !matches!(outcome, Outcome::CopyIn(_)) {
             self.end_statement().await?;
@@ -286,5 +287,28 @@ impl Session {
             canceller: self.canceller(),
             deadline: self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
         }
+    }
+}
+
+/// A bug in binding or planning fails one statement. That also drops its transaction, which is all that it could have
+/// left half changed.
+fn catch_panic<T>(work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+    AssertUnwindSafe(work).catch_unwind().map(|caught| {
+        caught.unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            Err(Error::internal(format!("a statement panicked: {}", text.unwrap_or("no message"))))
+        })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_is_an_internal_error() {
+        let error = catch_panic::<()>(async { panic!("no plan") }).await.unwrap_err();
+        assert_eq!(error.state, SqlState::INTERNAL_ERROR);
+        assert!(format!("{error:?}").contains("no plan"));
     }
 }

@@ -56,6 +56,25 @@ fn common_subqueries_become_the_joins_that_one_would_write() {
 }
 
 #[test]
+fn a_subquery_of_two_enclosing_queries_is_computed_only_for_the_pairs_that_occur() {
+    fn reads_and_ties(plan: &Logical) -> (usize, usize) {
+        let (mut reads, mut ties) = (0, 0);
+        lower::tree::walk(plan, &mut |operator| match operator {
+            Logical::Scan { table, .. } => reads += usize::from(table.name == "b"),
+            Logical::Filter { condition, .. } => ties += usize::from(condition.columns().len() == 2),
+            _ => {}
+        });
+        (reads, ties)
+    }
+    let text =
+        "SELECT 1 FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k AND 1 IN (SELECT a.id UNION ALL SELECT b.y))";
+    let Statement::Query { query, .. } = bound(text, Parameters::NONE).unwrap().statement else { panic!() };
+    // Wherever `b` is read, for its rows or for its values of `y`, it is tied to `a`.
+    let counts = query.shared.iter().chain([&query.root]).map(reads_and_ties);
+    assert_eq!(counts.fold((0, 0), |sum, more| (sum.0 + more.0, sum.1 + more.1)), (3, 3));
+}
+
+#[test]
 fn a_with_query_is_shared_only_if_it_is_read_twice() {
     let with = "WITH t AS (SELECT k FROM b GROUP BY k), unread AS (SELECT * FROM t)";
     assert_eq!(shape(&format!("{with} SELECT * FROM t")), "Group1(b)");
@@ -85,6 +104,11 @@ fn what_we_lack_is_refused() {
         "SELECT * FROM a FOR UPDATE",
         "SELECT * FROM a TABLESAMPLE SYSTEM (1)",
         "SELECT * INTO c FROM a",
+        "SELECT * FROM a FETCH FIRST 2 ROWS ONLY OFFSET 1",
+        "SELECT * FROM a FETCH FIRST (1 + 1) ROWS ONLY",
+        "SELECT * FROM a JOIN b USING (id, k) AS both_keys",
+        "SELECT 1 FROM a GROUP BY GROUPING SETS ((id), GROUPING SETS (k, s))",
+        "SELECT 'a'::bytea LIKE 'a'::bytea",
         "SELECT * FROM a, generate_series(1, a.k)",
         "SELECT sum(k) OVER (ROWS 1 PRECEDING EXCLUDE TIES) FROM a",
         "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY k) FROM a",
@@ -97,6 +121,7 @@ fn what_we_lack_is_refused() {
     ] {
         assert_eq!(state(text), "0A000", "{text}");
     }
+    assert_eq!(state("DELETE FROM a USING (SELECT k FROM b) AS c WHERE a.k = c.k"), "ok");
 }
 
 #[test]

@@ -22,6 +22,7 @@ pub fn resolve(name: &str, args: Vec<Expr>, environment: &Environment) -> Result
         [.., (second, ..), (best, ..)] if second == best => Err(ambiguous(name, &types)),
         [.., (_, id, builtin)] => bind(id, builtin, args, environment),
         [] if is_lacking(name) => Err(Error::unsupported(signature(name, &types))),
+        [] if name == "~~" && types.contains(&Type::Bytea) => Err(Error::unsupported("LIKE on bytea")),
         [] => Err(undefined(name, &types)),
     }
 }

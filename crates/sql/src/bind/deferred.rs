@@ -153,10 +153,22 @@ impl Binder<'_> {
         // Subqueries are evaluated for as few rows as may be. Conditions on outer columns come last, so that those
         // rows can be held and read twice.
         let own = tree::delivered(&plan);
-        let (local, correlated): (Vec<_>, Vec<_>) =
+        let (local, mut correlated): (Vec<_>, Vec<_>) =
             plain.into_iter().partition(|part| part.columns().iter().all(|column| own.contains(column)));
         let mut plan = tree::filter(plan, local);
         for mut part in with_subqueries {
+            // A subquery that reads both these rows and outer ones would be computed for every pair of them, unless
+            // the conditions that tie the two come first.
+            let mut read = self.placeholders(&part).into_iter().flat_map(|placeholder| self.reads(&placeholder.into()));
+            if !correlated.is_empty()
+                && read.any(|column| !own.contains(&column))
+                && !correlated.iter().any(expression::is_volatile)
+            {
+                if tree::outer_columns(&plan).is_empty() {
+                    self.builder.make_rereadable(&mut plan)?;
+                }
+                plan = tree::filter(plan, std::mem::take(&mut correlated));
+            }
             self.guard_subqueries(&mut plan, &mut part, &[]);
             plan = match self.as_any(&part) {
                 Some((subquery, negated)) => match self.instantiate(&mut plan, &subquery)? {

@@ -30,7 +30,11 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     raw.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let mut tokens: Vec<TokenWithSpan> = Vec::with_capacity(raw.len());
     let mut raw = raw.into_iter();
+    let mut brackets = Brackets::default();
     while let Some(mut token) = raw.next() {
+        if let Some(spelling) = brackets.unreadable(&tokens, &token.token, raw.as_slice()) {
+            return Err(Error::unsupported(spelling));
+        }
         let before = |words: &[&str]| raw.as_slice().first().is_some_and(|next| is_any(&next.token, words));
         let last = tokens.last().map(|last| &last.token);
         let starts_query = last.is_none_or(|last| {
@@ -78,6 +82,49 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         return Err(too_complex(format!("It has more than {MAX_SYNTAX_DEPTH} joins and set operations.")));
     }
     Ok(tokens)
+}
+
+/// The positions of the brackets that are open, and of the one that was closed last.
+#[derive(Default)]
+struct Brackets {
+    open: Vec<usize>,
+    closed: usize,
+}
+
+impl Brackets {
+    /// Names what ends at `token`, if it is valid in PostgreSQL and `sqlparser` would call it a syntax error.
+    fn unreadable(&mut self, before: &[TokenWithSpan], token: &Token, after: &[TokenWithSpan]) -> Option<&'static str> {
+        let follows = |at: usize, words: &[&str]| at > 0 && is_any(&before[at - 1].token, words);
+        let ends_with = |first, second| follows(before.len(), second) && follows(before.len() - 1, first);
+        let is_names = |list: &[TokenWithSpan]| list.iter().skip(1).step_by(2).all(|it| it.token == Token::Comma);
+        match token {
+            Token::LParen => self.open.push(before.len()),
+            Token::RParen => self.closed = self.open.pop().unwrap_or(0),
+            _ => {}
+        }
+        let is_computed = matches!(token, Token::LParen | Token::Minus | Token::Plus)
+            || after.first().is_some_and(|next| next.token == Token::LParen);
+        if is_computed && ends_with(&["fetch"], &["first", "next"]) {
+            Some("an expression as the count of a FETCH")
+        } else if is_any(token, &["offset"])
+            && (ends_with(&["row", "rows"], &["only"]) || ends_with(&["with"], &["ties"]))
+        {
+            Some("OFFSET after FETCH, rather than before it,")
+        } else if is_any(token, &["sets"])
+            && follows(before.len(), &["grouping"])
+            && self.open.last().is_some_and(|&at| follows(at, &["sets"]))
+        {
+            Some("GROUPING SETS directly inside another")
+        } else if is_any(token, &["as"])
+            && before.last().is_some_and(|last| last.token == Token::RParen)
+            && follows(self.closed, &["using"])
+            && is_names(&before[self.closed + 1..before.len() - 1])
+        {
+            Some("a name for the columns of USING")
+        } else {
+            None
+        }
+    }
 }
 
 /// Whether `token` is one of these words, without quotes.
