@@ -28,5 +28,14 @@ Medians in ms, with each load's figure taken in turns with the inserts'.
 
 Let go, compaction turned the 76,002 segments into 16 in 14 seconds. Stored ids made the table 693 KB instead of 414.
 
-**Within a minute the goal is met, at 1.0 to 1.2 times. Right after the inserts it is missed,** at 1.6 to 1.9 times. The extra 4 ms are the same for the scan that reads almost nothing,
-so they are not in the files. We suspect the replaced listings, which a node keeps until the horizon has passed and walks on every scan.
+**Within a minute the goal was met, at 1.0 to 1.2 times. Right after the inserts it was missed,** at 1.6 to 1.9 times. The extra 4 ms are the same for the scan that reads almost nothing,
+so they were not in the files. We suspected the replaced listings, which a node keeps until the horizon has passed and walked on every scan.
+
+That was it. A node now keeps them apart, by the version that removed them, so a scan meets only those removed after its snapshot
+(f4f0a3f). The same inserts from 16 clients, then `sum`, medians of 100 in ms, inserts / load. One run each, with our own crates at
+opt-level 1 and the machine as busy as above, so only the ratios mean anything. The inserts were down to 16 segments by the first column.
+
+| after the last insert | 5 s | 10 s | 20 s | 55 s |
+|---|---|---|---|---|
+| walking all listings | 13.2 / 10.1 | 7.0 / 4.8 | 10.3 / 8.3 | 6.9 / 6.5 |
+| keeping the replaced apart | 6.9 / 6.8 | 7.2 / 7.2 | 8.0 / 7.3 | 4.1 / 3.9 |
