@@ -70,7 +70,20 @@ that of the `ON` (and, in the first, of the NaN). They came before the planner l
 | 1449906096 | 2, 3, 5 | 17,000 | 0 | 2 gave no answer; the run ended when the disk was full |
 | 3983910019 | 2, 3, 5 | 15,000 | 0 | the division by zero in an `ON` |
 
-The one that ran to its end refused none. **Still open:** query 141 of seed 1449906111 has a set operation that reads columns of
-two enclosing queries. We compute it for every combination of their values, an estimated 1.1 billion rows, although an equality
-ties the two together. The second query without an answer was a simple one of the same seed, probably queued behind it on one
-connection. The abandoned query may be what filled the disk, so the fuzzer now cancels a query after a minute.
+The one that ran to its end refused none.
+
+## The query without an answer
+Query 141 of seed 1449906111 has a set operation that reads columns of two enclosing queries. We computed it for every
+combination of their values, an estimated 1.1 billion rows, although an equality ties the two together. The second query without
+an answer was a simple one of the same seed, probably queued behind it on one connection. The abandoned query may be what filled
+the disk, so the fuzzer now cancels a query after a minute.
+
+The cause was an order that we had chosen on purpose: a WHERE applied its conditions on outer columns *after* its subqueries, so that
+the rows below could be held and read twice. The inner subquery's domain was thus taken from rows that the equality had not yet met.
+Now those conditions come first whenever a subquery reads outer columns too, which already rules out the cheap way to unnest.
+The query answers in 1.3 seconds on three nodes. Giving each branch of the set operation only the columns that it reads was only
+reasoned about: the branches must be compared for each whole combination, so the product would have come back one step higher.
+
+Not cured: a tie in the WHERE does not reach a subquery in the ON of a join below it, or a LATERAL. The fuzzer has not timed out on one.
+
+The planner's panic had also cost the client its connection. A panic in binding or planning is now error XX000 of one statement.
