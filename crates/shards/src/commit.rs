@@ -32,7 +32,7 @@ impl Shards {
             loaded.extend(written.statistics.map(|statistics| (table.id, statistics)));
             tables.insert(table.id, table);
         }
-        // The catalog would accept two holders of three, but they might be the two that share a failure domain.
+        // The catalog would accept two holders of three, but with only two failure domains they might share one.
         let latest = self.0.catalog.latest();
         let is_overtaken = |segment: &Segment| {
             let is_new = |copy: &ShardCopy| copy.generation > read.0 && !segment.holders.contains(copy);

@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use model::{Error, Result, ShardId, SqlState, Table, TableId, Version};
+use model::{Error, Result, ShardCopy, ShardId, SqlState, Table, TableId, Version};
 use placement::COPIES;
 
 use super::{
@@ -173,7 +173,10 @@ impl Commit<'_, '_> {
         }
         segment.holders = placed.all_copies().filter(|copy| segment.holders.contains(copy)).copied().collect();
         let copies = &placed.shard.copies;
-        if copies.iter().filter(|copy| segment.holders.contains(copy)).count() <= copies.len().min(COPIES) / 2 {
+        let holding = || copies.iter().filter(|copy| segment.holders.contains(copy));
+        // During a move there are more copies, and two holders could be the old and the new one on the same machine.
+        let is_exposed = copies.len() > COPIES && self.domains(holding()) == 1 && self.domains(copies) >= COPIES;
+        if holding().count() <= copies.len().min(COPIES) / 2 || is_exposed {
             return Err(Error::new(
                 SqlState::STALE_HOLDERS,
                 format!("too few copies of shard {} hold the new rows", segment.shard),
@@ -182,6 +185,12 @@ impl Commit<'_, '_> {
         self.count(&segment, 1);
         self.draft.edits.push(Edit::Add(manifest, segment));
         Ok(())
+    }
+
+    /// How many failure domains the copies are in.
+    fn domains<'a>(&self, copies: impl IntoIterator<Item = &'a ShardCopy>) -> usize {
+        let members = copies.into_iter().filter_map(|copy| self.draft.member(self.base, copy.node));
+        members.map(|member| &member.domain).collect::<BTreeSet<_>>().len()
     }
 
     fn delete_rows(&mut self, vectors: Vec<Segment>, checked: Version) -> Result<(), Fault> {

@@ -243,6 +243,27 @@ fn a_load_that_a_move_overtook_must_top_up() {
 }
 
 #[test]
+fn a_copy_and_its_successor_in_the_same_domain_are_not_enough_for_a_write() {
+    let mut bench = Bench::new(3);
+    bench.load(ORDERS);
+    bench.join(4, 4).unwrap();
+    for node in 1..=4 {
+        let profile = Profile { domain: format!("machine{}", node % 3), ..profile(node) };
+        bench.apply(Command::Return { node: NodeId(node.into()), profile }).unwrap();
+    }
+    let loaded = bench.segments(bench.snapshot().version(), ManifestId::Shard(bench.shard().id), ORDERS).unwrap();
+    let new = bench.begin_copy(NodeId(4));
+    bench.fill(new, &[&loaded[0]]).unwrap();
+    let (intent, shard) = (bench.begin(), bench.shard());
+    let held_by = |nodes: [u32; 2]| {
+        let holders = shard.copies.iter().filter(|copy| nodes.contains(&copy.node.0)).copied().collect();
+        add(&Segment { holders, ..segment(intent, ORDERS, &shard) })
+    };
+    assert_eq!(refusal(bench.commit(intent, held_by([1, 4]))), SqlState::STALE_HOLDERS);
+    bench.commit(intent, held_by([2, 4])).unwrap();
+}
+
+#[test]
 fn a_copy_is_complete_only_with_the_loads_that_overtook_it() {
     let mut bench = Bench::new(4);
     let before = bench.load(ORDERS);
