@@ -5,8 +5,7 @@ use std::{
     time::Duration,
 };
 
-use catalog::Catalog;
-use catalog::Slot;
+use catalog::{Catalog, Slot};
 use executor::{Attempt, Finished, Terms};
 use futures::FutureExt;
 use memory::Account;
@@ -24,6 +23,9 @@ use crate::{admission::Turn, replay::Replay, statement::Scope, transaction::View
 /// For this long after a failure we go on trying other copies. A node that restarts is back well within it, and
 /// the client hears of a lasting failure in under 30 seconds.
 const PATIENCE: Duration = Duration::from_secs(16);
+
+/// An attempt that began within our patience may overrun it by this much while those that failed us stay silent.
+const GRACE: Duration = Duration::from_secs(4);
 
 /// When every copy of some shard has failed us, we wait this long before one of them gets another chance.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -156,11 +158,13 @@ impl Run {
                 };
                 let plan_again = || self.plan(query.clone(), goal.clone(), &retries.avoided);
                 let (planner, stage) = planned.map_or_else(plan_again, Ok)?;
-                let doubt = new_doubt(self.scope.node.catalog.clone(), retries.considered.clone());
+                let catalog = self.scope.node.catalog.clone();
+                let doubt = new_doubt(catalog.clone(), retries.considered.clone());
                 tokio::select! {
                     finished = self.attempt(planner, stage, &query, &goal, None, &retries.avoided) => finished.map(Some),
                     () = wanted_back => Ok(None),
                     Some(node) = doubt => Err(Error::unreachable(node, "it has stopped answering")),
+                    Some(node) = retries.hopeless(catalog) => Err(Error::unreachable(node, "it still does not answer")),
                 }
             };
             match attempted.await {
@@ -314,6 +318,13 @@ impl Run {
 }
 
 impl Retries {
+    /// A node that is still silent when our patience is long over, if a shard had no copy left. An attempt can take many
+    /// seconds to fail by itself, and the client is promised its error in time.
+    async fn hopeless(&self, catalog: Catalog) -> Option<NodeId> {
+        tokio::time::sleep_until(self.give_up.filter(|_| self.no_copy.is_some())? + GRACE).await;
+        catalog.doubted().into_iter().find(|node| self.considered.contains(node))
+    }
+
     fn avoid(&mut self, node: NodeId) {
         self.avoided.retain(|&other| other != node);
         self.avoided.push(node);

@@ -145,6 +145,10 @@ impl Node {
             || self.suspects.lock().get(&node).is_some_and(|since| since.elapsed() < SUSPECT_FOR)
     }
 
+    pub fn has_failed_since(&self, node: NodeId, moment: Instant) -> bool {
+        self.suspects.lock().get(&node).is_some_and(|failed| *failed > moment)
+    }
+
     /// Takes note of whether `node` could be reached.
     pub fn observe<T>(&self, node: NodeId, outcome: Result<T>) -> Result<T> {
         match &outcome {

@@ -7,6 +7,7 @@ use model::{Error, NodeId, Result, ShardCopy, SqlState, TableId, Version, hash::
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::{Fingerprint, NewFile, open_file};
+use tokio::time::Instant;
 use transport::{Channel, Service};
 
 use crate::{
@@ -95,6 +96,7 @@ impl Shards {
 
     /// Makes sure that the file is there and sound.
     pub(crate) async fn repair(&self, file: FileId, segment: &Segment, pace: Pace) -> Result<()> {
+        let asked = Instant::now();
         // A scan must not wait for its turn behind a throttled fetch.
         let _turn = match pace {
             Pace::Full => Some(self.0.fetching[range_of(segment.checksum, FETCHES)].lock().await),
@@ -107,7 +109,7 @@ impl Shards {
         if segment.holders.iter().any(|&copy| copy.node == self.0.me && FileId::in_copy(segment, copy) == file) {
             tracing::warn!(path = %file.path(&self.0.disk).display(), "a segment is missing or damaged: fetching it");
         }
-        self.fetch(file, segment, pace).await
+        self.fetch(file, segment, pace, asked).await
     }
 
     /// Reads the whole file.
@@ -117,7 +119,7 @@ impl Shards {
         found.is_ok_and(|found| found == Ok(fingerprint(segment)))
     }
 
-    async fn fetch(&self, file: FileId, segment: &Segment, pace: Pace) -> Result<()> {
+    async fn fetch(&self, file: FileId, segment: &Segment, pace: Pace, asked: Instant) -> Result<()> {
         let mut sources = segment.holders.clone();
         // Nodes that fetch at the same time share out the holders.
         let first = (self.0.me.0 as usize).wrapping_add(segment.checksum as usize) % sources.len().max(1);
@@ -131,6 +133,11 @@ impl Shards {
 
         let mut failures = Vec::new();
         for source in sources {
+            // Else every fetch in the queue would spend seconds on finding out what the one before it just did.
+            if self.0.has_failed_since(source.node, asked) {
+                failures.push((source.node, Error::unreachable(source.node, "it has just failed another request")));
+                continue;
+            }
             match self.0.observe(source.node, self.fetch_from(source, segment, pace).await) {
                 Ok(fetched) => return self.name(fetched, file).await,
                 Err(error) => failures.push((source.node, error)),
