@@ -3,17 +3,18 @@
 use std::pin::pin;
 
 use bytes::Bytes;
-use futures::{SinkExt, future::join_all};
+use futures::{SinkExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::{
     gauge::Gauge,
-    harness::{Client, Cluster, eventually, patiently},
+    harness::{Client, Cluster, eventually, patiently, refusal},
     memory::{REFERENCE, numbers},
 };
 
-const ENDLESS: &str = "SELECT count(*) FROM generate_series(1, 1000000000000000)";
+pub const ENDLESS: &str = "SELECT count(*) FROM generate_series(1, 1000000000000000)";
 const HEAVY: &str = "SELECT count(*) FROM generate_series(1, 5000000)";
-const SHORT: &str = "SELECT count(*) FROM t a JOIN t b USING (s)";
+pub const SHORT: &str = "SELECT count(*) FROM t a JOIN t b USING (s)";
 
 /// Starts `sql` on new connections. Dropping them ends it.
 async fn start(cluster: &Cluster, node: usize, count: usize, sql: &str) -> Vec<Client> {
@@ -109,4 +110,25 @@ async fn idle_transactions_and_stalled_loads_starve_nobody_and_lose_no_row() {
     let (loaded, ()) = patiently(async { tokio::join!(join_all((0..16).map(load)), meanwhile) }).await;
     assert_eq!(loaded, [60_000; 16]);
     assert_eq!(client.row("SELECT count(*), sum(n) FROM loaded").await, "960001|1440000");
+}
+
+#[tokio::test]
+async fn a_full_queue_refuses_heavy_statements_and_lets_short_ones_run() {
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, most_files.min(10_000), most_files).unwrap();
+    let cluster = Cluster::start_with(4, REFERENCE).await;
+    let gauge = Gauge::start(&cluster);
+    let client = numbers(&cluster, 1000).await;
+    // Two run and a thousand wait, so eighteen are too many.
+    let crowd = join_all((0..1020).map(|at| cluster.connect(at % 4 + 1))).await;
+    let asked: FuturesUnordered<_> = crowd.iter().map(|client| client.simple_query(ENDLESS)).collect();
+    for refused in patiently(asked.take(18).collect::<Vec<_>>()).await {
+        let error = refusal(refused);
+        assert_eq!((error.code().code(), error.hint().is_some()), ("53000", true));
+    }
+    assert_eq!(client.state(HEAVY).await, "53000");
+    assert_eq!(client.row(SHORT).await, "1000");
+    drop(crowd);
+    eventually("the queue has room", async || client.simple_query(HEAVY).await.is_ok()).await;
+    gauge.assert_within(128);
 }

@@ -29,7 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 pub struct Cluster {
     dir: TempDir,
     /// A library that nodes load when they are started.
-    pub preload: Option<PathBuf>,
+    preload: Option<PathBuf>,
 }
 
 /// A node's entry in `cluster.json`.
@@ -56,6 +56,17 @@ impl Cluster {
 
     pub fn unstarted() -> Self {
         Self { dir: TempDir::with_prefix("shardline-").unwrap(), preload: None }
+    }
+
+    /// Builds a library from this source, which nodes will load when they are started.
+    #[cfg(target_os = "linux")]
+    pub fn preload(&mut self, text: &str) {
+        let (source, library) = (self.dir().join("preload.rs"), self.dir().join("preload.so"));
+        fs::write(&source, text).unwrap();
+        let mut rustc = std::process::Command::new("rustc");
+        rustc.args(["--edition=2024", "--crate-type=cdylib", "-o"]).args([&library, &source]);
+        assert!(rustc.status().unwrap().success());
+        self.preload = Some(library);
     }
 
     pub fn dir(&self) -> &Path {

@@ -23,7 +23,7 @@ pub async fn numbers(cluster: &Cluster, rows: u64) -> Client {
     client
 }
 
-fn list(count: usize, glue: &str, item: impl Fn(usize) -> String) -> String {
+pub fn list(count: usize, glue: &str, item: impl Fn(usize) -> String) -> String {
     (0..count).map(item).collect::<Vec<_>>().join(glue)
 }
 
@@ -86,6 +86,14 @@ async fn statements_that_blow_up_are_answered_or_refused() {
     for (query, state) in [
         ("SELECT repeat('x', 60000000)".into(), "54000"),
         (format!("SELECT {}", list(500, ",", |at| format!("repeat('{at}', 300000)"))), "54000"),
+        (format!("SELECT {} FROM (SELECT '{long}' AS x) d", list(1500, ",", |_| "x".into())), "54000"),
+        (
+            format!(
+                "SELECT {} FROM (SELECT i, '{long}' || s AS x FROM t WHERE i < 9) d ORDER BY i",
+                list(1500, ",", |_| "x".into())
+            ),
+            "54000",
+        ),
         (format!("VALUES {}", list(500, ",", |at| format!("(repeat('{at}', 300000))"))), "54001"),
         (list(40, " UNION ALL ", |_| "SELECT * FROM listed".into()), "54001"),
         ("SELECT regexp_replace(repeat('x', 20000), 'x', repeat('y', 20000), 'g')".into(), "54000"),
@@ -152,6 +160,25 @@ async fn hundreds_of_clients_that_load_or_do_not_read_hold_only_their_share() {
     let rows = bytes::Bytes::from("1\t1\tabcdefghijklmnopqrstuvwxyz\n".repeat(30_000));
     let load = async |_| cluster.connect(1).await.copy("COPY t FROM STDIN", rows.clone()).await.unwrap();
     assert_eq!(join_all((0..100).map(load)).await, [30_000; 100]);
+    gauge.assert_within(128);
+}
+
+#[tokio::test]
+async fn long_rows_and_many_columns_are_copied_into_many_shards() {
+    let cluster = Cluster::start_with(32, REFERENCE).await;
+    let gauge = Gauge::start(&cluster);
+    let client = cluster.connect(1).await;
+    for (table, columns, rows, digits) in [("long", 1, 300, 500_000), ("many", 1500, 2000, 24)] {
+        let names = list(columns, ",", |at| format!("c{at} text"));
+        client.run(&format!("CREATE TABLE {table} (i bigint, {names}) DISTRIBUTED BY (i)")).await;
+        let value = |i: usize| format!("{i:024}").repeat(digits / 24);
+        let lines = list(rows, "", |i| format!("{i}\t{}\n", list(columns, "\t", |_| value(i))));
+        assert_eq!(client.copy(&format!("COPY {table} FROM STDIN"), lines).await.unwrap(), rows as u64);
+        // The catalog has no range for the last of many columns, which must not be taken for having no values.
+        let last = format!("c{}", columns - 1);
+        let found = format!("SELECT count(*) FROM {table} WHERE {last} >= '{:024}' AND {last} < '{:024}'", 7, 9);
+        assert_eq!(client.row(&found).await, "2");
+    }
     gauge.assert_within(128);
 }
 

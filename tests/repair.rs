@@ -1,6 +1,6 @@
 //! Disks that lose files, damage them, go back in time or fail to sync.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{fs, process::Command};
 
 use crate::{
     harness::{Client, Cluster, eventually},
@@ -103,7 +103,7 @@ async fn a_segment_that_is_missing_everywhere_fails_queries_and_holds_up_its_mov
 #[tokio::test]
 async fn a_failed_fsync_is_never_acknowledged() {
     let mut cluster = Cluster::unstarted();
-    cluster.preload = Some(build_failing_fsync(&cluster));
+    cluster.preload(include_str!("preload/failing_fsync.rs"));
     cluster.launcher("up --port 0 --nodes 3 --memory 256MiB --threads 2").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     let marker = |node, part| cluster.node(node).data.join(part).join("fsync-fails");
@@ -130,7 +130,7 @@ async fn a_failed_fsync_is_never_acknowledged() {
 #[tokio::test]
 async fn a_node_whose_disk_fails_costs_no_query_and_gives_up_its_copies_until_it_works_again() {
     let mut cluster = Cluster::unstarted();
-    cluster.preload = Some(build_failing_fsync(&cluster));
+    cluster.preload(include_str!("preload/failing_fsync.rs"));
     cluster.launcher("up --port 0 --nodes 4 --memory 256MiB --threads 2 --lost-after 2").await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     let crowd = shop.crowd(&cluster, [1, 2], Errors::Forbidden).await;
@@ -141,14 +141,4 @@ async fn a_node_whose_disk_fails_costs_no_query_and_gives_up_its_copies_until_it
     fs::remove_file(marker).unwrap();
     balanced(&client, 4).await;
     crowd.leave().await;
-}
-
-#[cfg(target_os = "linux")]
-fn build_failing_fsync(cluster: &Cluster) -> PathBuf {
-    let (source, library) = (cluster.dir().join("failing_fsync.rs"), cluster.dir().join("failing_fsync.so"));
-    fs::write(&source, include_str!("preload/failing_fsync.rs")).unwrap();
-    let mut rustc = Command::new("rustc");
-    rustc.args(["--edition=2024", "--crate-type=cdylib", "-o"]).args([&library, &source]);
-    assert!(rustc.status().unwrap().success());
-    library
 }

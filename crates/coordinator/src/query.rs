@@ -99,7 +99,8 @@ impl Run {
 
     pub fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
         let assignment = Assignment::new(self.view.snapshot.shard_map(), self.view.down())?;
-        self.explanation = self.explained(&self.planner(query, goal, Arc::new(assignment))?);
+        self.explanation =
+            self.scope.watched(|| Ok(self.explained(&self.planner(query, goal, Arc::new(assignment))?)))?;
         Ok(())
     }
 
@@ -136,7 +137,7 @@ impl Run {
         let mut retries = self.retries();
         if let Some(replay) = input.map(|input| Replay::new(input, &self.account)) {
             loop {
-                let (planner, stage) = self.plan(query.clone(), goal.clone(), &retries.avoided)?;
+                let (planner, stage) = self.plan(&query, &goal, &retries.avoided)?;
                 match self.attempt(planner, stage, &query, &goal, Some(replay.read()), &retries.avoided).await {
                     Err(error) if replay.is_whole() => self.prepare_retry(&mut retries, error).await?,
                     outcome => return outcome,
@@ -145,7 +146,7 @@ impl Run {
         }
         loop {
             let attempted = async {
-                let planned = self.plan(query.clone(), goal.clone(), &retries.avoided)?;
+                let planned = self.plan(&query, &goal, &retries.avoided)?;
                 let (wanted_back, planned) = {
                     let mut turn = pin!(self.turn.wait(&self.scope.node, planned.0.rows_per_node(), false));
                     match tokio::time::timeout(PLAN_KEPT, &mut turn).await {
@@ -156,7 +157,7 @@ impl Run {
                         }
                     }
                 };
-                let plan_again = || self.plan(query.clone(), goal.clone(), &retries.avoided);
+                let plan_again = || self.plan(&query, &goal, &retries.avoided);
                 let (planner, stage) = planned.map_or_else(plan_again, Ok)?;
                 let catalog = self.scope.node.catalog.clone();
                 let doubt = new_doubt(catalog.clone(), retries.considered.clone());
@@ -176,11 +177,13 @@ impl Run {
     }
 
     /// With the first stage.
-    fn plan(&self, query: Query, goal: Goal, avoided: &[NodeId]) -> Result<(Planner, Option<Stage>)> {
+    fn plan(&self, query: &Query, goal: &Goal, avoided: &[NodeId]) -> Result<(Planner, Option<Stage>)> {
         let assignment = Assignment::new(self.view.snapshot.shard_map(), avoided)?;
-        let mut planner = self.planner(query, goal, Arc::new(assignment))?;
-        let stage = planner.next_stage()?;
-        Ok((planner, stage))
+        self.scope.watched(|| {
+            let mut planner = self.planner(query.clone(), goal.clone(), Arc::new(assignment))?;
+            let stage = planner.next_stage()?;
+            Ok((planner, stage))
+        })
     }
 
     /// Measure, then move: after every stage the planner hears what it found, and plans the rest again.
@@ -204,7 +207,7 @@ impl Run {
             self.totals.spilled_bytes += finished.profile.spilled_bytes;
             late.append(&mut finished.late);
             planner.ran(std::mem::take(&mut finished.measurements), std::mem::take(&mut finished.profile));
-            (last, next) = (Some(finished), planner.next_stage()?);
+            (last, next) = (Some(finished), self.scope.watched(|| planner.next_stage())?);
         }
         // A write goes at the pace of its client and of other nodes' disks.
         if !late.is_empty() && target.is_none() {

@@ -60,8 +60,22 @@ impl Canceller {
             () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => "statement timeout",
             result = work => return result,
         };
-        Err(Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {reason}")))
+        Err(canceled(reason))
     }
+
+    /// As `guard`, for work that never waits: it asks the returned function now and then.
+    pub(crate) fn watch(&self, deadline: Option<Instant>) -> impl FnMut() -> Result<()> + use<> {
+        let mut request = Box::pin(self.0.clone().notified_owned());
+        move || match request.as_mut().enable() {
+            true => Err(canceled("user request")),
+            false if deadline.is_some_and(|at| at <= Instant::now()) => Err(canceled("statement timeout")),
+            false => Ok(()),
+        }
+    }
+}
+
+fn canceled(reason: &str) -> Error {
+    Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {reason}"))
 }
 
 impl Session {

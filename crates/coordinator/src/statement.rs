@@ -6,7 +6,8 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use catalog::{Change, Step};
 use expression::Environment;
 use futures::{StreamExt, stream};
-use model::{Distribution, Error, Result, SqlState, Table, TableColumn, Type, logical::Query, schema_of};
+use memory::Watch;
+use model::{Distribution, Error, Result, SqlState, Table, TableColumn, Type, interrupt, logical::Query, schema_of};
 use planner::Goal;
 use sql::{Parameters, Parsed, Statement};
 use tokio::time::Instant;
@@ -20,6 +21,9 @@ use crate::{
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
+/// Looking for a cancel takes a lock and reads the clock, which costs more than most steps of planning.
+const POLLS_PER_CANCEL_CHECK: u32 = 1024;
+
 /// What a statement takes from its session.
 #[derive(Clone)]
 pub struct Scope {
@@ -29,6 +33,21 @@ pub struct Scope {
     pub memory_kib: Option<u32>,
     pub canceller: Canceller,
     pub deadline: Option<Instant>,
+}
+
+impl Scope {
+    /// Binds or plans, unless that takes too much memory, the client cancels it or the deadline passes.
+    pub fn watched<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let (mut memory, mut client, mut polls) = (self.node.governor.watch(), self.canceller.watch(self.deadline), 0);
+        let watcher = move || {
+            polls = (polls + 1) % POLLS_PER_CANCEL_CHECK;
+            if polls == 0 {
+                client()?;
+            }
+            memory.as_mut().map_or(Ok(()), Watch::look)
+        };
+        interrupt::watched(watcher, work)
+    }
 }
 
 pub async fn describe(

@@ -18,7 +18,7 @@ use crate::{
 pub async fn bind(scope: &Scope, view: &View, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Bound> {
     let (queries_wanted, moves_wanted) = Default::default();
     let mut names = Visible { view, queries: Vec::new(), queries_wanted, moves: Vec::new(), moves_wanted };
-    let bound = sql::bind(parsed, &names, &scope.environment, parameters)?;
+    let bound = scope.watched(|| sql::bind(parsed, &names, &scope.environment, parameters))?;
     let (queries_wanted, moves_wanted) = (names.queries_wanted.load(Relaxed), names.moves_wanted.load(Relaxed));
     if !(queries_wanted || moves_wanted) || matches!(parameters, Parameters::Declared(_)) {
         return Ok(bound);
@@ -31,7 +31,7 @@ pub async fn bind(scope: &Scope, view: &View, parsed: &Parsed, parameters: Param
         let members = view.snapshot.members().iter().map(|member| member.id);
         names.queries = scope.node.history.gather(members.filter(|node| !view.down().contains(node)).collect()).await;
     }
-    sql::bind(parsed, &names, &scope.environment, parameters)
+    scope.watched(|| sql::bind(parsed, &names, &scope.environment, parameters))
 }
 
 struct Visible<'a> {

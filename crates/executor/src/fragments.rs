@@ -7,8 +7,11 @@ use arrow::{
     compute::take_record_batch,
 };
 use futures::{TryStreamExt, stream::BoxStream};
-use memory::Spool;
-use model::{Batches, Column, Error, Result, plan::Sink};
+use memory::{Reservation, Spool};
+use model::{
+    Batches, Column, Error, Result, SqlState,
+    plan::{Sink, Stage},
+};
 use statistics::Collector;
 use tokio::task::JoinSet;
 
@@ -23,9 +26,15 @@ use crate::{
 /// A client that stops reading leaves one piece of its answer in memory, and there may be hundreds of such clients.
 const ANSWER_PIECE_BYTES: usize = 16 << 10;
 
+/// What an operator takes before it has a row: its plan, streams, tasks and queues. All of a stage's start at once,
+/// too fast for the backstop, so a stage with very many reserves for them first.
+const OPERATOR_BYTES: usize = 6 << 10;
+const UNCOUNTED_OPERATORS: usize = 1000;
+
 /// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
 pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'static, Result<Up>>> {
     let spilled_before = participant.account.spilled_bytes();
+    let memory = reserve_for(participant, &orders.stage)?;
     let mut pipelines = Pipelines::new(participant, orders);
     let mut tasks = JoinSet::new();
     for job in &orders.stage.jobs {
@@ -48,6 +57,7 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
     let exchanges: Vec<_> = orders.stage.exchanges().iter().map(|(exchange, _)| exchange.id).collect();
     let participant = participant.clone();
     Ok(Box::pin(async_stream::try_stream! {
+        let _memory = memory;
         let mut report = Report { coverage, ..Report::default() };
         while let Some(ended) = tasks.join_next().await {
             match ended.map_err(Error::internal)?? {
@@ -61,6 +71,23 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
         report.spilled_bytes = participant.account.spilled_bytes() - spilled_before;
         yield Up::Done(Box::new(report));
     }))
+}
+
+/// It is in an account of its own, since a session's limit on its queries is about their rows.
+fn reserve_for(participant: &Participant, stage: &Stage) -> Result<Option<Reservation>> {
+    let mut operators = 0;
+    stage.jobs.iter().for_each(|job| job.plan.walk(&mut |_| operators += 1));
+    if operators <= UNCOUNTED_OPERATORS {
+        return Ok(None);
+    }
+    let mut memory = participant.node.governor.account().reservation();
+    if !memory.try_grow(operators * OPERATOR_BYTES) {
+        let message = format!("a node has no memory for a stage of {operators} operators just now");
+        return Err(
+            Error::new(SqlState::OUT_OF_MEMORY, message).with_hint("Simplify the statement, or try again later.")
+        );
+    }
+    Ok(Some(memory))
 }
 
 async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Column>, mut rows: Batches) -> Result<Up> {

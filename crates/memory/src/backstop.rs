@@ -25,7 +25,9 @@ const CANCEL_PERCENT: usize = 92;
 const MARGIN_PERCENT: usize = 5;
 
 pub struct Backstop {
-    budget_bytes: usize,
+    pub(crate) budget_bytes: usize,
+    /// What the calling thread has allocated, less what it has freed.
+    pub(crate) thread_bytes: fn() -> i64,
     resident_bytes: Box<dyn FnMut() -> usize + Send>,
     release_free_pages: fn(),
     looked_at: Instant,
@@ -44,7 +46,12 @@ pub(crate) struct Verdict {
 
 impl Backstop {
     /// Watches this process's anonymous resident memory. Only Linux reports it.
-    pub fn for_process(budget_bytes: usize, page_bytes: usize, release_free_pages: fn()) -> Option<Self> {
+    pub fn for_process(
+        budget_bytes: usize,
+        page_bytes: usize,
+        release_free_pages: fn(),
+        thread_bytes: fn() -> i64,
+    ) -> Option<Self> {
         let file = File::open("/proc/self/statm").ok()?;
         let pages = move || {
             let mut line = [0; 128];
@@ -53,7 +60,10 @@ impl Backstop {
             let (resident, from_files) = (fields.next()?.ok()?, fields.next()?.ok()?);
             resident.checked_sub(from_files)
         };
-        Some(Self::new(budget_bytes, move || pages().unwrap_or(0) * page_bytes, release_free_pages))
+        Some(Self {
+            thread_bytes,
+            ..Self::new(budget_bytes, move || pages().unwrap_or(0) * page_bytes, release_free_pages)
+        })
     }
 
     pub(crate) fn new(
@@ -62,11 +72,28 @@ impl Backstop {
         release_free_pages: fn(),
     ) -> Self {
         let (resident_bytes, looked_at) = (Box::new(resident_bytes), Instant::now() - LOOK_EVERY);
-        Self { budget_bytes, resident_bytes, release_free_pages, looked_at, canceled_at: None, withheld_bytes: 0 }
+        Self {
+            budget_bytes,
+            thread_bytes: || 0,
+            resident_bytes,
+            release_free_pages,
+            looked_at,
+            canceled_at: None,
+            withheld_bytes: 0,
+        }
     }
 
     pub(crate) fn is_due(&self) -> bool {
         self.looked_at.elapsed() >= LOOK_EVERY
+    }
+
+    /// Whether the process could grow by this much before a query would be canceled.
+    pub(crate) fn has_headroom(&mut self, bytes: usize) -> bool {
+        let mut fits = || (self.resident_bytes)() + bytes <= self.budget_bytes / 100 * CANCEL_PERCENT;
+        fits() || {
+            (self.release_free_pages)();
+            fits()
+        }
     }
 
     pub(crate) fn look(&mut self, pool_bytes: usize, reserved_bytes: usize) -> Verdict {

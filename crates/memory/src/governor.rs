@@ -13,7 +13,7 @@ use futures::channel::oneshot;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 
-use crate::{Backstop, SpillFile, Spooled, spill_file::Disk};
+use crate::{Backstop, SpillFile, Spooled, Watch, spill_file::Disk};
 
 /// An account that was refused counts as wanting a full share for this long. One that still needs memory asks again
 /// far sooner, with its next batch.
@@ -108,6 +108,23 @@ impl Governor {
     pub fn admits(&self) -> bool {
         self.check();
         self.admits.load(Relaxed)
+    }
+
+    /// Starts to follow what this thread allocates, if there is a backstop.
+    pub fn watch(self: &Arc<Self>) -> Option<Watch> {
+        let (budget_bytes, thread_bytes) =
+            self.backstop.lock().as_ref().map(|it| (it.budget_bytes, it.thread_bytes))?;
+        Some(Watch {
+            governor: self.clone(),
+            budget_bytes,
+            thread_bytes,
+            start_bytes: thread_bytes(),
+            looked_at_bytes: 0,
+        })
+    }
+
+    pub(crate) fn has_headroom(&self, bytes: usize) -> bool {
+        self.backstop.lock().as_mut().is_none_or(|backstop| backstop.has_headroom(bytes))
     }
 
     /// Limits the size of all spill files together.

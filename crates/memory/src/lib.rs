@@ -8,12 +8,14 @@ mod governor;
 pub mod record;
 mod spill_file;
 mod spool;
+mod watch;
 
 pub use backstop::Backstop;
 pub use cache::Cache;
 pub use governor::{Account, Governor, Reservation};
 pub use spill_file::{Extent, SpillFile};
 pub use spool::{Spool, Spooled};
+pub use watch::Watch;
 
 use arrow::array::{Array, RecordBatch};
 

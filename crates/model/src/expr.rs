@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Type, Value};
 
 /// A bound scalar expression. Every cast is explicit, so the arguments of a call have the types that it needs.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr {
     Column(Column),
     Literal(Value, Type),
@@ -65,6 +65,7 @@ impl Expr {
     pub const FALSE: Self = Self::Literal(Value::Boolean(false), Type::Boolean);
 
     pub fn call(function: Function, args: impl Into<Vec<Self>>, ty: Type) -> Self {
+        crate::interrupt::poll();
         Self::Call { function, args: args.into(), ty }
     }
 
@@ -125,6 +126,17 @@ impl Expr {
             },
             leaf => leaf.clone(),
         })
+    }
+}
+
+impl Clone for Expr {
+    fn clone(&self) -> Self {
+        crate::interrupt::poll();
+        match self {
+            Self::Column(column) => Self::Column(*column),
+            Self::Literal(value, ty) => Self::Literal(value.clone(), *ty),
+            Self::Call { function, args, ty } => Self::Call { function: *function, args: args.clone(), ty: *ty },
+        }
     }
 }
 

@@ -6,6 +6,7 @@ mod error;
 mod expr;
 pub mod hash;
 mod ids;
+pub mod interrupt;
 pub mod logical;
 pub mod plan;
 mod row_id;

@@ -165,6 +165,7 @@ pub struct Names(Vec<String>);
 
 impl Names {
     pub fn column(&mut self, name: impl Into<String>, ty: Type) -> Column {
+        crate::interrupt::poll();
         self.0.push(name.into());
         Column { id: ColumnId(self.0.len() as u32 - 1), ty }
     }

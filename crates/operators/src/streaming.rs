@@ -1,6 +1,6 @@
 //! The operators that hold no rows: Values, Series, Filter, Map, Limit and Union.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use arrow::{
     array::{Int64Array, RecordBatch},
@@ -62,7 +62,12 @@ pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &
             within_limit(made_bytes)?;
             arrays.push(array);
         }
-        Ok((projection.pick(&arrays, batch.num_rows())?, made_bytes))
+        // A column that is delivered again costs nothing here, but as much as a new one wherever the batch is copied.
+        let (mapped, mut seen) = (projection.pick(&arrays, batch.num_rows())?, HashSet::new());
+        let repeats = mapped.columns().iter().filter(|array| !seen.insert(Arc::as_ptr(array).addr()));
+        made_bytes += repeats.map(|array| values_bytes(array)).sum::<usize>();
+        within_limit(made_bytes)?;
+        Ok((mapped, made_bytes))
     }))
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use model::{
-    Column, Expr,
+    Column, Expr, interrupt,
     plan::{Exceptions, Join, Operator, Route, Side},
 };
 
@@ -69,6 +69,7 @@ pub enum Origin {
 
 impl Candidate {
     pub fn source(operator: Operator, name: &str, estimate: Estimate, partitioning: Partitioning) -> Self {
+        interrupt::poll();
         let step = Step::Source(Arc::new(operator), name.into());
         let partitioning = partitioning.map(|column| estimate.has(column).then_some(column));
         Self { step, inputs: vec![], estimate, partitioning, cost: 0.0, summarized: None, technique: None }
@@ -98,6 +99,7 @@ impl Candidate {
 
     /// An operator that runs where the rows are, and leaves them there.
     pub fn then(self: &Arc<Self>, operator: Operator, estimate: Estimate) -> Self {
+        interrupt::poll();
         let exprs = if let Operator::Map(exprs) = &operator { &exprs[..] } else { &[] };
         let partitioning = self.partitioning.map(|column| {
             let copies = exprs.iter().filter(move |(_, expr)| hashes_as(expr) == Some(column)).map(|it| it.0);
@@ -185,6 +187,7 @@ pub struct Choices(Vec<Arc<Candidate>>);
 
 impl Choices {
     pub fn add(&mut self, new: Arc<Candidate>) {
+        interrupt::poll();
         let alike = |old: &Arc<Candidate>| old.summarized.is_some() == new.summarized.is_some();
         if let Some(at) = self.0.iter().position(|old| alike(old) && old.partitioning == new.partitioning) {
             if self.0[at].score() <= new.score() {

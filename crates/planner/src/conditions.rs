@@ -3,6 +3,9 @@
 use expression::{can_fail, fold, is_strict, is_volatile};
 use model::{Column, Comparison, Expr, Function, Type, Value};
 
+/// An expression that would grow by more stays where it is, and reads the computed columns.
+const MAX_SUBSTITUTED_PARTS: usize = 1000;
+
 /// Whether it may be tried on rows that the query would have dropped before reaching it.
 ///
 /// `WHERE b.y <> 0` must keep guarding `a.x / a.y` across a join on `y`, so divisions and casts may not. Arithmetic
@@ -33,6 +36,21 @@ pub fn substitute(expr: &Expr, definitions: &[(Column, Expr)]) -> Expr {
         Expr::Column(column) => definitions.iter().find(|(defined, _)| defined == column).map(|(_, by)| by.clone()),
         _ => None,
     })
+}
+
+/// Whether `expr` stays small with the definitions written into it. Through a chain of subqueries that each read a
+/// column twice, it would double at every step.
+pub fn is_worth_substituting(expr: &Expr, definitions: &[(Column, Expr)]) -> bool {
+    let mut added = 0;
+    expr.walk(&mut |part| {
+        if let Expr::Column(column) = part
+            && added <= MAX_SUBSTITUTED_PARTS
+            && let Some((_, by @ Expr::Call { .. })) = definitions.iter().find(|(defined, _)| defined == column)
+        {
+            by.walk(&mut |_| added += 1);
+        }
+    });
+    added <= MAX_SUBSTITUTED_PARTS
 }
 
 pub fn is_not_null(column: Column) -> Expr {

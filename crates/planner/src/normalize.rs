@@ -7,7 +7,8 @@ use model::{
 };
 
 use crate::conditions::{
-    implied, is_movable, is_not_null, join_key, reads_only, rejects_nulls, restriction, split, substitute,
+    implied, is_movable, is_not_null, is_worth_substituting, join_key, reads_only, rejects_nulls, restriction, split,
+    substitute,
 };
 
 pub fn normalize(node: Logical) -> Logical {
@@ -67,7 +68,9 @@ fn push(node: Logical, mut conditions: Vec<Expr>) -> Logical {
         }
         Logical::Map { input, exprs } => {
             // A copy of `random()` would not give the value that the column has.
-            let down = take(&mut conditions, |condition| !is_volatile(&substitute(condition, &exprs)));
+            let down = take(&mut conditions, |condition| {
+                is_worth_substituting(condition, &exprs) && !is_volatile(&substitute(condition, &exprs))
+            });
             let down = down.iter().flat_map(|condition| split(substitute(condition, &exprs))).collect();
             Logical::Map { input: Box::new(push(*input, down)), exprs }
         }

@@ -359,7 +359,9 @@ impl Search<'_> {
         if order.is_empty() || matches!(&input.step, Step::Local(operator) if is_sorted(operator)) {
             return input.project(output, vec![]);
         }
-        Arc::new(input.then(Operator::Sort { order: order.to_vec(), count: None }, input.estimate.project(output, &[])))
+        // Only a Map may repeat a column, since it alone bounds what the repeats come to.
+        let sorted = input.estimate.project(&output.iter().copied().unique().collect_vec(), &[]);
+        Arc::new(input.then(Operator::Sort { order: order.to_vec(), count: None }, sorted)).project(output, vec![])
     }
 
     /// The query's rows on the nodes that write them.

@@ -11,7 +11,7 @@ use model::{
 
 use crate::{
     Settings, Technique,
-    conditions::{is_movable, is_not_null, substitute},
+    conditions::{is_movable, is_not_null, is_worth_substituting, substitute},
     estimate::Estimate,
     graph::Graph,
     late, selectivity,
@@ -248,7 +248,10 @@ impl Lowering<'_> {
         let reads = [grouping.keys.clone(), grouping.arguments()].concat();
         loop {
             match input {
-                Logical::Map { input: below, exprs } if !exprs.iter().any(|(_, expr)| is_volatile(expr)) => {
+                Logical::Map { input: below, exprs }
+                    if !exprs.iter().any(|(_, expr)| is_volatile(expr))
+                        && grouping.exprs.iter().all(|(_, expr)| is_worth_substituting(expr, &exprs)) =>
+                {
                     grouping.exprs.iter_mut().for_each(|(_, expr)| *expr = substitute(expr, &exprs));
                     grouping.exprs.extend(exprs.into_iter().filter(|(column, _)| reads.contains(column)));
                     input = *below;

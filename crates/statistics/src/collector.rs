@@ -7,7 +7,10 @@ use crate::{Sketch, sample::Sample, sketch::Grain};
 /// What a fine sketch holds at most: its registers, counters and their values.
 const SKETCH_MEMORY_BYTES: usize = 16 << 10;
 
-/// A summary of a table's rows: a fine sketch of each column, and a uniform sample.
+/// Later columns get coarse sketches, since a node may be handed the collectors of all its children at once.
+const FINE_COLUMNS: usize = 100;
+
+/// A summary of a table's rows: a sketch of each column, and a uniform sample.
 ///
 /// Its encoded form is what loads report and what the catalog publishes. It grows with the rows up to tens of KB.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,7 +24,9 @@ impl Collector {
     /// Collectors that will be merged should have different seeds.
     pub fn new(types: impl IntoIterator<Item = Type>, seed: u64) -> Self {
         let types: Vec<_> = types.into_iter().collect();
-        let columns = vec![Sketch::with_grain(Grain::Fine); types.len()];
+        let columns = (0..types.len())
+            .map(|at| Sketch::with_grain(if at < FINE_COLUMNS { Grain::Fine } else { Grain::Coarse }))
+            .collect();
         Self { columns, sample: Sample::new(types.len(), seed), types }
     }
 

@@ -17,7 +17,7 @@ use model::{
     plan::Scan,
 };
 
-use crate::{Repair, Scanner, SegmentFile, index::Summary};
+use crate::{Repair, Scanner, SegmentFile};
 
 const WORD_BITS: u64 = 64;
 
@@ -50,6 +50,7 @@ impl Scanner {
     pub(crate) async fn live_rows(
         &self,
         (position, segment): (usize, SegmentFile),
+        stored_columns: usize,
         vectors: Vec<(usize, SegmentFile)>,
         account: &Account,
         repair: Repair,
@@ -66,8 +67,13 @@ impl Scanner {
             let RowIds { first, last } = segment.ids;
             named.mark((first.number..=last.number).map(|number| RowId { number, ..first }), &mut live);
         } else {
-            let stored = model::decode::<Summary>(&segment.summary)?.columns.len();
-            let mut ids = self.integers(vec![(position, segment)], stored - 2..stored, Expr::TRUE, account, repair)?;
+            let mut ids = self.integers(
+                vec![(position, segment)],
+                stored_columns - 2..stored_columns,
+                Expr::TRUE,
+                account,
+                repair,
+            )?;
             while let Some(batch) = ids.try_next().await? {
                 named.mark(row_ids(&batch, 0), &mut live);
             }

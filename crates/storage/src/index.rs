@@ -11,6 +11,10 @@ use statistics::Range;
 
 use crate::damaged;
 
+/// Later columns have their bounds only in the `Index`. A commit carries the summaries of all shards through Raft, which
+/// copies them a dozen times, and voters keep them in memory.
+pub(crate) const SUMMARIZED_COLUMNS: usize = 32;
+
 /// A segment's entry in the manifest.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Summary {
@@ -70,7 +74,7 @@ pub(crate) enum Encoding {
 pub(crate) struct Bounds {
     pub has_nulls: bool,
     pub has_values: bool,
-    /// None if there are no values, or their type has no ranges.
+    /// None if there are no values, their type has no ranges, or it is not known.
     pub range: Option<Range>,
 }
 
@@ -90,6 +94,8 @@ impl Index {
 }
 
 impl Bounds {
+    pub const UNKNOWN: Self = Self { has_nulls: true, has_values: true, range: None };
+
     pub fn widen(&mut self, other: Self) {
         self.has_nulls |= other.has_nulls;
         self.has_values |= other.has_values;

@@ -16,7 +16,7 @@ use crate::{
     Fingerprint,
     chunk_reader::PageSource,
     group_reader::{GroupReader, Request},
-    index::{Extent, Index, Summary},
+    index::{Bounds, Extent, Index, Summary},
     open_file,
 };
 
@@ -114,7 +114,7 @@ impl Scanner {
                 continue;
             }
             let summary: Summary = model::decode(&file.summary)?;
-            if request.may_match(|column| &summary.columns[column]) {
+            if request.may_match(|column| summary.columns.get(column).unwrap_or(&Bounds::UNKNOWN)) {
                 let (index, live) = (summary.index, Default::default());
                 sources.push(Source { position, file, index, live, groups: groups..groups + summary.groups });
                 groups += summary.groups;
@@ -144,7 +144,7 @@ impl Work {
     }
 
     /// A bit for each row of the source that says whether to read it. None means all of them.
-    async fn wanted(&self, source: &Source, account: &Account) -> Result<Option<Arc<BooleanBuffer>>> {
+    async fn wanted(&self, source: &Source, index: &Index, account: &Account) -> Result<Option<Arc<BooleanBuffer>>> {
         let SegmentFile { ids, hashes, .. } = source.file;
         let bears = |vector: &SegmentFile| {
             vector.ids.overlaps(ids) && vector.hashes.0 <= hashes.1 && hashes.0 <= vector.hashes.1
@@ -160,7 +160,10 @@ impl Work {
             Some(live) => live,
             None => {
                 let segment = (source.position, source.file.clone());
-                let live = self.scanner.live_rows(segment, vectors, account, self.repair.clone()).await?;
+                let live = self
+                    .scanner
+                    .live_rows(segment, index.groups[0].chunks.len(), vectors, account, self.repair.clone())
+                    .await?;
                 let bytes = live.inner().capacity() + size_of_val(&key[..]) + CACHE_ENTRY_BYTES;
                 self.scanner.live.get_or_make(key, || Ok::<_, model::Error>((Arc::new(live), bytes)))?
             }
@@ -186,15 +189,16 @@ fn lane(work: Arc<Work>, account: Account) -> Batches {
         let mut current: Option<(usize, (PageSource, Arc<Index>))> = None;
         let mut wanted = None;
         while let Some((source, group)) = work.take_group() {
-            if current.as_ref().is_none_or(|(position, _)| *position != source.position) {
-                wanted = work.wanted(source, &account).await?;
-            }
             let opened = match current.take().filter(|(position, _)| *position == source.position) {
                 Some((_, opened)) => opened,
-                None => match work.open(source) {
-                    Ok(opened) => opened,
-                    Err(error) => work.reopen(source, error).await?,
-                },
+                None => {
+                    let opened = match work.open(source) {
+                        Ok(opened) => opened,
+                        Err(error) => work.reopen(source, error).await?,
+                    };
+                    wanted = work.wanted(source, &opened.1, &account).await?;
+                    opened
+                }
             };
             let (_, (pages, index)) = current.insert((source.position, opened));
             let group = &index.groups[group];

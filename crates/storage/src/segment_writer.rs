@@ -21,7 +21,7 @@ use parquet::{
 use crate::{
     Disk, NewFile,
     chunk_writer::{ChunkWriter, FinishedChunk},
-    index::{Bounds, Chunk, Encoding, Extent, Group, Index, Page, Summary},
+    index::{Bounds, Chunk, Encoding, Extent, Group, Index, Page, SUMMARIZED_COLUMNS, Summary},
     page::parquet_type,
 };
 
@@ -123,7 +123,7 @@ impl SegmentWriter {
         // Flushing first keeps the kind of an I/O error, which `into_inner` would turn into text.
         file.flush()?;
 
-        let mut columns = vec![Bounds::default(); self.table.columns.len()];
+        let mut columns = vec![Bounds::default(); self.table.columns.len().min(SUMMARIZED_COLUMNS)];
         let groups = self.index.groups.len();
         for group in self.index.groups {
             columns.iter_mut().zip(group.chunks).for_each(|(bounds, chunk)| bounds.widen(chunk.bounds));

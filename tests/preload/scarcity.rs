@@ -1,0 +1,61 @@
+//! Preloaded into a node, it takes away disk and memory.
+//!
+//! Every write fails with ENOSPC below a directory that has a file named `disk-full`. While there is a file named
+//! `ballast.PID` among the gates, the process holds as many MiB as it says, of which the governor knows nothing.
+
+use std::{
+    env,
+    ffi::{c_char, c_int, c_void},
+    fs,
+    path::PathBuf,
+    process, thread,
+    time::Duration,
+};
+
+const ENOSPC: c_int = 28;
+const RTLD_NEXT: *mut c_void = -1isize as *mut c_void;
+
+/// `write` ignores the offset, which is passed in a register.
+type Write = extern "C" fn(c_int, *const c_void, usize, i64) -> isize;
+
+unsafe extern "C" {
+    fn __errno_location() -> *mut c_int;
+    fn dlsym(handle: *mut c_void, name: *const c_char) -> Write;
+}
+
+fn unless_full(descriptor: c_int, name: &std::ffi::CStr, write: impl FnOnce(Write) -> isize) -> isize {
+    let path = fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
+    if path.is_absolute() && path.ancestors().any(|dir| dir.join("disk-full").exists()) {
+        unsafe { *__errno_location() = ENOSPC };
+        return -1;
+    }
+    write(unsafe { dlsym(RTLD_NEXT, name.as_ptr()) })
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn write(descriptor: c_int, bytes: *const c_void, length: usize) -> isize {
+    unless_full(descriptor, c"write", |write| write(descriptor, bytes, length, 0))
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
+    unless_full(descriptor, c"pwrite64", |write| write(descriptor, bytes, length, offset))
+}
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_START: extern "C" fn() = carry_ballast;
+
+extern "C" fn carry_ballast() {
+    let Some(gates) = env::var_os("SHARDLINE_GATES").map(PathBuf::from) else { return };
+    thread::spawn(move || {
+        let (marker, mut ballast) = (gates.join(format!("ballast.{}", process::id())), Vec::new());
+        loop {
+            let mib: usize = fs::read_to_string(&marker).ok().and_then(|text| text.parse().ok()).unwrap_or(0);
+            if ballast.len() != mib << 20 {
+                ballast = std::hint::black_box(vec![1u8; mib << 20]);
+            }
+            thread::sleep(Duration::from_millis(20));
+        }
+    });
+}

@@ -1,0 +1,71 @@
+//! What happens when a node runs out of something for reasons that are not its own.
+#![cfg(target_os = "linux")]
+
+use std::fs;
+
+use futures::TryStreamExt;
+
+use crate::{
+    admission::{ENDLESS, SHORT},
+    gauge::{MIB, anonymous_bytes, spill_files},
+    harness::{Cluster, eventually, patiently, refusal},
+    memory::{REFERENCE, numbers},
+};
+
+async fn start(nodes: usize) -> Cluster {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/scarcity.rs"));
+    cluster.launcher(&format!("up --port 0 --nodes {nodes} {REFERENCE}")).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_full_disk_fails_what_must_write_and_harms_nothing_else() {
+    let cluster = start(3).await;
+    let client = numbers(&cluster, 100_000).await;
+    let (sort, contents) = (
+        "SELECT count(*) FROM (SELECT repeat(s, 50) FROM t ORDER BY 1 OFFSET 1) s",
+        "SELECT count(*), sum(i) FROM t WHERE s = md5(i::text)",
+    );
+    let folders = cluster.nodes().into_iter().flat_map(|node| ["spill", "shards"].map(|name| node.data.join(name)));
+    let markers: Vec<_> = folders.map(|folder| folder.join("disk-full")).collect();
+    markers.iter().for_each(|marker| fs::write(marker, "").unwrap());
+
+    client.run("SET shardline.query_memory = '1MB'").await;
+    let other = cluster.connect(2).await;
+    for statement in [sort, "INSERT INTO t SELECT * FROM t", "DELETE FROM t WHERE k = 7"] {
+        let (failed, count) = tokio::join!(patiently(client.simple_query(statement)), other.row(SHORT));
+        let error = refusal(failed);
+        assert_eq!((error.code().code(), error.hint().is_some(), &*count), ("53100", true, "100000"), "{error:?}");
+    }
+    eventually("the files close", async || cluster.nodes().iter().all(|node| spill_files(node) == 0)).await;
+    assert_eq!(other.row(contents).await, "100000|5000050000");
+
+    markers.iter().for_each(|marker| fs::remove_file(marker).unwrap());
+    assert_eq!(client.row(sort).await, "99999");
+    client.run("INSERT INTO t SELECT * FROM t").await;
+    cluster.kill(1..=3).await;
+    cluster.launcher("up").await;
+    assert_eq!(cluster.connect(3).await.row(contents).await, "200000|10000100000");
+}
+
+#[tokio::test]
+async fn memory_that_nobody_reserved_cancels_a_running_query_and_the_node_recovers() {
+    let cluster = start(2).await;
+    let other = numbers(&cluster, 1000).await;
+    let (client, node) = (cluster.connect(2).await, cluster.node(2));
+    let answer = client.simple_query_raw(ENDLESS).await.unwrap();
+    let running = format!("SELECT count(*) FROM shardline.queries WHERE state = 'running' AND query = '{ENDLESS}'");
+    eventually("it runs", async || other.row(&running).await == "1").await;
+
+    let marker = cluster.dir().join("gates").join(format!("ballast.{}", node.pid));
+    fs::create_dir_all(marker.parent().unwrap()).unwrap();
+    fs::write(&marker, "118").unwrap();
+    let error = refusal(patiently(answer.try_collect::<Vec<_>>()).await);
+    assert_eq!((error.code().code(), error.message()), ("53200", "out of memory"));
+    assert!(error.hint().is_some());
+
+    fs::remove_file(marker).unwrap();
+    eventually("the memory is back", async || anonymous_bytes(&node) < 64 * MIB).await;
+    assert_eq!(client.row(SHORT).await, "1000");
+}
