@@ -37,6 +37,28 @@ impl Pulled {
         Some(self.inline(expr)).filter(|inlined| tree::size(inlined) <= tree::size(expr) + MAX_INLINED_NODES)
     }
 
+    /// Two values that must each equal the same outer one equal each other. Without knowing that, `plan` would join
+    /// its tables on fewer keys than each outer row does, and could make far more rows.
+    pub fn with_implied_equalities(mut self, outer: &Columns) -> Self {
+        let inner = tree::delivered(&self.plan);
+        let (mut firsts, mut implied) = (Vec::<(Comparison, Expr, Expr)>::new(), Vec::new());
+        for (comparison, outside, inside) in self.conditions.iter().filter_map(|part| sides(part, outer, &inner)) {
+            let is_local = tree::reads(&inside, &inner) && inside.columns().iter().all(|it| inner.contains(it));
+            let is_equality = matches!(comparison, Comparison::Equal | Comparison::NotDistinct);
+            if !is_local || !is_equality || expression::can_fail(&inside) {
+                continue;
+            }
+            match firsts.iter().find(|(_, other, first)| *other == outside && first.ty() == inside.ty()) {
+                Some((_, _, first)) if *first == inside => {}
+                Some((Comparison::Equal, _, first)) => implied.push(first.clone().compare(Comparison::Equal, inside)),
+                Some((_, _, first)) => implied.push(first.clone().compare(comparison, inside)),
+                None => firsts.push((comparison, outside, inside)),
+            }
+        }
+        self.plan = tree::filter(self.plan, implied);
+        self
+    }
+
     fn filter(mut self, condition: &Expr, outer: &Columns) -> Option<Self> {
         let conjuncts = self.inline_if_small(condition)?.conjuncts();
         let (lifted, staying): (Vec<_>, _) = conjuncts.into_iter().partition(|part| tree::reads(part, outer));
@@ -113,7 +135,7 @@ impl Builder {
         needed: &Columns,
         outer: &Columns,
     ) -> Option<(Pulled, Vec<Column>)> {
-        let Pulled { plan, conditions, exprs } = self.pull(plan, outer)?;
+        let Pulled { plan, conditions, exprs } = self.pull(plan, outer)?.with_implied_equalities(outer);
         let (wanted, exprs): (Vec<_>, _) = exprs.into_iter().partition(|(column, _)| needed.contains(column));
         // These are computed for all groups, also for those that no outer row asks for.
         if wanted.iter().any(|(_, expr)| tree::reads(expr, outer) || !tree::hazards(expr).is_empty()) {

@@ -142,10 +142,11 @@ impl Builder {
         if outer.is_empty() {
             return Ok(Pulled::plain(plan));
         }
+        let read = outer.iter().copied().collect();
         if !tree::is_volatile(&plan)
-            && let Some(pulled) = self.pull(plan.clone(), &outer.iter().copied().collect())
+            && let Some(pulled) = self.pull(plan.clone(), &read)
         {
-            return Ok(pulled);
+            return Ok(pulled.with_implied_equalities(&read));
         }
         Ok(self.over_domain(left, plan, outer)?.0)
     }
