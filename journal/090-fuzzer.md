@@ -87,3 +87,17 @@ reasoned about: the branches must be compared for each whole combination, so the
 Not cured: a tie in the WHERE does not reach a subquery in the ON of a join below it, or a LATERAL. The fuzzer has not timed out on one.
 
 The planner's panic had also cost the client its connection. A panic in binding or planning is now error XX000 of one statement.
+
+## A second one
+Query 112 of seed 1006397074 joins a table to itself twice on a hot key, inside an EXISTS that ties each of the three to the same
+outer column. Lifting those ties out left the joins with the hot key alone. Two values that equal one outer value equal each
+other, so the binder now says so below (`with_implied_equalities`), and the query answers in 0.03 seconds. A join that is small
+only for each outer row, for any other reason, is still computed in full.
+
+Runs on fresh seeds with hot keys, fetching and sampling in the planner, each stopped to take up a newer build:
+
+| First seed | Nodes | Queries | Failures | Build |
+|---|---|---|---|---|
+| 1074855799 | 2, 3, 6 | 11,000 | 0 | before both fixes |
+| 1963258735 | 2, 3, 6 | 25,000 | 0 | with the first |
+| 1851729928 | 4, 5, 8 | 15,000 | 0 | with the first |
