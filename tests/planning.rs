@@ -51,11 +51,14 @@ async fn plans_that_outgrow_the_node_are_refused_alone_and_in_a_crowd() {
         assert!(state == "54001" || state == "53200", "{state} for {statement:.80}");
     };
     join_all(statements.iter().cycle().take(30).map(ask)).await;
-    // Each of these fits alone, and has thousands of operators.
+    // Each of these fits alone, and has very many operators.
     let counts = list(1400, " UNION ALL ", |at| format!("SELECT count(*) FROM t WHERE k = {at}"));
-    let ask = async |_| patiently(cluster.connect(1).await.simple_query(&counts)).await;
-    for outcome in join_all((0..12).map(ask)).await.into_iter().filter(Result::is_err) {
-        assert_eq!(refusal(outcome).code().code(), "53200");
+    let subqueries = list(140, ",", |at| format!("(SELECT max(i) + {at} FROM t b WHERE b.k = a.i)"));
+    for query in [counts, format!("SELECT {subqueries} FROM t a")] {
+        let ask = async |_| patiently(cluster.connect(1).await.simple_query(&query)).await;
+        for outcome in join_all((0..12).map(ask)).await.into_iter().filter(Result::is_err) {
+            assert_eq!(refusal(outcome).code().code(), "53200");
+        }
     }
     assert_eq!(client.row("SELECT count(*) FROM t").await, "1000");
     gauge.assert_within(128);

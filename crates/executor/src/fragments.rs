@@ -29,7 +29,9 @@ const ANSWER_PIECE_BYTES: usize = 16 << 10;
 /// What an operator takes before it has a row: its plan, streams, tasks and queues. All of a stage's start at once,
 /// too fast for the backstop, so a stage with very many reserves for them first.
 const OPERATOR_BYTES: usize = 6 << 10;
-const UNCOUNTED_OPERATORS: usize = 1000;
+/// For each column that it delivers: its place in schemas, and its arrays of a few rows.
+const COLUMN_BYTES: usize = 300;
+const UNCOUNTED_STAGE_BYTES: usize = 3 << 20;
 
 /// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
 pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'static, Result<Up>>> {
@@ -75,14 +77,17 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
 
 /// It is in an account of its own, since a session's limit on its queries is about their rows.
 fn reserve_for(participant: &Participant, stage: &Stage) -> Result<Option<Reservation>> {
-    let mut operators = 0;
-    stage.jobs.iter().for_each(|job| job.plan.walk(&mut |_| operators += 1));
-    if operators <= UNCOUNTED_OPERATORS {
+    let mut bytes = 0;
+    stage
+        .jobs
+        .iter()
+        .for_each(|job| job.plan.walk(&mut |plan| bytes += OPERATOR_BYTES + plan.columns.len() * COLUMN_BYTES));
+    if bytes <= UNCOUNTED_STAGE_BYTES {
         return Ok(None);
     }
     let mut memory = participant.node.governor.account().reservation();
-    if !memory.try_grow(operators * OPERATOR_BYTES) {
-        let message = format!("a node has no memory for a stage of {operators} operators just now");
+    if !memory.try_grow(bytes) {
+        let message = "a node has no memory to start so large a plan just now";
         return Err(
             Error::new(SqlState::OUT_OF_MEMORY, message).with_hint("Simplify the statement, or try again later.")
         );
