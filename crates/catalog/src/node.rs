@@ -24,6 +24,10 @@ use crate::{
     voter::Seat,
 };
 
+/// Updates that a voter may have made and not yet sent. After a load each holds megabytes of statistics, and all nodes
+/// ask at once.
+const UPDATES_IN_FLIGHT: usize = 8;
+
 /// A sixth of a lease, so that several renewals may be lost.
 const RENEW_EVERY: Duration = Duration::from_secs(5);
 
@@ -111,12 +115,23 @@ impl Node {
 
     /// The handlers hold the node weakly, since the node holds the transport that holds them.
     fn serve(self: &Arc<Self>) {
-        for service in [Service::Catalog, Service::Heartbeat] {
-            let node = Arc::downgrade(self);
-            self.transport.serve_calls(service, move |from, request| {
-                while_open(node.clone(), async move |node| Ok(node.answer(from, request).await))
-            });
-        }
+        let node = Arc::downgrade(self);
+        self.transport.serve_calls(Service::Heartbeat, move |from, request| {
+            while_open(node.clone(), async move |node| Ok(node.answer(from, request).await))
+        });
+        let (node, updates) = (Arc::downgrade(self), Arc::new(tokio::sync::Semaphore::new(UPDATES_IN_FLIGHT)));
+        self.transport.serve(Service::Catalog, move |from, channel| {
+            let (node, updates) = (node.clone(), updates.clone());
+            async move {
+                let (sender, mut receiver) = channel.split();
+                let Ok(Some(request)) = receiver.recv().await else { return };
+                let request = model::decode(&request);
+                let _turn = if let Ok(Request::Pull { .. }) = request { Some(updates.acquire().await) } else { None };
+                let answer = while_open(node, async move |node| Ok(node.answer(from, request?).await)).await;
+                // If the caller is gone there is nobody to tell.
+                let _ = sender.send_last(model::encode(&answer)).await;
+            }
+        });
         let node = Arc::downgrade(self);
         self.transport.serve(Service::Raft, move |from, channel| {
             let served = while_open(node.clone(), async move |node| node.seat.serve(&node, from, channel).await);

@@ -130,6 +130,8 @@ async fn measure(
         let started = Instant::now();
         let bytes = workloads::load(&workload, arguments.load_part.unwrap_or(Part::WHOLE), &dsns).await?;
         println!("loaded {:.2} GB in {:.1} s", bytes as f64 / 1e9, started.elapsed().as_secs_f64());
+    } else {
+        workloads::check_loaded(&*workload, &dsns[0]).await?;
     }
     if arguments.load_part.is_some() {
         return Ok(());

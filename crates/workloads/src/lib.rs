@@ -11,7 +11,7 @@ mod tpch;
 
 pub use client::{Rows, connect, rows};
 pub use larkspur::Larkspur;
-pub use load::{Part, create_tables, load};
+pub use load::{Part, check_loaded, create_tables, load};
 pub use oracle::{Answer, Oracle};
 pub use tpch::Tpch;
 

@@ -46,6 +46,16 @@ pub async fn create_tables(workload: &dyn Workload, dsn: &str) -> Result<bool> {
     }
 }
 
+/// The small tables are loaded last, so a load that failed leaves some of them empty.
+pub async fn check_loaded(workload: &dyn Workload, dsn: &str) -> Result<()> {
+    let client = connect(dsn).await?;
+    for (table, _) in workload.tables() {
+        let rows = crate::rows(&client, &format!("SELECT 1 FROM {table} LIMIT 1")).await?;
+        ensure!(!rows.is_empty(), "{table} is empty, so an earlier load did not finish");
+    }
+    Ok(())
+}
+
 /// Loads through several of the nodes at once, with a progress bar on a terminal. Gives the bytes of CSV sent.
 pub async fn load(workload: &Arc<dyn Workload>, part: Part, dsns: &[String]) -> Result<u64> {
     let streams = dsns.len().min(std::thread::available_parallelism()?.get().div_ceil(2));

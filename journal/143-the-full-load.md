@@ -1,0 +1,23 @@
+# The load that took the voters over their budget
+
+**Problem.** The first load of 69 GB on a quiet machine failed with 53200, and a node had reached 200 MiB of its 128. It had never happened at
+6.9 GB. A second load, watched node by node, failed too: about when 16 COPYs of line_items ended, all five voters leapt within seconds, the
+leader from 49 to 316 MiB.
+
+**Cause.** Each large commit publishes the table's statistics, every node then pulls all the versions that it lacks, and a voter made the
+answers for all of its askers at once, with no limit. That probably also explains the tens of megabytes seen on loopback just after a load.
+
+**Fix.** A voter has at most eight updates made and unsent. Measured on 400 nodes, with 16 transactions of 8,000 wide rows committing together:
+
+| | the leader's peak | two other voters |
+|---|---|---|
+| no limit (4d151d9) | 152 MiB | 92 and 100 MiB |
+| **eight at a time** | 55 MiB | 46 and 45 MiB |
+
+The full load has not been run again since. Sending only the newest statistics would also save the bytes, and was not built.
+
+**A second mistake.** The benchmark took the half-loaded cluster for a loaded one, and spent twenty minutes finding answers wrong. It now
+refuses a kept cluster that has an empty table.
+
+**Still open.** A load over 16 connections leaves 16 segments in each shard, which is just what starts a compaction, so the table is
+written twice.
