@@ -101,3 +101,4 @@ Runs on fresh seeds with hot keys, fetching and sampling in the planner, each st
 | 1074855799 | 2, 3, 6 | 11,000 | 0 | before both fixes |
 | 1963258735 | 2, 3, 6 | 25,000 | 0 | with the first |
 | 1851729928 | 4, 5, 8 | 15,000 | 0 | with the first |
+| 1822692024 | 2, 3, 6 | 35,000 | 0 | with both |
