@@ -1,0 +1,89 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+
+**The job, and the whole**
+- [001](001-job-and-target.md) The job and the target
+- [002](002-stack.md) What we build on
+- [003](003-stages-and-trees.md) How a query runs on many nodes: stages, trees and counts
+- [004](004-baseline.md) The baseline
+
+**The network**
+- [010](010-transport.md) What a connection, a call and a heartbeat may cost
+- [011](011-wire-encoding.md) How rows are encoded for the wire
+- [012](012-credit-and-relays.md) Credit, the end of a stream, and wide broadcasts
+
+**The catalog**
+- [020](020-catalog-feed.md) How 400 nodes follow the catalog
+- [021](021-pins-and-leases.md) What a query pays for its snapshot
+- [022](022-rolled-back-voter.md) A voter that may have forgotten
+- [023](023-placement.md) Where shards go
+
+**Storage and statistics**
+- [030](030-segment-format.md) Parquet files, read by our own page decoder
+- [031](031-fresh-statistics.md) Statistics that keep themselves fresh, through one keeper a table
+
+**SQL and its meaning**
+- [040](040-expression-kernels.md) Expressions run on Arrow's kernels and our own, without DataFusion's
+- [041](041-numerics.md) Numerics have 128 bits and a scale that belongs to the type
+- [050](050-own-binder.md) Our own binder, instead of DataFusion's SQL front end
+- [051](051-unnesting.md) Subqueries become joins in the binder
+
+**The planner**
+- [060](060-one-search.md) One search for join order, exchanges and the ways to send less
+- [061](061-what-to-measure.md) Which results to hold and measure
+- [062](062-sending-less.md) Sending less, with no new operators
+- [063](063-conditions-that-can-fail.md) How far a condition that can fail may move
+
+**Operators**
+- [070](070-hash-join.md) The hash join
+- [071](071-aggregation-sort-windows.md) Aggregation, sort and windows without DataFusion
+- [072](072-sharing-memory.md) Sharing one pool among queries and operators
+
+**The front door**
+- [080](080-front-door.md) The front door: pgwire's messages, our own conversation
+- [081](081-launcher.md) The launcher: whose pid is it, and whose port
+
+**Exact answers**
+- [090](090-fuzzer.md) A fuzzer whose queries have exactly one right answer
+
+**Moving shards**
+- [100](100-moves.md) Who moves a shard
+- [101](101-splits.md) Splitting shards
+- [102](102-tests-of-moves.md) What the tests of moves and repairs stand for
+
+**Memory**
+- [110](110-admission.md) Who may run, and what asking costs
+- [111](111-holding-the-budget.md) Holding the process to its budget
+- [112](112-statements-that-grow.md) Statements that grow while they are planned
+
+**Writes**
+- [120](120-row-ids.md) Deleting rows from files that never change
+- [121](121-compaction.md) What to compact, and when
+- [122](122-replaying-copy.md) A COPY that outlives a worker
+
+**Faults**
+- [130](130-simulation.md) A simulation that no node knows about
+- [131](131-silent-nodes.md) Paying once for a silent node
+- [132](132-forgetful-voters.md) Voters that forgot: what is closed, and what cannot be
+
+**Four hundred nodes**
+- [140](140-cpu-at-400-nodes.md) Where the CPU goes on 400 nodes
+- [141](141-slow-nodes.md) A node that is merely slow
+- [142](142-growing-by-a-tenth.md) A rebalance that moved everything
+- [143](143-the-full-load.md) The load that took the voters over their budget
+
+**The independent check**
+- [150](150-independent-check.md) An independent check of the promises
+
+**Fewer bytes**
+- [160](160-replan-example.txt) A plan that changed in mid-flight
+- [161](161-what-each-technique-earns.md) What each way to send less earns
+- [162](162-skew-samples-and-fetching.md) Hot keys, samples, fetching, and how wide a shuffle is
+
+**Real machines**
+- [170](170-crowded-links.md) A crowded link is not a dead node
+
+**Found in review**
+- [180](180-failed-means-never.md) "Failed" must mean never applied
+- [181](181-two-holders-one-machine.md) Two holders on one machine
