@@ -1,12 +1,14 @@
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
-use transport::Transport;
+use transport::{Service, Transport};
 
 use crate::{
+    desk::SMALL_REQUEST_BYTES,
     directory::Directory,
     protocol::{Answer, Request},
 };
@@ -15,7 +17,7 @@ use crate::{
 pub const PATIENCE: Duration = Duration::from_secs(if cfg!(test) { 12 } else { 20 });
 
 /// A leader that has lost its majority takes a proposal and never answers.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// What a voter gets that is known to be silent. The others go on naming it as their leader until they have a new one.
 const DOUBTED_TIMEOUT: Duration = Duration::from_millis(200);
@@ -47,7 +49,7 @@ impl Client {
     }
 
     async fn keep_asking<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        let any_voter = matches!(request, Request::Pull { .. } | Request::Segments { .. } | Request::Deletions { .. });
+        let any_voter = request.needed_version().is_some();
         let answered = if any_voter { &self.source } else { &self.leader };
         let mut pause = FIRST_PAUSE;
         loop {
@@ -89,9 +91,19 @@ impl Client {
         };
         tokio::select! {
             biased;
-            answer = self.transport.call(voter, request.service(), request) => answer.ok(),
+            answer = self.send(voter, request) => answer.ok().flatten(),
             _ = timeout(ATTEMPT_TIMEOUT, doubted) => None,
         }
+    }
+
+    async fn send(&self, voter: NodeId, request: &Request) -> Result<Option<Answer>> {
+        let (mut sender, mut receiver) = self.transport.open(voter, request.service()).split();
+        let message = model::encode(request);
+        if message.len() > SMALL_REQUEST_BYTES && request.service() == Service::Catalog {
+            sender.send(Bytes::new()).await?;
+        }
+        sender.send_last(message).await?;
+        receiver.recv().await?.map(|answer| model::decode(&answer)?).transpose()
     }
 
     /// The voters, the most promising last.

@@ -10,6 +10,7 @@ mod admission;
 mod catalog;
 mod change;
 mod client;
+mod desk;
 mod directory;
 mod follower;
 mod holdings;

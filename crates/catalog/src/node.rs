@@ -10,11 +10,12 @@ use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use transport::{Service, Transport};
+use transport::{Channel, Service, Transport};
 
 use crate::{
     Config, MemberState, SlotLimits, admission,
     client::Client,
+    desk::Desk,
     directory::Directory,
     follower::Follower,
     holdings::Holdings,
@@ -23,10 +24,6 @@ use crate::{
     protocol::{Answer, Request},
     voter::Seat,
 };
-
-/// Updates that a voter may have made and not yet sent. After a load each holds megabytes of statistics, and all nodes
-/// ask at once.
-const UPDATES_IN_FLIGHT: usize = 8;
 
 /// A sixth of a lease, so that several renewals may be lost.
 const RENEW_EVERY: Duration = Duration::from_secs(5);
@@ -50,6 +47,7 @@ pub struct Node {
     pub client: Client,
     pub follower: Follower,
     pub seat: Seat,
+    desk: Desk,
     pub holdings: Mutex<Holdings>,
     pub slots: SlotLimits,
     /// Slots that came with pins and are in use, or were just asked for.
@@ -75,6 +73,7 @@ impl Node {
             directory,
             follower: Follower::new(),
             seat: Seat::new(dir.clone()),
+            desk: Desk::new(),
             holdings: Mutex::default(),
             slots,
             loans: AtomicUsize::new(0),
@@ -119,18 +118,10 @@ impl Node {
         self.transport.serve_calls(Service::Heartbeat, move |from, request| {
             while_open(node.clone(), async move |node| Ok(node.answer(from, request).await))
         });
-        let (node, updates) = (Arc::downgrade(self), Arc::new(tokio::sync::Semaphore::new(UPDATES_IN_FLIGHT)));
+        let node = Arc::downgrade(self);
         self.transport.serve(Service::Catalog, move |from, channel| {
-            let (node, updates) = (node.clone(), updates.clone());
-            async move {
-                let (sender, mut receiver) = channel.split();
-                let Ok(Some(request)) = receiver.recv().await else { return };
-                let request = model::decode(&request);
-                let _turn = if let Ok(Request::Pull { .. }) = request { Some(updates.acquire().await) } else { None };
-                let answer = while_open(node, async move |node| Ok(node.answer(from, request?).await)).await;
-                // If the caller is gone there is nobody to tell.
-                let _ = sender.send_last(model::encode(&answer)).await;
-            }
+            let served = while_open(node.clone(), async move |node| node.serve_call(from, channel).await);
+            async { drop(served.await) }
         });
         let node = Arc::downgrade(self);
         self.transport.serve(Service::Raft, move |from, channel| {
@@ -149,6 +140,17 @@ impl Node {
         self.transport.serve_calls(Service::Join, move |_, knock| {
             while_open(node.clone(), async move |node| node.welcome(knock).await)
         });
+    }
+
+    async fn serve_call(&self, from: NodeId, channel: Channel) -> Result<()> {
+        let (sender, mut receiver) = channel.split();
+        let Some(first) = receiver.recv().await? else { return Ok(()) };
+        let reach = |version| async move {
+            let Some(voter) = self.seat.voter() else { return true };
+            voter.reach(version).await.is_some()
+        };
+        let answer = |request| async move { Ok(self.answer(from, request).await) };
+        sender.send_last(self.desk.serve(first, receiver.recv(), reach, answer).await).await
     }
 
     async fn answer(&self, from: NodeId, request: Request) -> Answer {

@@ -69,6 +69,15 @@ pub struct Writes {
 }
 
 impl Request {
+    /// For a read that any voter can answer, the version that it must have reached.
+    pub fn needed_version(&self) -> Option<Version> {
+        match *self {
+            Self::Pull { through, .. } | Self::Deletions { through, .. } => Some(through),
+            Self::Segments { version, .. } => Some(version),
+            _ => None,
+        }
+    }
+
     /// What is small and urgent takes the connection on which no data is ever queued.
     pub fn service(&self) -> Service {
         match self {

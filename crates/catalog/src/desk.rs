@@ -1,0 +1,147 @@
+//! Bounds the memory that a voter spends on other nodes' large requests and answers, however many ask at once.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use model::{Result, Version};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+use crate::{
+    client::ATTEMPT_TIMEOUT,
+    protocol::{Answer, Request},
+};
+
+/// Answers up to this size need no room, which spares the feed of small writes the counting.
+const SMALL_ANSWER_BYTES: usize = 16 << 10;
+
+/// A longer request is announced by an empty message, and not read before its turn. Shorter ones pass it.
+pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
+
+/// Large proposals that are in Raft at once, where each takes several times its size. The others wait with their
+/// senders, but for one window of the channel.
+const PROPOSALS: usize = 2;
+
+/// Answers that are being made at once: one for each thread that reads the disk.
+const READS: usize = 2;
+
+/// Large answers that may wait for the network. Without a limit, every node that pulls has its own copy of the same
+/// statistics waiting here.
+const UNSENT_BYTES: usize = 8 << 20;
+
+/// No answer counts for more, so that a few nodes that have stopped reading do not hold up the others.
+const LARGEST_SHARE_BYTES: usize = UNSENT_BYTES / 8;
+
+/// A read that gets no turn in this time is sent to another voter.
+const READ_WAIT: Duration = Duration::from_secs(2);
+
+pub struct Desk {
+    proposals: Semaphore,
+    reads: Semaphore,
+    unsent: Arc<Semaphore>,
+}
+
+/// Counts against `UNSENT_BYTES` until the transport has dropped its last piece.
+struct Unsent {
+    message: Bytes,
+    _room: OwnedSemaphorePermit,
+}
+
+impl Desk {
+    pub fn new() -> Self {
+        let unsent = Arc::new(Semaphore::new(UNSENT_BYTES));
+        Self { proposals: Semaphore::new(PROPOSALS), reads: Semaphore::new(READS), unsent }
+    }
+
+    /// Takes a call's first message and the way to its second, and gives the answer as it is on the wire. A read takes
+    /// its turn only once `reach` has waited for its version, so it holds up no read that could be answered now.
+    pub async fn serve<R: Future<Output = bool>, F: Future<Output = Result<Answer>>>(
+        &self,
+        first: Bytes,
+        second: impl Future<Output = Result<Option<Bytes>>>,
+        reach: impl FnOnce(Version) -> R,
+        answer: impl FnOnce(Request) -> F,
+    ) -> Bytes {
+        let served = async {
+            let (_turn, message) = match first.is_empty() {
+                true => (self.proposals.acquire().await.ok(), second.await.ok()??),
+                false => (None, first),
+            };
+            let request = model::decode::<Request>(&message);
+            drop(message);
+            match request {
+                Ok(request) => match request.needed_version() {
+                    Some(version) if reach(version).await => self.read(answer(request)).await,
+                    Some(_) => None,
+                    None => Some(model::encode(&answer(request).await)),
+                },
+                Err(error) => Some(model::encode(&Err::<Answer, _>(error))),
+            }
+        };
+        // By then the caller has sent the request again, and this copy of it must not stay as well.
+        let served = timeout(ATTEMPT_TIMEOUT, served).await.ok().flatten();
+        served.unwrap_or_else(|| model::encode(&Result::<_>::Ok(Answer::AskAnother { leader: None })))
+    }
+
+    async fn read(&self, answer: impl Future<Output = Result<Answer>>) -> Option<Bytes> {
+        let _turn = timeout(READ_WAIT, self.reads.acquire()).await.ok()?;
+        let message = model::encode(&answer.await);
+        if message.len() <= SMALL_ANSWER_BYTES {
+            return Some(message);
+        }
+        let room = self.unsent.clone().acquire_many_owned(message.len().min(LARGEST_SHARE_BYTES) as u32).await.ok()?;
+        Some(Bytes::from_owner(Unsent { message, _room: room }))
+    }
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.message
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, future::pending};
+
+    use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn answers_are_made_no_faster_than_the_network_takes_them() {
+        let (desk, made) = (Desk::new(), &Cell::new(0));
+        let request = model::encode(&Request::Deletions { after: Version(0), through: Version(0) });
+        let answer = |_| async move {
+            made.set(made.get() + 1);
+            Ok(Answer::Done(vec![0; 250_000].into()))
+        };
+        let mut calls: FuturesUnordered<_> = (0..400)
+            .map(|_| tokio::task::unconstrained(desk.serve(request.clone(), pending(), |_| async { true }, answer)))
+            .collect();
+        let unsent: Vec<_> = std::iter::from_fn(|| calls.next().now_or_never().flatten()).collect();
+        assert!(made.get() * 250_000 < 10 << 20, "{} answers are in memory", made.get());
+        drop(unsent);
+        assert!(calls.all(async |answer| answer.len() > 250_000).await);
+    }
+
+    #[tokio::test]
+    async fn large_requests_are_read_in_turns_and_small_ones_pass_them() {
+        let (desk, read) = (Desk::new(), Cell::new(0));
+        let request = model::encode(&Request::Writes);
+        let large = |_| {
+            let second = async {
+                read.set(read.get() + 1);
+                Ok(Some(request.clone()))
+            };
+            desk.serve(Bytes::new(), second, |_| pending(), |_| pending())
+        };
+        let mut calls: FuturesUnordered<_> = (0..20).map(large).collect();
+        assert!(calls.next().now_or_never().is_none());
+        assert_eq!(read.get(), PROPOSALS);
+        let small = desk.serve(request.clone(), pending(), |_| pending(), |_| async { Ok(Answer::done(&())) });
+        assert!(small.now_or_never().is_some());
+    }
+}
