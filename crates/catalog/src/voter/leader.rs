@@ -26,6 +26,10 @@ const TICK: Duration = Duration::from_secs(1);
 /// A leader that no majority has answered for this long takes itself for cut off.
 const MAJORITY_LOST_AFTER: Duration = Duration::from_secs(5);
 
+/// A leader that no majority has answered for this long may be the one that cannot hear, and keeps its doubts to itself.
+/// It is several heartbeats, and less than it takes to find a node silent.
+const DEAF_AFTER: Duration = Duration::from_secs(2);
+
 /// Raising the horizon is a write to the log, so it waits until this many ticks have passed since the last time.
 const COLLECT_EVERY_TICKS: usize = 10;
 
@@ -140,16 +144,18 @@ impl Voter {
         ended
     }
 
+    fn has_heard_no_majority_for(&self, time: Duration) -> bool {
+        let heard = self.raft.data_metrics().borrow_watched().last_quorum_acked;
+        self.raft.voter_ids().count() > 1 && heard.is_none_or(|heard| openraft::Instant::elapsed(&*heard) > time)
+    }
+
     async fn end_leases(&self) -> Infallible {
         let mut ticks = 0;
         loop {
             let applied = self.machine.applied().borrow().clone();
             let lapsed = self.office.lock().leases.tick(applied.version, &applied.intents.open);
             // Without a majority nobody can renew, so the leases start over.
-            let heard = self.raft.data_metrics().borrow_watched().last_quorum_acked;
-            if self.raft.voter_ids().count() > 1
-                && heard.is_none_or(|heard| openraft::Instant::elapsed(&*heard) > MAJORITY_LOST_AFTER)
-            {
+            if self.has_heard_no_majority_for(MAJORITY_LOST_AFTER) {
                 self.office.lock().leases = Leases::default();
             } else if !lapsed.intents.is_empty() {
                 self.propose(Command::Abort(lapsed.intents)).await;
@@ -195,7 +201,7 @@ impl Voter {
         let mut silent = self.office.lock().silent.subscribe();
         loop {
             let nodes = Vec::from_iter(silent.borrow_and_update().iter().copied());
-            if !nodes.is_empty() {
+            if !nodes.is_empty() && !self.has_heard_no_majority_for(DEAF_AFTER) {
                 let members: Vec<_> = node.follower.latest().members().iter().map(|member| member.id).collect();
                 let listeners: Vec<_> = members.into_iter().filter(|member| !nodes.contains(member)).collect();
                 let request = &Request::Doubt(nodes);
