@@ -16,6 +16,22 @@ answers for all of its askers at once, with no limit. That probably also explain
 
 The full load has not been run again since. Sending only the newest statistics would also save the bytes, and was not built.
 
+**The fix, made tighter.** A turn that ends when its answer is queued bounds nothing on a slow link, since a channel queues 256 KiB at
+once. Now (`desk.rs`) a voter makes two answers at a time, and counts large ones against 8 MiB until the transport has dropped them.
+Large commits also piled up in the leader, and a caller that timed out added another copy. Now two are read at a time, and the rest
+wait with their senders. Peak anonymous MiB on 400 nodes on loopback, sampled five times a second, with the allocator keeping no free
+pages, while 20 clients each insert 10,000 rows of 18 columns three times (one run each; the median node had 14):
+
+| | the leader | the largest other voter |
+|---|---|---|
+| no limit | 159 | 244 |
+| answers counted until sent; all commits read, four decoded | 74 | 31 |
+| **and two commits read at a time** | 58 | 32 |
+
+What still grows: one commit with the number of shards, and the leader holds it several times over while it sends it to four voters; one
+channel window for each waiting commit; one answer with the statistics that its node lacks, or with all its manifests after a restart.
+Segments themselves stay on disk. The table's keeper of statistics reached 53 MiB in these runs, which was not looked into.
+
 **A second mistake.** The benchmark took the half-loaded cluster for a loaded one, and spent twenty minutes finding answers wrong. It now
 refuses a kept cluster that has an empty table.
 
