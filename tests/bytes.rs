@@ -41,6 +41,8 @@ async fn no_larkspur_query_moves_a_fifth_more_than_it_did() {
     let larkspur: Arc<dyn Workload> = Arc::new(Larkspur::new(0.1, 1));
     workloads::create_tables(&*larkspur, &dsns[0]).await.unwrap();
     workloads::load(&larkspur, Part::WHOLE, &dsns).await.unwrap();
+    // A load draws a new row sample every time, and about one in twenty tips a close choice of plan. This draws the same.
+    client.run("ANALYZE").await;
 
     let lines = include_str!("bytes.txt").lines().filter_map(|line| line.split_once(' '));
     let recorded: BTreeMap<_, f64> = lines.map(|(name, bytes)| (name, bytes.parse().unwrap())).collect();
