@@ -7,6 +7,7 @@ use workloads::{Larkspur, Part, Workload};
 use crate::harness::{Client, Cluster};
 
 const NODES: usize = 8;
+const SAMPLES: usize = 7;
 
 /// A query's answer in order, and the bytes that it moved.
 async fn ask(client: &Client, settings: &[&str], sql: &str) -> (Vec<String>, f64) {
@@ -41,17 +42,24 @@ async fn no_larkspur_query_moves_a_fifth_more_than_it_did() {
     let larkspur: Arc<dyn Workload> = Arc::new(Larkspur::new(0.1, 1));
     workloads::create_tables(&*larkspur, &dsns[0]).await.unwrap();
     workloads::load(&larkspur, Part::WHOLE, &dsns).await.unwrap();
-    // A load draws a new row sample every time, and about one in twenty tips a close choice of plan. This draws the same.
-    client.run("ANALYZE").await;
+
+    // The row sample is random, and about one in twenty tips a close choice of plan. So the median of several counts.
+    let mut moved = BTreeMap::<_, Vec<f64>>::new();
+    for _ in 0..SAMPLES {
+        for query in larkspur.queries(0) {
+            moved.entry(query.name).or_default().push(ask(&client, &[], &query.sql).await.1);
+        }
+        client.run("ANALYZE").await;
+    }
 
     let lines = include_str!("bytes.txt").lines().filter_map(|line| line.split_once(' '));
     let recorded: BTreeMap<_, f64> = lines.map(|(name, bytes)| (name, bytes.parse().unwrap())).collect();
     let (mut now, mut grown) = (String::new(), vec![]);
-    for query in larkspur.queries(0) {
-        let bytes = ask(&client, &[], &query.sql).await.1;
-        writeln!(now, "{} {bytes}", query.name).unwrap();
-        let before = recorded.get(query.name.as_str()).copied().unwrap_or(0.0);
-        grown.extend((bytes > 1.2 * before).then(|| format!("{}: {before} -> {bytes}", query.name)));
+    for (name, mut runs) in moved {
+        runs.sort_by(f64::total_cmp);
+        let (bytes, before) = (runs[SAMPLES / 2], recorded.get(name.as_str()).copied().unwrap_or(0.0));
+        writeln!(now, "{name} {bytes}").unwrap();
+        grown.extend((bytes > 1.2 * before).then(|| format!("{name}: {before} -> {bytes}")));
     }
     match std::env::var_os("UPDATE_BYTES") {
         Some(_) => std::fs::write(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/bytes.txt"), now).unwrap(),
