@@ -60,7 +60,7 @@ The rarest took nearly 3,000 queries, which is why CI runs 6,000.
 ## Results
 TPC-H at scale factor 1 on 8 nodes: 22 of 22 answers equal DuckDB's.
 
-**The goal of 100,000 clean queries on fresh seeds is not met yet.** Four runs on fresh seeds followed the fixes above, but for
+The run of 110,000 queries is at the end of this entry. Before it, four runs on fresh seeds followed the fixes above, but for
 that of the `ON` (and, in the first, of the NaN). They came before the planner learned to keep hot keys in place, to fetch and to sample.
 
 | First seed | Nodes | Queries | Wrong rows | Other failures |
@@ -102,3 +102,11 @@ Runs on fresh seeds with hot keys, fetching and sampling in the planner, each st
 | 1963258735 | 2, 3, 6 | 25,000 | 0 | with the first |
 | 1851729928 | 4, 5, 8 | 15,000 | 0 | with the first |
 | 1822692024 | 2, 3, 6 | 35,000 | 0 | with both |
+
+## 110,005 queries on fresh seeds, at `b196c5e`
+Ten machines, clusters of 2, 3 and 6 nodes. **No wrong answer, no internal error, none refused,** and every way to send less was reached. The fuzzer reported two failures:
+
+| seed, query | what | verdict |
+|---|---|---|
+| 1902849393, 92 | GROUPING SETS over two aliases of one column | PostgreSQL 15 is wrong: it prints `greatest(c1, c0)` as NULL beside `c1` = 58, and agrees with us once `OFFSET 0` keeps it from flattening the subquery |
+| 1030221472, 297 | no answer in a minute with broadcasts forced; 0.05 s with `auto` | **Open.** The plan joins three copies of a view on a key with 1,366 equal rows before the join that drops them |
