@@ -56,3 +56,5 @@ the answer was right, nothing spilled, and no node passed 29 MiB. Three nodes he
 On a disk of 80 MB a sort failed with 53100, while another client's queries and a later write succeeded.
 
 None of this ran under a kernel memory limit: the evidence is sampling from outside, and the high-water mark.
+Later, at `9ed8481`, TPC-H at scale factor 10 ran on 8 nodes of 128 MiB, each in a cgroup of 160 MiB, which also counts the page cache. All 22 answers were right,
+the kernel killed nothing, and the highest mark was 115 MiB, with mapped files.

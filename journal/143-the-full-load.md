@@ -14,7 +14,7 @@ answers for all of its askers at once, with no limit. That probably also explain
 | no limit (4d151d9) | 152 MiB | 92 and 100 MiB |
 | **eight at a time** | 55 MiB | 46 and 45 MiB |
 
-The full load has not been run again since. Sending only the newest statistics would also save the bytes, and was not built.
+The full load still failed with this (173.7 MiB, at `3f46de7`). Sending only the newest statistics would also save the bytes, and was not built.
 
 **The fix, made tighter.** A turn that ends when its answer is queued bounds nothing on a slow link, since a channel queues 256 KiB at
 once. Now (`desk.rs`) a voter makes two answers at a time, and counts large ones against 8 MiB until the transport has dropped them.
@@ -37,3 +37,22 @@ refuses a kept cluster that has an empty table.
 
 **Still open.** A load over 16 connections leaves 16 segments in each shard, which is just what starts a compaction, so the table is
 written twice.
+
+## The leader still passes its budget
+The full load (400 nodes of 128 MiB on one machine, 16 COPYs at once) was run twice more, watched node by node. Both failed with 53200 after about 200 seconds.
+
+| | the leader, before the leap | its peak | any other node |
+|---|---|---|---|
+| `b196c5e` | 79 MiB, and 100 earlier | **137 MiB** | at most 74 |
+| the same, with a large proposal keeping its turn while Raft holds it | 65 MiB | **148 MiB** | at most 86 |
+
+Both times the leap took a few seconds, and the leader logged that it had been elected again just then. Each COPY of orders had also spooled 3.2 GB to
+the same disk, to be able to try again, so we suspect a stalled fsync. What piles up meanwhile is not known. No row was lost: the COPYs that ended are whole, and the others left nothing.
+
+| guess | test | result |
+|---|---|---|
+| proposals that timed out pile up in Raft | the second run above | no better; the change was dropped |
+| purging large entries from the log | 14 large commits, then 1,600 small ones | 64 MiB at most |
+| any election | the leader stopped for 2.5 s under 16 large commits | 49 MiB at most |
+
+To reproduce it: `shardline bench --nodes 400 --memory 128MiB --gb 69`. A heap profile of the leader is the next thing to try.

@@ -47,7 +47,7 @@ faults and 28,732 operations without a wrong row. Their machine had a load of 15
 | f33dd83, seed 4 | A node with an old disk showed as `ready` while it lacked files. Damage on a second copy and an empty third disk then lost a segment for good. Queries failed explicitly. | That commit had no repair yet. Not seen since repair exists; the check now also waits for the documented `repair` rows to go before it destroys a disk. |
 | a11cd43, seed 6 | After a drain, a power loss and two empty disks, three copies were not back within 120 s. All data was readable. | **Unexplained:** slow or stuck, on the overloaded machine. It did not recur in the later runs. The check now records the cluster's views when it happens. |
 | a11cd43, seeds 8 and 9 | Seven errors came after 30.6 to 36 s, in two clusters at the same moment of overload. | First put down to the overload alone, which the next row puts in doubt. |
-| 908a3ee, seed 1142 | A node lost its links to two others for 40 s. A query sent to it got its error after 34.8 s. Its log shows attempts of 3.5 to 7 s each. | **Open** when this was written. |
+| 908a3ee, seed 1142 | A node lost its links to two others for 40 s. A query sent to it got its error after 34.8 s. Its log shows attempts of 3.5 to 7 s each. | Fixed: a fetch no longer asks a holder that failed while it queued, and a last attempt has a deadline. The seed passes on b196c5e. |
 
 Within the 1% that is allowed, but one cause: all 9 failed queries were the spilling join, which gets 53100 when *another*
 node's disk is full, and is not run again without that node.
@@ -75,3 +75,15 @@ The first try at the last one had only kills, pauses, cuts and power losses, and
   power: the process was dead, and the client was waiting for its own TCP to notice. On one machine the kernel resets such
   connections at once, which hid the case. A wait now ends at its own machine's loss of power, if a lost connection is what
   ends it. The record was judged again, and not made again.
+
+## Repeated on commit b196c5e
+After the last change to the code, by someone else who had not read it, with the same check and no run repeated. **No promise was broken.**
+
+| | twelve clusters, each on one machine | one cluster on 11 machines |
+|---|---|---|
+| faults | 723 of 20 kinds, 418 of them while shards moved | 22, with 7 real losses of power |
+| operations | 344,062 | 33,198 |
+| queries to healthy nodes while one fails | 118,752, of which 5 failed | 4,563, of which none failed |
+| peak memory, of 128 MiB | 98.6 MiB | 91.3 MiB |
+
+The five were a spilling join that got 53100 because another node's disk was full. It is not run again without that node.
