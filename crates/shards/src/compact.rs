@@ -168,7 +168,8 @@ impl Shards {
         }
 
         let written = load.finish().await?;
-        if written.segments.iter().map(Segment::net_rows).sum::<i64>() != replaced().map(Segment::net_rows).sum() {
+        if written.segments.iter().map(Segment::net_rows).sum::<i64>() != replaced().map(Segment::net_rows).sum::<i64>()
+        {
             tracing::error!(table = table.name, shard = %job.shard, "a compaction would change the number of rows");
             return Err(Error::internal("a compaction does not add up"));
         }

@@ -1,0 +1,1 @@
+//! The web console, metrics and health checks. It never knows how a statement runs.
