@@ -50,6 +50,10 @@ pub struct Config {
     /// Where other nodes reach this one.
     pub address: SocketAddr,
     pub sql_address: SocketAddr,
+    /// Where the console, the metrics and the health checks are served, if anywhere.
+    pub http_address: Option<SocketAddr>,
+    /// Where Arrow Flight SQL is served, if anywhere.
+    pub flight_address: Option<SocketAddr>,
     pub start: Start,
     pub domain: String,
     pub memory_bytes: usize,
@@ -101,6 +105,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
         spill_bytes,
         threads,
         policy,
+        ..
     } = config;
     let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
     backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop));

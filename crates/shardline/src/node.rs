@@ -41,6 +41,12 @@ pub struct Arguments {
     /// Where PostgreSQL clients connect: HOST:PORT, or a port on loopback
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:5433", value_parser = address)]
     sql: SocketAddr,
+    /// Where browsers and monitors connect, for the console, metrics and health checks [default: nowhere]
+    #[arg(long, value_name = "ADDR", value_parser = address)]
+    http: Option<SocketAddr>,
+    /// Where Arrow Flight SQL clients connect [default: nowhere]
+    #[arg(long, value_name = "ADDR", value_parser = address)]
+    flight: Option<SocketAddr>,
     /// Found a new cluster. Give this to one node, once
     #[arg(long, group = "start")]
     init: bool,
@@ -131,6 +137,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         data_dir: arguments.data,
         address: arguments.listen,
         sql_address: arguments.sql,
+        http_address: arguments.http,
+        flight_address: arguments.flight,
         start: if arguments.init { Start::Init } else { Start::Join(arguments.join) },
         domain: arguments.domain.unwrap_or_else(machine::host_name),
         memory_bytes,

@@ -148,6 +148,8 @@ impl Cluster {
             data_dir: self.machines[machine - 1].dir.clone(),
             address: address(machine),
             sql_address: address(machine),
+            http_address: None,
+            flight_address: None,
             start,
             domain: format!("machine{machine}"),
             memory_bytes: 256 << 20,

@@ -1,7 +1,7 @@
 use std::{
     fs::{self, File},
     io::{ErrorKind, Write},
-    net::{Ipv4Addr, SocketAddr},
+    net::{Ipv4Addr, SocketAddr, TcpListener},
     num::NonZeroUsize,
     path::{Path, PathBuf},
 };
@@ -43,6 +43,8 @@ pub struct Member {
     pub log: PathBuf,
     pub listen: SocketAddr,
     pub sql: SocketAddr,
+    pub http: SocketAddr,
+    pub flight: SocketAddr,
 }
 
 impl Member {
@@ -86,7 +88,20 @@ impl Layout {
             let sql = if self.port == 0 { next_free()? } else { ports::counted(self, at)? };
             let name = format!("n{}", at + 1);
             let (data, log) = (directory.path.join(&name), directory.path.join(format!("{name}.log")));
-            self.nodes.push(Member { name, pid: 0, dsn: dsn(sql), data, log, listen: next_free()?, sql });
+            let (listen, http, flight) = (next_free()?, next_free()?, next_free()?);
+            self.nodes.push(Member { name, pid: 0, dsn: dsn(sql), data, log, listen, sql, http, flight });
+        }
+        Ok(())
+    }
+
+    /// Somebody may have taken these ports while the node was stopped. No other node knows them, so they can change.
+    pub fn renew_side_ports(&mut self, at: usize) -> Result<()> {
+        let mut free = ports::free(self);
+        let node = &mut self.nodes[at];
+        for address in [&mut node.http, &mut node.flight] {
+            if TcpListener::bind(*address).is_err() {
+                *address = free.next().context("this machine has no free ports left")?;
+            }
         }
         Ok(())
     }

@@ -27,7 +27,8 @@ pub fn private_loopback() -> Ipv4Addr {
 /// Addresses on which nobody listens and that `layout` has no use for. They start at a random port, to stay clear
 /// of clusters that are stopped just now.
 pub fn free(layout: &Layout) -> impl Iterator<Item = SocketAddr> + use<> {
-    let mut taken: HashSet<u16> = layout.nodes.iter().flat_map(|node| [node.listen.port(), node.sql.port()]).collect();
+    let addresses = layout.nodes.iter().flat_map(|node| [node.listen, node.sql, node.http, node.flight]);
+    let mut taken: HashSet<u16> = addresses.map(|address| address.port()).collect();
     taken.extend(layout.port..layout.port.saturating_add(SQL_PORTS_KEPT));
     let (host, first) = (layout.host, rand::random_range(PORTS));
     let ports = (first..PORTS.end).chain(PORTS.start..first).filter(move |port| !taken.contains(port));

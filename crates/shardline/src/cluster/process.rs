@@ -60,6 +60,7 @@ impl Started {
 
 /// Starts the node at position `at`, which must not be running, and notes its pid in `layout`.
 pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<Started> {
+    layout.renew_side_ports(at)?;
     let node = &layout.nodes[at];
     // Whoever else listened there would be taken for the node.
     TcpListener::bind(node.sql).with_context(|| format!("{} cannot have its SQL port, {}", node.name, node.sql))?;
@@ -70,6 +71,7 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
     let mut command = Command::new(env::current_exe()?);
     command.args(["node", "--detach", "--name", &node.name]).arg("--data").arg(&node.data);
     command.args(["--listen", &node.listen.to_string(), "--sql", &node.sql.to_string()]);
+    command.args(["--http", &node.http.to_string(), "--flight", &node.flight.to_string()]);
     command.args(["--memory", &layout.memory.to_string(), "--threads", &layout.threads.to_string()]);
     command.args(layout.upkeep.arguments());
     command.args(layout.domains.map(|domains| format!("--domain=d{}", node.ordinal() % domains + 1)));
