@@ -1,0 +1,54 @@
+"""psycopg 3: parameters, binary values, pipelines and named cursors."""
+
+from datetime import date, datetime, timedelta, timezone
+from decimal import Decimal
+from uuid import UUID
+
+import psycopg
+import pytest
+
+VALUES = {
+    "boolean": True,
+    "smallint": -32768,
+    "integer": 2**31 - 1,
+    "bigint": -(2**63),
+    "numeric(12,3)": Decimal("-1234.500"),
+    "real": 1.5,
+    "double precision": 1e-300,
+    "text": "naïve 'text' \\",
+    "varchar(5)": "short",
+    "bytea": b"\x00\xff",
+    "date": date(1969, 12, 31),
+    "timestamp": datetime(2024, 2, 29, 1, 2, 3, 456789),
+    "timestamptz": datetime(2024, 2, 29, 1, 2, 3, tzinfo=timezone.utc),
+    "interval": timedelta(days=3, microseconds=7),
+    "uuid": UUID(int=2**100 + 1),
+}
+
+
+@pytest.fixture
+def connection(cluster):
+    with psycopg.connect(cluster.dsn) as connection:
+        yield connection
+        connection.rollback()
+
+
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+@pytest.mark.parametrize("binary", [False, True])
+def test_every_type_comes_back_as_it_was_sent(connection, placeholder, binary):
+    connection.execute(f"create table t ({', '.join(f'c{at} {ty}' for at, ty in enumerate(VALUES))})")
+    rows = [tuple(VALUES.values()), (None,) * len(VALUES)]
+    connection.cursor().executemany(f"insert into t values ({', '.join([placeholder] * len(VALUES))})", rows)
+    assert connection.execute("select * from t order by c0", binary=binary).fetchall() == rows
+
+
+def test_a_pipeline_that_fails_saves_nothing_since_its_last_sync(cluster):
+    with psycopg.connect(cluster.dsn, autocommit=True) as connection:
+        connection.execute("create table piped (k int not null)")
+        with pytest.raises(psycopg.errors.NotNullViolation), connection.pipeline() as pipeline:
+            for k in range(10):
+                connection.execute("insert into piped values (%s)", [k])
+            pipeline.sync()
+            for k in [10, None, 11]:
+                connection.execute("insert into piped values (%s)", [k])
+        assert connection.execute("select count(*), max(k) from piped").fetchone() == (10, 9)
