@@ -50,6 +50,18 @@ async fn a_full_disk_fails_what_must_write_and_harms_nothing_else() {
 }
 
 #[tokio::test]
+async fn a_query_spills_on_other_copies_when_one_disk_is_full() {
+    let cluster = start(3).await;
+    let client = numbers(&cluster, 100_000).await;
+    fs::write(cluster.node(2).data.join("spill/disk-full"), "").unwrap();
+    client.run("SET shardline.query_memory = '1MB'").await;
+    let groups = "SELECT count(*) FROM (SELECT DISTINCT repeat(s, 10) FROM t) s";
+    assert_eq!(client.row(groups).await, "100000");
+    let attempts = format!("SELECT attempts FROM shardline.queries WHERE query = '{groups}' AND bytes_spilled > 0");
+    assert_eq!(client.row(&attempts).await, "2");
+}
+
+#[tokio::test]
 async fn memory_that_nobody_reserved_cancels_a_running_query_and_the_node_recovers() {
     let cluster = start(2).await;
     let other = numbers(&cluster, 1000).await;

@@ -7,6 +7,7 @@ mod copy;
 mod history;
 mod query;
 mod replay;
+mod retry;
 mod session;
 mod settings;
 mod statement;

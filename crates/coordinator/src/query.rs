@@ -5,34 +5,24 @@ use std::{
     time::Duration,
 };
 
-use catalog::{Catalog, Slot};
+use catalog::Slot;
 use executor::{Attempt, Finished, Terms};
-use futures::FutureExt;
 use memory::Account;
 use model::{
-    Assignment, AttemptId, Batches, Distribution, Error, Expr, NodeId, QueryId, Result, SqlState, Table, TableId,
+    Assignment, AttemptId, Batches, Distribution, Error, Expr, NodeId, QueryId, Result, Table, TableId,
     logical::{Logical, Names, Query},
     plan::{Job, Nodes, Operator, Plan, Scan, Sink, Stage},
 };
 use planner::{Context, Goal, Planner};
 use shards::Written;
-use tokio::time::Instant;
 
-use crate::{admission::Turn, replay::Replay, statement::Scope, transaction::View};
-
-/// For this long after a failure we go on trying other copies. A node that restarts is back well within it, and
-/// the client hears of a lasting failure in under 30 seconds.
-const PATIENCE: Duration = Duration::from_secs(16);
-
-/// An attempt that began within our patience may overrun it by this much while those that failed us stay silent.
-const GRACE: Duration = Duration::from_secs(4);
-
-/// When every copy of some shard has failed us, we wait this long before one of them gets another chance.
-const PAUSE: Duration = Duration::from_millis(500);
-
-/// An older attempt notices a silent node as soon as anybody, and has done too much to start again on hearsay.
-const YOUNG_FOR: Duration = Duration::from_secs(4);
-const DOUBTS_EVERY: Duration = Duration::from_millis(200);
+use crate::{
+    admission::Turn,
+    replay::Replay,
+    retry::{Retries, Work},
+    statement::Scope,
+    transaction::View,
+};
 
 /// A statement that waits longer for its turn lets go of its plan, since hundreds may be waiting.
 const PLAN_KEPT: Duration = Duration::from_millis(20);
@@ -46,7 +36,7 @@ pub struct Run {
     pub explanation: Vec<String>,
     pub totals: Totals,
     pub turn: Turn,
-    id: QueryId,
+    pub id: QueryId,
     account: Account,
 }
 
@@ -58,18 +48,6 @@ pub struct Totals {
     pub nodes: usize,
     pub wire_bytes: u64,
     pub spilled_bytes: u64,
-}
-
-/// The nodes that attempts avoid, and when to give up.
-#[derive(Default)]
-struct Retries {
-    /// The latest to fail is last.
-    avoided: Vec<NodeId>,
-    /// All that were ever avoided, even if we could not do without them.
-    considered: Vec<NodeId>,
-    give_up: Option<Instant>,
-    /// Names a shard whose copies have all failed.
-    no_copy: Option<Error>,
 }
 
 impl Run {
@@ -88,13 +66,17 @@ impl Run {
     }
 
     pub async fn answer(&mut self, query: Query) -> Result<Batches> {
-        let answer = self.query(query, Goal::Answer, None).await?.answer;
+        let answer = self.persist(Work::Query(query, Goal::Answer)).await?.answer;
         Ok(answer.ok_or_else(|| Error::internal("the last stage gave no answer"))?.read())
     }
 
     /// Makes the rows durable. Nobody sees them before the transaction commits.
     pub async fn write(&mut self, query: Query, table: Arc<Table>, input: Option<Batches>) -> Result<Written> {
-        Ok(self.query(query, Goal::Write(table), input).await?.written)
+        let work = match input {
+            Some(input) => Work::Load(query, Goal::Write(table), Replay::new(input, &self.account)),
+            None => Work::Query(query, Goal::Write(table)),
+        };
+        Ok(self.persist(work).await?.written)
     }
 
     pub fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
@@ -121,32 +103,17 @@ impl Run {
         let stage = Stage { jobs: vec![Job { plan, nodes, sink: Sink::Analyze }] };
 
         self.turn.wait(&self.scope.node, f64::INFINITY, false).await?;
-        let mut retries = self.retries();
-        let statistics = loop {
-            let finished = async { self.start_attempt(&retries.avoided, None, &[table.id])?.run(&stage).await }.await;
-            match finished {
-                Ok(finished) => break finished.statistics,
-                Err(error) => self.prepare_retry(&mut retries, error).await?,
-            }
-        };
+        let statistics = self.persist(Work::Analyze(stage, table.id)).await?.statistics;
         let statistics = statistics.ok_or_else(|| Error::internal("no node reported statistics"))?;
         self.scope.node.shards.publish_statistics(table.id, statistics).await
     }
 
-    async fn query(&mut self, query: Query, goal: Goal, input: Option<Batches>) -> Result<Finished> {
-        let mut retries = self.retries();
-        if let Some(replay) = input.map(|input| Replay::new(input, &self.account)) {
-            loop {
-                let (planner, stage) = self.plan(&query, &goal, &retries.avoided)?;
-                match self.attempt(planner, stage, &query, &goal, Some(replay.read()), &retries.avoided).await {
-                    Err(error) if replay.is_whole() => self.prepare_retry(&mut retries, error).await?,
-                    outcome => return outcome,
-                }
-            }
-        }
-        loop {
-            let attempted = async {
-                let planned = self.plan(&query, &goal, &retries.avoided)?;
+    /// One attempt. None if the statement was asked to give up its turn.
+    pub(crate) async fn try_once(&mut self, work: &Work, retries: &Retries) -> Result<Option<Finished>> {
+        let avoided = retries.avoided();
+        match work {
+            Work::Query(query, goal) => {
+                let planned = self.plan(query, goal, avoided)?;
                 let (wanted_back, planned) = {
                     let mut turn = pin!(self.turn.wait(&self.scope.node, planned.0.rows_per_node(), false));
                     match tokio::time::timeout(PLAN_KEPT, &mut turn).await {
@@ -157,21 +124,26 @@ impl Run {
                         }
                     }
                 };
-                let plan_again = || self.plan(&query, &goal, &retries.avoided);
-                let (planner, stage) = planned.map_or_else(plan_again, Ok)?;
-                let catalog = self.scope.node.catalog.clone();
-                let doubt = new_doubt(catalog.clone(), retries.considered.clone());
+                let (planner, stage) = planned.map_or_else(|| self.plan(query, goal, avoided), Ok)?;
                 tokio::select! {
-                    finished = self.attempt(planner, stage, &query, &goal, None, &retries.avoided) => finished.map(Some),
+                    finished = self.attempt(planner, stage, query, goal, None, avoided) => finished.map(Some),
                     () = wanted_back => Ok(None),
-                    Some(node) = doubt => Err(Error::unreachable(node, "it has stopped answering")),
-                    Some(node) = retries.hopeless(catalog) => Err(Error::unreachable(node, "it still does not answer")),
+                    error = retries.bad_news(work) => Err(error),
                 }
-            };
-            match attempted.await {
-                Ok(Some(finished)) => return Ok(finished),
-                Ok(None) => self.turn.give_way(),
-                Err(error) => self.prepare_retry(&mut retries, error).await?,
+            }
+            Work::Load(query, goal, rows) => {
+                let (planner, stage) = self.plan(query, goal, avoided)?;
+                tokio::select! {
+                    finished = self.attempt(planner, stage, query, goal, Some(rows.read()), avoided) => finished.map(Some),
+                    error = retries.bad_news(work) => Err(error),
+                }
+            }
+            Work::Analyze(stage, table) => {
+                let mut attempt = self.start_attempt(avoided, None, &[*table])?;
+                tokio::select! {
+                    finished = attempt.run(stage) => finished.map(Some),
+                    error = retries.bad_news(work) => Err(error),
+                }
             }
         }
     }
@@ -250,102 +222,6 @@ impl Run {
         };
         Planner::new(query, goal, context)
     }
-
-    fn retries(&self) -> Retries {
-        let mut retries = Retries::default();
-        self.view.slow().iter().for_each(|&node| retries.avoid(node));
-        let doubted = self.scope.node.catalog.doubted();
-        doubted.iter().flat_map(|&node| self.neighbours(node)).for_each(|node| retries.avoid(node));
-        doubted.iter().chain(self.view.down()).for_each(|&node| retries.avoid(node));
-        self.make_do(&mut retries.avoided);
-        retries
-    }
-
-    /// Gives the error back, unless another attempt may do better.
-    async fn prepare_retry(&self, retries: &mut Retries, error: Error) -> Result<()> {
-        let Some(culprit) = error.culprit else { return Err(error) };
-        tracing::warn!(query = %self.id, %error, "an attempt failed");
-        let neighbours = self.neighbours(culprit);
-        self.scope.node.catalog.suspect([&neighbours[..], &[culprit]].concat());
-        let failed_before = retries.avoided.contains(&culprit);
-        if failed_before {
-            retries.avoided.clear();
-        }
-        retries.avoid(culprit);
-        let no_copy = self.make_do(&mut retries.avoided);
-        let with_neighbours = [&retries.avoided[..], &neighbours].concat();
-        if Assignment::new(self.view.snapshot.shard_map(), &with_neighbours).is_ok() {
-            // They are not yet known to have failed, so they are the first to get another chance.
-            retries.considered.extend(&neighbours);
-            retries.avoided.splice(..0, neighbours);
-        }
-        let pauses = failed_before || no_copy.is_some();
-        // A copy that answers, but has no sound file, is another matter than one that cannot be reached.
-        retries.no_copy = no_copy.or(retries.no_copy.take()).filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
-        if Instant::now() >= *retries.give_up.get_or_insert(Instant::now() + PATIENCE) {
-            return Err(retries.no_copy.take().map_or(error.clone(), |no_copy| no_copy.with_detail(&error.message)));
-        }
-        if pauses {
-            tokio::time::sleep(PAUSE).await;
-        }
-        Ok(())
-    }
-
-    /// The other nodes of `node`'s failure domain, if the cluster can do without that domain. A machine takes all of its
-    /// nodes with it, and finding that out for each in turn would cost an attempt for each.
-    fn neighbours(&self, node: NodeId) -> Vec<NodeId> {
-        let snapshot = &self.view.snapshot;
-        let domain = snapshot.member(node).map(|member| &member.domain);
-        let mut nodes: Vec<_> =
-            snapshot.members().iter().filter(|other| Some(&other.domain) == domain).map(|other| other.id).collect();
-        let can_be_spared = Assignment::new(snapshot.shard_map(), &nodes).is_ok();
-        nodes.retain(|&other| can_be_spared && other != node);
-        nodes
-    }
-
-    /// Nodes that were down may be back. If we cannot do without them all, those that failed longest ago get another
-    /// chance, and the error names the shard that needs them.
-    fn make_do(&self, avoided: &mut Vec<NodeId>) -> Option<Error> {
-        let mut no_copy = None;
-        while !avoided.is_empty()
-            && let Err(error) = Assignment::new(self.view.snapshot.shard_map(), avoided)
-        {
-            no_copy.get_or_insert(error);
-            let shards = &self.view.snapshot.shard_map().shards;
-            let cut_off = shards.iter().find(|shard| shard.copies.iter().all(|copy| avoided.contains(&copy.node)));
-            let helps = |node: &NodeId| cut_off.is_some_and(|shard| shard.copies.iter().any(|copy| copy.node == *node));
-            avoided.remove(avoided.iter().position(helps).unwrap_or(0));
-        }
-        no_copy
-    }
-}
-
-impl Retries {
-    /// A node that is still silent when our patience is long over, if a shard had no copy left. An attempt can take many
-    /// seconds to fail by itself, and the client is promised its error in time.
-    async fn hopeless(&self, catalog: Catalog) -> Option<NodeId> {
-        tokio::time::sleep_until(self.give_up.filter(|_| self.no_copy.is_some())? + GRACE).await;
-        catalog.doubted().into_iter().find(|node| self.considered.contains(node))
-    }
-
-    fn avoid(&mut self, node: NodeId) {
-        self.avoided.retain(|&other| other != node);
-        self.avoided.push(node);
-        self.considered.push(node);
-    }
-}
-
-/// A node that somebody finds silent while an attempt is young. The attempt would need seconds more to find out itself.
-fn new_doubt(catalog: Catalog, considered: Vec<NodeId>) -> impl Future<Output = Option<NodeId>> {
-    let watch = async move {
-        loop {
-            tokio::time::sleep(DOUBTS_EVERY).await;
-            if let Some(node) = catalog.doubted().into_iter().find(|node| !considered.contains(node)) {
-                return node;
-            }
-        }
-    };
-    tokio::time::timeout(YOUNG_FOR, watch).map(Result::ok)
 }
 
 fn tables_read(query: &Query) -> Vec<TableId> {

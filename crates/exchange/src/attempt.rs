@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Sent,
+    RowCounts,
     inbox::{Inbox, Reader},
     message::{Answer, Head, Message, Payload, ReaderKind, StreamId},
     node::{Attempts, Node},
@@ -42,7 +42,7 @@ impl Attempt {
 
     /// Polls each lane in a task of its own, and returns when all rows are queued, or when no receiver wants any more.
     /// It finishes whether or not the receivers are reading, by spilling if it must.
-    pub async fn send(&self, exchange: &Exchange, columns: &[Column], lanes: Vec<Batches>) -> Result<Sent> {
+    pub async fn send(&self, exchange: &Exchange, columns: &[Column], lanes: Vec<Batches>) -> Result<RowCounts> {
         tokio::select! {
             sent = route::send(&self.traffic, &self.account, &self.assignment, exchange, columns, lanes) => sent,
             error = self.failed() => Err(error),

@@ -23,4 +23,4 @@ mod tests;
 pub use attempt::Attempt;
 pub use codec::{decode, encode, estimate_bytes};
 pub use node::Exchanges;
-pub use sent::{RowCounts, Sent};
+pub use sent::RowCounts;

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use crate::{
-    RowCounts, Sent,
+    RowCounts,
     attempt::Traffic,
     codec,
     message::{Payload, ReaderKind, StreamId},
@@ -52,7 +52,7 @@ pub async fn send(
     exchange: &Exchange,
     columns: &[Column],
     lanes: Vec<Batches>,
-) -> Result<Sent> {
+) -> Result<RowCounts> {
     let router = Arc::new(Router::new(traffic, account, assignment, exchange, columns)?);
     let lane_count = lanes.len();
     run_all(lanes.into_iter().map(|lane| router.clone().drain(lane))).await?;
@@ -87,13 +87,12 @@ struct Router {
     me: NodeId,
     /// The outbox's receivers: those of the exchange, or else only the root of its tree.
     receivers: Vec<NodeId>,
-    /// How many nodes the root passes a frame on to, if there is a tree.
-    relayed_to: Option<usize>,
+    is_relayed: bool,
     outbox: Arc<Outbox>,
     account: Account,
     buffer: Mutex<Buffer>,
     buffer_limit_bytes: usize,
-    sent: Mutex<Sent>,
+    sent: Mutex<RowCounts>,
 }
 
 enum Rule {
@@ -130,9 +129,9 @@ impl Router {
         if !receivers.is_sorted() {
             return Err(Error::internal("an exchange's receivers are not in order"));
         }
-        let (reader, relayed_to, receivers) = match Tree::of(traffic.id, exchange, assignment) {
-            Some(tree) => (ReaderKind::Relay, Some(receivers.len() - 1), vec![tree.root()]),
-            None => (ReaderKind::Consumer, None, receivers.to_vec()),
+        let (reader, is_relayed, receivers) = match Tree::of(traffic.id, exchange, assignment) {
+            Some(tree) => (ReaderKind::Relay, true, vec![tree.root()]),
+            None => (ReaderKind::Consumer, false, receivers.to_vec()),
         };
         let stream = StreamId { exchange: exchange.id, reader };
         let senders = exchange.senders.resolve(assignment).len();
@@ -144,7 +143,7 @@ impl Router {
             me: traffic.me,
             outbox: Outbox::new(traffic, account, receivers.iter().map(|&to| (to, stream)), senders),
             receivers,
-            relayed_to,
+            is_relayed,
             account: account.clone(),
             buffer: Buffer::new(account).into(),
             buffer_limit_bytes: (account.share_bytes() / SHARE_DIVISOR).min(groups * FRAME_ROWS_BYTES),
@@ -153,8 +152,7 @@ impl Router {
     }
 
     async fn drain(self: Arc<Self>, mut lane: Batches) -> Result<()> {
-        let stays_here =
-            matches!(self.rule, Rule::Everyone) && self.relayed_to.is_none() && self.receivers == [self.me];
+        let stays_here = matches!(self.rule, Rule::Everyone) && !self.is_relayed && self.receivers == [self.me];
         while self.outbox.is_wanted()
             && let Some(batch) = lane.try_next().await?
         {
@@ -242,17 +240,15 @@ impl Router {
     }
 
     async fn push(&self, batch: RecordBatch, group: usize) -> Result<()> {
-        let is_local = |&receiver: &usize| self.receivers[receiver] == self.me && self.relayed_to.is_none();
+        let is_local = |&receiver: &usize| self.receivers[receiver] == self.me && !self.is_relayed;
         let (local, remote): (Vec<_>, Vec<_>) = self.receivers_of(group).partition(is_local);
-        let mut sent = Sent::default();
+        let mut sent = RowCounts::default();
         match group == self.groups - 1 {
-            true => sent.rows = RowCounts::for_everyone(batch.num_rows() as u64),
-            false => sent.rows.add(self.receivers[group], batch.num_rows() as u64),
+            true => sent = RowCounts::for_everyone(batch.num_rows() as u64),
+            false => sent.add(self.receivers[group], batch.num_rows() as u64),
         }
         if !remote.is_empty() {
             let frame = codec::encode_in_any_order(&batch)?;
-            let crossings = remote.iter().filter(|&&receiver| self.receivers[receiver] != self.me).count();
-            sent.wire_bytes = (frame.len() * (crossings + self.relayed_to.unwrap_or(0))) as u64;
             self.outbox.push(Payload::Frame(frame), remote).await?;
         }
         if !local.is_empty() {

@@ -5,22 +5,8 @@ use std::collections::BTreeMap;
 use model::NodeId;
 use serde::{Deserialize, Serialize};
 
-/// What one sender, or several merged, put into an exchange.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Sent {
-    pub rows: RowCounts,
-    /// For a relayed broadcast it is an estimate, and on the high side: see [`crate::Attempt::received_bytes`].
-    pub wire_bytes: u64,
-}
-
-impl Sent {
-    pub fn merge(&mut self, other: &Self) {
-        self.rows.merge(&other.rows);
-        self.wire_bytes += other.wire_bytes;
-    }
-}
-
-/// The rows for each receiver. Rows are counted, not frames, so that frames may be merged on their way.
+/// What one sender, or several merged, put into an exchange for each receiver. Rows are counted, not frames, so that
+/// frames may be merged on their way.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RowCounts {
     everyone: u64,

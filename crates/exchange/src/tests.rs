@@ -25,7 +25,7 @@ use model::{
 use tokio::time::sleep;
 use transport::Transport;
 
-use crate::{Attempt, Exchanges, Sent};
+use crate::{Attempt, Exchanges, RowCounts};
 
 const POOL_BYTES: usize = 16 << 20;
 const KEY: Column = Column { id: ColumnId(0), ty: Type::BigInt };
@@ -103,16 +103,16 @@ fn rows(keys: Range<i64>) -> Batches {
 }
 
 /// Every node sends `each` keys of its own, in two lanes, and then the receivers are told what to expect.
-async fn send_all(attempts: &[Attempt], exchange: &Exchange, each: i64) -> Result<Sent> {
+async fn send_all(attempts: &[Attempt], exchange: &Exchange, each: i64) -> Result<RowCounts> {
     let sends = attempts.iter().zip(0..).map(|(attempt, node)| {
         let (start, middle) = (node * each, node * each + each / 2);
         attempt.send(exchange, &COLUMNS, vec![rows(start..middle), rows(middle..start + each)])
     });
-    let mut total = Sent::default();
+    let mut total = RowCounts::default();
     for sent in join_all(sends).await {
         total.merge(&sent?);
     }
-    attempts.iter().zip(0..).for_each(|(attempt, node)| attempt.expect(exchange.id, total.rows.of(NodeId(node))));
+    attempts.iter().zip(0..).for_each(|(attempt, node)| attempt.expect(exchange.id, total.of(NodeId(node))));
     Ok(total)
 }
 
@@ -306,7 +306,7 @@ async fn rows_without_columns_keep_their_count() {
     let attempts = attempts(&nodes);
     let lane = rows(0..100_000).map(|batch| Ok(batch?.project(&[])?)).boxed();
     let sent = attempts[1].send(&exchange, &[], vec![lane]).await.unwrap();
-    attempts[0].expect(exchange.id, sent.rows.of(NodeId(0)));
+    attempts[0].expect(exchange.id, sent.of(NodeId(0)));
     let counts: Vec<_> =
         attempts[0].receive(&exchange, &[]).map_ok(|batch| batch.num_rows()).try_collect().await.unwrap();
     assert_eq!(counts.iter().sum::<usize>(), 100_000);

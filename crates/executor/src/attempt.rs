@@ -68,7 +68,7 @@ impl Attempt {
         let report = loop {
             match branch.next().await? {
                 Up::Sent(exchange, sent) => {
-                    let rows: Vec<_> = branch.nodes().iter().map(|&node| sent.rows.of(node)).collect();
+                    let rows: Vec<_> = branch.nodes().iter().map(|&node| sent.of(node)).collect();
                     branch.expect(exchange, &rows).await?;
                 }
                 Up::Done(report) => break *report,

@@ -1,7 +1,7 @@
 use std::{collections::HashMap, ops::Range, sync::Arc, time::Instant};
 
 use bytes::Bytes;
-use exchange::Sent;
+use exchange::RowCounts;
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream, SelectAll},
@@ -44,7 +44,7 @@ struct Tally {
     receivers: Nodes,
     /// This node and its children, as far as they have senders that are not yet done.
     unfinished: usize,
-    sent: Sent,
+    sent: RowCounts,
     /// When they were done, if all owners send.
     arrivals: Option<Arrivals>,
 }
@@ -61,7 +61,7 @@ impl Branch {
         let canceled = participant.account.canceled();
         let failure = async move {
             tokio::select! {
-                error = watched.exchanges.failed() => (me, Err(error)),
+                error = watched.exchanges.failed() => (me, Err(own_up(me, error))),
                 error = canceled => (me, Err(error)),
             }
         };
@@ -158,7 +158,7 @@ impl Branch {
         let parts = self.children.iter().map(|(_, part)| part.clone()).chain(std::iter::once(0..1));
         let unfinished = parts.filter(|part| overlap(&self.nodes[part.clone()], senders)).count();
         let arrivals = (exchange.senders == Nodes::Owners).then(|| Arrivals::since(started));
-        let tally = Tally { receivers: exchange.receivers.clone(), unfinished, sent: Sent::default(), arrivals };
+        let tally = Tally { receivers: exchange.receivers.clone(), unfinished, sent: RowCounts::default(), arrivals };
         self.exchanges.insert(exchange.id, tally);
     }
 
@@ -186,10 +186,10 @@ fn hear(child: NodeId, mut receiver: Receiver) -> BoxStream<'static, Result<Up>>
     })
 }
 
-/// Another copy may have a sound disk.
+/// Another copy may have a sound disk, or one with room.
 fn own_up(me: NodeId, error: Error) -> Error {
     match error.state {
-        SqlState::IO_ERROR | SqlState::DATA_CORRUPTED if error.culprit.is_none() => {
+        SqlState::IO_ERROR | SqlState::DATA_CORRUPTED | SqlState::DISK_FULL if error.culprit.is_none() => {
             error.with_context(format!("on the disk of node {me}")).blaming(me)
         }
         _ => error,

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use catalog::{Change, IntentId};
-use exchange::Sent;
+use exchange::RowCounts;
 use model::{
     AttemptId, Error, ExchangeId, HeldId, NodeId, Result, Table, Version,
     plan::{Nodes, Stage},
@@ -28,7 +28,7 @@ pub enum Down {
 /// Each speaks for the child and all nodes below it.
 #[derive(Serialize, Deserialize)]
 pub enum Up {
-    Sent(ExchangeId, Sent),
+    Sent(ExchangeId, RowCounts),
     Done(Box<Report>),
     /// It can follow `Done`, because rows that were sent can still be lost.
     Failed(Error),

@@ -258,7 +258,7 @@ impl Cluster {
         self.machines[machine - 1].leap += leap;
     }
 
-    /// Runs the statements in a new session. The node must be up.
+    /// Runs the statements in a new session. The node must be up. A COPY is sent the last batch that was selected.
     pub fn submit(&mut self, machine: usize, text: &str) -> Reply {
         let now = self.now();
         let node = self.machines[machine - 1].node.as_mut().unwrap();
@@ -269,15 +269,24 @@ impl Cluster {
         node.process.runtime.spawn(async move {
             let outcome = async {
                 let (mut session, mut rows) = (coordinator.session("simulation", "simulation"), Vec::new());
+                let mut last_batch = None;
                 for statement in &statements {
                     if let Some(SessionCommand::Commit) = statement.session_command() {
                         let _ = held.wait_for(|held| !held).await;
                     }
-                    if let Outcome::Rows { mut batches, .. } = session.execute(statement, &[]).await? {
-                        while let Some(batch) = batches.try_next().await? {
-                            let row = |row| batch.columns().iter().map(|c| Value::from_array(c, row)).collect();
-                            rows.extend((0..batch.num_rows()).map(row));
+                    match session.execute(statement, &[]).await? {
+                        Outcome::Rows { mut batches, .. } => {
+                            while let Some(batch) = batches.try_next().await? {
+                                let row = |row| batch.columns().iter().map(|c| Value::from_array(c, row)).collect();
+                                rows.extend((0..batch.num_rows()).map(row));
+                                last_batch = Some(batch);
+                            }
                         }
+                        Outcome::CopyIn(mut copy) => {
+                            copy.push(last_batch.take().unwrap()).await?;
+                            session.finish_copy(copy).await?;
+                        }
+                        Outcome::Done { .. } => {}
                     }
                 }
                 Ok(rows)

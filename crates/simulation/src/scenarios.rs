@@ -170,6 +170,23 @@ fn a_shard_without_a_reachable_copy_is_named() {
 }
 
 #[test]
+fn a_copy_and_an_analyze_name_a_shard_without_a_reachable_copy_as_soon() {
+    Runner::new(0..8).expect_no_failure(|seed, root| {
+        let mut cluster = Scene::new(seed, root, 9).cluster;
+        let holders = "SELECT substr(node, 2)::int FROM shardline.shards WHERE shard = (SELECT max(shard) FROM \
+            (SELECT shard FROM shardline.shards WHERE node > 'n5' GROUP BY shard HAVING count(*) > 1) s)";
+        let number = |row: Vec<Value>| if let Value::Int(number) = row[0] { number as usize } else { panic!() };
+        let lost: Vec<_> = cluster.execute(1, holders).unwrap().into_iter().map(number).collect();
+        cluster.isolate(&lost);
+        let copy = "SELECT i::bigint, i::bigint AS k FROM generate_series(1, 1000) i; COPY a FROM STDIN";
+        let (client, sent) = (cluster.machines_but(&lost)[0], cluster.now());
+        let error = cluster.execute(client, [copy, "ANALYZE a"][seed as usize % 2]).unwrap_err();
+        assert!(error.state == SqlState::NODE_UNAVAILABLE && error.message.contains("no reachable copy"), "{error:?}");
+        assert!(cluster.now() - sent <= LONGEST_REFUSAL, "the error took {:?}", cluster.now() - sent);
+    });
+}
+
+#[test]
 fn the_whole_cluster_restarts_with_one_disk_empty_or_old() {
     Runner::new(0..12).expect_no_failure(|seed, root| {
         let mut scene = Scene::new(seed, root, [2, 3, 5][seed as usize % 3]);

@@ -1,0 +1,204 @@
+//! Trying a statement again on other copies when a node fails, and knowing when to give up.
+
+use std::{sync::Arc, time::Duration};
+
+use catalog::{Catalog, Snapshot};
+use executor::Finished;
+use model::{Assignment, Error, NodeId, QueryId, Result, SqlState, TableId, logical::Query, plan::Stage};
+use planner::Goal;
+use tokio::time::Instant;
+
+use crate::{query::Run, replay::Replay};
+
+/// For this long after a failure we go on trying other copies. A node that restarts is back well within it, and
+/// the client hears of a lasting failure in under 30 seconds.
+const PATIENCE: Duration = Duration::from_secs(16);
+
+/// An attempt that began within our patience may overrun it by this much while those that failed us stay silent.
+const GRACE: Duration = Duration::from_secs(4);
+
+/// When every copy of some shard has failed us, we wait this long before one of them gets another chance.
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// An older attempt notices a silent node as soon as anybody, and has done too much to start again on hearsay.
+const YOUNG_FOR: Duration = Duration::from_secs(4);
+const DOUBTS_EVERY: Duration = Duration::from_millis(200);
+
+/// When one more disk than this is full, it is the statement that is too large, and fewer nodes would not help it.
+const FULL_DISKS_SPARED: usize = 2;
+
+impl Run {
+    /// Makes attempts until one succeeds, or no other can.
+    pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
+        let mut retries = Retries::new(self);
+        loop {
+            match self.try_once(&work, &retries).await {
+                Ok(Some(finished)) => return Ok(finished),
+                Ok(None) => self.turn.give_way(),
+                Err(error) if work.can_start_again() => retries.prepare(error).await?,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+/// What each attempt is to do.
+pub enum Work {
+    /// Waits for a turn that suits its plan. The others have theirs already.
+    Query(Query, Goal),
+    /// A write of the client's rows.
+    Load(Query, Goal, Replay),
+    Analyze(Stage, TableId),
+}
+
+impl Work {
+    fn can_start_again(&self) -> bool {
+        !matches!(self, Self::Load(.., rows) if !rows.is_whole())
+    }
+}
+
+/// The nodes that attempts avoid, and when to give up.
+pub struct Retries {
+    query: QueryId,
+    catalog: Catalog,
+    snapshot: Arc<Snapshot>,
+    /// The latest to fail is last.
+    avoided: Vec<NodeId>,
+    /// All that were ever avoided for their silence, even if we could not do without them.
+    considered: Vec<NodeId>,
+    full_disks: usize,
+    give_up: Option<Instant>,
+    /// Names a shard whose copies have all failed.
+    no_copy: Option<Error>,
+}
+
+impl Retries {
+    fn new(run: &Run) -> Self {
+        let mut retries = Self {
+            query: run.id,
+            catalog: run.scope.node.catalog.clone(),
+            snapshot: run.view.snapshot.clone(),
+            avoided: Vec::new(),
+            considered: Vec::new(),
+            full_disks: 0,
+            give_up: None,
+            no_copy: None,
+        };
+        let doubted = retries.catalog.doubted();
+        let neighbours: Vec<_> = doubted.iter().flat_map(|&node| retries.neighbours(node)).collect();
+        [run.view.slow(), &neighbours, &doubted, run.view.down()].concat().into_iter().for_each(|it| retries.avoid(it));
+        retries.make_do();
+        retries
+    }
+
+    pub fn avoided(&self) -> &[NodeId] {
+        &self.avoided
+    }
+
+    /// A reason to drop the attempt that begins now, without waiting for it to fail by itself. There may never be one.
+    pub async fn bad_news(&self, work: &Work) -> Error {
+        let doubt = async { self.new_doubt().await.filter(|_| work.can_start_again()) };
+        tokio::select! {
+            Some(node) = doubt => Error::unreachable(node, "it has stopped answering"),
+            Some(node) = self.hopeless() => Error::unreachable(node, "it still does not answer"),
+            else => std::future::pending().await,
+        }
+    }
+
+    /// A node that somebody finds silent while an attempt is young. The attempt would need seconds more to find out itself.
+    async fn new_doubt(&self) -> Option<NodeId> {
+        let watch = async {
+            loop {
+                tokio::time::sleep(DOUBTS_EVERY).await;
+                if let Some(node) = self.catalog.doubted().into_iter().find(|node| !self.considered.contains(node)) {
+                    return node;
+                }
+            }
+        };
+        tokio::time::timeout(YOUNG_FOR, watch).await.ok()
+    }
+
+    /// A node that is still silent when our patience is long over, if a shard had no copy left. An attempt can take many
+    /// seconds to fail by itself, and the client is promised its error in time.
+    async fn hopeless(&self) -> Option<NodeId> {
+        tokio::time::sleep_until(self.give_up.filter(|_| self.no_copy.is_some())? + GRACE).await;
+        self.catalog.doubted().into_iter().find(|node| self.considered.contains(node))
+    }
+
+    /// Gives the error back, unless another attempt may do better.
+    async fn prepare(&mut self, error: Error) -> Result<()> {
+        let Some(culprit) = error.culprit else { return Err(error) };
+        tracing::warn!(query = %self.query, %error, "an attempt failed");
+        if error.state == SqlState::DISK_FULL {
+            return if self.spare_full_disk(culprit) { Ok(()) } else { Err(error) };
+        }
+        let neighbours = self.neighbours(culprit);
+        self.catalog.suspect([&neighbours[..], &[culprit]].concat());
+        let failed_before = self.avoided.contains(&culprit);
+        if failed_before {
+            self.avoided.clear();
+        }
+        self.avoid(culprit);
+        let no_copy = self.make_do();
+        let with_neighbours = [&self.avoided[..], &neighbours].concat();
+        if Assignment::new(self.snapshot.shard_map(), &with_neighbours).is_ok() {
+            // They are not yet known to have failed, so they are the first to get another chance.
+            self.considered.extend(&neighbours);
+            self.avoided.splice(..0, neighbours);
+        }
+        let pauses = failed_before || no_copy.is_some();
+        // A copy that answers, but has no sound file, is another matter than one that cannot be reached.
+        self.no_copy = no_copy.or(self.no_copy.take()).filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
+        if Instant::now() >= *self.give_up.get_or_insert(Instant::now() + PATIENCE) {
+            return Err(self.no_copy.take().map_or(error.clone(), |no_copy| no_copy.with_detail(&error.message)));
+        }
+        if pauses {
+            tokio::time::sleep(PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// The other nodes of `node`'s failure domain, if the cluster can do without that domain. A machine takes all of its
+    /// nodes with it, and finding that out for each in turn would cost an attempt for each.
+    fn neighbours(&self, node: NodeId) -> Vec<NodeId> {
+        let snapshot = &self.snapshot;
+        let domain = snapshot.member(node).map(|member| &member.domain);
+        let mut nodes: Vec<_> =
+            snapshot.members().iter().filter(|other| Some(&other.domain) == domain).map(|other| other.id).collect();
+        let can_be_spared = Assignment::new(snapshot.shard_map(), &nodes).is_ok();
+        nodes.retain(|&other| can_be_spared && other != node);
+        nodes
+    }
+
+    /// Nodes that were down may be back. If we cannot do without them all, those that failed longest ago get another
+    /// chance, and the error names the shard that needs them.
+    fn make_do(&mut self) -> Option<Error> {
+        let (avoided, mut no_copy) = (&mut self.avoided, None);
+        while !avoided.is_empty()
+            && let Err(error) = Assignment::new(self.snapshot.shard_map(), avoided)
+        {
+            no_copy.get_or_insert(error);
+            let shards = &self.snapshot.shard_map().shards;
+            let cut_off = shards.iter().find(|shard| shard.copies.iter().all(|copy| avoided.contains(&copy.node)));
+            let helps = |node: &NodeId| cut_off.is_some_and(|shard| shard.copies.iter().any(|copy| copy.node == *node));
+            avoided.remove(avoided.iter().position(helps).unwrap_or(0));
+        }
+        no_copy
+    }
+
+    /// Whether the next attempt can do without `node`. Nobody else hears of it: the node is well, and serves all that fits.
+    fn spare_full_disk(&mut self, node: NodeId) -> bool {
+        let is_new = !self.avoided.contains(&node);
+        self.full_disks += 1;
+        self.avoided.push(node);
+        is_new
+            && self.full_disks <= FULL_DISKS_SPARED
+            && Assignment::new(self.snapshot.shard_map(), &self.avoided).is_ok()
+    }
+
+    fn avoid(&mut self, node: NodeId) {
+        self.avoided.retain(|&other| other != node);
+        self.avoided.push(node);
+        self.considered.push(node);
+    }
+}
