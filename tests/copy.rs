@@ -1,7 +1,7 @@
 use bytes::Bytes;
-use futures::SinkExt;
+use futures::{SinkExt, TryStreamExt};
 
-use crate::harness::{Cluster, eventually, patiently, refusal};
+use crate::harness::{Client, Cluster, eventually, patiently, refusal};
 
 const TABLE: &str = "CREATE TABLE t (id bigint NOT NULL, price numeric(6,2), note text) DISTRIBUTED BY (id)";
 const COPY: &str = "COPY t FROM STDIN (FORMAT csv)";
@@ -110,4 +110,74 @@ async fn a_copy_outlives_a_worker_that_dies_under_it() {
     sink.send(text.slice(text.len() / 2..)).await.unwrap();
     assert_eq!(patiently(sink.as_mut().finish()).await.unwrap(), ROWS as u64);
     assert_eq!(client.row("SELECT count(*), count(DISTINCT id) FROM t").await, format!("{ROWS}|{ROWS}"));
+}
+
+/// A row of awkward values of every type, a row of NULLs, and texts that need escapes or quotes in some format.
+const AWKWARD: &str = r#"
+    CREATE TABLE w (id integer, "a,""b" text, b boolean, s smallint, l bigint, n numeric(20,4), r real,
+        d double precision, v varchar(3), y bytea, day date, t timestamp, z timestamptz, i interval, u uuid);
+    INSERT INTO w VALUES (1, 'naïve 雪', true, -32768, 9007199254740993, -10000.001, 'NaN', '1e100', 'a b', '\x005c22',
+        '0044-03-15 BC', '1999-12-31 23:59:59.999999', '2024-06-30 12:00:00.5+00', '1 year -2 days 03:04:05.6',
+        'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11');
+    INSERT INTO w (id, "a,""b") VALUES (2, NULL), (3, ''), (4, '\.'), (5, '\N'), (6, 'nil'), (7, ' it''s "x", y|z; '),
+        (8, chr(1) || chr(8) || chr(9) || chr(10) || chr(11) || chr(12) || chr(13) || chr(127) || '\');
+    SET TIME ZONE 'Asia/Kolkata'"#;
+
+/// The messages that the server sends.
+async fn copy_out(client: &Client, sql: &str) -> Vec<Bytes> {
+    let messages = async { client.copy_out(sql).await?.try_collect().await };
+    patiently(messages).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"))
+}
+
+#[tokio::test]
+async fn what_is_copied_out_is_copied_in_unchanged() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.connect(1).await;
+    client.run(AWKWARD).await;
+    client.run("CREATE TABLE twin AS SELECT * FROM w WITH NO DATA").await;
+    for options in ["", "BINARY", "(FORMAT csv, HEADER)", "(DELIMITER '|', NULL 'none')", "CSV QUOTE '''' ESCAPE '\\'"]
+    {
+        let data = copy_out(&client, &format!("COPY w TO STDOUT {options}")).await.concat();
+        client.run("TRUNCATE twin").await;
+        assert_eq!(client.copy(&format!("COPY twin FROM STDIN {options}"), data).await.unwrap(), 8);
+        let rows = async |table| client.rows(&format!("SELECT * FROM {table} ORDER BY id")).await;
+        assert_eq!(rows("twin").await, rows("w").await, "{options}");
+    }
+    for (sql, state) in [
+        ("COPY w TO '/tmp/w'", "0A000"),
+        ("COPY (SELECT 1) TO PROGRAM 'cat'", "0A000"),
+        ("COPY w FROM '/etc/passwd'", "0A000"),
+        ("COPY w (id, id) TO STDOUT", "42701"),
+        ("COPY w TO STDOUT (FORMAT csv, FORCE_QUOTE (nothing))", "42703"),
+        ("COPY (SELECT 1 / (id - 8) FROM w) TO STDOUT", "22012"),
+    ] {
+        assert_eq!(client.state(sql).await, state, "{sql}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn copy_to_sends_the_same_messages_as_postgres() {
+    let (cluster, postgres) = (Cluster::start(3).await, fuzzer::PrivatePostgres::start().unwrap());
+    let (ours, theirs) = (cluster.connect(1).await, Client::connect(&postgres.dsn()).await.unwrap());
+    ours.run(AWKWARD).await;
+    theirs.run(AWKWARD).await;
+    let sources = [
+        "(SELECT * FROM w ORDER BY id)",
+        r#"(SELECT "a,""b" AS id FROM w ORDER BY w.id)"#,
+        "(SELECT * FROM w WHERE id < 0)",
+    ];
+    let options = [
+        "",
+        "(FORMAT binary)",
+        "(HEADER, DELIMITER ',', NULL 'nil')",
+        "(DELIMITER E'\\x01')",
+        "(FORMAT csv, HEADER)",
+        "(FORMAT csv, HEADER, FORCE_QUOTE *, NULL 'nil')",
+        "(FORMAT csv, FORCE_QUOTE (id), DELIMITER ' ', NULL 'nil')",
+        "WITH CSV HEADER QUOTE AS '''' ESCAPE '\\' FORCE QUOTE id",
+    ];
+    for sql in sources.iter().flat_map(|source| options.map(|options| format!("COPY {source} TO STDOUT {options}"))) {
+        assert_eq!(copy_out(&ours, &sql).await, copy_out(&theirs, &sql).await, "{sql}");
+    }
 }

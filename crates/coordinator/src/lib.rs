@@ -8,6 +8,7 @@ mod history;
 mod query;
 mod replay;
 mod retry;
+mod room;
 mod session;
 mod settings;
 mod statement;
@@ -22,6 +23,7 @@ use executor::Executor;
 use history::History;
 use memory::Governor;
 use model::{Batches, Type};
+pub use room::Room;
 pub use session::{Canceller, Session, TransactionStatus};
 use shards::Shards;
 use transport::Transport;
@@ -35,6 +37,7 @@ pub struct Coordinator {
     /// The threads that run queries.
     lanes: usize,
     history: Arc<History>,
+    room: Room,
 }
 
 impl Coordinator {
@@ -47,7 +50,12 @@ impl Coordinator {
         lanes: usize,
     ) -> Arc<Self> {
         let history = History::start(transport, catalog.me());
-        Arc::new(Self { catalog, shards, executor, governor, lanes, history })
+        Arc::new(Self { catalog, shards, executor, room: Room::new(&governor), governor, lanes, history })
+    }
+
+    /// All front doors share it.
+    pub fn room(&self) -> &Room {
+        &self.room
     }
 
     pub fn session(self: &Arc<Self>, user: &str, database: &str) -> Session {

@@ -17,5 +17,5 @@ pub use bind::bind;
 pub use parse::{Parsed, memory_needed, parse};
 pub use schema::{MemorySchema, Schema, SystemTable};
 pub use statement::{
-    Bound, CopyFormat, CopyOptions, Isolation, Parameters, SessionCommand, Statement, TransactionModes,
+    Bound, CopyFormat, CopyOptions, ForceQuote, Isolation, Parameters, SessionCommand, Statement, TransactionModes,
 };

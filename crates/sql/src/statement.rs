@@ -118,10 +118,20 @@ pub struct CopyOptions {
     pub format: CopyFormat,
     pub delimiter: u8,
     pub null: String,
-    /// Whether the first line is to be passed over.
+    /// Whether the first line names the columns.
     pub header: bool,
     pub quote: u8,
     pub escape: u8,
+    pub force_quote: ForceQuote,
+}
+
+/// The columns whose values COPY TO puts in quotes even if they need none.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum ForceQuote {
+    #[default]
+    None,
+    Columns(Vec<String>),
+    All,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -181,7 +181,7 @@ impl Connection {
 
     /// The reservation is for as long as the statements are kept.
     pub(super) async fn read(&mut self, text: &str) -> Result<(Vec<Parsed>, Reservation)> {
-        let (canceller, room) = (self.session.canceller(), &self.admission.door.room);
+        let (canceller, room) = (self.session.canceller(), self.admission.door.coordinator.room());
         let memory = Box::pin(self.wire.while_connected(canceller.guard(None, room.for_statement(text)))).await?;
         Ok((sql::parse(text)?, memory))
     }
@@ -202,6 +202,10 @@ impl Connection {
         let outcome = self.wire.while_connected(self.session.execute(statement, parameters)).await?;
         let time_zone = self.session.environment().time_zone;
         let tag = match outcome {
+            Outcome::Rows { columns, batches } if let Some(options) = statement.copy_to() => {
+                let send = copy::send(&mut self.wire, options, &columns, batches, time_zone);
+                format!("COPY {}", self.session.canceller().guard(None, send).await?)
+            }
             Outcome::Rows { columns, batches } => {
                 let tag = rows_tag(statement);
                 let types = columns.iter().map(|(_, ty)| *ty).collect();

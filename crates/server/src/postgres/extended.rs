@@ -123,7 +123,7 @@ impl Connection {
             [] => (declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), None),
             [statement] => {
                 let described = self.wire.while_connected(self.session.describe(statement, &declared)).await?;
-                (described.parameters, described.columns)
+                (described.parameters, described.columns.filter(|_| statement.copy_to().is_none()))
             }
             _ => {
                 let message = "cannot insert multiple commands into a prepared statement";

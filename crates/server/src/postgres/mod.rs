@@ -4,7 +4,6 @@
 mod connection;
 mod copy;
 mod extended;
-mod room;
 mod rows;
 mod startup;
 mod types;
@@ -16,7 +15,6 @@ use coordinator::{Canceller, Coordinator};
 use memory::Governor;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
-use room::Room;
 use tokio::{net::TcpListener, sync::Semaphore};
 
 /// What a session holds while its client is not reading: its buffers, a piece of its answer, its task and its settings.
@@ -34,7 +32,6 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub struct FrontDoor {
     coordinator: Arc<Coordinator>,
     governor: Arc<Governor>,
-    room: Room,
     threads: usize,
     sessions: Mutex<HashMap<CancelKey, Canceller>>,
 }
@@ -44,7 +41,7 @@ type CancelKey = (i32, i32);
 
 impl FrontDoor {
     pub fn new(coordinator: Arc<Coordinator>, governor: Arc<Governor>, threads: usize) -> Self {
-        Self { coordinator, room: Room::new(&governor), governor, threads, sessions: Mutex::default() }
+        Self { coordinator, governor, threads, sessions: Mutex::default() }
     }
 
     pub async fn serve(self, listener: TcpListener) -> Result<()> {

@@ -2,39 +2,75 @@
 
 use itertools::Itertools;
 use model::{Error, Result, SqlState};
-use sqlparser::tokenizer::Token;
+use sqlparser::{ast, tokenizer::Token};
 
 use super::{
     Syntax,
-    reader::{Reader, switch},
+    reader::{Name, Reader, read_all, switch},
 };
-use crate::{CopyFormat, CopyOptions};
+use crate::{CopyFormat, CopyOptions, ForceQuote};
 
 type Options = Vec<(String, Option<String>)>;
 
 impl Reader<'_> {
     pub fn copy(&mut self) -> Result<Syntax> {
-        if *self.peek(0) == Token::LParen {
-            return Err(Error::unsupported("COPY TO"));
+        if self.eat_token(Token::LParen) {
+            self.refuse(&["insert", "update", "delete"], "COPY")?;
+            let query = self.query()?;
+            self.expect_token(Token::RParen)?;
+            self.expect("to")?;
+            return self.copy_to(query);
         }
         let (table, columns) = (self.name()?, self.column_names()?);
         if self.eat("to") {
-            return Err(Error::unsupported("COPY TO"));
+            return self.copy_to(select(&table, columns.as_deref())?);
         }
         self.expect("from")?;
         if !self.eat("stdin") {
             return Err(Error::unsupported("COPY from a file or a program")
                 .with_hint("Use COPY FROM STDIN, as psql's \\copy does."));
         }
-        self.eat("with");
-        let options = if self.eat_token(Token::LParen) { self.options()? } else { self.old_copy_options()? };
-        self.refuse(&["where", "force"], "COPY")?;
-        Ok(Syntax::Copy { table, columns, options: copy_options(&options)? })
+        let options = self.copy_options()?;
+        self.refuse(&["where"], "COPY")?;
+        if options.force_quote != ForceQuote::None {
+            return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "COPY force quote only available using COPY TO"));
+        }
+        Ok(Syntax::Copy { table, columns, options })
     }
 
-    fn old_copy_options(&mut self) -> Result<Options> {
+    fn copy_to(&mut self, query: Box<ast::Query>) -> Result<Syntax> {
+        if !self.eat("stdout") {
+            return Err(Error::unsupported("COPY to a file or a program")
+                .with_hint("Use COPY TO STDOUT, as psql's \\copy does."));
+        }
+        Ok(Syntax::CopyTo { query: Box::new(Syntax::Query(query)), options: self.copy_options()? })
+    }
+
+    fn copy_options(&mut self) -> Result<CopyOptions> {
+        self.eat("with");
+        let mut force_quote = ForceQuote::None;
+        let given = match self.peek(0) {
+            Token::LParen => self.in_parentheses(|reader| reader.copy_option(&mut force_quote))?,
+            _ => self.old_copy_options(&mut force_quote)?,
+        };
+        Ok(CopyOptions { force_quote, ..checked(&given)? })
+    }
+
+    fn copy_option(&mut self, force_quote: &mut ForceQuote) -> Result<(String, Option<String>)> {
+        self.refuse(&["force_null", "force_not_null"], "COPY")?;
+        let name = self.word()?;
+        if name == "force_quote" {
+            let all = self.eat_token(Token::Mul);
+            *force_quote = if all { ForceQuote::All } else { ForceQuote::Columns(self.in_parentheses(Self::word)?) };
+        }
+        let has_value = !matches!(self.peek(0), Token::Comma | Token::RParen);
+        Ok((name, has_value.then(|| self.option_value()).transpose()?))
+    }
+
+    fn old_copy_options(&mut self, force_quote: &mut ForceQuote) -> Result<Options> {
         let mut options = Vec::new();
         loop {
+            self.refuse(&["force null", "force not null"], "COPY")?;
             options.push(if let Some(format) = self.eat_any(&["csv", "binary"]) {
                 ("format".into(), Some(format.into()))
             } else if let Some(name) = self.eat_any(&["header", "freeze"]) {
@@ -42,6 +78,10 @@ impl Reader<'_> {
             } else if let Some(name) = self.eat_any(&["delimiter", "null", "quote", "escape", "encoding"]) {
                 self.eat("as");
                 (name.into(), Some(self.option_value()?))
+            } else if self.eat("force quote") {
+                let all = self.eat_token(Token::Mul);
+                *force_quote = if all { ForceQuote::All } else { ForceQuote::Columns(self.list(Self::word)?) };
+                ("force_quote".into(), None)
             } else {
                 return Ok(options);
             });
@@ -49,7 +89,18 @@ impl Reader<'_> {
     }
 }
 
-fn copy_options(given: &Options) -> Result<CopyOptions> {
+/// The query that `COPY table TO` stands for.
+fn select(table: &Name, columns: Option<&[String]>) -> Result<Box<ast::Query>> {
+    if let Some(name) = columns.into_iter().flatten().duplicates().next() {
+        return Err(Error::new(SqlState::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once")));
+    }
+    let quote = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
+    let list = columns.map_or("*".into(), |names| names.iter().map(quote).join(", "));
+    let table = table.schema.iter().chain([&table.name]).map(quote).join(".");
+    read_all(&format!("SELECT {list} FROM {table}"), |reader| reader.query())
+}
+
+fn checked(given: &Options) -> Result<CopyOptions> {
     let syntax = |message: String| Error::new(SqlState::SYNTAX_ERROR, message);
     let invalid = |message: &str| Error::new(SqlState::INVALID_PARAMETER_VALUE, message);
     let refused = |message: &str| Error::new(SqlState::FEATURE_NOT_SUPPORTED, message);
@@ -64,7 +115,15 @@ fn copy_options(given: &Options) -> Result<CopyOptions> {
     };
     let csv = format == CopyFormat::Csv;
     let (delimiter, null) = if csv { (b',', "") } else { (b'\t', "\\N") };
-    let mut options = CopyOptions { format, delimiter, null: null.into(), header: false, quote: b'"', escape: b'"' };
+    let mut options = CopyOptions {
+        format,
+        delimiter,
+        null: null.into(),
+        header: false,
+        quote: b'"',
+        escape: b'"',
+        force_quote: ForceQuote::None,
+    };
     let mut escape = None;
     for (name, value) in given {
         let text = || value.as_deref().ok_or_else(|| syntax(format!("{name} requires a parameter")));
@@ -77,7 +136,10 @@ fn copy_options(given: &Options) -> Result<CopyOptions> {
             "delimiter" | "null" if format == CopyFormat::Binary => {
                 return Err(syntax(format!("cannot specify {} in BINARY mode", name.to_uppercase())));
             }
-            "quote" | "escape" if !csv => return Err(refused(&format!("COPY {name} available only in CSV mode"))),
+            "quote" | "escape" | "force_quote" if !csv => {
+                return Err(refused(&format!("COPY {name} available only in CSV mode")));
+            }
+            "force_quote" => {}
             "delimiter" => options.delimiter = byte()?,
             "null" => options.null = text()?.into(),
             "quote" => options.quote = byte()?,

@@ -56,6 +56,14 @@ impl Parsed {
         }
     }
 
+    /// The options of a COPY TO. It is bound and run as its query, and differs only in how the rows are sent.
+    pub fn copy_to(&self) -> Option<&CopyOptions> {
+        match &self.0.1 {
+            Syntax::CopyTo { options, .. } => Some(options),
+            _ => None,
+        }
+    }
+
     /// Whether running it changes tables, views or statistics.
     pub fn writes(&self) -> bool {
         let syntax = match self.syntax() {
@@ -66,7 +74,10 @@ impl Parsed {
     }
 
     pub(crate) fn syntax(&self) -> &Syntax {
-        &self.0.1
+        match &self.0.1 {
+            Syntax::CopyTo { query, .. } => query,
+            other => other,
+        }
     }
 }
 
@@ -76,6 +87,7 @@ pub enum Syntax {
     Insert { table: Name, columns: Option<Vec<String>>, source: Source },
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
+    CopyTo { query: Box<Syntax>, options: CopyOptions },
     CreateTable { name: Name, if_not_exists: bool, contents: Contents, distributed: Distributed },
     CreateView { name: Name, or_replace: bool, columns: Vec<String>, query: Box<ast::Query>, text: String },
     Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },

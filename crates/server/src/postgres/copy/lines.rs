@@ -24,18 +24,32 @@ pub struct Lines {
     ended: bool,
 }
 
+/// Finds the rows in one of COPY's formats.
+pub trait Cutter: Send {
+    fn push(&mut self, bytes: &[u8]);
+
+    /// A full chunk, if there is one. To be called after every `push` until there is none.
+    fn next_chunk(&mut self) -> Result<Option<Chunk>>;
+
+    /// The whole lines so far, however few. Only the unfinished one stays in memory.
+    fn cut_short(&mut self) -> Chunk;
+
+    /// What is left when the client has sent everything.
+    fn finish(&mut self) -> Result<Chunk>;
+}
+
 /// The lines of about one batch.
 pub struct Chunk {
     pub bytes: Bytes,
     /// Without their line ends.
     pub lines: Vec<Range<usize>>,
-    newlines_before: usize,
+    pub lines_before: usize,
 }
 
 impl Chunk {
     /// The number, within the whole COPY, of the line that holds the byte at `offset`.
     pub fn line_number(&self, offset: usize) -> usize {
-        self.newlines_before + newlines(&self.bytes[..offset]) + 1
+        self.lines_before + newlines(&self.bytes[..offset]) + 1
     }
 }
 
@@ -52,40 +66,6 @@ impl Lines {
             in_header: options.header,
             ended: false,
         }
-    }
-
-    pub fn push(&mut self, bytes: &[u8]) {
-        if !self.ended {
-            self.buffer.extend_from_slice(bytes);
-        }
-    }
-
-    /// A full chunk, if there is one. To be called after every `push` until there is none.
-    pub fn next_chunk(&mut self) -> Result<Option<Chunk>> {
-        while !self.ended {
-            let Some(newline) = self.find_newline() else { break };
-            self.end_line(newline, newline + 1);
-            if self.lines.len() == BATCH_ROWS || self.start >= BATCH_BYTES {
-                return Ok(Some(self.cut()));
-            }
-        }
-        // A line must be held whole. The limit also catches a quote that is never closed, before it swallows the file.
-        let limit_bytes = expression::value_limit_bytes();
-        if !self.ended && self.buffer.len() - self.start > limit_bytes {
-            let line = self.newlines + newlines(&self.buffer[..self.start]) + 1;
-            let message = format!("line {line} is longer than {limit_bytes} bytes");
-            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-                .with_hint("Look for an unclosed quote, or give the nodes more memory."));
-        }
-        Ok(None)
-    }
-
-    /// What is left when the client has sent everything. The last line needs no line end.
-    pub fn finish(&mut self) -> Chunk {
-        if !self.ended && self.start < self.buffer.len() {
-            self.end_line(self.buffer.len(), self.buffer.len());
-        }
-        self.cut()
     }
 
     fn find_newline(&mut self) -> Option<usize> {
@@ -128,20 +108,54 @@ impl Lines {
         (self.start, self.searched) = (next, next);
     }
 
-    /// The whole lines so far, however few. Only the unfinished one stays in memory.
-    pub fn cut_short(&mut self) -> Chunk {
+    fn cut(&mut self) -> Chunk {
+        let bytes = self.buffer.split_to(self.start).freeze();
+        let lines_before = self.newlines;
+        self.newlines += newlines(&bytes);
+        (self.start, self.searched) = (0, 0);
+        Chunk { bytes, lines: std::mem::take(&mut self.lines), lines_before }
+    }
+}
+
+impl Cutter for Lines {
+    fn push(&mut self, bytes: &[u8]) {
+        if !self.ended {
+            self.buffer.extend_from_slice(bytes);
+        }
+    }
+
+    fn next_chunk(&mut self) -> Result<Option<Chunk>> {
+        while !self.ended {
+            let Some(newline) = self.find_newline() else { break };
+            self.end_line(newline, newline + 1);
+            if self.lines.len() == BATCH_ROWS || self.start >= BATCH_BYTES {
+                return Ok(Some(self.cut()));
+            }
+        }
+        // A line must be held whole. The limit also catches a quote that is never closed, before it swallows the file.
+        let limit_bytes = expression::value_limit_bytes();
+        if !self.ended && self.buffer.len() - self.start > limit_bytes {
+            let line = self.newlines + newlines(&self.buffer[..self.start]) + 1;
+            let message = format!("line {line} is longer than {limit_bytes} bytes");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                .with_hint("Look for an unclosed quote, or give the nodes more memory."));
+        }
+        Ok(None)
+    }
+
+    /// The last line needs no line end.
+    fn finish(&mut self) -> Result<Chunk> {
+        if !self.ended && self.start < self.buffer.len() {
+            self.end_line(self.buffer.len(), self.buffer.len());
+        }
+        Ok(self.cut())
+    }
+
+    fn cut_short(&mut self) -> Chunk {
         let chunk = self.cut();
         // It will be searched again from its start.
         (self.buffer, self.quoted) = (BytesMut::from(&self.buffer[..]), false);
         chunk
-    }
-
-    fn cut(&mut self) -> Chunk {
-        let bytes = self.buffer.split_to(self.start).freeze();
-        let newlines_before = self.newlines;
-        self.newlines += newlines(&bytes);
-        (self.start, self.searched) = (0, 0);
-        Chunk { bytes, lines: std::mem::take(&mut self.lines), newlines_before }
     }
 }
 

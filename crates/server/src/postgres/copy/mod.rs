@@ -1,20 +1,23 @@
-//! COPY FROM STDIN. The connection's task cuts the bytes into chunks of whole lines, other tasks parse the chunks,
+//! COPY. On the way in, the connection's task cuts the bytes into chunks of whole lines, other tasks parse the chunks,
 //! and the batches go to the coordinator in their order. So the first bad line is the one that is named.
 
 mod fields;
 mod lines;
+mod out;
 mod parser;
 #[cfg(test)]
 mod tests;
+mod tuples;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use coordinator::CopyIn;
 use expression::TimeZone;
-use lines::{Chunk, Lines};
+use lines::{Chunk, Cutter, Lines};
 use memory::Account;
 use model::{BATCH_BYTES, Error, Result, SqlState};
+pub use out::send;
 use parser::Parser;
 use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};
 use sql::CopyFormat;
@@ -23,6 +26,7 @@ use tokio::{
     task::JoinHandle,
     time::{Instant, timeout},
 };
+use tuples::Tuples;
 
 use super::{FrontDoor, wire::Wire};
 
@@ -43,10 +47,8 @@ pub async fn receive<'door>(
     account: &Account,
     door: &'door FrontDoor,
 ) -> Result<SemaphorePermit<'door>> {
-    if copy.options.format == CopyFormat::Binary {
-        return Err(Error::unsupported("COPY in binary format"));
-    }
-    wire.send(CopyInResponse::new(0, copy.columns.len() as i16, vec![0; copy.columns.len()]))?;
+    let binary = copy.options.format == CopyFormat::Binary;
+    wire.send(CopyInResponse::new(binary.into(), copy.columns.len() as i16, vec![binary.into(); copy.columns.len()]))?;
     wire.flush().await?;
 
     // A client that has yet to send anything takes nobody's place.
@@ -59,7 +61,10 @@ pub async fn receive<'door>(
     while parsers < door.threads.min(PARSER_LIMIT) && memory.try_grow(CHUNK_BYTES) {
         parsers += 1;
     }
-    let mut lines = Lines::new(&copy.options);
+    let mut lines: Box<dyn Cutter> = match binary {
+        true => Box::new(Tuples::new(&copy.table.name, copy.columns.len())),
+        false => Box::new(Lines::new(&copy.options)),
+    };
     let (table, columns, options) = (copy.table.name.clone(), copy.columns.clone(), copy.options.clone());
     let parser = Arc::new(Parser { table, columns, options, time_zone });
     let mut load = Load { copy, parser, parsing: VecDeque::new() };
@@ -89,7 +94,7 @@ pub async fn receive<'door>(
                 break request?;
             }
             patience = SLOW_CLIENT;
-            if door.room.is_full_of_copies() {
+            if door.coordinator.room().is_full_of_copies() {
                 load.parse(lines.cut_short());
                 load.deliver_down_to(0).await?;
                 load.copy.drain().await;
@@ -101,7 +106,7 @@ pub async fn receive<'door>(
             }
         };
     }
-    load.parse(lines.finish());
+    load.parse(lines.finish()?);
     load.deliver_down_to(0).await.map(|()| place)
 }
 
@@ -109,7 +114,7 @@ async fn await_rows<'door>(wire: &mut Wire, door: &'door FrontDoor) -> Result<(R
     loop {
         match wire.receive().await? {
             Request::Flush(_) | Request::Sync(_) => {}
-            request => return Ok((request, wire.while_connected(door.room.for_copy()).await?)),
+            request => return Ok((request, wire.while_connected(door.coordinator.room().for_copy()).await?)),
         }
     }
 }

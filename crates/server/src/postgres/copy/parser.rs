@@ -1,11 +1,12 @@
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use expression::{ColumnBuilder, TimeZone};
 use model::{Error, Result, SqlState, TableColumn, schema_of};
-use sql::CopyOptions;
+use sql::{CopyFormat, CopyOptions};
 
 use super::{
     fields::{Field, Fields, bad_format},
     lines::Chunk,
+    tuples::next_field,
 };
 
 /// An error quotes this much of the line or value, as PostgreSQL does.
@@ -23,27 +24,30 @@ impl Parser {
     pub fn parse(&self, chunk: &Chunk) -> Result<RecordBatch> {
         let mut builders: Vec<_> =
             self.columns.iter().map(|column| ColumnBuilder::new(column.ty, self.time_zone)).collect();
+        match self.options.format {
+            CopyFormat::Binary => self.read_tuples(chunk, &mut builders)?,
+            CopyFormat::Text | CopyFormat::Csv => self.read_lines(chunk, &mut builders)?,
+        }
+        let schema = schema_of(self.columns.iter().map(|column| column.ty));
+        let arrays = builders.iter_mut().map(ColumnBuilder::finish).collect();
+        let rows = RecordBatchOptions::new().with_row_count(Some(chunk.lines.len()));
+        Ok(RecordBatch::try_new_with_options(schema, arrays, &rows)?)
+    }
+
+    fn read_lines(&self, chunk: &Chunk, builders: &mut [ColumnBuilder]) -> Result<()> {
         let mut fields = Fields::new(&self.options);
         for range in &chunk.lines {
             let line = &chunk.bytes[range.clone()];
             let place = || format!("COPY {}, line {}", self.table, chunk.line_number(range.start));
             let in_line = |error: Error| error.with_context(format!("{}: {}", place(), quote(line)));
             fields.start(line);
-            for (column, builder) in self.columns.iter().zip(&mut builders) {
+            for (column, builder) in self.columns.iter().zip(&mut *builders) {
                 let name = &column.name;
                 match fields.next().map_err(in_line)? {
                     Some(Field::Text(text)) => builder
                         .append_text(text)
                         .map_err(|error| error.with_context(format!("{}, column {name}: {}", place(), quote(text))))?,
-                    // The writer checks this too, but no longer knows the line.
-                    Some(Field::Null) if column.not_null => {
-                        let table = &self.table;
-                        let message = format!(
-                            "null value in column \"{name}\" of relation \"{table}\" violates not-null constraint"
-                        );
-                        return Err(in_line(Error::new(SqlState::NOT_NULL_VIOLATION, message)));
-                    }
-                    Some(Field::Null) => builder.append_null(),
+                    Some(Field::Null) => self.append_null(column, builder).map_err(in_line)?,
                     None => return Err(in_line(bad_format(format!("missing data for column \"{name}\"")))),
                 }
             }
@@ -51,10 +55,34 @@ impl Parser {
                 return Err(in_line(bad_format("extra data after last expected column")));
             }
         }
-        let schema = schema_of(self.columns.iter().map(|column| column.ty));
-        let arrays = builders.iter_mut().map(ColumnBuilder::finish).collect();
-        let rows = RecordBatchOptions::new().with_row_count(Some(chunk.lines.len()));
-        Ok(RecordBatch::try_new_with_options(schema, arrays, &rows)?)
+        Ok(())
+    }
+
+    fn read_tuples(&self, chunk: &Chunk, builders: &mut [ColumnBuilder]) -> Result<()> {
+        for (line, range) in (chunk.lines_before + 1..).zip(&chunk.lines) {
+            let mut row = &chunk.bytes[range.clone()];
+            for (column, builder) in self.columns.iter().zip(&mut *builders) {
+                let appended = match next_field(&mut row) {
+                    Some(field) => builder.append_binary(field),
+                    None => self.append_null(column, builder),
+                };
+                let place = || format!("COPY {}, line {line}, column {}", self.table, column.name);
+                appended.map_err(|error| error.with_context(place()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The writer checks NOT NULL too, but no longer knows the line.
+    fn append_null(&self, column: &TableColumn, builder: &mut ColumnBuilder) -> Result<()> {
+        if column.not_null {
+            let (name, table) = (&column.name, &self.table);
+            let message =
+                format!("null value in column \"{name}\" of relation \"{table}\" violates not-null constraint");
+            return Err(Error::new(SqlState::NOT_NULL_VIOLATION, message));
+        }
+        builder.append_null();
+        Ok(())
     }
 }
 

@@ -5,7 +5,15 @@ use sql::CopyOptions;
 use super::*;
 
 fn csv() -> CopyOptions {
-    CopyOptions { format: CopyFormat::Csv, delimiter: b',', null: "".into(), header: false, quote: b'"', escape: b'"' }
+    CopyOptions {
+        format: CopyFormat::Csv,
+        delimiter: b',',
+        null: "".into(),
+        header: false,
+        quote: b'"',
+        escape: b'"',
+        force_quote: Default::default(),
+    }
 }
 
 fn text() -> CopyOptions {
@@ -16,7 +24,11 @@ fn text() -> CopyOptions {
 fn read_in_pieces(options: &CopyOptions, input: &[u8], piece_bytes: usize) -> Result<Vec<String>> {
     let columns = ["a", "b"].map(|name| TableColumn { name: name.into(), ty: Type::Text, not_null: false }).into();
     let parser = Parser { table: "t".into(), columns, options: options.clone(), time_zone: TimeZone::default() };
-    let (mut lines, mut batches) = (Lines::new(options), Vec::new());
+    let mut lines: Box<dyn Cutter> = match options.format {
+        CopyFormat::Binary => Box::new(Tuples::new("t", 2)),
+        _ => Box::new(Lines::new(options)),
+    };
+    let mut batches = Vec::new();
     for piece in input.chunks(piece_bytes) {
         lines.push(piece);
         while let Some(chunk) = lines.next_chunk()? {
@@ -27,7 +39,7 @@ fn read_in_pieces(options: &CopyOptions, input: &[u8], piece_bytes: usize) -> Re
             batches.push(parser.parse(&lines.cut_short())?);
         }
     }
-    batches.push(parser.parse(&lines.finish())?);
+    batches.push(parser.parse(&lines.finish()?)?);
     let rows = batches.iter().flat_map(|batch| {
         let rows = batch.column(0).as_string::<i32>().iter().zip(batch.column(1).as_string::<i32>());
         rows.map(|(a, b)| format!("{}|{}", a.unwrap_or("NULL"), b.unwrap_or("NULL")))
@@ -101,4 +113,28 @@ fn an_unclosed_quote_cannot_swallow_memory() {
     let input = format!("1,2\n\"{}", "3,4\n".repeat(4 << 20));
     let error = read_in_pieces(&csv(), input.as_bytes(), 1 << 16).unwrap_err();
     assert_eq!((error.state, error.message.starts_with("line 2 ")), (SqlState::PROGRAM_LIMIT_EXCEEDED, true));
+}
+
+#[test]
+fn binary_rows_are_found_and_no_length_is_believed() {
+    let binary = CopyOptions { format: CopyFormat::Binary, ..text() };
+    let signed = |rest: &[&[u8]]| read(&binary, [tuples::SIGNATURE, &rest.concat()].concat());
+    let (plain, row, end): (&[u8], &[u8], &[u8]) = (&[0; 8], b"\0\x02\0\0\0\x02hi\xff\xff\xff\xff", b"\xff\xff");
+    assert_eq!(signed(&[plain, row, b"\0\x02\0\0\0\0\0\0\0\x01\n", end]).unwrap(), ["hi|NULL", "|\n"]);
+    assert_eq!(signed(&[b"\0\0\0\x01\0\0\0\x03ext", row]).unwrap(), ["hi|NULL"]);
+    let refused: [(&[&[u8]], _); 9] = [
+        (&[], "22P04"),
+        (&[b"\0\x01\0\0\0\0\0\0"], "22P04"),
+        (&[b"\0\0\0\0\x7f\xff\xff\xff"], "54000"),
+        (&[plain, b"\0\x02\x7f\xff\xff\xff"], "54000"),
+        (&[plain, b"\0\x02\xff\xff\xff\xfe"], "22P04"),
+        (&[plain, b"\0\x03"], "22P04"),
+        (&[plain, &row[..7]], "22P04"),
+        (&[plain, end, row], "22P04"),
+        (&[plain, b"\0\x02\0\0\0\x01\xff\0\0\0\0"], "22021"),
+    ];
+    for (input, state) in refused {
+        assert_eq!(signed(input).unwrap_err().state.as_str(), state, "{input:?}");
+    }
+    assert_eq!(read(&binary, "1\t2\n").unwrap_err().state, SqlState::BAD_COPY_FORMAT);
 }

@@ -33,7 +33,7 @@ pub struct Room {
 }
 
 impl Room {
-    pub fn new(governor: &Arc<Governor>) -> Self {
+    pub(crate) fn new(governor: &Arc<Governor>) -> Self {
         let copies = Semaphore::new(governor.pool_bytes().div_ceil(POOL_BYTES_PER_COPY));
         Self { account: governor.account(), line: Mutex::new(()), copies }
     }
