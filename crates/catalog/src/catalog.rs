@@ -1,5 +1,6 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use model::{Error, NodeId, Result, ShardId, SqlState, TableId, Version};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -11,7 +12,7 @@ use crate::{
     protocol::{Pinned, Request, Writes},
     segment::ManifestId,
     slot::{Class, Loan, Slot, SlotLimits},
-    state::Command,
+    state::{Command, parts},
 };
 
 /// A node's handle on the catalog. A call that needs the voters fails after 20 seconds without a majority of them.
@@ -164,7 +165,8 @@ impl Catalog {
     /// or `give_up`. After `COMPLETION_UNKNOWN` the changes may or may not take effect. After any other error they never
     /// will.
     pub async fn commit(&self, intent: &Intent, changes: Vec<Change>) -> Result<Version> {
-        let outcome = self.propose(Command::Commit { intent: intent.id(), changes }).await.map(Version);
+        let commands = stream::iter(parts::commands(intent.id(), changes)).map(Ok);
+        let outcome = commands.try_fold(0, |_, command| self.propose(command)).await.map(Version);
         match &outcome {
             Err(error) if error.state == SqlState::NODE_UNAVAILABLE => return Err(unknown_outcome()),
             Err(error) if [SqlState::STALE_HOLDERS, SqlState::UNCHECKED_DELETIONS].contains(&error.state) => {

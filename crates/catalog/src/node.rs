@@ -149,7 +149,7 @@ impl Node {
             let Some(voter) = self.seat.voter() else { return true };
             voter.reach(version).await.is_some()
         };
-        let answer = |request| async move { Ok(self.answer(from, request).await) };
+        let answer = |request| async move { Ok(Box::pin(self.answer(from, request)).await) };
         sender.send_last(self.desk.serve(first, receiver.recv(), reach, answer).await).await
     }
 
@@ -270,5 +270,6 @@ async fn while_open<T, F: Future<Output = Result<T>>>(
 ) -> Result<T> {
     let closed = || Error::new(SqlState::NODE_UNAVAILABLE, "the node is shutting down");
     let node = node.upgrade().ok_or_else(closed)?;
-    node.closed.clone().run_until_cancelled_owned(work(node)).await.ok_or_else(closed)?
+    // Each layer of async around an unboxed future would hold room for it again, for every call that waits.
+    node.closed.clone().run_until_cancelled_owned(Box::pin(work(node))).await.ok_or_else(closed)?
 }

@@ -3,14 +3,21 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use arrow::array::RecordBatch;
+use arrow::{
+    array::{AsArray, BinaryArray, Int64Array, RecordBatch},
+    buffer::MutableBuffer,
+    datatypes::{Int64Type, SchemaRef},
+};
 use futures::{StreamExt, TryStreamExt, stream};
-use memory::{Account, Spool};
-use model::{Batches, Error, Result};
+use memory::{Account, Spool, record};
+use model::{Batches, Error, Result, Type, schema_of};
 use tokio::sync::Mutex;
 
 /// Beyond this the rows go to disk. Memory serves the load better as larger row groups.
 const MEMORY_BYTES: u64 = 1 << 20;
+
+/// The rows are seldom read again, so packing them must cost little.
+const ZSTD_LEVEL: i32 = -1;
 
 /// The rows of a COPY, which the client sends only once, kept so that another attempt can read them from the start.
 #[derive(Clone)]
@@ -21,16 +28,20 @@ pub struct Replay {
 
 struct State {
     client: Batches,
+    schema: SchemaRef,
     received: usize,
-    /// None once there was no room. The COPY goes on, but would not survive a failure.
+    /// Has one row for each batch. None once there was no room. The COPY goes on, but would not survive a failure.
     spool: Option<Spool>,
 }
 
 impl Replay {
     pub fn new(client: Batches, account: &Account) -> Self {
-        // A spool would leave empty batches out, and so count differently.
-        let client = client.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).fuse().boxed();
-        let state = State { client, received: 0, spool: Some(Spool::new(account)) };
+        let state = State {
+            client: client.fuse().boxed(),
+            schema: schema_of([]),
+            received: 0,
+            spool: Some(Spool::new(account)),
+        };
         Self { state: Arc::new(Mutex::new(state)), is_whole: Arc::new(true.into()) }
     }
 
@@ -51,12 +62,16 @@ impl Replay {
         let state = &mut *self.state.lock().await;
         if index < state.received {
             let kept = state.spool.as_ref().and_then(|spool| spool.batch(index));
-            return kept.ok_or_else(|| Error::internal("the rows of a COPY are no longer kept"))?.map(Some);
+            return kept
+                .ok_or_else(|| Error::internal("the rows of a COPY are no longer kept"))?
+                .and_then(|kept| unpack(&kept, &state.schema))
+                .map(Some);
         }
         let Some(batch) = state.client.try_next().await? else { return Ok(None) };
-        state.received += 1;
+        (state.received, state.schema) = (state.received + 1, batch.schema());
         let keep = |spool: &mut Spool| {
-            spool.push(batch.clone()).is_ok() && (spool.bytes() <= MEMORY_BYTES || spool.spill().is_ok())
+            pack(&batch).and_then(|packed| spool.push(packed)).is_ok()
+                && (spool.bytes() <= MEMORY_BYTES || spool.spill().is_ok())
         };
         if !state.spool.as_mut().is_some_and(keep) {
             state.spool = None;
@@ -66,16 +81,32 @@ impl Replay {
     }
 }
 
+/// Unpacked, the rows of a load would be more to write than all three copies of their segments.
+fn pack(batch: &RecordBatch) -> Result<RecordBatch> {
+    let mut bytes = Vec::with_capacity(record::most_bytes(batch));
+    record::write(batch, &mut bytes)?;
+    let packed = zstd::bulk::compress(&bytes, ZSTD_LEVEL)?;
+    let (packed, length) = (BinaryArray::from_iter_values([packed]), Int64Array::from(vec![bytes.len() as i64]));
+    Ok(RecordBatch::try_new(schema_of([Type::Bytea, Type::BigInt]), vec![Arc::new(packed), Arc::new(length)])?)
+}
+
+fn unpack(kept: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let mut bytes = MutableBuffer::from_len_zeroed(kept.column(1).as_primitive::<Int64Type>().value(0) as usize);
+    zstd::bulk::decompress_to_buffer(kept.column(0).as_binary::<i32>().value(0), bytes.as_slice_mut())?;
+    record::read(&bytes.into(), schema)
+}
+
 #[cfg(test)]
 mod tests {
-    use arrow::array::{ArrayRef, Int64Array};
+    use arrow::array::ArrayRef;
     use memory::Governor;
 
     use super::*;
 
     #[tokio::test]
     async fn rows_are_read_again_from_disk_and_pass_through_when_it_is_full() {
-        let batch = |n| RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![n; 8192])) as ArrayRef)]);
+        let noise = || Int64Array::from_iter_values((0..8192).map(|_| rand::random()));
+        let batch = |_| RecordBatch::try_from_iter([("n", Arc::new(noise()) as ArrayRef)]);
         let batches: Vec<_> = (0..100).map(|n| batch(n).unwrap()).collect();
         for (quota_bytes, has_room) in [(16 << 20, true), (2 << 20, false)] {
             let dir = tempfile::tempdir().unwrap();

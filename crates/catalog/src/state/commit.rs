@@ -8,6 +8,7 @@ use super::{
     draft::Draft,
     feed::too_old,
     manifests::{self, Edit},
+    parts,
     removals::{self, Removal},
     rows::{ReadRows, Rows, Space},
 };
@@ -71,6 +72,7 @@ impl State {
     fn end(&mut self, rows: &mut Rows, intent: IntentId, outcome: &Outcome) -> io::Result<()> {
         if self.ledger.intents.open.remove(&intent) {
             rows.write(&Space::Outcome.key([intent.0]), outcome)?;
+            parts::forget(rows, intent)?;
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod draft;
 pub mod feed;
 mod manifests;
 mod members;
+pub mod parts;
 pub mod progress;
 mod removals;
 pub mod rows;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     draft::Draft,
+    parts::{Part, Parts},
     rows::{ReadRows, Rows, Space},
 };
 use crate::{
@@ -82,6 +84,10 @@ pub enum Command {
     Move(Vec<Step>),
     /// Raises the horizon, and forgets all that only earlier versions saw.
     Collect(Version),
+    /// Keeps one part of a large commit until its intent ends.
+    KeepPart(Part),
+    /// As `Commit`, with the changes that these parts spell.
+    CommitParts(Parts),
 }
 
 /// An id or a version, or why the command was refused.
@@ -123,6 +129,8 @@ impl State {
             }
             Command::BeginWrite => return Ok(self.begin_write(rows)?.0),
             Command::Commit { intent, changes } => return self.commit(rows, intent, changes),
+            Command::KeepPart(part) => self.keep_part(rows, part)?,
+            Command::CommitParts(parts) => return self.commit_parts(rows, parts),
             Command::Return { node, profile } => self.readmit(rows, node, profile)?,
             Command::SetVoters(voters) => {
                 let mut draft = Draft::default();
@@ -201,6 +209,7 @@ impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Commit { intent, changes } => write!(f, "Commit({intent}, {} changes)", changes.len()),
+            Self::KeepPart(part) => write!(f, "KeepPart({:?}, {})", part.of, part.index),
             Self::Move(steps) => write!(f, "Move({} steps)", steps.len()),
             small => write!(f, "{small:?}"),
         }

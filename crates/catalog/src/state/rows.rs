@@ -29,6 +29,8 @@ pub enum Space {
     Token = 6,
     /// Version.
     Removal = 7,
+    /// Intent, draw, index.
+    Part = 8,
 }
 
 impl Space {
@@ -81,6 +83,10 @@ impl Rows<'_> {
 
     pub fn erase(&mut self, key: &[u8]) -> io::Result<()> {
         self.0.remove(key).map(drop).map_err(io::Error::other)
+    }
+
+    pub fn erase_between(&mut self, start: &[u8], end: &[u8]) -> io::Result<()> {
+        self.0.retain_in(start..end, |_, _| false).map_err(io::Error::other)
     }
 }
 
