@@ -24,3 +24,4 @@ mod spilling_cost;
 mod sql_files;
 mod transactions;
 mod types;
+mod users;

@@ -74,6 +74,11 @@ impl Catalog {
         self.node.id
     }
 
+    /// Random, and known to the cluster's nodes alone.
+    pub fn cluster(&self) -> u128 {
+        self.node.cluster
+    }
+
     /// For work that one node should do at a time. Two may believe it for a while, so nothing's safety may rest on it.
     pub fn is_leader(&self) -> bool {
         self.node.seat.voter().is_some_and(|voter| voter.is_leader())

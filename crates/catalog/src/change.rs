@@ -2,7 +2,7 @@ use bytes::Bytes;
 use model::{Error, NodeId, ShardCopy, ShardId, SqlState, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Segment, SegmentId};
+use crate::{Segment, SegmentId, UserChange};
 
 /// One part of a commit. The parts apply in order, and all of them or none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +37,7 @@ pub enum Change {
         table: TableId,
         statistics: Bytes,
     },
+    User(UserChange),
 }
 
 /// One step in moving or repairing copies.

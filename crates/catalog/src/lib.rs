@@ -26,6 +26,7 @@ mod snapshot;
 mod state;
 #[cfg(test)]
 mod tests;
+mod user;
 mod voter;
 
 pub use catalog::{Catalog, Config, Start};
@@ -38,3 +39,4 @@ pub use segment::{IntentId, Segment, SegmentId};
 pub use slot::{Class, Slot, SlotLimits};
 pub use snapshot::Snapshot;
 pub use state::progress::{Progress, Task};
+pub use user::{User, UserChange, Verifier, no_such_user};

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use model::{NodeId, SegmentKind, Shard, ShardCopy, ShardId, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, Segment};
+use crate::{Member, Segment, User};
 
 /// All that every node knows, which is everything but manifests, at every version from the horizon on.
 ///
@@ -27,6 +27,7 @@ pub enum Key {
     Voters,
     Member(NodeId),
     Shard(ShardId),
+    User(String),
     Table(TableId),
     Size(TableId),
     Statistics(TableId),
@@ -39,6 +40,7 @@ pub enum Record {
     Voters(Vec<NodeId>),
     Member(Member),
     Shard(Placed),
+    User(Arc<User>),
     Table(Arc<Table>),
     Size(Size),
     Statistics(Bytes),

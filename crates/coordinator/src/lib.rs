@@ -5,6 +5,8 @@
 mod admission;
 mod copy;
 mod history;
+mod login;
+mod password;
 mod query;
 mod replay;
 mod retry;
@@ -14,6 +16,7 @@ mod settings;
 mod statement;
 mod system;
 mod transaction;
+mod users;
 
 use std::sync::Arc;
 
@@ -21,8 +24,12 @@ use catalog::Catalog;
 pub use copy::CopyIn;
 use executor::Executor;
 use history::History;
+use login::Turnstile;
+pub use login::{Challenge, Login};
 use memory::Governor;
+pub use model::Right;
 use model::{Batches, Type};
+pub use password::new_verifier;
 pub use room::Room;
 pub use session::{Canceller, Session, TransactionStatus};
 use shards::Shards;
@@ -38,6 +45,7 @@ pub struct Coordinator {
     lanes: usize,
     history: Arc<History>,
     room: Room,
+    turnstile: Turnstile,
 }
 
 impl Coordinator {
@@ -50,7 +58,16 @@ impl Coordinator {
         lanes: usize,
     ) -> Arc<Self> {
         let history = History::start(transport, catalog.me());
-        Arc::new(Self { catalog, shards, executor, room: Room::new(&governor), governor, lanes, history })
+        Arc::new(Self {
+            catalog,
+            shards,
+            executor,
+            room: Room::new(&governor),
+            governor,
+            lanes,
+            history,
+            turnstile: Turnstile::default(),
+        })
     }
 
     /// All front doors share it.
@@ -58,8 +75,13 @@ impl Coordinator {
         &self.room
     }
 
+    /// Takes the client's word for who it is. The session can do nothing on a cluster that needs passwords.
     pub fn session(self: &Arc<Self>, user: &str, database: &str) -> Session {
-        Session::new(self.clone(), user, database)
+        self.session_of(Login::on_trust(user), database)
+    }
+
+    pub fn session_of(self: &Arc<Self>, login: Login, database: &str) -> Session {
+        Session::new(self.clone(), login, database)
     }
 }
 

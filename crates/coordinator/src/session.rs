@@ -2,12 +2,12 @@ use std::{mem, panic::AssertUnwindSafe, sync::Arc};
 
 use expression::Environment;
 use futures::FutureExt;
-use model::{Error, Result, SqlState, Type, Value};
+use model::{Error, Result, Right, SqlState, Type, Value};
 use sql::{Isolation, Parameters, Parsed, SessionCommand, TransactionModes};
 use tokio::{sync::Notify, time::Instant};
 
 use crate::{
-    Coordinator, CopyIn, Description, Outcome,
+    Coordinator, CopyIn, Description, Login, Outcome,
     settings::Settings,
     statement::{self, Scope, text_columns, text_rows},
     transaction::Transaction,
@@ -16,7 +16,7 @@ use crate::{
 /// One client connection: its settings and its transaction. Dropping it, or a call in progress, undoes its work.
 pub struct Session {
     node: Arc<Coordinator>,
-    user: String,
+    login: Login,
     database: String,
     settings: Settings,
     /// As they were given at connection time, which is what RESET goes back to.
@@ -79,10 +79,10 @@ fn canceled(reason: &str) -> Error {
 }
 
 impl Session {
-    pub(crate) fn new(node: Arc<Coordinator>, user: &str, database: &str) -> Self {
+    pub(crate) fn new(node: Arc<Coordinator>, login: Login, database: &str) -> Self {
         Self {
             node,
-            user: user.into(),
+            login,
             database: database.into(),
             settings: Settings::default(),
             startup: Settings::default(),
@@ -90,6 +90,15 @@ impl Session {
             transaction: Transaction::default(),
             canceller: Canceller::default(),
         }
+    }
+
+    pub fn login(&self) -> Login {
+        self.login.clone()
+    }
+
+    /// For what a door shows or does without a statement. Statements check for themselves.
+    pub fn require(&self, right: Right) -> Result<()> {
+        self.login.require(&self.node, right)
     }
 
     /// A setting that arrives with the connection.
@@ -110,7 +119,7 @@ impl Session {
         Environment {
             now: self.transaction.now(),
             time_zone: self.settings.time_zone,
-            user: self.user.clone(),
+            user: self.login.name().into(),
             database: self.database.clone(),
         }
     }
@@ -194,7 +203,7 @@ impl Session {
 
     async fn end_statement(&mut self) -> Result<()> {
         match self.block {
-            Block::Statement => mem::take(&mut self.transaction).commit(&self.node).await,
+            Block::Statement => mem::take(&mut self.transaction).commit(&self.node, &self.login).await,
             Block::Batch | Block::Explicit { .. } => Ok(()),
         }
     }
@@ -295,6 +304,7 @@ impl Session {
     fn scope(&self) -> Scope {
         Scope {
             node: self.node.clone(),
+            login: self.login(),
             environment: self.environment(),
             settings: self.settings.planner,
             memory_kib: self.settings.query_memory_kib,

@@ -141,6 +141,7 @@ const SETTINGS: &[Setting] = &[
     fixed("default_transaction_isolation", "repeatable read"),
     fixed("integer_datetimes", "on"),
     fixed("max_identifier_length", "63"),
+    fixed("password_encryption", "scram-sha-256"),
     fixed("server_encoding", "UTF8"),
     fixed("server_version", "15.0"),
     fixed("server_version_num", "150000"),

@@ -7,16 +7,19 @@ use catalog::{Change, Step};
 use expression::Environment;
 use futures::{StreamExt, stream};
 use memory::Watch;
-use model::{Distribution, Error, Result, SqlState, Table, TableColumn, Type, interrupt, logical::Query, schema_of};
+use model::{
+    Distribution, Error, Result, Right, SqlState, Table, TableColumn, Type, interrupt, logical::Query, schema_of,
+};
 use planner::Goal;
 use sql::{Parameters, Parsed, Statement};
 use tokio::time::Instant;
 
 use crate::{
-    Canceller, Coordinator, CopyIn, Description, Outcome,
+    Canceller, Coordinator, CopyIn, Description, Login, Outcome,
     query::{Run, Totals},
     system,
     transaction::Transaction,
+    users,
 };
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
@@ -28,6 +31,7 @@ const POLLS_PER_CANCEL_CHECK: u32 = 1024;
 #[derive(Clone)]
 pub struct Scope {
     pub node: Arc<Coordinator>,
+    pub login: Login,
     pub environment: Environment,
     pub settings: planner::Settings,
     pub memory_kib: Option<u32>,
@@ -57,6 +61,7 @@ pub async fn describe(
     declared: &[Option<Type>],
 ) -> Result<Description> {
     let view = transaction.peek(&scope.node).await?;
+    scope.login.require(&scope.node, Right::Read)?;
     let bound = system::bind(scope, &view, parsed, Parameters::Declared(declared)).await?;
     let columns = match bound.statement {
         Statement::Query { query, names } => Some(answer_columns(&query, names)),
@@ -75,6 +80,7 @@ pub async fn execute(
     let mut record = scope.node.history.begin(&scope.environment.user, parsed.text());
     let bound = async {
         let (view, slot) = transaction.view(&scope.node, parsed.writes()).await?;
+        transaction.require(scope, parsed.right())?;
         Ok((system::bind(scope, &view, parsed, parameters).await?.statement, view, slot))
     };
     let (statement, view, slot) = bound.await.inspect_err(|error| record.end(Totals::default(), Some(error)))?;
@@ -148,6 +154,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             change_all(vec![change], "CREATE VIEW")
         }
         Statement::DropView { names } => change_all(names.into_iter().map(Change::DropView).collect(), "DROP VIEW"),
+        Statement::User(command) => users::perform(run, transaction, command).await,
         Statement::DrainNode { name } => {
             // A node that came back with an empty disk has its predecessor's name.
             let member = run.view.snapshot.members().iter().rfind(|member| member.name == name);

@@ -59,6 +59,7 @@ impl Schema for Visible<'_> {
         match name {
             "shards" => Some(self.shards()),
             "tables" => Some(self.tables()),
+            "users" => Some(self.users()),
             "nodes" => Some(self.nodes()),
             "moves" => Some(self.moves()),
             "queries" => Some(self.queries()),
@@ -106,6 +107,11 @@ impl Visible<'_> {
             ]
         });
         table(columns, rows)
+    }
+
+    fn users(&self) -> SystemTable {
+        let rows = self.view.snapshot.users().map(|user| [text(&user.name), text(user.right)]);
+        table([("name", Type::Text), ("rights", Type::Text)], rows)
     }
 
     fn nodes(&self) -> SystemTable {

@@ -1,10 +1,10 @@
 use std::{sync::Arc, time::SystemTime};
 
 use catalog::{Change, Intent, IntentId, Pin, Slot, Snapshot};
-use model::{Error, NodeId, Result, SqlState, Table, TableId};
+use model::{Error, NodeId, Result, Right, SqlState, Table, TableId};
 use shards::Written;
 
-use crate::Coordinator;
+use crate::{Coordinator, Login, statement::Scope};
 
 /// One snapshot, and the changes that will be committed together. Dropping it undoes them.
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub struct Transaction {
     /// Rows for tables as they are after `changes`.
     writes: Vec<(Arc<Table>, Written)>,
     numbered_rows: u64,
+    /// The most that its statements have needed.
+    right: Option<Right>,
 }
 
 /// What a statement sees: the pinned snapshot, and its transaction's earlier changes.
@@ -43,6 +45,7 @@ impl View {
     pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
         let matters = |change: &&Change| match change {
             Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
+            Change::User(_) => false,
             _ => !tables.is_empty(),
         };
         self.uncommitted.iter().filter(matters).cloned().collect()
@@ -89,6 +92,12 @@ impl Transaction {
         Ok(View { snapshot, uncommitted, intent: self.intent.as_ref().map(Intent::id), pin })
     }
 
+    /// The user must have the right now, and still have it at the commit.
+    pub fn require(&mut self, scope: &Scope, right: Right) -> Result<()> {
+        self.right = self.right.max(Some(right));
+        scope.login.require(&scope.node, right)
+    }
+
     pub fn change(&mut self, change: Change) {
         if let Change::DropTable(id) | Change::Truncate(id) = change {
             self.writes.retain(|(table, _)| table.id != id);
@@ -107,8 +116,11 @@ impl Transaction {
         rows
     }
 
-    pub async fn commit(self, node: &Coordinator) -> Result<()> {
+    pub async fn commit(self, node: &Coordinator, login: &Login) -> Result<()> {
         let (Some(intent), Some(pin)) = (&self.intent, &self.pin) else { return Ok(()) };
+        if let Some(right) = self.right {
+            login.require(node, right)?;
+        }
         node.shards.commit(intent, pin.snapshot().version(), self.writes, self.changes).await.map(drop)
     }
 }

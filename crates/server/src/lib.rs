@@ -4,8 +4,10 @@
 
 mod node;
 mod postgres;
+mod tls;
 
 pub use catalog::Start;
 pub use memory::Backstop;
 pub use node::{Config, Node, assemble};
 pub use shards::Policy;
+pub use tls::Tls;

@@ -16,7 +16,7 @@ use shards::{Policy, Shards};
 use tokio::net::TcpSocket;
 use transport::Transport;
 
-use crate::postgres::FrontDoor;
+use crate::{Tls, postgres::FrontDoor};
 
 /// The part of the budget that work may reserve. The rest is for what nobody counts: stacks, the catalog, batches
 /// in flight, and pages that the allocator has not yet given back.
@@ -64,6 +64,8 @@ pub struct Config {
     /// The worker threads of the runtime on which the node is started.
     pub threads: usize,
     pub policy: Policy,
+    /// With it, clients beyond this machine must use TLS.
+    pub tls: Option<Tls>,
 }
 
 impl Node {
@@ -79,8 +81,9 @@ impl Node {
         let lock = lock(data_dir)?;
         let sql_socket = bind(sql_address).map_err(|error| failed(format!("cannot listen on {sql_address}"), error))?;
 
+        let tls = config.tls.clone();
         let (coordinator, governor) = assemble(config, Transport::bind(address)?).await?;
-        Ok(Self { door: FrontDoor::new(coordinator, governor, threads), sql_socket, _lock: lock })
+        Ok(Self { door: FrontDoor::new(coordinator, governor, threads, tls), sql_socket, _lock: lock })
     }
 
     /// Only now does the SQL port accept, so a client or a load balancer that gets through can be served.

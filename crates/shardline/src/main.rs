@@ -9,6 +9,7 @@ mod demo;
 mod fuzz;
 mod machine;
 mod node;
+mod security;
 mod size;
 
 use std::process::ExitCode;

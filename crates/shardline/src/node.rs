@@ -15,7 +15,7 @@ use server::{Config, Node, Policy, Start};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use crate::{allocator, machine, size::Size};
+use crate::{allocator, machine, security::Security, size::Size};
 
 /// Below this, an idle node and its fixed buffers leave nothing for a query.
 pub const LEAST_MEMORY: Size = Size(64 << 20);
@@ -67,6 +67,8 @@ pub struct Arguments {
     name: Option<String>,
     #[command(flatten)]
     upkeep: Upkeep,
+    #[command(flatten)]
+    security: Security,
     /// Leave the terminal's session, so that closing the terminal does not stop the node.
     #[arg(long, hide = true)]
     detach: bool,
@@ -146,6 +148,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         spill_bytes: arguments.upkeep.spill.map(|size| size.0 as u64),
         threads: arguments.threads.map_or_else(machine::cores, usize::from),
         policy: arguments.upkeep.policy(),
+        tls: arguments.security.tls()?,
     };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.threads)

@@ -157,6 +157,7 @@ impl Cluster {
             spill_bytes: Some(1 << 30),
             threads: 1,
             policy: POLICY,
+            tls: None,
         };
         let (coordinator, is_leaving) = (Arc::new(OnceLock::new()), self.leaving == Some(machine));
         let (assembled, up) = (server::assemble(config, transport.clone()), coordinator.clone());

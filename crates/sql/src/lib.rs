@@ -17,5 +17,6 @@ pub use bind::bind;
 pub use parse::{Parsed, memory_needed, parse};
 pub use schema::{MemorySchema, Schema, SystemTable};
 pub use statement::{
-    Bound, CopyFormat, CopyOptions, ForceQuote, Isolation, Parameters, SessionCommand, Statement, TransactionModes,
+    Bound, CopyFormat, CopyOptions, ForceQuote, Isolation, Parameters, Password, SessionCommand, Statement,
+    TransactionModes, UserCommand,
 };

@@ -1,6 +1,6 @@
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
-use model::{Distribution, Table, TableColumn, Type, Value, logical::Query};
+use model::{Distribution, Right, Table, TableColumn, Type, Value, logical::Query};
 
 /// A statement whose names are resolved and whose expressions are typed.
 #[derive(Clone, Debug)]
@@ -68,6 +68,24 @@ pub enum Statement {
         statement: Box<Statement>,
     },
     Session(SessionCommand),
+    User(UserCommand),
+}
+
+/// In `Alter`, no name means the session's own user.
+#[derive(Clone, Debug)]
+pub enum UserCommand {
+    Create { name: String, password: Password, right: Right },
+    Alter { name: Option<String>, password: Option<Password>, right: Option<Right> },
+    Drop { names: Vec<String>, if_exists: bool },
+}
+
+#[derive(Clone)]
+pub struct Password(pub String);
+
+impl fmt::Debug for Password {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("***")
+    }
 }
 
 /// A statement that concerns the session alone. Names of settings are in lower case.

@@ -12,19 +12,23 @@ mod connection;
 mod doubt;
 mod frame;
 mod liveness;
+mod lobby;
 mod node;
 mod pipe;
 mod post;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod tls;
 pub mod tree;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use doubt::Doubts;
+pub use lobby::Lobby;
 pub use node::Transport;
 pub use pipe::Pipe;
 pub use post::{Link, MAX_POST_BYTES, PostHandler, Watch};
+pub use tls::crypto_provider;
 
 use model::NodeId;
 

@@ -11,8 +11,9 @@ use model::{NodeId, Shard, ShardCopy, ShardId, ShardMap, Table, TableId, Version
 
 use self::uncommitted::Uncommitted;
 use crate::{
-    Member,
+    Member, User,
     records::{Key, Layout, Record, Records, Size},
+    user::Users,
 };
 
 /// The catalog at one version, but for the manifests. It never changes.
@@ -24,6 +25,7 @@ pub struct Snapshot {
     statistics: BTreeMap<TableId, (Version, Bytes)>,
     views: BTreeMap<String, String>,
     cluster: Arc<Cluster>,
+    users: Arc<Users>,
     uncommitted: BTreeMap<TableId, Uncommitted>,
 }
 
@@ -57,8 +59,15 @@ impl Snapshot {
                     drop(snapshot.statistics.insert(*id, (made, bytes)))
                 }
                 (Key::View(name), Record::View(sql)) => drop(snapshot.views.insert(name.clone(), sql)),
+                (Key::User(name), Record::User(user)) => {
+                    drop(Arc::make_mut(&mut snapshot.users).insert(name.clone(), user))
+                }
                 _ => {}
             }
+        }
+        // Users seldom change, and a node keeps many snapshots.
+        if let Some(other) = neighbour.filter(|other| other.users == snapshot.users) {
+            snapshot.users = other.users.clone();
         }
         snapshot
     }
@@ -86,6 +95,14 @@ impl Snapshot {
 
     pub fn views(&self) -> impl Iterator<Item = (&str, &str)> {
         self.views.iter().map(|(name, sql)| (name.as_str(), sql.as_str()))
+    }
+
+    pub fn user(&self, name: &str) -> Option<&Arc<User>> {
+        self.users.get(name)
+    }
+
+    pub fn users(&self) -> impl Iterator<Item = &Arc<User>> {
+        self.users.values()
     }
 
     /// Exact, like `bytes`: both are sums over the table's segments.

@@ -70,6 +70,10 @@ impl Snapshot {
                 self.uncommitted.entry(*table).or_default().removed.extend(ids);
             }
             Change::SetStatistics { .. } => {}
+            Change::User(change) => match change.outcome(&self.users)? {
+                Some(user) => drop(Arc::make_mut(&mut self.users).insert(user.name.clone(), user)),
+                None => drop(Arc::make_mut(&mut self.users).remove(change.name())),
+            },
         }
         Ok(())
     }

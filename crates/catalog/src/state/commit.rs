@@ -116,6 +116,7 @@ impl Commit<'_, '_> {
                 self.draft.remove(self.base, Key::View(name));
             }
             Change::AddSegments(segments) => segments.into_iter().try_for_each(|segment| self.add_segment(segment))?,
+            Change::User(change) => self.draft.change_user(self.base, &change)?,
             Change::DeleteRows { vectors, checked } => self.delete_rows(vectors, checked)?,
             Change::RemoveSegments { table, shard, ids } => {
                 ids.into_iter().try_for_each(|id| self.remove_segment(table, shard, id))?

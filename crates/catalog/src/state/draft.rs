@@ -4,7 +4,7 @@ use model::{NodeId, ShardId, Table, TableId};
 
 use super::{manifests::Edit, removals::Removal};
 use crate::{
-    Member,
+    Member, User,
     records::{Key, Layout, Placed, Record, Records, Size},
 };
 
@@ -74,5 +74,6 @@ getters! {
     Member(Member): member(id: NodeId), members;
     Shard(Placed): shard(id: ShardId), shards;
     Table(Arc<Table>): table(id: TableId), tables;
+    User(Arc<User>): user(name: String), users;
     Size(Size): size(id: TableId);
 }

@@ -14,6 +14,7 @@ mod removals;
 pub mod rows;
 #[cfg(test)]
 mod tests;
+mod users;
 
 use std::{collections::BTreeSet, fmt, io};
 
@@ -26,7 +27,7 @@ use self::{
     rows::{ReadRows, Rows, Space},
 };
 use crate::{
-    Change, IntentId, Step,
+    Change, IntentId, Step, User,
     member::Profile,
     records::{Entry, Key, Record, Records},
 };
@@ -88,6 +89,8 @@ pub enum Command {
     KeepPart(Part),
     /// As `Commit`, with the changes that these parts spell.
     CommitParts(Parts),
+    /// Makes or replaces a user, on the word of one who holds the cluster's secret.
+    Appoint(User),
 }
 
 /// An id or a version, or why the command was refused.
@@ -137,6 +140,7 @@ impl State {
                 draft.put_if_new(&self.records, Key::Voters, Record::Voters(voters));
                 self.publish(rows, draft)?;
             }
+            Command::Appoint(user) => self.appoint(rows, user)?,
             Command::Abort(intents) => self.abort(rows, intents)?,
             Command::Move(steps) => self.take_steps(rows, steps)?,
             Command::Collect(horizon) => self.collect(rows, horizon)?,

@@ -5,26 +5,48 @@ mod connection;
 mod copy;
 mod extended;
 mod rows;
+mod scram;
+mod socket;
 mod startup;
 mod types;
 mod wire;
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use coordinator::{Canceller, Coordinator};
+use coordinator::{Canceller, Coordinator, Login, Session};
 use memory::Governor;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
-use tokio::{net::TcpListener, sync::Semaphore};
+use tokio::net::TcpListener;
+use tokio_rustls::TlsAcceptor;
+use transport::Lobby;
+
+use crate::Tls;
 
 /// What a session holds while its client is not reading: its buffers, a piece of its answer, its task and its settings.
 const SESSION_BYTES: usize = 64 << 10;
 
+/// And with TLS, a record each way.
+const TLS_SESSION_BYTES: usize = 96 << 10;
+
 /// Sessions may come to this part of the pool, which makes about 500 on a node of 128 MiB.
 const SESSIONS_POOL_DIVISOR: usize = 2;
 
-/// Connections beyond the limit on sessions, so that a full node can still hear a cancel request and say it is full.
-const SPARE_CONNECTIONS: usize = 64;
+/// Sessions beyond the limit, for users who have fewer than `FEW_SESSIONS`. So one user cannot shut the others out.
+const SPARE_SESSIONS: usize = 32;
+const FEW_SESSIONS: usize = 2;
+
+/// A connection that has not logged in keeps its place for no longer than this.
+const STARTUP_WAIT: Duration = Duration::from_secs(30);
+
+/// Strangers must not be able to fill the disk with the log.
+const REFUSAL_LOGGED_EVERY: Duration = Duration::from_secs(1);
+const REFUSAL_BYTES: usize = 128;
 
 /// Accepting fails when the node is out of file descriptors, and would fail again at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -33,30 +55,37 @@ pub struct FrontDoor {
     coordinator: Arc<Coordinator>,
     governor: Arc<Governor>,
     threads: usize,
-    sessions: Mutex<HashMap<CancelKey, Canceller>>,
+    sessions: Mutex<HashMap<CancelKey, (Canceller, Login)>>,
+    tls: Option<DoorTls>,
+    refusal_logged: Mutex<Option<Instant>>,
+}
+
+struct DoorTls {
+    acceptor: TlsAcceptor,
+    end_point: Option<Vec<u8>>,
 }
 
 /// What a client must present to cancel a session's statement. The protocol calls the first half a process id.
 type CancelKey = (i32, i32);
 
 impl FrontDoor {
-    pub fn new(coordinator: Arc<Coordinator>, governor: Arc<Governor>, threads: usize) -> Self {
-        Self { coordinator, governor, threads, sessions: Mutex::default() }
+    pub fn new(coordinator: Arc<Coordinator>, governor: Arc<Governor>, threads: usize, tls: Option<Tls>) -> Self {
+        let tls = tls.map(|tls| DoorTls { acceptor: tls.config(&["postgresql"]).into(), end_point: tls.end_point });
+        Self { coordinator, governor, threads, sessions: Mutex::default(), tls, refusal_logged: Mutex::default() }
     }
 
     pub async fn serve(self, listener: TcpListener) -> Result<()> {
-        let room = Arc::new(Semaphore::new(self.session_limit() + SPARE_CONNECTIONS));
+        let lobby = Lobby::new(self.session_limit(), STARTUP_WAIT);
         let door = Arc::new(self);
         loop {
-            let place = room.clone().acquire_owned().await.map_err(Error::internal)?;
             match listener.accept().await {
-                Ok((socket, _)) => {
-                    let door = door.clone();
+                Ok((socket, from)) => {
+                    let (door, place) = (door.clone(), lobby.enter(from.ip()).await);
                     tokio::spawn(async move {
-                        if let Some(connection) = startup::greet(door, socket).await {
+                        let greeting = Box::pin(startup::greet(door, socket, from.ip()));
+                        if let Some(connection) = place.hold_for(greeting).await.flatten() {
                             connection.converse().await;
                         }
-                        drop(place);
                     });
                 }
                 Err(error) => {
@@ -68,23 +97,38 @@ impl FrontDoor {
     }
 
     fn session_limit(&self) -> usize {
-        self.governor.pool_bytes() / SESSIONS_POOL_DIVISOR / SESSION_BYTES
+        self.governor.pool_bytes()
+            / SESSIONS_POOL_DIVISOR
+            / if self.tls.is_some() { TLS_SESSION_BYTES } else { SESSION_BYTES }
     }
 
-    fn admit(self: Arc<Self>, canceller: Canceller) -> Result<Admission> {
+    fn admit(self: Arc<Self>, session: &Session) -> Result<Admission> {
+        let login = session.login();
         let key = (rand::random_range(1..i32::MAX), rand::random());
         let mut sessions = self.sessions.lock();
-        if sessions.len() >= self.session_limit() {
+        let has_few = || sessions.values().filter(|(_, other)| other.name() == login.name()).count() < FEW_SESSIONS;
+        if sessions.len() >= self.session_limit()
+            && !(sessions.len() < self.session_limit() + SPARE_SESSIONS && has_few())
+        {
             return Err(Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients on this node")
                 .with_hint("Connect to another node: any of them runs any query."));
         }
-        sessions.insert(key, canceller);
+        sessions.insert(key, (session.canceller(), login));
         drop(sessions);
         Ok(Admission { door: self, key })
     }
 
+    fn note_refusal(&self, error: &Error, from: IpAddr) {
+        let mut logged = self.refusal_logged.lock();
+        if error.state == SqlState::INVALID_PASSWORD && logged.is_none_or(|at| at.elapsed() > REFUSAL_LOGGED_EVERY) {
+            *logged = Some(Instant::now());
+            let reason = &error.message[..error.message.floor_char_boundary(REFUSAL_BYTES)];
+            tracing::warn!(%from, ?reason, "a login was refused");
+        }
+    }
+
     fn cancel(&self, key: CancelKey) {
-        if let Some(canceller) = self.sessions.lock().get(&key) {
+        if let Some((canceller, _)) = self.sessions.lock().get(&key) {
             canceller.cancel();
         }
     }

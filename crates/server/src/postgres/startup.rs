@@ -1,6 +1,6 @@
 //! The opening of a connection, up to its first ReadyForQuery.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::IpAddr, sync::Arc};
 
 use coordinator::Session;
 use model::{Error, Result, SqlState};
@@ -11,10 +11,7 @@ use pgwire::messages::{
 };
 use tokio::net::TcpStream;
 
-use super::{Admission, FrontDoor, connection::Connection, wire::Wire};
-
-/// A connection that says nothing keeps its place for no longer than this.
-const STARTUP_WAIT: Duration = Duration::from_secs(30);
+use super::{Admission, FrontDoor, connection::Connection, scram, wire::Wire};
 
 /// A client may ask for GSSAPI and then for TLS before it gets to the point.
 const OPENING_MESSAGES: usize = 3;
@@ -22,10 +19,10 @@ const OPENING_MESSAGES: usize = 3;
 const PROTOCOL_3_0: i32 = 3 << 16;
 
 /// None if the client was refused, or only came to cancel another connection's statement.
-pub async fn greet(door: Arc<FrontDoor>, socket: TcpStream) -> Option<Connection> {
+pub async fn greet(door: Arc<FrontDoor>, socket: TcpStream, from: IpAddr) -> Option<Connection> {
     let account = door.governor.account();
     let mut wire = Wire::new(socket, &account, door.governor.pool_bytes());
-    match tokio::time::timeout(STARTUP_WAIT, negotiate(door, &mut wire)).await.ok()? {
+    match negotiate(door, &mut wire, from).await {
         Ok(opened) => opened.map(|(session, admission)| Connection::new(wire, session, admission, account)),
         Err(error) => {
             wire.close(&error).await;
@@ -34,28 +31,43 @@ pub async fn greet(door: Arc<FrontDoor>, socket: TcpStream) -> Option<Connection
     }
 }
 
-async fn negotiate(door: Arc<FrontDoor>, wire: &mut Wire) -> Result<Option<(Session, Admission)>> {
+async fn negotiate(door: Arc<FrontDoor>, wire: &mut Wire, from: IpAddr) -> Result<Option<(Session, Admission)>> {
     for _ in 0..OPENING_MESSAGES {
         match wire.receive_opening().await? {
+            Request::SslNegotiation(Negotiation::PostgresSsl(_))
+                if let Some(tls) = door.tls.as_ref().filter(|_| !wire.socket.is_encrypted()) =>
+            {
+                wire.start_tls(&tls.acceptor).await?
+            }
             // Both are refused with the same byte.
             Request::SslNegotiation(Negotiation::PostgresSsl(_) | Negotiation::PostgresGss(_)) => {
                 wire.send(SslResponse::Refuse)?;
                 wire.flush().await?;
             }
+            // It needs no TLS, since libpq before version 17 cannot use any for it.
             Request::CancelRequest(request) => {
                 if let Some(secret) = request.secret_key.as_i32() {
                     door.cancel((request.pid, secret));
                 }
                 return Ok(None);
             }
-            Request::Startup(startup) => return open_session(door, wire, &startup).map(Some),
+            Request::Startup(startup) => return open_session(door, wire, &startup, from).await.map(Some),
             _ => break,
         }
     }
     Err(wire.violation("expected a startup message"))
 }
 
-fn open_session(door: Arc<FrontDoor>, wire: &mut Wire, startup: &Startup) -> Result<(Session, Admission)> {
+async fn open_session(
+    door: Arc<FrontDoor>,
+    wire: &mut Wire,
+    startup: &Startup,
+    from: IpAddr,
+) -> Result<(Session, Admission)> {
+    if door.tls.is_some() && !wire.socket.is_encrypted() && !from.to_canonical().is_loopback() {
+        return Err(Error::new(SqlState::INVALID_AUTHORIZATION, "connections from other machines must use TLS")
+            .with_hint("Connect with sslmode=verify-full."));
+    }
     let parameter = |name| startup.parameters.get(name).map(String::as_str);
     let is_extension = |name: &String| name.starts_with("_pq_.");
     let extensions: Vec<_> = startup.parameters.keys().filter(|name| is_extension(name)).cloned().collect();
@@ -63,16 +75,25 @@ fn open_session(door: Arc<FrontDoor>, wire: &mut Wire, startup: &Startup) -> Res
         wire.send(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions))?;
     }
     let user = parameter("user").ok_or_else(|| wire.violation("the startup message names no user"))?;
+    let database = parameter("database").unwrap_or(user);
+    let mut session = match door.coordinator.challenge(user).await {
+        Some(challenge) => {
+            let tls = door.tls.as_ref().filter(|_| wire.socket.is_encrypted());
+            let login = scram::log_in(wire, challenge, tls.and_then(|tls| tls.end_point.as_deref())).await;
+            door.coordinator.session_of(login.inspect_err(|error| door.note_refusal(error, from))?, database)
+        }
+        None => door.coordinator.session(user, database),
+    };
 
     let mut settings = settings_in_options(parameter("options").unwrap_or(""))?;
     let is_setting = |name: &String| !["user", "database", "options"].contains(&name.as_str()) && !is_extension(name);
     settings.extend(startup.parameters.clone().into_iter().filter(|(name, _)| is_setting(name)));
-    let mut session = door.coordinator.session(user, parameter("database").unwrap_or(user));
     for (name, value) in settings {
         session.set(&name, &value)?;
     }
 
-    let admission = door.admit(session.canceller())?;
+    let admission = door.admit(&session)?;
+    wire.socket.end_opening();
     wire.send(Authentication::Ok)?;
     wire.send(BackendKeyData::new(admission.key.0, SecretKey::I32(admission.key.1)))?;
     Ok((session, admission))

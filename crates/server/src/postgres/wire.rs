@@ -7,13 +7,14 @@ use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion,
     copy::{CopyData, MESSAGE_TYPE_BYTE_COPY_DATA},
     extendedquery::MESSAGE_TYPE_BYTE_PARSE,
-    response::ErrorResponse,
+    response::{ErrorResponse, SslResponse},
     simplequery::MESSAGE_TYPE_BYTE_QUERY,
+    startup::MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY,
 };
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+
+use super::socket::Socket;
 
 /// The type byte and the length.
 const HEADER_BYTES: usize = 5;
@@ -36,12 +37,18 @@ const MESSAGE_POOL_DIVISOR: usize = 32;
 /// PostgreSQL's own limit on the first message.
 const STARTUP_BYTES: usize = 10_000;
 
+/// Each costs far more memory than its bytes. Drivers send about ten.
+const STARTUP_PARAMETERS: usize = 64;
+
+/// A step of SCRAM takes about 200.
+const PASSWORD_MESSAGE_BYTES: usize = 1024;
+
 /// An error may quote a huge value, and clients take a longer field for a broken connection.
 const ERROR_FIELD_BYTES: usize = 4000;
 
 /// A client's socket, as messages, with bounded buffers.
 pub struct Wire {
-    socket: TcpStream,
+    pub socket: Socket,
     input: BytesMut,
     /// Whole messages that are yet to be sent.
     pub output: Vec<u8>,
@@ -58,10 +65,8 @@ pub struct Wire {
 
 impl Wire {
     pub fn new(socket: TcpStream, account: &Account, pool_bytes: usize) -> Self {
-        // Output is already gathered into whole answers.
-        socket.set_nodelay(true).ok();
         Self {
-            socket,
+            socket: Socket::new(socket),
             input: BytesMut::new(),
             output: Vec::new(),
             flushed_bytes: 0,
@@ -85,7 +90,32 @@ impl Wire {
         // Only requests for encryption are this short.
         context.awaiting_frontend_ssl = length == 8;
         let frame = self.input.split_to(length);
+        if memchr::memchr_iter(0, &frame).count() > 2 * STARTUP_PARAMETERS {
+            return Err(self.violation("too many parameters in the startup packet"));
+        }
         self.decode(frame, &context)
+    }
+
+    /// The body of the client's next step in logging in.
+    pub async fn receive_password(&mut self) -> Result<Vec<u8>> {
+        self.fill(HEADER_BYTES).await?;
+        let (kind, length) = (self.input[0], (&self.input[1..]).get_u32() as usize);
+        if kind != MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY || !(4..=PASSWORD_MESSAGE_BYTES).contains(&length) {
+            return Err(self.violation("expected a SCRAM message"));
+        }
+        self.fill(1 + length).await?;
+        Ok(self.input.split_to(1 + length)[HEADER_BYTES..].into())
+    }
+
+    /// Agrees to a request for TLS.
+    pub async fn start_tls(&mut self, acceptor: &TlsAcceptor) -> Result<()> {
+        // Whoever put those bytes there could otherwise have them taken for the client's.
+        if !self.input.is_empty() {
+            return Err(self.violation("received unencrypted data after the request for TLS"));
+        }
+        self.send(SslResponse::Accept)?;
+        self.flush().await?;
+        self.socket.start_tls(acceptor).await.map_err(|error| self.lost(error))
     }
 
     /// Unless `is_broken` says otherwise, an error concerns one message, and the next can be received.
@@ -244,6 +274,7 @@ impl Wire {
             let written = self.socket.write(&self.output[self.flushed_bytes..]).await;
             self.flushed_bytes += written.map_err(|error| self.lost(error))?;
         }
+        self.socket.flush().await.map_err(|error| self.lost(error))?;
         self.output.clear();
         self.flushed_bytes = 0;
         Ok(())

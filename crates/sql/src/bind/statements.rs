@@ -43,6 +43,7 @@ impl Binder<'_> {
             Syntax::Explain { analyze, statement } => {
                 Ok(Statement::Explain { analyze: *analyze, statement: Box::new(self.statement(statement)?) })
             }
+            Syntax::User(command) => Ok(Statement::User(command.clone())),
             Syntax::Session(command) => Ok(Statement::Session(command.clone())),
         }
     }

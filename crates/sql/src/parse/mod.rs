@@ -10,11 +10,12 @@ mod split;
 mod statements;
 mod tokens;
 mod types;
+mod users;
 
 use std::sync::Arc;
 
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
-use model::{Result, TableColumn};
+use model::{Result, Right, TableColumn};
 pub use modify::Modify;
 pub use reader::{Name, identifier};
 pub use split::memory_needed;
@@ -22,7 +23,7 @@ use sqlparser::ast;
 pub use types::{sql_type, type_name, type_named};
 
 use crate::{
-    CopyOptions, SessionCommand,
+    CopyOptions, SessionCommand, UserCommand,
     limits::{MAX_TEXT_BYTES, on_large_stack, too_complex},
 };
 
@@ -34,7 +35,7 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     }
     on_large_stack(|| {
         let statements = split::split(text).into_iter();
-        statements.map(|text| Ok(Parsed(Arc::new((text.whole.into(), statements::read(&text)?))))).collect()
+        statements.map(|text| Ok(Parsed::new(text.whole, statements::read(&text)?))).collect()
     })
 }
 
@@ -43,7 +44,12 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
 pub struct Parsed(Arc<(String, Syntax)>);
 
 impl Parsed {
-    /// The statement as the client wrote it.
+    fn new(text: &str, syntax: Syntax) -> Self {
+        let shown = if let Syntax::User(command) = &syntax { command.without_password() } else { None };
+        Self(Arc::new((shown.unwrap_or_else(|| text.into()), syntax)))
+    }
+
+    /// The statement as the client wrote it, but for a password.
     pub fn text(&self) -> &str {
         &self.0.0
     }
@@ -73,6 +79,16 @@ impl Parsed {
         !matches!(syntax, Syntax::Query(_) | Syntax::Explain { .. } | Syntax::Session(_))
     }
 
+    /// The least that its user must have. What a change of users takes depends on whose they are.
+    pub fn right(&self) -> Right {
+        match self.syntax() {
+            Syntax::DrainNode(_) => Right::Admin,
+            Syntax::User(_) => Right::Read,
+            _ if self.writes() => Right::Write,
+            _ => Right::Read,
+        }
+    }
+
     pub(crate) fn syntax(&self) -> &Syntax {
         match &self.0.1 {
             Syntax::CopyTo { query, .. } => query,
@@ -96,6 +112,7 @@ pub enum Syntax {
     Analyze(Vec<Name>),
     Explain { analyze: bool, statement: Box<Syntax> },
     Session(SessionCommand),
+    User(UserCommand),
 }
 
 #[derive(Debug)]

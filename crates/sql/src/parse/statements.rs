@@ -42,6 +42,8 @@ impl Reader<'_> {
             self.query_or_modify()
         } else if self.at_any(&["delete", "update"]) {
             self.modify()
+        } else if let Some(command) = self.user_command()? {
+            Ok(Syntax::User(command))
         } else if self.eat("insert") {
             self.insert()
         } else if self.eat("copy") {
@@ -99,7 +101,9 @@ impl Reader<'_> {
             return Err(self.unexpected());
         }
         match self.statement()? {
-            Syntax::CreateTable { contents: Contents::Columns(_), .. } | Syntax::CreateView { .. } => {
+            Syntax::CreateTable { contents: Contents::Columns(_), .. }
+            | Syntax::CreateView { .. }
+            | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
             }
             statement => Ok(Syntax::Explain { analyze, statement: Box::new(statement) }),

@@ -1,0 +1,31 @@
+use std::{io, sync::Arc};
+
+use model::Result;
+
+use super::{State, draft::Draft, rows::Rows};
+use crate::{
+    User, UserChange,
+    records::{Key, Record, Records},
+};
+
+impl State {
+    /// A user who has that name already keeps their id, and so their open sessions.
+    pub(super) fn appoint(&mut self, rows: &mut Rows, mut user: User) -> io::Result<()> {
+        let mut draft = Draft::default();
+        user.id = draft.user(&self.records, user.name.clone()).map_or(user.id, |old| old.id);
+        draft.put_if_new(&self.records, Key::User(user.name.clone()), Record::User(Arc::new(user)));
+        self.publish(rows, draft)
+    }
+}
+
+impl Draft {
+    pub fn change_user(&mut self, base: &Records, change: &UserChange) -> Result<()> {
+        let users = self.users(base).map(|user| (user.name.clone(), user.clone())).collect();
+        let key = Key::User(change.name().into());
+        match change.outcome(&users)? {
+            Some(user) => self.put(key, Record::User(user)),
+            None => self.remove(base, key),
+        }
+        Ok(())
+    }
+}

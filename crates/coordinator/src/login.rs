@@ -1,0 +1,140 @@
+//! Who a session is, and what they may do. Every front door comes through here.
+
+use std::{sync::Arc, time::Duration};
+
+use catalog::{Snapshot, User, Verifier};
+use model::{Error, Result, Right, SqlState};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, timeout},
+};
+
+use crate::{Coordinator, Session, password};
+
+/// Without word from the leader in this time, a login goes by the users that this node last heard of.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A client's proof of who it is. Rights are not part of it: they are looked up whenever they are needed.
+#[derive(Clone, Debug)]
+pub struct Login {
+    name: Arc<str>,
+    /// None if it was taken on trust, which lasts while the cluster needs no passwords.
+    user: Option<Arc<User>>,
+    /// The password may have been changed already. If that turns out so, the login is void.
+    is_doubtful: bool,
+}
+
+/// What a client must prove that it knows. It looks the same whether or not there is such a user.
+pub struct Challenge {
+    login: Login,
+    verifier: Verifier,
+}
+
+/// Strangers, however many, cost the leader one call at a time and this node one thread.
+#[derive(Default)]
+pub struct Turnstile {
+    /// When the last call to the leader began, and whether it was answered.
+    refreshed: Mutex<Option<(Instant, bool)>>,
+    hashing: Arc<Mutex<()>>,
+}
+
+impl Coordinator {
+    /// False only on a cluster that has neither a secret nor users.
+    pub fn needs_password(&self) -> bool {
+        self.needs_password_at(&self.catalog.latest())
+    }
+
+    fn needs_password_at(&self, snapshot: &Snapshot) -> bool {
+        snapshot.users().next().is_some()
+    }
+
+    /// For a door that is given the password itself.
+    pub async fn log_in(self: &Arc<Self>, user: &str, password: &str, database: &str) -> Result<Session> {
+        let Some(Challenge { login, verifier }) = self.challenge(user).await else {
+            return Ok(self.session(user, database));
+        };
+        if password.len() > password::MAX_PASSWORD_BYTES {
+            return Err(login.refusal());
+        }
+        let (turn, password) = (self.turnstile.hashing.clone().lock_owned().await, password.to_owned());
+        let hashed = tokio::task::spawn_blocking(move || (password::is_password(&verifier, &password), turn));
+        match hashed.await.map_err(Error::internal)? {
+            (true, _) if login.user.is_some() => Ok(self.session_of(login, database)),
+            _ => Err(login.refusal()),
+        }
+    }
+
+    /// For a door that speaks SCRAM. None if no password is needed.
+    pub async fn challenge(&self, name: &str) -> Option<Challenge> {
+        let is_doubtful = !self.refresh_users().await;
+        let snapshot = self.catalog.latest();
+        let (user, decoy) = (snapshot.user(name).cloned(), password::decoy(self.catalog.cluster(), name));
+        let verifier = user.as_ref().map_or(decoy, |user| user.verifier.clone());
+        let login = Login { name: name.into(), user, is_doubtful };
+        self.needs_password_at(&snapshot).then_some(Challenge { login, verifier })
+    }
+
+    /// Says whether this node now knows of every change that was acknowledged before the call.
+    async fn refresh_users(&self) -> bool {
+        let arrived = Instant::now();
+        let mut last = self.turnstile.refreshed.lock().await;
+        match *last {
+            Some((began, answered)) if began > arrived => answered,
+            _ => {
+                let began = Instant::now();
+                let answered = matches!(timeout(REFRESH_TIMEOUT, self.catalog.pin()).await, Ok(Ok(_)));
+                last.insert((began, answered)).1
+            }
+        }
+    }
+}
+
+impl Challenge {
+    pub fn salt_and_iterations(&self) -> (&[u8], u32) {
+        (&self.verifier.salt, self.verifier.iterations.get())
+    }
+
+    /// Also gives the signature by which the client knows that we hold its verifier.
+    pub fn answer(self, conversation: &[u8], proof: &[u8; 32]) -> Result<(Login, [u8; 32])> {
+        match password::check_proof(&self.verifier, conversation, proof) {
+            Some(signature) if self.login.user.is_some() => Ok((self.login, signature)),
+            _ => Err(self.login.refusal()),
+        }
+    }
+}
+
+impl Login {
+    pub(crate) fn on_trust(name: &str) -> Self {
+        Self { name: name.into(), user: None, is_doubtful: false }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Goes by the latest catalog on this node. That is never older than a statement's snapshot, so a statement that
+    /// starts a transaction heeds every change that was acknowledged before it.
+    pub fn require(&self, node: &Coordinator, needed: Right) -> Result<()> {
+        let (snapshot, name) = (node.catalog.latest(), &self.name);
+        let void = |message: String| Error::new(SqlState::INVALID_AUTHORIZATION, message);
+        let right = match (&self.user, snapshot.user(name)) {
+            (None, _) if !node.needs_password_at(&snapshot) => Right::Admin,
+            (None, _) => return Err(void("this cluster now needs a password".into()).with_hint("Connect again.")),
+            (Some(then), Some(now)) if self.is_doubtful && then.verifier != now.verifier => {
+                return Err(void(format!("the password of \"{name}\" has changed")).with_hint("Connect again."));
+            }
+            (Some(then), Some(now)) if then.id == now.id => now.right,
+            (Some(_), _) => return Err(void(format!("user \"{name}\" was dropped"))),
+        };
+        if right < needed {
+            let message = format!("permission denied: this needs {needed} rights, and \"{name}\" has {right} rights");
+            return Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+                .with_hint(format!("An admin can run ALTER USER {name} RIGHTS {needed}.")));
+        }
+        Ok(())
+    }
+
+    fn refusal(&self) -> Error {
+        Error::new(SqlState::INVALID_PASSWORD, format!("password authentication failed for user \"{}\"", self.name))
+    }
+}

@@ -1,0 +1,107 @@
+//! Users, their passwords and their rights.
+
+use std::fs;
+
+use futures::future::join_all;
+
+use crate::harness::{Client, Cluster, refusal};
+
+async fn log_in(cluster: &Cluster, node: usize, user: &str, password: &str) -> Result<Client, tokio_postgres::Error> {
+    let (host, port) =
+        cluster.node(node).sql.split_once(':').map(|(host, port)| (host.to_owned(), port.to_owned())).unwrap();
+    Client::connect(&format!("host={host} port={port} user={user} password='{password}'")).await
+}
+
+/// Gives an admin's session on the first node.
+async fn with_users(cluster: &Cluster) -> Client {
+    let setup = "CREATE USER root PASSWORD 'pw-root' RIGHTS admin; CREATE USER wes WITH RIGHTS write PASSWORD 'pw-wes';
+        CREATE USER ann PASSWORD 'pw-ann'; CREATE TABLE t (a integer); INSERT INTO t VALUES (1)";
+    cluster.connect(1).await.run(setup).await;
+    log_in(cluster, 1, "root", "pw-root").await.unwrap()
+}
+
+#[tokio::test]
+async fn each_right_allows_what_it_says_and_no_more() {
+    let cluster = Cluster::start(2).await;
+    let root = with_users(&cluster).await;
+    let (ann, wes) =
+        (log_in(&cluster, 2, "ann", "pw-ann").await.unwrap(), log_in(&cluster, 2, "wes", "pw-wes").await.unwrap());
+    assert_eq!(ann.row("SELECT current_user, a FROM t").await, "ann|1");
+    ann.run("EXPLAIN DELETE FROM t").await;
+    let writes = [
+        "INSERT INTO t VALUES (2)",
+        "UPDATE t SET a = 3",
+        "EXPLAIN ANALYZE DELETE FROM t",
+        "WITH none AS (SELECT 1) DELETE FROM t",
+        "CREATE TABLE u AS SELECT * FROM t",
+        "CREATE VIEW v AS SELECT 1",
+        "ANALYZE t",
+        "TRUNCATE t",
+        "DROP TABLE u",
+    ];
+    assert_eq!(ann.state("COPY t FROM STDIN").await, "42501");
+    for sql in writes {
+        assert_eq!(ann.state(sql).await, "42501", "{sql}");
+        wes.run(sql).await;
+    }
+    let for_admins = [
+        "DRAIN NODE n2",
+        "CREATE USER x PASSWORD 'x'",
+        "ALTER USER wes RIGHTS admin",
+        "ALTER USER ann PASSWORD 'x'",
+        "DROP USER ann",
+    ];
+    for sql in for_admins {
+        assert_eq!(wes.state(sql).await, "42501", "{sql}");
+    }
+    assert_eq!(root.state("CREATE USER ann PASSWORD 'x'").await, "42710");
+    assert_eq!(root.state("DROP USER nobody").await, "42704");
+    root.run("BEGIN; DROP USER wes; ROLLBACK; DROP USER IF EXISTS nobody").await;
+    let users = ann.rows("SELECT * FROM shardline.users WHERE name <> 'shardline' ORDER BY name").await;
+    assert_eq!(users, ["ann|read", "root|admin", "wes|write"]);
+    root.run("DROP USER IF EXISTS shardline").await;
+    for sql in ["DROP USER root", "ALTER USER root RIGHTS write"] {
+        assert_eq!(root.state(sql).await, "55000", "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn open_sessions_lose_their_rights_with_their_user() {
+    let cluster = Cluster::start(2).await;
+    let root = with_users(&cluster).await;
+    let wes = log_in(&cluster, 2, "wes", "pw-wes").await.unwrap();
+    root.run("ALTER USER wes RIGHTS read").await;
+    assert_eq!(wes.state("INSERT INTO t VALUES (2)").await, "42501");
+
+    root.run("ALTER USER wes RIGHTS write").await;
+    wes.run("BEGIN; INSERT INTO t VALUES (2)").await;
+    root.run("DROP USER wes; CREATE USER wes PASSWORD 'another' RIGHTS admin").await;
+    log_in(&cluster, 2, "wes", "another").await.unwrap();
+    assert_eq!(wes.state("COMMIT").await, "28000");
+    assert_eq!(wes.state("SELECT * FROM t").await, "28000");
+    assert_eq!(refusal(wes.prepare("SELECT * FROM t").await).code().code(), "28000");
+    assert_eq!(root.row("SELECT a FROM t").await, "1");
+}
+
+#[tokio::test]
+async fn passwords_are_checked_on_every_node_and_shown_nowhere() {
+    let cluster = Cluster::start(3).await;
+    let root = with_users(&cluster).await;
+    log_in(&cluster, 2, "ann", "pw-ann").await.unwrap().run("ALTER USER ann PASSWORD 'pw-ﬁne é'").await;
+    let (wrong, unknown) = (log_in(&cluster, 3, "ann", "pw-ann").await, log_in(&cluster, 3, "bob", "pw-ann").await);
+    let (wrong, unknown) = (refusal(wrong), refusal(unknown));
+    assert_eq!(wrong.code().code(), "28P01");
+    assert_eq!(format!("{wrong:?}").replace("ann", "bob"), format!("{unknown:?}"));
+    for client in join_all((0..300).map(|_| log_in(&cluster, 3, "ann", "pw-ﬁne é"))).await {
+        assert_eq!(client.unwrap().row("SELECT current_user").await, "ann");
+    }
+
+    let mut shown = String::new();
+    for sql in ["ALTER USER ann PASWORD 'pw-x'", "ALTER USER ann 'pw-x'", "CREATE USER ann PASSWORD 'pw-x'"] {
+        shown += &format!("{:?}", refusal(root.simple_query(sql).await));
+    }
+    shown += &root.rows("SELECT * FROM shardline.queries").await.concat();
+    assert!(shown.contains("ALTER USER ann PASSWORD ***"), "{shown}");
+    shown.extend(cluster.nodes().iter().map(|node| fs::read_to_string(&node.log).unwrap()));
+    assert!(!shown.contains("pw-"), "{shown}");
+}
