@@ -5,8 +5,13 @@ use std::time::Instant;
 use crate::{gauge::MIB, harness::Cluster};
 
 /// A name, columns and rows. Each table comes to over 512 MiB in memory.
-const SHAPES: [(&str, &str, u64); 2] =
-    [("wide", "i, repeat(md5(i::text), 4) AS v", 4_000_000), ("narrow", "i, i * 7 AS v", 34_000_000)];
+const SHAPES: [(&str, &str, u64); 4] = [
+    ("wide", "i, repeat(md5(i::text), 4) AS v", 4_000_000),
+    ("narrow", "i, i * 7 AS v", 34_000_000),
+    // Multiplying modulo a prime that is larger than every i keeps the keys distinct.
+    ("narrow, shuffled", "i * 21013169 % 34000009 AS i, i * 7 AS v", 34_000_000),
+    ("narrow, sparse", "i * 67915502237 % 1000000000039 AS i, i * 7 AS v", 34_000_000),
+];
 
 #[tokio::test]
 #[ignore = "a benchmark: see docs/benchmarks.md"]

@@ -14,6 +14,9 @@ const LEAST_FLOOR_BYTES: usize = 256 << 10;
 /// A query may have dozens of operators, each with a floor and with batches in flight on every lane.
 const SMALL_PARTS_PER_SHARE: usize = 64;
 
+/// Batches that are gathered to be spilled together should still be in the processor's cache when they are cut up.
+const MOST_GATHERED_BYTES: usize = 2 << 20;
+
 /// The sizes by which one operator works, fixed when it starts.
 #[derive(Clone, Debug)]
 pub struct Limits {
@@ -21,6 +24,8 @@ pub struct Limits {
     pub lanes: usize,
     pub batch_rows: usize,
     pub batch_bytes: usize,
+    /// How much one lane of a join gathers before it spills that by partitions.
+    pub gathered_bytes: usize,
     /// What it may hold without asking, so that it can finish when every request is refused.
     pub floor_bytes: usize,
 }
@@ -37,6 +42,7 @@ impl Limits {
             lanes,
             batch_rows: BATCH_ROWS.min(batch_bytes / 32),
             batch_bytes,
+            gathered_bytes: (2 * part_bytes).min(MOST_GATHERED_BYTES),
             floor_bytes: part_bytes.clamp(LEAST_FLOOR_BYTES, 4 * BATCH_BYTES).min(limit_bytes),
         }
     }

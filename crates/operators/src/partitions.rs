@@ -16,6 +16,13 @@ use crate::{
 /// More partitions would cut a batch into records too small to be worth a read each.
 pub const MOST_PARTITIONS: usize = 32;
 
+/// A join gathers batches, and so can afford more. With these, even narrow rows of four times the node's memory need
+/// no second level.
+const MOST_JOIN_PARTITIONS: usize = 128;
+
+/// What each column should bring to a record, on average.
+const RECORD_BYTES_PER_COLUMN: usize = 4 << 10;
+
 /// This many levels of partitions part any keys whose hashes differ at all, short of absurd luck.
 pub const MOST_LEVELS: u32 = 24;
 
@@ -35,6 +42,11 @@ pub struct Level {
 impl Level {
     /// Nothing is known yet about the size of the input.
     pub const FIRST: Self = Self { depth: 0, partitions: MOST_PARTITIONS };
+
+    pub fn first_of_join(limits: &Limits, columns: usize) -> Self {
+        let affordable = limits.gathered_bytes / RECORD_BYTES_PER_COLUMN / columns.max(1);
+        Self { depth: 0, partitions: affordable.clamp(MOST_PARTITIONS, MOST_JOIN_PARTITIONS) }
+    }
 
     /// The level for a partition that needs about `needed_bytes`, should it not fit into `room_bytes`.
     pub fn below(self, needed_bytes: usize, room_bytes: usize) -> Self {
@@ -137,6 +149,10 @@ impl Partitions {
             }
         }
         Ok(true)
+    }
+
+    pub fn rows(&self) -> usize {
+        self.state.lock().contents.iter().map(|content| content.rows).sum()
     }
 
     fn kept_bytes(&self) -> usize {

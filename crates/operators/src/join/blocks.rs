@@ -11,6 +11,7 @@ use model::{Batches, Type, schema_of};
 use super::{
     Task,
     build::Resident,
+    codes::KeyRanges,
     probe::{Probe, alone},
     shape::Source,
 };
@@ -28,7 +29,7 @@ pub fn join(Task { shape, limits, sharers, .. }: Task, build: Partition, probe: 
             while let Some(batch) = build.next().await {
                 let batch = batch?;
                 unread_rows -= batch.num_rows();
-                block.ranges.add(&shape, &batch);
+                block.ranges.merge(&KeyRanges::of(&shape, &batch));
                 block.push(batch)?;
                 if !block.fits() {
                     break;

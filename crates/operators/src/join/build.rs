@@ -7,25 +7,30 @@ use arrow::{
     buffer::NullBuffer,
     compute::filter_record_batch,
 };
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use model::{Batches, Result};
+use parking_lot::Mutex;
 
 use super::{
     ProbeFilter, Spilled, Task,
     codes::KeyRanges,
     shape::Shape,
+    sift::Sifter,
     table::{self, Table},
 };
 use crate::{
     batch::compact,
     cells::{Cells, nulls_of},
-    lanes::breathe,
+    lanes::merge,
     limits::Budget,
-    partitions::Partitions,
 };
 
 /// A table's rows are numbered, and its strings located, by 31 bits.
 const MOST_PER_TABLE: usize = i32::MAX as usize;
+
+/// Each sweep of the resident rows costs the same and saves less than the last. When less than this part of the
+/// partitions would stay, all go.
+const LEAST_KEPT_DIVISOR: usize = 4;
 
 #[derive(Clone)]
 pub struct Built {
@@ -33,35 +38,53 @@ pub struct Built {
     pub spilled: Option<Arc<Spilled>>,
 }
 
-pub async fn read(task: Arc<Task>, mut input: Batches, filter: ProbeFilter) -> Result<Built> {
+/// The lanes spill side by side, and only the rows that stay in memory come together.
+pub async fn read(task: Arc<Task>, lanes: Vec<Batches>, filter: ProbeFilter) -> Result<Built> {
     let Task { shape, limits, level, sharers } = &*task;
     let mut resident = Resident::new(shape, limits.budget(*sharers));
-    let (partitions, mut spilled_count) = (Partitions::new(shape.build.schema.clone(), *level, limits), 0);
-    let spill = |batch: RecordBatch, count| match count {
-        0 => Ok(batch),
-        _ => partitions.spill(&batch, &level.assign(&batch, &shape.build.keys), count),
+    let sifter = Sifter::new(&task, &shape.build, 0);
+    let sifted_ranges = Arc::new(Mutex::new(KeyRanges::new(shape)));
+    let sift = |input| {
+        let (task, ranges) = (task.clone(), sifted_ranges.clone());
+        sifter.clone().sift(input, move |batch| {
+            let of_batch = KeyRanges::of(&task.shape, batch);
+            ranges.lock().merge(&of_batch);
+            task.level.assign(batch, &task.shape.build.keys)
+        })
     };
-    let mut build_rows = 0;
+    let hopeful = |lane: Batches| {
+        let task = task.clone();
+        lane.map(move |batch| without_hopeless_rows(&task.shape, batch?)).boxed()
+    };
+
+    let mut input = merge(lanes.into_iter().map(hopeful).map(sift).collect());
     while let Some(batch) = input.next().await {
-        let batch = without_hopeless_rows(shape, batch?)?;
-        build_rows += batch.num_rows();
-        resident.ranges.add(shape, &batch);
-        resident.push(spill(batch, spilled_count)?)?;
+        let mut batch = batch?;
+        resident.ranges.merge(&KeyRanges::of(shape, &batch));
+        // More partitions may have gone to disk since its lane sifted it.
+        if sifter.spilled() > 0 && batch.num_rows() > 0 {
+            batch = sifter.partitions.spill(&batch, &level.assign(&batch, &shape.build.keys), sifter.spilled())?;
+        }
+        resident.push(batch)?;
         while !resident.fits() {
-            // A third of the resident partitions go at a time, so all of these sweeps together cost as much as three.
-            spilled_count += (level.partitions - spilled_count).div_ceil(3);
-            for batch in resident.take_batches() {
-                resident.push(spill(batch, spilled_count)?)?;
-                breathe().await;
+            // A third of the resident partitions go at a time.
+            let kept = (level.partitions - sifter.spilled()) * 2 / 3;
+            sifter.set_spilled(level.partitions - if kept * LEAST_KEPT_DIVISOR < level.partitions { 0 } else { kept });
+            let mut staying = sift(stream::iter(resident.take_batches()).map(Ok).boxed());
+            while let Some(batch) = staying.next().await {
+                resident.push(batch?)?;
             }
         }
     }
     drop(input);
-    filter.publish(shape, &resident.ranges, (spilled_count == 0).then_some(&resident.batches));
+    let mut ranges = KeyRanges::new(shape);
+    ranges.merge(&resident.ranges);
+    ranges.merge(&sifted_ranges.lock());
+    filter.publish(shape, &ranges, (sifter.spilled() == 0).then_some(&resident.batches));
 
-    let spilled = (spilled_count > 0).then(|| {
-        let probe = Partitions::new(shape.probe.schema.clone(), *level, limits);
-        Arc::new(Spilled { count: spilled_count, build: partitions, probe, build_rows, next_to_join: 0.into() })
+    let spilled = (sifter.spilled() > 0).then(|| {
+        let (probe, build_rows) = (Sifter::new(&task, &shape.probe, sifter.spilled()), sifter.partitions.rows());
+        Arc::new(Spilled { build: sifter, probe, build_rows: build_rows + resident.rows, next_to_join: 0.into() })
     });
     Ok(Built { table: Arc::new(resident.into_table(shape).await?), spilled })
 }

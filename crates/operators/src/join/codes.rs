@@ -118,9 +118,13 @@ impl KeyRanges {
         Self { bounds: vec![None; shape.build.keys.len()], all_integers, nulls_match: shape.nulls_match.clone() }
     }
 
-    pub fn add(&mut self, shape: &Shape, batch: &RecordBatch) {
-        for (bounds, &at) in self.bounds.iter_mut().zip(&shape.build.keys) {
-            if let Some((least, greatest)) = bounds_of(batch.column(at)) {
+    pub fn of(shape: &Shape, batch: &RecordBatch) -> Self {
+        Self { bounds: shape.build.keys.iter().map(|&at| bounds_of(batch.column(at))).collect(), ..Self::new(shape) }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for (bounds, &other) in self.bounds.iter_mut().zip(&other.bounds) {
+            if let Some((least, greatest)) = other {
                 *bounds = Some(bounds.map_or((least, greatest), |old| (old.0.min(least), old.1.max(greatest))));
             }
         }

@@ -10,6 +10,7 @@ mod codes;
 mod filter;
 mod probe;
 mod shape;
+mod sift;
 mod table;
 
 use std::sync::{
@@ -26,13 +27,13 @@ use model::{
     plan::{Join, Plan, Side},
 };
 
-use self::{build::Built, probe::Probe, shape::Shape};
+use self::{build::Built, probe::Probe, shape::Shape, sift::Sifter};
 use crate::{
     batch::even_out,
     cells::nulls_of,
-    lanes::{self, Ticket, breathe, merge, spread},
+    lanes::{self, Ticket, breathe, spread},
     limits::Limits,
-    partitions::{Level, MOST_LEVELS, Partition, Partitions},
+    partitions::{Level, MOST_LEVELS, Partition},
 };
 
 pub fn run(
@@ -44,8 +45,10 @@ pub fn run(
 ) -> Result<Vec<Batches>> {
     let (build, probe) = if join.build == Side::Left { (left, right) } else { (right, left) };
     let probe = spread(probe, limits.lanes);
-    let task = Task { shape: Shape::new(plan, join)?, limits: limits.clone(), level: Level::FIRST, sharers: 1 };
-    let build = merge(build.into_iter().map(|lane| even_out(lane, limits)).collect());
+    let shape = Shape::new(plan, join)?;
+    let level = Level::first_of_join(limits, shape.build.columns.len().max(shape.probe.columns.len()));
+    let task = Task { shape, limits: limits.clone(), level, sharers: 1 };
+    let build = build.into_iter().map(|lane| even_out(lane, limits)).collect();
     Ok(task.start(build, probe, filter).into_iter().map(|lane| even_out(lane, limits)).collect())
 }
 
@@ -58,18 +61,17 @@ struct Task {
     sharers: usize,
 }
 
-/// The partitions that did not fit: the first `count` of each side.
+/// The partitions that did not fit: the same ones of each side.
 struct Spilled {
-    count: usize,
-    build: Partitions,
-    probe: Partitions,
+    build: Arc<Sifter>,
+    probe: Arc<Sifter>,
     /// The rows of the build side, spilled or not.
     build_rows: usize,
     next_to_join: AtomicUsize,
 }
 
 impl Task {
-    fn start(self, build: Batches, probe: Vec<Batches>, filter: ProbeFilter) -> Vec<Batches> {
+    fn start(self, build: Vec<Batches>, probe: Vec<Batches>, filter: ProbeFilter) -> Vec<Batches> {
         let (task, lanes) = (Arc::new(self), probe.len());
         let built = build::read(task.clone(), build, filter).boxed().shared();
         let tickets = Ticket::for_lanes(lanes).into_iter().zip(Ticket::for_lanes(lanes));
@@ -83,13 +85,14 @@ impl Task {
                 }
 
                 let (mut input, mut in_flight) = (even_out(input, limits), limits.account.reservation());
+                if let Some(spilled) = &spilled {
+                    let task = task.clone();
+                    input = spilled.probe.clone().sift(input, move |batch| task.assign_probe_rows(batch));
+                }
                 let mut selective = true;
                 while let Some(batch) = input.next().await {
-                    let mut batch = batch?;
+                    let batch = batch?;
                     in_flight.resize(Probe::working_bytes(&batch));
-                    if let Some(spilled) = &spilled {
-                        batch = task.spill_probe_rows(spilled, &batch)?;
-                    }
                     let mut probe = Probe::new(&table, shape, limits, batch, &mut selective).with_last_table();
                     while let Some(output) = probe.next()? {
                         yield output;
@@ -120,20 +123,20 @@ impl Task {
         probe.into_iter().zip(tickets).map(lane).collect()
     }
 
-    /// Returns the rows that can be joined now.
-    fn spill_probe_rows(&self, spilled: &Spilled, batch: &RecordBatch) -> Result<RecordBatch> {
+    fn assign_probe_rows(&self, batch: &RecordBatch) -> Vec<u8> {
         let mut assigned = self.level.assign(batch, &self.shape.probe.keys);
         // A row that can match nothing need not wait for anything.
         for nulls in self.shape.strict_keys(&self.shape.probe).filter_map(|at| nulls_of(batch.column(at))) {
             (!nulls.inner()).set_indices().for_each(|row| assigned[row] = u8::MAX);
         }
-        spilled.probe.spill(batch, &assigned, spilled.count)
+        assigned
     }
 
     /// Starts the join of a pair of partitions that no other lane has taken.
     fn next_pair(&self, spilled: &Spilled, lanes: usize) -> Option<Batches> {
-        let partition = Some(spilled.next_to_join.fetch_add(1, Relaxed)).filter(|&at| at < spilled.count)?;
-        let (mut build, mut probe) = (spilled.build.take(partition), spilled.probe.take(partition));
+        let partition = Some(spilled.next_to_join.fetch_add(1, Relaxed)).filter(|&at| at < spilled.build.spilled())?;
+        let (mut build, mut probe) =
+            (spilled.build.partitions.take(partition), spilled.probe.partitions.take(partition));
         let (mut shape, sharers) = (self.shape.clone(), self.sharers * lanes);
         let shrank = build.rows() < spilled.build_rows / 4 * 3;
 
@@ -151,7 +154,7 @@ impl Task {
         // A hot key may be one of many, so it gets one more level to shed the others.
         let worth_partitioning = shrank || self.level.depth == 0;
         match worth_partitioning && !task.shape.build.keys.is_empty() && level.depth < MOST_LEVELS {
-            true => task.start(build.read(), vec![probe.read()], ProbeFilter::default()).pop(),
+            true => task.start(vec![build.read()], vec![probe.read()], ProbeFilter::default()).pop(),
             false => Some(blocks::join(task, build, probe)),
         }
     }

@@ -146,7 +146,14 @@ impl Case {
         {
             let governor = Governor::new(pool_bytes, std::env::temp_dir()).unwrap();
             let (batch_rows, batch_bytes) = (self.pick(&[5, 16, 200]), self.pick(&[600, 1 << 20]));
-            let limits = Limits { account: governor.account(), lanes, batch_rows, batch_bytes, floor_bytes: 3000 };
+            let limits = Limits {
+                account: governor.account(),
+                lanes,
+                batch_rows,
+                batch_bytes,
+                gathered_bytes: 2000,
+                floor_bytes: 3000,
+            };
             let inputs = inputs.iter().map(|input| self.lanes(input, lanes)).collect();
             let outputs = crate::run_within(plan, inputs, &limits, ProbeFilter::default()).unwrap();
             let batches: Result<Vec<_>> = runtime.block_on(crate::merge(outputs).try_collect());
