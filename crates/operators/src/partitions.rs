@@ -16,9 +16,9 @@ use crate::{
 /// More partitions would cut a batch into records too small to be worth a read each.
 pub const MOST_PARTITIONS: usize = 32;
 
-/// A join gathers batches, and so can afford more. With these, even narrow rows of four times the node's memory need
-/// no second level.
-const MOST_JOIN_PARTITIONS: usize = 128;
+/// A join gathers batches, and so can afford more. With the last, even narrow rows of four times the node's memory need
+/// no second level. They are primes, so that keys with a common step still have all remainders.
+const JOIN_PARTITIONS: [usize; 4] = [31, 61, 89, 127];
 
 /// What each column should bring to a record, on average.
 const RECORD_BYTES_PER_COLUMN: usize = 4 << 10;
@@ -45,7 +45,8 @@ impl Level {
 
     pub fn first_of_join(limits: &Limits, columns: usize) -> Self {
         let affordable = limits.gathered_bytes / RECORD_BYTES_PER_COLUMN / columns.max(1);
-        Self { depth: 0, partitions: affordable.clamp(MOST_PARTITIONS, MOST_JOIN_PARTITIONS) }
+        let partitions = JOIN_PARTITIONS.into_iter().rfind(|&count| count <= affordable);
+        Self { depth: 0, partitions: partitions.unwrap_or(JOIN_PARTITIONS[0]) }
     }
 
     /// The level for a partition that needs about `needed_bytes`, should it not fit into `room_bytes`.

@@ -49,7 +49,7 @@ pub async fn read(task: Arc<Task>, lanes: Vec<Batches>, filter: ProbeFilter) -> 
         sifter.clone().sift(input, move |batch| {
             let of_batch = KeyRanges::of(&task.shape, batch);
             ranges.lock().merge(&of_batch);
-            task.level.assign(batch, &task.shape.build.keys)
+            task.assign(batch, &task.shape.build)
         })
     };
     let hopeful = |lane: Batches| {
@@ -63,7 +63,7 @@ pub async fn read(task: Arc<Task>, lanes: Vec<Batches>, filter: ProbeFilter) -> 
         resident.ranges.merge(&KeyRanges::of(shape, &batch));
         // More partitions may have gone to disk since its lane sifted it.
         if sifter.spilled() > 0 && batch.num_rows() > 0 {
-            batch = sifter.partitions.spill(&batch, &level.assign(&batch, &shape.build.keys), sifter.spilled())?;
+            batch = sifter.partitions.spill(&batch, &task.assign(&batch, &shape.build), sifter.spilled())?;
         }
         resident.push(batch)?;
         while !resident.fits() {

@@ -27,6 +27,8 @@ pub enum Coder {
 
 pub struct Digit {
     least: i64,
+    /// Multiplying by this divides a multiple of the key's step by that step, and takes any other number out of range.
+    inverse_step: u64,
     /// How many values lie between the least and the greatest. NULL, if it matches, comes after them.
     values: u64,
     weight: u64,
@@ -67,13 +69,13 @@ impl Coder {
 impl Digit {
     #[cfg(test)]
     pub fn from_zero(values: u64) -> Self {
-        Self { least: 0, values, weight: 1, nulls_match: false }
+        Self { least: 0, inverse_step: 1, values, weight: 1, nulls_match: false }
     }
 
     fn add(&self, key: &ArrayRef, codes: &mut [u64]) {
-        let &Self { least, values, weight, nulls_match } = self;
+        let &Self { least, inverse_step, values, weight, nulls_match } = self;
         let term = |value: i64| {
-            let digit = value.wrapping_sub(least) as u64;
+            let digit = (value.wrapping_sub(least) as u64).wrapping_mul(inverse_step);
             std::hint::select_unpredictable(digit < values, digit.wrapping_mul(weight), NO_CODE)
         };
         let Some(nulls) = nulls_of(key) else {
@@ -109,13 +111,19 @@ pub struct KeyRanges {
     /// None for a key that is no integer, or that has had only NULLs.
     pub bounds: Vec<Option<(i64, i64)>>,
     all_integers: bool,
+    step: u64,
     nulls_match: Vec<bool>,
 }
 
 impl KeyRanges {
     pub fn new(shape: &Shape) -> Self {
         let all_integers = shape.build.keys.iter().all(|&at| is_integer(shape.build.columns[at].ty));
-        Self { bounds: vec![None; shape.build.keys.len()], all_integers, nulls_match: shape.nulls_match.clone() }
+        Self {
+            bounds: vec![None; shape.build.keys.len()],
+            all_integers,
+            step: shape.key_step,
+            nulls_match: shape.nulls_match.clone(),
+        }
     }
 
     pub fn of(shape: &Shape, batch: &RecordBatch) -> Self {
@@ -134,12 +142,24 @@ impl KeyRanges {
     pub fn packed(&self) -> Option<(Coder, u64)> {
         let (mut digits, mut weight) = (Vec::new(), 1_u64);
         for (bounds, &nulls_match) in self.bounds.iter().zip(&self.nulls_match) {
-            let values = bounds.map_or(Some(0), |(least, greatest)| greatest.abs_diff(least).checked_add(1))?;
-            digits.push(Digit { least: bounds.map_or(0, |(least, _)| least), values, weight, nulls_match });
+            let values =
+                bounds.map_or(Some(0), |(least, greatest)| (greatest.abs_diff(least) / self.step).checked_add(1))?;
+            digits.push(Digit {
+                least: bounds.map_or(0, |(least, _)| least),
+                inverse_step: inverse(self.step),
+                values,
+                weight,
+                nulls_match,
+            });
             weight = weight.checked_mul(values.checked_add(nulls_match.into())?.max(1))?;
         }
         self.all_integers.then_some((Coder::Packed(digits), weight))
     }
+}
+
+/// Modulo 2 to the 64th. The first guess has three bits right, and each step of Newton's method doubles that.
+fn inverse(odd: u64) -> u64 {
+    (0..5).fold(odd, |guess, _| guess.wrapping_mul(2_u64.wrapping_sub(odd.wrapping_mul(guess))))
 }
 
 fn bounds_of(array: &ArrayRef) -> Option<(i64, i64)> {

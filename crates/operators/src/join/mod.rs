@@ -23,14 +23,19 @@ use async_stream::try_stream;
 pub use filter::ProbeFilter;
 use futures::{FutureExt, StreamExt};
 use model::{
-    Batches, Result,
+    Batches, Result, Type,
     plan::{Join, Plan, Side},
 };
 
-use self::{build::Built, probe::Probe, shape::Shape, sift::Sifter};
+use self::{
+    build::Built,
+    probe::Probe,
+    shape::{Input, Shape},
+    sift::Sifter,
+};
 use crate::{
     batch::even_out,
-    cells::nulls_of,
+    cells::{each_integer, is_integer, nulls_of},
     lanes::{self, Ticket, breathe, spread},
     limits::Limits,
     partitions::{Level, MOST_LEVELS, Partition},
@@ -123,8 +128,31 @@ impl Task {
         probe.into_iter().zip(tickets).map(lane).collect()
     }
 
+    /// A hash would leave gaps in each partition's keys, and then its table could be no array. Remainders do not.
+    /// Should they part the keys badly, the levels below hash them.
+    fn divides_keys(&self) -> bool {
+        let Shape { build, probe, .. } = &self.shape;
+        let (&[ours], &[theirs]) = (&build.keys[..], &probe.keys[..]) else { return false };
+        let ty = build.columns[ours].ty;
+        self.level.depth == 0 && is_integer(ty) && ty != Type::Boolean && ty == probe.columns[theirs].ty
+    }
+
+    /// Each row's partition.
+    fn assign(&self, batch: &RecordBatch, side: &Input) -> Vec<u8> {
+        if !self.divides_keys() {
+            return self.level.assign(batch, &side.keys);
+        }
+        let (key, mut assigned) = (batch.column(side.keys[0]), vec![0; batch.num_rows()]);
+        let divisor = self.level.partitions as i64;
+        each_integer(key, assigned.iter_mut(), |partition, value| *partition = value.rem_euclid(divisor) as u8);
+        if let Some(nulls) = nulls_of(key) {
+            (!nulls.inner()).set_indices().for_each(|row| assigned[row] = 0);
+        }
+        assigned
+    }
+
     fn assign_probe_rows(&self, batch: &RecordBatch) -> Vec<u8> {
-        let mut assigned = self.level.assign(batch, &self.shape.probe.keys);
+        let mut assigned = self.assign(batch, &self.shape.probe);
         // A row that can match nothing need not wait for anything.
         for nulls in self.shape.strict_keys(&self.shape.probe).filter_map(|at| nulls_of(batch.column(at))) {
             (!nulls.inner()).set_indices().for_each(|row| assigned[row] = u8::MAX);
@@ -138,6 +166,9 @@ impl Task {
         let (mut build, mut probe) =
             (spilled.build.partitions.take(partition), spilled.probe.partitions.take(partition));
         let (mut shape, sharers) = (self.shape.clone(), self.sharers * lanes);
+        if self.divides_keys() {
+            shape.key_step = self.level.partitions as u64;
+        }
         let shrank = build.rows() < spilled.build_rows / 4 * 3;
 
         // Now that both sizes are known, the smaller side goes into the table.

@@ -18,6 +18,8 @@ pub struct Shape {
     pub probe: Input,
     /// For each key.
     pub nulls_match: Vec<bool>,
+    /// Any two values of a key differ by a multiple of this, which is odd.
+    pub key_step: u64,
     pub residual: Option<(Arc<Compiled>, Layout)>,
     pub output: Layout,
 }
@@ -90,6 +92,7 @@ impl Shape {
             probe: input(left, join.keys.iter().map(|key| key.left).collect(), left_role)?,
             build: input(right, join.keys.iter().map(|key| key.right).collect(), right_role)?,
             nulls_match: join.keys.iter().map(|key| key.nulls_match).collect(),
+            key_step: 1,
             residual,
             output: layout(&plan.columns)?,
         };

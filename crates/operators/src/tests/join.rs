@@ -36,6 +36,25 @@ proptest! {
     }
 }
 
+#[test]
+fn integer_keys_match_whatever_their_remainders() {
+    let dense = (-200..200).collect();
+    let one_remainder = (-200..200).map(|n| n * 31 + 5).collect();
+    let extremes = (0..200).flat_map(|n| [i64::MIN + n, i64::MAX - n]).collect();
+    let sides: [Vec<i64>; 3] = [dense, one_remainder, extremes];
+    for (left, right) in sides.iter().flat_map(|left| sides.iter().map(move |right| (left, right))) {
+        let mut case = Case::new(0);
+        let [left, right] = [&left[50..], &right[..350]].map(|keys| Relation {
+            columns: vec![case.column(Type::BigInt)],
+            rows: keys.iter().map(|&key| Value::Int(key)).chain([Value::Null]).map(|key| vec![key]).collect(),
+        });
+        let keys = vec![JoinKey { left: left.columns[0], right: right.columns[0], nulls_match: true }];
+        let expected = nested_loops(JoinKind::Full, &left, &right, |l, r| l == r);
+        let join = Join { kind: JoinKind::Full, build: Side::Right, keys, residual: Expr::TRUE };
+        case.expect(Operator::Join(join), &[&left, &right], &expected);
+    }
+}
+
 fn nested_loops(kind: JoinKind, left: &Relation, right: &Relation, matches: impl Fn(&Row, &Row) -> bool) -> Relation {
     let nulls = |side: &Relation| vec![Value::Null; side.columns.len()];
     let mut rows = Vec::new();

@@ -146,12 +146,13 @@ impl Case {
         {
             let governor = Governor::new(pool_bytes, std::env::temp_dir()).unwrap();
             let (batch_rows, batch_bytes) = (self.pick(&[5, 16, 200]), self.pick(&[600, 1 << 20]));
+            let gathered_bytes = self.pick(&[0, 5000, 2 << 20]);
             let limits = Limits {
                 account: governor.account(),
                 lanes,
                 batch_rows,
                 batch_bytes,
-                gathered_bytes: 2000,
+                gathered_bytes,
                 floor_bytes: 3000,
             };
             let inputs = inputs.iter().map(|input| self.lanes(input, lanes)).collect();
