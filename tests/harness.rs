@@ -39,6 +39,7 @@ pub struct Node {
     pub pid: i32,
     pub dsn: String,
     pub data: PathBuf,
+    pub listen: String,
     pub sql: String,
     pub log: PathBuf,
 }

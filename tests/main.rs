@@ -22,6 +22,7 @@ mod scarcity;
 mod shop;
 mod spilling_cost;
 mod sql_files;
+mod stopping;
 mod transactions;
 mod types;
 mod users;

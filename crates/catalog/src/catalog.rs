@@ -1,4 +1,4 @@
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use model::{Error, NodeId, Result, ShardId, SqlState, TableId, Version};
@@ -68,6 +68,17 @@ impl Catalog {
     pub async fn close(&self) {
         self.node.closed.cancel();
         self.node.seat.leave().await;
+    }
+
+    /// Hands over the leadership, if this node has it, and has later pins list this node as slow. It gives up within
+    /// two seconds.
+    pub async fn give_notice(&self) {
+        self.node.give_notice().await;
+    }
+
+    /// Keeps the notice in force.
+    pub async fn repeat_notice(&self) -> Infallible {
+        self.node.repeat_notice().await
     }
 
     pub fn me(&self) -> NodeId {

@@ -12,6 +12,7 @@ mod change;
 mod client;
 mod desk;
 mod directory;
+mod farewell;
 mod follower;
 mod holdings;
 mod identity;

@@ -41,6 +41,8 @@ pub enum Request {
     Deletions { after: Version, through: Version },
     /// To any node: the sender's version, for the receiver's. Whichever is behind then pulls.
     Compare(Version),
+    /// To the leader: the sender is about to stop, and statements should do without it if they can.
+    Stopping,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,6 +89,7 @@ impl Request {
             | Self::Silent(_)
             | Self::Doubt(_)
             | Self::Late { .. }
+            | Self::Stopping
             | Self::Compare(_) => Service::Heartbeat,
             Self::Propose(_)
             | Self::Writes

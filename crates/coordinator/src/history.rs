@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use transport::{Service, Transport};
 
-use crate::{query::Totals, transaction::now_micros};
+use crate::{Tally, query::Totals, transaction::now_micros};
 
 /// With `MAX_TEXT_BYTES`, this keeps the history of 400 nodes small enough for one of them to gather.
 const RECENT_STATEMENTS: usize = 32;
@@ -30,6 +30,7 @@ pub struct History {
     counter: AtomicU64,
     running: Mutex<BTreeMap<QueryId, (Entry, Instant)>>,
     recent: Mutex<VecDeque<Entry>>,
+    pub tally: Tally,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,7 +63,14 @@ impl History {
     pub fn start(transport: Transport, me: NodeId) -> Arc<Self> {
         // A random start, so that a node that restarts does not reuse the id of a query that others still run.
         let counter = AtomicU64::new(rand::random());
-        let history = Arc::new(Self { transport, me, counter, running: Mutex::default(), recent: Mutex::default() });
+        let history = Arc::new(Self {
+            transport,
+            me,
+            counter,
+            running: Mutex::default(),
+            recent: Mutex::default(),
+            tally: Tally::default(),
+        });
         let served = history.clone();
         history.transport.serve_calls(Service::History, move |_, (): ()| std::future::ready(Ok(served.entries())));
         history
@@ -93,6 +101,10 @@ impl History {
         answers.into_iter().flatten().flatten().collect()
     }
 
+    pub fn running(&self) -> usize {
+        self.running.lock().len()
+    }
+
     fn entries(&self) -> Vec<Entry> {
         let mut entries: Vec<_> = self.recent.lock().iter().cloned().collect();
         let so_far =
@@ -103,11 +115,13 @@ impl History {
 
     fn close(&self, id: QueryId, state: State, totals: Totals) {
         let Some((entry, start)) = self.running.lock().remove(&id) else { return };
+        let entry = Entry { seconds: start.elapsed().as_secs_f64(), state, totals, ..entry };
+        self.tally.add(&entry);
         let mut recent = self.recent.lock();
         if recent.len() == RECENT_STATEMENTS {
             recent.pop_front();
         }
-        recent.push_back(Entry { seconds: start.elapsed().as_secs_f64(), state, totals, ..entry });
+        recent.push_back(entry);
     }
 }
 

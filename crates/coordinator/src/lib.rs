@@ -15,8 +15,10 @@ mod session;
 mod settings;
 mod statement;
 mod system;
+mod tally;
 mod transaction;
 mod users;
+mod vitals;
 
 use std::sync::Arc;
 
@@ -33,10 +35,13 @@ pub use password::new_verifier;
 pub use room::Room;
 pub use session::{Canceller, Session, TransactionStatus};
 use shards::Shards;
+pub use tally::{BUCKET_SECONDS, Counts, Tally};
 use transport::Transport;
+pub use vitals::Vitals;
 
 /// One for the node. Every client connection has a `Session` of it.
 pub struct Coordinator {
+    transport: Transport,
     catalog: Catalog,
     shards: Shards,
     executor: Executor,
@@ -57,8 +62,10 @@ impl Coordinator {
         governor: Arc<Governor>,
         lanes: usize,
     ) -> Arc<Self> {
-        let history = History::start(transport, catalog.me());
+        Vitals::serve(&transport, governor.clone());
+        let history = History::start(transport.clone(), catalog.me());
         Arc::new(Self {
+            transport,
             catalog,
             shards,
             executor,
@@ -68,6 +75,28 @@ impl Coordinator {
             history,
             turnstile: Turnstile::default(),
         })
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn tally(&self) -> &Tally {
+        &self.history.tally
+    }
+
+    pub fn vitals(&self) -> Vitals {
+        Vitals::of(&self.governor)
+    }
+
+    /// The statements that this node coordinates just now.
+    pub fn statements(&self) -> usize {
+        self.history.running()
+    }
+
+    /// Whether any statement, of any node, has work here.
+    pub fn is_busy(&self) -> bool {
+        self.statements() > 0 || self.executor.attempts() > 0
     }
 
     /// All front doors share it.

@@ -13,6 +13,7 @@ use model::{
 use planner::Goal;
 use sql::{Parameters, Parsed, Statement};
 use tokio::time::Instant;
+use tracing::Instrument;
 
 use crate::{
     Canceller, Coordinator, CopyIn, Description, Login, Outcome,
@@ -85,12 +86,15 @@ pub async fn execute(
     };
     let (statement, view, slot) = bound.await.inspect_err(|error| record.end(Totals::default(), Some(error)))?;
     let mut run = Run::new(scope.clone(), view, slot, record.id());
+    let span = tracing::warn_span!("statement", query = %record.id());
     let outcome = match statement {
         Statement::Copy { table, columns, options, query } => {
             return Ok(Outcome::CopyIn(CopyIn::start(run, record, table, columns, options, query)));
         }
-        Statement::Explain { analyze, statement } => explain(&mut run, transaction, *statement, analyze).await,
-        statement => perform(&mut run, transaction, statement).await,
+        Statement::Explain { analyze, statement } => {
+            explain(&mut run, transaction, *statement, analyze).instrument(span).await
+        }
+        statement => perform(&mut run, transaction, statement).instrument(span).await,
     };
     record.end(run.totals, outcome.as_ref().err());
     outcome

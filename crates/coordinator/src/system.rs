@@ -10,22 +10,30 @@ use model::{Float, NodeId, Result, Table, TableColumn, Type, Value};
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
 
 use crate::{
+    Vitals,
     history::{Entry, State},
     statement::Scope,
     transaction::View,
 };
 
 pub async fn bind(scope: &Scope, view: &View, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Bound> {
-    let (queries_wanted, moves_wanted) = Default::default();
-    let mut names = Visible { view, queries: Vec::new(), queries_wanted, moves: Vec::new(), moves_wanted };
+    let (queries_wanted, moves_wanted, vitals, vitals_wanted) = Default::default();
+    let mut names =
+        Visible { view, queries: Vec::new(), queries_wanted, moves: Vec::new(), moves_wanted, vitals, vitals_wanted };
     let bound = scope.watched(|| sql::bind(parsed, &names, &scope.environment, parameters))?;
     let (queries_wanted, moves_wanted) = (names.queries_wanted.load(Relaxed), names.moves_wanted.load(Relaxed));
-    if !(queries_wanted || moves_wanted) || matches!(parameters, Parameters::Declared(_)) {
+    let vitals_wanted = names.vitals_wanted.load(Relaxed);
+    if !(queries_wanted || moves_wanted || vitals_wanted) || matches!(parameters, Parameters::Declared(_)) {
         return Ok(bound);
     }
     // These views alone need word from other nodes, so we ask only once we know that they are read.
     if moves_wanted {
         names.moves = scope.node.catalog.progress().await?;
+    }
+    if vitals_wanted {
+        let members = view.snapshot.members().iter().map(|member| member.id);
+        names.vitals =
+            Vitals::gather(&scope.node.transport, members.filter(|node| !view.down().contains(node)).collect()).await;
     }
     if queries_wanted {
         let members = view.snapshot.members().iter().map(|member| member.id);
@@ -40,6 +48,8 @@ struct Visible<'a> {
     queries_wanted: AtomicBool,
     moves: Vec<Progress>,
     moves_wanted: AtomicBool,
+    vitals: Vec<(NodeId, Vitals)>,
+    vitals_wanted: AtomicBool,
 }
 
 impl Schema for Visible<'_> {
@@ -61,6 +71,7 @@ impl Schema for Visible<'_> {
             "tables" => Some(self.tables()),
             "users" => Some(self.users()),
             "nodes" => Some(self.nodes()),
+            "memory" => Some(self.memory()),
             "moves" => Some(self.moves()),
             "queries" => Some(self.queries()),
             _ => None,
@@ -145,6 +156,31 @@ impl Visible<'_> {
                 text(member.sql_address),
                 Value::Boolean(snapshot.voters().contains(&member.id)),
                 Value::Int(copies.filter(|copy| copy.node == member.id).count() as i64),
+            ]
+        });
+        table(columns, rows)
+    }
+
+    fn memory(&self) -> SystemTable {
+        self.vitals_wanted.store(true, Relaxed);
+        let columns = [
+            ("node", Type::Text),
+            ("id", Type::Integer),
+            ("budget_bytes", Type::BigInt),
+            ("resident_bytes", Type::BigInt),
+            ("reserved_bytes", Type::BigInt),
+            ("spill_bytes", Type::BigInt),
+        ];
+        let int = |bytes: u64| Value::Int(bytes as i64);
+        let rows = self.vitals.iter().map(|(node, vitals)| {
+            let [budget, resident] = [vitals.budget_bytes, vitals.resident_bytes].map(|it| it.map_or(Value::Null, int));
+            [
+                self.name(*node),
+                int(node.0.into()),
+                budget,
+                resident,
+                int(vitals.reserved_bytes),
+                int(vitals.spill_bytes),
             ]
         });
         table(columns, rows)

@@ -121,7 +121,8 @@ impl Transaction {
         if let Some(right) = self.right {
             login.require(node, right)?;
         }
-        node.shards.commit(intent, pin.snapshot().version(), self.writes, self.changes).await.map(drop)
+        let committed = node.shards.commit(intent, pin.snapshot().version(), self.writes, self.changes).await;
+        committed.map(drop).inspect_err(|error| tracing::warn!(%error, "a commit failed"))
     }
 }
 

@@ -14,6 +14,7 @@ use model::{
 };
 use statistics::Collector;
 use tokio::task::JoinSet;
+use tracing::Instrument;
 
 use crate::{
     hold::hold,
@@ -42,16 +43,18 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
     for job in &orders.stage.jobs {
         if participant.is_among(&job.nodes) {
             let rows = operators::merge(pipelines.fragment(&job.plan)?);
-            tasks.spawn(finish_job(participant.clone(), job.sink.clone(), job.plan.columns.clone(), rows));
+            tasks.spawn(
+                finish_job(participant.clone(), job.sink.clone(), job.plan.columns.clone(), rows).in_current_span(),
+            );
         }
     }
     for (exchange, input) in orders.stage.exchanges() {
         if participant.is_among(&exchange.senders) {
             let (participant, exchange, columns) = (participant.clone(), exchange.clone(), input.columns.clone());
             let lanes = pipelines.fragment(input)?;
-            tasks.spawn(async move {
-                Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, lanes).await?))
-            });
+            let send =
+                async move { Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, lanes).await?)) };
+            tasks.spawn(send.in_current_span());
         }
     }
 

@@ -60,4 +60,9 @@ impl Executor {
         node.transport.serve(Service::Query, move |_, channel| worker::serve(served.clone(), channel));
         Self(node)
     }
+
+    /// The attempts that this node takes part in, whoever coordinates them.
+    pub fn attempts(&self) -> usize {
+        self.0.participants.lock().len()
+    }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use model::{Error, Result};
+use tracing::{Instrument, Span};
 use transport::{Channel, Receiver, Sender};
 
 use crate::{
@@ -17,7 +18,12 @@ pub async fn serve(node: Arc<Node>, channel: Channel) {
     // The branch outlives the report of its failure. Else our children's peers could report the loss of their
     // exchanges first, and hide the cause.
     let mut branch = None;
-    if let Err(error) = relay(&node, &mut branch, &mut to_parent, &mut from_parent).await {
+    let span = tracing::warn_span!("stage", query = tracing::field::Empty);
+    if let Err(error) = relay(&node, &mut branch, &mut to_parent, &mut from_parent).instrument(span.clone()).await {
+        // The loss of another node is the coordinator's to log, and it is also how a canceled query ends.
+        if error.culprit.is_none_or(|culprit| culprit == node.catalog.me()) {
+            tracing::warn!(parent: &span, %error, "a stage failed on this node, or below it");
+        }
         // If the parent cannot hear this, it finds that out by itself.
         let _ = to_parent.send(model::encode(&Up::Failed(error))).await;
         while let Ok(Some(_)) = from_parent.recv().await {}
@@ -35,6 +41,7 @@ async fn relay(
         return Err(Error::internal("a stage did not begin with its orders"));
     };
     let orders = Orders::unpack(&packed)?;
+    Span::current().record("query", tracing::field::display(orders.terms.id.query));
     let participant = Participant::join(node, &orders.terms).await?;
     let branch = branch.insert(Branch::start(participant, &orders, packed, &below).await?);
     loop {

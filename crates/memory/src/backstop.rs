@@ -28,7 +28,7 @@ pub struct Backstop {
     pub(crate) budget_bytes: usize,
     /// What the calling thread has allocated, less what it has freed.
     pub(crate) thread_bytes: fn() -> i64,
-    resident_bytes: Box<dyn FnMut() -> usize + Send>,
+    pub(crate) resident_bytes: Box<dyn FnMut() -> usize + Send>,
     release_free_pages: fn(),
     looked_at: Instant,
     canceled_at: Option<Instant>,

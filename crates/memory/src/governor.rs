@@ -85,6 +85,11 @@ impl Governor {
         self.used_bytes.load(Relaxed) + self.resting_bytes.load(Relaxed)
     }
 
+    /// The kernel's figure for the whole process, and what it must stay within, if there is a backstop.
+    pub fn resident_and_budget_bytes(&self) -> Option<(usize, usize)> {
+        self.backstop.lock().as_mut().map(|backstop| ((backstop.resident_bytes)(), backstop.budget_bytes))
+    }
+
     pub fn set_backstop(&self, backstop: Backstop) {
         *self.backstop.lock() = Some(backstop);
     }

@@ -215,6 +215,7 @@ states! {
     TOO_MANY_ARGUMENTS = b"54023",
     NOT_IN_PREREQUISITE_STATE = b"55000",
     QUERY_CANCELED = b"57014",
+    ADMIN_SHUTDOWN = b"57P01",
     /// A node, a shard or the catalog cannot be reached just now.
     NODE_UNAVAILABLE = b"58000",
     IO_ERROR = b"58030",

@@ -32,13 +32,14 @@ pub fn merge(lanes: Vec<Batches>) -> Batches {
         let mut tasks = JoinSet::new();
         for mut lane in lanes {
             let sender = sender.clone();
-            tasks.spawn(async move {
+            let forward = async move {
                 while let Some(batch) = lane.next().await {
                     if sender.send(batch).await.is_err() {
                         break;
                     }
                 }
-            });
+            };
+            tasks.spawn(tracing::Instrument::in_current_span(forward));
         }
         drop(sender);
         while let Some(batch) = receiver.recv().await {

@@ -4,6 +4,7 @@
 
 mod node;
 mod postgres;
+mod stop;
 mod tls;
 
 pub use catalog::Start;

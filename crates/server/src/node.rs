@@ -4,6 +4,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use catalog::{Catalog, SlotLimits, Start};
@@ -16,7 +17,7 @@ use shards::{Policy, Shards};
 use tokio::net::TcpSocket;
 use transport::Transport;
 
-use crate::{Tls, postgres::FrontDoor};
+use crate::{Tls, postgres::FrontDoor, stop::Stop};
 
 /// The part of the budget that work may reserve. The rest is for what nobody counts: stacks, the catalog, batches
 /// in flight, and pages that the allocator has not yet given back.
@@ -38,7 +39,9 @@ const SQL_BACKLOG: u32 = 1024;
 
 /// A node that has caught up with its cluster, and takes part in other nodes' queries.
 pub struct Node {
-    door: FrontDoor,
+    coordinator: Arc<Coordinator>,
+    door: Arc<FrontDoor>,
+    stop: Stop,
     sql_socket: TcpSocket,
     _lock: File,
 }
@@ -83,14 +86,27 @@ impl Node {
 
         let tls = config.tls.clone();
         let (coordinator, governor) = assemble(config, Transport::bind(address)?).await?;
-        Ok(Self { door: FrontDoor::new(coordinator, governor, threads, tls), sql_socket, _lock: lock })
+        let stop = Stop::default();
+        let door = Arc::new(FrontDoor::new(coordinator.clone(), governor, threads, tls, stop.clone()));
+        Ok(Self { coordinator, door, stop, sql_socket, _lock: lock })
+    }
+
+    pub fn log_statements_slower_than(&self, time: Duration) {
+        self.coordinator.tally().set_slow_after(time);
     }
 
     /// Only now does the SQL port accept, so a client or a load balancer that gets through can be served.
-    pub async fn serve(self) -> Result<()> {
+    ///
+    /// Once `asked_to_stop`, running work has `grace` to end. When this returns, the process must end too.
+    pub async fn serve(self, asked_to_stop: impl Future, grace: Duration) -> Result<()> {
         let listener = self.sql_socket.listen(SQL_BACKLOG)?;
         tracing::info!(sql = %listener.local_addr()?, "serving");
-        self.door.serve(listener).await
+        tokio::select! {
+            Err(error) = self.door.clone().serve(listener) => return Err(error),
+            _ = asked_to_stop => {}
+        }
+        self.stop.carry_out(&self.coordinator, &self.door, grace).await;
+        Ok(())
     }
 }
 

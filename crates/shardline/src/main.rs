@@ -7,14 +7,16 @@ mod bench;
 mod cluster;
 mod demo;
 mod fuzz;
+mod logging;
 mod machine;
 mod node;
+mod options;
 mod security;
 mod size;
 
-use std::process::ExitCode;
+use std::{env, ffi::OsString, process::ExitCode};
 
-use clap::{Parser, Subcommand};
+use clap::{Args, Parser, Subcommand};
 
 /// A distributed SQL engine that joins sharded tables while moving as few bytes as it can.
 #[derive(Parser)]
@@ -29,7 +31,7 @@ enum Command {
     /// Start a cluster, load a retailer's warehouse, and run and explain some joins
     Demo(demo::Arguments),
     /// Run one node in the foreground
-    Node(node::Arguments),
+    Node(Box<node::Arguments>),
     /// Start, grow and stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -40,15 +42,14 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let command = Arguments::parse().command;
     machine::raise_open_files_limit();
-    let outcome = match command {
+    let outcome = parse().and_then(|command| match command {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::Fuzz(arguments) => fuzz::run(arguments),
-        Command::Node(arguments) => node::run(arguments),
+        Command::Node(arguments) => node::run(*arguments),
         Command::Cluster(command) => cluster::run(command),
-    };
+    });
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -56,4 +57,25 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+fn parse() -> anyhow::Result<Command> {
+    let given: Vec<OsString> = env::args_os().collect();
+    let mut added = Vec::new();
+    if given.get(1).is_some_and(|command| command == "node") {
+        let node = node::Arguments::augment_args(clap::Command::new("node"));
+        added = options::flags(node, &given[1..], |name| env::var(name).ok())?;
+    }
+    let all = given.into_iter().chain(added.iter().map(|flag| flag.text.clone().into()));
+    let arguments = Arguments::try_parse_from(all).unwrap_or_else(|error| {
+        let complaint = error.to_string();
+        for flag in added.iter().filter(|_| error.use_stderr()) {
+            let name = flag.text.split('=').next().unwrap_or_default();
+            if complaint.lines().next().is_some_and(|line| line.contains(name)) {
+                eprintln!("note: {name} comes from {}", flag.origin);
+            }
+        }
+        error.exit()
+    });
+    Ok(arguments.command)
 }

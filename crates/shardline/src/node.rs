@@ -1,7 +1,6 @@
 //! `shardline node`.
 
 use std::{
-    io::{self, IsTerminal},
     net::{Ipv4Addr, SocketAddr, ToSocketAddrs},
     num::{NonZeroU64, NonZeroUsize},
     path::PathBuf,
@@ -13,9 +12,8 @@ use clap::{ArgGroup, Args};
 use serde::{Deserialize, Serialize};
 use server::{Config, Node, Policy, Start};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
-use crate::{allocator, machine, security::Security, size::Size};
+use crate::{allocator, logging::Logging, machine, security::Security, size::Size};
 
 /// Below this, an idle node and its fixed buffers leave nothing for a query.
 pub const LEAST_MEMORY: Size = Size(64 << 20);
@@ -29,9 +27,18 @@ const BLOCKING_THREAD_IDLE: Duration = Duration::from_secs(5);
 /// Binding and planning recurse through a query. Only the part of a stack that is used takes memory.
 const STACK_BYTES: usize = 16 << 20;
 
+const OTHER_SOURCES: &str = "\
+Every option is also a variable and a key of the --config file: --lost-after 60, SHARDLINE_LOST_AFTER=60 or
+lost_after = 60, which count in this order.
+
+SIGTERM stops the node so that clients of other nodes notice nothing. SIGINT stops it at once.";
+
 #[derive(Args)]
-#[command(group(ArgGroup::new("start").required(true)))]
+#[command(group(ArgGroup::new("start").required(true)), after_help = OTHER_SOURCES)]
 pub struct Arguments {
+    /// A TOML file of options
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// The node's own directory
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -69,6 +76,11 @@ pub struct Arguments {
     upkeep: Upkeep,
     #[command(flatten)]
     security: Security,
+    #[command(flatten)]
+    logging: Logging,
+    /// Statements that take this long are logged
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = 10_000)]
+    slow_after: u64,
     /// Leave the terminal's session, so that closing the terminal does not stop the node.
     #[arg(long, hide = true)]
     detach: bool,
@@ -89,6 +101,9 @@ pub struct Upkeep {
     /// The most disk space that queries may spill to [default: half of what is free at the start]
     #[arg(long, value_name = "SIZE")]
     spill: Option<Size>,
+    /// How long running work may go on after SIGTERM [default: 15]
+    #[arg(long, value_name = "SECONDS")]
+    grace: Option<u32>,
 }
 
 impl Upkeep {
@@ -98,6 +113,7 @@ impl Upkeep {
             move_rate: self.move_rate.or(other.move_rate),
             scrub_every: self.scrub_every.or(other.scrub_every),
             spill: self.spill.or(other.spill),
+            grace: self.grace.or(other.grace),
         }
     }
 
@@ -107,8 +123,14 @@ impl Upkeep {
             self.move_rate.map(|size| format!("--move-rate={size}")),
             self.scrub_every.map(|seconds| format!("--scrub-every={seconds}")),
             self.spill.map(|size| format!("--spill={size}")),
+            self.grace.map(|seconds| format!("--grace={seconds}")),
         ];
         arguments.into_iter().flatten()
+    }
+
+    /// Well within the 30 seconds after which Kubernetes kills a process.
+    pub fn grace(self) -> Duration {
+        Duration::from_secs(self.grace.unwrap_or(15).into())
     }
 
     /// Five minutes outlast a reboot, and the rate is half of a gigabit link.
@@ -125,12 +147,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.detach {
         nix::unistd::setsid().context("cannot leave the terminal's session")?;
     }
-    let filter = EnvFilter::try_from_env("SHARDLINE_LOG").unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .init();
+    arguments.logging.start();
 
     let memory_bytes = arguments.memory.map_or_else(|| machine::memory().0 / 4 * 3, |size| size.0);
     ensure!(memory_bytes >= LEAST_MEMORY.0, "a node needs at least {LEAST_MEMORY}");
@@ -158,25 +175,34 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .thread_name("work")
         .enable_all()
         .build()?;
-    let outcome = runtime.block_on(serve_until_stopped(config));
+    let slow_after = Duration::from_millis(arguments.slow_after);
+    let outcome = runtime.block_on(serve_until_stopped(config, slow_after, arguments.upkeep.grace()));
     // Whatever was acknowledged is on disk already, so there is nothing to wait for.
     runtime.shutdown_background();
     outcome
 }
 
-async fn serve_until_stopped(config: Config) -> Result<()> {
+async fn serve_until_stopped(config: Config, slow_after: Duration, grace: Duration) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let serve = async { Node::start(config).await?.serve().await };
+    let serve = async {
+        let node = tokio::select! {
+            node = Node::start(config) => node?,
+            _ = terminate.recv() => return Ok(()),
+        };
+        node.log_statements_slower_than(slow_after);
+        node.serve(terminate.recv(), grace).await
+    };
     tokio::select! {
-        Err(error) = serve => {
-            let lines = [Some(&error.message), error.detail.as_ref(), error.hint.as_ref()];
-            return Err(anyhow!(lines.into_iter().flatten().cloned().collect::<Vec<_>>().join("\n")));
+        biased;
+        _ = interrupt.recv() => {
+            tracing::info!("stopping at once");
+            Ok(())
         }
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+        served = serve => served.map_err(|error| {
+            let lines = [Some(&error.message), error.detail.as_ref(), error.hint.as_ref()];
+            anyhow!(lines.into_iter().flatten().cloned().collect::<Vec<_>>().join("\n"))
+        }),
     }
-    tracing::info!("stopping");
-    Ok(())
 }
 
 fn address(text: &str) -> Result<SocketAddr> {

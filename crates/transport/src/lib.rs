@@ -50,11 +50,21 @@ pub enum Service {
     History,
     /// Claims on the slots that statements run in. It shares Raft's connection too.
     Slots,
+    Vitals,
 }
 
 impl Service {
-    const ALL: [Self; 8] =
-        [Self::Raft, Self::Catalog, Self::Join, Self::Shards, Self::Query, Self::Heartbeat, Self::History, Self::Slots];
+    const ALL: [Self; 9] = [
+        Self::Raft,
+        Self::Catalog,
+        Self::Join,
+        Self::Shards,
+        Self::Query,
+        Self::Heartbeat,
+        Self::History,
+        Self::Slots,
+        Self::Vitals,
+    ];
 
     fn is_urgent(self) -> bool {
         matches!(self, Self::Raft | Self::Heartbeat | Self::Slots)

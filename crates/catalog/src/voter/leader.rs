@@ -4,7 +4,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use model::{Error, NodeId, Result};
 use openraft::{ChangeMembers, EmptyNode, ServerState, async_runtime::WatchReceiver};
 use tokio::{
@@ -49,6 +49,12 @@ const REPLACE_VOTER_AFTER: Duration = Duration::from_secs(if cfg!(test) { 5 } el
 /// How long one change of voters may take before it is planned anew.
 const APPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A node's word that it is stopping holds this long unless it is repeated. By then the node has been found down.
+const NOTICE_LASTS: Duration = Duration::from_secs(10);
+
+/// A voter that takes longer than this to answer is not made the leader.
+const HEIR_TIMEOUT: Duration = Duration::from_millis(300);
+
 /// What the leader keeps in memory, and its successor finds out again.
 #[derive(Default)]
 pub struct Office {
@@ -60,6 +66,8 @@ pub struct Office {
     down_since: BTreeMap<NodeId, Instant>,
     /// Suspects that somebody has waited for in vain. Every node is told of each new one.
     silent: watch::Sender<BTreeSet<NodeId>>,
+    /// When each last said that it is about to stop. It may still answer, so it is not down.
+    stopping: BTreeMap<NodeId, Instant>,
 }
 
 impl Office {
@@ -78,7 +86,22 @@ impl Office {
         self.suspect(nodes);
     }
 
-    pub fn heard_from(&mut self, node: NodeId) {
+    pub fn stopping(&mut self) -> Vec<NodeId> {
+        self.stopping.retain(|_, said| said.elapsed() < NOTICE_LASTS);
+        self.stopping.keys().copied().collect()
+    }
+
+    pub fn hear_of_stop(&mut self, node: NodeId) {
+        self.stopping.insert(node, Instant::now());
+    }
+
+    /// For a node that has started again.
+    pub fn welcome_back(&mut self, node: NodeId) {
+        self.stopping.remove(&node);
+        self.heard_from(node);
+    }
+
+    fn heard_from(&mut self, node: NodeId) {
         self.silent.send_if_modified(|silent| {
             silent.remove(&node);
             false
@@ -121,6 +144,22 @@ impl Voter {
             never = self.check_suspects(node) => never,
             never = self.spread_doubts(node) => never,
             never = self.keep_voters(node) => never,
+        }
+    }
+
+    /// Makes the voter that has the most of the log, of those that answer and stay, the leader.
+    pub async fn hand_over(&self, node: &Node) {
+        let stopping = self.office.lock().stopping();
+        let others = self.raft.voter_ids().filter(|voter| *voter != node.id && !stopping.contains(voter));
+        let ask = |voter| async move { timeout(HEIR_TIMEOUT, node.compare_with(voter)).await.ok()?.then_some(voter) };
+        let answering = join_all(others.map(ask)).await.into_iter().flatten();
+        let matched = self.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
+        let Some(heir) = answering.max_by_key(|voter| matched.get(voter).copied()) else { return };
+        let leads = |metrics: &openraft::RaftMetrics<super::Types>| metrics.current_leader == Some(heir);
+        if self.raft.trigger().transfer_leader(heir).await.is_ok()
+            && self.raft.wait(None).metrics(leads, "the heir leads").await.is_ok()
+        {
+            tracing::info!(%heir, "this node has handed over the catalog's leadership");
         }
     }
 
@@ -219,6 +258,8 @@ impl Voter {
     async fn check_suspects(&self, node: &Node) -> Infallible {
         loop {
             let snapshot = node.follower.latest();
+            let stopping = self.office.lock().stopping();
+            self.office.lock().suspect(stopping);
             let suspects = self.office.lock().suspects.clone();
             let check = |suspect| {
                 let is_member = snapshot.member(suspect).is_some();

@@ -109,7 +109,7 @@ impl Voter {
                 Answer::done(&Pinned {
                     version,
                     down: office.down(),
-                    slow: office.laggards.start_statement(),
+                    slow: [office.laggards.start_statement(), office.stopping()].concat(),
                     slot_lent,
                 })
             }
@@ -122,7 +122,7 @@ impl Voter {
                 let returning = if let Command::Return { node, .. } = command { Some(node) } else { None };
                 let outcome = self.raft.client_write(command).await.ok()?.data;
                 if let Some(node) = returning {
-                    self.office.lock().heard_from(node);
+                    self.office.lock().welcome_back(node);
                 }
                 Answer::of(outcome)
             }
@@ -142,6 +142,10 @@ impl Voter {
             }
             Request::Silent(nodes) => {
                 self.office.lock().found_silent(nodes);
+                Answer::done(&())
+            }
+            Request::Stopping => {
+                self.office.lock().hear_of_stop(from);
                 Answer::done(&())
             }
             Request::Compare(_) | Request::Doubt(_) => return None,

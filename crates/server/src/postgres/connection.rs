@@ -42,6 +42,8 @@ pub struct Connection {
     reported: [Option<String>; REPORTED.len()],
     /// After an error in the extended protocol, all that the client has sent ahead is void up to its next Sync.
     skipping: bool,
+    /// Between transactions, where a node that is stopping ends the conversation.
+    idle: bool,
     /// The last statement's CommandComplete. Clients take it to mean "saved", so it waits for the next message to
     /// show whether the statement's transaction commits here.
     completed: Option<String>,
@@ -64,6 +66,7 @@ impl Connection {
             admission,
             reported: Default::default(),
             skipping: false,
+            idle: false,
             completed: None,
         }
     }
@@ -77,7 +80,14 @@ impl Connection {
     async fn answer_until_terminated(&mut self) -> Result<()> {
         self.ready().await?;
         loop {
-            let outcome = match self.wire.receive().await {
+            let stop = &self.admission.door.stop;
+            let stopped = if std::mem::take(&mut self.idle) { &stop.begun } else { &stop.grace_over };
+            let request = tokio::select! {
+                biased;
+                () = stopped.cancelled() => return Err(stopping()),
+                request = self.wire.receive() => request,
+            };
+            let outcome = match request {
                 Ok(Request::Terminate(_)) => return Ok(()),
                 Ok(Request::Sync(_)) => self.commit_and_ready().await,
                 Ok(_) if self.skipping => continue,
@@ -111,8 +121,13 @@ impl Connection {
         if self.wire.is_broken() {
             return Err(error);
         }
+        if [SqlState::QUERY_CANCELED, SqlState::ADMIN_SHUTDOWN].contains(&error.state)
+            && self.admission.door.stop.grace_over.is_cancelled()
+        {
+            return Err(stopping());
+        }
         if error.state == SqlState::INTERNAL_ERROR {
-            tracing::error!(%error, detail = error.detail, "a statement failed");
+            tracing::error!(%error, detail = error.detail, "an internal error");
         }
         self.session.fail();
         self.send_completed()?;
@@ -147,6 +162,7 @@ impl Connection {
             TransactionStatus::Open => response::TransactionStatus::Transaction,
             TransactionStatus::Failed => response::TransactionStatus::Error,
         };
+        self.idle = status != response::TransactionStatus::Transaction;
         if status != response::TransactionStatus::Transaction {
             self.prepared.close_portals();
         }
@@ -183,7 +199,10 @@ impl Connection {
     pub(super) async fn read(&mut self, text: &str) -> Result<(Vec<Parsed>, Reservation)> {
         let (canceller, room) = (self.session.canceller(), self.admission.door.coordinator.room());
         let memory = Box::pin(self.wire.while_connected(canceller.guard(None, room.for_statement(text)))).await?;
-        Ok((sql::parse(text)?, memory))
+        // The text is left out, since it could hold a password.
+        let statements = sql::parse(text)
+            .inspect_err(|error| tracing::warn!(state = ?error.state, "a statement was not understood"))?;
+        Ok((statements, memory))
     }
 
     /// An answer is complete before its first row is sent, but the client may still decide that it has seen enough.
@@ -230,6 +249,11 @@ impl Connection {
         self.completed = Some(tag);
         Ok(None)
     }
+}
+
+fn stopping() -> Error {
+    Error::new(SqlState::ADMIN_SHUTDOWN, "terminating connection because this node is stopping")
+        .with_hint("Connect to another node: any of them runs any query.")
 }
 
 fn rows_tag(statement: &Parsed) -> &'static str {

@@ -26,7 +26,7 @@ use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 use transport::Lobby;
 
-use crate::Tls;
+use crate::{Tls, stop::Stop};
 
 /// What a session holds while its client is not reading: its buffers, a piece of its answer, its task and its settings.
 const SESSION_BYTES: usize = 64 << 10;
@@ -57,6 +57,7 @@ pub struct FrontDoor {
     threads: usize,
     sessions: Mutex<HashMap<CancelKey, (Canceller, Login)>>,
     tls: Option<DoorTls>,
+    stop: Stop,
     refusal_logged: Mutex<Option<Instant>>,
 }
 
@@ -69,18 +70,23 @@ struct DoorTls {
 type CancelKey = (i32, i32);
 
 impl FrontDoor {
-    pub fn new(coordinator: Arc<Coordinator>, governor: Arc<Governor>, threads: usize, tls: Option<Tls>) -> Self {
+    pub fn new(
+        coordinator: Arc<Coordinator>,
+        governor: Arc<Governor>,
+        threads: usize,
+        tls: Option<Tls>,
+        stop: Stop,
+    ) -> Self {
         let tls = tls.map(|tls| DoorTls { acceptor: tls.config(&["postgresql"]).into(), end_point: tls.end_point });
-        Self { coordinator, governor, threads, sessions: Mutex::default(), tls, refusal_logged: Mutex::default() }
+        Self { coordinator, governor, threads, sessions: Mutex::default(), tls, stop, refusal_logged: Mutex::default() }
     }
 
-    pub async fn serve(self, listener: TcpListener) -> Result<()> {
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
         let lobby = Lobby::new(self.session_limit(), STARTUP_WAIT);
-        let door = Arc::new(self);
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => {
-                    let (door, place) = (door.clone(), lobby.enter(from.ip()).await);
+                    let (door, place) = (self.clone(), lobby.enter(from.ip()).await);
                     tokio::spawn(async move {
                         let greeting = Box::pin(startup::greet(door, socket, from.ip()));
                         if let Some(connection) = place.hold_for(greeting).await.flatten() {
@@ -94,6 +100,14 @@ impl FrontDoor {
                 }
             }
         }
+    }
+
+    pub fn has_clients(&self) -> bool {
+        !self.sessions.lock().is_empty()
+    }
+
+    pub fn cancel_all(&self) {
+        self.sessions.lock().values().for_each(|(canceller, _)| canceller.cancel());
     }
 
     fn session_limit(&self) -> usize {

@@ -182,7 +182,7 @@ fn start(directory: &Directory, layout: &mut Layout, positions: &[usize]) -> Res
 async fn restart(dir: &Path, name: &str) -> Result<()> {
     let (directory, mut layout) = Directory::open(dir)?;
     let at = layout.position(name)?;
-    process::stop(&directory, [&layout.nodes[at]]).await?;
+    process::stop_gently(&directory, &layout.nodes[at], layout.upkeep.grace()).await?;
     let started = start(&directory, &mut layout, &[at])?;
     let others_are_down = !layout.nodes.iter().all(|node| process::runs(&directory, node));
     // This node may need the others back before it can serve, and their restarts need the directory.

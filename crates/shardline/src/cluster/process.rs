@@ -95,19 +95,34 @@ pub fn runs(directory: &Directory, node: &Member) -> bool {
     File::open(lock_path(directory, node)).is_ok_and(|lock| matches!(lock.try_lock(), Err(TryLockError::WouldBlock)))
 }
 
-/// Returns, once all have ended, how many were running.
+/// Stops them without waiting for their work. Returns, once all have ended, how many were running.
 pub async fn stop(directory: &Directory, nodes: impl IntoIterator<Item = &Member>) -> Result<usize> {
+    // A node that has only just started may have inherited that SIGINT is ignored.
+    end(directory, nodes, &[Signal::SIGINT, Signal::SIGTERM, Signal::SIGCONT], STOP_WAIT).await
+}
+
+/// Stops a node of a cluster that goes on serving.
+pub async fn stop_gently(directory: &Directory, node: &Member, grace: Duration) -> Result<()> {
+    end(directory, [node], &[Signal::SIGTERM, Signal::SIGCONT], grace + STOP_WAIT).await.map(drop)
+}
+
+/// `request` includes SIGCONT, since a paused node must be woken to hear it.
+async fn end(
+    directory: &Directory,
+    nodes: impl IntoIterator<Item = &Member>,
+    request: &[Signal],
+    patience: Duration,
+) -> Result<usize> {
     let mut running: Vec<_> = nodes.into_iter().filter(|node| runs(directory, node)).collect();
     let count = running.len();
-    // A paused node must be woken to hear the request.
-    for signals in [&[Signal::SIGTERM, Signal::SIGCONT][..], &[Signal::SIGKILL]] {
+    for (signals, patience) in [(request, patience), (&[Signal::SIGKILL], STOP_WAIT)] {
         for pid in running.iter().filter_map(|node| pid_of(directory, node)) {
             for &signal in signals {
                 // It fails if the node has just ended, and the lock will say so.
                 kill(pid, signal).ok();
             }
         }
-        let deadline = Instant::now() + STOP_WAIT;
+        let deadline = Instant::now() + patience;
         while !running.is_empty() && Instant::now() < deadline {
             tokio::time::sleep(STOP_POLL).await;
             running.retain(|node| runs(directory, node));

@@ -1,0 +1,64 @@
+//! Stopping on purpose, so that no client of another node notices.
+
+use std::time::Duration;
+
+use coordinator::Coordinator;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::postgres::FrontDoor;
+
+/// The node must have had no work for this long. A statement that took its snapshot just before the leader heard of the
+/// stop is still being planned. One that comes later still runs again elsewhere, at once.
+const QUIET_FOR: Duration = Duration::from_millis(250);
+
+const POLL: Duration = Duration::from_millis(10);
+
+/// Time for the clients that outlasted the grace to be told, and for their commits to end.
+const LAST_WORDS: Duration = Duration::from_secs(2);
+
+/// How far a stop has come.
+#[derive(Clone, Default)]
+pub struct Stop {
+    /// No new client is let in, and no new transaction starts.
+    pub begun: CancellationToken,
+    /// Nor does any go on.
+    pub grace_over: CancellationToken,
+}
+
+impl Stop {
+    /// Returns when the process may end.
+    pub async fn carry_out(&self, coordinator: &Coordinator, door: &FrontDoor, grace: Duration) {
+        tracing::info!(grace_seconds = grace.as_secs(), "stopping");
+        self.begun.cancel();
+        let catalog = coordinator.catalog();
+        let finish = async {
+            if timeout(grace, quiet(|| coordinator.is_busy() || door.has_clients())).await.is_err() {
+                tracing::warn!("the grace is over, and work is still running");
+            }
+            self.grace_over.cancel();
+            door.cancel_all();
+            let told = async {
+                while door.has_clients() {
+                    sleep(POLL).await;
+                }
+            };
+            let _ = timeout(LAST_WORDS, told).await;
+        };
+        catalog.give_notice().await;
+        tokio::select! {
+            () = finish => tracing::info!("stopped"),
+            never = catalog.repeat_notice() => match never {},
+        }
+    }
+}
+
+async fn quiet(is_busy: impl Fn() -> bool) {
+    let mut since = Instant::now();
+    while since.elapsed() < QUIET_FOR {
+        sleep(POLL).await;
+        if is_busy() {
+            since = Instant::now();
+        }
+    }
+}

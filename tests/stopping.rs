@@ -1,0 +1,91 @@
+//! SIGTERM. Waiting for a timeout would show as a second attempt or as an election, so no time is measured.
+
+use std::{fs, process::Stdio, time::Duration};
+
+use nix::{
+    sys::signal::{Signal::SIGTERM, kill},
+    unistd::Pid,
+};
+
+use crate::{
+    harness::{Client, Cluster, eventually, patiently, refusal, shardline},
+    shop::{Errors, Shop},
+};
+
+fn log(cluster: &Cluster, node: usize) -> String {
+    fs::read_to_string(cluster.node(node).log).unwrap()
+}
+
+#[tokio::test]
+async fn a_rolling_restart_fails_no_statement_on_other_nodes() {
+    let cluster = Cluster::start(6).await;
+    let shop = Shop::open(&cluster).await;
+    for (restarted, clients) in [([1, 2, 3], [5, 6]), ([4, 5, 6], [1, 2])] {
+        let mut crowd = shop.crowd(&cluster, clients, Errors::Forbidden).await;
+        for node in restarted {
+            cluster.launcher(&format!("restart --node n{node}")).await;
+            assert!(log(&cluster, node).contains(" stopped"));
+            crowd.gets_on().await;
+        }
+        crowd.leave().await;
+    }
+    shop.check(&cluster.connect(3).await).await;
+    assert!(log(&cluster, 1).contains("has handed over"));
+}
+
+#[tokio::test]
+async fn open_work_ends_while_new_work_goes_around_the_node() {
+    let cluster = Cluster::start_with(4, "--memory 256MiB --threads 2 --grace 100").await;
+    let shop = Shop::open(&cluster).await;
+    let (loader, other) = (cluster.connect(1).await, cluster.connect(2).await);
+    let (_idle, idle) = tokio_postgres::connect(&cluster.node(1).dsn, tokio_postgres::NoTls).await.unwrap();
+    let load = shop.begin_load(&loader).await.unwrap();
+
+    cluster.signal(1, SIGTERM);
+    assert_eq!(refusal(patiently(idle).await).code().code(), "57P01");
+    let plan = async || other.rows("EXPLAIN ANALYZE SELECT count(*) FROM orders").await.join("\n");
+    eventually("queries avoid the node", async || plan().await.contains("Gather: 3 -> 1")).await;
+    assert!(Client::connect(&cluster.node(1).dsn).await.is_err());
+    load.finish(&loader).await.unwrap();
+
+    eventually("the node has stopped", async || log(&cluster, 1).contains(" stopped")).await;
+    let down = "SELECT state FROM shardline.nodes WHERE node = 'n1'";
+    eventually("it is down", async || shop.try_check(&other).await.is_ok() && other.row(down).await == "down").await;
+    assert!(!log(&cluster, 2).contains("an attempt failed"));
+    cluster.launcher("restart --node n1").await;
+    eventually("queries use it again", async || plan().await.contains("Gather: 4 -> 1")).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_set_up_by_a_file_logs_json_and_ends_an_endless_query_after_its_grace() {
+    let cluster = Cluster::start(1).await;
+    cluster.launcher("down").await;
+    let (node, file) = (cluster.node(1), cluster.dir().join("node.toml"));
+    let (data, sql, listen) = (&node.data, &node.sql, &node.listen);
+    fs::write(&file, format!("data = {data:?}\nsql = '{sql}'\nlisten = '{listen}'\ninit = true\ngrace = 1000"))
+        .unwrap();
+    let mut command = shardline();
+    command.args(["node", "--memory=256MiB", "--threads=2", "--config"]).arg(&file).stderr(Stdio::piped());
+    let variables = [("SHARDLINE_GRACE", "1"), ("SHARDLINE_LOG_FORMAT", "json"), ("SHARDLINE_SLOW_AFTER", "0")];
+    let child = command.envs(variables).spawn().unwrap();
+    eventually("it serves", async || Client::connect(&node.dsn).await.is_ok()).await;
+
+    let (client, watcher) = (cluster.connect(1).await, cluster.connect(1).await);
+    assert_eq!(client.state("SELECT 1 / (g - 1) FROM generate_series(1, 2) g").await, "22012");
+    let failed = client.row("SELECT id FROM shardline.queries WHERE state = 'failed'").await;
+    let stop = async {
+        let running = "SELECT count(*) FROM shardline.queries WHERE query LIKE 'SELECT sum%'";
+        eventually("the query runs", async || watcher.row(running).await == "1").await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        kill(Pid::from_raw(child.id().unwrap() as i32), SIGTERM).unwrap();
+    };
+    let (state, ()) = tokio::join!(client.state("SELECT sum(g % 7) FROM generate_series(1, 9000000000000) g"), stop);
+    assert_eq!(state, "57P01");
+
+    let output = patiently(child.wait_with_output()).await.unwrap();
+    assert_eq!(output.status.code(), Some(0));
+    let log = String::from_utf8(output.stderr).unwrap();
+    let lines: Vec<serde_json::Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(lines.iter().any(|line| line["message"] == "a statement failed" && line["query"] == *failed), "{log}");
+    assert!(lines.iter().any(|line| line["message"] == "a slow statement"), "{log}");
+}
