@@ -1,1 +1,54 @@
-//! The web console, metrics and health checks. It never knows how a statement runs.
+//! The web console, metrics and health checks. The page is the plain files in `assets/`, which are part of the binary.
+//!
+//! It never knows how a statement runs: what it shows, it reads from the `shardline` views as any client could.
+
+mod access;
+mod listener;
+mod metrics;
+mod routes;
+mod views;
+
+use std::{
+    convert::Infallible,
+    sync::{Arc, OnceLock},
+};
+
+use coordinator::Coordinator;
+use memory::Account;
+use model::{Error, Result, SqlState};
+use tokio::net::TcpListener;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_util::sync::CancellationToken;
+
+/// It is there before the rest of the node, so that a node that is catching up is not taken for dead.
+pub struct Console {
+    name: String,
+    serving: OnceLock<Serving>,
+    stopping: CancellationToken,
+    tokens: access::Tokens,
+}
+
+struct Serving {
+    coordinator: Arc<Coordinator>,
+    reader: views::Reader,
+}
+
+impl Console {
+    pub fn new(name: String, stopping: CancellationToken) -> Arc<Self> {
+        Arc::new(Self { name, serving: OnceLock::new(), stopping, tokens: access::Tokens::default() })
+    }
+
+    pub async fn serve(self: Arc<Self>, listener: TcpListener, tls: Option<Arc<ServerConfig>>) -> Infallible {
+        listener::accept_all(listener, tls, routes::all(self)).await
+    }
+
+    /// The node has caught up, and lets clients in.
+    pub fn open(&self, coordinator: Arc<Coordinator>, account: Account) {
+        self.serving.get_or_init(|| Serving { coordinator, reader: views::Reader::new(account) });
+    }
+
+    fn serving(&self) -> Result<&Serving> {
+        let message = "this node is catching up with its cluster, or waits for a majority of the catalog's voters";
+        self.serving.get().ok_or_else(|| Error::new(SqlState::NODE_UNAVAILABLE, message))
+    }
+}

@@ -130,6 +130,11 @@ impl Record {
         self.id
     }
 
+    /// Takes the statement out of the history, and out of the counts.
+    pub fn hide(&self) {
+        self.history.running.lock().remove(&self.id);
+    }
+
     pub fn end(&mut self, totals: Totals, error: Option<&Error>) {
         self.history.close(self.id, error.map_or(State::Done, |error| State::Failed(error.to_string())), totals);
     }

@@ -24,6 +24,7 @@ pub struct Session {
     block: Block,
     transaction: Transaction,
     canceller: Canceller,
+    is_hidden: bool,
 }
 
 /// What ends the transaction.
@@ -89,6 +90,7 @@ impl Session {
             block: Block::Statement,
             transaction: Transaction::default(),
             canceller: Canceller::default(),
+            is_hidden: false,
         }
     }
 
@@ -99,6 +101,11 @@ impl Session {
     /// For what a door shows or does without a statement. Statements check for themselves.
     pub fn require(&self, right: Right) -> Result<()> {
         self.login.require(&self.node, right)
+    }
+
+    /// Keeps its statements out of `shardline.queries`, where a console's would push out all others.
+    pub fn hidden(self) -> Self {
+        Self { is_hidden: true, ..self }
     }
 
     /// A setting that arrives with the connection.
@@ -309,6 +316,7 @@ impl Session {
             settings: self.settings.planner,
             memory_kib: self.settings.query_memory_kib,
             canceller: self.canceller(),
+            is_hidden: self.is_hidden,
             deadline: self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
         }
     }

@@ -38,6 +38,7 @@ pub struct Scope {
     pub memory_kib: Option<u32>,
     pub canceller: Canceller,
     pub deadline: Option<Instant>,
+    pub is_hidden: bool,
 }
 
 impl Scope {
@@ -79,6 +80,9 @@ pub async fn execute(
     parameters: Parameters<'_>,
 ) -> Result<Outcome> {
     let mut record = scope.node.history.begin(&scope.environment.user, parsed.text());
+    if scope.is_hidden {
+        record.hide();
+    }
     let bound = async {
         let (view, slot) = transaction.view(&scope.node, parsed.writes()).await?;
         transaction.require(scope, parsed.right())?;

@@ -1,4 +1,5 @@
 use std::{
+    convert::Infallible,
     fs::{self, File, TryLockError},
     io,
     net::SocketAddr,
@@ -8,6 +9,7 @@ use std::{
 };
 
 use catalog::{Catalog, SlotLimits, Start};
+use console::Console;
 use coordinator::Coordinator;
 use exchange::Exchanges;
 use executor::Executor;
@@ -15,6 +17,7 @@ use memory::{Backstop, Governor};
 use model::{Error, Result, SqlState};
 use shards::{Policy, Shards};
 use tokio::net::TcpSocket;
+use tokio_util::task::AbortOnDropHandle;
 use transport::Transport;
 
 use crate::{Tls, postgres::FrontDoor, stop::Stop};
@@ -37,12 +40,18 @@ const HEAVY_SLOTS: (usize, usize) = (2, 16);
 /// Clients that may wait to be accepted: all of a large team, reconnecting at once.
 const SQL_BACKLOG: u32 = 1024;
 
+/// A few browsers and monitors.
+const HTTP_BACKLOG: u32 = 128;
+
 /// A node that has caught up with its cluster, and takes part in other nodes' queries.
 pub struct Node {
     coordinator: Arc<Coordinator>,
+    governor: Arc<Governor>,
     door: Arc<FrontDoor>,
+    console: Arc<Console>,
     stop: Stop,
     sql_socket: TcpSocket,
+    _http: Option<AbortOnDropHandle<Infallible>>,
     _lock: File,
 }
 
@@ -84,11 +93,12 @@ impl Node {
         let lock = lock(data_dir)?;
         let sql_socket = bind(sql_address).map_err(|error| failed(format!("cannot listen on {sql_address}"), error))?;
 
-        let tls = config.tls.clone();
+        let (tls, stop) = (config.tls.clone(), Stop::default());
+        let console = Console::new(name.clone(), stop.begun.clone());
+        let http = config.http_address.map(|address| serve_http(address, &console, tls.as_ref())).transpose()?;
         let (coordinator, governor) = assemble(config, Transport::bind(address)?).await?;
-        let stop = Stop::default();
-        let door = Arc::new(FrontDoor::new(coordinator.clone(), governor, threads, tls, stop.clone()));
-        Ok(Self { coordinator, door, stop, sql_socket, _lock: lock })
+        let door = Arc::new(FrontDoor::new(coordinator.clone(), governor.clone(), threads, tls, stop.clone()));
+        Ok(Self { coordinator, governor, door, console, stop, sql_socket, _http: http, _lock: lock })
     }
 
     pub fn log_statements_slower_than(&self, time: Duration) {
@@ -100,6 +110,7 @@ impl Node {
     /// Once `asked_to_stop`, running work has `grace` to end. When this returns, the process must end too.
     pub async fn serve(self, asked_to_stop: impl Future, grace: Duration) -> Result<()> {
         let listener = self.sql_socket.listen(SQL_BACKLOG)?;
+        self.console.open(self.coordinator.clone(), self.governor.account());
         tracing::info!(sql = %listener.local_addr()?, "serving");
         tokio::select! {
             Err(error) = self.door.clone().serve(listener) => return Err(error),
@@ -142,6 +153,12 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
         Executor::start(transport.clone(), catalog.clone(), shards.clone(), exchanges, governor.clone(), threads);
     let coordinator = Coordinator::new(transport, catalog, shards, executor, governor.clone(), threads);
     Ok((coordinator, governor))
+}
+
+fn serve_http(address: SocketAddr, console: &Arc<Console>, tls: Option<&Tls>) -> Result<AbortOnDropHandle<Infallible>> {
+    let listener = bind(address).and_then(|socket| socket.listen(HTTP_BACKLOG));
+    let listener = listener.map_err(|error| failed(format!("cannot listen on {address}"), error))?;
+    Ok(AbortOnDropHandle::new(tokio::spawn(console.clone().serve(listener, tls.map(|tls| tls.config(&["http/1.1"]))))))
 }
 
 fn slot_limits(pool_bytes: usize, threads: usize) -> SlotLimits {

@@ -50,6 +50,7 @@ async fn show(layout: &Layout, gb: f64) -> Result<()> {
     }
 
     println!("\nTo ask your own questions:\n  psql {}", dsns[0]);
+    println!("To see the nodes, and these joins as pictures:\n  {}", layout.nodes[0].console());
     if std::io::stdout().is_terminal() {
         println!("Ctrl-C stops the cluster and deletes its data.");
         std::future::pending::<()>().await;

@@ -100,6 +100,7 @@ fn print_summary(layout: &Layout) {
     let nodes = if layout.nodes.len() == 1 { "1 node is".into() } else { format!("{} nodes are", layout.nodes.len()) };
     println!("{nodes} serving (--memory {} --threads {}). To connect:", layout.memory, layout.threads);
     println!("  psql {}", layout.nodes[0].dsn);
+    println!("The console is at {}", layout.nodes[0].console());
 }
 
 /// Runs `work` on a cluster that is stopped afterwards, whatever happens. Gives nothing if the user interrupts it.

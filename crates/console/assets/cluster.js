@@ -1,0 +1,102 @@
+// Is the data safe, and how full is each node?
+
+import { badge, bar, bytes, figure, h, memory, note, percent, plural, show, table } from "./dom.js";
+
+const COPIES = 3;
+/** Beyond this many, nodes are small tiles, and only those that need a look get a card. */
+const MOST_CARDS = 12;
+const FULLEST_SHOWN = 4;
+const MOVES_SHOWN = 6;
+/** From here on a node admits no new statements. */
+const HIGH_SHARE = 0.8;
+
+const sum = (rows, of) => rows.reduce((total, row) => total + of(row), 0);
+const share = (node) => node.resident_bytes / node.budget_bytes || 0;
+const isMember = (node) => node.state !== "replaced" && node.state !== "drained";
+const isAway = (node) => isMember(node) && node.state !== "up" && node.state !== "draining";
+
+/** A row of `copies` counts the `shards` that have so many `ready` copies, which are complete and on a node that is up. */
+function judge(nodes, copies, moves) {
+  const members = nodes.filter(isMember);
+  const [away, wanted] = [members.filter(isAway), Math.min(COPIES, members.length)];
+  const shards = (holds) => sum(copies.filter((row) => holds(row.ready)), (row) => row.shards);
+  const have = (number) => `${plural(number, "shard has", "shards have")}`;
+  const names = away.length <= 3 ? away.map((node) => node.node).join(", ") : `${away.length} nodes`;
+  const down = away.length ? `${names} ${away.length === 1 ? "is" : "are"} down. ` : "";
+  const [none, one, few] = [shards((it) => it === 0), shards((it) => it === 1), shards((it) => it < wanted)];
+  const repairs = sum(moves.filter((move) => move.kind === "repair"), (move) => move.tasks);
+
+  if (none) return ["bad", "Some data is out of reach", `${down}${have(none)} no copy that is up. Queries that need them fail.`];
+  if (one && wanted > 1) return ["bad", "Some data is down to one copy", `${down}${have(one)} one copy left, and cannot be written.`];
+  if (few) return ["warn", "The data is safe, with less to spare", `${down}${have(few)} 2 of 3 copies. Queries and writes go on.`];
+  if (repairs) return ["warn", "The data is safe, and copies are catching up", `${down}${plural(repairs, "copy lacks", "copies lack")} recent writes.`];
+  if (wanted === 1) return ["warn", "The data has one copy", `${down}A cluster needs three nodes to keep three.`];
+  const domains = new Set(members.map((node) => node.domain)).size;
+  const caveat = domains === 1 ? " All nodes are in one failure domain." : "";
+  return [away.length ? "warn" : "good", "The data is safe", `${down}Every shard has ${wanted} copies.${caveat}`];
+}
+
+function verdict(level, headline, reason, figures = []) {
+  const sign = h("span.sign", level === "good" ? "✓" : "!");
+  show("verdict", h(`div.verdict.${level}`, sign, h("div.words", h("h1", headline), h("p", reason)), figures));
+}
+
+export function showVerdict(nodes, copies, moves) {
+  const up = (nodes) => `${nodes.filter((node) => !isAway(node)).length} / ${nodes.length}`;
+  const members = nodes.filter(isMember);
+  verdict(...judge(nodes, copies, moves), [
+    figure(up(members), "nodes up"),
+    figure(up(members.filter((node) => node.is_voter)), "voters up"),
+    figure(sum(copies, (row) => row.shards).toLocaleString("en"), "shards"),
+    figure(sum(moves, (move) => move.tasks).toLocaleString("en"), "moves"),
+  ]);
+}
+
+export function showUnknown(reason) {
+  verdict("bad", "The cluster cannot be seen from here", reason);
+}
+
+function usage(node) {
+  if (node.reserved_bytes == null) return "no answer";
+  return node.budget_bytes == null ? `${memory(node.reserved_bytes)} reserved` : `${memory(node.resident_bytes)} of ${memory(node.budget_bytes)}`;
+}
+
+const level = (node) => (isAway(node) ? "away" : node.reserved_bytes == null ? "silent" : share(node) >= HIGH_SHARE ? "high" : "");
+
+function card(node) {
+  const spill = node.spill_bytes > 0 && `${bytes(node.spill_bytes)} spilled`;
+  const facts = [plural(node.copies, "copy", "copies"), node.is_voter && "voter", spill].filter(Boolean);
+  return h(`div.node.${level(node)}`, { title: `${node.address} in ${node.domain}` },
+    h("div.line", h("b", node.node), badge(node.state)),
+    bar(share(node), level(node)),
+    h("div.line.small", h("span", usage(node)), h("span", facts.join(" · "))));
+}
+
+function tile(node) {
+  const title = `${node.node}: ${node.state}, ${usage(node)}, ${plural(node.copies, "copy", "copies")}`;
+  return h(`div.tile.${level(node)}`, { title }, h("i", { style: { height: percent(share(node)) } }));
+}
+
+export function showNodes(all) {
+  const nodes = all.filter((node) => node.state !== "replaced");
+  if (nodes.length <= MOST_CARDS) return show("nodes", h("div.nodes", nodes.map(card)));
+  const isOdd = (node) => node.state !== "up" || level(node) === "silent";
+  const fullest = nodes.filter((node) => !isOdd(node)).sort((a, b) => share(b) - share(a));
+  const odd = nodes.filter(isOdd);
+  const cards = [...odd.slice(0, MOST_CARDS - FULLEST_SHOWN), ...fullest.slice(0, FULLEST_SHOWN)];
+  const median = fullest.length ? ` The median node holds ${usage(fullest[fullest.length >> 1])}.` : "";
+  const those = odd.length ? "those that are not well, and the fullest" : "the fullest";
+  show("nodes", h("div.tiles", nodes.map(tile)),
+    note(`Each tile is a node, filled as far as its memory is.${median} Below are ${those}.`), h("div.nodes", cards.map(card)));
+}
+
+export function showMoves(moves) {
+  document.getElementById("moves-card").hidden = moves.length === 0;
+  const what = { copy: "New copies on", repair: "Missed writes for", split: "Splits" };
+  show("moves", table(moves.slice(0, MOVES_SHOWN), [
+    ["What", "", (move) => `${what[move.kind]} ${move.to_node ?? ""}`],
+    ["Shards", "number", (move) => move.tasks],
+    ["Progress", "wide", (move) => bar(move.bytes_done / move.bytes_total)],
+    ["Done", "number", (move) => `${bytes(move.bytes_done)} of ${bytes(move.bytes_total)}`],
+  ]), moves.length > MOVES_SHOWN && note(`And ${bytes(sum(moves.slice(MOVES_SHOWN), (move) => move.bytes_total - move.bytes_done))} for ${plural(moves.length - MOVES_SHOWN, "more node")}.`));
+}

@@ -1,0 +1,92 @@
+// A profile as a picture. Rows flow downwards. An operator is a box, and an exchange is an edge as thick as its bytes.
+
+import { bytes, count, duration, h } from "./dom.js";
+
+const BOX = { width: 236, height: 56 };
+const COLUMN = BOX.width + 24;
+/** Between two boxes. An exchange needs room for its label. */
+const GAP = { local: 20, exchange: 72 };
+/** One scale holds for all stages of a query. */
+const EDGE = { thinnest: 2, thickest: 56 };
+
+const carried = (exchange) => exchange.bytes ?? exchange.expected_bytes ?? 0;
+const all = (operator) => [operator, ...operator.inputs.flatMap(all)];
+
+export function plan({ stages }) {
+  const operators = stages.flatMap((stage) => stage.jobs).flatMap((job) => all(job.root));
+  const mostBytes = Math.max(1, ...operators.filter((it) => it.kind === "exchange").map(carried));
+  const key = h("small.key", h("i.moved"), "between nodes, as thick as its bytes", h("i"), "within a node");
+  return h("section.card", h("h2", "Plan", key), stages.flatMap((stage, at) => [
+    stage.replan && h("div.replan", h("b", "Planned again"), h("span", stage.replan.change),
+      stage.replan.saved_bytes > 0 && h("b", `saves about ${bytes(stage.replan.saved_bytes)}`)),
+    h("div.stage",
+      h("div.caption", h("b", `Stage ${at + 1}`), h("span.small", stage.done ? duration(stage.millis / 1000) : "not finished"),
+        stage.spilled_bytes > 0 && h("span.small", `${bytes(stage.spilled_bytes)} spilled`)),
+      h("div.jobs", stage.jobs.map((job) => picture(job, mostBytes)))),
+  ]).filter(Boolean));
+}
+
+/** A box with what feeds it. Computing a column changes neither rows nor their place, so it is left out. */
+function box(operator) {
+  const skip = (it) => (it.kind === "compute" && it.inputs.length === 1 ? skip(it.inputs[0]) : it);
+  const inputs = operator.inputs.map(skip).map((input) =>
+    input.kind === "exchange" ? { ...box(skip(input.inputs[0])), exchange: input } : box(input));
+  return { operator, inputs };
+}
+
+/** Gives each box its centre, and its distance from the bottom. Returns the next free column. */
+function place(box, column, rise) {
+  const gap = box.inputs.some((input) => input.exchange) ? GAP.exchange : GAP.local * Math.min(box.inputs.length, 2);
+  const next = box.inputs.reduce((free, input) => place(input, free, rise + BOX.height + gap), column);
+  box.rise = rise;
+  box.x = box.inputs.length ? (box.inputs[0].x + box.inputs.at(-1).x) / 2 : (column + 0.5) * COLUMN;
+  return Math.max(next, column + 1);
+}
+
+function sink(job) {
+  const titles = { hold: `Hold #${job.held} and measure it`, sample: "Measure a sample", answer: "Answer", write: "Write" };
+  const { expected_rows, measured_rows: rows } = job;
+  return { kind: `sink.${job.sink}`, title: titles[job.sink] ?? job.sink, expected_rows, rows: rows ?? job.root.rows, inputs: [job.root] };
+}
+
+function rows({ rows, expected_rows: expected, kind }) {
+  if (rows == null) return `about ${count(expected)} rows`;
+  const isSurprise = kind !== "sink.answer" && Math.max(rows, expected) > 4 * Math.min(rows, expected) + 100;
+  return [`${count(rows)} ${rows === 1 ? "row" : "rows"}`, isSurprise && h("b.warn", `, expected ${count(expected)}`)];
+}
+
+function picture(job, mostBytes) {
+  const root = box(sink(job));
+  const width = place(root, 0, 0) * COLUMN;
+  const boxes = all(root);
+  const height = Math.max(...boxes.map((it) => it.rise)) + BOX.height;
+  const top = (it) => height - it.rise - BOX.height;
+  const at = (x, y) => ({ left: `${x}px`, top: `${y}px` });
+
+  const [edges, labels] = [[], []];
+  for (const to of boxes) {
+    to.inputs.forEach((from, position) => {
+      const { exchange } = from;
+      const port = to.x + BOX.width * ((position + 0.5) / to.inputs.length - 0.5);
+      const [start, end] = [top(from) + BOX.height, top(to)];
+      const middle = (start + end) / 2;
+      const thickness = Math.max(EDGE.thinnest, exchange ? (EDGE.thickest * carried(exchange)) / mostBytes : 0);
+      // A band keeps its width from side to side, where a thick line would bulge in a sharp bend.
+      const [half, x] = [thickness / 2, from.x];
+      const band = `M${x - half},${start} C${x - half},${middle} ${port - half},${middle} ${port - half},${end} h${thickness}
+        C${port + half},${middle} ${x + half},${middle} ${x + half},${start} z`;
+      const kind = exchange ? (exchange.bytes == null ? "expected" : "moved") : "";
+      edges.push(h(`path.${kind}`, { d: band, "data-bytes": exchange?.bytes }));
+      if (!exchange) return;
+      const amount = `${exchange.bytes == null ? "about " : ""}${bytes(carried(exchange))}`;
+      const centre = (x + port) / 2;
+      labels.push(h("div.label", { style: at(centre + half + 10, middle), title: exchange.title },
+        h("b", amount), h("span", `${exchange.title.match(/^\w+/)[0].toLowerCase()}, ${count(exchange.rows ?? exchange.expected_rows)} rows`)));
+    });
+  }
+  const drawn = boxes.map((it) => {
+    const style = { ...at(it.x - BOX.width / 2, top(it)), width: `${BOX.width}px`, height: `${BOX.height}px` };
+    return h(`div.operator.${it.operator.kind}`, { style, title: it.operator.title }, h("div.title", it.operator.title), h("div.small", rows(it.operator)));
+  });
+  return h("div.picture", { style: { width: `${width}px`, height: `${height}px` } }, h("svg", { width, height }, edges), drawn, labels);
+}

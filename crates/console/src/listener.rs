@@ -1,0 +1,82 @@
+//! Connections, within limits that no client can stretch.
+
+use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
+use tokio_util::task::AbortOnDropHandle;
+
+/// One more ends the oldest, so connections that merely sit there cannot keep a health check out.
+const CONNECTIONS: usize = 64;
+
+/// For a request's line and headers. No request has a body, and none is ever read.
+const HEAD_BYTES: usize = 16 << 10;
+
+/// How long a connection may be idle, or take over its request.
+const HEAD_WAIT: Duration = Duration::from_secs(10);
+
+/// A connection carries one request, and ends after this long whatever it is doing.
+const CONNECTION_LIFE: Duration = Duration::from_secs(30);
+
+/// Accepting fails when the node is out of file descriptors, and would fail again at once.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// The first byte of every TLS connection.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+const TLS_NEEDED: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: 13\r\n\r\nUse https://\n";
+
+pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) -> Infallible {
+    let mut open = VecDeque::<AbortOnDropHandle<_>>::new();
+    loop {
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an HTTP connection");
+                sleep(ACCEPT_PAUSE).await;
+                continue;
+            }
+        };
+        open.retain(|connection| !connection.is_finished());
+        if open.len() == CONNECTIONS
+            && let Some(oldest) = open.pop_front()
+        {
+            oldest.abort();
+            let _ = oldest.await;
+        }
+        let connection = timeout(CONNECTION_LIFE, greet(socket, tls.clone(), routes.clone()));
+        open.push_back(AbortOnDropHandle::new(tokio::spawn(connection)));
+    }
+}
+
+/// With a certificate, only this machine may do without TLS.
+async fn greet(mut socket: TcpStream, tls: Option<Arc<ServerConfig>>, routes: Router) -> Option<()> {
+    let Some(tls) = tls else { return answer(socket, routes).await };
+    let mut first = [0];
+    timeout(HEAD_WAIT, socket.peek(&mut first)).await.ok()?.ok()?;
+    if first == [TLS_HANDSHAKE] {
+        answer(timeout(HEAD_WAIT, TlsAcceptor::from(tls).accept(socket)).await.ok()?.ok()?, routes).await
+    } else if socket.peer_addr().ok()?.ip().to_canonical().is_loopback() {
+        answer(socket, routes).await
+    } else {
+        // Closing with the request unread would reset the connection, and lose the answer.
+        let _ = socket.try_read(&mut vec![0; HEAD_BYTES]);
+        socket.write_all(TLS_NEEDED).await.ok()
+    }
+}
+
+async fn answer(socket: impl AsyncRead + AsyncWrite + Unpin, routes: Router) -> Option<()> {
+    let mut http = http1::Builder::new();
+    http.keep_alive(false).max_buf_size(HEAD_BYTES).timer(TokioTimer::new()).header_read_timeout(HEAD_WAIT);
+    http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).await.ok()
+}

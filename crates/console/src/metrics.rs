@@ -1,0 +1,97 @@
+//! This node's figures, for Prometheus. They are read when they are asked for, and ask nothing of other nodes.
+//!
+//! They need no password, so they hold no name and no SQL.
+
+use std::{fmt, sync::Arc};
+
+use coordinator::{BUCKET_SECONDS, Coordinator};
+use model::{Error, Result};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, NoLabelSet, text::encode},
+    metrics::MetricType,
+    registry::Registry,
+};
+
+use crate::Console;
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn text(console: Arc<Console>) -> Result<String> {
+    let (mut registry, mut text) = (Registry::with_prefix("shardline"), String::new());
+    registry.register_collector(Box::new(Figures(console)));
+    encode(&mut text, &registry).map_err(Error::internal)?;
+    Ok(text)
+}
+
+struct Figures(Arc<Console>);
+
+impl Collector for Figures {
+    fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
+        let node = self.0.serving().ok().map(|serving| &*serving.coordinator);
+        let is_serving = node.is_some() && !self.0.stopping.is_cancelled();
+        gauge(&mut out, "serving", "1 once the node has caught up, until it is asked to stop.", is_serving.into())?;
+        node.map_or(Ok(()), |node| statements(&mut out, node).and(memory(&mut out, node)).and(catalog(&mut out, node)))
+    }
+}
+
+fn statements(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
+    let counts = node.tally().counts();
+    gauge(out, "statements_running", "Those that this node coordinates, queued ones too.", node.statements() as u64)?;
+    let mut ended = out.encode_descriptor("statements", "Those that have ended.", None, MetricType::Counter)?;
+    for (outcome, count) in [("done", counts.done), ("failed", counts.failed), ("canceled", counts.canceled)] {
+        ended.encode_family(&[("outcome", outcome)])?.encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+    }
+    for (name, help, count) in [
+        ("statement_retries", "Attempts after a statement's first.", counts.retries),
+        ("statement_moved_bytes", "What this node's statements sent between all nodes.", counts.wire_bytes),
+        ("statement_spilled_bytes", "What this node's statements spilled on all nodes.", counts.spilled_bytes),
+    ] {
+        out.encode_descriptor(name, help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+    }
+    let buckets: Vec<_> = BUCKET_SECONDS.into_iter().chain([f64::INFINITY]).zip(counts.buckets).collect();
+    let mut took = out.encode_descriptor("statement_seconds", "How long they took.", None, MetricType::Histogram)?;
+    took.encode_histogram::<NoLabelSet>(counts.seconds, counts.buckets.iter().sum(), &buckets, None)
+}
+
+fn memory(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
+    let vitals = node.vitals();
+    let figures = [
+        ("memory_budget_bytes", "The most that the process may use.", vitals.budget_bytes),
+        ("memory_resident_bytes", "What it uses, by the kernel's count.", vitals.resident_bytes),
+        ("memory_pool_bytes", "The part of the budget that work may reserve.", Some(vitals.pool_bytes)),
+        ("memory_reserved_bytes", "What work has reserved.", Some(vitals.reserved_bytes)),
+        ("spill_bytes", "The size of the spill files that are open.", Some(vitals.spill_bytes)),
+    ];
+    figures.into_iter().try_for_each(|(name, help, bytes)| bytes.map_or(Ok(()), |bytes| gauge(out, name, help, bytes)))
+}
+
+fn catalog(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
+    let (snapshot, me) = (node.catalog().latest(), node.catalog().me());
+    let shards = &snapshot.shard_map().shards;
+    let copies = shards.iter().flat_map(|shard| &shard.copies).filter(|copy| copy.node == me).count();
+    let incoming = shards.iter().map(|shard| snapshot.incoming(shard.id).len()).sum::<usize>();
+    let lost = snapshot.members().iter().filter(|member| member.state == catalog::MemberState::Lost).count();
+    let figures = [
+        ("catalog_version", "The latest that this node has.", snapshot.version().0),
+        ("catalog_leader", "1 if this node leads the catalog.", node.catalog().is_leader().into()),
+        ("catalog_voter", "1 if this node votes.", snapshot.voters().contains(&me).into()),
+        ("copies", "The complete copies on this node.", copies as u64),
+        ("cluster_nodes", "All that the catalog lists.", snapshot.members().len() as u64),
+        ("cluster_nodes_lost", "Those that were down so long that their copies are made again.", lost as u64),
+        ("cluster_shards", "In the shard map.", shards.len() as u64),
+        ("cluster_copies_incoming", "Copies that are being made.", incoming as u64),
+    ];
+    figures.into_iter().try_for_each(|(name, help, value)| gauge(out, name, help, value))
+}
+
+fn gauge(out: &mut DescriptorEncoder, name: &str, help: &str, value: u64) -> fmt::Result {
+    out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+}
+
+impl fmt::Debug for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Figures")
+    }
+}

@@ -1,0 +1,152 @@
+//! Every path that is served.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    extract::{Path, Request, State},
+    http::{HeaderMap, HeaderValue, StatusCode, header},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use hyper::body::Body;
+use model::{Error, SqlState};
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::{Console, Serving, metrics, views};
+
+/// Outlasts an election, during which a load balancer should not give up on all nodes at once.
+const READY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The page loads nothing from elsewhere, runs no script that is not one of our files, and cannot be framed.
+const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+macro_rules! assets {
+    ($($file:literal)*) => { [$(($file, include_str!(concat!("../assets/", $file)))),*] };
+}
+
+const ASSETS: [(&str, &str); 10] = assets!(
+    "index.html" "console.css" "logo.svg" "main.js" "api.js" "dom.js" "cluster.js" "queries.js" "plan.js" "tables.js"
+);
+
+type Shared = State<Arc<Console>>;
+type Answer = Result<Response, Refusal>;
+
+pub fn all(console: Arc<Console>) -> Router {
+    Router::new()
+        .route("/", get(|| asset(Path("index.html".into()))))
+        .route("/{file}", get(asset))
+        .route("/health", get("alive\n"))
+        .route("/ready", get(ready))
+        .route("/metrics", get(scrape))
+        .route("/api/login", post(log_in))
+        .route("/api/logout", post(log_out))
+        .route("/api/me", get(me))
+        .route("/api/views/{name}", get(view))
+        .route("/api/queries/{id}", get(query))
+        .route("/api/queries/{id}/cancel", post(cancel))
+        .layer(middleware::from_fn(guard))
+        .with_state(console)
+}
+
+async fn guard(request: Request, next: Next) -> Response {
+    if request.body().size_hint().exact() != Some(0) {
+        return StatusCode::PAYLOAD_TOO_LARGE.into_response();
+    }
+    let mut response = next.run(request).await;
+    let headers = [
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+    response
+}
+
+async fn asset(Path(file): Path<String>) -> Response {
+    let Some((_, text)) = ASSETS.iter().find(|(name, _)| *name == file) else {
+        return StatusCode::NOT_FOUND.into_response();
+    };
+    let kind = match file.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        _ => "text/javascript; charset=utf-8",
+    };
+    ([(header::CONTENT_TYPE, kind)], *text).into_response()
+}
+
+/// Ready means that a statement would get its snapshot here.
+async fn ready(State(console): Shared) -> Answer {
+    let catalog = console.serving()?.coordinator.catalog();
+    if console.stopping.is_cancelled() {
+        return Err(unavailable("this node is stopping"));
+    }
+    match timeout(READY_TIMEOUT, catalog.pin()).await {
+        Ok(Ok(_)) => Ok("ready\n".into_response()),
+        _ => Err(unavailable("this node cannot reach a majority of the catalog's voters")),
+    }
+}
+
+async fn scrape(State(console): Shared) -> Answer {
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::text(console)?).into_response())
+}
+
+async fn log_in(State(console): Shared, headers: HeaderMap) -> Answer {
+    Ok(Json(console.tokens.log_in(&console.serving()?.coordinator, &headers).await?).into_response())
+}
+
+async fn log_out(State(console): Shared, headers: HeaderMap) -> Json<()> {
+    console.tokens.log_out(&headers);
+    Json(())
+}
+
+async fn me(State(console): Shared, headers: HeaderMap) -> Answer {
+    let session = console.tokens.session(&console.serving()?.coordinator, &headers)?;
+    Ok(Json(json!({ "node": console.name, "user": session.login().name() })).into_response())
+}
+
+async fn view(State(console): Shared, Path(name): Path<String>, headers: HeaderMap) -> Answer {
+    let Some(statement) = views::view(&name) else { return Ok(StatusCode::NOT_FOUND.into_response()) };
+    run(&console, &headers, &statement).await
+}
+
+async fn query(State(console): Shared, Path(id): Path<i64>, headers: HeaderMap) -> Answer {
+    run(&console, &headers, &views::query(id)).await
+}
+
+async fn cancel(State(console): Shared, Path(id): Path<i64>, headers: HeaderMap) -> Answer {
+    run(&console, &headers, &format!("CANCEL QUERY {id}")).await
+}
+
+async fn run(console: &Console, headers: &HeaderMap, statement: &str) -> Answer {
+    let Serving { coordinator, reader } = console.serving()?;
+    let session = console.tokens.session(coordinator, headers)?.hidden();
+    Ok(([(header::CONTENT_TYPE, "application/json")], reader.read(session, statement).await?).into_response())
+}
+
+struct Refusal(Error);
+
+fn unavailable(why: &str) -> Refusal {
+    Refusal(Error::new(SqlState::NODE_UNAVAILABLE, why))
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = match self.0.state {
+            SqlState::INVALID_AUTHORIZATION | SqlState::INVALID_PASSWORD => StatusCode::UNAUTHORIZED,
+            SqlState::INSUFFICIENT_PRIVILEGE => StatusCode::FORBIDDEN,
+            SqlState::UNDEFINED_OBJECT => StatusCode::NOT_FOUND,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, format!("{}\n", self.0.message)).into_response()
+    }
+}

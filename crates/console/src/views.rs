@@ -1,0 +1,124 @@
+//! What the page is told. Each answer is a fixed statement on the `shardline` views, run with the user's own rights.
+
+use std::{fmt::Write, time::Duration};
+
+use arrow::{
+    array::RecordBatch,
+    datatypes::DataType,
+    util::display::{ArrayFormatter, FormatOptions},
+};
+use bytes::Bytes;
+use coordinator::{Outcome, Session};
+use futures::TryStreamExt;
+use memory::{Account, Reservation};
+use model::{Error, Result, SqlState, Type};
+use serde_json::Value;
+use tokio::sync::Semaphore;
+
+/// However many consoles are open on a node, they run this many statements at a time.
+const STATEMENTS: usize = 2;
+
+/// Longer than it takes to find a node silent or to elect a leader. After that, saying so is the better answer.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Room for 1,000 nodes, or for the list of queries with the longest texts.
+const ANSWER_BYTES: usize = 2 << 20;
+
+/// The id is text, because JavaScript would round it.
+const QUERY_COLUMNS: &str = "id::text AS id, node, username, state, waiting_for, stage, progress, seconds, queued_seconds,
+    extract(epoch FROM started_at)::double precision AS started_at, attempts, nodes, bytes_moved, bytes_spilled, error, query";
+
+pub fn view(name: &str) -> Option<String> {
+    Some(match name {
+        "nodes" => "SELECT n.*, budget_bytes, resident_bytes, reserved_bytes, spill_bytes
+            FROM shardline.nodes n LEFT JOIN shardline.memory m ON m.id = n.id ORDER BY length(n.node), n.node"
+            .into(),
+        "copies" => "SELECT ready, count(*) AS shards
+            FROM (SELECT count(*) FILTER (WHERE state = 'ready') AS ready FROM shardline.shards GROUP BY shard) s
+            GROUP BY ready"
+            .into(),
+        "moves" => "SELECT kind, to_node, count(*) AS tasks, sum(bytes_done)::bigint AS bytes_done,
+            sum(bytes_total)::bigint AS bytes_total FROM shardline.moves GROUP BY kind, to_node ORDER BY 5 DESC, 1, 2"
+            .into(),
+        "queries" => format!(
+            "SELECT {QUERY_COLUMNS} FROM shardline.queries q
+            ORDER BY state = 'running' DESC, state = 'queued' DESC, q.started_at DESC LIMIT 200"
+        ),
+        "tables" => "SELECT * FROM shardline.tables ORDER BY bytes DESC, name LIMIT 500".into(),
+        "advice" => "SELECT * FROM shardline.advice ORDER BY bytes_saved DESC LIMIT 10".into(),
+        _ => return None,
+    })
+}
+
+pub fn query(id: i64) -> String {
+    format!("SELECT {QUERY_COLUMNS}, profile FROM shardline.queries q WHERE q.id = {id}")
+}
+
+pub struct Reader {
+    turns: Semaphore,
+    account: Account,
+}
+
+/// Counts against the node's budget until the client has taken it.
+struct Json {
+    text: String,
+    memory: Reservation,
+}
+
+impl Reader {
+    pub fn new(account: Account) -> Self {
+        Self { turns: Semaphore::new(STATEMENTS), account }
+    }
+
+    /// The statement's rows as a JSON array of objects.
+    pub async fn read(&self, mut session: Session, statement: &str) -> Result<Bytes> {
+        let work = async {
+            let _turn = self.turns.acquire().await;
+            let mut json = Json { text: "[".into(), memory: self.account.reservation() };
+            if let Outcome::Rows { columns, mut batches } = session.execute(&sql::parse(statement)?[0], &[]).await? {
+                while let Some(batch) = batches.try_next().await? {
+                    json.add(&columns, &batch)?;
+                }
+            }
+            json.text.push(']');
+            Ok(Bytes::from_owner(json))
+        };
+        tokio::time::timeout(PATIENCE, work).await.map_err(|_| {
+            let message =
+                "No answer in ten seconds. Most of the catalog's voters may be down, or out of this node's reach.";
+            Error::new(SqlState::NODE_UNAVAILABLE, message)
+        })?
+    }
+}
+
+impl Json {
+    fn add(&mut self, columns: &[(String, Type)], batch: &RecordBatch) -> Result<()> {
+        let options = FormatOptions::default();
+        let formatters = batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options));
+        let formatters = formatters.collect::<Result<Vec<_>, _>>()?;
+        for row in 0..batch.num_rows() {
+            let cells = batch.columns().iter().zip(&formatters).map(|(column, formatter)| {
+                let text = formatter.value(row).to_string();
+                match column.data_type() {
+                    _ if column.is_null(row) => Value::Null,
+                    // JSON has no word for an infinity.
+                    ty if ty.is_numeric() || *ty == DataType::Boolean => text.parse().unwrap_or(Value::Null),
+                    _ => Value::String(text),
+                }
+            });
+            let object = Value::from_iter(columns.iter().map(|(name, _)| name.clone()).zip(cells));
+            let comma = if self.text.len() > 1 { "," } else { "" };
+            write!(self.text, "{comma}{object}").map_err(Error::internal)?;
+            if self.text.len() > ANSWER_BYTES || !self.memory.try_resize(self.text.capacity()) {
+                return Err(Error::new(SqlState::OUT_OF_MEMORY, "This node has no memory for so large an answer."));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl AsRef<[u8]> for Json {
+    fn as_ref(&self) -> &[u8] {
+        self.text.as_bytes()
+    }
+}
