@@ -179,6 +179,7 @@ impl Run {
             self.totals.spilled_bytes += finished.profile.spilled_bytes;
             late.append(&mut finished.late);
             planner.ran(std::mem::take(&mut finished.measurements), std::mem::take(&mut finished.profile));
+            attempt.free(planner.superseded());
             (last, next) = (Some(finished), self.scope.watched(|| planner.next_stage())?);
         }
         // A write goes at the pace of its client and of other nodes' disks.

@@ -25,6 +25,8 @@ use crate::{
 pub struct Attempt {
     participant: Arc<Participant>,
     held: HashMap<HeldId, Nodes>,
+    /// Held results that the next stage tells its nodes to drop.
+    freed: Vec<HeldId>,
     /// Their open channels keep the held results alive on the other nodes.
     past_stages: Vec<Branch>,
 }
@@ -47,7 +49,7 @@ impl Executor {
     /// `snapshot` is the one that `terms` describe.
     pub fn attempt(&self, terms: Terms, snapshot: Arc<Snapshot>, account: Account) -> Result<Attempt> {
         let participant = Participant::new(&self.0, terms, snapshot, account)?;
-        Ok(Attempt { participant, held: HashMap::new(), past_stages: Vec::new() })
+        Ok(Attempt { participant, held: HashMap::new(), freed: Vec::new(), past_stages: Vec::new() })
     }
 }
 
@@ -57,10 +59,16 @@ impl Attempt {
         *self.participant.input.lock() = input;
     }
 
+    /// No later stage may read these. A node that takes part in none keeps them until the attempt ends.
+    pub fn free(&mut self, ids: Vec<HeldId>) {
+        self.freed.extend(ids.into_iter().filter(|id| self.held.remove(id).is_some()));
+    }
+
     pub async fn run(&mut self, stage: &Stage) -> Result<Finished> {
         let started = Instant::now();
-        let orders =
-            Orders { terms: self.participant.terms.clone(), stage: stage.clone(), held: self.held_read_by(stage)? };
+        let mut held = self.held_read_by(stage)?;
+        held.extend(self.freed.drain(..).map(|id| (id, Nodes::Listed(Vec::new()))));
+        let orders = Orders { terms: self.participant.terms.clone(), stage: stage.clone(), held };
         let (others, expected) = self.survey(stage)?;
         let packed = if others.is_empty() { Default::default() } else { orders.pack()? };
 

@@ -10,7 +10,7 @@ use futures::{TryStreamExt, stream::BoxStream};
 use memory::{Reservation, Spool};
 use model::{
     Batches, Column, Error, Result, SqlState,
-    plan::{Sink, Stage},
+    plan::{Nodes, Sink, Stage},
 };
 use statistics::Collector;
 use tokio::task::JoinSet;
@@ -36,6 +36,9 @@ const UNCOUNTED_STAGE_BYTES: usize = 3 << 20;
 
 /// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
 pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'static, Result<Up>>> {
+    for (id, _) in orders.held.iter().filter(|(_, nodes)| *nodes == Nodes::Listed(Vec::new())) {
+        participant.held.lock().remove(id);
+    }
     let spilled_before = participant.account.spilled_bytes();
     let memory = reserve_for(participant, &orders.stage)?;
     let mut pipelines = Pipelines::new(participant, orders);

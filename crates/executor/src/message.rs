@@ -56,6 +56,7 @@ pub struct Orders {
     pub terms: Terms,
     pub stage: Stage,
     /// Where each held result that the stage reads was made, so that a node that lost its part cannot take it for empty.
+    /// One that is listed with no nodes is to be dropped.
     pub held: Vec<(HeldId, Nodes)>,
 }
 

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::plan::{Hold, Measurement, Operator};
+use model::{
+    HeldId,
+    plan::{Hold, Measurement, Operator},
+};
 
 use crate::{
     Context, Technique,
@@ -93,6 +96,18 @@ impl Knowledge {
             }
         }
         units
+    }
+
+    /// The held results that are in a later one. No search starts from them again.
+    pub fn superseded(&self) -> Vec<HeldId> {
+        let id_if_superseded = |(origin, held): &(Origin, Held)| {
+            let (&Origin::Relations { graph, .. }, Step::Source(operator, _)) = (origin, &held.candidate.step) else {
+                return None;
+            };
+            let Operator::Held { id, .. } = **operator else { return None };
+            (!self.units(graph).iter().any(|unit| std::ptr::eq(unit.1, held))).then_some(id)
+        };
+        self.held.iter().filter_map(id_if_superseded).collect()
     }
 
     pub fn is_too_large(&self, origin: Origin) -> bool {

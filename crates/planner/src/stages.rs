@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    Assignment, Column, ExchangeId, Expr, NodeId, Result, SortKey, Type,
+    Assignment, Column, ExchangeId, Expr, HeldId, NodeId, Result, SortKey, Type,
     logical::{Logical, Names, Query},
     plan::{Exchange, Job, Join, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
@@ -189,6 +189,11 @@ impl Planner {
             round.plan.walk(&mut |it| order.extend(if let Step::Join(_, _, sides) = it.step { sides } else { None }));
         }
         (round.measurements, round.profile) = (measurements, profile);
+    }
+
+    /// Held results that no stage from now on will read.
+    pub fn superseded(&self) -> Vec<HeldId> {
+        self.knowledge.superseded()
     }
 
     /// Before any stage has run, the plan on estimates. After the last, what happened.

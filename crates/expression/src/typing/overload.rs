@@ -12,6 +12,12 @@ use crate::{
 /// stands for all that begin so.
 const LACKING: &str = include_str!("lacking.txt");
 
+/// The functions behind PostgreSQL's operators and formats are named for a type and a task, as `int4pl` is.
+const INTERNAL_STARTS: &str =
+    "bool bpchar bytea date_ float4 float8 int2 int4 int8 interval_ numeric_ text time_ timestamp uuid_";
+const INTERNAL_ENDS: &str =
+    "abs and cat cmp div eq ge gt in larger le like lt mi mod mul ne not or out pl send shl shr smaller um up";
+
 pub fn resolve(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
     let types: Vec<_> = args.iter().map(Expr::ty).collect();
     let mut candidates: Vec<_> = builtins::overloads(name)
@@ -35,7 +41,10 @@ pub fn ambiguous(name: &str, types: &[Type]) -> Error {
 
 fn is_lacking(name: &str) -> bool {
     let covers = |entry: &str| entry == name || entry.strip_suffix('*').is_some_and(|start| name.starts_with(start));
-    LACKING.split_whitespace().any(covers)
+    let is_internal = INTERNAL_STARTS.split(' ').any(|start| name.starts_with(start))
+        && INTERNAL_ENDS.split(' ').any(|end| name.ends_with(end))
+        && builtins::overloads(name).next().is_none();
+    is_internal || LACKING.split_whitespace().any(covers)
 }
 
 /// Greater is better, and an earlier count outweighs all later ones. `None` if the arguments cannot be passed.

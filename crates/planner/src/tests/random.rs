@@ -34,7 +34,8 @@ fn planned_queries_give_the_rows_of_the_query_as_written() {
     let mut seen = BTreeMap::new();
     (0..queries).for_each(|seed| check(seed, &mut seen));
     println!("{seen:?}");
-    let features = ["broadcast", "to shards", "spread", "pruned", "held", "gave up", "write"].map(String::from);
+    let features =
+        ["broadcast", "to shards", "spread", "pruned", "held", "gave up", "superseded", "write"].map(String::from);
     for feature in features.into_iter().chain(Technique::all().map(|it| it.to_string())) {
         assert!(seen.get(&feature).is_some_and(|&count| count >= 5), "{feature} is hardly tried: {seen:?}");
     }
@@ -75,6 +76,11 @@ fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
         let mut measurements = vec![];
         for job in &stage.jobs {
             note_features(&job.plan, seen);
+            job.plan.walk(&mut |plan| {
+                let is_dropped =
+                    matches!(plan.operator, Operator::Held { id, .. } if planner.superseded().contains(&id));
+                assert!(!is_dropped, "seed {seed}");
+            });
             let parts = job
                 .nodes
                 .resolve(&assignment)
@@ -101,6 +107,7 @@ fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
             got = all;
         }
         planner.ran(measurements, Profile::default());
+        *seen.entry("superseded".into()).or_default() += planner.superseded().len();
     }
     if !is_ordered {
         got.sort();

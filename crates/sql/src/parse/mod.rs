@@ -15,7 +15,7 @@ mod users;
 use std::sync::Arc;
 
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
-use model::{Result, Right, TableColumn};
+use model::{Error, Result, Right, TableColumn};
 pub use modify::Modify;
 pub use reader::{Name, identifier};
 pub use split::memory_needed;
@@ -33,9 +33,19 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
         return Err(too_complex(format!("Its text is longer than {MAX_TEXT_BYTES} bytes."))
             .with_hint("Load many rows with COPY."));
     }
-    on_large_stack(|| {
+    without_panics(|| {
         let statements = split::split(text).into_iter();
         statements.map(|text| Ok(Parsed::new(text.whole, statements::read(&text)?))).collect()
+    })
+}
+
+/// A bug in the parser fails one statement, and not its connection. Parsing changes nothing that could be left half done.
+fn without_panics<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| on_large_stack(work))).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        let bug = Error::internal(format!("the parser panicked: {}", text.unwrap_or("no message")));
+        // An interrupt unwinds too.
+        Err(panic.downcast().map_or(bug, |interrupt| *interrupt))
     })
 }
 
@@ -142,4 +152,15 @@ pub enum Distributed {
     ByFirstColumn,
     By(Vec<String>),
     Replicated,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_is_an_internal_error() {
+        let error = without_panics::<()>(|| panic!("no token")).unwrap_err();
+        assert_eq!(error.to_string(), "the parser panicked: no token (XX000)");
+    }
 }
