@@ -1,6 +1,7 @@
 //! Tests on real node processes, through a PostgreSQL client. They are one binary because each binary costs a link.
 
 mod admission;
+mod alter;
 mod bytes;
 mod compaction;
 mod copy;

@@ -1,5 +1,7 @@
+use std::sync::Arc;
+
 use bytes::Bytes;
-use model::{Error, NodeId, ShardCopy, ShardId, SqlState, Table, TableId, Version};
+use model::{Error, FullName, NodeId, ShardCopy, ShardId, SqlState, Table, TableId, Version, View};
 use serde::{Deserialize, Serialize};
 
 use crate::{Segment, SegmentId, UserChange};
@@ -7,17 +9,31 @@ use crate::{Segment, SegmentId, UserChange};
 /// One part of a commit. The parts apply in order, and all of them or none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
-    /// The id comes from `Catalog::reserve_table_id`. Tables and views share one set of names (42P07).
+    CreateSchema(String),
+    /// It must be empty by now.
+    DropSchema(String),
+    /// The id comes from `Catalog::reserve_table_id`. A schema's tables and views share one set of names (42P07).
     CreateTable(Table),
+    /// Changes nothing. The commit fails with 40001 unless the table is still defined like this.
+    Expect(Arc<Table>),
+    /// Gives the table with this id other names, or more columns.
+    AlterTable(Arc<Table>),
+    /// Puts an empty table with a new id in the place of one whose rows the writer has copied at version `read`. If any
+    /// were added or deleted since, the commit fails with 40001. So does any later write to the old id.
+    ReplaceTable {
+        old: TableId,
+        new: Arc<Table>,
+        read: Version,
+    },
     DropTable(TableId),
     /// Removes all segments, and the statistics.
     Truncate(TableId),
+    /// A commit that would leave a view without one of its sources fails with 40001.
     CreateView {
-        name: String,
-        sql: String,
+        view: Arc<View>,
         replace: bool,
     },
-    DropView(String),
+    DropView(FullName),
     /// Each must lie within one shard, straddle none of its cuts, and be held by a majority of its copies, or the commit fails with `STALE_HOLDERS`.
     AddSegments(Vec<Segment>),
     /// Adds a transaction's deletion vectors, which share no row with those committed up to `checked`. If a later one
@@ -77,11 +93,19 @@ pub enum Step {
     Remove(NodeId),
 }
 
-pub fn name_taken(name: &str) -> Error {
+pub fn name_taken(name: &FullName) -> Error {
     Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
 }
 
-pub fn no_such_view(name: &str) -> Error {
+pub fn schema_taken(name: &str) -> Error {
+    Error::new(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists"))
+}
+
+pub fn no_such_schema(name: &str) -> Error {
+    Error::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
+}
+
+pub fn no_such_view(name: &FullName) -> Error {
     Error::new(SqlState::UNDEFINED_TABLE, format!("view \"{name}\" does not exist"))
 }
 

@@ -1,7 +1,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use model::{NodeId, SegmentKind, Shard, ShardCopy, ShardId, Table, TableId, Version};
+use model::{FullName, NodeId, SegmentKind, Shard, ShardCopy, ShardId, Table, TableId, Version, View};
 use serde::{Deserialize, Serialize};
 
 use crate::{Member, Segment, User};
@@ -31,7 +31,9 @@ pub enum Key {
     Table(TableId),
     Size(TableId),
     Statistics(TableId),
-    View(String),
+    View(FullName),
+    /// All but `public`.
+    Schema(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,7 +46,8 @@ pub enum Record {
     Table(Arc<Table>),
     Size(Size),
     Statistics(Bytes),
-    View(String),
+    View(Arc<View>),
+    Schema,
 }
 
 /// Until the first write there are no shard records: the map follows from this and the active members. Sending a new
@@ -79,6 +82,8 @@ pub struct Size {
     pub deleted_rows: u64,
     pub segments: u64,
     pub bytes: u64,
+    /// The last version in which a client added or deleted rows. Compactions and splits do not count.
+    pub written: Version,
 }
 
 impl Size {
@@ -106,6 +111,12 @@ impl Records {
     pub fn latest(&self, key: &Key) -> Option<&Record> {
         let mut history = self.entries.range((key.clone(), Version(0))..=(key.clone(), Version(u64::MAX)));
         history.next_back()?.1.as_ref()
+    }
+
+    /// The key's last record, even if it has been removed since the horizon.
+    pub fn last_known(&self, key: &Key) -> Option<&Record> {
+        let history = self.entries.range((key.clone(), Version(0))..=(key.clone(), Version(u64::MAX)));
+        history.rev().find_map(|(_, record)| record.as_ref())
     }
 
     /// The records that a version sees, each with the version that made it.

@@ -28,6 +28,7 @@ pub struct Session {
 }
 
 /// What ends the transaction.
+#[allow(clippy::large_enum_variant, reason = "a session has only one")]
 enum Block {
     /// The end of the statement.
     Statement,
@@ -128,6 +129,7 @@ impl Session {
             time_zone: self.settings.time_zone,
             user: self.login.name().into(),
             database: self.database.clone(),
+            search_path: self.settings.search_path(self.login.name()),
         }
     }
 

@@ -1,8 +1,11 @@
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use expression::TimeZone;
-use model::{Error, Result, SqlState};
+use model::{Error, PUBLIC, Result, SYSTEM_SCHEMAS, SqlState};
 use planner::JoinStrategy;
+
+/// Every name in every statement is looked for in each schema of the path.
+const MAX_SEARCH_PATH_BYTES: usize = 2048;
 
 /// What SET changes and SHOW returns.
 #[derive(Clone, Debug, Default)]
@@ -12,6 +15,8 @@ pub struct Settings {
     pub statement_timeout: Option<Duration>,
     /// On each node.
     pub query_memory_kib: Option<u32>,
+    /// Unless it is the default.
+    search_path: Option<Arc<[String]>>,
     /// Those that were set, as SHOW prints them.
     texts: BTreeMap<&'static str, String>,
 }
@@ -118,9 +123,13 @@ const SETTINGS: &[Setting] = &[
     },
     Setting {
         name: "search_path",
-        default: "public",
-        expected: "public",
-        apply: |_, value| one_of(value, &["public", "\"$user\", public", "$user, public"], "public"),
+        default: "\"$user\", public",
+        expected: "a list of schemas",
+        apply: |settings, value| {
+            let schemas = (value.len() <= MAX_SEARCH_PATH_BYTES).then(|| sql::names_in_list(value).ok())??;
+            settings.search_path = Some(schemas.into());
+            Some(value.into())
+        },
     },
     Setting {
         name: "extra_float_digits",
@@ -164,6 +173,16 @@ impl Settings {
         })?;
         self.texts.insert(setting.name, text);
         Ok(())
+    }
+
+    pub fn search_path(&self, user: &str) -> Vec<String> {
+        // A user may well be called `shardline`, and does not own the schema of that name.
+        let own = Some(user).filter(|user| !SYSTEM_SCHEMAS.contains(user));
+        let schemas: Vec<_> = match &self.search_path {
+            Some(names) => names.iter().filter_map(|name| if name == "$user" { own } else { Some(name) }).collect(),
+            None => own.into_iter().chain([PUBLIC]).collect(),
+        };
+        schemas.into_iter().map(String::from).collect()
     }
 
     /// The setting's proper name, and its value.

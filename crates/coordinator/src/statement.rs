@@ -8,10 +8,11 @@ use expression::Environment;
 use futures::{StreamExt, stream};
 use memory::Watch;
 use model::{
-    Distribution, Error, Result, Right, SqlState, Table, TableColumn, Type, interrupt, logical::Query, schema_of,
+    Distribution, Error, FullName, Result, Right, SqlState, Table, TableColumn, Type, interrupt, logical::Query,
+    schema_of,
 };
 use planner::Goal;
-use sql::{Parameters, Parsed, Statement};
+use sql::{Alteration, Parameters, Parsed, Statement};
 use tokio::time::Instant;
 use tracing::Instrument;
 
@@ -113,7 +114,7 @@ async fn explain(run: &mut Run, transaction: &mut Transaction, statement: Statem
             Statement::Query { query, .. } => (query, Goal::Answer),
             Statement::Insert { table, query } | Statement::Modify { table, query, .. } => (query, Goal::Write(table)),
             Statement::CreateTable { name, columns, distribution, query: Some(query), .. } => {
-                (query, Goal::Write(Arc::new(Table { id: Default::default(), name, columns, distribution })))
+                (query, Goal::Write(Arc::new(Table::new(Default::default(), name, columns, distribution))))
             }
             _ => return Err(Error::unsupported("EXPLAIN of this statement")),
         })?;
@@ -123,6 +124,7 @@ async fn explain(run: &mut Run, transaction: &mut Transaction, statement: Statem
 
 async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statement) -> Result<Outcome> {
     let mut change_all = |changes: Vec<Change>, tag| {
+        run.view.snapshot.with_uncommitted(&changes)?;
         changes.into_iter().for_each(|change| transaction.change(change));
         Ok(Outcome::done(tag))
     };
@@ -149,19 +151,27 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         Statement::CreateTable { name, columns, distribution, query, .. } => {
             create_table(run, transaction, name, columns, distribution, query).await
         }
-        Statement::DropTable { tables, views } => {
-            let tables = tables.iter().map(|table| Change::DropTable(table.id));
-            change_all(views.into_iter().map(Change::DropView).chain(tables).collect(), "DROP TABLE")
+        Statement::AlterTable(None) => Ok(Outcome::done("ALTER TABLE")),
+        Statement::AlterTable(Some(alteration)) => {
+            alter_table(run, transaction, alteration).await.map(|()| Outcome::done("ALTER TABLE"))
+        }
+        Statement::CreateSchema { name, if_not_exists: true } if run.view.snapshot.has_schema(&name) => {
+            Ok(Outcome::done("CREATE SCHEMA"))
+        }
+        Statement::CreateSchema { name, .. } => change_all(vec![Change::CreateSchema(name)], "CREATE SCHEMA"),
+        // A table that has been renamed meanwhile is no longer the one that the client means to empty.
+        Statement::Drop { tag, views, tables, schemas } => {
+            let tables = tables.into_iter().flat_map(|it| [Change::Expect(it.clone()), Change::DropTable(it.id)]);
+            let views = views.into_iter().map(Change::DropView);
+            change_all(views.chain(tables).chain(schemas.into_iter().map(Change::DropSchema)).collect(), tag)
         }
         Statement::Truncate { tables } => {
-            change_all(tables.iter().map(|table| Change::Truncate(table.id)).collect(), "TRUNCATE TABLE")
+            let changes = tables.into_iter().flat_map(|it| [Change::Expect(it.clone()), Change::Truncate(it.id)]);
+            change_all(changes.collect(), "TRUNCATE TABLE")
         }
-        Statement::CreateView { name, text, or_replace } => {
-            let change = Change::CreateView { name, sql: text, replace: or_replace };
-            run.view.snapshot.with_uncommitted(std::slice::from_ref(&change))?;
-            change_all(vec![change], "CREATE VIEW")
+        Statement::CreateView { view, or_replace } => {
+            change_all(vec![Change::CreateView { view, replace: or_replace }], "CREATE VIEW")
         }
-        Statement::DropView { names } => change_all(names.into_iter().map(Change::DropView).collect(), "DROP VIEW"),
         Statement::User(command) => users::perform(run, transaction, command).await,
         Statement::DrainNode { name } => {
             // A node that came back with an empty disk has its predecessor's name.
@@ -196,19 +206,34 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
 async fn create_table(
     run: &mut Run,
     transaction: &mut Transaction,
-    name: String,
+    name: FullName,
     columns: Vec<TableColumn>,
     distribution: Distribution,
     query: Option<Query>,
 ) -> Result<Outcome> {
     let id = run.scope.node.catalog.reserve_table_id().await?;
-    let table = Arc::new(Table { id, name, columns, distribution });
+    let table = Arc::new(Table::new(id, name, columns, distribution));
     transaction.change(Change::CreateTable(Table::clone(&table)));
     // Fails if the name is taken, before any row is computed.
     run.view = transaction.peek(&run.scope.node).await?;
     let Some(query) = query else { return Ok(Outcome::done("CREATE TABLE")) };
     let written = run.write(query, table.clone(), None).await?;
     Ok(Outcome::Done { tag: "SELECT", rows: Some(transaction.add_rows(table, written)) })
+}
+
+/// A table whose distribution changes is written anew, beside the old one, which older snapshots go on reading.
+async fn alter_table(run: &mut Run, transaction: &mut Transaction, alteration: Alteration) -> Result<()> {
+    let Alteration { old, new, rows } = alteration;
+    transaction.change(Change::Expect(old.clone()));
+    let Some(rows) = rows else {
+        transaction.change(Change::AlterTable(Arc::new(new)));
+        return transaction.peek(&run.scope.node).await.map(drop);
+    };
+    let new = Arc::new(Table { id: run.scope.node.catalog.reserve_table_id().await?, ..new });
+    let written = run.write(rows, new.clone(), None).await?;
+    transaction.change(Change::ReplaceTable { old: old.id, new: new.clone(), read: run.view.snapshot.version() });
+    transaction.add_rows(new, written);
+    Ok(())
 }
 
 fn answer_columns(query: &Query, names: Vec<String>) -> Vec<(String, Type)> {

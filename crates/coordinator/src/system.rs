@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use catalog::{MemberState, Progress, Task};
-use model::{Float, NodeId, Result, Table, TableColumn, Type, Value};
+use model::{Distribution, Float, FullName, NodeId, Result, Table, TableColumn, Type, Value};
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
 
 use crate::{
@@ -53,22 +53,25 @@ struct Visible<'a> {
 }
 
 impl Schema for Visible<'_> {
-    fn table(&self, name: &str) -> Option<Arc<Table>> {
-        self.view.snapshot.table(name).cloned()
+    fn has_schema(&self, name: &str) -> bool {
+        self.view.snapshot.has_schema(name)
     }
 
-    fn view(&self, name: &str) -> Option<String> {
-        self.view.snapshot.view(name).map(str::to_owned)
+    fn tables(&self) -> Box<dyn Iterator<Item = &Arc<Table>> + '_> {
+        Box::new(self.view.snapshot.tables())
     }
 
-    fn view_names(&self) -> Vec<String> {
-        self.view.snapshot.views().map(|(name, _)| name.to_owned()).collect()
+    fn views(&self) -> Box<dyn Iterator<Item = &Arc<model::View>> + '_> {
+        Box::new(self.view.snapshot.views())
     }
 
-    fn system_table(&self, name: &str) -> Option<SystemTable> {
-        match name {
+    fn system_table(&self, name: &FullName) -> Option<SystemTable> {
+        if name.schema != "shardline" {
+            return None;
+        }
+        match name.name.as_str() {
             "shards" => Some(self.shards()),
-            "tables" => Some(self.tables()),
+            "tables" => Some(self.sizes()),
             "users" => Some(self.users()),
             "nodes" => Some(self.nodes()),
             "memory" => Some(self.memory()),
@@ -98,10 +101,12 @@ impl Visible<'_> {
         )
     }
 
-    fn tables(&self) -> SystemTable {
+    fn sizes(&self) -> SystemTable {
         let snapshot = &self.view.snapshot;
         let columns = [
+            ("schema", Type::Text),
             ("name", Type::Text),
+            ("distribution", Type::Text),
             ("rows", Type::BigInt),
             ("deleted_rows", Type::BigInt),
             ("segments", Type::BigInt),
@@ -110,7 +115,9 @@ impl Visible<'_> {
         let rows = snapshot.tables().map(|table| {
             let (size, int) = (snapshot.size(table.id), |number: u64| Value::Int(number as i64));
             [
+                text(&table.schema),
                 text(&table.name),
+                text(distribution(table)),
                 int(snapshot.rows(table.id)),
                 int(size.deleted_rows),
                 int(size.segments),
@@ -265,6 +272,15 @@ impl Visible<'_> {
 fn table<const N: usize>(columns: [(&str, Type); N], rows: impl Iterator<Item = [Value; N]>) -> SystemTable {
     let columns = columns.map(|(name, ty)| TableColumn { name: name.into(), ty, not_null: false });
     SystemTable { columns: columns.into(), rows: rows.map(Vec::from).collect() }
+}
+
+/// As it would follow DISTRIBUTED.
+pub fn distribution(table: &Table) -> String {
+    let name = |&at: &usize| sql::quote_name(&table.columns[at].name);
+    match &table.distribution {
+        Distribution::Hashed(key) => format!("BY ({})", key.iter().map(name).collect::<Vec<_>>().join(", ")),
+        Distribution::Replicated => "REPLICATED".into(),
+    }
 }
 
 fn text(value: impl ToString) -> Value {

@@ -45,7 +45,7 @@ impl View {
     pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
         let matters = |change: &&Change| match change {
             Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
-            Change::User(_) => false,
+            Change::User(_) | Change::Expect(_) => false,
             _ => !tables.is_empty(),
         };
         self.uncommitted.iter().filter(matters).cloned().collect()
@@ -99,8 +99,14 @@ impl Transaction {
     }
 
     pub fn change(&mut self, change: Change) {
-        if let Change::DropTable(id) | Change::Truncate(id) = change {
-            self.writes.retain(|(table, _)| table.id != id);
+        match &change {
+            Change::DropTable(id) | Change::Truncate(id) | Change::ReplaceTable { old: id, .. } => {
+                self.writes.retain(|(table, _)| table.id != *id)
+            }
+            Change::AlterTable(new) => {
+                self.writes.iter_mut().filter(|(old, _)| old.id == new.id).for_each(|(old, _)| *old = new.clone())
+            }
+            _ => {}
         }
         self.changes.push(change);
     }

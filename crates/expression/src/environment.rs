@@ -9,13 +9,22 @@ use model::{Error, Result, SqlState};
 use crate::calendar::{self, DAY_MICROS, SECOND_MICROS};
 
 /// What a statement's expressions may know of their connection.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Environment {
     /// Microseconds since 1970, UTC.
     pub now: i64,
     pub time_zone: TimeZone,
     pub user: String,
     pub database: String,
+    /// The schemas in which a name without one is looked for. The first that exists takes new tables.
+    pub search_path: Vec<String>,
+}
+
+impl Default for Environment {
+    fn default() -> Self {
+        let (user, database, search_path) = (String::new(), String::new(), vec![model::PUBLIC.into()]);
+        Self { now: 0, time_zone: TimeZone::default(), user, database, search_path }
+    }
 }
 
 /// The default is UTC. It prints as text that `parse` reads back.

@@ -24,7 +24,7 @@ pub use right::Right;
 pub use row_id::{RowId, RowIds, SegmentKind};
 pub use shard_map::{Assignment, Shard, ShardCopy, ShardMap};
 pub use stats::{ColumnStats, TableStats};
-pub use table::{Distribution, Table, TableColumn};
+pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewSource};
 pub use types::{Numeric, Type, schema_of};
 pub use value::{Float, Value};
 

@@ -98,7 +98,7 @@ impl Shards {
         let latest = self.0.catalog.latest();
         for theirs in self.0.catalog.deletions(checked, latest.version()).await? {
             for ours in ours.iter().filter(|ours| ours.overlaps(&theirs)) {
-                let (files, repair) = self.files(self.placed(&latest, [&theirs, ours]));
+                let (files, repair) = self.files(self.placed(&latest, [&theirs, ours]), 0);
                 if self.0.scanner.share_a_row([files[0].clone(), files[1].clone()], &self.0.account, repair).await? {
                     return Err(concurrent_update());
                 }

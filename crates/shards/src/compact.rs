@@ -48,7 +48,7 @@ impl Shards {
             let tables = self.0.catalog.latest();
             tidy.retain(|&(table, _), version| tables.segments_version(table) == *version);
             for table in tables.tables() {
-                if let Err(error) = self.compact(table, &mut tidy, pace).await {
+                if let Err(error) = self.compact(table.id, &mut tidy, pace).await {
                     tracing::debug!(%error, table = table.name, "a compaction is put off");
                 }
             }
@@ -56,8 +56,10 @@ impl Shards {
     }
 
     /// One commit, with a job for each of this node's shards that needs one.
-    async fn compact(&self, table: &Table, tidy: &mut Tidy, pace: Pace) -> Result<()> {
+    async fn compact(&self, table: TableId, tidy: &mut Tidy, pace: Pace) -> Result<()> {
         let (catalog, latest) = (&self.0.catalog, self.0.catalog.latest());
+        // The definition must be as new as the segments, which may have a column that was added a moment ago.
+        let Some(table) = latest.table_by_id(table) else { return Ok(()) };
         let mut jobs = Vec::new();
         for shard in self.own_copies(&latest).into_iter().map(|(shard, _)| shard) {
             if self.may_compact(&latest, table, shard) && !tidy.contains_key(&(table.id, shard.id)) {
@@ -94,7 +96,7 @@ impl Shards {
             }
         }
         gate::pass("compacted").await;
-        self.commit(&intent, latest.version(), vec![(Arc::new(table.clone()), written)], removals).await.map(drop)
+        self.commit(&intent, latest.version(), vec![(table.clone(), written)], removals).await.map(drop)
     }
 
     /// It is the job of the copy that queries read. A shard that is being copied or cut is left alone, or that work
@@ -150,7 +152,7 @@ impl Shards {
         let replaced = || job.segments.iter().chain(&job.vectors);
         let mut load = Load::new(self, snapshot, table, intent, account);
         let (scan, columns) = scan_for(table, SegmentKind::Compacted);
-        let (files, repair) = self.files(self.placed(snapshot, replaced()));
+        let (files, repair) = self.files(self.placed(snapshot, replaced()), table.columns.len());
         let mut live = self.0.scanner.scan(files, &scan, &columns, 1, account, repair)?.remove(0);
         while let Some(batch) = live.try_next().await? {
             load.put(SegmentKind::Compacted, &batch).await?;
@@ -160,8 +162,7 @@ impl Shards {
         while let Some(batch) = deleted.try_next().await? {
             dropped.add(&batch);
         }
-        let mut named =
-            self.read_stored(self.placed(snapshot, &job.vectors), &scan_for(table, SegmentKind::Deletions))?;
+        let mut named = self.read_stored(self.placed(snapshot, &job.vectors), table, SegmentKind::Deletions)?;
         while let Some(batch) = named.try_next().await? {
             let stays: BooleanArray = row_ids(&batch, 0).map(|id| Some(!dropped.contains(id))).collect();
             load.put(SegmentKind::Deletions, &filter_record_batch(&batch, &stays)?).await?;
@@ -186,7 +187,7 @@ impl Shards {
         let (mut scan, _) = scan_for(table, SegmentKind::Compacted);
         scan.columns.drain(..table.columns.len());
         let ids: Vec<Column> = scan.columns.iter().map(|&(_, column)| column).collect();
-        let (files, repair) = self.files(self.placed(snapshot, listed));
+        let (files, repair) = self.files(self.placed(snapshot, listed), table.columns.len());
         self.0.scanner.scan_deleted(files, &scan, &ids, &self.0.account, repair)
     }
 

@@ -14,7 +14,7 @@ use transport::Service;
 use crate::{
     Shards, Written, gate,
     keeper::batches,
-    piece::{Piece, divide, scan_for},
+    piece::{Piece, divide},
     place::FileId,
     throttle::Pace,
     transfer::Request,
@@ -141,7 +141,7 @@ impl Shards {
         // The rows of a piece do not follow one another, so it must store their ids.
         let kind = if cut.segment.kind == SegmentKind::Loaded { SegmentKind::Compacted } else { cut.segment.kind };
         let listed = vec![(FileId::in_copy(&cut.segment, copy), cut.segment.clone())];
-        let mut rows = self.read_stored(listed, &scan_for(&table, kind))?;
+        let mut rows = self.read_stored(listed, &table, kind)?;
 
         let mut reservation = self.0.account.reservation();
         let mut pieces = BTreeMap::new();

@@ -3,13 +3,14 @@ use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
 use catalog::{Catalog, Segment, Snapshot};
 use futures::FutureExt;
 use memory::{Account, Governor};
-use model::{Batches, Column, Distribution, Error, NodeId, Result, SegmentKind, ShardId, plan::Scan};
+use model::{Batches, Column, Distribution, Error, NodeId, Result, SegmentKind, ShardId, Table, plan::Scan};
 use parking_lot::Mutex;
 use storage::{Disk, Repair, Scanner, SegmentFile};
 use tokio::time::Instant;
 use transport::{Service, Transport};
 
 use crate::{
+    piece::scan_for,
     place::{FileId, fingerprint},
     stats::Statistics,
     throttle::{Pace, Throttle},
@@ -87,7 +88,8 @@ impl Shards {
         account: &Account,
     ) -> Result<Vec<Batches>> {
         let unknown = || Error::internal(format!("version {} has no table {}", snapshot.version(), scan.table));
-        if snapshot.table_by_id(scan.table).ok_or_else(unknown)?.distribution == Distribution::Replicated {
+        let table = snapshot.table_by_id(scan.table).ok_or_else(unknown)?;
+        if table.distribution == Distribution::Replicated {
             shards = vec![snapshot.home_shard(scan.table).id];
         } else if let Some(wanted) = &scan.shards {
             shards.retain(|shard| wanted.contains(shard));
@@ -101,7 +103,7 @@ impl Shards {
                 listed.push((FileId::on(self.0.me, &segment, snapshot), segment));
             }
         }
-        let (files, repair) = self.files(listed);
+        let (files, repair) = self.files(listed, table.columns.len());
         self.0.scanner.scan(files, scan, delivered, lanes, account, repair)
     }
 
@@ -110,23 +112,26 @@ impl Shards {
         self.0.suspects.lock().extend(nodes.iter().map(|&node| (node, Instant::now())));
     }
 
-    /// All that these files hold, in order, with no row deleted. A deletion vector is read as the table that it is.
+    /// All that these files hold, in order, as a segment of this kind would store it. A deletion vector is read as the table that it is.
     pub(crate) fn read_stored(
         &self,
         listed: Vec<(FileId, Segment)>,
-        (scan, columns): &(Scan, Vec<Column>),
+        table: &Table,
+        kind: SegmentKind,
     ) -> Result<Batches> {
-        let (mut files, repair) = self.files(listed);
-        files.iter_mut().for_each(|file| file.kind = SegmentKind::Compacted);
-        Ok(self.0.scanner.scan(files, scan, columns, 1, &self.0.account, repair)?.remove(0))
+        let ((mut files, repair), (scan, columns)) = (self.files(listed, table.columns.len()), scan_for(table, kind));
+        if kind == SegmentKind::Deletions {
+            files = files.into_iter().map(SegmentFile::as_stored).collect();
+        }
+        Ok(self.0.scanner.scan(files, &scan, &columns, 1, &self.0.account, repair)?.remove(0))
     }
 
     /// The files for a scan, and the way to fetch one that turns out to be missing or damaged.
-    pub(crate) fn files(&self, listed: Vec<(FileId, Segment)>) -> (Vec<SegmentFile>, Repair) {
+    pub(crate) fn files(&self, listed: Vec<(FileId, Segment)>, table_columns: usize) -> (Vec<SegmentFile>, Repair) {
         let describe = |(file, segment): &(FileId, Segment)| {
             let (path, summary) = (file.path(&self.0.disk), segment.summary.clone());
             let Segment { rows, kind, ids, hashes, .. } = *segment;
-            SegmentFile { path, fingerprint: fingerprint(segment), rows, kind, ids, hashes, summary }
+            SegmentFile { path, fingerprint: fingerprint(segment), rows, kind, ids, hashes, summary, table_columns }
         };
         let (files, shards) = (listed.iter().map(describe).collect(), self.clone());
         let repair = move |position: usize| {

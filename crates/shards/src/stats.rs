@@ -8,7 +8,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::{Change, Snapshot};
 use memory::{Account, Cache};
-use model::{ColumnStats, Result, TableId, TableStats, Value, Version};
+use model::{ColumnStats, Result, TableId, TableStats, Type, Value, Version};
 use statistics::Collector;
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -37,7 +37,7 @@ const REPORTS: usize = 64;
 const CACHE_ONE_IN: usize = 16;
 
 pub(crate) struct Statistics {
-    decoded: Cache<(TableId, Version), Arc<TableStats>>,
+    decoded: Cache<(TableId, Version, Vec<Type>), Arc<TableStats>>,
     gathered: Mutex<HashMap<TableId, Gathered>>,
     reports: Arc<Semaphore>,
     account: Account,
@@ -64,16 +64,21 @@ impl Shards {
     pub fn table_stats(&self, snapshot: &Snapshot, table: TableId) -> Arc<TableStats> {
         let rows = snapshot.rows(table);
         let published = snapshot.stats_version(table).zip(snapshot.stats(table)).and_then(|(version, bytes)| {
+            let types = column_types(snapshot, table);
+            let finish = |mut rows: Collector| {
+                rows.fit(&types);
+                rows.finish()
+            };
             let decode = || {
                 // An empty stand-in is cached in their place, so that this is said once for each version.
-                let stats = model::decode::<Collector>(&bytes).map(|it| it.finish()).unwrap_or_else(|error| {
+                let stats = model::decode::<Collector>(&bytes).map(finish).unwrap_or_else(|error| {
                     tracing::error!(%error, %table, "statistics cannot be read: plans use guesses until the next ANALYZE");
                     TableStats::default()
                 });
                 let bytes = memory_bytes(&stats);
                 Result::<_>::Ok((Arc::new(stats), bytes))
             };
-            self.0.statistics.decoded.get_or_make((table, version), decode).ok()
+            self.0.statistics.decoded.get_or_make((table, version, types.clone()), decode).ok()
         });
         match published {
             Some(stats) if stats.rows == rows => stats,
@@ -156,10 +161,17 @@ impl Shards {
 
     async fn add_to_published(&self, latest: &Snapshot, table: TableId, mut rows: Collector) -> Result<()> {
         if let Some(published) = latest.stats(table) {
-            rows.merge(model::decode(&published)?);
+            let (mut published, types) = (model::decode::<Collector>(&published)?, column_types(latest, table));
+            // An ANALYZE may have seen a column that its transaction never committed.
+            published.fit(&types);
+            rows.merge(published);
         }
         self.publish_statistics(table, rows).await
     }
+}
+
+fn column_types(snapshot: &Snapshot, table: TableId) -> Vec<Type> {
+    snapshot.table_by_id(table).into_iter().flat_map(|table| &table.columns).map(|column| column.ty).collect()
 }
 
 /// Supposes that the rows that came or went are like the rest: a key stays a key, and other columns gain no values.

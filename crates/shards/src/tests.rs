@@ -61,7 +61,8 @@ impl Cluster {
         let column = |name: &str, ty| TableColumn { name: name.into(), ty, not_null: true };
         let columns = vec![column("id", Type::BigInt), column("note", Type::Text)];
         let catalog = &nodes[0].0.catalog;
-        let table = Table { id: catalog.reserve_table_id().await.unwrap(), name: "t".into(), columns, distribution };
+        let table =
+            Table::new(catalog.reserve_table_id().await.unwrap(), model::FullName::public("t"), columns, distribution);
         let intent = catalog.begin_write().await.unwrap();
         nodes[0]
             .commit(&intent, model::Version(0), Vec::new(), vec![Change::CreateTable(table.clone())])

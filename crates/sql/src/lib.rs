@@ -14,9 +14,9 @@ mod statement;
 mod tests;
 
 pub use bind::bind;
-pub use parse::{Parsed, memory_needed, parse};
+pub use parse::{Parsed, memory_needed, names_in_list, parse, quote_name};
 pub use schema::{MemorySchema, Schema, SystemTable};
 pub use statement::{
-    Bound, CopyFormat, CopyOptions, ForceQuote, Isolation, Parameters, Password, SessionCommand, Statement,
+    Alteration, Bound, CopyFormat, CopyOptions, ForceQuote, Isolation, Parameters, Password, SessionCommand, Statement,
     TransactionModes, UserCommand,
 };

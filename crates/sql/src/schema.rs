@@ -1,21 +1,21 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use expression::Environment;
-use model::{Error, Result, Table, TableColumn, TableId, Value};
+use model::{Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, View};
 
 use crate::{Parameters, Statement, bind, parse};
 
 /// What the names in a statement may refer to.
 pub trait Schema {
-    fn table(&self, name: &str) -> Option<Arc<Table>>;
+    /// `public`, or one that a user has created.
+    fn has_schema(&self, name: &str) -> bool;
 
-    /// The text that `Statement::CreateView` gave.
-    fn view(&self, name: &str) -> Option<String>;
+    fn tables(&self) -> Box<dyn Iterator<Item = &Arc<Table>> + '_>;
 
-    fn view_names(&self) -> Vec<String>;
+    fn views(&self) -> Box<dyn Iterator<Item = &Arc<View>> + '_>;
 
-    /// `shardline.<name>`.
-    fn system_table(&self, name: &str) -> Option<SystemTable>;
+    /// Its schema is one of `SYSTEM_SCHEMAS`.
+    fn system_table(&self, name: &FullName) -> Option<SystemTable>;
 }
 
 #[derive(Clone, Debug)]
@@ -24,11 +24,11 @@ pub struct SystemTable {
     pub rows: Vec<Vec<Value>>,
 }
 
-/// Tables and views with no cluster behind them, for planning from statistics alone and for tests.
+/// Tables and views in `public` with no cluster behind them, for planning from statistics alone and for tests.
 #[derive(Clone, Debug, Default)]
 pub struct MemorySchema {
     pub tables: BTreeMap<String, Arc<Table>>,
-    pub views: BTreeMap<String, String>,
+    pub views: BTreeMap<String, Arc<View>>,
 }
 
 impl MemorySchema {
@@ -39,9 +39,9 @@ impl MemorySchema {
             match bind(&parsed, &schema, environment, Parameters::NONE)?.statement {
                 Statement::CreateTable { name, columns, distribution, .. } => {
                     let id = TableId(schema.tables.len() as u32 + 1);
-                    schema.tables.insert(name.clone(), Arc::new(Table { id, name, columns, distribution }));
+                    schema.tables.insert(name.name.clone(), Arc::new(Table::new(id, name, columns, distribution)));
                 }
-                Statement::CreateView { name, text, .. } => drop(schema.views.insert(name, text)),
+                Statement::CreateView { view, .. } => drop(schema.views.insert(view.name.name.clone(), view)),
                 _ => return Err(Error::unsupported("a statement that defines neither a table nor a view")),
             }
         }
@@ -50,19 +50,19 @@ impl MemorySchema {
 }
 
 impl Schema for MemorySchema {
-    fn table(&self, name: &str) -> Option<Arc<Table>> {
-        self.tables.get(name).cloned()
+    fn has_schema(&self, name: &str) -> bool {
+        name == PUBLIC
     }
 
-    fn view(&self, name: &str) -> Option<String> {
-        self.views.get(name).cloned()
+    fn tables(&self) -> Box<dyn Iterator<Item = &Arc<Table>> + '_> {
+        Box::new(self.tables.values())
     }
 
-    fn view_names(&self) -> Vec<String> {
-        self.views.keys().cloned().collect()
+    fn views(&self) -> Box<dyn Iterator<Item = &Arc<View>> + '_> {
+        Box::new(self.views.values())
     }
 
-    fn system_table(&self, _: &str) -> Option<SystemTable> {
+    fn system_table(&self, _: &FullName) -> Option<SystemTable> {
         None
     }
 }

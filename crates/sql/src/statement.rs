@@ -1,6 +1,6 @@
 use std::{fmt, sync::Arc};
 
-use model::{Distribution, Right, Table, TableColumn, Type, Value, logical::Query};
+use model::{Distribution, FullName, Right, Table, TableColumn, Type, Value, View, logical::Query};
 
 /// A statement whose names are resolved and whose expressions are typed.
 #[derive(Clone, Debug)]
@@ -31,29 +31,31 @@ pub enum Statement {
     },
     /// Whether the name is taken is left to the catalog. The query delivers `columns`.
     CreateTable {
-        name: String,
+        name: FullName,
         columns: Vec<TableColumn>,
         distribution: Distribution,
         if_not_exists: bool,
         query: Option<Query>,
     },
-    /// With IF EXISTS, only the tables that exist. `views` read them, and go with them.
-    DropTable {
+    /// The names that it takes are left to the catalog. With IF EXISTS there may be no table.
+    AlterTable(Option<Alteration>),
+    CreateSchema {
+        name: String,
+        if_not_exists: bool,
+    },
+    /// All that goes: what was named and exists, and what depends on that.
+    Drop {
+        tag: &'static str,
+        views: Vec<FullName>,
         tables: Vec<Arc<Table>>,
-        views: Vec<String>,
+        schemas: Vec<String>,
     },
     Truncate {
         tables: Vec<Arc<Table>>,
     },
-    /// `text` is what `Schema::view` must give back.
     CreateView {
-        name: String,
-        text: String,
+        view: Arc<View>,
         or_replace: bool,
-    },
-    /// With IF EXISTS, only the views that exist.
-    DropView {
-        names: Vec<String>,
     },
     DrainNode {
         name: String,
@@ -86,6 +88,14 @@ impl fmt::Debug for Password {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("***")
     }
+}
+
+#[derive(Clone, Debug)]
+pub struct Alteration {
+    pub old: Arc<Table>,
+    pub new: Table,
+    /// If the distribution changes: the rows of `old`, with the columns of `new`.
+    pub rows: Option<Query>,
 }
 
 /// A statement that concerns the session alone. Names of settings are in lower case.

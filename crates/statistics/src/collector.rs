@@ -24,9 +24,7 @@ impl Collector {
     /// Collectors that will be merged should have different seeds.
     pub fn new(types: impl IntoIterator<Item = Type>, seed: u64) -> Self {
         let types: Vec<_> = types.into_iter().collect();
-        let columns = (0..types.len())
-            .map(|at| Sketch::with_grain(if at < FINE_COLUMNS { Grain::Fine } else { Grain::Coarse }))
-            .collect();
+        let columns = (0..types.len()).map(|at| Sketch::with_grain(grain(at))).collect();
         Self { columns, sample: Sample::new(types.len(), seed), types }
     }
 
@@ -35,8 +33,26 @@ impl Collector {
         self.sample.add(batch);
     }
 
-    /// `other` summarizes other rows of the same table.
-    pub fn merge(&mut self, other: Self) {
+    /// Makes it a summary of the same rows with these columns. Those that it lacks, or has in another type, are NULL.
+    pub fn fit(&mut self, types: &[Type]) {
+        if self.types == types {
+            return;
+        }
+        let kept = self.types.iter().zip(types).take_while(|(ours, theirs)| ours == theirs).count();
+        let rows = self.rows();
+        self.columns.truncate(kept);
+        self.columns.extend((kept..types.len()).map(|at| Sketch::with_grain(grain(at)).with_nulls(rows)));
+        self.sample.fit(kept, types.len());
+        self.types = types.to_vec();
+    }
+
+    /// `other` summarizes other rows of the same table, which may have gained columns between the two.
+    pub fn merge(&mut self, mut other: Self) {
+        if other.types.len() > self.types.len() {
+            self.fit(&other.types)
+        } else {
+            other.fit(&self.types)
+        }
         self.columns.iter_mut().zip(&other.columns).for_each(|(ours, theirs)| ours.merge(theirs));
         self.sample.merge(other.sample);
     }
@@ -57,6 +73,10 @@ impl Collector {
             sample: sample.ok().filter(|sample| sample.num_rows() > 0),
         }
     }
+}
+
+fn grain(position: usize) -> Grain {
+    if position < FINE_COLUMNS { Grain::Fine } else { Grain::Coarse }
 }
 
 #[cfg(test)]

@@ -54,8 +54,24 @@ impl Sample {
         }
     }
 
+    /// Keeps the first `kept` columns, and adds NULLs up to `columns`.
+    pub fn fit(&mut self, kept: usize, columns: usize) {
+        self.limit_rows = self.limit_rows.min(Self::new(columns, 0).limit_rows);
+        while self.rows.len() > self.limit_rows {
+            let dropped = self.below(self.rows.len() as u64);
+            self.rows.swap_remove(dropped);
+        }
+        for row in &mut self.rows {
+            let mut values: Vec<Value> = model::decode(row).unwrap_or_default();
+            values.truncate(kept);
+            values.resize(columns, Value::Null);
+            *row = model::encode(&values).to_vec();
+        }
+    }
+
     /// Draws each row from one side or the other, in proportion to the rows that the side still stands for.
     pub fn merge(&mut self, other: Self) {
+        self.limit_rows = self.limit_rows.min(other.limit_rows);
         let mut sides = [(self.seen_rows, std::mem::take(&mut self.rows)), (other.seen_rows, other.rows)];
         self.seen_rows += other.seen_rows;
         self.random ^= other.random.rotate_left(1);

@@ -36,6 +36,11 @@ impl Sketch {
         Self { grain, rows: 0, nulls: 0, bytes: 0, range: None, distinct, frequent: Frequent::default() }
     }
 
+    /// Of a column that was added to a table with this many rows.
+    pub(crate) fn with_nulls(self, rows: u64) -> Self {
+        Self { rows, nulls: rows, ..self }
+    }
+
     pub fn add(&mut self, array: &ArrayRef) {
         let hashes = key_hashes(std::slice::from_ref(array), array.len());
         match array.nulls() {

@@ -114,7 +114,7 @@ impl Scanner {
         let delivered: Vec<_> = positions.clone().map(bigint).collect();
         let scan =
             Scan { table: TableId(0), columns: positions.zip(delivered.clone()).collect(), filter, shards: None };
-        let as_rows = |(position, file)| (position, SegmentFile { kind: SegmentKind::Compacted, ..file });
+        let as_rows = |(position, file): (usize, SegmentFile)| (position, file.as_stored());
         let (listed_at, files): (Vec<_>, Vec<_>) = files.into_iter().map(as_rows).unzip();
         let repair = Arc::new(move |position: usize| repair(listed_at[position]));
         Ok(self.scan(files, &scan, &delivered, 1, account, repair)?.remove(0))

@@ -1,14 +1,15 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch, RecordBatchOptions},
+    array::{ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch, RecordBatchOptions, new_null_array},
     buffer::BooleanBuffer,
     datatypes::SchemaRef,
 };
 use expression::Compiled;
-use model::{BATCH_BYTES, Column, Error, Expr, Result, RowId, Type, plan::Scan, schema_of};
+use model::{BATCH_BYTES, Column, Error, Expr, Result, Type, plan::Scan, schema_of};
 
 use crate::{
+    SegmentFile,
     chunk_reader::{ChunkReader, PageSource, Selection},
     index::{Bounds, Chunk, Group},
     prune::{Holds, Test},
@@ -22,9 +23,8 @@ const SPARSE_ONE_IN: usize = 8;
 pub(crate) struct GroupReader<'a> {
     request: &'a Request,
     group: &'a Group,
-    /// The id of the segment's first row, if it does not store them.
-    first_id: RowId,
-    /// One for each of the request's columns, but for ids that are not stored.
+    file: &'a SegmentFile,
+    /// One for each of the request's columns, but for ids that are not stored and columns that were added since.
     chunks: Vec<Option<ChunkReader<'a>>>,
     /// The conditions that the group's bounds leave open, with their answer for each entry of a dictionary once known.
     open: Vec<(&'a Condition, Option<Vec<bool>>)>,
@@ -87,25 +87,33 @@ impl Request {
 
 impl<'a> GroupReader<'a> {
     /// None if the group's bounds rule out all of its rows.
-    pub fn new(request: &'a Request, group: &'a Group, first_id: RowId) -> Option<Self> {
+    pub fn new(request: &'a Request, group: &'a Group, file: &'a SegmentFile) -> Result<Option<Self>> {
+        // Whoever rewrote such a segment would lose a column.
+        if file.own_columns(group.chunks.len()) > file.table_columns {
+            return Err(Error::internal("a segment has more columns than its table"));
+        }
         let mut open = Vec::new();
         for condition in &request.conditions {
-            match condition.test.holds(&|position| &group.chunks[position].bounds) {
-                Holds::Never => return None,
+            match condition
+                .test
+                .holds(&|position| chunk(file, group, position).map_or(&Bounds::ALL_NULL, |it| &it.bounds))
+            {
+                Holds::Never => return Ok(None),
                 Holds::Perhaps => open.push((condition, None)),
                 Holds::Always => {}
             }
         }
         let reader =
-            |&(position, ty): &(usize, Type)| group.chunks.get(position).map(|chunk| ChunkReader::new(ty, chunk));
-        Some(Self { request, group, first_id, chunks: request.columns.iter().map(reader).collect(), open })
+            |&(position, ty): &(usize, Type)| chunk(file, group, position).map(|chunk| ChunkReader::new(ty, chunk));
+        Ok(Some(Self { request, group, file, chunks: request.columns.iter().map(reader).collect(), open }))
     }
 
     /// The rows to read at once, so that even the widest of them make a batch of at most `BATCH_BYTES`.
     pub fn step_rows(&self) -> usize {
         let widest =
             |chunk: &Chunk| chunk.pages.iter().map(|page| page.memory_bytes.div_ceil(page.rows) as usize).max();
-        let row_bytes: usize = self.stored().filter_map(widest).sum();
+        let unstored = self.chunks.iter().filter(|chunk| chunk.is_none()).count();
+        let row_bytes = self.stored().filter_map(widest).sum::<usize>() + unstored * size_of::<i64>();
         let most_rows = (BATCH_BYTES / row_bytes.max(1)).max(1);
         let steps = self.group.rows.div_ceil(most_rows);
         self.group.rows.div_ceil(steps)
@@ -181,11 +189,14 @@ impl<'a> GroupReader<'a> {
         selection: &Selection,
         source: &mut PageSource,
     ) -> Result<RecordBatch> {
-        let first = (self.first_id.number + self.group.first_row) as i64 + selection.range.start as i64;
+        let first = (self.file.ids.first.number + self.group.first_row) as i64 + selection.range.start as i64;
         let read = |&column: &usize| match (&mut self.chunks[column], &selection.mask) {
             (Some(chunk), _) => chunk.read(selection, source),
-            (None, _) if self.request.columns[column].0 == self.group.chunks.len() => {
-                Ok(Arc::new(Int64Array::from_value(self.first_id.write as i64, selection.rows)) as ArrayRef)
+            (None, _) if self.request.columns[column].0 < self.file.table_columns => {
+                Ok(new_null_array(&self.request.columns[column].1.arrow(), selection.rows))
+            }
+            (None, _) if self.request.columns[column].0 == self.file.table_columns => {
+                Ok(Arc::new(Int64Array::from_value(self.file.ids.first.write as i64, selection.rows)) as ArrayRef)
             }
             (None, None) => {
                 Ok(Arc::new(Int64Array::from_iter_values(first..first + selection.rows as i64)) as ArrayRef)
@@ -200,6 +211,12 @@ impl<'a> GroupReader<'a> {
     }
 
     fn stored(&self) -> impl Iterator<Item = &Chunk> {
-        self.request.columns.iter().filter_map(|&(position, _)| self.group.chunks.get(position))
+        self.request.columns.iter().filter_map(|&(position, _)| chunk(self.file, self.group, position))
     }
+}
+
+/// Where the group stores the column at this position in the table, or the part of the id that comes after them.
+fn chunk<'a>(file: &SegmentFile, group: &'a Group, position: usize) -> Option<&'a Chunk> {
+    let (own, ids) = group.chunks.split_at(file.own_columns(group.chunks.len()));
+    position.checked_sub(file.table_columns).map_or(own.get(position), |part| ids.get(part))
 }

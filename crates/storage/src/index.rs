@@ -96,6 +96,8 @@ impl Index {
 impl Bounds {
     pub const UNKNOWN: Self = Self { has_nulls: true, has_values: true, range: None };
 
+    pub const ALL_NULL: Self = Self { has_nulls: true, has_values: false, range: None };
+
     pub fn widen(&mut self, other: Self) {
         self.has_nulls |= other.has_nulls;
         self.has_values |= other.has_values;

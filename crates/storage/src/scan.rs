@@ -45,6 +45,20 @@ pub struct SegmentFile {
     /// The lowest and highest key hash of its rows.
     pub hashes: (u64, u64),
     pub summary: Bytes,
+    /// How many columns the table has now. The rows' ids come after them, and those that the file lacks are NULL.
+    pub table_columns: usize,
+}
+
+impl SegmentFile {
+    /// To be read as a table of just the columns that it stores, with no row deleted.
+    pub fn as_stored(self) -> Self {
+        Self { kind: SegmentKind::Loaded, table_columns: usize::MAX, ..self }
+    }
+
+    /// How many of the `stored` columns are the table's, and not ids.
+    pub(crate) fn own_columns(&self, stored: usize) -> usize {
+        if self.kind == SegmentKind::Compacted { stored - 2 } else { stored }
+    }
 }
 
 /// Puts a good file in the place of the segment at this position in the scan's list, which was missing or damaged.
@@ -114,7 +128,8 @@ impl Scanner {
                 continue;
             }
             let summary: Summary = model::decode(&file.summary)?;
-            if request.may_match(|column| summary.columns.get(column).unwrap_or(&Bounds::UNKNOWN)) {
+            let summarized = &summary.columns[..file.own_columns(summary.columns.len())];
+            if request.may_match(|column| summarized.get(column).unwrap_or(&Bounds::UNKNOWN)) {
                 let (index, live) = (summary.index, Default::default());
                 sources.push(Source { position, file, index, live, groups: groups..groups + summary.groups });
                 groups += summary.groups;
@@ -202,7 +217,7 @@ fn lane(work: Arc<Work>, account: Account) -> Batches {
             };
             let (_, (pages, index)) = current.insert((source.position, opened));
             let group = &index.groups[group];
-            let Some(mut reader) = GroupReader::new(&work.request, group, source.file.ids.first) else { continue };
+            let Some(mut reader) = GroupReader::new(&work.request, group, &source.file)? else { continue };
             let wanted = wanted.as_deref();
             reservation.resize(reader.memory_bytes() + output.bytes + wanted.map_or(0, |bits| bits.len() / 8));
             let step_rows = reader.step_rows();

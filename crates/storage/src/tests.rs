@@ -60,7 +60,7 @@ impl Stored {
         let batch = RecordBatch::try_new(schema_of(types.iter().copied()), arrays).unwrap();
         let column = |(at, &ty)| TableColumn { name: format!("c{at}"), ty, not_null: false };
         let columns = types.iter().enumerate().map(column).collect();
-        let table = Table { id: TableId(1), name: "t".into(), columns, distribution: Distribution::Replicated };
+        let table = Table::new(TableId(1), model::FullName::public("t"), columns, Distribution::Replicated);
 
         let dir = tempfile::tempdir().unwrap();
         let disk = Disk::open(dir.path().join("segments")).unwrap();
@@ -100,6 +100,7 @@ impl Stored {
         let rows = self.rows.num_rows() as u64;
         let (kind, ids, hashes) = Default::default();
         let file = SegmentFile {
+            table_columns: self.types.len(),
             path: self.path.clone(),
             fingerprint,
             rows,

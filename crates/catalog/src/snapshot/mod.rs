@@ -1,13 +1,15 @@
 mod uncommitted;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fmt,
     sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
-use model::{NodeId, Shard, ShardCopy, ShardId, ShardMap, Table, TableId, Version, hash::remix};
+use model::{
+    FullName, NodeId, PUBLIC, Shard, ShardCopy, ShardId, ShardMap, Table, TableId, Version, View, hash::remix,
+};
 
 use self::uncommitted::Uncommitted;
 use crate::{
@@ -23,7 +25,8 @@ pub struct Snapshot {
     tables: BTreeMap<TableId, Arc<Table>>,
     sizes: BTreeMap<TableId, (Version, Size)>,
     statistics: BTreeMap<TableId, (Version, Bytes)>,
-    views: BTreeMap<String, String>,
+    views: BTreeMap<FullName, Arc<View>>,
+    schemas: BTreeSet<String>,
     cluster: Arc<Cluster>,
     users: Arc<Users>,
     uncommitted: BTreeMap<TableId, Uncommitted>,
@@ -58,10 +61,11 @@ impl Snapshot {
                 (Key::Statistics(id), Record::Statistics(bytes)) => {
                     drop(snapshot.statistics.insert(*id, (made, bytes)))
                 }
-                (Key::View(name), Record::View(sql)) => drop(snapshot.views.insert(name.clone(), sql)),
                 (Key::User(name), Record::User(user)) => {
                     drop(Arc::make_mut(&mut snapshot.users).insert(name.clone(), user))
                 }
+                (Key::View(name), Record::View(view)) => drop(snapshot.views.insert(name.clone(), view)),
+                (Key::Schema(name), _) => drop(snapshot.schemas.insert(name.clone())),
                 _ => {}
             }
         }
@@ -76,8 +80,17 @@ impl Snapshot {
         self.version
     }
 
-    pub fn table(&self, name: &str) -> Option<&Arc<Table>> {
-        self.tables().find(|table| table.name == name)
+    /// `public`, and those that users have created.
+    pub fn schemas(&self) -> impl Iterator<Item = &str> {
+        [PUBLIC].into_iter().chain(self.schemas.iter().map(String::as_str))
+    }
+
+    pub fn has_schema(&self, name: &str) -> bool {
+        name == PUBLIC || self.schemas.contains(name)
+    }
+
+    pub fn table(&self, name: &FullName) -> Option<&Arc<Table>> {
+        self.tables().find(|table| table.is_called(name))
     }
 
     pub fn table_by_id(&self, id: TableId) -> Option<&Arc<Table>> {
@@ -88,13 +101,12 @@ impl Snapshot {
         self.tables.values()
     }
 
-    /// The view's SQL text.
-    pub fn view(&self, name: &str) -> Option<&str> {
-        self.views.get(name).map(String::as_str)
+    pub fn view(&self, name: &FullName) -> Option<&Arc<View>> {
+        self.views.get(name)
     }
 
-    pub fn views(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.views.iter().map(|(name, sql)| (name.as_str(), sql.as_str()))
+    pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
+        self.views.values()
     }
 
     pub fn user(&self, name: &str) -> Option<&Arc<User>> {

@@ -3,12 +3,12 @@ use std::{
     sync::Arc,
 };
 
-use model::{Result, ShardId, TableId};
+use model::{FullName, Result, ShardId, Table, TableId};
 
 use super::Snapshot;
 use crate::{
     Change, Segment, SegmentId,
-    change::{name_taken, no_such_view, table_dropped},
+    change::{name_taken, no_such_schema, no_such_view, schema_taken, table_dropped},
     segment::ManifestId,
 };
 
@@ -37,19 +37,30 @@ impl Snapshot {
 
     fn overlay(&mut self, change: &Change) -> Result<()> {
         match change {
+            Change::CreateSchema(name) if self.has_schema(name) => return Err(schema_taken(name)),
+            Change::CreateSchema(name) => drop(self.schemas.insert(name.clone())),
+            Change::DropSchema(name) => drop(self.schemas.take(name).ok_or_else(|| no_such_schema(name))?),
             Change::CreateTable(table) => {
-                self.claim_name(&table.name, false)?;
-                self.tables.insert(table.id, Arc::new(table.clone()));
+                self.put_table(Arc::new(table.clone()))?;
                 self.clear(table.id)?;
+            }
+            Change::Expect(_) => {}
+            Change::AlterTable(table) => {
+                self.tables.remove(&table.id).ok_or_else(table_dropped)?;
+                self.put_table(table.clone())?;
+            }
+            Change::ReplaceTable { old, new, .. } => {
+                self.overlay(&Change::DropTable(*old))?;
+                self.overlay(&Change::CreateTable(Table::clone(new)))?;
             }
             Change::DropTable(table) => {
                 self.clear(*table)?;
                 self.tables.remove(table);
             }
             Change::Truncate(table) => self.clear(*table)?,
-            Change::CreateView { name, sql, replace } => {
-                self.claim_name(name, *replace)?;
-                self.views.insert(name.clone(), sql.clone());
+            Change::CreateView { view, replace } => {
+                self.claim_name(&view.name, *replace)?;
+                self.views.insert(view.name.clone(), view.clone());
             }
             Change::DropView(name) => drop(self.views.remove(name).ok_or_else(|| no_such_view(name))?),
             Change::AddSegments(segments) | Change::DeleteRows { vectors: segments, .. } => {
@@ -78,7 +89,16 @@ impl Snapshot {
         Ok(())
     }
 
-    fn claim_name(&self, name: &str, replace_view: bool) -> Result<()> {
+    fn put_table(&mut self, table: Arc<Table>) -> Result<()> {
+        self.claim_name(&table.full_name(), false)?;
+        self.tables.insert(table.id, table);
+        Ok(())
+    }
+
+    fn claim_name(&self, name: &FullName, replace_view: bool) -> Result<()> {
+        if !self.has_schema(&name.schema) {
+            return Err(no_such_schema(&name.schema));
+        }
         let is_taken = self.table(name).is_some() || self.view(name).is_some() && !replace_view;
         if is_taken { Err(name_taken(name)) } else { Ok(()) }
     }

@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use model::{Error, Result, ShardCopy, ShardId, SqlState, Table, TableId, Version};
+use model::{Error, FullName, PUBLIC, Result, ShardCopy, ShardId, SqlState, Table, TableId, Version, ViewSource};
 use placement::COPIES;
 
 use super::{
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Change, IntentId, Segment, SegmentId,
-    change::{concurrent_update, name_taken, no_such_view, table_dropped},
+    change::{concurrent_update, name_taken, no_such_schema, no_such_view, schema_taken, table_dropped},
     records::{Key, Record, Records, Size},
     segment::ManifestId,
 };
@@ -47,8 +47,9 @@ impl State {
             draft: Draft::default(),
             named: BTreeSet::new(),
             cleared: BTreeSet::new(),
+            is_upkeep: changes.iter().any(|change| matches!(change, Change::RemoveSegments { .. })),
         };
-        let outcome = match Fault::sort(changes.into_iter().try_for_each(|change| commit.add(change)))? {
+        let outcome = match Fault::sort(commit.add_all(changes))? {
             Ok(()) => {
                 let draft = commit.draft;
                 self.publish(rows, draft)?;
@@ -87,27 +88,46 @@ struct Commit<'a, 'transaction> {
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows do not show yet.
     named: BTreeSet<(TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
+    /// A compaction or a cut, which leaves the rows as they are.
+    is_upkeep: bool,
 }
 
 impl Commit<'_, '_> {
+    fn add_all(&mut self, changes: Vec<Change>) -> Result<(), Fault> {
+        let bears_on_views =
+            |change: &Change| matches!(change, Change::DropTable(_) | Change::DropView(_) | Change::CreateView { .. });
+        let checks_views = changes.iter().any(bears_on_views);
+        changes.into_iter().try_for_each(|change| self.add(change))?;
+        Ok(if checks_views { self.check_views() } else { Ok(()) }?)
+    }
+
     fn add(&mut self, change: Change) -> Result<(), Fault> {
         match change {
-            Change::CreateTable(table) => {
-                self.claim_name(&table.name, false)?;
-                if self.draft.table(self.base, table.id).is_some() {
-                    return Err(Error::internal(format!("table id {} is taken", table.id)).into());
+            Change::CreateSchema(name) if self.has_schema(&name) => return Err(schema_taken(&name).into()),
+            Change::CreateSchema(name) => self.draft.put(Key::Schema(name), Record::Schema),
+            Change::DropSchema(name) => self.drop_schema(name)?,
+            Change::CreateTable(table) => self.create_table(Arc::new(table))?,
+            Change::Expect(table) if *self.table(table.id)? != table => return Err(altered(&table).into()),
+            Change::Expect(_) => {}
+            Change::AlterTable(table) => {
+                if !self.table(table.id)?.is_called(&table.full_name()) {
+                    self.claim_name(&table.full_name(), false)?;
                 }
-                self.draft.put(Key::Table(table.id), Record::Table(Arc::new(table)));
+                self.draft.put(Key::Table(table.id), Record::Table(table));
             }
-            Change::DropTable(table) => {
-                self.clear(table)?;
-                self.draft.remove(self.base, Key::Size(table));
-                self.draft.remove(self.base, Key::Table(table));
+            Change::ReplaceTable { old, new, read } => {
+                if matches!(self.base.latest(&Key::Size(old)), Some(Record::Size(size)) if size.written > read) {
+                    let message = format!("table \"{}\" was written to while it was redistributed", new.full_name());
+                    return Err(conflict(&message).into());
+                }
+                self.drop_table(old)?;
+                self.create_table(new)?;
             }
+            Change::DropTable(table) => self.drop_table(table)?,
             Change::Truncate(table) => self.clear(table)?,
-            Change::CreateView { name, sql, replace } => {
-                self.claim_name(&name, replace)?;
-                self.draft.put(Key::View(name), Record::View(sql));
+            Change::CreateView { view, replace } => {
+                self.claim_name(&view.name, replace)?;
+                self.draft.put(Key::View(view.name.clone()), Record::View(view));
             }
             Change::DropView(name) => {
                 if self.draft.get(self.base, &Key::View(name.clone())).is_none() {
@@ -130,16 +150,73 @@ impl Commit<'_, '_> {
         Ok(())
     }
 
-    fn claim_name(&self, name: &str, replace_view: bool) -> Result<()> {
-        let is_view = self.draft.get(self.base, &Key::View(name.to_owned())).is_some();
-        if is_view && !replace_view || self.draft.tables(self.base).any(|table| table.name == name) {
+    /// The one that this commit will make.
+    fn version(&self) -> Version {
+        Version(self.base.version.0 + 1)
+    }
+
+    fn has_schema(&self, name: &str) -> bool {
+        name == PUBLIC || self.draft.get(self.base, &Key::Schema(name.into())).is_some()
+    }
+
+    fn drop_schema(&mut self, name: String) -> Result<()> {
+        if !self.has_schema(&name) {
+            return Err(no_such_schema(&name));
+        }
+        let has_view = self.draft.views(self.base).any(|view| view.name.schema == name);
+        if has_view || self.draft.tables(self.base).any(|table| table.schema == name) {
+            return Err(conflict(&format!("another statement has put something in schema \"{name}\"")));
+        }
+        self.draft.remove(self.base, Key::Schema(name));
+        Ok(())
+    }
+
+    fn create_table(&mut self, table: Arc<Table>) -> Result<()> {
+        self.claim_name(&table.full_name(), false)?;
+        if self.draft.table(self.base, table.id).is_some() {
+            return Err(Error::internal(format!("table id {} is taken", table.id)));
+        }
+        self.draft.put(Key::Table(table.id), Record::Table(table));
+        Ok(())
+    }
+
+    fn drop_table(&mut self, id: TableId) -> Result<()> {
+        self.clear(id)?;
+        self.draft.remove(self.base, Key::Size(id));
+        self.draft.remove(self.base, Key::Table(id));
+        Ok(())
+    }
+
+    fn claim_name(&self, name: &FullName, replace_view: bool) -> Result<()> {
+        if !self.has_schema(&name.schema) {
+            return Err(no_such_schema(&name.schema));
+        }
+        let is_view = self.draft.view(self.base, name.clone()).is_some();
+        if is_view && !replace_view || self.draft.tables(self.base).any(|table| table.is_called(name)) {
             return Err(name_taken(name));
         }
         Ok(())
     }
 
+    /// The writer has checked this on its snapshot, so only a race makes it fail.
+    fn check_views(&self) -> Result<()> {
+        let origins: BTreeSet<_> = self.draft.tables(self.base).map(|table| table.origin).collect();
+        let exists = |source: &ViewSource| match source.table {
+            Some(origin) => origins.contains(&origin),
+            None => source.name.is_system() || self.draft.view(self.base, source.name.clone()).is_some(),
+        };
+        match self.draft.views(self.base).find(|view| !view.sources.iter().all(exists)) {
+            Some(view) => Err(conflict(&format!("view \"{}\" would be left without what it reads", view.name))),
+            None => Ok(()),
+        }
+    }
+
     fn table(&self, id: TableId) -> Result<&Arc<Table>> {
-        self.draft.table(self.base, id).ok_or_else(table_dropped)
+        let lives_on = |old: &Table| self.draft.tables(self.base).any(|table| table.origin == old.origin);
+        self.draft.table(self.base, id).ok_or_else(|| match self.base.last_known(&Key::Table(id)) {
+            Some(Record::Table(old)) if lives_on(old) => altered(old),
+            _ => table_dropped(),
+        })
     }
 
     fn clear(&mut self, id: TableId) -> Result<()> {
@@ -148,7 +225,7 @@ impl Commit<'_, '_> {
             self.draft.shards(self.base).map(|placed| ManifestId::of(table, placed.shard.id)).collect();
         manifests.dedup();
         self.draft.edits.push(Edit::Clear(manifests, id));
-        self.draft.put(Key::Size(id), Record::Size(Size::default()));
+        self.draft.put(Key::Size(id), Record::Size(Size { written: self.version(), ..Size::default() }));
         self.draft.remove(self.base, Key::Statistics(id));
         self.draft.removals.push(Removal::All(id));
         self.cleared.insert(id);
@@ -239,10 +316,17 @@ impl Commit<'_, '_> {
     fn count(&mut self, segment: &Segment, sign: i64) {
         let mut size = self.draft.size(self.base, segment.table).copied().unwrap_or_default();
         size.count(segment, sign);
+        if !self.is_upkeep {
+            size.written = self.version();
+        }
         self.draft.put(Key::Size(segment.table), Record::Size(size));
     }
 }
 
 fn conflict(message: &str) -> Error {
     Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Nothing was written. Try again.")
+}
+
+fn altered(table: &Table) -> Error {
+    conflict(&format!("table \"{}\" was altered by another statement", table.full_name()))
 }

@@ -1,6 +1,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
-use model::{NodeId, ShardId, Table, TableId};
+use model::{FullName, NodeId, ShardId, Table, TableId, View};
 
 use super::{manifests::Edit, removals::Removal};
 use crate::{
@@ -75,5 +75,6 @@ getters! {
     Shard(Placed): shard(id: ShardId), shards;
     Table(Arc<Table>): table(id: TableId), tables;
     User(Arc<User>): user(name: String), users;
+    View(Arc<View>): view(id: FullName), views;
     Size(Size): size(id: TableId);
 }

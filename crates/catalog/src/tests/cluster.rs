@@ -177,7 +177,7 @@ fn unused_address() -> SocketAddr {
 }
 
 pub fn table(id: TableId, name: &str) -> Table {
-    Table { id, name: name.into(), columns: Vec::new(), distribution: Distribution::Hashed(Vec::new()) }
+    Table::new(id, model::FullName::public(name), Vec::new(), Distribution::Hashed(Vec::new()))
 }
 
 pub fn segment(intent: IntentId, table: TableId, shard: &Shard) -> Segment {

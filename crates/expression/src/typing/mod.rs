@@ -99,7 +99,7 @@ fn connection_value(name: &str, environment: &Environment) -> Option<Expr> {
         "current_date" => Expr::Literal(Value::Int(calendar::day_of(local()).into()), Type::Date),
         "current_user" | "session_user" | "current_role" | "user" => text(&environment.user),
         "current_database" | "current_catalog" => text(&environment.database),
-        "current_schema" => text("public"),
+        "current_schema" => environment.search_path.first().map_or(Expr::Literal(Value::Null, Type::Text), text),
         "version" => text(VERSION),
         _ => return None,
     })

@@ -21,7 +21,7 @@ const REPLICATED: TableId = TableId(2);
 fn table(id: TableId) -> Arc<Table> {
     let distributions = [Distribution::Hashed(vec![0]), Distribution::Hashed(vec![0, 1]), Distribution::Replicated];
     let columns = vec![TableColumn { name: "c".into(), ty: Type::BigInt, not_null: false }; 2];
-    Arc::new(Table { id, name: "t".into(), columns, distribution: distributions[id.0 as usize].clone() })
+    Arc::new(Table::new(id, model::FullName::public("t"), columns, distributions[id.0 as usize].clone()))
 }
 
 fn column(id: u32) -> Column {

@@ -64,7 +64,7 @@ fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
     let target = rng.random_bool(0.15).then(|| {
         let columns = query.output.iter().map(|it| TableColumn { name: "c".into(), ty: it.ty, not_null: false });
         let distribution = distribution(&mut rng, query.output.len());
-        Arc::new(Table { id: TableId(TABLES), name: "target".into(), columns: columns.collect(), distribution })
+        Arc::new(Table::new(TableId(TABLES), model::FullName::public("target"), columns.collect(), distribution))
     });
     let is_ordered = !query.order.is_empty() && target.is_none();
     let mut planner = Planner::new(query.clone(), target.clone().map_or(Goal::Answer, Goal::Write), context).unwrap();
@@ -135,7 +135,8 @@ fn note_features(plan: &Plan, seen: &mut BTreeMap<String, usize>) {
 fn table(rng: &mut StdRng, id: u32) -> (Arc<Table>, Vec<Row>) {
     let ty = |rng: &mut StdRng| if rng.random_bool(0.8) { Type::BigInt } else { Type::Integer };
     let columns = (0..COLUMNS).map(|at| TableColumn { name: format!("c{at}"), ty: ty(rng), not_null: false }).collect();
-    let table = Table { id: TableId(id), name: format!("t{id}"), columns, distribution: distribution(rng, COLUMNS) };
+    let table =
+        Table::new(TableId(id), model::FullName::public(&format!("t{id}")), columns, distribution(rng, COLUMNS));
     let count = if rng.random_bool(0.05) { 0 } else { rng.random_range(4..14) };
     (Arc::new(table), (0..count).map(|_| (0..COLUMNS).map(|_| value(rng)).collect()).collect())
 }

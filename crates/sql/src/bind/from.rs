@@ -1,5 +1,6 @@
 //! The items of FROM: tables, views, WITH queries, subqueries and functions.
 
+use itertools::izip;
 use model::{
     Error, Expr, Result, SortKey, SqlState,
     logical::{JoinKind, Logical},
@@ -10,11 +11,12 @@ use super::{
     Binder, Rows, fail,
     function::{arguments, built_in},
     refuse,
+    relations::Named,
     scope::{Clause, Field, Scope},
 };
 use crate::{
     lower::tree,
-    parse::{Name, Syntax, identifier, parse},
+    parse::{Name, identifier},
 };
 
 pub struct Relation {
@@ -103,54 +105,34 @@ impl Binder<'_> {
             let order = order.iter().map(|key| SortKey { column: renaming[&key.column], ..*key }).collect();
             return self.relation(Rows { plan, outputs, order }, &name.name, alias);
         }
-        let public = name.schema.as_deref().is_none_or(|schema| schema == "public");
-        if public {
-            self.relations_named.push(name.name.clone());
-        }
-        let mut columns_for = |columns: &[model::TableColumn]| -> Vec<_> {
-            let mut column =
-                |own: &model::TableColumn| self.builder.names.column(format!("{label}.{}", own.name), own.ty);
-            columns.iter().map(|own| Field { name: own.name.clone(), column: column(own) }).collect()
+        let (source, named) = self.source(name)?;
+        let mut fields_for = |columns: &[model::TableColumn]| -> Vec<_> {
+            let field = |(name, own): (&String, &model::TableColumn)| Field {
+                name: name.clone(),
+                column: self.builder.names.column(format!("{label}.{name}"), own.ty),
+            };
+            izip!(&source.columns, columns).map(field).collect()
         };
-        let (plan, fields) = if public && let Some(table) = self.schema.table(&name.name) {
-            let fields = columns_for(&table.columns);
-            let columns = fields.iter().map(|field| field.column).enumerate().collect();
-            (Logical::Scan { table, alias: label.clone(), columns }, fields)
-        } else if name.schema.as_deref() == Some("shardline")
-            && let Some(table) = self.schema.system_table(&name.name)
-        {
-            let fields = columns_for(&table.columns);
-            (Logical::Values { columns: fields.iter().map(|field| field.column).collect(), rows: table.rows }, fields)
-        } else if public && let Some(text) = self.schema.view(&name.name) {
-            let rows = self.view(&name.name, &text)?;
-            return self.relation(rows, &name.name, alias);
-        } else if matches!(name.schema.as_deref(), Some("pg_catalog" | "information_schema")) {
-            return Err(Error::unsupported(format!("the table {name}")));
-        } else {
-            return fail(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
+        let mut relation = match named {
+            Named::Table(table) => {
+                let fields = fields_for(&table.columns);
+                let columns = fields.iter().map(|field| field.column).enumerate().collect();
+                self.labelled(Logical::Scan { table, alias: label.clone(), columns }, fields, label, alias)?
+            }
+            Named::System(mut table) => {
+                let fields = fields_for(&table.columns);
+                table.rows.iter_mut().for_each(|row| row.truncate(fields.len()));
+                let columns = fields.iter().map(|field| field.column).collect();
+                self.labelled(Logical::Values { columns, rows: table.rows }, fields, label, alias)?
+            }
+            Named::View(view) => {
+                let mut rows = self.view(view)?;
+                rows.outputs.truncate(source.columns.len());
+                self.relation(rows, &name.name, alias)?
+            }
         };
-        self.labelled(plan, fields, label, alias)
-    }
-
-    /// A view sees none of the names of the query that uses it.
-    pub fn view(&mut self, name: &str, text: &str) -> Result<Rows> {
-        if self.open_views.iter().any(|open| open == name) {
-            return fail(SqlState::INVALID_OBJECT_DEFINITION, format!("view \"{name}\" is defined in terms of itself"));
-        }
-        self.write_out(crate::memory_needed(text) / crate::limits::BYTES_PER_WRITTEN_OUT_BYTE)?;
-        self.open_views.push(name.into());
-        let outside = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes));
-        let rows = self.view_query(text);
-        (self.blocks, self.ctes) = outside;
-        self.open_views.pop();
-        rows
-    }
-
-    pub fn view_query(&mut self, text: &str) -> Result<Rows> {
-        match parse(text)?.first().map(|parsed| parsed.syntax()) {
-            Some(Syntax::Query(query)) => self.query(query),
-            _ => Err(Error::internal("a view's text is not a query")),
-        }
+        relation.scope.tables[0].schema = alias.is_none().then_some(source.name.schema);
+        Ok(relation)
     }
 
     fn table_function(

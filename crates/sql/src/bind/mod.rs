@@ -1,8 +1,10 @@
 //! Syntax to statements: resolves names, checks what may stand where, and builds operators.
 
 mod aggregate;
+mod alter;
 mod comparison;
 mod deferred;
+mod drop;
 mod expr;
 mod from;
 mod function;
@@ -13,19 +15,23 @@ mod modify;
 mod naming;
 mod parameters;
 mod query;
+mod relations;
 mod scope;
 mod select;
 mod series;
 mod set_operation;
 mod statements;
 mod values;
+mod views;
 mod window;
 mod writes;
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use expression::Environment;
-use model::{Column, Error, Expr, Result, SortKey, SqlState, logical::Logical};
+use model::{
+    Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SortKey, SqlState, View, ViewSource, logical::Logical,
+};
 
 use crate::{
     Bound, Parameters, Parsed, Schema,
@@ -35,6 +41,8 @@ use crate::{
 
 /// Resolves the names in `parsed`, and types its expressions.
 pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, parameters: Parameters) -> Result<Bound> {
+    let environment = &mut environment.clone();
+    environment.search_path.retain(|name| schema.has_schema(name) || SYSTEM_SCHEMAS.contains(&name.as_str()));
     on_large_stack(|| {
         let mut binder = Binder::new(schema, environment, parameters);
         let statement = binder.statement(parsed.syntax())?;
@@ -51,10 +59,10 @@ struct Binder<'a> {
     blocks: Vec<scope::Block>,
     /// The WITH queries that are visible, outermost first.
     ctes: Vec<(String, Rows)>,
-    /// The views that are being expanded.
-    open_views: Vec<String>,
-    /// The tables and views that have been read, through views too.
-    relations_named: Vec<String>,
+    /// The views that are being expanded, outermost first. The last says what names mean.
+    open_views: Vec<Arc<View>>,
+    /// The view whose definition this is, and what its own text has named so far.
+    defined_view: Option<(FullName, Vec<ViewSource>)>,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: the rows of series, and constants, parameters and views.
     series_rows: usize,
@@ -80,7 +88,7 @@ impl<'a> Binder<'a> {
             blocks: Vec::new(),
             ctes: Vec::new(),
             open_views: Vec::new(),
-            relations_named: Vec::new(),
+            defined_view: None,
             deferred: HashMap::new(),
             series_rows: 0,
             written_out_bytes: 0,

@@ -34,6 +34,7 @@ impl Binder<'_> {
         let id = [column("row_write", Type::BigInt), column("row_number", Type::BigInt)];
         let fields = izip!(&table.columns, &columns).map(|(own, &column)| Field { name: own.name.clone(), column });
         let mut scope = Scope::of_table(alias.clone(), fields.collect());
+        scope.tables[0].schema = modify.alias.is_none().then(|| table.schema.clone());
         let scanned = columns.iter().copied().chain(id).enumerate().collect();
         let scan = Logical::Scan { table: table.clone(), alias, columns: scanned };
 

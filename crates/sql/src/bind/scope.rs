@@ -35,7 +35,16 @@ pub enum Clause {
 pub struct Scope {
     /// What `*` and a name with no table refer to.
     pub fields: Vec<Field>,
-    pub tables: Vec<(String, Vec<Field>)>,
+    pub tables: Vec<Item>,
+}
+
+/// An item of FROM.
+#[derive(Clone)]
+pub struct Item {
+    /// Of a table or a view that has no alias.
+    pub schema: Option<String>,
+    name: String,
+    fields: Vec<Field>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -46,11 +55,14 @@ pub struct Field {
 
 impl Scope {
     pub fn of_table(name: String, fields: Vec<Field>) -> Self {
-        Self { fields: fields.clone(), tables: vec![(name, fields)] }
+        Self { fields: fields.clone(), tables: vec![Item { schema: None, name, fields }] }
     }
 
     pub fn append(&mut self, other: Self) -> Result<()> {
-        if let Some((name, _)) = other.tables.iter().find(|(name, _)| self.table(name).is_some()) {
+        let clash = |one: &Item, other: &Item| {
+            one.name == other.name && one.schema.as_ref().zip(other.schema.as_ref()).is_none_or(|(a, b)| a == b)
+        };
+        if let Some(Item { name, .. }) = other.tables.iter().find(|new| self.tables.iter().any(|old| clash(old, new))) {
             return fail(SqlState::DUPLICATE_ALIAS, format!("table name \"{name}\" specified more than once"));
         }
         self.fields.extend(other.fields);
@@ -58,12 +70,8 @@ impl Scope {
         Ok(())
     }
 
-    fn table(&self, name: &str) -> Option<&[Field]> {
-        self.tables.iter().find(|(own, _)| own == name).map(|(_, fields)| &fields[..])
-    }
-
     pub fn has(&self, column: Column) -> bool {
-        self.fields.iter().chain(self.tables.iter().flat_map(|(_, fields)| fields)).any(|field| field.column == column)
+        self.fields.iter().chain(self.tables.iter().flat_map(|item| &item.fields)).any(|field| field.column == column)
     }
 }
 
@@ -122,14 +130,21 @@ impl Binder<'_> {
     }
 
     pub fn table_fields(&self, parts: &[String]) -> Result<&[Field]> {
-        let found = match parts {
-            [name] => self.blocks.iter().rev().find_map(|block| block.scope.table(name)),
-            [schema, _] if schema == "public" || schema == "shardline" => self.table_fields(&parts[1..]).ok(),
-            _ => None,
+        let is_meant = |item: &&Item| match parts {
+            [name] => item.name == *name,
+            [schema, name] => item.name == *name && item.schema.as_ref() == Some(schema),
+            _ => false,
         };
-        found.ok_or_else(|| {
-            let message = format!("missing FROM-clause entry for table \"{}\"", parts.join("."));
-            Error::new(SqlState::UNDEFINED_TABLE, message)
-        })
+        let name = || parts.join(".");
+        for block in self.blocks.iter().rev() {
+            match block.scope.tables.iter().filter(is_meant).at_most_one() {
+                Ok(Some(item)) => return Ok(&item.fields),
+                Ok(None) => {}
+                Err(_) => {
+                    return fail(SqlState::AMBIGUOUS_ALIAS, format!("table reference \"{}\" is ambiguous", name()));
+                }
+            }
+        }
+        fail(SqlState::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{}\"", name()))
     }
 }

@@ -1,14 +1,13 @@
-//! Whole statements, and the rules for defining and dropping tables and views.
+//! Whole statements, and the rules for defining tables.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::{Distribution, Error, Expr, Result, SqlState, Table, TableColumn, logical::Query};
-use sqlparser::ast;
+use model::{Distribution, Error, Expr, Result, SYSTEM_SCHEMAS, SqlState, Table, TableColumn, logical::Query};
 
-use super::{Binder, Rows, fail, scope::Field};
+use super::{Binder, Rows, fail};
 use crate::{
-    Parameters, Statement,
+    Statement,
     limits::MAX_COLUMNS,
     lower::tree,
     parse::{Contents, Distributed, Name, Syntax},
@@ -28,15 +27,23 @@ impl Binder<'_> {
             }
             Syntax::CopyTo { query, .. } => self.statement(query),
             Syntax::CreateTable { name, if_not_exists, contents, distributed } => {
-                let name = own_name(name)?.to_owned();
+                let name = self.new_name(name)?;
                 let (columns, query) = self.table_contents(contents)?;
                 let distribution = distribution(&columns, distributed)?;
                 Ok(Statement::CreateTable { name, columns, distribution, if_not_exists: *if_not_exists, query })
             }
             Syntax::CreateView { name, or_replace, columns, query, text } => {
-                self.create_view(own_name(name)?, *or_replace, columns, query, text)
+                self.create_view(self.new_name(name)?, *or_replace, columns, query, text)
             }
             Syntax::Drop { views, names, if_exists, cascade } => self.drop(*views, names, *if_exists, *cascade),
+            Syntax::AlterTable { name, if_exists, actions } => self.alter_table(name, *if_exists, actions),
+            Syntax::CreateSchema { name, .. } if name.starts_with("pg_") || SYSTEM_SCHEMAS.contains(&name.as_str()) => {
+                fail(SqlState::RESERVED_NAME, format!("unacceptable schema name \"{name}\""))
+            }
+            Syntax::CreateSchema { name, if_not_exists } => {
+                Ok(Statement::CreateSchema { name: name.clone(), if_not_exists: *if_not_exists })
+            }
+            Syntax::DropSchema { names, if_exists, cascade } => self.drop_schemas(names, *if_exists, *cascade),
             Syntax::Truncate(names) => Ok(Statement::Truncate { tables: self.named_tables(names)? }),
             Syntax::DrainNode(name) => Ok(Statement::DrainNode { name: name.clone() }),
             Syntax::Analyze(names) => Ok(Statement::Analyze { tables: self.named_tables(names)? }),
@@ -54,17 +61,8 @@ impl Binder<'_> {
         Ok((self.builder.finish(plan, output, order)?, names))
     }
 
-    pub fn table(&self, name: &Name) -> Result<Arc<Table>> {
-        let own = own_name(name)?;
-        match self.schema.table(own) {
-            Some(table) => Ok(table),
-            None if self.schema.view(own).is_some() => Err(Error::unsupported(format!("changing the view \"{name}\""))),
-            None => fail(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist")),
-        }
-    }
-
     fn named_tables(&self, names: &[Name]) -> Result<Vec<Arc<Table>>> {
-        names.iter().unique_by(|name| &name.name).map(|name| self.table(name)).collect()
+        names.iter().map(|name| self.table(name)).process_results(|tables| tables.unique_by(|it| it.id).collect())
     }
 
     fn table_contents(&mut self, contents: &Contents) -> Result<(Vec<TableColumn>, Option<Query>)> {
@@ -83,102 +81,20 @@ impl Binder<'_> {
             }
         };
         check_unique(columns.iter().map(|column| &column.name))?;
-        match columns.len() {
-            0 => Err(Error::unsupported("a table with no columns")),
-            1..=MAX_COLUMNS => Ok((columns, query)),
-            _ => fail(SqlState::TOO_MANY_COLUMNS, format!("tables can have at most {MAX_COLUMNS} columns")),
-        }
-    }
-
-    /// For a view's definition, which has no parameters.
-    fn fresh(&self) -> Binder<'_> {
-        Binder::new(self.schema, self.environment, Parameters::NONE)
-    }
-
-    fn create_view(
-        &self,
-        name: &str,
-        or_replace: bool,
-        columns: &[String],
-        query: &ast::Query,
-        text: &str,
-    ) -> Result<Statement> {
-        let mut binder = self.fresh();
-        binder.open_views.push(name.into());
-        let mut rows = binder.query(query)?;
-        rename_outputs(&mut rows, columns)?;
-        let (_, fields) = binder.fields(rows)?;
-        check_unique(fields.iter().map(|field| &field.name))?;
-        if or_replace && let Some(old) = self.schema.view(name) {
-            let mut binder = self.fresh();
-            let (_, old) = binder.view(name, &old).and_then(|rows| binder.fields(rows))?;
-            let kept = |(old, new): (&Field, &Field)| old.name == new.name && old.column.ty == new.column.ty;
-            if old.len() > fields.len() || !old.iter().zip(&fields).all(kept) {
-                return fail(SqlState::INVALID_TABLE_DEFINITION, "cannot drop, rename or retype the columns of a view");
-            }
-        }
-        let quote = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
-        let text = match columns {
-            [] => text.into(),
-            _ => format!(
-                "SELECT * FROM ({text}\n) {} ({})",
-                quote(name),
-                columns.iter().map(|name| quote(name)).join(", ")
-            ),
-        };
-        Ok(Statement::CreateView { name: name.into(), text, or_replace })
-    }
-
-    fn drop(&self, views: bool, names: &[Name], if_exists: bool, cascade: bool) -> Result<Statement> {
-        let kind = if views { "view" } else { "table" };
-        let (mut dropped, mut tables) = (Vec::new(), Vec::new());
-        for name in names.iter().unique_by(|name| &name.name) {
-            let name = own_name(name)?;
-            match (self.schema.table(name), self.schema.view(name)) {
-                (None, None) if if_exists => continue,
-                (None, None) => return fail(SqlState::UNDEFINED_TABLE, format!("{kind} \"{name}\" does not exist")),
-                (table, _) if table.is_some() != views => tables.extend(table),
-                _ => return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}")),
-            }
-            dropped.push(name.to_owned());
-        }
-        let dependents = self.dependents(&dropped);
-        if let (Some(view), false) = (dependents.first(), cascade) {
-            let message = format!("cannot drop {kind} {} because other objects depend on it", dropped.join(", "));
-            return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                .with_detail(format!("The view {view} depends on it."))
-                .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
-        }
-        Ok(match views {
-            true => Statement::DropView { names: [dropped, dependents].concat() },
-            false => Statement::DropTable { tables, views: dependents },
-        })
-    }
-
-    /// The other views that read any of `names`, directly or not. A view is kept as text, so only binding it tells.
-    fn dependents(&self, names: &[String]) -> Vec<String> {
-        let reads = |view: &String| {
-            let mut binder = self.fresh();
-            // A view that no longer binds must not make everything else undroppable.
-            let _ = self.schema.view(view).map(|text| binder.view_query(&text));
-            !names.contains(view) && binder.relations_named.iter().any(|read| names.contains(read))
-        };
-        self.schema.view_names().into_iter().filter(reads).collect()
+        check_width(&columns)?;
+        Ok((columns, query))
     }
 }
 
-/// The name of a table or a view of the user's, which all live in `public`.
-fn own_name(name: &Name) -> Result<&str> {
-    match name.schema.as_deref() {
-        None | Some("public") => Ok(&name.name),
-        Some(schema @ ("shardline" | "pg_catalog" | "information_schema")) => {
-            fail(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for schema {schema}"))
-        }
-        Some(schema) => fail(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{schema}\" does not exist")),
+pub fn check_width(columns: &[TableColumn]) -> Result<()> {
+    match columns.len() {
+        0 => Err(Error::unsupported("a table with no columns")),
+        1..=MAX_COLUMNS => Ok(()),
+        _ => fail(SqlState::TOO_MANY_COLUMNS, format!("tables can have at most {MAX_COLUMNS} columns")),
     }
 }
 
-fn distribution(columns: &[TableColumn], distributed: &Distributed) -> Result<Distribution> {
+pub fn distribution(columns: &[TableColumn], distributed: &Distributed) -> Result<Distribution> {
     let names = match distributed {
         Distributed::ByFirstColumn => return Ok(Distribution::Hashed(vec![0])),
         Distributed::Replicated => return Ok(Distribution::Replicated),
@@ -192,7 +108,7 @@ fn distribution(columns: &[TableColumn], distributed: &Distributed) -> Result<Di
     Ok(Distribution::Hashed(names.iter().map(position).collect::<Result<_>>()?))
 }
 
-fn rename_outputs(rows: &mut Rows, names: &[String]) -> Result<()> {
+pub fn rename_outputs(rows: &mut Rows, names: &[String]) -> Result<()> {
     if names.len() > rows.outputs.len() {
         return fail(SqlState::SYNTAX_ERROR, "too many column names were specified");
     }

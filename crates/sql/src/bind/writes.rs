@@ -79,7 +79,7 @@ impl Binder<'_> {
         })
     }
 
-    fn whole_rows(
+    pub fn whole_rows(
         &mut self,
         table: &Table,
         mut plan: Logical,

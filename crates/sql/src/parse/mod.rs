@@ -1,9 +1,11 @@
 //! Text to syntax. Queries, expressions and types are read by `sqlparser`. The statements around them are read
 //! here, because it lacks ours, and accepts many dialects' clauses that we would have to find and refuse one by one.
 
+mod alter;
 mod copy;
 mod dialect;
 mod modify;
+mod names;
 mod reader;
 mod session;
 mod split;
@@ -14,9 +16,11 @@ mod users;
 
 use std::sync::Arc;
 
+pub use alter::Action;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
 use model::{Error, Result, Right, TableColumn};
 pub use modify::Modify;
+pub use names::{names_in_list, quote_name};
 pub use reader::{Name, identifier};
 pub use split::memory_needed;
 use sqlparser::ast;
@@ -117,6 +121,9 @@ pub enum Syntax {
     CreateTable { name: Name, if_not_exists: bool, contents: Contents, distributed: Distributed },
     CreateView { name: Name, or_replace: bool, columns: Vec<String>, query: Box<ast::Query>, text: String },
     Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },
+    AlterTable { name: Name, if_exists: bool, actions: Vec<Action> },
+    CreateSchema { name: String, if_not_exists: bool },
+    DropSchema { names: Vec<String>, if_exists: bool, cascade: bool },
     Truncate(Vec<Name>),
     DrainNode(String),
     Analyze(Vec<Name>),

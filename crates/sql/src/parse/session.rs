@@ -3,7 +3,7 @@
 use model::{Error, Result};
 use sqlparser::tokenizer::Token;
 
-use super::reader::Reader;
+use super::{quote_name, reader::Reader};
 use crate::{Isolation, SessionCommand, TransactionModes};
 
 impl Reader<'_> {
@@ -75,7 +75,11 @@ impl Reader<'_> {
             };
         }
         self.refuse(&["interval"], "SET")?;
-        Ok(SessionCommand::Set { name, value: self.list(Self::option_value)?.join(", "), local })
+        let mut values = self.list(Self::option_value)?;
+        if name == "search_path" {
+            values.iter_mut().for_each(|schema| *schema = quote_name(schema));
+        }
+        Ok(SessionCommand::Set { name, value: values.join(", "), local })
     }
 
     fn setting(&mut self) -> Result<String> {

@@ -13,7 +13,7 @@ use super::{
 /// The first words of PostgreSQL's other statements: these are refused, where any other word is a syntax error.
 #[rustfmt::skip]
 const OTHER_STATEMENTS: &[&str] = &[
-    "alter", "call", "checkpoint", "close", "cluster", "comment", "declare", "do", "execute", "fetch",
+    "call", "checkpoint", "close", "cluster", "comment", "declare", "do", "execute", "fetch",
     "grant", "import", "listen", "load", "lock", "merge", "move", "notify", "prepare", "reassign", "refresh", "reindex",
     "release", "revoke", "savepoint", "security", "unlisten", "vacuum",
 ];
@@ -50,6 +50,8 @@ impl Reader<'_> {
             self.copy()
         } else if self.eat("create") {
             self.create()
+        } else if self.eat("alter") {
+            self.alter()
         } else if self.eat("drop") {
             self.drop()
         } else if self.eat("truncate") {
@@ -103,6 +105,7 @@ impl Reader<'_> {
         match self.statement()? {
             Syntax::CreateTable { contents: Contents::Columns(_), .. }
             | Syntax::CreateView { .. }
+            | Syntax::CreateSchema { .. }
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
             }
@@ -161,6 +164,12 @@ impl Reader<'_> {
             Ok(Syntax::CreateView { name, or_replace, columns, query, text })
         } else if !or_replace && self.eat("table") {
             self.create_table()
+        } else if !or_replace && self.eat("schema") {
+            let if_not_exists = self.eat("if not exists");
+            self.refuse(&["authorization"], "CREATE SCHEMA")?;
+            let name = self.word()?;
+            self.refuse(&["authorization", "create", "grant"], "CREATE SCHEMA")?;
+            Ok(Syntax::CreateSchema { name, if_not_exists })
         } else if self.at_any(&["table"]) {
             Err(self.unexpected())
         } else {
@@ -176,7 +185,7 @@ impl Reader<'_> {
         let contents = match (self.peek(0), self.peek(1), self.peek(2)) {
             (Token::LParen, Token::RParen, _) => return Err(Error::unsupported("a table with no columns")),
             (Token::LParen, _, after_name) if !matches!(after_name, Token::Comma | Token::RParen) => {
-                Contents::Columns(self.in_parentheses(Self::column_definition)?)
+                Contents::Columns(self.in_parentheses(|reader| reader.column_definition("CREATE TABLE"))?)
             }
             _ => {
                 let names = self.column_names()?.unwrap_or_default();
@@ -187,31 +196,34 @@ impl Reader<'_> {
             }
         };
         self.refuse(CLAUSES, "CREATE TABLE")?;
-        // The tokenizer puts a semicolon before DISTRIBUTED.
-        let distributed = if !self.eat_token(Token::SemiColon) {
-            Distributed::ByFirstColumn
-        } else if self.eat("distributed by") {
-            Distributed::By(self.in_parentheses(Self::word)?)
-        } else if self.eat("distributed replicated") {
-            Distributed::Replicated
-        } else {
-            return Err(Error::unsupported("DISTRIBUTED RANDOMLY").with_hint("Distribute by a column of many values."));
-        };
-        Ok(Syntax::CreateTable { name, if_not_exists, contents, distributed })
+        Ok(Syntax::CreateTable { name, if_not_exists, contents, distributed: self.distributed()? })
     }
 
-    fn column_definition(&mut self) -> Result<TableColumn> {
+    pub fn distributed(&mut self) -> Result<Distributed> {
+        // The tokenizer puts a semicolon before DISTRIBUTED.
+        if !self.eat_token(Token::SemiColon) {
+            Ok(Distributed::ByFirstColumn)
+        } else if self.eat("distributed by") {
+            Ok(Distributed::By(self.in_parentheses(Self::word)?))
+        } else if self.eat("distributed replicated") {
+            Ok(Distributed::Replicated)
+        } else {
+            Err(Error::unsupported("DISTRIBUTED RANDOMLY").with_hint("Distribute by a column of many values."))
+        }
+    }
+
+    pub fn column_definition(&mut self, place: &str) -> Result<TableColumn> {
         let refuse_constraints = |reader: &mut Self| {
             if reader.eat("constraint") {
                 reader.word()?;
             }
             let constraints = ["primary key", "unique", "check", "references", "foreign key", "exclude using"];
-            reader.refuse(&constraints, "CREATE TABLE").map_err(|error| {
+            reader.refuse(&constraints, place).map_err(|error| {
                 error.with_hint("NOT NULL is the only constraint that is enforced, so it is the only one accepted.")
             })
         };
         refuse_constraints(self)?;
-        self.refuse(&["like"], "CREATE TABLE")?;
+        self.refuse(&["like"], place)?;
         let (name, ty) = (self.word()?, sql_type(&self.data_type()?)?);
         let mut not_null = None;
         loop {
@@ -222,19 +234,23 @@ impl Reader<'_> {
                     return Err(Error::new(SqlState::SYNTAX_ERROR, message));
                 }
             } else if !self.eat("default null") {
-                self.refuse(&["default", "generated", "collate", "compression"], "CREATE TABLE")?;
+                self.refuse(&["default", "generated", "collate", "compression"], place)?;
                 return Ok(TableColumn { name, ty, not_null: not_null.unwrap_or(false) });
             }
         }
     }
 
     fn drop(&mut self) -> Result<Syntax> {
-        let Some(kind) = self.eat_any(&["table", "view"]) else {
+        let Some(kind) = self.eat_any(&["table", "view", "schema"]) else {
             return Err(Error::unsupported(format!("DROP {}", self.word()?.to_uppercase())));
         };
         let if_exists = self.eat("if exists");
-        let names = self.list(Self::name)?;
-        let cascade = self.eat_any(&["cascade", "restrict"]) == Some("cascade");
-        Ok(Syntax::Drop { views: kind == "view", names, if_exists, cascade })
+        let cascade = |reader: &mut Self| reader.eat_any(&["cascade", "restrict"]) == Some("cascade");
+        Ok(match kind {
+            "schema" => Syntax::DropSchema { names: self.list(Self::word)?, if_exists, cascade: cascade(self) },
+            _ => {
+                Syntax::Drop { views: kind == "view", names: self.list(Self::name)?, if_exists, cascade: cascade(self) }
+            }
+        })
     }
 }

@@ -1,0 +1,83 @@
+//! DROP, and what goes with what is dropped.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use model::{Error, FullName, PUBLIC, Result, SqlState, Table, View, ViewSource};
+
+use super::{
+    Binder, fail,
+    relations::{Named, permission_denied},
+};
+use crate::{Statement, parse::Name};
+
+impl Binder<'_> {
+    pub fn drop(&self, of_views: bool, names: &[Name], if_exists: bool, cascade: bool) -> Result<Statement> {
+        let (kind, tag) = if of_views { ("view", "DROP VIEW") } else { ("table", "DROP TABLE") };
+        let (mut views, mut tables) = (Vec::new(), Vec::new());
+        for name in names {
+            match self.look_up(name) {
+                None if if_exists => {}
+                None => {
+                    name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
+                    return fail(SqlState::UNDEFINED_TABLE, format!("{kind} \"{name}\" does not exist"));
+                }
+                Some((full, Named::System(_))) => return permission_denied(&full.schema),
+                Some((_, Named::Table(table))) if !of_views => tables.push(table),
+                Some((full, Named::View(_))) if of_views => views.push(full),
+                Some(_) => return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a {kind}")),
+            }
+        }
+        let tables = tables.into_iter().unique_by(|table| table.id).collect_vec();
+        let mut views = views.into_iter().unique().collect_vec();
+        let named = views.len();
+        self.add_dependents(&tables, &mut views);
+        if let (Some(view), false) = (views.get(named), cascade) {
+            return Err(depended_on(kind, &names.iter().join(", "), view));
+        }
+        Ok(Statement::Drop { tag, views, tables, schemas: Vec::new() })
+    }
+
+    pub fn drop_schemas(&self, names: &[String], if_exists: bool, cascade: bool) -> Result<Statement> {
+        let mut schemas = Vec::new();
+        for name in names.iter().unique() {
+            match self.check_schema(name) {
+                Ok(()) if name == PUBLIC => return Err(Error::unsupported("dropping the schema public")),
+                Ok(()) => schemas.push(name.clone()),
+                Err(error) if if_exists && error.state == SqlState::INVALID_SCHEMA_NAME => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let tables = self.schema.tables().filter(|table| schemas.contains(&table.schema)).cloned().collect_vec();
+        let views = self.schema.views().map(|view| &view.name);
+        let mut views = views.filter(|view| schemas.contains(&view.schema)).cloned().collect_vec();
+        if let (Some(name), false) = (tables.first().map(|it| it.full_name()).or(views.first().cloned()), cascade) {
+            return Err(depended_on("schema", &name.schema, &name));
+        }
+        self.add_dependents(&tables, &mut views);
+        Ok(Statement::Drop { tag: "DROP SCHEMA", views, tables, schemas })
+    }
+
+    /// Adds the views that read any of these, directly or not.
+    fn add_dependents(&self, tables: &[Arc<Table>], views: &mut Vec<FullName>) {
+        loop {
+            let goes = |source: &ViewSource| match source.table {
+                Some(origin) => tables.iter().any(|table| table.origin == origin),
+                None => views.contains(&source.name),
+            };
+            let depends = |view: &&Arc<View>| !views.contains(&view.name) && view.sources.iter().any(goes);
+            let more = self.schema.views().filter(depends).map(|view| view.name.clone()).collect_vec();
+            if more.is_empty() {
+                return;
+            }
+            views.extend(more);
+        }
+    }
+}
+
+fn depended_on(kind: &str, names: &str, dependent: &FullName) -> Error {
+    let message = format!("cannot drop {kind} {names} because other objects depend on it");
+    Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+        .with_detail(format!("{dependent} depends on it."))
+        .with_hint("Use DROP ... CASCADE to drop the dependent objects too.")
+}

@@ -1,0 +1,116 @@
+//! What the name of a table or a view means: by its schema, by the search path, or by the view that it stands in.
+
+use std::sync::Arc;
+
+use model::{Error, FullName, Result, SYSTEM_SCHEMAS, SqlState, Table, TableColumn, View, ViewSource};
+
+use super::{Binder, fail};
+use crate::{SystemTable, parse::Name};
+
+pub enum Named {
+    Table(Arc<Table>),
+    View(Arc<View>),
+    System(SystemTable),
+}
+
+impl Named {
+    fn columns(&self) -> &[TableColumn] {
+        match self {
+            Self::Table(table) => &table.columns,
+            Self::View(view) => &view.columns,
+            Self::System(table) => &table.columns,
+        }
+    }
+}
+
+impl Binder<'_> {
+    /// PostgreSQL looks in `pg_catalog` first, unless the path gives it another place.
+    pub fn look_up(&self, name: &Name) -> Option<(FullName, Named)> {
+        let find_in = |schema: &String| {
+            let full = FullName::new(schema, &name.name);
+            self.find(&full).map(|named| (full, named))
+        };
+        let (path, catalog) = (&self.environment.search_path, "pg_catalog".to_owned());
+        match &name.schema {
+            Some(schema) => find_in(schema),
+            None => (!path.contains(&catalog)).then_some(&catalog).into_iter().chain(path).find_map(find_in),
+        }
+    }
+
+    pub fn find(&self, name: &FullName) -> Option<Named> {
+        if name.is_system() {
+            return self.schema.system_table(name).map(Named::System);
+        }
+        let table = self.schema.tables().find(|table| table.is_called(name)).cloned().map(Named::Table);
+        table.or_else(|| self.schema.views().find(|view| view.name == *name).cloned().map(Named::View))
+    }
+
+    /// For an item of FROM: what it is, and how this text knows it.
+    pub fn source(&mut self, name: &Name) -> Result<(ViewSource, Named)> {
+        if let Some(view) = self.open_views.last() {
+            let is_meant = |source: &&ViewSource| {
+                let schema = source.is_qualified.then_some(&source.name.schema);
+                source.name.name == name.name && schema == name.schema.as_ref()
+            };
+            let found = view.sources.iter().find(is_meant).and_then(|source| {
+                let named = match source.table {
+                    Some(origin) => Named::Table(self.schema.tables().find(|table| table.origin == origin)?.clone()),
+                    None => self.find(&source.name)?,
+                };
+                Some((source.clone(), named))
+            });
+            return found.ok_or_else(|| no_such_relation(name));
+        }
+        let (full, named) = self.look_up(name).ok_or_else(|| match name.schema.as_deref() {
+            Some("pg_catalog" | "information_schema") => Error::unsupported(format!("the table {name}")),
+            _ => no_such_relation(name),
+        })?;
+        let source = ViewSource {
+            name: full,
+            is_qualified: name.schema.is_some(),
+            table: if let Named::Table(table) = &named { Some(table.origin) } else { None },
+            columns: named.columns().iter().map(|column| column.name.clone()).collect(),
+        };
+        if let Some((_, sources)) = self.defined_view.as_mut().filter(|(_, sources)| !sources.contains(&source)) {
+            sources.push(source.clone());
+        }
+        Ok((source, named))
+    }
+
+    /// A table that is to be changed.
+    pub fn table(&self, name: &Name) -> Result<Arc<Table>> {
+        name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
+        match self.look_up(name) {
+            Some((_, Named::Table(table))) => Ok(table),
+            Some((_, Named::View(_))) => Err(Error::unsupported(format!("changing the view \"{name}\""))),
+            Some((full, Named::System(_))) => permission_denied(&full.schema),
+            None => Err(no_such_relation(name)),
+        }
+    }
+
+    /// Where a new table or view goes.
+    pub fn new_name(&self, name: &Name) -> Result<FullName> {
+        let Some(schema) = name.schema.as_ref().or(self.environment.search_path.first()) else {
+            return fail(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in");
+        };
+        self.check_schema(schema)?;
+        Ok(FullName::new(schema, &name.name))
+    }
+
+    /// Fails unless the schema exists, and is the users' to change.
+    pub fn check_schema(&self, name: &str) -> Result<()> {
+        match self.schema.has_schema(name) {
+            true => Ok(()),
+            false if SYSTEM_SCHEMAS.contains(&name) => permission_denied(name),
+            false => fail(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist")),
+        }
+    }
+}
+
+pub fn permission_denied<T>(schema: &str) -> Result<T> {
+    fail(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for schema {schema}"))
+}
+
+fn no_such_relation(name: &Name) -> Error {
+    Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+}

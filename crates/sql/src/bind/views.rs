@@ -1,0 +1,66 @@
+//! Defining views, and writing them out where they are read.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use model::{Error, FullName, Result, SqlState, TableColumn, View};
+use sqlparser::ast;
+
+use super::{
+    Binder, Rows, fail,
+    relations::Named,
+    scope::Field,
+    statements::{check_unique, rename_outputs},
+};
+use crate::{
+    Parameters, Statement,
+    parse::{Syntax, parse, quote_name},
+};
+
+impl Binder<'_> {
+    pub fn create_view(
+        &self,
+        name: FullName,
+        or_replace: bool,
+        listed: &[String],
+        query: &ast::Query,
+        text: &str,
+    ) -> Result<Statement> {
+        let mut binder = Binder::new(self.schema, self.environment, Parameters::NONE);
+        binder.defined_view = Some((name.clone(), Vec::new()));
+        let mut rows = binder.query(query)?;
+        rename_outputs(&mut rows, listed)?;
+        let column = |field: Field| TableColumn { name: field.name, ty: field.column.ty, not_null: false };
+        let columns = binder.fields(rows)?.1.into_iter().map(column).collect_vec();
+        check_unique(columns.iter().map(|column| &column.name))?;
+        if or_replace && matches!(self.find(&name), Some(Named::View(old)) if !columns.starts_with(&old.columns)) {
+            return fail(SqlState::INVALID_TABLE_DEFINITION, "cannot drop, rename or retype the columns of a view");
+        }
+        let sql = match listed.iter().map(|name| quote_name(name)).join(", ") {
+            listed if listed.is_empty() => text.into(),
+            listed => format!("SELECT * FROM ({text}\n) AS {} ({listed})", quote_name(&name.name)),
+        };
+        let sources = binder.defined_view.map(|(_, sources)| sources).unwrap_or_default();
+        Ok(Statement::CreateView { view: Arc::new(View { name, sql, columns, sources }), or_replace })
+    }
+
+    /// A view sees none of the names of the query that uses it.
+    pub fn view(&mut self, view: Arc<View>) -> Result<Rows> {
+        let name = &view.name;
+        let defined = self.defined_view.iter().map(|(name, _)| name);
+        if self.open_views.iter().map(|open| &open.name).chain(defined).contains(name) {
+            return fail(SqlState::INVALID_OBJECT_DEFINITION, format!("view \"{name}\" is defined in terms of itself"));
+        }
+        self.write_out(crate::memory_needed(&view.sql) / crate::limits::BYTES_PER_WRITTEN_OUT_BYTE)?;
+        let parsed = parse(&view.sql)?;
+        let Some(Syntax::Query(query)) = parsed.first().map(|parsed| parsed.syntax()) else {
+            return Err(Error::internal("a view's text is not a query"));
+        };
+        self.open_views.push(view);
+        let outside = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes));
+        let rows = self.query(query);
+        (self.blocks, self.ctes) = outside;
+        self.open_views.pop();
+        rows
+    }
+}

@@ -1,0 +1,211 @@
+//! Tables and schemas that change while others use them, and while nodes die.
+
+use std::cell::Cell;
+
+use futures::future::join_all;
+use nix::sys::signal::Signal;
+
+use crate::harness::{Client, Cluster, eventually, patiently, refusal};
+
+const REDISTRIBUTE: &str = "ALTER TABLE t SET DISTRIBUTED BY (k)";
+const TOTALS: &str = "SELECT count(*), count(DISTINCT id), sum(k) FROM t";
+
+/// `t` has the ids up to `rows`, in `parts` segments for each shard. `keys` is distributed by the values of `t.k`.
+async fn fill(client: &Client, rows: u64, parts: u64) {
+    client.run("DROP TABLE IF EXISTS t, u, keys CASCADE; CREATE TABLE t (id bigint, k bigint)").await;
+    client.run("CREATE TABLE keys AS SELECT g::bigint AS k FROM generate_series(0, 999) g").await;
+    for part in 0..parts {
+        let ids = format!("generate_series({}, {}) g", part * rows / parts + 1, (part + 1) * rows / parts);
+        client.run(&format!("INSERT INTO t SELECT g, g % 1000 FROM {ids}")).await;
+    }
+}
+
+/// A row in the wrong shard would miss its partner in one of these joins, whichever key the table has.
+async fn assert_placed(client: &Client) {
+    let by_id = "SELECT count(*) FROM t JOIN (SELECT DISTINCT id + 0 AS id FROM t) ids USING (id)";
+    let all = format!("SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM t JOIN keys USING (k)), ({by_id})");
+    let counts = client.row(&all).await;
+    let counts: Vec<_> = counts.split('|').collect();
+    assert_eq!(counts, [counts[0]; 3]);
+}
+
+#[tokio::test]
+async fn of_a_change_and_a_write_that_cannot_both_count_the_second_fails() {
+    let cluster = Cluster::start(3).await;
+    let (first, second) = (cluster.connect(1).await, cluster.connect(2).await);
+    let writes = [
+        "INSERT INTO t VALUES (5000, 7)",
+        "UPDATE t SET k = 1 WHERE id = 2",
+        "DELETE FROM t WHERE id = 2",
+        "TRUNCATE t",
+        "ALTER TABLE t ADD COLUMN x text",
+        "ALTER TABLE t SET DISTRIBUTED REPLICATED",
+    ];
+    let others = [
+        ("ALTER TABLE t ADD COLUMN x text", "ALTER TABLE t ADD COLUMN y text"),
+        ("ALTER TABLE t RENAME k TO j; ALTER TABLE t ADD k bigint", "DROP TABLE t"),
+        ("ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u", "TRUNCATE t"),
+        ("CREATE VIEW v AS SELECT * FROM t", "DROP TABLE t"),
+        ("DROP TABLE keys", "CREATE VIEW v AS SELECT * FROM keys"),
+    ];
+    let with_writes = writes.into_iter().flat_map(|write| [(write, REDISTRIBUTE), (REDISTRIBUTE, write)]);
+    for (winner, loser) in with_writes.chain(others) {
+        fill(&first, 1000, 1).await;
+        second.run(&format!("BEGIN; {loser}")).await;
+        first.run(winner).await;
+        let totals = first.row(TOTALS).await;
+        assert_eq!(second.state("COMMIT").await, "40001", "{loser} after {winner}");
+        assert_eq!(second.row(TOTALS).await, totals, "{loser} after {winner}");
+    }
+
+    fill(&first, 1000, 1).await;
+    second.run("BEGIN").await;
+    second.copy("COPY t FROM STDIN", "5000\t7\n").await.unwrap();
+    first.run(REDISTRIBUTE).await;
+    assert_eq!(second.state("COMMIT").await, "40001");
+    assert_placed(&second).await;
+
+    first.run("CREATE SCHEMA a; CREATE SCHEMA b").await;
+    second.run("BEGIN; DROP SCHEMA a CASCADE").await;
+    first.run("ALTER TABLE keys SET SCHEMA a").await;
+    assert_eq!(second.state("COMMIT").await, "40001");
+    second.run("BEGIN; ALTER TABLE t SET SCHEMA b").await;
+    first.run("DROP SCHEMA b").await;
+    assert_eq!(second.state("COMMIT").await, "3F000");
+}
+
+#[tokio::test]
+async fn older_snapshots_read_and_write_the_old_shape() {
+    let cluster = Cluster::start(3).await;
+    let (client, old, reader) = tokio::join!(cluster.connect(1), cluster.connect(2), cluster.connect(3));
+    fill(&client, 1000, 1).await;
+    old.run("BEGIN; INSERT INTO t VALUES (1001, 1)").await;
+    reader.run("BEGIN; SELECT 1").await;
+    client.run("ALTER TABLE t ADD x text; ALTER TABLE t RENAME k TO j; ALTER TABLE t RENAME TO u").await;
+    client.run("UPDATE u SET x = 'new' WHERE id = 1").await;
+    old.run("UPDATE t SET k = 0 WHERE id = 2; CREATE VIEW v AS SELECT * FROM t WHERE k = 1; COMMIT").await;
+    client.run("ALTER TABLE u SET DISTRIBUTED BY (j)").await;
+    let changed = "SELECT * FROM u WHERE id IN (1, 2, 1001) ORDER BY id";
+    assert_eq!(old.rows(changed).await, ["1|1|new", "2|0|NULL", "1001|1|NULL"]);
+    assert_eq!(old.rows("SELECT * FROM v ORDER BY id").await, ["1|1", "1001|1"]);
+    assert_eq!(reader.rows("SELECT * FROM t WHERE id <= 2 ORDER BY id").await, ["1|1", "2|2"]);
+    assert_placed(&reader).await;
+}
+
+#[tokio::test]
+async fn compactions_and_splits_keep_new_columns_and_fail_no_change() {
+    let cluster = Cluster::start(3).await;
+    let (client, other) = (cluster.connect(1).await, cluster.connect(2).await);
+    let segments = async || other.row("SELECT segments FROM shardline.tables WHERE name = 't'").await.parse::<u64>();
+    let shards = async || other.row("SELECT count(DISTINCT shard) FROM shardline.shards").await.parse::<u64>().unwrap();
+
+    // The compaction has written the old shape, with the rows' ids where the new columns will be.
+    cluster.close_gate("compacted");
+    fill(&client, 4000, 10).await;
+    cluster.held_at("compacted").await;
+    client.run("ALTER TABLE t ADD a bigint, ADD b bigint, ADD c text").await;
+    cluster.open_gate("compacted");
+    let merged = 3 * shards().await;
+    eventually("segments are merged", async || segments().await.unwrap() <= merged).await;
+    let filled =
+        "SELECT count(*), count(a), count(b), count(c), (SELECT count(*) FROM t WHERE a IS NULL AND b IS NULL),
+        (SELECT count(*) FROM t WHERE a >= 0 OR b >= 0) FROM t";
+    assert_eq!(client.row(filled).await, "4000|0|0|0|4000|0");
+    client.run("DELETE FROM t WHERE id % 10 = 0").await;
+    for part in 1..6 {
+        client.run(&format!("UPDATE t SET a = id, b = k, c = 'c' WHERE id % 10 = {part}")).await;
+    }
+    let deleted = "SELECT deleted_rows FROM shardline.tables WHERE name = 't'";
+    eventually("the deleted rows are dropped", async || client.row(deleted).await == "0").await;
+    assert_eq!(client.row(filled).await, "3600|2000|2000|2000|1600|2000");
+
+    // Segments of both shapes are cut, and none of that stands in the way of the new key.
+    client.run("ALTER TABLE t ADD d date; INSERT INTO t (id, k, d) VALUES (0, 0, '2020-01-01')").await;
+    client.run(&format!("BEGIN; {REDISTRIBUTE}")).await;
+    let before = shards().await;
+    cluster.launcher("add --nodes 5").await;
+    eventually("shards are split", async || shards().await >= 2 * before).await;
+    assert_eq!(other.row(filled).await, "3601|2000|2000|2000|1601|2000");
+    assert_eq!(other.rows("SELECT id FROM t WHERE d IS NOT NULL").await, ["0"]);
+    client.run("COMMIT").await;
+    assert_eq!(other.row(filled).await, "3601|2000|2000|2000|1601|2000");
+    assert_placed(&other).await;
+
+    // A compaction of the old table that commits after the change brings nothing back.
+    cluster.close_gate("compact");
+    fill(&client, 4000, 10).await;
+    cluster.held_at("compact").await;
+    client.run(REDISTRIBUTE).await;
+    cluster.open_gate("compact");
+    assert_eq!(other.row(TOTALS).await, "4000|4000|1998000");
+    assert_placed(&other).await;
+}
+
+#[tokio::test]
+async fn no_confirmed_row_is_lost_while_the_key_keeps_changing() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.connect(1).await;
+    fill(&client, 1000, 1).await;
+    let changes = Cell::new(0);
+    let succeeds = async |client: &Client, sql: &str| match patiently(client.simple_query(sql)).await {
+        Ok(_) => true,
+        failure => {
+            assert_eq!(refusal(failure).code().code(), "40001");
+            false
+        }
+    };
+    let write = async |node: usize| {
+        let (client, mut confirmed) = (cluster.connect(node).await, 0);
+        while changes.get() < 20 {
+            let id = 1_000_000 * node + confirmed;
+            confirmed += usize::from(succeeds(&client, &format!("INSERT INTO t VALUES ({id}, {id} % 1000)")).await);
+            // Writers that never pause would always win.
+            tokio::time::sleep(std::time::Duration::from_millis(id as u64 * 37 % 300)).await;
+        }
+        confirmed
+    };
+    let change = async {
+        while changes.get() < 20 {
+            let to = ["BY (k)", "REPLICATED", "BY (id)"][changes.get() % 3];
+            let done = succeeds(&client, &format!("ALTER TABLE t SET DISTRIBUTED {to}")).await;
+            changes.set(changes.get() + usize::from(done));
+        }
+    };
+    let (confirmed, ()) = patiently(async { tokio::join!(join_all([2, 3].map(write)), change) }).await;
+    let rows = 1000 + confirmed.iter().sum::<usize>();
+    assert_eq!(client.row("SELECT count(*), count(DISTINCT id) FROM t").await, format!("{rows}|{rows}"));
+    assert_placed(&client).await;
+}
+
+#[tokio::test]
+async fn a_death_in_the_middle_of_a_change_leaves_the_old_table_or_the_new() {
+    let cluster = Cluster::start(5).await;
+    let watcher = cluster.connect(2).await;
+    fill(&watcher, 1_000_000, 1).await;
+    let totals = watcher.row(TOTALS).await;
+    let distribution = "SELECT distribution FROM shardline.tables WHERE name = 't'";
+    // The change cannot end while a node that it needs is paused. Node 1 leads the catalog at first.
+    for (coordinator, victim, left) in [(3, 3, "BY (id)"), (3, 1, "BY (k)")] {
+        let client = cluster.connect(coordinator).await;
+        client.run("BEGIN; SELECT 1").await;
+        cluster.signal(5, Signal::SIGSTOP);
+        let kill = async {
+            let begun =
+                format!("SELECT count(*) FROM shardline.queries WHERE query = '{REDISTRIBUTE}' AND state = 'running'");
+            eventually("the change has begun", async || watcher.row(&begun).await == "1").await;
+            cluster.kill([victim]).await;
+            cluster.signal(5, Signal::SIGCONT);
+        };
+        let change = format!("{REDISTRIBUTE}; COMMIT");
+        let (outcome, ()) = tokio::join!(patiently(client.simple_query(&change)), kill);
+        assert_eq!(outcome.is_ok(), victim != coordinator, "{outcome:?}");
+        assert_eq!([watcher.row(distribution).await, watcher.row(TOTALS).await], [left, &totals]);
+        assert_placed(&watcher).await;
+        cluster.launcher("up").await;
+    }
+    cluster.kill(1..=5).await;
+    cluster.launcher("up").await;
+    let client = cluster.connect(1).await;
+    assert_eq!([client.row(distribution).await, client.row(TOTALS).await], ["BY (k)", &totals]);
+    assert_placed(&client).await;
+}
