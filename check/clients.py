@@ -20,7 +20,7 @@ STRATEGIES = ["auto", "shuffle", "broadcast"]
 
 
 def connect(address, timeout_s=3):
-    dsn = f"postgresql://shardline@{address}/shardline"
+    dsn = f"postgresql://shardline@{address}/shardline"  # The password is in PGPASSWORD.
     return psycopg.connect(dsn, autocommit=True, connect_timeout=timeout_s, prepare_threshold=None, keepalives_idle=5)
 
 

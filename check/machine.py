@@ -11,6 +11,7 @@ from record import now
 from watch import watch
 
 BUDGET_MIB = 128
+SECRET = "/run/secret"
 DISK_BYTES = 1536 << 20
 # ext4's own means of testing power loss: stop all I/O at once, and write neither data nor journal.
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
@@ -52,6 +53,7 @@ class Machine:
         command += ["FAKETIME_FORCE_MONOTONIC_FIX=0"]  # With that fix, timed waits return at once and threads spin.
         command += [self.binary, "node", "--name", self.name, "--domain", self.name, "--data", self.data]
         command += ["--listen", self.listen, "--sql", self.sql, "--memory", f"{BUDGET_MIB}MiB", "--threads", "2"]
+        command += ["--secret-file", SECRET]
         command += ["--move-rate", "2MiB"]  # Slow enough for faults to fall inside moves.
         command += ["--join", ",".join(peer.listen for peer in peers if peer is not self)] if peers else ["--init"]
         with self.log.open("a") as log:

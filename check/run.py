@@ -7,6 +7,7 @@ import argparse
 import itertools
 import os
 import random
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -16,7 +17,7 @@ import psycopg
 import verify
 from clients import Clients, connect, execute
 from faults import FAULTS, all_copies_down
-from machine import Machine, make_network, shell
+from machine import SECRET, Machine, make_network, shell
 from record import Record, now
 
 RECOVERY_S = 120  # A node that does not answer this long after a fault has ended is taken to be stuck.
@@ -42,9 +43,16 @@ class Cluster:
         machine = Machine(next(self.numbers), self.binary, Path("/run/disks"), self.directory, self.record)
         machine.start(self.machines)
         self.machines.append(machine)
+        if machine.name == "n1":
+            os.environ["PGPASSWORD"] = self.wait("no admin was made", lambda: self.make_admin(machine))
         self.await_answer(machine, "SELECT count(*) FROM shardline.nodes")
         self.addresses[machine.name] = machine.sql
         self.added_at = now()
+
+    def make_admin(self, machine):
+        """Gives the password, or nothing if the node is not up yet."""
+        command = [self.binary, "admin", "--node", machine.listen, "--secret-file", SECRET]
+        return subprocess.run(command, capture_output=True, text=True).stdout.strip()
 
     def ask(self, machine, sql):
         try:
@@ -134,6 +142,7 @@ def inflict(cluster, fault, hold_s, rng):
 def run(args):
     make_network()
     shell("mkdir /run/disks")
+    subprocess.run([args.binary.resolve(), "secret", SECRET], check=True)
     record, rng = Record(args.record / "run.jsonl"), random.Random(args.seed)
     cluster = Cluster(args.binary.resolve(), args.record.resolve(), record)
     for _ in range(args.nodes):

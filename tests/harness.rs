@@ -100,6 +100,12 @@ impl Cluster {
         self.nodes().swap_remove(number - 1)
     }
 
+    /// Of the launcher's admin, `shardline`.
+    pub fn password(&self) -> String {
+        let config: tokio_postgres::Config = self.node(1).dsn.parse().unwrap();
+        String::from_utf8_lossy(config.get_password().unwrap()).into()
+    }
+
     pub async fn connect(&self, number: usize) -> Client {
         Client::connect(&self.node(number).dsn).await.unwrap()
     }

@@ -1,5 +1,6 @@
 //! What drivers do not let a test say: exact sequences of messages, and malformed ones.
 
+use postgres_protocol::authentication::sasl::{ChannelBinding, ScramSha256};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -7,28 +8,36 @@ use tokio::{
 
 use crate::harness::{Cluster, patiently};
 
-struct RawClient(TcpStream);
+pub const STARTUP: &[u8] = b"\0\0\0\x18\0\x03\0\0user\0shardline\0\0";
+
+pub struct RawClient(pub TcpStream);
 
 impl RawClient {
-    async fn connect(cluster: &Cluster) -> Self {
-        let mut socket = TcpStream::connect(cluster.node(1).sql).await.unwrap();
-        socket.write_all(b"\0\0\0\x10\0\x03\0\0user\0x\0\0").await.unwrap();
-        let mut client = Self(socket);
-        client.ask(&[]).await;
+    pub async fn connect(cluster: &Cluster) -> Self {
+        let mut client = Self(TcpStream::connect(cluster.node(1).sql).await.unwrap());
+        let mut scram = ScramSha256::new(cluster.password().as_bytes(), ChannelBinding::unsupported());
+        client.0.write_all(&[STARTUP, &framed(&scram_first(scram.message()))].concat()).await.unwrap();
+        client.reply().await.unwrap();
+        scram.update(&client.reply().await.unwrap().1[4..]).unwrap();
+        assert!(client.ask(&[&[b"p", scram.message()].concat()]).await.ends_with("Z:I"));
         client
+    }
+
+    async fn reply(&mut self) -> Option<(u8, Vec<u8>)> {
+        let kind = patiently(self.0.read_u8()).await.ok()?;
+        let mut body = vec![0; self.0.read_u32().await.unwrap() as usize - 4];
+        self.0.read_exact(&mut body).await.unwrap();
+        Some((kind, body))
     }
 
     /// Sends messages that are written as a type byte and a body. Gives the types of the replies up to ReadyForQuery,
     /// with the first value of a row, the tag of a command and the SQLSTATE of an error.
-    async fn ask(&mut self, messages: &[&[u8]]) -> String {
+    pub async fn ask(&mut self, messages: &[&[u8]]) -> String {
         for message in messages {
-            let length = (message.len() as u32 + 3).to_be_bytes();
-            self.0.write_all(&[&message[..1], &length, &message[1..]].concat()).await.unwrap();
+            self.0.write_all(&framed(message)).await.unwrap();
         }
         let mut replies = Vec::new();
-        while let Ok(kind) = patiently(self.0.read_u8()).await {
-            let mut body = vec![0; self.0.read_u32().await.unwrap() as usize - 4];
-            self.0.read_exact(&mut body).await.unwrap();
+        while let Some((kind, body)) = self.reply().await {
             let mut fields = body.split(|&byte| byte == 0);
             let shown = match kind {
                 b'D' => &body[6..],
@@ -48,6 +57,15 @@ impl RawClient {
         }
         replies.join(" ")
     }
+}
+
+/// Puts the length between a message's type and its body.
+pub fn framed(message: &[u8]) -> Vec<u8> {
+    [&message[..1], &(message.len() as u32 + 3).to_be_bytes(), &message[1..]].concat()
+}
+
+pub fn scram_first(text: &[u8]) -> Vec<u8> {
+    [b"pSCRAM-SHA-256\0", &(text.len() as u32).to_be_bytes()[..], text].concat()
 }
 
 const BIND: &[u8] = b"B\0\0\0\0\0\0\0\0";

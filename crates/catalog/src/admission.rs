@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use transport::{Service, Transport};
 
 use crate::{
-    Start,
+    Start, User,
     identity::{Badge, Identity, sync_parent},
     member::Profile,
     node::Node,
@@ -38,6 +38,8 @@ pub enum Knock {
     Greet { badge: Badge, address: SocketAddr, voters: Vec<NodeId> },
     /// Asks for the node's own badge.
     Who,
+    /// From an operator who holds the cluster's secret.
+    Appoint(User),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,6 +94,11 @@ pub async fn identify(
         sleep(pause).await;
         pause = LONGEST_PAUSE.min(pause * 2);
     }
+}
+
+/// Makes or replaces a user through the node at `address`. So the first admin is made, and a lost password replaced.
+pub async fn appoint(transport: &Transport, address: SocketAddr, user: User) -> Result<()> {
+    knock(transport, address, &Knock::Appoint(user)).await.map(drop)
 }
 
 async fn knock(transport: &Transport, address: SocketAddr, knock: &Knock) -> Result<Welcome> {
@@ -188,6 +195,9 @@ impl Node {
                 NodeId(self.client.ask(Request::Propose(Command::Join { token, profile })).await?)
             }
             Knock::Who => self.id,
+            Knock::Appoint(user) => {
+                self.client.ask::<u64>(Request::Propose(Command::Appoint(user))).await.map(|_| self.id)?
+            }
             Knock::Greet { badge, .. } if badge.cluster != self.cluster => {
                 let message =
                     format!("this directory belongs to another cluster than the node at {}", self.profile.address);

@@ -30,6 +30,7 @@ mod tests;
 mod user;
 mod voter;
 
+pub use admission::appoint;
 pub use catalog::{Catalog, Config, Start};
 pub use change::{Change, Step, concurrent_update};
 pub use holdings::{Intent, Pin};

@@ -63,6 +63,7 @@ impl Coordinator {
         lanes: usize,
     ) -> Arc<Self> {
         Vitals::serve(&transport, governor.clone());
+        let turnstile = Turnstile::new(transport.has_secret());
         let history = History::start(transport.clone(), catalog.me());
         Arc::new(Self {
             transport,
@@ -73,7 +74,7 @@ impl Coordinator {
             governor,
             lanes,
             history,
-            turnstile: Turnstile::default(),
+            turnstile,
         })
     }
 

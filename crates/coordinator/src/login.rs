@@ -31,11 +31,18 @@ pub struct Challenge {
 }
 
 /// Strangers, however many, cost the leader one call at a time and this node one thread.
-#[derive(Default)]
 pub struct Turnstile {
+    /// A cluster with a secret lets nobody in on trust, not even before it has users.
+    has_secret: bool,
     /// When the last call to the leader began, and whether it was answered.
     refreshed: Mutex<Option<(Instant, bool)>>,
     hashing: Arc<Mutex<()>>,
+}
+
+impl Turnstile {
+    pub fn new(has_secret: bool) -> Self {
+        Self { has_secret, refreshed: Mutex::default(), hashing: Arc::default() }
+    }
 }
 
 impl Coordinator {
@@ -45,7 +52,11 @@ impl Coordinator {
     }
 
     fn needs_password_at(&self, snapshot: &Snapshot) -> bool {
-        snapshot.users().next().is_some()
+        self.turnstile.has_secret || snapshot.users().next().is_some()
+    }
+
+    pub fn lets_nobody_in(&self) -> bool {
+        self.turnstile.has_secret && self.catalog.latest().users().next().is_none()
     }
 
     /// For a door that is given the password itself.

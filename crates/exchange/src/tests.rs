@@ -53,7 +53,7 @@ fn cluster(count: u32) -> Vec<Node> {
     };
     let assignment = Arc::new(Assignment::new(&ShardMap { shards: (0..count).map(shard).collect() }, &[]).unwrap());
     let node = |id| {
-        let transport = Transport::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let transport = Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
         transport.identify(1, NodeId(id));
         let dir = tempfile::tempdir().unwrap();
         let governor = Governor::new(POOL_BYTES, dir.path().into()).unwrap();

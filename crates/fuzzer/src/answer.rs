@@ -65,8 +65,10 @@ impl Node {
 }
 
 pub async fn connect(dsn: &str) -> Result<Client> {
-    let (client, connection) =
-        tokio_postgres::connect(dsn, NoTls).await.with_context(|| format!("cannot reach {dsn}"))?;
+    // An error names the host and not the whole `dsn`, which holds a password.
+    let config: tokio_postgres::Config = dsn.parse()?;
+    let unreached = || format!("cannot reach {:?}, port {:?}", config.get_hosts(), config.get_ports());
+    let (client, connection) = config.connect(NoTls).await.with_context(unreached)?;
     tokio::spawn(connection);
     Ok(client)
 }

@@ -2,13 +2,17 @@
 //!
 //! It never knows how a join runs.
 
+mod admin;
 mod node;
 mod postgres;
 mod stop;
 mod tls;
 
+pub use admin::appoint_admin;
 pub use catalog::Start;
 pub use memory::Backstop;
+pub use model::Error;
 pub use node::{Config, Node, assemble};
 pub use shards::Policy;
 pub use tls::Tls;
+pub use transport::Secret;

@@ -1,8 +1,9 @@
 use std::{
     convert::Infallible,
-    fs::{self, File, TryLockError},
+    fs::{DirBuilder, File, TryLockError},
     io,
     net::SocketAddr,
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -18,13 +19,16 @@ use model::{Error, Result, SqlState};
 use shards::{Policy, Shards};
 use tokio::net::TcpSocket;
 use tokio_util::task::AbortOnDropHandle;
-use transport::Transport;
+use transport::{Secret, Transport};
 
 use crate::{Tls, postgres::FrontDoor, stop::Stop};
 
 /// The part of the budget that work may reserve. The rest is for what nobody counts: stacks, the catalog, batches
 /// in flight, and pages that the allocator has not yet given back.
 const POOL_PERCENT: usize = 50;
+
+/// Other nodes' messages come nowhere near this part of the budget, unless one of those nodes is broken.
+const MESSAGES_BUDGET_DIVISOR: usize = 4;
 
 /// A sort merges dozens of runs, and holds a row of each.
 const VALUES_PER_BUDGET: usize = 64;
@@ -78,6 +82,8 @@ pub struct Config {
     pub policy: Policy,
     /// With it, clients beyond this machine must use TLS.
     pub tls: Option<Tls>,
+    /// With it, other nodes must prove that they hold it too, and clients need passwords.
+    pub secret: Option<Arc<Secret>>,
 }
 
 impl Node {
@@ -96,7 +102,11 @@ impl Node {
         let (tls, stop) = (config.tls.clone(), Stop::default());
         let console = Console::new(name.clone(), stop.begun.clone());
         let http = config.http_address.map(|address| serve_http(address, &console, tls.as_ref())).transpose()?;
-        let (coordinator, governor) = assemble(config, Transport::bind(address)?).await?;
+        let transport = Transport::bind(address, config.secret.clone())?;
+        let (coordinator, governor) = assemble(config, transport).await?;
+        if coordinator.lets_nobody_in() {
+            tracing::info!("nobody can log in until `shardline admin` has made the first user");
+        }
         let door = Arc::new(FrontDoor::new(coordinator.clone(), governor.clone(), threads, tls, stop.clone()));
         Ok(Self { coordinator, governor, door, console, stop, sql_socket, _http: http, _lock: lock })
     }
@@ -140,6 +150,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
     let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
     backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop));
     governor.set_spill_quota(spill_bytes.unwrap_or(free_bytes(&data_dir)? / 2));
+    transport.limit_messages(memory_bytes / MESSAGES_BUDGET_DIVISOR);
     expression::set_value_limit(memory_bytes / VALUES_PER_BUDGET);
     let slots = slot_limits(governor.pool_bytes(), threads);
     let dir = data_dir.join("catalog");
@@ -173,7 +184,8 @@ fn free_bytes(dir: &Path) -> Result<u64> {
 
 /// Two processes on one directory would vote twice as one node. The lock ends with the process, however it ends.
 fn lock(dir: &Path) -> Result<File> {
-    let file = fs::create_dir_all(dir).and_then(|()| File::create(dir.join("lock")));
+    // It will hold every row, and what is kept of passwords.
+    let file = DirBuilder::new().recursive(true).mode(0o700).create(dir).and_then(|()| File::create(dir.join("lock")));
     let file = file.map_err(|error| failed(format!("cannot use {}", dir.display()), error))?;
     match file.try_lock() {
         Ok(()) => Ok(file),

@@ -49,7 +49,7 @@ async fn show(layout: &Layout, gb: f64) -> Result<()> {
         plan.into_iter().flatten().flatten().for_each(|line| println!("{line}"));
     }
 
-    println!("\nTo ask your own questions:\n  psql {}", dsns[0]);
+    println!("\nTo ask your own questions:\n  {}", layout.psql());
     println!("To see the nodes, and these joins as pictures:\n  {}", layout.nodes[0].console());
     if std::io::stdout().is_terminal() {
         println!("Ctrl-C stops the cluster and deletes its data.");

@@ -14,7 +14,7 @@ mod options;
 mod security;
 mod size;
 
-use std::{env, ffi::OsString, process::ExitCode};
+use std::{env, ffi::OsString, path::PathBuf, process::ExitCode};
 
 use clap::{Args, Parser, Subcommand};
 
@@ -35,6 +35,10 @@ enum Command {
     /// Start, grow and stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Make a cluster's secret, in a new file that only you can read. Copy it to every machine
+    Secret { file: PathBuf },
+    /// Make a cluster's first admin, or replace a lost password. It takes the cluster's secret, and prints the password
+    Admin(security::Admin),
     /// Load a workload, ask its queries, check the answers against DuckDB, and report waits, bytes and memory
     Bench(bench::Arguments),
     /// Ask random queries of random tables, under every strategy, and check the answers against PostgreSQL
@@ -48,6 +52,8 @@ fn main() -> ExitCode {
         Command::Bench(arguments) => bench::run(arguments),
         Command::Fuzz(arguments) => fuzz::run(arguments),
         Command::Node(arguments) => node::run(*arguments),
+        Command::Secret { file } => security::new_secret(&file),
+        Command::Admin(arguments) => arguments.run(),
         Command::Cluster(command) => cluster::run(command),
     });
     match outcome {

@@ -151,6 +151,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
     let memory_bytes = arguments.memory.map_or_else(|| machine::memory().0 / 4 * 3, |size| size.0);
     ensure!(memory_bytes >= LEAST_MEMORY.0, "a node needs at least {LEAST_MEMORY}");
+    let listening = [Some(arguments.listen), Some(arguments.sql), arguments.http, arguments.flight];
     let config = Config {
         name: arguments.name.unwrap_or_else(|| arguments.listen.to_string()),
         data_dir: arguments.data,
@@ -166,6 +167,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         threads: arguments.threads.map_or_else(machine::cores, usize::from),
         policy: arguments.upkeep.policy(),
         tls: arguments.security.tls()?,
+        secret: arguments.security.secret(listening.into_iter().flatten())?,
     };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.threads)
@@ -198,14 +200,17 @@ async fn serve_until_stopped(config: Config, slow_after: Duration, grace: Durati
             tracing::info!("stopping at once");
             Ok(())
         }
-        served = serve => served.map_err(|error| {
-            let lines = [Some(&error.message), error.detail.as_ref(), error.hint.as_ref()];
-            anyhow!(lines.into_iter().flatten().cloned().collect::<Vec<_>>().join("\n"))
-        }),
+        served = serve => served.map_err(explained),
     }
 }
 
-fn address(text: &str) -> Result<SocketAddr> {
+/// An error with its detail and its hint.
+pub fn explained(error: server::Error) -> anyhow::Error {
+    let lines = [Some(&error.message), error.detail.as_ref(), error.hint.as_ref()];
+    anyhow!(lines.into_iter().flatten().cloned().collect::<Vec<_>>().join("\n"))
+}
+
+pub fn address(text: &str) -> Result<SocketAddr> {
     match text.trim_start_matches(':').parse::<u16>() {
         Ok(port) => Ok((Ipv4Addr::LOCALHOST, port).into()),
         Err(_) => text.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the host has no address"),

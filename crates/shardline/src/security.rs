@@ -1,14 +1,46 @@
-//! A node's credentials.
+//! A node's credentials, and the commands that make them: `shardline secret` and `shardline admin`.
 
-use std::path::PathBuf;
+use std::{
+    fs::{self, File},
+    io::Write,
+    net::SocketAddr,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use rand::distr::{Alphanumeric, SampleString};
 use serde::{Deserialize, Serialize};
-use server::Tls;
+use server::{Secret, Tls};
 
-#[derive(Args, Clone, Default, Serialize, Deserialize)]
+use crate::node::{address, explained};
+
+pub const FIRST_ADMIN: &str = "shardline";
+
+/// Letters and digits, which need no quoting anywhere. These make 262 and 142 bits.
+const SECRET_CHARACTERS: usize = 44;
+const PASSWORD_CHARACTERS: usize = 24;
+
+#[derive(Args)]
 pub struct Security {
+    /// The cluster's secret, as `shardline secret` makes it. With it, nodes prove themselves and clients need passwords
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+    #[command(flatten)]
+    encryption: Encryption,
+    /// Listen beyond loopback without a secret. Whoever reaches the node can then read and change everything
+    #[arg(long)]
+    insecure: bool,
+}
+
+/// The launcher hands these on to its nodes.
+#[derive(Args, Clone, Default, Serialize, Deserialize)]
+pub struct Encryption {
+    /// Encrypt all traffic with other nodes
+    #[arg(long)]
+    encrypt: bool,
     /// The certificate that clients are shown, as PEM. Clients on other machines must then use TLS
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -18,8 +50,99 @@ pub struct Security {
 }
 
 impl Security {
+    /// Fails if the node, listening at these addresses, would be open to other machines by mistake.
+    pub fn secret(&self, listening: impl IntoIterator<Item = SocketAddr>) -> Result<Option<Arc<Secret>>> {
+        if let Some(file) = &self.secret_file {
+            return read_secret(file, self.encryption.encrypt).map(Some);
+        }
+        ensure!(!self.encryption.encrypt, "--encrypt needs --secret-file");
+        for address in listening {
+            ensure!(
+                self.insecure || address.ip().to_canonical().is_loopback(),
+                "without a secret, anybody who reaches {address} could read and change everything\n\
+                 Make one with `shardline secret FILE`, and give every node --secret-file FILE. Or say --insecure."
+            );
+        }
+        Ok(None)
+    }
+
     pub fn tls(&self) -> Result<Option<Tls>> {
-        let files = self.tls_cert.as_ref().zip(self.tls_key.as_ref());
+        let files = self.encryption.tls_cert.as_ref().zip(self.encryption.tls_key.as_ref());
         Ok(files.map(|(certificates, key)| Tls::load(certificates, key)).transpose()?)
     }
+}
+
+impl Encryption {
+    /// The paths become absolute, since a node may be restarted from anywhere.
+    pub fn or(self, other: Self) -> Result<Self> {
+        let absolute = |path: Option<PathBuf>| path.map(std::path::absolute).transpose();
+        Ok(Self {
+            encrypt: self.encrypt || other.encrypt,
+            tls_cert: absolute(self.tls_cert)?.or(other.tls_cert),
+            tls_key: absolute(self.tls_key)?.or(other.tls_key),
+        })
+    }
+
+    pub fn arguments(&self) -> impl Iterator<Item = String> {
+        let arguments = [
+            self.encrypt.then(|| "--encrypt".into()),
+            self.tls_cert.as_ref().map(|file| format!("--tls-cert={}", file.display())),
+            self.tls_key.as_ref().map(|file| format!("--tls-key={}", file.display())),
+        ];
+        arguments.into_iter().flatten()
+    }
+}
+
+#[derive(Args)]
+pub struct Admin {
+    /// The --listen address of any node
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7433", value_parser = address)]
+    pub node: SocketAddr,
+    /// The cluster's secret, if it has one
+    #[arg(long, value_name = "FILE")]
+    pub secret_file: Option<PathBuf>,
+    /// Who is to be an admin. The user is created if need be
+    #[arg(long, value_name = "NAME", default_value = FIRST_ADMIN)]
+    pub user: String,
+}
+
+impl Admin {
+    /// Prints the password alone, so that it can be sent to a file.
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn run(self) -> Result<()> {
+        let password = new_password();
+        self.appoint(&password).await?;
+        eprintln!("{} is an admin, with this new password:", self.user);
+        println!("{password}");
+        Ok(())
+    }
+
+    pub async fn appoint(&self, password: &str) -> Result<()> {
+        let secret = self.secret_file.as_ref().map(|file| read_secret(file, true)).transpose()?;
+        server::appoint_admin(self.node, secret, &self.user, password).await.map_err(explained)
+    }
+}
+
+pub fn new_password() -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), PASSWORD_CHARACTERS)
+}
+
+/// Never replaces one, which would cut the node off from its cluster.
+pub fn new_secret(file: &Path) -> Result<()> {
+    write_private(file, &Alphanumeric.sample_string(&mut rand::rng(), SECRET_CHARACTERS))
+}
+
+/// Makes a new file that only its owner can ever have opened.
+pub fn write_private(path: &Path, line: &str) -> Result<()> {
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    let mut file = file.with_context(|| format!("cannot create {}", path.display()))?;
+    file.write_all(format!("{line}\n").as_bytes())?;
+    Ok(file.sync_all()?)
+}
+
+fn read_secret(file: &Path, encrypt: bool) -> Result<Arc<Secret>> {
+    let (name, secret) = (file.display(), fs::read(file));
+    let secret = secret.with_context(|| format!("cannot read the secret in {name}"))?;
+    ensure!(fs::metadata(file)?.permissions().mode() & 0o007 == 0, "everybody may read {name}: run chmod 600 on it");
+    Ok(Arc::new(Secret::new(secret.trim_ascii(), encrypt).map_err(explained)?))
 }

@@ -43,7 +43,7 @@ impl Cluster {
         let governor = Governor::new(POOL_BYTES, dir.path().join("spill")).unwrap();
         let mut nodes: Vec<Shards> = Vec::new();
         for at in 0..count {
-            let transport = Transport::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+            let transport = Transport::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
             let (address, name) = (transport.local_address(), format!("n{at}"));
             let catalog = Catalog::open(Config {
                 dir: dir.path().join(&name).join("catalog"),

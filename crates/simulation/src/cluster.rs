@@ -158,6 +158,7 @@ impl Cluster {
             threads: 1,
             policy: POLICY,
             tls: None,
+            secret: None,
         };
         let (coordinator, is_leaving) = (Arc::new(OnceLock::new()), self.leaving == Some(machine));
         let (assembled, up) = (server::assemble(config, transport.clone()), coordinator.clone());

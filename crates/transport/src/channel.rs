@@ -9,6 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use model::{Result, SqlState};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
     Service,
@@ -33,7 +34,7 @@ impl Channel {
         let end = Arc::new(End { connection, id, service });
         Self {
             sender: Sender { end: end.clone(), unsent: None },
-            receiver: Receiver { end, partial: Vec::new(), read_bytes: 0 },
+            receiver: Receiver { end, partial: Vec::new(), room: Vec::new(), read_bytes: 0 },
         }
     }
 
@@ -112,6 +113,8 @@ impl Drop for Sender {
 pub struct Receiver {
     end: Arc<End>,
     partial: Vec<u8>,
+    /// What `partial` takes of the node's limit.
+    room: Vec<OwnedSemaphorePermit>,
     /// Read, but not yet given back to the sender's window.
     read_bytes: usize,
 }
@@ -139,8 +142,22 @@ impl Receiver {
             if frame.kind != Kind::Part && self.partial.is_empty() {
                 return Poll::Ready(Ok(Some(frame.payload)));
             }
+            let cost = frame.payload.len() + FRAME_COST_BYTES;
+            let Ok(room) = end.connection.unfinished.clone().try_acquire_many_owned(cost as u32) else {
+                const WHY: &str = "it sent a message that this node has no memory for";
+                drop(state);
+                end.connection.fail(WHY);
+                // The rest of it must not be taken for a message of its own.
+                let mut state = end.connection.state.lock();
+                let flow = end.flow(&mut state);
+                (flow.inbox, self.partial, self.room) = Default::default();
+                flow.receiving = true;
+                return Poll::Ready(Err(end.connection.error(WHY)));
+            };
+            self.room.push(room);
             self.partial.extend_from_slice(&frame.payload);
             if frame.kind != Kind::Part {
+                self.room.clear();
                 return Poll::Ready(Ok(Some(std::mem::take(&mut self.partial).into())));
             }
         }

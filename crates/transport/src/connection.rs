@@ -42,6 +42,7 @@ pub struct Connection {
     /// There is output, or the connection has failed.
     pub changed: Notify,
     pub state: Mutex<State>,
+    pub unfinished: Arc<Semaphore>,
     node: Weak<Node>,
     unsent: Arc<Semaphore>,
     node_unsent: Arc<Semaphore>,
@@ -87,6 +88,7 @@ impl Connection {
             created: Instant::now(),
             changed: Notify::new(),
             state: Mutex::new(State { next_channel: u64::from(!dialed), ..State::default() }),
+            unfinished: node.unfinished.clone(),
             node: Arc::downgrade(node),
             unsent: Arc::new(Semaphore::new(UNSENT_BYTES)),
             node_unsent: node.unsent.clone(),

@@ -1,4 +1,4 @@
-//! How nodes reach each other: channels, calls and posts over plain TCP, and the trees that messages fan out along.
+//! How nodes reach each other: channels, calls and posts over TCP, and the trees that messages fan out along.
 //!
 //! A pair of nodes shares one connection, opened on demand, and has a second one for Raft. If both dial at the same
 //! moment they keep both connections, because agreeing on one would cost a round trip. All sockets are served by one
@@ -16,6 +16,9 @@ mod lobby;
 mod node;
 mod pipe;
 mod post;
+mod proof;
+#[cfg(test)]
+mod proof_tests;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -28,6 +31,7 @@ pub use lobby::Lobby;
 pub use node::Transport;
 pub use pipe::Pipe;
 pub use post::{Link, MAX_POST_BYTES, PostHandler, Watch};
+pub use proof::Secret;
 pub use tls::crypto_provider;
 
 use model::NodeId;

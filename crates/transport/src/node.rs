@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Channel, Doubts, Link, PostHandler, Service, UNIDENTIFIED,
+    Channel, Doubts, Link, PostHandler, Secret, Service, UNIDENTIFIED,
     connection::Connection,
     frame::{Frame, Hello, Kind},
     liveness::TICK,
@@ -35,7 +35,10 @@ pub struct Transport(pub(crate) Arc<Node>);
 
 pub(crate) struct Node {
     pub unsent: Arc<Semaphore>,
+    /// Room for the messages that have arrived in part.
+    pub unfinished: Arc<Semaphore>,
     pub doubts: Doubts,
+    pub secret: Option<Arc<Secret>>,
     address: SocketAddr,
     io: Handle,
     dialer: Dialer,
@@ -67,24 +70,35 @@ type Handler = Arc<dyn Fn(NodeId, Channel) + Send + Sync>;
 type Dialer = Box<dyn Fn(&Handle, SocketAddr, Hello, Arc<Connection>) + Send + Sync>;
 
 impl Transport {
-    /// Listens, and starts the I/O thread.
-    pub fn bind(listen: SocketAddr) -> Result<Self> {
+    /// Listens, and starts the I/O thread. With a secret, it talks to nobody who does not prove to hold it too.
+    pub fn bind(listen: SocketAddr, secret: Option<Arc<Secret>>) -> Result<Self> {
         let cannot_listen = |error| Error::new(SqlState::IO_ERROR, format!("cannot listen on {listen}: {error}"));
         let listener = socket::listen(listen).map_err(cannot_listen)?;
         let address = listener.local_addr()?;
         let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(2).build()?;
         let (running, stopped) = oneshot::channel();
-        let dial = |io: &Handle, address, hello, connection| drop(io.spawn(socket::dial(address, hello, connection)));
-        let transport = Self::new(address, runtime.handle().clone(), Box::new(dial), running);
+        let ours = secret.clone();
+        let dial = move |io: &Handle, address, hello, connection| {
+            drop(io.spawn(socket::dial(address, hello, connection, ours.clone())))
+        };
+        let transport = Self::new(address, runtime.handle().clone(), Box::new(dial), running, secret);
         runtime.spawn(socket::accept_all(listener, Arc::downgrade(&transport.0)));
         std::thread::Builder::new().name("io".into()).spawn(move || runtime.block_on(stopped))?;
         Ok(transport)
     }
 
-    pub(crate) fn new(address: SocketAddr, io: Handle, dialer: Dialer, running: oneshot::Sender<()>) -> Self {
+    pub(crate) fn new(
+        address: SocketAddr,
+        io: Handle,
+        dialer: Dialer,
+        running: oneshot::Sender<()>,
+        secret: Option<Arc<Secret>>,
+    ) -> Self {
         let node = Arc::new(Node {
             unsent: Arc::new(Semaphore::new(NODE_UNSENT_BYTES)),
+            unfinished: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
             doubts: Doubts::default(),
+            secret,
             address,
             io,
             dialer,
@@ -105,6 +119,15 @@ impl Transport {
     /// Where it listens, with the real port if it was bound to port zero.
     pub fn local_address(&self) -> SocketAddr {
         self.0.address
+    }
+
+    /// For all messages together that have arrived in part. The one that exceeds it ends its connection. Call it once.
+    pub fn limit_messages(&self, bytes: usize) {
+        self.0.unfinished.forget_permits(Semaphore::MAX_PERMITS - bytes);
+    }
+
+    pub fn has_secret(&self) -> bool {
+        self.0.secret.is_some()
     }
 
     /// The I/O thread, for timers that must not wait behind a join. Nothing on it may block.
@@ -223,7 +246,7 @@ impl Node {
             connection.state.lock().failure = Some(connection.error(why));
             return false;
         };
-        // A call to an address is anonymous, so that a node of another cluster can answer that it is one.
+        // A call to an address names no node, so that a node of another cluster can answer that it is one.
         let from = if connection.peer == UNIDENTIFIED { UNIDENTIFIED } else { state.me };
         let hello = Hello { cluster: state.cluster, from, to, urgent: connection.urgent };
         state.all.push(connection.clone());

@@ -38,7 +38,7 @@ impl Transport {
                 connection.break_off(error);
             });
         };
-        Self::new(address, io, Box::new(dial), oneshot::channel().0)
+        Self::new(address, io, Box::new(dial), oneshot::channel().0, None)
     }
 
     /// Serves the far end of a pipe that another node has connected.

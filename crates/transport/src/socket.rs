@@ -12,20 +12,22 @@ use socket2::{Domain, SockRef, Socket, Type};
 use tokio::{
     io::{AsyncReadExt, Interest},
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::Semaphore,
     time::{sleep, timeout},
 };
 
 use crate::{
+    Lobby, Secret,
     connection::{Connection, Output},
     frame::Hello,
     node::Node,
+    proof::Proven,
+    tls::{RECORD_BYTES, Seal},
 };
 
 /// Every node of a large cluster may dial in the same millisecond, and a dropped attempt waits a second.
 const LISTEN_BACKLOG: i32 = 4096;
 
-/// Sockets that have not yet said who they are. Strangers cannot take more of our files than this.
+/// Sockets that have not yet proven who they are. Strangers cannot take more of our files than this.
 const MAX_GREETINGS: usize = 2048;
 
 /// Long, because a dialer that is merely stalled is better waited for than hung up on.
@@ -47,6 +49,7 @@ const READ_BYTES: usize = 128 << 10;
 thread_local! {
     /// All sockets read into one buffer, so that an idle one has none.
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
+    static CIPHER_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
 }
 
 pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
@@ -60,15 +63,17 @@ pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 
 pub async fn accept_all(listener: std::net::TcpListener, node: Weak<Node>) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
-    let greetings = Arc::new(Semaphore::new(MAX_GREETINGS));
-    while let Ok(greeting) = greetings.clone().acquire_owned().await {
+    let lobby = Lobby::new(MAX_GREETINGS, HELLO_TIMEOUT);
+    loop {
         match listener.accept().await {
-            Ok((mut stream, _)) => {
-                let node = node.clone();
+            Ok((stream, from)) => {
+                let (node, place) = (node.clone(), lobby.enter(from.ip()).await);
                 tokio::spawn(async move {
-                    let Some(connection) = greet(&mut stream, node).await else { return };
-                    drop(greeting);
-                    let Err(error) = pump(&stream, &connection, Output::default(), false).await;
+                    let Some((connection, proven)) = Box::pin(place.hold_for(greet(stream, node))).await.flatten()
+                    else {
+                        return;
+                    };
+                    let Err(error) = pump(proven, &connection, false).await;
                     connection.break_off(error);
                 });
             }
@@ -78,29 +83,61 @@ pub async fn accept_all(listener: std::net::TcpListener, node: Weak<Node>) -> io
             }
         }
     }
-    Ok(())
 }
 
-async fn greet(stream: &mut TcpStream, node: Weak<Node>) -> Option<Arc<Connection>> {
-    tune(SockRef::from(&*stream)).ok()?;
-    let mut hello = [0; Hello::BYTES];
-    timeout(HELLO_TIMEOUT, stream.read_exact(&mut hello)).await.ok()?.ok()?;
-    node.upgrade()?.admit(Hello::read(&hello)?)
+async fn greet(mut stream: TcpStream, node: Weak<Node>) -> Option<(Arc<Connection>, Proven)> {
+    tune(SockRef::from(&stream)).ok()?;
+    let secret = node.upgrade()?.secret.clone();
+    let (hello, proven) = match secret {
+        Some(secret) => {
+            secret.accept(stream).await.inspect_err(|error| tracing::debug!(%error, "a caller was refused")).ok()?
+        }
+        None => {
+            let mut hello = [0; Hello::BYTES];
+            stream.read_exact(&mut hello).await.ok()?;
+            (Hello::read(&hello)?, Proven { stream, seal: None, unsent: Vec::new() })
+        }
+    };
+    Some((node.upgrade()?.admit(hello)?, proven))
 }
 
-pub async fn dial(address: SocketAddr, hello: Hello, connection: Arc<Connection>) {
+pub async fn dial(address: SocketAddr, hello: Hello, connection: Arc<Connection>, secret: Option<Arc<Secret>>) {
     let dialing = async {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // Or the port that the kernel picks for us could keep a node on this machine from listening on it.
         socket.set_reuseaddr(true)?;
         tune(SockRef::from(&socket))?;
         let stream = timeout(UNACKNOWLEDGED_TIMEOUT, socket.connect(address)).await??;
-        let mut output = Output::default();
-        hello.write(&mut output.bytes);
-        pump(&stream, &connection, output, hello.to == crate::UNIDENTIFIED).await
+        let proven = match secret {
+            Some(secret) => Box::pin(while_wanted(&connection, secret.dial(stream, address, hello))).await?,
+            None => {
+                let mut unsent = Vec::new();
+                hello.write(&mut unsent);
+                Proven { stream, seal: None, unsent }
+            }
+        };
+        pump(proven, &connection, hello.to == crate::UNIDENTIFIED).await
     };
     let Err(error) = dialing.await;
     connection.break_off(error);
+}
+
+/// A peer that is silent in the handshake is given up like any other, by the connection's ticks. The clock only ends a
+/// handshake that nobody waits for, and so it blames nobody.
+async fn while_wanted(
+    connection: &Connection,
+    handshake: impl Future<Output = io::Result<Proven>>,
+) -> io::Result<Proven> {
+    let given_up = async {
+        while connection.state.lock().failure.is_none() {
+            connection.changed.notified().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        proven = handshake => proven,
+        _ = timeout(UNACKNOWLEDGED_TIMEOUT, given_up) => Err(io::Error::other("it has not proven who it is")),
+    }
 }
 
 fn tune(socket: SockRef) -> io::Result<()> {
@@ -118,14 +155,19 @@ fn tune(socket: SockRef) -> io::Result<()> {
 
 /// Reads and writes until the connection ends. A `single_use` one ends once its only channel is dropped.
 async fn pump(
-    stream: &TcpStream,
+    Proven { stream, mut seal, unsent }: Proven,
     connection: &Arc<Connection>,
-    mut output: Output,
     single_use: bool,
 ) -> io::Result<std::convert::Infallible> {
     let mut partial_frame = Vec::new();
     let mut written = 0;
-    let mut alive = connection.fill(&mut output);
+    if let Some(seal) = &mut seal {
+        // The first frames may have been read with the end of the handshake.
+        take_in(connection, &mut partial_frame, |room| seal.decrypt(&[], room))?;
+    }
+    let mut output = Output::default();
+    output.bytes = unsent;
+    let mut alive = fill(connection, &mut output, &mut seal)?;
     while alive {
         let writing = !output.bytes.is_empty();
         if single_use && !writing && connection.is_unused() {
@@ -136,7 +178,7 @@ async fn pump(
             ready = stream.ready(interest) => {
                 let ready = ready?;
                 if ready.is_readable() {
-                    READ_BUFFER.with_borrow_mut(|buffer| read(stream, connection, buffer, &mut partial_frame))?;
+                    take_in(connection, &mut partial_frame, |room| read(&stream, &mut seal, room))?;
                 }
                 if writing && ready.is_writable() {
                     written += unless_blocked(stream.try_write(&output.bytes[written..]))?.unwrap_or(0);
@@ -148,7 +190,7 @@ async fn pump(
             (output, written) = (Output::default(), 0);
             // A socket that is always ready must not keep the thread from the others.
             tokio::task::coop::consume_budget().await;
-            alive = connection.fill(&mut output);
+            alive = fill(connection, &mut output, &mut seal)?;
         } else {
             alive = connection.state.lock().failure.is_none();
         }
@@ -156,16 +198,42 @@ async fn pump(
     Err(io::Error::other("the connection is closed"))
 }
 
-fn read(stream: &TcpStream, connection: &Arc<Connection>, buffer: &mut [u8], partial: &mut Vec<u8>) -> io::Result<()> {
-    match unless_blocked(stream.try_read(&mut buffer[partial.len()..]))? {
-        None => {}
-        Some(0) => return Err(io::Error::other("it closed the connection")),
-        Some(count) => {
+/// Encrypted bytes stay in `output` until they are written, so they count as unsent like any others.
+fn fill(connection: &Connection, output: &mut Output, seal: &mut Option<Seal>) -> io::Result<bool> {
+    let alive = connection.fill(output);
+    if let Some(seal) = seal.as_mut().filter(|_| !output.bytes.is_empty()) {
+        seal.encrypt(&mut output.bytes)?;
+    }
+    Ok(alive)
+}
+
+/// Hands the connection what `read` brings, behind the start of a frame that was left over.
+fn take_in(
+    connection: &Arc<Connection>,
+    partial: &mut Vec<u8>,
+    read: impl FnOnce(&mut [u8]) -> io::Result<usize>,
+) -> io::Result<()> {
+    READ_BUFFER.with_borrow_mut(|buffer| {
+        let count = read(&mut buffer[partial.len()..])?;
+        if count > 0 {
             buffer[..partial.len()].copy_from_slice(partial);
             *partial = connection.receive(&buffer[..partial.len() + count]).map_err(io::Error::other)?.to_vec();
         }
-    }
-    Ok(())
+        Ok(())
+    })
+}
+
+/// Zero means that there is nothing yet.
+fn read(stream: &TcpStream, seal: &mut Option<Seal>, room: &mut [u8]) -> io::Result<usize> {
+    let from_socket = |room: &mut [u8]| match unless_blocked(stream.try_read(room))? {
+        Some(0) => Err(io::Error::other("it closed the connection")),
+        count => Ok(count.unwrap_or(0)),
+    };
+    let Some(seal) = seal else { return from_socket(room) };
+    CIPHER_BUFFER.with_borrow_mut(|cipher| {
+        let count = from_socket(&mut cipher[..room.len() - RECORD_BYTES])?;
+        seal.decrypt(&cipher[..count], room)
+    })
 }
 
 fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {

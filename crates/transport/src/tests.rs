@@ -18,7 +18,7 @@ const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
 
 fn node(cluster: u128, id: NodeId) -> Transport {
-    let transport = Transport::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let transport = Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
     transport.identify(cluster, id);
     transport.serve_calls(Service::Catalog, async |from, divisor: u32| {
         Ok((from, 100_u32.checked_div(divisor).ok_or(Error::new(SqlState::DIVISION_BY_ZERO, "no"))?))
@@ -53,7 +53,7 @@ async fn calls_reach_a_peer_ourselves_and_a_bare_address() {
     assert_eq!(divide(&a, B, 0).await.unwrap_err().state, SqlState::DIVISION_BY_ZERO);
     // B knows no address, so this can only have taken A's connection.
     assert_eq!(divide(&b, A, 2).await, Ok((B, 50)));
-    let stranger = Transport::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let stranger = Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
     assert_eq!(stranger.call_address(b.local_address(), Service::Catalog, &1_u32).await, Ok((UNIDENTIFIED, 100_u32)));
     assert_eq!(a.call::<_, ()>(B, Service::Query, &()).await.unwrap_err().culprit, Some(B));
 }

@@ -5,8 +5,10 @@ use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 pub type Rows = Vec<Vec<Option<String>>>;
 
 pub async fn connect(dsn: &str) -> Result<Client> {
-    let (client, connection) =
-        tokio_postgres::connect(dsn, NoTls).await.with_context(|| format!("cannot reach {dsn}"))?;
+    // An error names the host and not the whole `dsn`, which holds a password.
+    let config: tokio_postgres::Config = dsn.parse()?;
+    let unreached = || format!("cannot reach {:?}, port {:?}", config.get_hosts(), config.get_ports());
+    let (client, connection) = config.connect(NoTls).await.with_context(unreached)?;
     tokio::spawn(connection);
     Ok(client)
 }

@@ -64,7 +64,7 @@ impl Cluster {
 
     fn config(&mut self, node: usize, start: Start) -> Config {
         let address = self.address(node);
-        let transport = self.transports[node].insert(Transport::bind(address).unwrap()).clone();
+        let transport = self.transports[node].insert(Transport::bind(address, None).unwrap()).clone();
         Config {
             dir: self.dir(node),
             transport,

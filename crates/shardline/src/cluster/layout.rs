@@ -1,6 +1,6 @@
 use std::{
     fs::{self, File},
-    io::{ErrorKind, Write},
+    io::ErrorKind,
     net::{Ipv4Addr, SocketAddr, TcpListener},
     num::NonZeroUsize,
     path::{Path, PathBuf},
@@ -10,10 +10,18 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::ports;
-use crate::{machine, node::Upkeep, size::Size};
+use crate::{
+    machine,
+    node::Upkeep,
+    security::{self, Encryption, FIRST_ADMIN},
+    size::Size,
+};
 
 /// The default budget stays between these. The lower one is what a node is designed to work well in.
 const DEFAULT_MEMORY_MIB: (usize, usize) = (128, 8192);
+
+/// In the form that PostgreSQL's clients read.
+const PASSWORD_FILE: &str = "pgpass";
 
 /// What `cluster.json` holds. Scripts rely on each node's `name`, `pid`, `dsn` and `data`.
 #[derive(Serialize, Deserialize)]
@@ -24,6 +32,11 @@ pub struct Layout {
     pub threads: usize,
     #[serde(default)]
     pub upkeep: Upkeep,
+    #[serde(default)]
+    pub encryption: Encryption,
+    /// Of the admin that the launcher made. It is in every `dsn` too.
+    #[serde(default)]
+    pub password: String,
     /// If given, the nodes take turns in this many failure domains. Otherwise they are all in the machine's.
     pub domains: Option<NonZeroUsize>,
     pub host: Ipv4Addr,
@@ -71,6 +84,8 @@ impl Layout {
             memory: Size(share_mib.clamp(DEFAULT_MEMORY_MIB.0, DEFAULT_MEMORY_MIB.1) << 20),
             threads: machine::cores().div_ceil(nodes),
             upkeep: Upkeep::default(),
+            encryption: Encryption::default(),
+            password: security::new_password(),
             domains: None,
             host: if port == 0 { ports::private_loopback() } else { Ipv4Addr::LOCALHOST },
             port,
@@ -97,7 +112,7 @@ impl Layout {
             let name = format!("n{}", at + 1);
             let (data, log) = (directory.path.join(&name), directory.path.join(format!("{name}.log")));
             let (listen, http, flight) = (next_free()?, next_free()?, next_free()?);
-            self.nodes.push(Member { name, pid: 0, dsn: dsn(sql), data, log, listen, sql, http, flight });
+            self.nodes.push(Member { name, pid: 0, dsn: self.dsn(sql), data, log, listen, sql, http, flight });
         }
         Ok(())
     }
@@ -118,14 +133,21 @@ impl Layout {
         self.port = port;
         for at in 0..self.nodes.len() {
             let sql = ports::counted(self, self.nodes[at].ordinal())?;
-            (self.nodes[at].sql, self.nodes[at].dsn) = (sql, dsn(sql));
+            (self.nodes[at].sql, self.nodes[at].dsn) = (sql, self.dsn(sql));
         }
         Ok(())
     }
-}
 
-fn dsn(sql: SocketAddr) -> String {
-    format!("postgresql://shardline@{sql}/shardline")
+    fn dsn(&self, sql: SocketAddr) -> String {
+        format!("postgresql://{FIRST_ADMIN}:{}@{sql}/shardline", self.password)
+    }
+
+    /// A command that connects, without the password on its command line, where anybody could read it.
+    pub fn psql(&self) -> String {
+        let Member { data, sql, .. } = &self.nodes[0];
+        let passwords = data.with_file_name(PASSWORD_FILE);
+        format!("PGPASSFILE={} psql postgresql://{FIRST_ADMIN}@{sql}/shardline", passwords.display())
+    }
 }
 
 /// A cluster's directory, which no other launcher changes for as long as this lives.
@@ -165,11 +187,25 @@ impl Directory {
 
     /// A script that reads the file meanwhile sees the old one or the new one, whole.
     pub fn write(&self, layout: &Layout) -> Result<()> {
-        let draft = self.path.join("cluster.json.new");
-        let mut file = File::create(&draft)?;
-        file.write_all((serde_json::to_string_pretty(layout)? + "\n").as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, self.path.join("cluster.json"))?;
+        self.replace("cluster.json", &serde_json::to_string_pretty(layout)?)
+    }
+
+    pub fn secret_file(&self) -> PathBuf {
+        self.path.join("secret")
+    }
+
+    /// For a cluster that is yet to be founded.
+    pub fn write_credentials(&self, layout: &Layout) -> Result<()> {
+        fs::remove_file(self.secret_file()).ok();
+        security::new_secret(&self.secret_file())?;
+        self.replace(PASSWORD_FILE, &format!("*:*:*:{FIRST_ADMIN}:{}", layout.password))
+    }
+
+    fn replace(&self, name: &str, text: &str) -> Result<()> {
+        let draft = self.path.join(format!("{name}.new"));
+        fs::remove_file(&draft).ok();
+        security::write_private(&draft, text)?;
+        fs::rename(draft, self.path.join(name))?;
         Ok(File::open(&self.path)?.sync_all()?)
     }
 }

@@ -20,6 +20,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     node::{Upkeep, budget},
+    security::{Admin, Encryption, FIRST_ADMIN},
     size::Size,
 };
 
@@ -80,6 +81,8 @@ pub struct Up {
     pub domains: Option<NonZeroUsize>,
     #[command(flatten)]
     pub upkeep: Upkeep,
+    #[command(flatten)]
+    pub encryption: Encryption,
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -99,7 +102,7 @@ pub fn run(command: Command) -> Result<()> {
 fn print_summary(layout: &Layout) {
     let nodes = if layout.nodes.len() == 1 { "1 node is".into() } else { format!("{} nodes are", layout.nodes.len()) };
     println!("{nodes} serving (--memory {} --threads {}). To connect:", layout.memory, layout.threads);
-    println!("  psql {}", layout.nodes[0].dsn);
+    println!("  {}", layout.psql());
     println!("The console is at {}", layout.nodes[0].console());
 }
 
@@ -134,6 +137,7 @@ pub async fn up(arguments: Up) -> Result<Layout> {
     layout.threads = arguments.threads.map_or(layout.threads, usize::from);
     layout.domains = arguments.domains.or(layout.domains);
     layout.upkeep = arguments.upkeep.or(layout.upkeep);
+    layout.encryption = arguments.encryption.or(layout.encryption)?;
     if let Some(port) = arguments.port.filter(|&port| port != 0 && port != layout.port) {
         process::stop(&directory, &layout.nodes).await?;
         layout.move_sql_ports(port)?;
@@ -159,7 +163,10 @@ async fn launch(directory: &Directory, layout: &mut Layout, positions: Vec<usize
         let mut rest = &positions[..];
         if !layout.founded {
             process::stop(directory, &layout.nodes).await?;
+            directory.write_credentials(layout)?;
             readiness::serving(start(directory, layout, &rest[..1])?).await?;
+            let (node, secret_file) = (layout.nodes[rest[0]].listen, Some(directory.secret_file()));
+            Admin { node, secret_file, user: FIRST_ADMIN.into() }.appoint(&layout.password).await?;
             layout.founded = true;
             rest = &rest[1..];
         }

@@ -74,6 +74,7 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
     command.args(["--http", &node.http.to_string(), "--flight", &node.flight.to_string()]);
     command.args(["--memory", &layout.memory.to_string(), "--threads", &layout.threads.to_string()]);
     command.args(layout.upkeep.arguments());
+    command.arg("--secret-file").arg(directory.secret_file()).args(layout.encryption.arguments());
     command.args(layout.domains.map(|domains| format!("--domain=d{}", node.ordinal() % domains + 1)));
     if layout.founded {
         let others = layout.nodes.iter().filter(|other| other.name != node.name || layout.nodes.len() == 1);

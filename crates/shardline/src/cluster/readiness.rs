@@ -2,12 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
 };
-use tokio_postgres::NoTls;
+use tokio_postgres::{NoTls, error::SqlState};
 
 use super::{Layout, process::Started};
 
@@ -62,7 +62,11 @@ pub async fn settled(layout: &Layout, asked: usize) -> Result<()> {
         let trouble = match timeout(SHORT_PATIENCE, voters(&layout.nodes[asked].dsn)).await {
             Ok(Ok(voters)) if voters >= wanted => return Ok(()),
             Ok(Ok(voters)) => format!("the catalog has {voters} of its {wanted} voters"),
-            Ok(Err(error)) => format!("{error:#}"),
+            Ok(Err(error)) if error.code() == Some(&SqlState::INVALID_PASSWORD) => {
+                eprintln!("The admin's password has been changed, so the one in cluster.json no longer works.");
+                return Ok(());
+            }
+            Ok(Err(error)) => format!("{:#}", anyhow!(error)),
             Err(_) => format!("{} does not answer", layout.nodes[asked].name),
         };
         if Instant::now() > deadline {
@@ -72,7 +76,7 @@ pub async fn settled(layout: &Layout, asked: usize) -> Result<()> {
     }
 }
 
-async fn voters(dsn: &str) -> Result<usize> {
+async fn voters(dsn: &str) -> Result<usize, tokio_postgres::Error> {
     let (client, connection) = tokio_postgres::connect(dsn, NoTls).await?;
     tokio::spawn(connection);
     Ok(client.query("SELECT node FROM shardline.nodes WHERE is_voter AND state <> 'replaced'", &[]).await?.len())
