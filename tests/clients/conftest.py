@@ -4,6 +4,7 @@ import json
 import subprocess
 from pathlib import Path
 
+import psycopg
 import pytest
 
 BINARY = Path(__file__).resolve().parents[2] / "target/release/shardline"
@@ -44,3 +45,11 @@ def start_cluster(tmp_path_factory):
 @pytest.fixture(scope="module")
 def cluster(start_cluster):
     return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def shop(cluster):
+    """The cluster, with the tables of shop.sql."""
+    with psycopg.connect(cluster.dsn) as connection:
+        connection.execute(Path(__file__).with_name("shop.sql").read_text())
+    return cluster

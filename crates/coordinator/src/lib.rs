@@ -3,7 +3,9 @@
 //! It never knows the client's wire protocol.
 
 mod admission;
+mod browsing;
 mod copy;
+mod cursors;
 mod history;
 mod login;
 mod password;
@@ -26,6 +28,7 @@ use catalog::Catalog;
 pub use copy::CopyIn;
 use executor::Executor;
 use history::History;
+use introspection::Clerk;
 use login::Turnstile;
 pub use login::{Challenge, Login};
 use memory::Governor;
@@ -50,6 +53,7 @@ pub struct Coordinator {
     lanes: usize,
     history: Arc<History>,
     room: Room,
+    clerk: Clerk,
     turnstile: Turnstile,
 }
 
@@ -71,6 +75,7 @@ impl Coordinator {
             shards,
             executor,
             room: Room::new(&governor),
+            clerk: Clerk::new(governor.clone()),
             governor,
             lanes,
             history,

@@ -8,6 +8,7 @@ use tokio::{sync::Notify, time::Instant};
 
 use crate::{
     Coordinator, CopyIn, Description, Login, Outcome,
+    cursors::Cursors,
     settings::Settings,
     statement::{self, Scope, text_columns, text_rows},
     transaction::Transaction,
@@ -23,6 +24,7 @@ pub struct Session {
     startup: Settings,
     block: Block,
     transaction: Transaction,
+    cursors: Cursors,
     canceller: Canceller,
     is_hidden: bool,
 }
@@ -90,6 +92,7 @@ impl Session {
             startup: Settings::default(),
             block: Block::Statement,
             transaction: Transaction::default(),
+            cursors: Cursors::default(),
             canceller: Canceller::default(),
             is_hidden: false,
         }
@@ -141,11 +144,17 @@ impl Session {
         }
     }
 
+    /// Of a cursor that is open.
+    pub fn cursor_columns(&self, name: &str) -> Option<&[(String, Type)]> {
+        self.cursors.columns(name)
+    }
+
     pub async fn describe(&mut self, parsed: &Parsed, declared: &[Option<Type>]) -> Result<Description> {
         if let Some(command) = parsed.session_command() {
             let columns = match command {
                 SessionCommand::Show { name: Some(name) } => Some(text_columns(&[self.settings.show(name)?.0])),
                 SessionCommand::Show { name: None } => Some(text_columns(&["name", "setting"])),
+                SessionCommand::Fetch { name, gives_rows: true, .. } => self.cursors.columns(name).map(Vec::from),
                 _ => None,
             };
             return Ok(Description {
@@ -156,7 +165,8 @@ impl Session {
         self.check_not_failed()?;
         let scope = self.scope();
         let work = statement::describe(&scope, &self.transaction, parsed, declared);
-        scope.canceller.guard(scope.deadline, catch_panic(work)).await.inspect_err(|_| self.fail())
+        let described = scope.canceller.guard(scope.deadline, catch_panic(work)).await.inspect_err(|_| self.fail())?;
+        Ok(Description { columns: described.columns.filter(|_| parsed.declares().is_none()), ..described })
     }
 
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
@@ -187,6 +197,7 @@ impl Session {
 
     /// Undoes the transaction after an error. An explicit one then waits for its ROLLBACK.
     pub fn fail(&mut self) {
+        self.cursors.end_transaction(false);
         self.transaction = Transaction::default();
         match &mut self.block {
             Block::Explicit { failed, .. } => *failed = true,
@@ -199,10 +210,21 @@ impl Session {
             return self.command(command).await;
         }
         self.check_not_failed()?;
+        if let Some(cursor) = parsed.declares() {
+            if !cursor.with_hold && self.transaction_status() == TransactionStatus::Idle {
+                let message = "DECLARE CURSOR can only be used in transaction blocks";
+                return Err(Error::new(SqlState::NO_ACTIVE_TRANSACTION, message));
+            }
+            self.cursors.check_room(&cursor.name)?;
+        }
         self.transaction.start();
         let scope = self.scope();
         let work = statement::execute(&scope, &mut self.transaction, parsed, Parameters::Values(parameters));
-        let outcome = scope.canceller.guard(scope.deadline, catch_panic(work)).await?;
+        let mut outcome = scope.canceller.guard(scope.deadline, catch_panic(work)).await?;
+        if let Some(cursor) = parsed.declares() {
+            let answer = mem::replace(&mut outcome, Outcome::done("DECLARE CURSOR"));
+            self.cursors.declare(cursor, answer, &self.node.governor)?;
+        }
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
         if !matches!(outcome, Outcome::CopyIn(_)) {
             self.end_statement().await?;
@@ -212,7 +234,11 @@ impl Session {
 
     async fn end_statement(&mut self) -> Result<()> {
         match self.block {
-            Block::Statement => mem::take(&mut self.transaction).commit(&self.node, &self.login).await,
+            Block::Statement => {
+                let committed = mem::take(&mut self.transaction).commit(&self.node, &self.login).await;
+                self.cursors.end_transaction(committed.is_ok());
+                committed
+            }
             Block::Batch | Block::Explicit { .. } => Ok(()),
         }
     }
@@ -242,7 +268,16 @@ impl Session {
                 })?;
                 "RESET"
             }
+            SessionCommand::Fetch { name, motion, gives_rows } => {
+                let Scope { canceller, deadline, .. } = self.scope();
+                return canceller.guard(deadline, self.cursors.fetch(name, *motion, *gives_rows)).await;
+            }
+            SessionCommand::Close { name } => {
+                self.cursors.close(name.as_deref())?;
+                if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" }
+            }
             SessionCommand::DiscardAll => {
+                self.cursors.close(None)?;
                 self.settings = self.startup.clone();
                 "DISCARD ALL"
             }
@@ -273,6 +308,7 @@ impl Session {
                 "COMMIT"
             }
             SessionCommand::Commit | SessionCommand::Rollback => {
+                self.cursors.end_transaction(false);
                 self.transaction = Transaction::default();
                 if let Block::Explicit { on_rollback, .. } = mem::replace(&mut self.block, Block::Statement) {
                     self.settings = on_rollback;
@@ -316,6 +352,8 @@ impl Session {
             login: self.login(),
             environment: self.environment(),
             settings: self.settings.planner,
+            shown: self.settings.clone(),
+            cursors: self.cursors.list(),
             memory_kib: self.settings.query_memory_kib,
             canceller: self.canceller(),
             is_hidden: self.is_hidden,

@@ -17,8 +17,9 @@ use tokio::time::Instant;
 use tracing::Instrument;
 
 use crate::{
-    Canceller, Coordinator, CopyIn, Description, Login, Outcome,
+    Canceller, Coordinator, CopyIn, Description, Login, Outcome, browsing,
     query::{Run, Totals},
+    settings::Settings,
     system,
     transaction::Transaction,
     users,
@@ -36,6 +37,9 @@ pub struct Scope {
     pub login: Login,
     pub environment: Environment,
     pub settings: planner::Settings,
+    /// What `pg_settings` and `pg_cursors` list.
+    pub shown: Settings,
+    pub cursors: Vec<(String, bool)>,
     pub memory_kib: Option<u32>,
     pub canceller: Canceller,
     pub deadline: Option<Instant>,
@@ -65,7 +69,14 @@ pub async fn describe(
 ) -> Result<Description> {
     let view = transaction.peek(&scope.node).await?;
     scope.login.require(&scope.node, Right::Read)?;
-    let bound = system::bind(scope, &view, parsed, Parameters::Declared(declared)).await?;
+    let parameters = Parameters::Declared(declared);
+    let bound = match system::bind(scope, &view, parsed, parameters).await {
+        Ok(bound) => bound,
+        Err(refusal) => {
+            let answer = browsing::answer(scope, &view, parsed, parameters, refusal).await?;
+            return Ok(Description { parameters: answer.parameters, columns: Some(answer.columns) });
+        }
+    };
     let columns = match bound.statement {
         Statement::Query { query, names } => Some(answer_columns(&query, names)),
         Statement::Explain { .. } => Some(text_columns(&[PLAN_COLUMN])),
@@ -87,9 +98,18 @@ pub async fn execute(
     let bound = async {
         let (view, slot) = transaction.view(&scope.node, parsed.writes()).await?;
         transaction.require(scope, parsed.right())?;
-        Ok((system::bind(scope, &view, parsed, parameters).await?.statement, view, slot))
+        Ok((system::bind(scope, &view, parsed, parameters).await, view, slot))
     };
-    let (statement, view, slot) = bound.await.inspect_err(|error| record.end(Totals::default(), Some(error)))?;
+    let (bound, view, slot) = bound.await.inspect_err(|error| record.end(Totals::default(), Some(error)))?;
+    let statement = match bound {
+        Ok(bound) => bound.statement,
+        Err(refusal) => {
+            drop(slot);
+            let answer = browsing::answer(scope, &view, parsed, parameters, refusal).await;
+            record.end(Totals::default(), answer.as_ref().err());
+            return answer.map(|answer| Outcome::Rows { columns: answer.columns, batches: answer.batches });
+        }
+    };
     let mut run = Run::new(scope.clone(), view, slot, record.id());
     let span = tracing::warn_span!("statement", query = %record.id());
     let outcome = match statement {

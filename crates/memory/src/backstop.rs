@@ -29,6 +29,8 @@ pub struct Backstop {
     /// What the calling thread has allocated, less what it has freed.
     pub(crate) thread_bytes: fn() -> i64,
     pub(crate) resident_bytes: Box<dyn FnMut() -> usize + Send>,
+    /// To other processes. It counts as resident.
+    pub(crate) lent_bytes: usize,
     release_free_pages: fn(),
     looked_at: Instant,
     canceled_at: Option<Instant>,
@@ -76,6 +78,7 @@ impl Backstop {
             budget_bytes,
             thread_bytes: || 0,
             resident_bytes,
+            lent_bytes: 0,
             release_free_pages,
             looked_at,
             canceled_at: None,
@@ -89,7 +92,7 @@ impl Backstop {
 
     /// Whether the process could grow by this much before a query would be canceled.
     pub(crate) fn has_headroom(&mut self, bytes: usize) -> bool {
-        let mut fits = || (self.resident_bytes)() + bytes <= self.budget_bytes / 100 * CANCEL_PERCENT;
+        let mut fits = || (self.resident_bytes)() + self.lent_bytes + bytes <= self.budget_bytes / 100 * CANCEL_PERCENT;
         fits() || {
             (self.release_free_pages)();
             fits()
@@ -102,12 +105,12 @@ impl Backstop {
             (part(SPILL_PERCENT), part(CANCEL_PERCENT), part(MARGIN_PERCENT));
         // What the process would hold if the whole pool were reserved.
         let at_worst = |resident: usize| resident.saturating_sub(reserved_bytes) + pool_bytes;
-        let mut resident_bytes = (self.resident_bytes)();
+        let mut resident_bytes = (self.resident_bytes)() + self.lent_bytes;
         let has_risen = at_worst(resident_bytes) > spill_bytes + self.withheld_bytes || resident_bytes > cancel_bytes;
         if has_risen {
             // Free pages that the allocator keeps are no reason to spill.
             (self.release_free_pages)();
-            resident_bytes = (self.resident_bytes)();
+            resident_bytes = (self.resident_bytes)() + self.lent_bytes;
         }
         let excess_bytes = (at_worst(resident_bytes) + margin_bytes).saturating_sub(spill_bytes);
         self.withheld_bytes = if has_risen { excess_bytes } else { excess_bytes.min(self.withheld_bytes) };

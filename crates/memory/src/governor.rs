@@ -132,6 +132,12 @@ impl Governor {
         self.backstop.lock().as_mut().is_none_or(|backstop| backstop.has_headroom(bytes))
     }
 
+    pub(crate) fn change_lent(&self, change: impl FnOnce(usize) -> usize) {
+        if let Some(backstop) = self.backstop.lock().as_mut() {
+            backstop.lent_bytes = change(backstop.lent_bytes);
+        }
+    }
+
     /// Limits the size of all spill files together.
     pub fn set_spill_quota(&self, bytes: u64) {
         self.disk.quota_bytes.store(bytes, Relaxed);

@@ -5,6 +5,7 @@
 mod backstop;
 mod cache;
 mod governor;
+mod loan;
 pub mod record;
 mod spill_file;
 mod spool;
@@ -13,6 +14,7 @@ mod watch;
 pub use backstop::Backstop;
 pub use cache::Cache;
 pub use governor::{Account, Governor, Reservation};
+pub use loan::Loan;
 pub use spill_file::{Extent, SpillFile};
 pub use spool::{Spool, Spooled};
 pub use watch::Watch;

@@ -43,6 +43,9 @@ enum Command {
     Bench(bench::Arguments),
     /// Ask random queries of random tables, under every strategy, and check the answers against PostgreSQL
     Fuzz(fuzz::Arguments),
+    /// What a node starts to answer queries on pg_catalog
+    #[command(name = introspection::SUBCOMMAND, hide = true)]
+    Clerk { memory_bytes: u64 },
 }
 
 fn main() -> ExitCode {
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::Fuzz(arguments) => fuzz::run(arguments),
+        Command::Clerk { memory_bytes } => introspection::serve(memory_bytes).map_err(Into::into),
         Command::Node(arguments) => node::run(*arguments),
         Command::Secret { file } => security::new_secret(&file),
         Command::Admin(arguments) => arguments.run(),

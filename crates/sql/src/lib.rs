@@ -13,10 +13,11 @@ mod statement;
 #[cfg(test)]
 mod tests;
 
-pub use bind::bind;
-pub use parse::{Parsed, memory_needed, names_in_list, parse, quote_name};
+pub use bind::{bind, column_name};
+pub use limits::STACK_BYTES;
+pub use parse::{Parsed, identifier, memory_needed, names_in_list, parse, quote_name};
 pub use schema::{MemorySchema, Schema, SystemTable};
 pub use statement::{
-    Alteration, Bound, CopyFormat, CopyOptions, ForceQuote, Isolation, Parameters, Password, SessionCommand, Statement,
-    TransactionModes, UserCommand,
+    Alteration, Bound, CopyFormat, CopyOptions, Declaration, ForceQuote, Isolation, Motion, Parameters, Password,
+    SessionCommand, Statement, TransactionModes, UserCommand,
 };

@@ -49,7 +49,7 @@ pub const MAX_PARAMETERS: usize = u16::MAX as usize;
 pub const MAX_LISTED_SERIES_ROWS: usize = 100_000;
 
 /// Room for the deepest recursion that the limits above allow. Only the pages that are touched cost memory.
-const STACK_BYTES: usize = 64 << 20;
+pub const STACK_BYTES: usize = 64 << 20;
 
 pub fn on_large_stack<T>(work: impl FnOnce() -> T) -> T {
     stacker::maybe_grow(STACK_BYTES / 2, STACK_BYTES, work)

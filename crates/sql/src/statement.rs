@@ -124,6 +124,33 @@ pub enum SessionCommand {
         name: Option<String>,
     },
     DiscardAll,
+    /// Without `gives_rows`, it is MOVE.
+    Fetch {
+        name: String,
+        motion: Motion,
+        gives_rows: bool,
+    },
+    /// No name means all cursors.
+    Close {
+        name: Option<String>,
+    },
+}
+
+/// Of a cursor.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Declaration {
+    pub name: String,
+    /// Whether it outlives its transaction.
+    pub with_hold: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Motion {
+    Forward(u64),
+    All,
+    /// To the one row with this number, or this far ahead.
+    Absolute(u64),
+    Relative(u64),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -148,7 +148,7 @@ impl Connection {
         let name = bind.portal_name.unwrap_or_default();
         let portals = &self.prepared.portals;
         if !name.is_empty() {
-            if portals.contains_key(&name) {
+            if portals.contains_key(&name) || self.session.cursor_columns(&name).is_some() {
                 return Err(Error::new(SqlState::DUPLICATE_CURSOR, format!("portal \"{name}\" already exists")));
             }
             let held_bytes: usize = portals.values().map(|portal| portal.memory.bytes()).sum();
@@ -195,6 +195,8 @@ impl Connection {
             let statement = self.prepared.statement(&name)?;
             self.wire.send(ParameterDescription::new(statement.parameters.iter().map(|(oid, _)| *oid).collect()))?;
             (statement, &Formats::TEXT)
+        } else if let Some(columns) = self.session.cursor_columns(&name) {
+            return self.wire.send(types::row_description(columns, &Formats::TEXT));
         } else {
             let portal = self.prepared.portals.get(&name).ok_or_else(|| no_portal(&name))?;
             (&portal.statement, &portal.formats)

@@ -38,7 +38,11 @@ impl Cursor {
             };
             let Some(batch) = batch else {
                 self.batches = stream::empty().boxed();
-                let tag = if self.tag == "SELECT" { format!("SELECT {sent}") } else { self.tag.into() };
+                let tag = if matches!(self.tag, "SELECT" | "FETCH") {
+                    format!("{} {sent}", self.tag)
+                } else {
+                    self.tag.into()
+                };
                 return wire.send(CommandComplete::new(tag));
             };
             let rows = limit.map_or(batch.num_rows(), |limit| batch.num_rows().min((limit - sent) as usize));

@@ -32,6 +32,7 @@ use expression::Environment;
 use model::{
     Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SortKey, SqlState, View, ViewSource, logical::Logical,
 };
+pub use naming::column_name;
 
 use crate::{
     Bound, Parameters, Parsed, Schema,

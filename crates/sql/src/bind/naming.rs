@@ -14,18 +14,18 @@ impl Binder<'_> {
         match (unnested(expr), bound) {
             // Its column may come from a `*`, and so only binding has found the name.
             (ast::Expr::Subquery(_), Expr::Column(placeholder)) => self.builder.names.of(*placeholder).into(),
-            _ => name(expr),
+            _ => column_name(expr),
         }
     }
 }
 
-fn name(expr: &ast::Expr) -> String {
+pub fn column_name(expr: &ast::Expr) -> String {
     use ast::Expr as E;
     own_name(expr).unwrap_or_else(|| match unnested(expr) {
         E::Cast { data_type, .. } | E::TypedString(ast::TypedString { data_type, .. }) => {
             sql_type(data_type).map_or("?column?", type_name).into()
         }
-        E::Collate { expr, .. } => name(expr),
+        E::Collate { expr, .. } => column_name(expr),
         E::Interval(_) => "interval".into(),
         E::Case { .. } => "case".into(),
         _ => "?column?".into(),
@@ -57,7 +57,7 @@ fn own_name(expr: &ast::Expr) -> Option<String> {
 fn first_output_name(body: &ast::SetExpr) -> Option<String> {
     match body {
         ast::SetExpr::Select(select) => match select.projection.first()? {
-            ast::SelectItem::UnnamedExpr(expr) => Some(name(expr)),
+            ast::SelectItem::UnnamedExpr(expr) => Some(column_name(expr)),
             ast::SelectItem::ExprWithAlias { alias, .. } => Some(identifier(alias)),
             _ => None,
         },

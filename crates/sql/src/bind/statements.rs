@@ -25,7 +25,7 @@ impl Binder<'_> {
             Syntax::Copy { table, columns, options } => {
                 self.copy(self.table(table)?, columns.as_deref(), options.clone())
             }
-            Syntax::CopyTo { query, .. } => self.statement(query),
+            Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } => self.statement(query),
             Syntax::CreateTable { name, if_not_exists, contents, distributed } => {
                 let name = self.new_name(name)?;
                 let (columns, query) = self.table_contents(contents)?;

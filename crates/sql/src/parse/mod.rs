@@ -3,6 +3,7 @@
 
 mod alter;
 mod copy;
+mod cursors;
 mod dialect;
 mod modify;
 mod names;
@@ -27,7 +28,7 @@ use sqlparser::ast;
 pub use types::{sql_type, type_name, type_named};
 
 use crate::{
-    CopyOptions, SessionCommand, UserCommand,
+    CopyOptions, Declaration, SessionCommand, UserCommand,
     limits::{MAX_TEXT_BYTES, on_large_stack, too_complex},
 };
 
@@ -84,6 +85,34 @@ impl Parsed {
         }
     }
 
+    /// The cursor of a DECLARE, which is also bound and run as its query.
+    pub fn declares(&self) -> Option<&Declaration> {
+        match &self.0.1 {
+            Syntax::Declare { cursor, .. } => Some(cursor),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a query and nothing more.
+    pub fn is_query(&self) -> bool {
+        matches!(self.syntax(), Syntax::Query(_))
+    }
+
+    /// The query that it is, or whose rows it would store or explain.
+    pub fn query(&self) -> Option<&ast::Query> {
+        let syntax = match self.syntax() {
+            Syntax::Explain { statement, .. } => statement,
+            other => other,
+        };
+        match syntax {
+            Syntax::Query(query)
+            | Syntax::Insert { source: Source::Query(query), .. }
+            | Syntax::CreateTable { contents: Contents::Query { query, .. }, .. }
+            | Syntax::CreateView { query, .. } => Some(query),
+            _ => None,
+        }
+    }
+
     /// Whether running it changes tables, views or statistics.
     pub fn writes(&self) -> bool {
         let syntax = match self.syntax() {
@@ -105,7 +134,7 @@ impl Parsed {
 
     pub(crate) fn syntax(&self) -> &Syntax {
         match &self.0.1 {
-            Syntax::CopyTo { query, .. } => query,
+            Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } => query,
             other => other,
         }
     }
@@ -118,6 +147,7 @@ pub enum Syntax {
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions },
+    Declare { query: Box<Syntax>, cursor: Declaration },
     CreateTable { name: Name, if_not_exists: bool, contents: Contents, distributed: Distributed },
     CreateView { name: Name, or_replace: bool, columns: Vec<String>, query: Box<ast::Query>, text: String },
     Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },

@@ -13,9 +13,9 @@ use super::{
 /// The first words of PostgreSQL's other statements: these are refused, where any other word is a syntax error.
 #[rustfmt::skip]
 const OTHER_STATEMENTS: &[&str] = &[
-    "call", "checkpoint", "close", "cluster", "comment", "declare", "do", "execute", "fetch",
-    "grant", "import", "listen", "load", "lock", "merge", "move", "notify", "prepare", "reassign", "refresh", "reindex",
-    "release", "revoke", "savepoint", "security", "unlisten", "vacuum",
+    "call", "checkpoint", "cluster", "comment", "do", "execute", "grant", "import", "listen", "load", "lock", "merge",
+    "notify", "prepare", "reassign", "refresh", "reindex", "release", "revoke", "savepoint", "security", "unlisten",
+    "vacuum",
 ];
 
 pub fn read(text: &StatementText) -> Result<Syntax> {
@@ -73,6 +73,10 @@ impl Reader<'_> {
             Ok(Syntax::DrainNode(self.option_value()?))
         } else if self.eat("explain") {
             self.explain()
+        } else if self.eat("declare") {
+            self.declare()
+        } else if let Some(command) = self.cursor_command()? {
+            Ok(Syntax::Session(command))
         } else if let Some(command) = self.session_command()? {
             Ok(Syntax::Session(command))
         } else if let Some(word) = self.eat_any(OTHER_STATEMENTS) {

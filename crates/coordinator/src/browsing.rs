@@ -1,0 +1,68 @@
+//! Statements on `pg_catalog` and `information_schema`, which the clerk answers from what we tell it of the snapshot.
+
+use introspection::{Answer, Inventory, Kind, Relation, Role};
+use model::{Error, FullName, Result, Right, SYSTEM_SCHEMAS};
+use sql::{Parameters, Parsed};
+
+use crate::{statement::Scope, transaction::View};
+
+/// For a statement that our binder has refused with `refusal`. That stands, unless the statement is about the catalog.
+pub async fn answer(
+    scope: &Scope,
+    view: &View,
+    parsed: &Parsed,
+    parameters: Parameters<'_>,
+    refusal: Error,
+) -> Result<Answer> {
+    let exists = |schema: &String, name: &String| {
+        let name = FullName::new(schema, name);
+        view.snapshot.table(&name).is_some() || view.snapshot.view(&name).is_some()
+    };
+    let is_ours = |name: &[String]| match name {
+        [.., schema, name] => schema == "shardline" || exists(schema, name),
+        _ => name.iter().any(|name| scope.environment.search_path.iter().any(|schema| exists(schema, name))),
+    };
+    if !introspection::is_for_clerk(parsed, is_ours)? {
+        return Err(refusal);
+    }
+    Box::pin(scope.node.clerk.ask(parsed.text(), parameters, || inventory(scope, view))).await
+}
+
+fn inventory(scope: &Scope, view: &View) -> Inventory {
+    let (snapshot, environment) = (&view.snapshot, &scope.environment);
+    let tables = snapshot.tables().map(|table| Relation {
+        schema: table.schema.clone(),
+        name: table.name.clone(),
+        columns: table.columns.clone(),
+        kind: Kind::Table {
+            id: table.origin,
+            distribution: table.distribution.clone(),
+            rows: snapshot.rows(table.id),
+            bytes: snapshot.size(table.id).bytes,
+        },
+    });
+    let views = snapshot.views().map(|view| Relation {
+        schema: view.name.schema.clone(),
+        name: view.name.name.clone(),
+        columns: view.columns.clone(),
+        kind: Kind::View { text: view.sql.clone() },
+    });
+    let role = |name: &str, right| Role { name: name.into(), right };
+    let mut roles: Vec<_> = snapshot.users().map(|user| role(&user.name, user.right)).collect();
+    // A cluster without users lets anybody do anything.
+    if roles.is_empty() {
+        roles.push(role(&environment.user, Right::Admin));
+    }
+    let schemas: Vec<_> = snapshot.schemas().map(str::to_owned).collect();
+    let is_schema = |name: &&String| schemas.contains(name) || SYSTEM_SCHEMAS.contains(&name.as_str());
+    Inventory {
+        user: environment.user.clone(),
+        database: environment.database.clone(),
+        settings: scope.shown.all().map(|(name, value)| (name.into(), value.into())).collect(),
+        cursors: scope.cursors.clone(),
+        search_path: environment.search_path.iter().filter(is_schema).cloned().collect(),
+        roles,
+        relations: tables.chain(views).collect(),
+        schemas,
+    }
+}

@@ -1,0 +1,144 @@
+//! DECLARE, FETCH, MOVE and CLOSE. A cursor's answer is computed in full when it is declared, and read from its spool.
+
+use std::{collections::HashMap, mem, sync::Arc};
+
+use arrow::array::RecordBatch;
+use futures::{StreamExt, TryStreamExt, stream};
+use memory::{Governor, Reservation, Spool, held_bytes};
+use model::{Batches, Error, Result, SqlState, Type};
+use sql::{Declaration, Motion};
+
+use crate::Outcome;
+
+/// Each holds a spool, and one batch of it. Programs use a handful.
+const CURSOR_LIMIT: usize = 128;
+
+/// A session's, by name.
+#[derive(Default)]
+pub struct Cursors(HashMap<String, Cursor>);
+
+struct Cursor {
+    columns: Vec<(String, Type)>,
+    batches: Batches,
+    /// The rest of the batch in which the last fetch stopped, and its memory.
+    rest: Option<RecordBatch>,
+    memory: Reservation,
+    /// The number of the last row that was passed, counting from one.
+    position: u64,
+    with_hold: bool,
+    is_committed: bool,
+}
+
+impl Cursors {
+    /// Before its query is run.
+    pub fn check_room(&self, name: &str) -> Result<()> {
+        if self.0.contains_key(name) {
+            return Err(Error::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        }
+        if self.0.len() >= CURSOR_LIMIT {
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many open cursors"));
+        }
+        Ok(())
+    }
+
+    pub fn declare(&mut self, declared: &Declaration, answer: Outcome, governor: &Arc<Governor>) -> Result<()> {
+        let Outcome::Rows { columns, batches } = answer else { return Err(Error::internal("a query without rows")) };
+        // One account for all of a session's, or they would shrink the shares of queries.
+        let account = self.0.values().next().map_or_else(|| governor.account(), |other| other.memory.account().clone());
+        let (memory, with_hold) = (account.reservation(), declared.with_hold);
+        let cursor = Cursor { columns, batches, rest: None, memory, position: 0, with_hold, is_committed: false };
+        self.0.insert(declared.name.clone(), cursor);
+        Ok(())
+    }
+
+    pub fn columns(&self, name: &str) -> Option<&[(String, Type)]> {
+        self.0.get(name).map(|cursor| &cursor.columns[..])
+    }
+
+    /// Each with whether it outlives its transaction.
+    pub fn list(&self) -> Vec<(String, bool)> {
+        self.0.iter().map(|(name, cursor)| (name.clone(), cursor.with_hold)).collect()
+    }
+
+    /// A cursor that fails, or whose fetch is dropped halfway, is gone: going on could only skip rows.
+    pub async fn fetch(&mut self, name: &str, motion: Motion, gives_rows: bool) -> Result<Outcome> {
+        let mut cursor = self.0.remove(name).ok_or_else(|| no_cursor(name))?;
+        let (skipped, wanted) = match motion {
+            Motion::Forward(rows) if rows > 0 => (0, rows),
+            Motion::All => (0, u64::MAX),
+            Motion::Relative(rows) if rows > 0 => (rows - 1, 1),
+            Motion::Absolute(row) if row > cursor.position => (row - cursor.position - 1, 1),
+            Motion::Absolute(0) | Motion::Forward(0) | Motion::Relative(0) if cursor.position == 0 => (0, 0),
+            _ => {
+                self.0.insert(name.into(), cursor);
+                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward"));
+            }
+        };
+        cursor.advance(skipped, |_| Ok(())).await?;
+        let outcome = if gives_rows {
+            Outcome::Rows { batches: cursor.take(wanted).await?, columns: cursor.columns.clone() }
+        } else {
+            Outcome::Done { tag: "MOVE", rows: Some(cursor.advance(wanted, |_| Ok(())).await?) }
+        };
+        self.0.insert(name.into(), cursor);
+        Ok(outcome)
+    }
+
+    /// No name means all.
+    pub fn close(&mut self, name: Option<&str>) -> Result<()> {
+        match name {
+            Some(name) => drop(self.0.remove(name).ok_or_else(|| no_cursor(name))?),
+            None => self.0.clear(),
+        }
+        Ok(())
+    }
+
+    pub fn end_transaction(&mut self, committed: bool) {
+        self.0.retain(|_, cursor| {
+            cursor.is_committed |= committed && cursor.with_hold;
+            cursor.is_committed
+        });
+    }
+}
+
+impl Cursor {
+    /// The rows leave the cursor at once, however slowly the client then takes them.
+    async fn take(&mut self, rows: u64) -> Result<Batches> {
+        if rows == u64::MAX {
+            self.position = u64::MAX;
+            self.memory.resize(0);
+            let batches = mem::replace(&mut self.batches, stream::empty().boxed());
+            return Ok(stream::iter(self.rest.take().map(Ok)).chain(batches).boxed());
+        }
+        let mut spool = Spool::new(self.memory.account());
+        self.advance(rows, |batch| spool.push(batch)).await?;
+        Ok(spool.finish().read())
+    }
+
+    async fn advance(&mut self, rows: u64, mut passed: impl FnMut(RecordBatch) -> Result<()>) -> Result<u64> {
+        let mut left = rows;
+        while left > 0 {
+            let batch = match self.rest.take() {
+                Some(batch) => Some(batch),
+                None => self.batches.try_next().await?,
+            };
+            let Some(batch) = batch else {
+                (self.batches, self.position) = (stream::empty().boxed(), u64::MAX);
+                break;
+            };
+            let taken = left.min(batch.num_rows() as u64) as usize;
+            self.rest = (taken < batch.num_rows()).then(|| batch.slice(taken, batch.num_rows() - taken));
+            passed(batch.slice(0, taken))?;
+            left -= taken as u64;
+            self.position += taken as u64;
+            // Reading a spool never waits, and a long MOVE must let a cancel in.
+            tokio::task::consume_budget().await;
+        }
+        self.memory.resize(self.rest.as_ref().map_or(0, held_bytes));
+        Ok(rows - left)
+    }
+}
+
+fn no_cursor(name: &str) -> Error {
+    Error::new(SqlState::UNDEFINED_CURSOR, format!("cursor \"{name}\" does not exist"))
+}

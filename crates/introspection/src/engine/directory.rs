@@ -1,0 +1,114 @@
+use std::collections::{BTreeMap, HashMap};
+
+use datafusion::arrow::{
+    array::{AsArray, RecordBatch},
+    datatypes::Int32Type,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::types::SQL_NAMES;
+use crate::{Inventory, Kind, Relation, Role};
+
+/// Rights are given for the whole cluster, so nothing has an owner of its own. This role stands in, under the OID
+/// that the library's rows name. Nobody can log in as it.
+pub const OWNER: (i32, &str) = (10, "cluster");
+
+pub const DATABASE_OID: i32 = 5;
+
+const FIXED_SCHEMAS: [(i32, &str); 3] = [(11, "pg_catalog"), (2200, "public"), (13_000, "information_schema")];
+
+/// PostgreSQL's own objects lie below this, and drivers know it.
+const FIRST_TABLE_OID: i32 = 16_384;
+
+/// What has no id is numbered by a hash of its name from here on, so that all nodes agree, now and later.
+const FIRST_HASHED_OID: i32 = 1 << 30;
+
+/// The inventory, with an OID for everything.
+#[derive(Debug)]
+pub struct Directory {
+    pub user: String,
+    pub database: String,
+    pub settings: Vec<(String, String)>,
+    pub cursors: Vec<(String, bool)>,
+    pub search_path: Vec<String>,
+    pub schemas: BTreeMap<i32, String>,
+    pub roles: BTreeMap<i32, Role>,
+    pub relations: BTreeMap<i32, Relation>,
+    /// As `pg_type` names them.
+    pub types: BTreeMap<i32, String>,
+    by_name: HashMap<(String, String), i32>,
+}
+
+impl Directory {
+    pub fn new(inventory: Inventory, pg_type: &RecordBatch) -> Self {
+        let Inventory { user, database, settings, cursors, search_path, .. } = inventory;
+        let mut schemas = BTreeMap::from(FIXED_SCHEMAS.map(|(oid, name)| (oid, name.to_owned())));
+        for name in inventory.schemas.into_iter().filter(|name| FIXED_SCHEMAS.iter().all(|(_, fixed)| fixed != name)) {
+            schemas.insert(free_oid(&schemas, &name), name);
+        }
+        let mut roles = BTreeMap::new();
+        for role in inventory.roles {
+            roles.insert(free_oid(&roles, &role.name), role);
+        }
+        let (mut relations, mut by_name) = (BTreeMap::new(), HashMap::new());
+        for relation in inventory.relations {
+            let oid = match relation.kind {
+                Kind::Table { id, .. } => FIRST_TABLE_OID + id.0 as i32,
+                Kind::View { .. } => free_oid(&relations, &format!("{}.{}", relation.schema, relation.name)),
+            };
+            by_name.insert((relation.schema.clone(), relation.name.clone()), oid);
+            relations.insert(oid, relation);
+        }
+        let names = pg_type["typname"].as_string::<i32>().iter().map(|name| name.unwrap_or_default().to_owned());
+        let types = pg_type["oid"].as_primitive::<Int32Type>().values().iter().copied().zip(names).collect();
+        Self { user, database, settings, cursors, search_path, schemas, roles, relations, types, by_name }
+    }
+
+    pub fn schema_oid(&self, name: &str) -> Option<i32> {
+        self.schemas.iter().find(|(_, schema)| *schema == name).map(|(oid, _)| *oid)
+    }
+
+    pub fn relation_oid(&self, name: &[String]) -> Option<i32> {
+        let within = |schema: &String, name: &String| self.by_name.get(&(schema.clone(), name.clone())).copied();
+        match name {
+            [name] => self.search_path.iter().find_map(|schema| within(schema, name)),
+            [.., schema, name] => within(schema, name),
+            [] => None,
+        }
+    }
+
+    /// Whether its name alone finds it.
+    pub fn is_visible(&self, oid: i32) -> Option<bool> {
+        Some(self.relation_oid(std::slice::from_ref(&self.relations.get(&oid)?.name)) == Some(oid))
+    }
+
+    /// As SQL spells it.
+    pub fn type_name(&self, oid: i32) -> Option<String> {
+        let name = self.types.get(&oid)?;
+        let (element, brackets) = name.strip_prefix('_').map_or((name.as_str(), ""), |element| (element, "[]"));
+        let spelled = SQL_NAMES.iter().find(|(short, _)| *short == element).map_or(element, |(_, long)| long);
+        Some(format!("{spelled}{brackets}"))
+    }
+
+    pub fn type_oid(&self, name: &str) -> Option<i32> {
+        let name = name.trim().to_lowercase();
+        let name = name.strip_prefix("pg_catalog.").unwrap_or(&name);
+        let name = match name.split('(').next().unwrap_or(name) {
+            "int" => "int4",
+            "decimal" => "numeric",
+            other => other,
+        };
+        self.types
+            .iter()
+            .find(|(oid, short)| *short == name || self.type_name(**oid).as_deref() == Some(name))
+            .map(|(oid, _)| *oid)
+    }
+}
+
+pub fn hashed_oid(name: &str) -> i32 {
+    FIRST_HASHED_OID + (xxh3_64(name.as_bytes()) >> 35) as i32
+}
+
+fn free_oid<T>(taken: &BTreeMap<i32, T>, name: &str) -> i32 {
+    (hashed_oid(name)..).find(|oid| !taken.contains_key(oid)).expect("half of the range is beyond every hash")
+}

@@ -1,0 +1,351 @@
+//! The functions that describe the catalog's objects. The library's answer the same whatever they are asked.
+
+use std::{
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
+
+use datafusion::{
+    arrow::{array::new_empty_array, datatypes::DataType},
+    common::ScalarValue,
+    logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility},
+};
+use model::{Distribution, Error, Result, Right, SqlState};
+use sql::quote_name;
+use sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
+
+use super::{
+    directory::{Directory, OWNER, hashed_oid},
+    output::raise,
+    relations::is_catalog_relation,
+    syntax::parts,
+    types,
+};
+use crate::{Kind, Relation};
+
+/// Each gives NULL if its first argument is NULL.
+#[derive(Clone, Copy, Debug)]
+enum Body {
+    Boolean(fn(&Call) -> Result<Option<bool>>),
+    Oid(fn(&Call) -> Result<Option<i32>>),
+    Size(fn(&Call) -> Result<Option<i64>>),
+    Text(fn(&Call) -> Result<Option<String>>),
+    Texts(fn(&Call) -> Vec<String>),
+}
+
+/// Our own engine has these too, so they are no reason to ask the clerk.
+const SESSION_FUNCTIONS: &[(&str, Body)] = &[
+    ("current_database current_catalog", Body::Text(|call| Ok(Some(call.directory.database.clone())))),
+    ("current_schema", Body::Text(|call| Ok(call.directory.search_path.first().cloned()))),
+    ("current_user session_user user", Body::Text(|call| Ok(Some(call.directory.user.clone())))),
+    ("version", Body::Text(|_| Ok(Some(format!("PostgreSQL 15.0 (Shardline {})", env!("CARGO_PKG_VERSION")))))),
+];
+
+/// With spaces between the names that share a body.
+const CATALOG_FUNCTIONS: &[(&str, Body)] = &[
+    ("current_schemas", Body::Texts(current_schemas)),
+    ("current_setting", Body::Text(current_setting)),
+    ("format_type", Body::Text(format_type)),
+    ("obj_description", Body::Text(table_description)),
+    ("col_description", Body::Text(column_description)),
+    ("pg_get_viewdef", Body::Text(view_text)),
+    ("pg_get_userbyid regroleout", Body::Text(role_name)),
+    ("pg_encoding_to_char", Body::Text(|_| Ok(Some("UTF8".into())))),
+    ("pg_size_pretty", Body::Text(|call| Ok(call.number(0).map(pretty_size)))),
+    ("pg_relation_size pg_table_size pg_total_relation_size", Body::Size(|call| Ok(call.relation()?.map(size)))),
+    ("pg_database_size", Body::Size(|call| Ok(Some(call.directory.relations.values().map(size).sum())))),
+    ("pg_indexes_size", Body::Size(|call| Ok(call.relation()?.map(|_| 0)))),
+    ("pg_table_is_visible", Body::Boolean(|call| Ok(call.oid(0).and_then(|oid| call.directory.is_visible(oid))))),
+    // All types, functions and collations are in pg_catalog.
+    ("pg_type_is_visible pg_function_is_visible pg_collation_is_visible", Body::Boolean(|_| Ok(Some(true)))),
+    ("pg_is_in_recovery pg_is_other_temp_schema pg_relation_is_publishable", Body::Boolean(|_| Ok(Some(false)))),
+    ("pg_my_temp_schema", Body::Oid(|_| Ok(Some(0)))),
+    (
+        "has_table_privilege has_any_column_privilege has_schema_privilege has_database_privilege",
+        Body::Boolean(|call| has_privilege(call, 2)),
+    ),
+    ("has_column_privilege", Body::Boolean(|call| has_privilege(call, 3))),
+    // There is nothing that these could describe.
+    (
+        "pg_get_expr pg_get_constraintdef pg_get_indexdef pg_get_triggerdef pg_get_ruledef pg_get_partkeydef \
+         pg_get_serial_sequence pg_get_statisticsobjdef_columns shobj_description",
+        Body::Text(|_| Ok(None)),
+    ),
+    // A cast to a type such as regclass calls the first of each group, and one from there to text the last.
+    ("regclass", Body::Oid(|call| call.look_up(relation_oid, SqlState::UNDEFINED_TABLE, "relation"))),
+    ("to_regclass", Body::Oid(|call| Ok(relation_oid(call)))),
+    ("regclassout", Body::Text(relation_name)),
+    ("regtype", Body::Oid(|call| call.look_up(type_oid, SqlState::UNDEFINED_OBJECT, "type"))),
+    ("to_regtype", Body::Oid(|call| Ok(type_oid(call)))),
+    ("regtypeout", Body::Text(format_type)),
+    ("regnamespace", Body::Oid(|call| call.look_up(schema_oid, SqlState::INVALID_SCHEMA_NAME, "schema"))),
+    ("to_regnamespace", Body::Oid(|call| Ok(schema_oid(call)))),
+    (
+        "regnamespaceout",
+        Body::Text(|call| {
+            Ok(call.oid(0).and_then(|oid| call.directory.schemas.get(&oid)).map(|name| quote_name(name)))
+        }),
+    ),
+    ("regrole", Body::Oid(|call| call.look_up(role_oid, SqlState::UNDEFINED_OBJECT, "role"))),
+    (
+        "regproc regprocout",
+        Body::Text(|call| Ok(call.text(0).map(|name| name.trim_start_matches("pg_catalog.").into()))),
+    ),
+];
+
+pub fn is_catalog_function(name: &str) -> bool {
+    name == "pg_get_keywords" || body(CATALOG_FUNCTIONS, name).is_some()
+}
+
+pub fn find(name: &str, directory: &Arc<Directory>) -> Option<ScalarUDF> {
+    let body = body(CATALOG_FUNCTIONS, name).or_else(|| body(SESSION_FUNCTIONS, name))?;
+    Some(Function { name: name.into(), signature: any_arguments(), body, directory: directory.clone() }.into())
+}
+
+fn body(functions: &[(&str, Body)], wanted: &str) -> Option<Body> {
+    functions.iter().find(|(names, _)| names.split(' ').any(|name| name == wanted)).map(|(_, body)| *body)
+}
+
+struct Call<'a> {
+    directory: &'a Directory,
+    args: &'a [ScalarValue],
+}
+
+impl Call<'_> {
+    fn text(&self, at: usize) -> Option<String> {
+        self.args.get(at).filter(|arg| !arg.is_null()).map(ScalarValue::to_string)
+    }
+
+    fn number(&self, at: usize) -> Option<i64> {
+        self.text(at)?.parse().ok()
+    }
+
+    fn oid(&self, at: usize) -> Option<i32> {
+        self.number(at)?.try_into().ok()
+    }
+
+    /// The first argument as SQL would read it.
+    fn name(&self) -> Option<Vec<String>> {
+        let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(&self.text(0)?).ok()?;
+        let name = parser.parse_object_name(false).ok()?;
+        (parser.peek_token().token == sqlparser::tokenizer::Token::EOF).then(|| parts(&name))
+    }
+
+    /// The first argument is an OID already, or a name that must exist.
+    fn look_up(&self, by_name: fn(&Call) -> Option<i32>, state: SqlState, what: &str) -> Result<Option<i32>> {
+        let missing = || Error::new(state, format!("{what} \"{}\" does not exist", self.text(0).unwrap_or_default()));
+        self.oid(0).or_else(|| by_name(self)).ok_or_else(missing).map(Some)
+    }
+
+    fn relation(&self) -> Result<Option<&Relation>> {
+        let oid = self.look_up(relation_oid, SqlState::UNDEFINED_TABLE, "relation")?;
+        Ok(oid.and_then(|oid| self.directory.relations.get(&oid)))
+    }
+}
+
+/// The catalog's own relations are not listed in `pg_class`, but queries name them to say what kind of object they mean.
+fn relation_oid(call: &Call) -> Option<i32> {
+    let name = call.name()?;
+    let own = || name.last().filter(|_| is_catalog_relation(&name)).map(|name| hashed_oid(name));
+    call.directory.relation_oid(&name).or_else(own)
+}
+
+fn type_oid(call: &Call) -> Option<i32> {
+    call.directory.type_oid(&call.text(0)?)
+}
+
+fn schema_oid(call: &Call) -> Option<i32> {
+    call.directory.schema_oid(call.name()?.first()?)
+}
+
+fn role_oid(call: &Call) -> Option<i32> {
+    let name = call.name()?.pop()?;
+    let user = call.directory.roles.iter().find(|(_, role)| role.name == name);
+    user.map(|(oid, _)| *oid).or((name == OWNER.1).then_some(OWNER.0))
+}
+
+fn relation_name(call: &Call) -> Result<Option<String>> {
+    Ok(match call.relation()? {
+        Some(relation) if call.oid(0).and_then(|oid| call.directory.is_visible(oid)) == Some(true) => {
+            Some(quote_name(&relation.name))
+        }
+        Some(relation) => Some(format!("{}.{}", quote_name(&relation.schema), quote_name(&relation.name))),
+        None => call.text(0),
+    })
+}
+
+fn role_name(call: &Call) -> Result<Option<String>> {
+    Ok(call.oid(0).map(|oid| match call.directory.roles.get(&oid) {
+        Some(role) => role.name.clone(),
+        None if oid == OWNER.0 => OWNER.1.into(),
+        None => format!("unknown (OID={oid})"),
+    }))
+}
+
+fn current_schemas(call: &Call) -> Vec<String> {
+    let implicit = matches!(call.text(0).as_deref(), Some("true" | "t")).then(|| "pg_catalog".to_owned());
+    implicit.into_iter().chain(call.directory.search_path.iter().cloned()).collect()
+}
+
+fn current_setting(call: &Call) -> Result<Option<String>> {
+    let wanted = call.text(0).unwrap_or_default();
+    match call.directory.settings.iter().find(|(name, _)| name.eq_ignore_ascii_case(&wanted)) {
+        Some((_, value)) => Ok(Some(value.clone())),
+        None if matches!(call.text(1).as_deref(), Some("true" | "t")) => Ok(None),
+        None => {
+            Err(Error::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{wanted}\"")))
+        }
+    }
+}
+
+fn format_type(call: &Call) -> Result<Option<String>> {
+    Ok(call.oid(0).map(|oid| match call.directory.type_name(oid) {
+        Some(name) => name + &types::modifier_text(oid, call.oid(1).unwrap_or(-1)),
+        None if oid == 0 => "-".into(),
+        None => "???".into(),
+    }))
+}
+
+fn view_text(call: &Call) -> Result<Option<String>> {
+    Ok(call.relation()?.and_then(|relation| match &relation.kind {
+        Kind::View { text } => Some(text.clone()),
+        Kind::Table { .. } => None,
+    }))
+}
+
+/// There are no comments, so the place where psql shows them tells how a table is distributed.
+fn table_description(call: &Call) -> Result<Option<String>> {
+    let relation = call.relation()?.filter(|_| call.text(1).is_none_or(|catalog| catalog == "pg_class"));
+    let Some(Relation { kind: Kind::Table { distribution, .. }, columns, .. }) = relation else { return Ok(None) };
+    Ok(Some(match distribution {
+        Distribution::Replicated => "distributed replicated".into(),
+        Distribution::Hashed(key) => {
+            let names: Vec<_> = key.iter().map(|&at| quote_name(&columns[at].name)).collect();
+            format!("distributed by ({})", names.join(", "))
+        }
+    }))
+}
+
+fn column_description(call: &Call) -> Result<Option<String>> {
+    let Some(Relation { kind: Kind::Table { distribution: Distribution::Hashed(key), .. }, .. }) = call.relation()?
+    else {
+        return Ok(None);
+    };
+    let place = key.iter().position(|&at| call.number(1) == Some(at as i64 + 1));
+    Ok(place.map(|place| match key.len() {
+        1 => "distribution key".into(),
+        columns => format!("distribution key, {} of {columns}", place + 1),
+    }))
+}
+
+/// Rights hold for all objects alike. A user comes first if there are more than `plain_args` arguments.
+fn has_privilege(call: &Call, plain_args: usize) -> Result<Option<bool>> {
+    let role = match call.args.len() > plain_args {
+        true => {
+            call.look_up(role_oid, SqlState::UNDEFINED_OBJECT, "role")?.and_then(|oid| call.directory.roles.get(&oid))
+        }
+        false => call.directory.roles.values().find(|role| role.name == call.directory.user),
+    };
+    let wanted = call.text(call.args.len().saturating_sub(1)).unwrap_or_default().to_lowercase();
+    let only_reads = wanted.split(',').any(|privilege| matches!(privilege.trim(), "select" | "usage" | "connect"));
+    Ok(Some(role.is_none_or(|role| role.right >= Right::Write) || only_reads))
+}
+
+fn size(relation: &Relation) -> i64 {
+    match relation.kind {
+        Kind::Table { bytes, .. } => bytes as i64,
+        Kind::View { .. } => 0,
+    }
+}
+
+/// In the first unit that needs no more than about four digits, as PostgreSQL does.
+fn pretty_size(bytes: i64) -> String {
+    let in_unit = |power: usize| (bytes as f64 / 1024_f64.powi(power as i32)).round();
+    let units = ["bytes", "kB", "MB", "GB", "TB", "PB"];
+    let power = (0..units.len()).find(|&power| in_unit(power).abs() < 10_240.0).unwrap_or(units.len() - 1);
+    format!("{} {}", in_unit(power), units[power])
+}
+
+#[derive(Debug)]
+struct Function {
+    name: String,
+    signature: Signature,
+    body: Body,
+    directory: Arc<Directory>,
+}
+
+impl ScalarUDFImpl for Function {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> datafusion::error::Result<DataType> {
+        Ok(match self.body {
+            Body::Boolean(_) => DataType::Boolean,
+            Body::Oid(_) => DataType::Int32,
+            Body::Size(_) => DataType::Int64,
+            Body::Text(_) => DataType::Utf8,
+            Body::Texts(_) => DataType::new_list(DataType::Utf8, true),
+        })
+    }
+
+    fn invoke_with_args(&self, all: ScalarFunctionArgs) -> datafusion::error::Result<ColumnarValue> {
+        for_each_row(&all, |args| {
+            let call = Call { directory: &self.directory, args };
+            let value = match self.body {
+                _ if args.first().is_some_and(ScalarValue::is_null) => return all.return_type().try_into(),
+                Body::Boolean(body) => body(&call).map(ScalarValue::Boolean),
+                Body::Oid(body) => body(&call).map(ScalarValue::Int32),
+                Body::Size(body) => body(&call).map(ScalarValue::Int64),
+                Body::Text(body) => body(&call).map(ScalarValue::Utf8),
+                Body::Texts(body) => {
+                    let texts: Vec<_> = body(&call).into_iter().map(ScalarValue::from).collect();
+                    Ok(ScalarValue::List(ScalarValue::new_list_nullable(&texts, &DataType::Utf8)))
+                }
+            };
+            value.map_err(raise)
+        })
+    }
+}
+
+impl PartialEq for Function {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Function {}
+
+impl Hash for Function {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}
+
+pub fn any_arguments() -> Signature {
+    Signature::one_of(vec![TypeSignature::VariadicAny, TypeSignature::Nullary], Volatility::Stable)
+}
+
+pub fn for_each_row(
+    call: &ScalarFunctionArgs,
+    value: impl Fn(&[ScalarValue]) -> datafusion::error::Result<ScalarValue>,
+) -> datafusion::error::Result<ColumnarValue> {
+    let row = |at: usize| {
+        let args = call.args.iter().map(|arg| match arg {
+            ColumnarValue::Array(array) => ScalarValue::try_from_array(array, at),
+            ColumnarValue::Scalar(value) => Ok(value.clone()),
+        });
+        value(&args.collect::<datafusion::error::Result<Vec<_>>>()?)
+    };
+    if call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_))) {
+        return row(0).map(ColumnarValue::Scalar);
+    }
+    let values = (0..call.number_rows).map(row).collect::<datafusion::error::Result<Vec<_>>>()?;
+    let array =
+        if values.is_empty() { new_empty_array(call.return_type()) } else { ScalarValue::iter_to_array(values)? };
+    Ok(ColumnarValue::Array(array))
+}

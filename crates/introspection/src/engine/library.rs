@@ -1,0 +1,97 @@
+//! What we take from DataFusion and datafusion-pg-catalog, once for the life of the process.
+
+use std::{collections::HashMap, sync::Arc};
+
+use datafusion::{
+    arrow::{
+        array::{AsArray, BooleanArray, RecordBatch},
+        compute::{concat_batches, filter_record_batch},
+        datatypes::Int32Type,
+    },
+    catalog::{CatalogProviderList, MemoryCatalogProviderList},
+    error::Result,
+    execution::{
+        SessionState, SessionStateBuilder, SessionStateDefaults as Defaults,
+        disk_manager::{DiskManagerBuilder, DiskManagerMode},
+        runtime_env::RuntimeEnvBuilder,
+    },
+    prelude::SessionConfig,
+};
+use datafusion_pg_catalog::pg_catalog::{
+    PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables, PgCatalogTable, array_bounds_udf,
+    context::EmptyContextProvider, quote_ident_udf,
+};
+
+/// A cross join makes a batch of this many rows at a time.
+const BATCH_ROWS: usize = 1024;
+
+/// The library's rows are a dump of a PostgreSQL server. We keep, by their OIDs, those that describe what is built in
+/// and that drivers look up. The rest would tell of that server's tables, roles and indexes.
+const KEPT: [(&str, Keep); 6] = [
+    ("pg_am", |_| true),
+    ("pg_collation", |oid| oid == 100 || oid == 950),
+    ("pg_language", |oid| oid < 100),
+    ("pg_proc", |oid| oid < 10_000),
+    ("pg_tablespace", |_| true),
+    ("pg_type", |oid| oid < 10_000),
+];
+
+type Keep = fn(i32) -> bool;
+
+pub struct Library {
+    /// It knows no table, file format or table function.
+    pub state: Arc<SessionState>,
+    /// Every relation of `pg_catalog` with its columns, and most of them with no rows.
+    pub tables: HashMap<&'static str, RecordBatch>,
+    pub keywords: RecordBatch,
+}
+
+impl Library {
+    pub fn load() -> Result<Self> {
+        let dump = Arc::new(PgCatalogStaticTables::try_new()?);
+        let keywords = concat_batches(&dump.pg_get_keywords.schema(), dump.pg_get_keywords.data())?;
+        let nothing: Arc<dyn CatalogProviderList> = Arc::new(MemoryCatalogProviderList::new());
+        let provider = PgCatalogSchemaProvider::try_new(nothing, dump, EmptyContextProvider)?;
+        let mut tables = HashMap::new();
+        for &name in PG_CATALOG_TABLES {
+            let Some(table) = provider.build_table_by_name(name)? else { continue };
+            let rows = match (&table, KEPT.iter().find(|(kept, _)| *kept == name)) {
+                (PgCatalogTable::Static(table), Some((_, keep))) => {
+                    let all = concat_batches(&table.schema(), table.data())?;
+                    filter_record_batch(&all, &BooleanArray::from_unary(all["oid"].as_primitive::<Int32Type>(), keep))?
+                }
+                _ => RecordBatch::new_empty(table.schema()),
+            };
+            tables.insert(name, rows);
+        }
+        Ok(Self { state: Arc::new(state()?), tables, keywords })
+    }
+}
+
+fn state() -> Result<SessionState> {
+    let mut config = SessionConfig::new().with_target_partitions(1).with_batch_size(BATCH_ROWS);
+    let options = config.options_mut();
+    options.execution.skip_physical_aggregate_schema_check = true;
+    options.execution.enable_recursive_ctes = false;
+    options.sql_parser.map_string_types_to_utf8view = false;
+    // The tables are tiny, so planning is most of the work.
+    options.optimizer.max_passes = 1;
+    let no_files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+    let mut functions = Defaults::default_scalar_functions();
+    functions.extend(
+        [
+            array_bounds_udf::create_array_lower_udf(),
+            array_bounds_udf::create_array_upper_udf(),
+            quote_ident_udf::create_quote_ident_udf(),
+        ]
+        .map(Arc::new),
+    );
+    Ok(SessionStateBuilder::new()
+        .with_config(config)
+        .with_runtime_env(RuntimeEnvBuilder::new().with_disk_manager_builder(no_files).build_arc()?)
+        .with_expr_planners(Defaults::default_expr_planners())
+        .with_scalar_functions(functions)
+        .with_aggregate_functions(Defaults::default_aggregate_functions())
+        .with_window_functions(Defaults::default_window_functions())
+        .build())
+}

@@ -1,0 +1,256 @@
+//! The relations of `pg_catalog` and `information_schema`.
+//!
+//! The library has its own `pg_class` and `pg_attribute`, but they know no sizes or type modifiers, and number tables
+//! in the order in which one process meets them. So we fill in what describes our cluster, with PostgreSQL 15's columns.
+
+use datafusion::{
+    arrow::{
+        array::{ArrayRef, RecordBatch, new_empty_array},
+        datatypes::DataType,
+    },
+    common::ScalarValue,
+    error::Result,
+};
+use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
+use model::{Right, TableColumn, Type};
+
+use super::{
+    directory::{DATABASE_OID, Directory, OWNER},
+    library::Library,
+    types,
+};
+use crate::{Kind, Relation};
+
+/// Each is `CREATE VIEW schema.name AS query;`.
+const VIEWS: &str = include_str!("views.sql");
+
+type Fill = fn(&Directory) -> Result<RecordBatch>;
+
+const FILLED: [(&str, Fill); 7] = [
+    ("pg_attribute", pg_attribute),
+    ("pg_class", pg_class),
+    ("pg_cursors", pg_cursors),
+    ("pg_database", pg_database),
+    ("pg_namespace", pg_namespace),
+    ("pg_roles", pg_roles),
+    ("pg_settings", pg_settings),
+];
+
+const PAGE_BYTES: u64 = 8192;
+const DEFAULT_COLLATION: i32 = 100;
+const DEFAULT_TABLESPACE: i32 = 1663;
+const UTF8: i32 = 6;
+
+pub enum Definition {
+    Rows(RecordBatch),
+    View(&'static str),
+}
+
+pub fn find(name: &[String], library: &Library, directory: &Directory) -> Result<Option<Definition>> {
+    let (schema, name) = schema_and_name(name);
+    Ok(match (view(schema, name), FILLED.iter().find(|(filled, _)| *filled == name)) {
+        (Some(text), _) => Some(Definition::View(text)),
+        _ if schema != "pg_catalog" => None,
+        (_, Some((_, fill))) => Some(Definition::Rows(fill(directory)?)),
+        _ => library.tables.get(name).cloned().map(Definition::Rows),
+    })
+}
+
+pub fn is_catalog_relation(name: &[String]) -> bool {
+    match name {
+        [name] => {
+            PG_CATALOG_TABLES.contains(&name.as_str())
+                || FILLED.iter().any(|(filled, _)| filled == name)
+                || view("pg_catalog", name).is_some()
+        }
+        _ => matches!(schema_and_name(name).0, "pg_catalog" | "information_schema"),
+    }
+}
+
+pub fn is_always_empty(name: &[String], library: &Library) -> bool {
+    let (schema, name) = schema_and_name(name);
+    schema == "pg_catalog"
+        && library.tables.get(name).is_some_and(|rows| rows.num_rows() == 0)
+        && FILLED.iter().all(|(filled, _)| *filled != name)
+        && view(schema, name).is_none()
+}
+
+fn schema_and_name(name: &[String]) -> (&str, &str) {
+    match name {
+        [.., schema, name] => (schema, name),
+        _ => ("pg_catalog", name.first().map_or("", String::as_str)),
+    }
+}
+
+fn view(schema: &str, name: &str) -> Option<&'static str> {
+    VIEWS.split_once(&format!("CREATE VIEW {schema}.{name} AS"))?.1.split(';').next()
+}
+
+fn pg_namespace(directory: &Directory) -> Result<RecordBatch> {
+    Columns::of(&directory.schemas)
+        .each("oid", |(oid, _)| **oid)
+        .each("nspname", |(_, name)| name.as_str())
+        .all("nspowner", OWNER.0)
+        .all("nspacl", no_list())
+        .finish()
+}
+
+fn pg_class(directory: &Directory) -> Result<RecordBatch> {
+    let size = |relation: &Relation| match relation.kind {
+        Kind::Table { rows, bytes, .. } => (rows as f32, i32::try_from(bytes.div_ceil(PAGE_BYTES)).unwrap_or(i32::MAX)),
+        Kind::View { .. } => (-1.0, 0),
+    };
+    let is_view = |relation: &Relation| matches!(relation.kind, Kind::View { .. });
+    let schemas: std::collections::HashMap<_, _> = directory.schemas.iter().map(|(oid, name)| (name, *oid)).collect();
+    Columns::of(&directory.relations)
+        .each("oid", |(oid, _)| **oid)
+        .each("relname", |(_, relation)| relation.name.as_str())
+        .each("relnamespace", |(_, relation)| schemas.get(&relation.schema).copied())
+        .all("reltype reloftype", 0)
+        .all("relowner", OWNER.0)
+        .all("relam relfilenode reltablespace", 0)
+        .each("relpages", |(_, relation)| size(relation).1)
+        .each("reltuples", |(_, relation)| size(relation).0)
+        .all("relallvisible reltoastrelid", 0)
+        .all("relhasindex relisshared", false)
+        .all("relpersistence", "p")
+        .each("relkind", |(_, relation)| if is_view(relation) { "v" } else { "r" })
+        .each("relnatts", |(_, relation)| relation.columns.len() as i16)
+        .all("relchecks", 0_i16)
+        .all("relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity", false)
+        .all("relispopulated", true)
+        .each("relreplident", |(_, relation)| if is_view(relation) { "n" } else { "d" })
+        .all("relispartition", false)
+        .all("relrewrite relfrozenxid relminmxid", 0)
+        .all("relacl reloptions", no_list())
+        .all("relpartbound", NO_TEXT)
+        .finish()
+}
+
+fn pg_attribute(directory: &Directory) -> Result<RecordBatch> {
+    let columns = directory.relations.iter().flat_map(|(oid, relation)| {
+        relation.columns.iter().zip(1_i16..).map(move |(column, number)| (*oid, number, column))
+    });
+    let length = |column: &TableColumn| types::storage(column.ty).1;
+    let is_text = |column: &TableColumn| matches!(column.ty, Type::Text | Type::Varchar(_));
+    Columns::of(columns)
+        .each("attrelid", |(oid, ..)| *oid)
+        .each("attname", |(.., column)| column.name.as_str())
+        .each("atttypid", |(.., column)| types::storage(column.ty).0)
+        .all("attstattarget", -1)
+        .each("attlen", |(.., column)| length(column))
+        .each("attnum", |(_, number, _)| *number)
+        .all("attndims", 0)
+        .all("attcacheoff", -1)
+        .each("atttypmod", |(.., column)| types::modifier(column.ty))
+        .each("attbyval", |(.., column)| (1..=8).contains(&length(column)))
+        .each("attalign", |(.., column)| types::storage(column.ty).2)
+        .each("attstorage", |(.., column)| if length(column) < 0 { "x" } else { "p" })
+        .all("attcompression", "")
+        .each("attnotnull", |(.., column)| column.not_null)
+        .all("atthasdef atthasmissing", false)
+        .all("attidentity attgenerated", "")
+        .all("attisdropped", false)
+        .all("attislocal", true)
+        .all("attinhcount", 0)
+        .each("attcollation", |(.., column)| if is_text(column) { DEFAULT_COLLATION } else { 0 })
+        .all("attacl attoptions attfdwoptions attmissingval", no_list())
+        .finish()
+}
+
+/// A cluster is one database, under whatever name the client asked for.
+fn pg_database(directory: &Directory) -> Result<RecordBatch> {
+    Columns::of([()])
+        .all("oid", DATABASE_OID)
+        .all("datname", directory.database.as_str())
+        .all("datdba", OWNER.0)
+        .all("encoding", UTF8)
+        .all("datlocprovider", "c")
+        .all("datistemplate", false)
+        .all("datallowconn", true)
+        .all("datconnlimit", -1)
+        .all("datfrozenxid datminmxid", 0)
+        .all("dattablespace", DEFAULT_TABLESPACE)
+        .all("datcollate datctype", "C")
+        .all("daticulocale datcollversion", NO_TEXT)
+        .all("datacl", no_list())
+        .finish()
+}
+
+fn pg_roles(directory: &Directory) -> Result<RecordBatch> {
+    let users = directory.roles.iter().map(|(oid, role)| (*oid, role.name.as_str(), role.right == Right::Admin));
+    Columns::of(users.chain([(OWNER.0, OWNER.1, false)]))
+        .each("rolname", |(_, name, _)| *name)
+        .each("rolsuper", |(.., is_admin)| *is_admin)
+        .all("rolinherit", true)
+        .each("rolcreaterole", |(.., is_admin)| *is_admin)
+        .all("rolcreatedb", false)
+        .each("rolcanlogin", |(oid, ..)| *oid != OWNER.0)
+        .all("rolreplication", false)
+        .all("rolconnlimit", -1)
+        .all("rolpassword", "********")
+        .all("rolvaliduntil", NO_TEXT)
+        .all("rolbypassrls", false)
+        .all("rolconfig", no_list())
+        .each("oid", |(oid, ..)| *oid)
+        .finish()
+}
+
+fn pg_settings(directory: &Directory) -> Result<RecordBatch> {
+    Columns::of(&directory.settings)
+        .each("name", |(name, _)| name.as_str())
+        .each("setting", |(_, value)| value.as_str())
+        .all("unit category short_desc extra_desc", NO_TEXT)
+        .all("context", "user")
+        .all("vartype", "string")
+        .all("source min_val max_val", NO_TEXT)
+        .all("enumvals", no_list())
+        .finish()
+}
+
+fn pg_cursors(directory: &Directory) -> Result<RecordBatch> {
+    Columns::of(&directory.cursors)
+        .each("name", |(name, _)| name.as_str())
+        .each("is_holdable", |(_, with_hold)| *with_hold)
+        .all("is_binary is_scrollable", false)
+        .finish()
+}
+
+const NO_TEXT: Option<&str> = None;
+
+fn no_list() -> ScalarValue {
+    ScalarValue::new_null_list(DataType::Utf8, true, 1)
+}
+
+/// A relation in the making, with a row for each `T`.
+struct Columns<T> {
+    rows: Vec<T>,
+    columns: Vec<(&'static str, Result<ArrayRef>)>,
+}
+
+impl<T> Columns<T> {
+    fn of(rows: impl IntoIterator<Item = T>) -> Self {
+        Self { rows: rows.into_iter().collect(), columns: Vec::new() }
+    }
+
+    fn each<V: Default + Into<ScalarValue>>(mut self, name: &'static str, value: impl Fn(&T) -> V) -> Self {
+        let array = match self.rows.is_empty() {
+            true => Ok(new_empty_array(&V::default().into().data_type())),
+            false => ScalarValue::iter_to_array(self.rows.iter().map(|row| value(row).into())),
+        };
+        self.columns.push((name, array));
+        self
+    }
+
+    /// Columns, with spaces between their names, that have one value in all rows.
+    fn all(mut self, names: &'static str, value: impl Into<ScalarValue>) -> Self {
+        let value = value.into();
+        self.columns.extend(names.split(' ').map(|name| (name, value.to_array_of_size(self.rows.len()))));
+        self
+    }
+
+    fn finish(self) -> Result<RecordBatch> {
+        let columns = self.columns.into_iter().map(|(name, array)| Ok((name, array?, true)));
+        Ok(RecordBatch::try_from_iter_with_nullable(columns.collect::<Result<Vec<_>>>()?)?)
+    }
+}

@@ -1,0 +1,81 @@
+-- The relations that can be said in terms of others. They have the columns that can be true of our tables.
+
+CREATE VIEW pg_catalog.pg_tables AS
+SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL::text AS tablespace,
+    false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
+
+CREATE VIEW pg_catalog.pg_views AS
+SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner,
+    pg_get_viewdef(c.oid) AS definition
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
+
+CREATE VIEW pg_catalog.pg_indexes AS
+SELECT '' AS schemaname, '' AS tablename, '' AS indexname, '' AS tablespace, '' AS indexdef WHERE false;
+
+CREATE VIEW pg_catalog.pg_user AS
+SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper, rolreplication AS userepl,
+    rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
+FROM pg_roles WHERE rolcanlogin;
+
+CREATE VIEW information_schema.schemata AS
+SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner,
+    NULL::text AS default_character_set_catalog, NULL::text AS default_character_set_schema,
+    NULL::text AS default_character_set_name, NULL::text AS sql_path
+FROM pg_namespace;
+
+CREATE VIEW information_schema.tables AS
+SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
+    CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+    NULL::text AS self_referencing_column_name, NULL::text AS reference_generation,
+    NULL::text AS user_defined_type_catalog, NULL::text AS user_defined_type_schema, NULL::text AS user_defined_type_name,
+    CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed, NULL::text AS commit_action
+FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace;
+
+CREATE VIEW information_schema.views AS
+SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
+    definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into
+FROM pg_views;
+
+CREATE VIEW information_schema.columns AS
+SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
+    attnum::int AS ordinal_position, NULL::text AS column_default,
+    CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable, format_type(atttypid, -1) AS data_type,
+    (CASE WHEN typname = 'varchar' AND atttypmod >= 0 THEN atttypmod - 4 END)::int AS character_maximum_length,
+    (CASE WHEN typname = 'varchar' AND atttypmod >= 0 THEN (atttypmod - 4) * 4
+        WHEN typname IN ('text', 'varchar') THEN 1073741824 END)::int AS character_octet_length,
+    (CASE WHEN typname IN ('int2', 'int4', 'int8') THEN attlen * 8 WHEN typname = 'float4' THEN 24
+        WHEN typname = 'float8' THEN 53
+        WHEN typname = 'numeric' AND atttypmod >= 0 THEN (atttypmod - 4) / 65536 END)::int AS numeric_precision,
+    (CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END)::int AS numeric_precision_radix,
+    (CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0
+        WHEN typname = 'numeric' AND atttypmod >= 0 THEN (atttypmod - 4) % 65536 END)::int AS numeric_scale,
+    (CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN 6 END)::int AS datetime_precision,
+    NULL::text AS interval_type, NULL::text AS character_set_name, NULL::text AS collation_name,
+    NULL::text AS domain_schema, NULL::text AS domain_name,
+    current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, typname AS udt_name,
+    'NO' AS is_identity, NULL::text AS identity_generation, 'NEVER' AS is_generated, NULL::text AS generation_expression,
+    CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
+    JOIN pg_type t ON t.oid = atttypid;
+
+CREATE VIEW information_schema.table_constraints AS
+SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS table_catalog, '' AS table_schema,
+    '' AS table_name, '' AS constraint_type, '' AS is_deferrable, '' AS initially_deferred, '' AS enforced WHERE false;
+
+CREATE VIEW information_schema.key_column_usage AS
+SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS table_catalog, '' AS table_schema,
+    '' AS table_name, '' AS column_name, 0::int AS ordinal_position, 0::int AS position_in_unique_constraint WHERE false;
+
+CREATE VIEW information_schema.constraint_column_usage AS
+SELECT '' AS table_catalog, '' AS table_schema, '' AS table_name, '' AS column_name, '' AS constraint_catalog,
+    '' AS constraint_schema, '' AS constraint_name WHERE false;
+
+CREATE VIEW information_schema.referential_constraints AS
+SELECT '' AS constraint_catalog, '' AS constraint_schema, '' AS constraint_name, '' AS unique_constraint_catalog,
+    '' AS unique_constraint_schema, '' AS unique_constraint_name, '' AS match_option, '' AS update_rule,
+    '' AS delete_rule WHERE false;
+
+CREATE VIEW information_schema.routines AS
+SELECT '' AS specific_catalog, '' AS specific_schema, '' AS specific_name, '' AS routine_catalog, '' AS routine_schema,
+    '' AS routine_name, '' AS routine_type, '' AS data_type, '' AS routine_definition WHERE false;

@@ -1,0 +1,38 @@
+//! What the node and its clerk say to each other, through pipes. Each message follows its length.
+
+use model::{Error, Result, Type, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::Inventory;
+
+/// The node decodes one reply at a time, and none that is longer. It holds the text of the longest view.
+pub const REPLY_LIMIT_BYTES: usize = 512 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub struct Question {
+    pub text: String,
+    pub parameters: Parameters,
+    pub inventory: Inventory,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Parameters {
+    /// The statement is only to be described.
+    Declared(Vec<Option<Type>>),
+    Values(Vec<(Value, Type)>),
+}
+
+/// One `Shape`, any number of `Rows`, and an `End`. An error may come at any point.
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Shape { parameters: Vec<Type>, columns: Vec<(String, Type)> },
+    Rows(Vec<Vec<Value>>),
+    End(Result<()>),
+}
+
+pub fn framed(message: &impl Serialize) -> Result<Vec<u8>> {
+    let mut bytes = postcard::to_extend(message, vec![0; 4]).map_err(Error::internal)?;
+    let length = u32::try_from(bytes.len() - 4).map_err(Error::internal)?;
+    bytes[..4].copy_from_slice(&length.to_be_bytes());
+    Ok(bytes)
+}

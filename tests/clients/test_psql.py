@@ -1,0 +1,90 @@
+"""psql's own commands."""
+
+import signal
+import subprocess
+import time
+
+import pytest
+
+
+def psql(cluster, *commands, input=None):
+    options = [option for command in commands for option in ("-c", command)]
+    done = subprocess.run(
+        ["psql", "-XAt", "-v", "ON_ERROR_STOP=1", cluster.dsn, *options], input=input, capture_output=True, text=True
+    )
+    assert (done.returncode, done.stderr) == (0, "")
+    return done.stdout.splitlines()
+
+
+def test_lists(shop):
+    tables = ["public|Mixed Case|table|cluster", "public|orders|table|cluster"]
+    assert psql(shop, r"\dt") == tables
+    assert psql(shop, r"\dv") == ["public|big|view|cluster"]
+    assert psql(shop, r"\d") == [tables[0], "public|big|view|cluster", tables[1]]
+    assert psql(shop, r"\dt sales.*") == ["sales|regions|table|cluster"]
+    assert psql(shop, "set search_path to sales", r"\dt") == ["SET", "sales|regions|table|cluster"]
+    assert psql(shop, r"\dn") == ["public|cluster", "sales|cluster"]
+    [user], [database] = psql(shop, "select current_user"), psql(shop, "select current_database()")
+    assert psql(shop, r"\l") == [f"{database}|cluster|UTF8|C|C||libc|"]
+    assert any(line.startswith(f"{user}|Superuser") for line in psql(shop, r"\du"))
+
+
+def test_a_table(shop):
+    assert psql(shop, r"\d orders") == [
+        "id|bigint||not null|",
+        "customer|integer||not null|",
+        "total|numeric(12,2)|||",
+        "note|character varying(40)|||",
+        "paid|boolean|||",
+        "qty|smallint|||",
+        "weight|real|||",
+        "score|double precision|||",
+        "body|text|||",
+        "scan|bytea|||",
+        "day|date|||",
+        "at|timestamp without time zone|||",
+        "at_zone|timestamp with time zone|||",
+        "wait|interval|||",
+        "token|uuid|||",
+        "ratio|numeric|||",
+    ]
+    assert psql(shop, r'\d "Mixed Case"') == ["A b|integer|||"]
+    assert psql(shop, r"\d sales.regions") == ["code|text||not null|", "name|character varying|||"]
+    assert psql(shop, r"\d+ big") == ["id|bigint||||plain|", "total|numeric(12,2)||||extended|"]
+
+
+def test_distribution_and_size(shop):
+    described = [line.split("|")[-1] for line in psql(shop, r"\d+ orders")]
+    assert described[:3] == ["distribution key, 2 of 2", "distribution key, 1 of 2", ""]
+    replicated, orders = [line.split("|")[-2:] for line in psql(shop, r"\dt+")]
+    assert replicated == ["0 bytes", "distributed replicated"]
+    assert orders[1] == "distributed by (customer, id)" and orders[0] != "0 bytes"
+
+
+@pytest.mark.parametrize(
+    "command", r"\d+ \dv+ \dn+ \l+ \du+ \di \ds \dm \dE \df \da \dT \dD \dx \dp \db \dO \dP \dy \dconfig \dTS \dfS".split()
+)
+def test_other_commands_answer(shop, command):
+    psql(shop, command)
+
+
+def test_copy_both_ways(shop, tmp_path):
+    path = tmp_path / "orders.csv"
+    assert psql(shop, rf"\copy orders to '{path}' csv header") == ["COPY 1000"]
+    psql(shop, "create table sales.again as select * from orders with no data")
+    assert psql(shop, rf"\copy sales.again from '{path}' csv header") == ["COPY 1000"]
+    assert psql(shop, "select count(*) from (select * from orders intersect select * from sales.again) t") == ["1000"]
+    psql(shop, "drop table sales.again")
+
+
+@pytest.mark.parametrize("source", ["generate_series(1, 1000000000000)", "pg_proc a, pg_proc b, pg_proc c where a.oid + b.oid < c.oid"])
+def test_ctrl_c_stops_the_query(shop, source):
+    query = f"select count(*) + 0 from {source}"
+    process = subprocess.Popen(["psql", "-X", shop.dsn, "-c", query], stderr=subprocess.PIPE, text=True)
+    state = f"select state from shardline.queries where query = '{query}'"
+    while psql(shop, state) != ["running"]:
+        assert process.poll() is None
+        time.sleep(0.05)
+    process.send_signal(signal.SIGINT)
+    assert "canceling statement due to user request" in process.communicate()[1]
+    assert psql(shop, state) == ["canceled"]
