@@ -22,7 +22,8 @@ async fn start(cluster: &Cluster, node: usize, count: usize, sql: &str) -> Vec<C
     for client in &clients {
         drop(client.simple_query_raw(sql).await.unwrap());
     }
-    let (watcher, running) = (cluster.connect(node).await, format!("state = 'running' AND query = '{sql}'"));
+    let (watcher, running) =
+        (cluster.connect(node).await, format!("state IN ('running', 'queued') AND query = '{sql}'"));
     let running = format!("SELECT count(*) >= {count} FROM shardline.queries WHERE {running}");
     eventually("all have begun", async || watcher.row(&running).await == "t").await;
     clients

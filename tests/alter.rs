@@ -3,7 +3,6 @@
 use std::cell::Cell;
 
 use futures::future::join_all;
-use nix::sys::signal::Signal;
 
 use crate::harness::{Client, Cluster, eventually, patiently, refusal};
 
@@ -184,21 +183,19 @@ async fn a_death_in_the_middle_of_a_change_leaves_the_old_table_or_the_new() {
     fill(&watcher, 1_000_000, 1).await;
     let totals = watcher.row(TOTALS).await;
     let distribution = "SELECT distribution FROM shardline.tables WHERE name = 't'";
-    // The change cannot end while a node that it needs is paused. Node 1 leads the catalog at first.
-    for (coordinator, victim, left) in [(3, 3, "BY (id)"), (3, 1, "BY (k)")] {
-        let client = cluster.connect(coordinator).await;
-        client.run("BEGIN; SELECT 1").await;
-        cluster.signal(5, Signal::SIGSTOP);
+    // Node 1 leads the catalog at first. Only the coordinator's own death undoes the change.
+    let deaths = [(3, "BY (k)", "BY (id)"), (1, "BY (k, id)", "BY (k, id)"), (5, "BY (k)", "BY (k)")];
+    for (turn, (victim, key, left)) in deaths.into_iter().enumerate() {
+        let (client, change) = (cluster.connect(3).await, format!("ALTER /* {turn} */ TABLE t SET DISTRIBUTED {key}"));
+        client.run("BEGIN").await;
         let kill = async {
-            let begun =
-                format!("SELECT count(*) FROM shardline.queries WHERE query = '{REDISTRIBUTE}' AND state = 'running'");
-            eventually("the change has begun", async || watcher.row(&begun).await == "1").await;
+            let begun = format!("SELECT count(*) FROM shardline.queries WHERE query = '{change}' AND progress > 0");
+            eventually("rows are being copied", async || watcher.row(&begun).await == "1").await;
             cluster.kill([victim]).await;
-            cluster.signal(5, Signal::SIGCONT);
         };
-        let change = format!("{REDISTRIBUTE}; COMMIT");
-        let (outcome, ()) = tokio::join!(patiently(client.simple_query(&change)), kill);
-        assert_eq!(outcome.is_ok(), victim != coordinator, "{outcome:?}");
+        let (changed, ()) = tokio::join!(patiently(client.simple_query(&change)), kill);
+        let outcome = changed.and(patiently(client.simple_query("COMMIT")).await);
+        assert_eq!(outcome.is_ok(), victim != 3, "{outcome:?}");
         assert_eq!([watcher.row(distribution).await, watcher.row(TOTALS).await], [left, &totals]);
         assert_placed(&watcher).await;
         cluster.launcher("up").await;

@@ -1,6 +1,8 @@
 //! Tests on real node processes, through a PostgreSQL client. They are one binary because each binary costs a link.
 
+mod activity;
 mod admission;
+mod advice;
 mod alter;
 mod bytes;
 mod compaction;

@@ -151,7 +151,8 @@ async fn hundreds_of_clients_that_load_or_do_not_read_hold_only_their_share() {
     // Nobody reads these answers, which come to 700 MB.
     let unread = clients.iter().map(|client| client.simple_query_raw("SELECT *, repeat(s, 20) FROM t WHERE i <= 5000"));
     let unread = patiently(join_all(unread)).await;
-    let running = "SELECT count(*) FROM shardline.queries WHERE state = 'running' AND query LIKE 'SELECT *%'";
+    let running =
+        "SELECT count(*) FROM shardline.queries WHERE state IN ('running', 'queued') AND query LIKE 'SELECT *%'";
     eventually("all answers are spooled", async || client.row(running).await == "0").await;
     assert_eq!(client.row("SELECT count(*) FROM t a JOIN t b USING (s)").await, "20000");
     drop(unread);

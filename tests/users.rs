@@ -105,3 +105,19 @@ async fn passwords_are_checked_on_every_node_and_shown_nowhere() {
     shown.extend(cluster.nodes().iter().map(|node| fs::read_to_string(&node.log).unwrap()));
     assert!(!shown.contains("pw-"), "{shown}");
 }
+
+#[tokio::test]
+async fn only_its_user_or_an_admin_cancels_a_query() {
+    let cluster = Cluster::start(2).await;
+    let root = with_users(&cluster).await;
+    let log_in = async |node, user| log_in(&cluster, node, user, &format!("pw-{user}")).await.unwrap();
+    let (victim, ann, wes) = (log_in(2, "ann").await, log_in(1, "ann").await, log_in(1, "wes").await);
+    for canceller in [&ann, &root] {
+        let cancel = async {
+            let cancel = format!("CANCEL QUERY {}", crate::activity::running_id(&root).await);
+            assert_eq!(wes.state(&cancel).await, "42501");
+            canceller.run(&cancel).await;
+        };
+        assert_eq!(tokio::join!(victim.state(crate::admission::ENDLESS), cancel).0, "57014");
+    }
+}

@@ -1,7 +1,7 @@
 use catalog::{Class, Slot};
 use model::Result;
 
-use crate::Coordinator;
+use crate::{statement::Scope, tracker::Wait};
 
 /// A statement is short if no thread is expected to handle more rows than this, which takes some tens of milliseconds.
 const SHORT_ROWS_PER_LANE: f64 = 1_000_000.0;
@@ -19,13 +19,14 @@ impl Turn {
     }
 
     /// A short statement gives way when it is asked to, and a heavy one only if it `can_pause`.
-    pub async fn wait(&mut self, node: &Coordinator, rows_per_node: f64, can_pause: bool) -> Result<&Slot> {
+    pub async fn wait(&mut self, scope: &Scope, rows_per_node: f64, can_pause: bool) -> Result<&Slot> {
+        let node = &scope.node;
         let is_short = !self.overstayed && rows_per_node <= SHORT_ROWS_PER_LANE * node.lanes as f64;
-        let class = if is_short { Class::Short } else { Class::Heavy };
+        let (class, wait) = if is_short { (Class::Short, Wait::ShortTurn) } else { (Class::Heavy, Wait::HeavyTurn) };
         tracing::debug!(rows_per_node, ?class, "a statement wants its turn");
         let slot = match self.slot.take().filter(|slot| slot.class() == class) {
             Some(slot) => slot,
-            None => node.catalog.slot(class, is_short || can_pause).await?,
+            None => scope.tracker.waiting(wait, node.catalog.slot(class, is_short || can_pause)).await?,
         };
         Ok(self.slot.insert(slot))
     }

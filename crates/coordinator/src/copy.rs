@@ -11,7 +11,7 @@ use sql::CopyOptions;
 use tokio::sync::{Mutex, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{admission::Turn, history::Record, query::Run};
+use crate::{admission::Turn, history::Record, query::Run, tracker::Wait};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;
@@ -44,7 +44,7 @@ impl CopyIn {
             let scope = run.scope.clone();
             let written =
                 scope.canceller.guard(scope.deadline, write_in_turns(&mut run, query, target, received)).await;
-            record.end(run.totals, written.as_ref().err());
+            record.end(written.as_ref().err());
             written
         });
         Self { table, columns, options, rows, write: Some(AbortOnDropHandle::new(write)) }
@@ -80,8 +80,9 @@ async fn write_in_turns(
     let (received, mut written) = (Arc::new(Mutex::new(received)), Written::default());
     run.turn = Turn::new(None);
     loop {
-        let Some(first) = received.lock().await.recv().await else { return Ok(written) };
-        let wanted_back = run.turn.wait(&run.scope.node, 0.0, true).await?.wanted_back();
+        let first = run.scope.tracker.waiting(Wait::Client, received.lock().await.recv()).await;
+        let Some(first) = first else { return Ok(written) };
+        let wanted_back = run.turn.wait(&run.scope, 0.0, true).await?.wanted_back();
         let mut rest = received.clone().lock_owned().await;
         let mut bytes = 0;
         let rest = stream::poll_fn(move |context| {

@@ -2,11 +2,15 @@
 //!
 //! It never knows the client's wire protocol.
 
+mod activity;
 mod admission;
+mod advice;
 mod browsing;
 mod copy;
 mod cursors;
+mod habits;
 mod history;
+mod inquiry;
 mod login;
 mod password;
 mod query;
@@ -15,9 +19,11 @@ mod retry;
 mod room;
 mod session;
 mod settings;
+mod skew;
 mod statement;
 mod system;
 mod tally;
+mod tracker;
 mod transaction;
 mod users;
 mod vitals;
@@ -68,7 +74,8 @@ impl Coordinator {
     ) -> Arc<Self> {
         Vitals::serve(&transport, governor.clone());
         let turnstile = Turnstile::new(transport.has_secret());
-        let history = History::start(transport.clone(), catalog.me());
+        let history = History::new(catalog.me());
+        inquiry::serve(&transport, history.clone(), catalog.clone());
         Arc::new(Self {
             transport,
             catalog,

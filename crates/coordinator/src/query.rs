@@ -35,6 +35,8 @@ pub struct Run {
     pub explain: bool,
     pub explanation: Vec<String>,
     pub totals: Totals,
+    /// Those that its latest attempt at a query read.
+    pub tables: Vec<TableId>,
     pub turn: Turn,
     pub id: QueryId,
     account: Account,
@@ -59,6 +61,7 @@ impl Run {
             explain: false,
             explanation: Vec::new(),
             totals: Totals::default(),
+            tables: Vec::new(),
             turn: Turn::new(lent),
             id,
             account,
@@ -102,7 +105,7 @@ impl Run {
         let plan = Plan { operator: Operator::Scan(scan), inputs: Vec::new(), columns };
         let stage = Stage { jobs: vec![Job { plan, nodes, sink: Sink::Analyze }] };
 
-        self.turn.wait(&self.scope.node, f64::INFINITY, false).await?;
+        self.turn.wait(&self.scope, f64::INFINITY, false).await?;
         let statistics = self.persist(Work::Analyze(stage, table.id)).await?.statistics;
         let statistics = statistics.ok_or_else(|| Error::internal("no node reported statistics"))?;
         self.scope.node.shards.publish_statistics(table.id, statistics).await
@@ -115,7 +118,7 @@ impl Run {
             Work::Query(query, goal) => {
                 let planned = self.plan(query, goal, avoided)?;
                 let (wanted_back, planned) = {
-                    let mut turn = pin!(self.turn.wait(&self.scope.node, planned.0.rows_per_node(), false));
+                    let mut turn = pin!(self.turn.wait(&self.scope, planned.0.rows_per_node(), false));
                     match tokio::time::timeout(PLAN_KEPT, &mut turn).await {
                         Ok(slot) => (slot?.wanted_back(), Some(planned)),
                         Err(_) => {
@@ -169,14 +172,18 @@ impl Run {
         avoided: &[NodeId],
     ) -> Result<Finished> {
         let target = if let Goal::Write(table) = goal { Some(&**table) } else { None };
-        let mut attempt = self.start_attempt(avoided, target, &tables_read(query))?;
+        let tables = tables_read(query);
+        let mut attempt = self.start_attempt(avoided, target, &tables)?;
+        self.tables = tables;
         attempt.set_input(input);
         let (mut last, mut late) = (None, BTreeSet::new());
         while let Some(stage) = next {
+            self.scope.tracker.stage_starts(planner.outline());
             let mut finished = attempt.run(&stage).await?;
             self.totals.nodes = self.totals.nodes.max(finished.nodes);
             self.totals.wire_bytes += finished.wire_bytes;
             self.totals.spilled_bytes += finished.profile.spilled_bytes;
+            self.scope.tracker.stage_ends(self.totals, &finished, self.explain);
             late.append(&mut finished.late);
             planner.ran(std::mem::take(&mut finished.measurements), std::mem::take(&mut finished.profile));
             attempt.free(planner.superseded());
@@ -207,7 +214,9 @@ impl Run {
             profile: self.explain,
             memory_kib: self.scope.memory_kib,
         };
-        self.scope.node.executor.attempt(terms, self.view.snapshot.clone(), self.account.clone())
+        let attempt = self.scope.node.executor.attempt(terms, self.view.snapshot.clone(), self.account.clone())?;
+        self.scope.tracker.attempt_starts(self.totals, attempt.progress());
+        Ok(attempt)
     }
 
     fn planner(&self, query: Query, goal: Goal, assignment: Arc<Assignment>) -> Result<Planner> {
@@ -225,7 +234,7 @@ impl Run {
     }
 }
 
-fn tables_read(query: &Query) -> Vec<TableId> {
+pub fn tables_read(query: &Query) -> Vec<TableId> {
     let mut tables = Vec::new();
     let mut unvisited: Vec<_> = query.shared.iter().chain([&query.root]).collect();
     while let Some(logical) = unvisited.pop() {

@@ -8,7 +8,11 @@ use model::{Assignment, Error, NodeId, QueryId, Result, SqlState, TableId, logic
 use planner::Goal;
 use tokio::time::Instant;
 
-use crate::{query::Run, replay::Replay};
+use crate::{
+    query::Run,
+    replay::Replay,
+    tracker::{Tracker, Wait},
+};
 
 /// For this long after a failure we go on trying other copies. A node that restarts is back well within it, and
 /// the client hears of a lasting failure in under 30 seconds.
@@ -60,6 +64,7 @@ impl Work {
 /// The nodes that attempts avoid, and when to give up.
 pub struct Retries {
     query: QueryId,
+    tracker: Tracker,
     catalog: Catalog,
     snapshot: Arc<Snapshot>,
     /// The latest to fail is last.
@@ -76,6 +81,7 @@ impl Retries {
     fn new(run: &Run) -> Self {
         let mut retries = Self {
             query: run.id,
+            tracker: run.scope.tracker.clone(),
             catalog: run.scope.node.catalog.clone(),
             snapshot: run.view.snapshot.clone(),
             avoided: Vec::new(),
@@ -153,7 +159,7 @@ impl Retries {
             return Err(self.no_copy.take().map_or(error.clone(), |no_copy| no_copy.with_detail(&error.message)));
         }
         if pauses {
-            tokio::time::sleep(PAUSE).await;
+            self.tracker.waiting(Wait::Copies, tokio::time::sleep(PAUSE)).await;
         }
         Ok(())
     }

@@ -357,6 +357,7 @@ impl Session {
             memory_kib: self.settings.query_memory_kib,
             canceller: self.canceller(),
             is_hidden: self.is_hidden,
+            tracker: Default::default(),
             deadline: self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
         }
     }

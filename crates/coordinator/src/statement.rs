@@ -8,8 +8,8 @@ use expression::Environment;
 use futures::{StreamExt, stream};
 use memory::Watch;
 use model::{
-    Distribution, Error, FullName, Result, Right, SqlState, Table, TableColumn, Type, interrupt, logical::Query,
-    schema_of,
+    Distribution, Error, FullName, QueryId, Result, Right, SqlState, Table, TableColumn, Type, interrupt,
+    logical::Query, schema_of,
 };
 use planner::Goal;
 use sql::{Alteration, Parameters, Parsed, Statement};
@@ -18,9 +18,12 @@ use tracing::Instrument;
 
 use crate::{
     Canceller, Coordinator, CopyIn, Description, Login, Outcome, browsing,
-    query::{Run, Totals},
+    history::{coordinator_of, not_running},
+    inquiry::Question,
+    query::Run,
     settings::Settings,
     system,
+    tracker::{Tracker, Wait},
     transaction::Transaction,
     users,
 };
@@ -44,6 +47,7 @@ pub struct Scope {
     pub canceller: Canceller,
     pub deadline: Option<Instant>,
     pub is_hidden: bool,
+    pub tracker: Tracker,
 }
 
 impl Scope {
@@ -91,26 +95,25 @@ pub async fn execute(
     parsed: &Parsed,
     parameters: Parameters<'_>,
 ) -> Result<Outcome> {
-    let mut record = scope.node.history.begin(&scope.environment.user, parsed.text());
-    if scope.is_hidden {
-        record.hide();
-    }
+    let mut record = scope.node.history.begin(scope, parsed.text());
     let bound = async {
-        let (view, slot) = transaction.view(&scope.node, parsed.writes()).await?;
+        let (view, slot) =
+            scope.tracker.waiting(Wait::Snapshot, transaction.view(&scope.node, parsed.writes())).await?;
         transaction.require(scope, parsed.right())?;
         Ok((system::bind(scope, &view, parsed, parameters).await, view, slot))
     };
-    let (bound, view, slot) = bound.await.inspect_err(|error| record.end(Totals::default(), Some(error)))?;
+    let (bound, view, slot) = bound.await.inspect_err(|error| record.end(Some(error)))?;
     let statement = match bound {
         Ok(bound) => bound.statement,
         Err(refusal) => {
             drop(slot);
             let answer = browsing::answer(scope, &view, parsed, parameters, refusal).await;
-            record.end(Totals::default(), answer.as_ref().err());
+            record.end(answer.as_ref().err());
             return answer.map(|answer| Outcome::Rows { columns: answer.columns, batches: answer.batches });
         }
     };
     let mut run = Run::new(scope.clone(), view, slot, record.id());
+    let is_habit = !matches!(statement, Statement::AlterTable(_));
     let span = tracing::warn_span!("statement", query = %record.id());
     let outcome = match statement {
         Statement::Copy { table, columns, options, query } => {
@@ -121,7 +124,10 @@ pub async fn execute(
         }
         statement => perform(&mut run, transaction, statement).instrument(span).await,
     };
-    record.end(run.totals, outcome.as_ref().err());
+    record.end(outcome.as_ref().err());
+    if let (Ok(_), Parameters::Values(values), true) = (&outcome, parameters, is_habit) {
+        scope.node.history.habits.note(scope, parsed.text(), values, run.tables, run.totals.wire_bytes);
+    }
     outcome
 }
 
@@ -130,16 +136,22 @@ async fn explain(run: &mut Run, transaction: &mut Transaction, statement: Statem
         run.explain = true;
         perform(run, transaction, statement).await?;
     } else {
-        run.plan_only(match statement {
-            Statement::Query { query, .. } => (query, Goal::Answer),
-            Statement::Insert { table, query } | Statement::Modify { table, query, .. } => (query, Goal::Write(table)),
-            Statement::CreateTable { name, columns, distribution, query: Some(query), .. } => {
-                (query, Goal::Write(Arc::new(Table::new(Default::default(), name, columns, distribution))))
-            }
-            _ => return Err(Error::unsupported("EXPLAIN of this statement")),
-        })?;
+        run.plan_only(query_of(statement)?)?;
     }
     text_rows(&[PLAN_COLUMN], run.explanation.drain(..).map(|line| vec![line]))
+}
+
+/// What a statement plans.
+pub fn query_of(statement: Statement) -> Result<(Query, Goal)> {
+    match statement {
+        Statement::Query { query, .. } => Ok((query, Goal::Answer)),
+        Statement::Insert { table, query } | Statement::Modify { table, query, .. } => Ok((query, Goal::Write(table))),
+        Statement::CreateTable { name, columns, distribution, query: Some(query), .. } => {
+            Ok((query, Goal::Write(Arc::new(Table::new(Default::default(), name, columns, distribution)))))
+        }
+        Statement::Explain { statement, .. } => query_of(*statement),
+        _ => Err(Error::unsupported("EXPLAIN of this statement")),
+    }
 }
 
 async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statement) -> Result<Outcome> {
@@ -208,6 +220,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             })?;
             Ok(Outcome::done("DRAIN NODE"))
         }
+        Statement::CancelQuery(id) => cancel(run, id).await.map(|()| Outcome::done("CANCEL QUERY")),
         Statement::Analyze { mut tables } => {
             if tables.is_empty() {
                 tables.extend(run.view.snapshot.tables().cloned());
@@ -254,6 +267,14 @@ async fn alter_table(run: &mut Run, transaction: &mut Transaction, alteration: A
     transaction.change(Change::ReplaceTable { old: old.id, new: new.clone(), read: run.view.snapshot.version() });
     transaction.add_rows(new, written);
     Ok(())
+}
+
+/// Anybody may cancel their own statements, and an administrator anybody's.
+async fn cancel(run: &Run, id: QueryId) -> Result<()> {
+    let Scope { node, login, .. } = &run.scope;
+    let only_of = login.require(node, Right::Admin).is_err().then(|| login.name().into());
+    let coordinator = run.view.snapshot.member(coordinator_of(id)).ok_or_else(|| not_running(id))?;
+    node.ask(coordinator.id, Question::Cancel { id, only_of }).await
 }
 
 fn answer_columns(query: &Query, names: Vec<String>) -> Vec<(String, Type)> {

@@ -1,55 +1,91 @@
 //! The names that a statement may use: the snapshot's tables and views, and the views in schema `shardline`.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 
-use catalog::{MemberState, Progress, Task};
-use model::{Distribution, Float, FullName, NodeId, Result, Table, TableColumn, Type, Value};
+use catalog::{MemberState, Progress, Snapshot, Task};
+use model::{FullName, NodeId, Result, Table, TableColumn, TableId, Type, Value};
+use parking_lot::Mutex;
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
 
 use crate::{
     Vitals,
-    history::{Entry, State},
+    activity::Reads,
+    advice::{self, Advice},
+    history::{Entry, Selection, coordinator_of},
+    inquiry::{Question, share_bytes},
+    skew::{self, Skew},
     statement::Scope,
     transaction::View,
 };
 
+/// Some views need word from other nodes. We bind once without it, to find out what to ask for.
 pub async fn bind(scope: &Scope, view: &View, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Bound> {
-    let (queries_wanted, moves_wanted, vitals, vitals_wanted) = Default::default();
-    let mut names =
-        Visible { view, queries: Vec::new(), queries_wanted, moves: Vec::new(), moves_wanted, vitals, vitals_wanted };
-    let bound = scope.watched(|| sql::bind(parsed, &names, &scope.environment, parameters))?;
-    let (queries_wanted, moves_wanted) = (names.queries_wanted.load(Relaxed), names.moves_wanted.load(Relaxed));
-    let vitals_wanted = names.vitals_wanted.load(Relaxed);
-    if !(queries_wanted || moves_wanted || vitals_wanted) || matches!(parameters, Parameters::Declared(_)) {
+    let mut names = Visible { view, named: Mutex::default(), heard: Heard::default() };
+    let mut bound = scope.watched(|| sql::bind(parsed, &names, &scope.environment, parameters))?;
+    let named = std::mem::take(names.named.get_mut());
+    if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
         return Ok(bound);
     }
-    // These views alone need word from other nodes, so we ask only once we know that they are read.
-    if moves_wanted {
-        names.moves = scope.node.catalog.progress().await?;
-    }
-    if vitals_wanted {
-        let members = view.snapshot.members().iter().map(|member| member.id);
-        names.vitals =
-            Vitals::gather(&scope.node.transport, members.filter(|node| !view.down().contains(node)).collect()).await;
-    }
-    if queries_wanted {
-        let members = view.snapshot.members().iter().map(|member| member.id);
-        names.queries = scope.node.history.gather(members.filter(|node| !view.down().contains(node)).collect()).await;
+    let Reads { profiles, skew, only_query } = names.reads(&mut bound.statement);
+    drop(bound);
+    let (node, heard) = (&scope.node, &mut names.heard);
+    let mut nodes: Vec<_> = view.snapshot.members().iter().map(|member| member.id).collect();
+    nodes.retain(|node| !view.down().contains(node) && only_query.is_none_or(|id| coordinator_of(id) == *node));
+    for name in named {
+        match name.as_str() {
+            "moves" => heard.moves = node.catalog.progress().await?,
+            "memory" => heard.vitals = Vitals::gather(&node.transport, nodes.clone()).await,
+            "tables" if skew => heard.skews = skew::measure(node, view).await,
+            "advice" => heard.advice = advice::advise(scope, view, &nodes).await?,
+            "queries" => {
+                let selection =
+                    Selection { only: only_query, with_profiles: profiles, limit_bytes: share_bytes(nodes.len()) };
+                heard.queries = node.gather(&nodes, || Question::Entries(selection)).await;
+            }
+            _ => {}
+        }
     }
     scope.watched(|| sql::bind(parsed, &names, &scope.environment, parameters))
 }
 
-struct Visible<'a> {
-    view: &'a View,
-    queries: Vec<Entry>,
-    queries_wanted: AtomicBool,
+pub struct Visible<'a> {
+    pub view: &'a View,
+    /// The views in `shardline` that the binder has asked for.
+    named: Mutex<BTreeSet<String>>,
+    pub heard: Heard,
+}
+
+#[derive(Default)]
+pub struct Heard {
     moves: Vec<Progress>,
-    moves_wanted: AtomicBool,
     vitals: Vec<(NodeId, Vitals)>,
-    vitals_wanted: AtomicBool,
+    pub queries: Vec<Entry>,
+    pub skews: BTreeMap<TableId, Skew>,
+    pub advice: Vec<Advice>,
+}
+
+/// Without the schema `shardline`.
+pub struct UserTables<'a>(pub &'a Snapshot);
+
+impl Schema for UserTables<'_> {
+    fn has_schema(&self, name: &str) -> bool {
+        self.0.has_schema(name)
+    }
+
+    fn tables(&self) -> Box<dyn Iterator<Item = &Arc<Table>> + '_> {
+        Box::new(self.0.tables())
+    }
+
+    fn views(&self) -> Box<dyn Iterator<Item = &Arc<model::View>> + '_> {
+        Box::new(self.0.views())
+    }
+
+    fn system_table(&self, _: &FullName) -> Option<SystemTable> {
+        None
+    }
 }
 
 impl Schema for Visible<'_> {
@@ -69,7 +105,7 @@ impl Schema for Visible<'_> {
         if name.schema != "shardline" {
             return None;
         }
-        match name.name.as_str() {
+        let table = match name.name.as_str() {
             "shards" => Some(self.shards()),
             "tables" => Some(self.sizes()),
             "users" => Some(self.users()),
@@ -77,8 +113,11 @@ impl Schema for Visible<'_> {
             "memory" => Some(self.memory()),
             "moves" => Some(self.moves()),
             "queries" => Some(self.queries()),
+            "advice" => Some(self.advice()),
             _ => None,
-        }
+        };
+        self.named.lock().extend(table.is_some().then(|| name.name.clone()));
+        table
     }
 }
 
@@ -99,32 +138,6 @@ impl Visible<'_> {
             [("shard", Type::Integer), ("node", Type::Text), ("state", Type::Text), ("is_owner", Type::Boolean)],
             rows,
         )
-    }
-
-    fn sizes(&self) -> SystemTable {
-        let snapshot = &self.view.snapshot;
-        let columns = [
-            ("schema", Type::Text),
-            ("name", Type::Text),
-            ("distribution", Type::Text),
-            ("rows", Type::BigInt),
-            ("deleted_rows", Type::BigInt),
-            ("segments", Type::BigInt),
-            ("bytes", Type::BigInt),
-        ];
-        let rows = snapshot.tables().map(|table| {
-            let (size, int) = (snapshot.size(table.id), |number: u64| Value::Int(number as i64));
-            [
-                text(&table.schema),
-                text(&table.name),
-                text(distribution(table)),
-                int(snapshot.rows(table.id)),
-                int(size.deleted_rows),
-                int(size.segments),
-                int(size.bytes),
-            ]
-        });
-        table(columns, rows)
     }
 
     fn users(&self) -> SystemTable {
@@ -169,7 +182,6 @@ impl Visible<'_> {
     }
 
     fn memory(&self) -> SystemTable {
-        self.vitals_wanted.store(true, Relaxed);
         let columns = [
             ("node", Type::Text),
             ("id", Type::Integer),
@@ -179,7 +191,7 @@ impl Visible<'_> {
             ("spill_bytes", Type::BigInt),
         ];
         let int = |bytes: u64| Value::Int(bytes as i64);
-        let rows = self.vitals.iter().map(|(node, vitals)| {
+        let rows = self.heard.vitals.iter().map(|(node, vitals)| {
             let [budget, resident] = [vitals.budget_bytes, vitals.resident_bytes].map(|it| it.map_or(Value::Null, int));
             [
                 self.name(*node),
@@ -194,7 +206,6 @@ impl Visible<'_> {
     }
 
     fn moves(&self) -> SystemTable {
-        self.moves_wanted.store(true, Relaxed);
         let columns = [
             ("shard", Type::Integer),
             ("kind", Type::Text),
@@ -202,7 +213,7 @@ impl Visible<'_> {
             ("bytes_done", Type::BigInt),
             ("bytes_total", Type::BigInt),
         ];
-        let rows = self.moves.iter().map(|progress| {
+        let rows = self.heard.moves.iter().map(|progress| {
             let (kind, to) = match progress.task {
                 Task::Copy(node) => ("copy", Some(node)),
                 Task::Repair(node) => ("repair", Some(node)),
@@ -219,48 +230,7 @@ impl Visible<'_> {
         table(columns, rows)
     }
 
-    fn queries(&self) -> SystemTable {
-        self.queries_wanted.store(true, Relaxed);
-        let columns = [
-            ("id", Type::BigInt),
-            ("node", Type::Text),
-            ("username", Type::Text),
-            ("state", Type::Text),
-            ("started_at", Type::TimestampTz),
-            ("seconds", Type::Double),
-            ("attempts", Type::Integer),
-            ("nodes", Type::Integer),
-            ("bytes_moved", Type::BigInt),
-            ("bytes_spilled", Type::BigInt),
-            ("error", Type::Text),
-            ("query", Type::Text),
-        ];
-        let rows = self.queries.iter().map(|entry| {
-            let (state, error) = match &entry.state {
-                State::Running => ("running", Value::Null),
-                State::Done => ("done", Value::Null),
-                State::Canceled => ("canceled", Value::Null),
-                State::Failed(error) => ("failed", text(error)),
-            };
-            [
-                Value::Int(entry.id.0 as i64),
-                self.name(entry.node),
-                text(&entry.user),
-                text(state),
-                Value::Int(entry.started_micros),
-                Value::Float(Float(entry.seconds)),
-                Value::Int(entry.totals.attempts.into()),
-                Value::Int(entry.totals.nodes as i64),
-                Value::Int(entry.totals.wire_bytes as i64),
-                Value::Int(entry.totals.spilled_bytes as i64),
-                error,
-                text(&entry.text),
-            ]
-        });
-        table(columns, rows)
-    }
-
-    fn name(&self, node: NodeId) -> Value {
+    pub fn name(&self, node: NodeId) -> Value {
         self.view.snapshot.member(node).map_or(Value::Null, |member| text(&member.name))
     }
 
@@ -269,20 +239,11 @@ impl Visible<'_> {
     }
 }
 
-fn table<const N: usize>(columns: [(&str, Type); N], rows: impl Iterator<Item = [Value; N]>) -> SystemTable {
+pub fn table<const N: usize>(columns: [(&str, Type); N], rows: impl Iterator<Item = [Value; N]>) -> SystemTable {
     let columns = columns.map(|(name, ty)| TableColumn { name: name.into(), ty, not_null: false });
     SystemTable { columns: columns.into(), rows: rows.map(Vec::from).collect() }
 }
 
-/// As it would follow DISTRIBUTED.
-pub fn distribution(table: &Table) -> String {
-    let name = |&at: &usize| sql::quote_name(&table.columns[at].name);
-    match &table.distribution {
-        Distribution::Hashed(key) => format!("BY ({})", key.iter().map(name).collect::<Vec<_>>().join(", ")),
-        Distribution::Replicated => "REPLICATED".into(),
-    }
-}
-
-fn text(value: impl ToString) -> Value {
+pub fn text(value: impl ToString) -> Value {
     Value::Text(value.to_string())
 }

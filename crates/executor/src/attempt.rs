@@ -8,13 +8,13 @@ use catalog::Snapshot;
 use memory::{Account, Spooled};
 use model::{
     Batches, Error, HeldId, NodeId, Result,
-    plan::{Measurement, Nodes, Operator, Profile, Sink, Stage},
+    plan::{Measurement, Nodes, Operator, OperatorProfile, Profile, Sink, Stage},
 };
 use shards::Written;
 use statistics::Collector;
 
 use crate::{
-    Executor, Terms,
+    Executor, Progress, Terms,
     branch::Branch,
     message::{Orders, Up},
     participant::Participant,
@@ -64,6 +64,10 @@ impl Attempt {
         self.freed.extend(ids.into_iter().filter(|id| self.held.remove(id).is_some()));
     }
 
+    pub fn progress(&self) -> Progress {
+        self.participant.progress.clone()
+    }
+
     pub async fn run(&mut self, stage: &Stage) -> Result<Finished> {
         let started = Instant::now();
         let mut held = self.held_read_by(stage)?;
@@ -72,12 +76,15 @@ impl Attempt {
         let (others, expected) = self.survey(stage)?;
         let packed = if others.is_empty() { Default::default() } else { orders.pack()? };
 
+        self.participant.progress.clear();
+        let mut sent_to = HashMap::new();
         let mut branch = Branch::start(self.participant.clone(), &orders, packed, &others).await?;
         let report = loop {
             match branch.next().await? {
                 Up::Sent(exchange, sent) => {
                     let rows: Vec<_> = branch.nodes().iter().map(|&node| sent.of(node)).collect();
                     branch.expect(exchange, &rows).await?;
+                    sent_to.insert(exchange, sent);
                 }
                 Up::Done(report) => break *report,
                 Up::Failed(error) => return Err(error),
@@ -93,14 +100,14 @@ impl Attempt {
             mut holds,
             written,
             statistics,
-            mut operators,
+            operators: metered,
             exchange_bytes,
             control_bytes,
             spilled_bytes,
             late,
             ..
         } = report;
-        let (mut measurements, mut profiles) = (Vec::new(), operators.iter_mut());
+        let (mut measurements, mut operators) = (Vec::new(), Vec::<OperatorProfile>::new());
         for job in &stage.jobs {
             if let Sink::Hold(hold) = &job.sink {
                 let part = holds.remove(&hold.id).ok_or_else(|| Error::internal("a held result was not measured"))?;
@@ -108,9 +115,16 @@ impl Attempt {
                 self.held.insert(hold.id, job.nodes.clone());
             }
             job.plan.walk(&mut |plan| {
-                if let (Some(profile), Operator::Exchange(exchange)) = (profiles.next(), &plan.operator) {
+                let mut profile = metered.get(operators.len()).copied().unwrap_or_default();
+                if let Operator::Exchange(exchange) = &plan.operator {
                     profile.wire_bytes = exchange_bytes.get(&exchange.id).copied().unwrap_or(0);
+                    // The counts that end its streams tell its rows, with no meter.
+                    if let Some(sent) = sent_to.get(&exchange.id).filter(|_| metered.is_empty()) {
+                        let receivers = exchange.receivers.resolve(&self.participant.assignment);
+                        profile.rows = receivers.iter().map(|&node| sent.of(node)).sum();
+                    }
                 }
+                operators.push(profile);
             });
         }
         Ok(Finished {

@@ -10,6 +10,7 @@ mod lateness;
 mod message;
 mod participant;
 mod pipeline;
+mod progress;
 mod report;
 mod worker;
 
@@ -26,6 +27,7 @@ pub use message::Terms;
 use model::AttemptId;
 use parking_lot::Mutex;
 use participant::Participant;
+pub use progress::Progress;
 use shards::Shards;
 use transport::{Service, Transport};
 

@@ -8,7 +8,7 @@ use model::{
 };
 use parking_lot::Mutex;
 
-use crate::{Node, Terms};
+use crate::{Node, Progress, Terms};
 
 /// What one node keeps for an attempt from one stage to the next. Dropping it frees all of it.
 pub struct Participant {
@@ -18,6 +18,7 @@ pub struct Participant {
     pub assignment: Arc<Assignment>,
     pub account: Account,
     pub exchanges: exchange::Attempt,
+    pub progress: Progress,
     pub held: Mutex<HashMap<HeldId, Arc<Spooled>>>,
     /// Only on the coordinator: the rows from the client, and those for it.
     pub input: Mutex<Option<Batches>>,
@@ -44,6 +45,7 @@ impl Participant {
             snapshot,
             assignment,
             account,
+            progress: Progress::default(),
             held: Mutex::default(),
             input: Mutex::default(),
             answer: Mutex::default(),

@@ -17,7 +17,7 @@ use model::{
 use operators::ProbeFilter;
 use parking_lot::Mutex;
 
-use crate::{message::Orders, participant::Participant, report::Coverage};
+use crate::{message::Orders, participant::Participant, progress::Started, report::Coverage};
 
 /// Turns fragments into streams. Nothing runs until a stream is polled.
 pub struct Pipelines<'a> {
@@ -121,7 +121,9 @@ impl<'a> Pipelines<'a> {
     fn scan(&mut self, scan: &Scan, delivered: &[Column], filters: &[ProbeFilter]) -> Vec<Batches> {
         let shards = self.participant.shards_of(scan, &[self.participant.me()]);
         self.coverage.add_scan(&shards);
-        let started = start_scan(self.participant.clone(), scan.clone(), delivered.to_vec(), shards, filters.to_vec());
+        let progress = self.participant.progress.add_scan(self.participant.snapshot.rows(scan.table));
+        let started =
+            start_scan(self.participant.clone(), scan.clone(), delivered.to_vec(), shards, filters.to_vec(), progress);
         let started = started.map_ok(|lanes| Arc::new(Mutex::new(lanes))).boxed().shared();
         let lane = |_| {
             let claim =
@@ -161,12 +163,15 @@ async fn start_scan(
     delivered: Vec<Column>,
     shards: Vec<ShardId>,
     filters: Vec<ProbeFilter>,
+    progress: Started,
 ) -> Result<Vec<Batches>> {
     let is_ours = |condition: &Expr| condition.columns().iter().all(|column| delivered.contains(column));
     let conditions = filters.iter().flat_map(ProbeFilter::conditions).filter(is_ours);
     scan.filter = Expr::all([scan.filter].into_iter().chain(conditions));
     let Participant { node, snapshot, account, .. } = &*participant;
-    node.shards.scan(snapshot, &scan, &delivered, shards, node.lanes, account).await
+    let (lanes, groups) = node.shards.scan(snapshot, &scan, &delivered, shards, node.lanes, account).await?;
+    progress.get_or_init(|| groups);
+    Ok(lanes)
 }
 
 /// Counts what one operator delivers on this node.

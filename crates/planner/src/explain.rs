@@ -96,24 +96,29 @@ impl<'a> Explainer<'a> {
         }
     }
 
-    fn holders(&self, held: &Candidate) -> f64 {
+    pub fn holders(&self, held: &Candidate) -> f64 {
         if held.partitioning.is_replicated() { self.context.assignment.owners().len() as f64 } else { held.nodes() }
     }
 
     /// How the plan for the rest of the query differs after a stage's measurements.
-    fn changes(&mut self, round: &Round, next: &Round) {
+    pub fn change(&self, round: &Round, next: &Round) -> Option<String> {
         let done = round.holds.iter().flat_map(|pending| self.moves(&pending.candidate)).collect_vec();
         let (before, after) = (self.moves(&round.plan), self.moves(&next.plan));
         let dropped = before.iter().filter(|it| !after.contains(it) && !done.contains(it)).join("; ");
         let added = after.iter().filter(|it| !before.contains(it)).join("; ");
-        self.lines.push(match (dropped.is_empty(), added.is_empty()) {
-            (true, true) => "  Planned again: no change".into(),
-            (true, false) => format!("  Planned again: will also {added}"),
-            (false, true) => format!("  Planned again: no need to {dropped}"),
-            (false, false) => format!("  Planned again: will {added}, and not {dropped}"),
-        });
+        match (dropped.is_empty(), added.is_empty()) {
+            (true, true) => None,
+            (true, false) => Some(format!("will also {added}")),
+            (false, true) => Some(format!("no need to {dropped}")),
+            (false, false) => Some(format!("will {added}, and not {dropped}")),
+        }
+    }
+
+    fn changes(&mut self, round: &Round, next: &Round) {
+        let change = self.change(round, next);
+        self.lines.push(format!("  Planned again: {}", change.as_deref().unwrap_or("no change")));
         let (kept, new) = (hindsight::bytes_if_kept(round), hindsight::expected_bytes(&next.plan));
-        if !(dropped.is_empty() && added.is_empty()) && kept > new {
+        if change.is_some() && kept > new {
             let bound = if round.measurements.iter().all(|it| it.complete) { "about" } else { "at least" };
             let [saved, kept, new] = [kept - new, kept, new].map(bytes);
             self.lines.push(format!("  This saves {bound} {saved}: the old plan would move {kept}, the new one {new}"));
@@ -149,7 +154,7 @@ impl<'a> Explainer<'a> {
         let indent = "  ".repeat(depth);
         let (mut below, mut figures) = (nodes, format!("{} rows", count(plan.rows())));
         self.techniques = plan.technique.into_iter().fold(self.techniques, Techniques::with);
-        let title = match &plan.step {
+        match &plan.step {
             Step::Checkpoint(checkpoint) => {
                 let first = !self.shown.contains(&checkpoint.origin);
                 self.shown.push(checkpoint.origin);
@@ -157,32 +162,17 @@ impl<'a> Explainer<'a> {
                 if !first {
                     return self.lines.push(format!("{indent}Read again: {}", briefly(&tables(input))));
                 }
-                self.lines.push(format!("{indent}Hold and measure, then plan the rest again"));
+                self.lines.push(format!("{indent}{}", self.title(plan, nodes)));
                 return self.tree(input, depth + 1, self.holders(input), actual);
             }
-            Step::Source(operator, name) => self.source(operator, name),
-            Step::Local(operator) => self.operator(operator),
-            Step::Join(join, build, _) => self.join(plan, join, *build),
-            Step::Exchange(route, exceptions, wire_bytes) => {
+            Step::Exchange(.., wire_bytes) => {
                 below = plan.inputs[0].nodes();
                 self.expected_bytes += wire_bytes;
                 figures += &format!(", {}", bytes(*wire_bytes));
-                let kind = match route {
-                    Route::Gather => "Gather".into(),
-                    Route::Broadcast => "Broadcast".into(),
-                    Route::ToShards(key) => format!("Shuffle to the shards of {}", self.columns(key)),
-                    Route::Spread(key) => format!("Shuffle by {}", self.columns(key)),
-                    Route::ToNode(_) => "Send to the node that asked".into(),
-                };
-                let hot = match &exceptions.hot {
-                    Hot::None => String::new(),
-                    Hot::Stay(keys) => format!(", {} hot keys stay", keys.len()),
-                    Hot::Copied(keys) => format!(", {} hot keys go to all", keys.len()),
-                };
-                let nulls = if exceptions.nulls_stay { ", NULLs stay" } else { "" };
-                format!("{kind}: {below} -> {nodes} {}{hot}{nulls}", if nodes == 1.0 { "node" } else { "nodes" })
             }
-        };
+            _ => {}
+        }
+        let title = self.title(plan, nodes);
         if let Some(actual) = actual.next() {
             let mut real = format!("{} rows", count(actual.rows as f64));
             if matches!(plan.step, Step::Exchange(..)) {
@@ -200,6 +190,36 @@ impl<'a> Explainer<'a> {
         let place = if is_news { format!("  [{}]", self.partitioning(&plan.partitioning)) } else { String::new() };
         self.lines.push(format!("{indent}{title}  ({figures}){place}"));
         plan.inputs.iter().for_each(|input| self.tree(input, depth + 1, below, actual));
+    }
+
+    /// One step, in a fragment that runs on `nodes` nodes.
+    pub fn title(&self, plan: &Candidate, nodes: f64) -> String {
+        match &plan.step {
+            Step::Checkpoint(_) => "Hold and measure, then plan the rest again".into(),
+            Step::Source(operator, name) => self.source(operator, name),
+            Step::Local(operator) => self.operator(operator),
+            Step::Join(join, build, _) => self.join(plan, join, *build),
+            Step::Exchange(route, exceptions, _) => {
+                let kind = match route {
+                    Route::Gather => "Gather".into(),
+                    Route::Broadcast => "Broadcast".into(),
+                    Route::ToShards(key) => format!("Shuffle to the shards of {}", self.columns(key)),
+                    Route::Spread(key) => format!("Shuffle by {}", self.columns(key)),
+                    Route::ToNode(_) => "Send to the node that asked".into(),
+                };
+                let hot = match &exceptions.hot {
+                    Hot::None => String::new(),
+                    Hot::Stay(keys) => format!(", {} hot keys stay", keys.len()),
+                    Hot::Copied(keys) => format!(", {} hot keys go to all", keys.len()),
+                };
+                let nulls = if exceptions.nulls_stay { ", NULLs stay" } else { "" };
+                format!(
+                    "{kind}: {} -> {nodes} {}{hot}{nulls}",
+                    plan.inputs[0].nodes(),
+                    if nodes == 1.0 { "node" } else { "nodes" }
+                )
+            }
+        }
     }
 
     fn source(&self, operator: &Operator, name: &str) -> String {

@@ -18,6 +18,7 @@ mod cost;
 mod estimate;
 mod explain;
 mod fetch;
+mod forecast;
 mod graph;
 mod held;
 mod hindsight;
@@ -28,6 +29,7 @@ mod movement;
 mod normalize;
 mod once;
 mod order;
+mod outline;
 mod partitioning;
 mod prune;
 mod reduce;
@@ -46,7 +48,9 @@ mod validate;
 
 use std::{collections::HashMap, sync::Arc};
 
+pub use forecast::Forecast;
 use model::{Assignment, NodeId, Table, TableId, TableStats};
+pub use outline::Outline;
 pub use stages::Planner;
 pub use technique::{Technique, Techniques};
 

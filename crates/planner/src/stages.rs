@@ -10,7 +10,7 @@ use model::{
 };
 
 use crate::{
-    Context, Goal, Technique, Techniques,
+    Context, Forecast, Goal, Outline, Technique, Techniques,
     candidate::{Candidate, Choices, Step},
     conditions::any,
     explain::{self, Explainer},
@@ -18,6 +18,7 @@ use crate::{
     learned::Learned,
     normalize::normalize,
     once::{self, Twin},
+    outline,
     sample::Sample,
     search::{Search, Spare},
     tree::{Lowering, Node},
@@ -200,6 +201,18 @@ impl Planner {
     pub fn explain(&self, node_name: &dyn Fn(NodeId) -> String) -> Vec<String> {
         let explainer = Explainer::new(&self.names, &self.context, node_name, self.techniques);
         if self.rounds.is_empty() { explainer.expected(&self.search()) } else { explainer.analyzed(&self.rounds) }
+    }
+
+    /// Of the stage last given out. None if the plan is too large to keep.
+    pub fn outline(&self) -> Option<Outline> {
+        let explainer = Explainer::new(&self.names, &self.context, &|node| node.to_string(), self.techniques);
+        let sink = if matches!(self.goal, Goal::Answer) { outline::Sink::Answer } else { outline::Sink::Write };
+        Outline::new(&self.rounds, &explainer, sink)
+    }
+
+    /// On estimates alone, before any stage has run.
+    pub fn forecast(&self) -> Forecast {
+        Forecast::of(&self.search())
     }
 
     /// The cheapest plan for all that has not been computed yet.

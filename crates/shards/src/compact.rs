@@ -153,7 +153,7 @@ impl Shards {
         let mut load = Load::new(self, snapshot, table, intent, account);
         let (scan, columns) = scan_for(table, SegmentKind::Compacted);
         let (files, repair) = self.files(self.placed(snapshot, replaced()), table.columns.len());
-        let mut live = self.0.scanner.scan(files, &scan, &columns, 1, account, repair)?.remove(0);
+        let mut live = self.0.scanner.scan(files, &scan, &columns, 1, account, repair)?.0.remove(0);
         while let Some(batch) = live.try_next().await? {
             load.put(SegmentKind::Compacted, &batch).await?;
         }

@@ -32,5 +32,6 @@ mod upkeep;
 mod write;
 
 pub use node::Shards;
+pub use storage::Groups;
 pub use upkeep::Policy;
 pub use write::Written;

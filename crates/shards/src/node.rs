@@ -5,7 +5,7 @@ use futures::FutureExt;
 use memory::{Account, Governor};
 use model::{Batches, Column, Distribution, Error, NodeId, Result, SegmentKind, ShardId, Table, plan::Scan};
 use parking_lot::Mutex;
-use storage::{Disk, Repair, Scanner, SegmentFile};
+use storage::{Disk, Groups, Repair, Scanner, SegmentFile};
 use tokio::time::Instant;
 use transport::{Service, Transport};
 
@@ -86,7 +86,7 @@ impl Shards {
         mut shards: Vec<ShardId>,
         lanes: usize,
         account: &Account,
-    ) -> Result<Vec<Batches>> {
+    ) -> Result<(Vec<Batches>, Arc<Groups>)> {
         let unknown = || Error::internal(format!("version {} has no table {}", snapshot.version(), scan.table));
         let table = snapshot.table_by_id(scan.table).ok_or_else(unknown)?;
         if table.distribution == Distribution::Replicated {
@@ -123,7 +123,7 @@ impl Shards {
         if kind == SegmentKind::Deletions {
             files = files.into_iter().map(SegmentFile::as_stored).collect();
         }
-        Ok(self.0.scanner.scan(files, &scan, &columns, 1, &self.0.account, repair)?.remove(0))
+        Ok(self.0.scanner.scan(files, &scan, &columns, 1, &self.0.account, repair)?.0.remove(0))
     }
 
     /// The files for a scan, and the way to fetch one that turns out to be missing or damaged.

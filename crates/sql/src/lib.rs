@@ -15,6 +15,7 @@ mod tests;
 
 pub use bind::{bind, column_name};
 pub use limits::STACK_BYTES;
+pub use lower::tree::columns_read;
 pub use parse::{Parsed, identifier, memory_needed, names_in_list, parse, quote_name};
 pub use schema::{MemorySchema, Schema, SystemTable};
 pub use statement::{

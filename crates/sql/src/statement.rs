@@ -1,6 +1,6 @@
 use std::{fmt, sync::Arc};
 
-use model::{Distribution, FullName, Right, Table, TableColumn, Type, Value, View, logical::Query};
+use model::{Distribution, FullName, QueryId, Right, Table, TableColumn, Type, Value, View, logical::Query};
 
 /// A statement whose names are resolved and whose expressions are typed.
 #[derive(Clone, Debug)]
@@ -60,6 +60,7 @@ pub enum Statement {
     DrainNode {
         name: String,
     },
+    CancelQuery(QueryId),
     /// No tables means all of them.
     Analyze {
         tables: Vec<Arc<Table>>,

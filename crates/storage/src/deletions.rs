@@ -117,7 +117,7 @@ impl Scanner {
         let as_rows = |(position, file): (usize, SegmentFile)| (position, file.as_stored());
         let (listed_at, files): (Vec<_>, Vec<_>) = files.into_iter().map(as_rows).unzip();
         let repair = Arc::new(move |position: usize| repair(listed_at[position]));
-        Ok(self.scan(files, &scan, &delivered, 1, account, repair)?.remove(0))
+        Ok(self.scan(files, &scan, &delivered, 1, account, repair)?.0.remove(0))
     }
 }
 

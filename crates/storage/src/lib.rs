@@ -21,5 +21,5 @@ mod tests;
 
 pub use deletions::{RowSet, row_ids};
 pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file, sync_name};
-pub use scan::{Repair, Scanner, SegmentFile};
+pub use scan::{Groups, Repair, Scanner, SegmentFile};
 pub use segment_writer::{FinishedSegment, SegmentWriter};

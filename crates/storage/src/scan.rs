@@ -72,8 +72,21 @@ struct Work {
     vectors: Vec<(usize, SegmentFile)>,
     /// Whether it reads the deleted rows instead of the live ones.
     deleted: bool,
-    next_group: AtomicUsize,
+    groups: Arc<Groups>,
     repair: Repair,
+}
+
+/// The row groups of one scan.
+pub struct Groups {
+    next: AtomicUsize,
+    all: usize,
+}
+
+impl Groups {
+    /// Those that lanes have taken, from 0 to 1.
+    pub fn share_taken(&self) -> f64 {
+        if self.all == 0 { 1.0 } else { self.next.load(Relaxed).min(self.all) as f64 / self.all as f64 }
+    }
 }
 
 struct Source {
@@ -101,10 +114,11 @@ impl Scanner {
         lanes: usize,
         account: &Account,
         repair: Repair,
-    ) -> Result<Vec<Batches>> {
+    ) -> Result<(Vec<Batches>, Arc<Groups>)> {
         let work = Arc::new(self.work(files, Request::new(scan, delivered)?, repair)?);
         let rows: u64 = work.sources.iter().map(|source| source.file.rows).sum();
-        Ok((0..lanes.min(rows as usize / BATCH_ROWS).max(1)).map(|_| lane(work.clone(), account.clone())).collect())
+        let lanes = (0..lanes.min(rows as usize / BATCH_ROWS).max(1)).map(|_| lane(work.clone(), account.clone()));
+        Ok((lanes.collect(), work.groups.clone()))
     }
 
     /// As `scan`, but of the rows that are deleted.
@@ -135,14 +149,14 @@ impl Scanner {
                 groups += summary.groups;
             }
         }
-        let next_group = AtomicUsize::new(0);
-        Ok(Work { scanner: self.clone(), request, sources, vectors, deleted: false, next_group, repair })
+        let groups = Arc::new(Groups { next: AtomicUsize::new(0), all: groups });
+        Ok(Work { scanner: self.clone(), request, sources, vectors, deleted: false, groups, repair })
     }
 }
 
 impl Work {
     fn take_group(&self) -> Option<(&Source, usize)> {
-        let group = self.next_group.fetch_add(1, Relaxed);
+        let group = self.groups.next.fetch_add(1, Relaxed);
         let source = self.sources.get(self.sources.partition_point(|source| source.groups.end <= group))?;
         Some((source, group - source.groups.start))
     }

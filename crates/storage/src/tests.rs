@@ -116,7 +116,7 @@ impl Stored {
         };
         let account = self.governor.account();
         let lanes =
-            Scanner::new(1 << 20, &account).scan(vec![file], &scan, &delivered, lanes, &account, Arc::new(repair))?;
+            Scanner::new(1 << 20, &account).scan(vec![file], &scan, &delivered, lanes, &account, Arc::new(repair))?.0;
         Ok(try_join_all(lanes.into_iter().map(|lane| lane.try_collect::<Vec<_>>())).await?.concat())
     }
 

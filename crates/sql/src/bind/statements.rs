@@ -2,10 +2,18 @@
 
 use std::sync::Arc;
 
+use expression::Coercion;
 use itertools::Itertools;
-use model::{Distribution, Error, Expr, Result, SYSTEM_SCHEMAS, SqlState, Table, TableColumn, logical::Query};
+use model::{
+    Distribution, Error, Expr, QueryId, Result, SYSTEM_SCHEMAS, SqlState, Table, TableColumn, Type, Value,
+    logical::Query,
+};
+use sqlparser::ast;
 
-use super::{Binder, Rows, fail};
+use super::{
+    Binder, Rows, fail,
+    scope::{Clause, Scope},
+};
 use crate::{
     Statement,
     limits::MAX_COLUMNS,
@@ -46,6 +54,7 @@ impl Binder<'_> {
             Syntax::DropSchema { names, if_exists, cascade } => self.drop_schemas(names, *if_exists, *cascade),
             Syntax::Truncate(names) => Ok(Statement::Truncate { tables: self.named_tables(names)? }),
             Syntax::DrainNode(name) => Ok(Statement::DrainNode { name: name.clone() }),
+            Syntax::CancelQuery(id) => self.query_id(id).map(Statement::CancelQuery),
             Syntax::Analyze(names) => Ok(Statement::Analyze { tables: self.named_tables(names)? }),
             Syntax::Explain { analyze, statement } => {
                 Ok(Statement::Explain { analyze: *analyze, statement: Box::new(self.statement(statement)?) })
@@ -59,6 +68,16 @@ impl Binder<'_> {
         let (names, exprs) = outputs.into_iter().unzip();
         let output = self.compute(&mut plan, exprs)?;
         Ok((self.builder.finish(plan, output, order)?, names))
+    }
+
+    fn query_id(&mut self, id: &ast::Expr) -> Result<QueryId> {
+        let id = self.within(Scope::default(), Clause::Plain("CANCEL QUERY"), |binder| binder.expr(id))?;
+        match self.cast(id, Type::BigInt, Coercion::Assignment)? {
+            Expr::Literal(Value::Int(id), _) => Ok(QueryId(id as u64)),
+            // A parameter that has no value yet is one of these. No query has this id.
+            Expr::Literal(..) => Ok(QueryId(u64::MAX)),
+            _ => Err(Error::unsupported("anything but a constant or a parameter as the id of a query")),
+        }
     }
 
     fn named_tables(&self, names: &[Name]) -> Result<Vec<Arc<Table>>> {

@@ -265,3 +265,19 @@ fn columns_mut(operator: &mut Logical) -> Vec<&mut Column> {
 pub fn mentioned(operator: &mut Logical) -> Columns {
     columns_mut(operator).into_iter().map(|column| *column).collect()
 }
+
+/// The columns that anything in the query reads or delivers. `query` is left as it was.
+pub fn columns_read(query: &mut model::logical::Query) -> Columns {
+    let mut read: Columns = query.output.iter().copied().chain(query.order.iter().map(|key| key.column)).collect();
+    for plan in query.shared.iter_mut().chain([&mut query.root]) {
+        walk_mut(plan, &mut |operator| {
+            read.extend(exprs(operator).into_iter().flat_map(Expr::columns));
+            match operator {
+                Logical::Shared { columns, .. } => read.extend(columns.iter().map(|&(source, _)| source)),
+                Logical::Scan { .. } | Logical::Values { .. } => {}
+                _ => read.extend(mentioned(operator)),
+            }
+        });
+    }
+    read
+}

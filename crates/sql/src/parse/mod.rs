@@ -119,7 +119,7 @@ impl Parsed {
             Syntax::Explain { analyze: true, statement } => statement,
             other => other,
         };
-        !matches!(syntax, Syntax::Query(_) | Syntax::Explain { .. } | Syntax::Session(_))
+        !matches!(syntax, Syntax::Query(_) | Syntax::Explain { .. } | Syntax::Session(_) | Syntax::CancelQuery(_))
     }
 
     /// The least that its user must have. What a change of users takes depends on whose they are.
@@ -156,6 +156,7 @@ pub enum Syntax {
     DropSchema { names: Vec<String>, if_exists: bool, cascade: bool },
     Truncate(Vec<Name>),
     DrainNode(String),
+    CancelQuery(Box<ast::Expr>),
     Analyze(Vec<Name>),
     Explain { analyze: bool, statement: Box<Syntax> },
     Session(SessionCommand),

@@ -71,6 +71,9 @@ impl Reader<'_> {
         } else if self.eat("drain") {
             self.expect("node")?;
             Ok(Syntax::DrainNode(self.option_value()?))
+        } else if self.eat("cancel") {
+            self.expect("query")?;
+            Ok(Syntax::CancelQuery(Box::new(self.expr()?)))
         } else if self.eat("explain") {
             self.explain()
         } else if self.eat("declare") {
