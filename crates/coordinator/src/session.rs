@@ -1,5 +1,6 @@
 use std::{mem, panic::AssertUnwindSafe, sync::Arc};
 
+use catalog::Snapshot;
 use expression::Environment;
 use futures::FutureExt;
 use model::{Error, Result, Right, SqlState, Type, Value};
@@ -149,7 +150,18 @@ impl Session {
         self.cursors.columns(name)
     }
 
+    /// The tables and views that the next statement would see.
+    pub async fn snapshot(&mut self) -> Result<Arc<Snapshot>> {
+        let view = self.transaction.peek(&self.node).await?;
+        self.require(Right::Read).map(|()| view.snapshot)
+    }
+
     pub async fn describe(&mut self, parsed: &Parsed, declared: &[Option<Type>]) -> Result<Description> {
+        self.inspect(parsed, declared).await.inspect_err(|_| self.fail())
+    }
+
+    /// As `describe`, but an error leaves the transaction as it is.
+    pub async fn inspect(&mut self, parsed: &Parsed, declared: &[Option<Type>]) -> Result<Description> {
         if let Some(command) = parsed.session_command() {
             let columns = match command {
                 SessionCommand::Show { name: Some(name) } => Some(text_columns(&[self.settings.show(name)?.0])),
@@ -165,7 +177,7 @@ impl Session {
         self.check_not_failed()?;
         let scope = self.scope();
         let work = statement::describe(&scope, &self.transaction, parsed, declared);
-        let described = scope.canceller.guard(scope.deadline, catch_panic(work)).await.inspect_err(|_| self.fail())?;
+        let described = scope.canceller.guard(scope.deadline, catch_panic(work)).await?;
         Ok(Description { columns: described.columns.filter(|_| parsed.declares().is_none()), ..described })
     }
 

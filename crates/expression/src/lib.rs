@@ -29,7 +29,7 @@ pub use display::display;
 pub use environment::{Environment, TimeZone};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};
 pub use fold::fold;
-pub use formats::{ColumnBuilder, ColumnWriter, parse_binary, parse_text};
+pub use formats::{ColumnBuilder, ColumnWriter, admit, parse_binary, parse_text};
 pub use limit::{is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes, values_bytes, within_limit};
 pub use run::{Compiled, canonical, evaluate_constant};
 pub use typing::{

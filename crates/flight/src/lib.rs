@@ -1,1 +1,89 @@
 //! The Arrow Flight SQL front door. It never knows how a statement runs.
+//!
+//! `connection` accepts calls and `grpc` frames their messages. `service` says what each call does, for the session
+//! that `clients` finds. The message types are `arrow_flight`'s, but the conversation is ours, because it must bound
+//! what clients can make a node hold, and must never take a load that was cut off for a whole one.
+
+mod answer;
+mod clients;
+mod columns;
+mod connection;
+mod grpc;
+mod ingest;
+mod limits;
+mod metadata;
+mod service;
+mod statements;
+mod status;
+mod upload;
+
+use std::{sync::Arc, time::Duration};
+
+use clients::Clients;
+use coordinator::Coordinator;
+use limits::Limits;
+use memory::Governor;
+use model::Result;
+use tokio::net::TcpListener;
+use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
+use tokio_util::sync::CancellationToken;
+use transport::Lobby;
+
+/// Accepting fails when the node is out of file descriptors, and would fail again at once.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// Connections on which nobody has logged in yet have places of their own, and only for this long.
+const CONNECTIONS_PER_STRANGER: usize = 4;
+const LOG_IN_WITHIN: Duration = Duration::from_secs(20);
+
+pub struct FlightDoor {
+    coordinator: Arc<Coordinator>,
+    limits: Limits,
+    clients: Clients,
+    tls: Option<TlsAcceptor>,
+    stopping: CancellationToken,
+}
+
+impl FlightDoor {
+    /// With `tls`, only clients on this machine may do without it.
+    pub fn new(
+        coordinator: Arc<Coordinator>,
+        governor: &Arc<Governor>,
+        tls: Option<Arc<ServerConfig>>,
+        stopping: CancellationToken,
+    ) -> Self {
+        let limits = Limits::new(governor);
+        Self {
+            coordinator,
+            clients: Clients::new(limits.connection_count),
+            limits,
+            tls: tls.map(TlsAcceptor::from),
+            stopping,
+        }
+    }
+
+    /// Whether a client would lose anything if the node ended now.
+    pub fn is_busy(&self) -> bool {
+        self.limits.has_calls() || self.clients.hold_work()
+    }
+
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
+        let lobby = Lobby::new(self.limits.connection_count / CONNECTIONS_PER_STRANGER, LOG_IN_WITHIN);
+        loop {
+            match listener.accept().await {
+                Ok((socket, from)) => {
+                    let (door, place) = (self.clone(), lobby.enter(from.ip()).await);
+                    tokio::spawn(async move {
+                        if let Err(error) = connection::serve(door, socket, place).await {
+                            tracing::debug!(%error, "a Flight connection ended");
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a Flight client");
+                    tokio::time::sleep(ACCEPT_PAUSE).await;
+                }
+            }
+        }
+    }
+}

@@ -14,6 +14,8 @@ use console::Console;
 use coordinator::Coordinator;
 use exchange::Exchanges;
 use executor::Executor;
+use flight::FlightDoor;
+use futures::future::OptionFuture;
 use memory::{Backstop, Governor};
 use model::{Error, Result, SqlState};
 use shards::{Policy, Shards};
@@ -56,6 +58,8 @@ pub struct Node {
     stop: Stop,
     sql_socket: TcpSocket,
     _http: Option<AbortOnDropHandle<Infallible>>,
+    flight: Arc<FlightDoor>,
+    flight_socket: Option<TcpSocket>,
     _lock: File,
 }
 
@@ -97,7 +101,8 @@ impl Node {
         }
         tracing::info!(%name, %address, memory_bytes, threads, "starting");
         let lock = lock(data_dir)?;
-        let sql_socket = bind(sql_address).map_err(|error| failed(format!("cannot listen on {sql_address}"), error))?;
+        let claim = |address| bind(address).map_err(|error| failed(format!("cannot listen on {address}"), error));
+        let (sql_socket, flight_socket) = (claim(sql_address)?, config.flight_address.map(claim).transpose()?);
 
         let (tls, stop) = (config.tls.clone(), Stop::default());
         let console = Console::new(name.clone(), stop.begun.clone());
@@ -107,8 +112,21 @@ impl Node {
         if coordinator.lets_nobody_in() {
             tracing::info!("nobody can log in until `shardline admin` has made the first user");
         }
+        let flight_tls = tls.as_ref().map(|tls| tls.config(&["h2"]));
+        let flight = Arc::new(FlightDoor::new(coordinator.clone(), &governor, flight_tls, stop.begun.clone()));
         let door = Arc::new(FrontDoor::new(coordinator.clone(), governor.clone(), threads, tls, stop.clone()));
-        Ok(Self { coordinator, governor, door, console, stop, sql_socket, _http: http, _lock: lock })
+        Ok(Self {
+            coordinator,
+            governor,
+            door,
+            console,
+            stop,
+            sql_socket,
+            flight,
+            flight_socket,
+            _http: http,
+            _lock: lock,
+        })
     }
 
     pub fn log_statements_slower_than(&self, time: Duration) {
@@ -121,12 +139,15 @@ impl Node {
     pub async fn serve(self, asked_to_stop: impl Future, grace: Duration) -> Result<()> {
         let listener = self.sql_socket.listen(SQL_BACKLOG)?;
         self.console.open(self.coordinator.clone(), self.governor.account());
+        let flight_listener = self.flight_socket.map(|socket| socket.listen(SQL_BACKLOG)).transpose()?;
+        let flight = OptionFuture::from(flight_listener.map(|listener| self.flight.clone().serve(listener)));
         tracing::info!(sql = %listener.local_addr()?, "serving");
         tokio::select! {
             Err(error) = self.door.clone().serve(listener) => return Err(error),
+            Some(Err(error)) = flight => return Err(error),
             _ = asked_to_stop => {}
         }
-        self.stop.carry_out(&self.coordinator, &self.door, grace).await;
+        self.stop.carry_out(&self.coordinator, &self.door, &self.flight, grace).await;
         Ok(())
     }
 }

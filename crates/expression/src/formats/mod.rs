@@ -2,6 +2,7 @@
 
 mod builder;
 mod bytes;
+mod foreign;
 mod interval;
 mod number;
 mod time;
@@ -9,6 +10,7 @@ mod writer;
 
 pub use builder::ColumnBuilder;
 pub use bytes::{read_bytea, read_hex, write_hex};
+pub use foreign::admit;
 use model::{Error, Result, SqlState, Type, Value};
 pub use number::Written;
 pub use writer::ColumnWriter;

@@ -1,0 +1,112 @@
+//! A result between the call that computes it and the call that fetches it, and then on its way to the client.
+
+use std::{sync::Arc, time::Duration};
+
+use arrow::{
+    array::RecordBatch,
+    compute::concat_batches,
+    datatypes::{Schema, SchemaRef},
+    ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions},
+};
+use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, IpcMessage, SchemaAsIpc, Ticket};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use memory::Reservation;
+use model::{Batches, Error, Result, SqlState};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    clients::{Client, handle, handle_bytes},
+    grpc::{Outgoing, frame},
+    limits::Limits,
+    service::Call,
+};
+
+/// Drivers fetch an answer at once. With more than this waiting, a session's oldest is dropped.
+const ANSWERS_PER_SESSION: usize = 16;
+
+/// So is one that nobody has begun to fetch by now, which frees its spill space.
+const TICKET_LIFE: Duration = Duration::from_secs(300);
+
+/// The spool's small pieces are joined up to this size, since clients pay for each batch.
+const MESSAGE_BYTES: usize = 256 << 10;
+
+/// What a column takes beside its name: its field, and its array in each piece.
+const COLUMN_BYTES: usize = 256;
+
+pub struct Answer {
+    pub schema: SchemaRef,
+    pub batches: Batches,
+    /// Rows that are in no spool.
+    pub own_bytes: usize,
+}
+
+/// An answer that waits for its ticket.
+pub struct Ticketed {
+    answer: Answer,
+    _memory: Reservation,
+    _expiry: AbortOnDropHandle<()>,
+}
+
+impl Answer {
+    pub fn of_batch(batch: RecordBatch) -> Self {
+        let (schema, own_bytes) = (batch.schema(), batch.get_array_memory_size());
+        Self { schema, batches: stream::iter([Ok(batch)]).boxed(), own_bytes }
+    }
+
+    /// Keeps the answer, and tells the client how to fetch it.
+    pub fn offer(self, call: Call) -> Result<FlightInfo> {
+        let info = FlightInfo::new().try_with_schema(&self.schema)?.with_ordered(true);
+        let fields_bytes: usize = self.schema.fields().iter().map(|field| COLUMN_BYTES + field.size()).sum();
+        let _memory = call.door.limits.keep(self.own_bytes + fields_bytes, "an answer")?;
+        let (mut state, client) = (call.client.state.lock(), Arc::downgrade(call.client));
+        let ticket = state.new_handle();
+        let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
+            tokio::time::sleep(TICKET_LIFE).await;
+            client.upgrade().map(|client| client.state.lock().answers.remove(&ticket));
+        }));
+        state.answers.insert(ticket, Ticketed { answer: self, _memory, _expiry });
+        if state.answers.len() > ANSWERS_PER_SESSION {
+            state.answers.pop_first();
+        }
+        Ok(info.with_endpoint(FlightEndpoint::new().with_ticket(Ticket::new(handle_bytes(ticket)))))
+    }
+
+    pub fn claim(client: &Client, ticket: &[u8]) -> Result<Self> {
+        let gone = || Error::new(SqlState::UNDEFINED_CURSOR, "the ticket has been used, or has expired");
+        Ok(client.state.lock().answers.remove(&handle(ticket)).ok_or_else(gone)?.answer)
+    }
+
+    /// No faster than the client takes it.
+    pub async fn send(mut self, outgoing: &mut Outgoing, limits: &Limits) -> Result<()> {
+        outgoing.send(frame(&FlightData::from(SchemaAsIpc::new(&self.schema, &IpcWriteOptions::default())))).await?;
+        self.batches = self.batches.fuse().boxed();
+        loop {
+            limits.memory().await?;
+            let Some(message) = self.next_message().await? else { return Ok(()) };
+            let _memory = limits.count(message.len());
+            outgoing.send(message).await?;
+        }
+    }
+
+    async fn next_message(&mut self) -> Result<Option<Bytes>> {
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        while bytes < MESSAGE_BYTES
+            && let Some(piece) = self.batches.try_next().await?
+        {
+            bytes += memory::batch_bytes(&piece) + COLUMN_BYTES * (piece.num_columns() + 1);
+            pieces.push(piece);
+        }
+        let Some(first) = pieces.first() else { return Ok(None) };
+        let batch = if pieces.len() == 1 { first.clone() } else { concat_batches(&first.schema(), &pieces)? };
+        drop(pieces);
+        let (mut dictionaries, mut context) = (DictionaryTracker::new(false), IpcWriteContext::default());
+        let (_, encoded) =
+            IpcDataGenerator::default().encode(&batch, &mut dictionaries, &IpcWriteOptions::default(), &mut context)?;
+        Ok(Some(frame(&FlightData::from(encoded))))
+    }
+}
+
+pub fn schema_bytes(schema: &Schema) -> Result<Bytes> {
+    Ok(IpcMessage::try_from(SchemaAsIpc::new(schema, &IpcWriteOptions::default()))?.0)
+}

@@ -1,0 +1,151 @@
+//! Our types as a client sees them, and a client's arrays as our types.
+
+use std::{collections::HashMap, sync::Arc};
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, UInt32Array},
+    compute::{CastOptions, cast_with_options, take},
+    datatypes::*,
+};
+use model::{Error, Result, SqlState, Type};
+
+/// Arrow's name for 16 bytes that are a uuid.
+const UUID: &str = "arrow.uuid";
+const EXTENSION_KEY: &str = "ARROW:extension:name";
+
+/// The most that a value of fixed width takes, and more than the offset of any other.
+const FIXED_BYTES: usize = 16;
+
+pub fn schema(columns: impl IntoIterator<Item = (String, Type)>) -> Schema {
+    Schema::new(columns.into_iter().map(|(name, ty)| field(name, ty)).collect::<Vec<_>>())
+}
+
+pub fn field(name: String, ty: Type) -> Field {
+    match ty {
+        Type::TimestampTz => Field::new(name, DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())), true),
+        Type::Uuid => {
+            Field::new(name, ty.arrow(), true).with_metadata(HashMap::from([(EXTENSION_KEY.into(), UUID.into())]))
+        }
+        _ => Field::new(name, ty.arrow(), true),
+    }
+}
+
+/// The narrowest of our types that holds every value of the field's.
+pub fn sql_type(field: &Field) -> Result<Type> {
+    use DataType::*;
+    let values = match field.data_type() {
+        // NULLs of a fixed width take all of it, even if the dictionary is empty.
+        Dictionary(_, values) if !matches!(**values, FixedSizeBinary(17..)) => values,
+        other => other,
+    };
+    Ok(match *values {
+        Null => Type::Unknown,
+        Boolean => Type::Boolean,
+        Int8 | UInt8 | Int16 => Type::SmallInt,
+        UInt16 | Int32 => Type::Integer,
+        UInt32 | Int64 => Type::BigInt,
+        UInt64 => Type::numeric(20, 0),
+        Float16 | Float32 => Type::Real,
+        Float64 => Type::Double,
+        Decimal32(digits, scale) | Decimal64(digits, scale) | Decimal128(digits, scale) | Decimal256(digits, scale)
+            if (1..=38).contains(&digits) && (0..=digits as i8).contains(&scale) =>
+        {
+            Type::numeric(digits, scale as u8)
+        }
+        Utf8 | LargeUtf8 | Utf8View => Type::Text,
+        FixedSizeBinary(16) if field.extension_type_name() == Some(UUID) => Type::Uuid,
+        Binary | LargeBinary | BinaryView | FixedSizeBinary(1..) => Type::Bytea,
+        Date32 | Date64 => Type::Date,
+        Timestamp(_, None) => Type::Timestamp,
+        Timestamp(_, Some(_)) => Type::TimestampTz,
+        Duration(_) | Interval(_) => Type::Interval,
+        _ => return Err(Error::unsupported(format!("the Arrow type {values}"))),
+    })
+}
+
+/// Adds about what each value will take, once it is converted, to the size of its row.
+pub fn add_sizes(array: &dyn Array, row_bytes: &mut [usize]) {
+    if let Some(dictionary) = array.as_any_dictionary_opt() {
+        let values = dictionary.values();
+        if values.is_empty() {
+            return add_sizes(&arrow::array::new_null_array(&DataType::Null, array.len()), row_bytes);
+        }
+        let keys = dictionary.normalized_keys();
+        row_bytes.iter_mut().zip(keys).for_each(|(row, key)| *row += FIXED_BYTES + value_bytes(values, key));
+    } else if let Some(width) = array.data_type().primitive_width() {
+        row_bytes.iter_mut().for_each(|row| *row += width);
+    } else {
+        row_bytes.iter_mut().enumerate().for_each(|(at, row)| *row += FIXED_BYTES + value_bytes(array, at));
+    }
+}
+
+fn value_bytes(array: &dyn Array, at: usize) -> usize {
+    match array.data_type() {
+        DataType::Utf8 => array.as_string::<i32>().value_length(at) as usize,
+        DataType::LargeUtf8 => array.as_string::<i64>().value_length(at) as usize,
+        DataType::Binary => array.as_binary::<i32>().value_length(at) as usize,
+        DataType::LargeBinary => array.as_binary::<i64>().value_length(at) as usize,
+        DataType::Utf8View => array.as_string_view().views()[at] as u32 as usize,
+        DataType::BinaryView => array.as_binary_view().views()[at] as u32 as usize,
+        DataType::FixedSizeBinary(bytes) => *bytes as usize,
+        _ => 0,
+    }
+}
+
+/// A copy of the array in the Arrow form of `ty`, which is what `sql_type` gave for it. Times are rounded to microseconds.
+pub fn convert(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
+    let array = match array.as_any_dictionary_opt() {
+        Some(dictionary) => take(dictionary.values(), dictionary.keys(), None)?,
+        None => take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None)?,
+    };
+    let array: ArrayRef = match *array.data_type() {
+        DataType::Timestamp(unit, _) => Arc::new(micros(&array, unit)?.with_data_type(ty.arrow())),
+        DataType::Duration(unit) => {
+            let nanos = |micros: i64| micros.checked_mul(1000).ok_or_else(|| out_of_range(ty));
+            let interval = |micros| Ok::<_, Error>(IntervalMonthDayNano::new(0, 0, nanos(micros)?));
+            Arc::<IntervalMonthDayNanoArray>::new(micros(&array, unit)?.try_unary(interval)?)
+        }
+        DataType::Interval(_) => {
+            let round = |interval: IntervalMonthDayNano| {
+                let nanoseconds = rounded(interval.nanoseconds).checked_mul(1000).ok_or_else(|| out_of_range(ty))?;
+                Ok::<_, Error>(IntervalMonthDayNano { nanoseconds, ..interval })
+            };
+            let intervals = cast(&array, ty)?;
+            Arc::<IntervalMonthDayNanoArray>::new(
+                intervals.as_primitive::<IntervalMonthDayNanoType>().try_unary(round)?,
+            )
+        }
+        DataType::Date64 => {
+            let day = |millis: i64| i32::try_from(millis.div_euclid(86_400_000)).map_err(|_| out_of_range(ty));
+            Arc::new(array.as_primitive::<Date64Type>().try_unary::<_, Date32Type, _>(day)?)
+        }
+        _ => cast(&array, ty)?,
+    };
+    expression::admit(&array, ty)
+}
+
+fn micros(array: &ArrayRef, unit: TimeUnit) -> Result<arrow::array::TimestampMicrosecondArray> {
+    let scale = |count: i64| match unit {
+        TimeUnit::Second => count.checked_mul(1_000_000),
+        TimeUnit::Millisecond => count.checked_mul(1000),
+        TimeUnit::Microsecond => Some(count),
+        TimeUnit::Nanosecond => Some(rounded(count)),
+    };
+    let counts = cast(array, Type::BigInt)?;
+    counts.as_primitive::<Int64Type>().try_unary(|count| scale(count).ok_or_else(|| out_of_range(Type::Timestamp)))
+}
+
+fn rounded(nanos: i64) -> i64 {
+    nanos.div_euclid(1000) + i64::from(nanos.rem_euclid(1000) >= 500)
+}
+
+fn cast(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
+    cast_with_options(array, &ty.arrow(), &CastOptions { safe: false, ..Default::default() })
+        .map_err(|_| out_of_range(ty))
+}
+
+fn out_of_range(ty: Type) -> Error {
+    let is_number = matches!(ty, Type::Numeric(_));
+    let state = if is_number { SqlState::NUMERIC_OUT_OF_RANGE } else { SqlState::DATETIME_OVERFLOW };
+    Error::new(state, format!("value out of range for type {ty}"))
+}

@@ -1,0 +1,120 @@
+//! One HTTP/2 connection, and a task for each of its calls.
+
+use std::{future::poll_fn, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use h2::{RecvStream, server::SendResponse};
+use http::{Request, header::AUTHORIZATION};
+use model::{Error, Result};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    task::JoinSet,
+};
+use transport::Place;
+
+use crate::{
+    FlightDoor,
+    clients::Attached,
+    grpc::{Incoming, Outgoing, lost},
+    service::{self, Call},
+};
+
+/// What a client may send ahead of our reading, on all of a connection's calls together.
+const WINDOW_BYTES: u32 = 128 << 10;
+
+/// Drivers make one call at a time, beside the answers that they are still reading. Further calls wait in the client.
+const CALLS_PER_CONNECTION: u32 = 16;
+
+const HEADERS_BYTES: u32 = 4 << 10;
+
+/// A client whose machine has died would otherwise keep its place and its transaction for ever.
+const PROBE_AFTER: Duration = Duration::from_secs(60);
+
+/// The first byte of a TLS connection.
+const TLS_HANDSHAKE: u8 = 22;
+
+/// `place` is the connection's until somebody logs in on it.
+pub async fn serve(door: Arc<FlightDoor>, socket: TcpStream, place: Place) -> Result<()> {
+    // Dropping it undoes the sessions' transactions.
+    let attached = Arc::new(Attached::default());
+    tokio::select! {
+        None = place.hold_for(attached.logged_in.notified()) => Err(lost("nobody logged in")),
+        ended = secure(door, socket, &attached) => ended,
+    }
+}
+
+async fn secure(door: Arc<FlightDoor>, socket: TcpStream, attached: &Arc<Attached>) -> Result<()> {
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER))?;
+    let Some(tls) = door.tls.clone() else { return converse(door, socket, attached).await };
+    let mut first = [0];
+    socket.peek(&mut first).await?;
+    if first != [TLS_HANDSHAKE] && socket.peer_addr()?.ip().to_canonical().is_loopback() {
+        return converse(door, socket, attached).await;
+    }
+    let socket = Box::pin(tls.accept(socket)).await?;
+    Box::pin(converse(door, socket, attached)).await
+}
+
+async fn converse(
+    door: Arc<FlightDoor>,
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    attached: &Arc<Attached>,
+) -> Result<()> {
+    let handshake = h2::server::Builder::new()
+        .initial_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .max_concurrent_streams(CALLS_PER_CONNECTION)
+        .max_header_list_size(HEADERS_BYTES)
+        .handshake(socket);
+    let mut connection = handshake.await.map_err(lost)?;
+    let mut calls = JoinSet::new();
+    loop {
+        tokio::select! {
+            accepted = connection.accept() => {
+                let Some((request, mut response)) = accepted.transpose().map_err(lost)? else { return Ok(()) };
+                // A call that the client resets no longer counts for HTTP/2, but its task has yet to notice.
+                if calls.len() < 2 * CALLS_PER_CONNECTION as usize {
+                    calls.spawn(call(door.clone(), attached.clone(), request, response));
+                } else {
+                    response.send_reset(h2::Reason::REFUSED_STREAM);
+                }
+                while calls.try_join_next().is_some() {}
+            }
+            Some(_) = calls.join_next() => {}
+        }
+    }
+}
+
+async fn call(
+    door: Arc<FlightDoor>,
+    attached: Arc<Attached>,
+    request: Request<RecvStream>,
+    mut response: SendResponse<Bytes>,
+) {
+    let (head, body) = request.into_parts();
+    let mut incoming = Incoming::new(body);
+    let work = async {
+        let client = door.clients.find(&door, &attached, head.headers.get(AUTHORIZATION)).await?;
+        let place = door.limits.for_call().await?;
+        let call = Call { door: &door, client: &client };
+        // Boxed, so that a call that waits for its place holds no room for a running statement.
+        let reply = AssertUnwindSafe(Box::pin(service::reply(call, head.uri.path(), &mut incoming))).catch_unwind();
+        Ok((reply.await.map_err(|_| Error::internal("a Flight call panicked"))??, place))
+    };
+    let outcome = tokio::select! {
+        biased;
+        _ = poll_fn(|context| response.poll_reset(context)) => return,
+        outcome = work => outcome,
+    };
+    let token = outcome.as_ref().ok().and_then(|(reply, _)| reply.token.as_deref());
+    let Ok(mut outgoing) = Outgoing::start(response, token) else { return };
+    let sent = match outcome {
+        Ok((reply, _place)) => reply.send(&mut outgoing, &door.limits).await,
+        Err(error) => Err(error),
+    };
+    outgoing.finish(sent);
+}

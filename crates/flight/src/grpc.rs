@@ -1,0 +1,129 @@
+//! gRPC's framing of messages on one HTTP/2 stream: a flag, a length, and the bytes.
+
+use std::{fmt, future::poll_fn, time::Duration};
+
+use arrow::buffer::MutableBuffer;
+use bytes::{Buf, Bytes};
+use h2::{RecvStream, SendStream, server::SendResponse};
+use http::{
+    Response,
+    header::{AUTHORIZATION, CONTENT_TYPE},
+};
+use model::{Error, Result, SqlState};
+use tokio::time::timeout;
+
+use crate::{
+    limits::{Lease, Limits},
+    status,
+};
+
+const PREFIX_BYTES: usize = 5;
+
+/// Others may be waiting for the room of a message that has stopped halfway.
+const STALL: Duration = Duration::from_secs(30);
+
+/// What the client sends in one call.
+pub struct Incoming {
+    stream: RecvStream,
+    unread: Bytes,
+}
+
+impl Incoming {
+    pub fn new(stream: RecvStream) -> Self {
+        Self { stream, unread: Bytes::new() }
+    }
+
+    /// False only if the client has said that it is done. A call that was reset or cut off is an error.
+    pub async fn has_more(&mut self) -> Result<bool> {
+        while self.unread.is_empty() {
+            let Some(piece) = self.stream.data().await else {
+                return if self.stream.is_end_stream() { Ok(false) } else { Err(lost("the call was cut off")) };
+            };
+            self.unread = piece.map_err(lost)?;
+            self.stream.flow_control().release_capacity(self.unread.len()).map_err(lost)?;
+        }
+        Ok(true)
+    }
+
+    /// The bytes are aligned for any Arrow array.
+    pub async fn next(&mut self, limits: &Limits) -> Result<Option<(MutableBuffer, Lease)>> {
+        if !self.has_more().await? {
+            return Ok(None);
+        }
+        let prefix = self.read(PREFIX_BYTES).await?;
+        if prefix[0] != 0 {
+            return Err(Error::unsupported("gRPC's compression"));
+        }
+        let bytes = (&prefix[1..]).get_u32() as usize;
+        let lease = limits.for_message(bytes).await?;
+        Ok(Some((self.read(bytes).await?, lease)))
+    }
+
+    /// Passes over the rest of the call.
+    pub async fn drain(&mut self) -> Result<()> {
+        while self.has_more().await? {
+            self.unread.clear();
+        }
+        Ok(())
+    }
+
+    async fn read(&mut self, bytes: usize) -> Result<MutableBuffer> {
+        let mut buffer = MutableBuffer::with_capacity(bytes);
+        while buffer.len() < bytes {
+            if !timeout(STALL, self.has_more()).await.map_err(|_| violation("a message stopped halfway"))?? {
+                return Err(violation("the call ended in the middle of a message"));
+            }
+            buffer.extend_from_slice(&self.unread.split_to(self.unread.len().min(bytes - buffer.len())));
+        }
+        Ok(buffer)
+    }
+}
+
+/// What we send in one call.
+pub struct Outgoing(SendStream<Bytes>);
+
+impl Outgoing {
+    pub fn start(mut response: SendResponse<Bytes>, token: Option<&str>) -> Result<Self> {
+        let mut head = Response::builder().header(CONTENT_TYPE, "application/grpc");
+        if let Some(token) = token {
+            head = head.header(AUTHORIZATION, format!("Bearer {token}"));
+        }
+        response.send_response(head.body(()).map_err(Error::internal)?, false).map(Self).map_err(lost)
+    }
+
+    /// Returns once the client has made room for all of it.
+    pub async fn send(&mut self, mut message: Bytes) -> Result<()> {
+        while !message.is_empty() {
+            self.0.reserve_capacity(message.len());
+            while self.0.capacity() == 0 {
+                let granted = poll_fn(|context| self.0.poll_capacity(context)).await;
+                granted.ok_or_else(|| lost("the call was reset"))?.map_err(lost)?;
+            }
+            self.0.send_data(message.split_to(self.0.capacity().min(message.len())), false).map_err(lost)?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, outcome: Result<()>) {
+        // It fails only if the client has gone.
+        self.0.send_trailers(status::trailers(outcome)).ok();
+    }
+}
+
+/// A message as `Outgoing::send` wants it.
+pub fn frame(message: &impl prost::Message) -> Bytes {
+    let bytes = message.encoded_len();
+    let mut frame = Vec::with_capacity(PREFIX_BYTES + bytes);
+    frame.push(0);
+    frame.extend((bytes as u32).to_be_bytes());
+    message.encode_raw(&mut frame);
+    frame.into()
+}
+
+pub fn violation(message: impl fmt::Display) -> Error {
+    Error::new(SqlState::PROTOCOL_VIOLATION, message.to_string())
+}
+
+pub fn lost(why: impl fmt::Display) -> Error {
+    Error::new(SqlState::CONNECTION_FAILURE, format!("the connection to the client was lost: {why}"))
+}

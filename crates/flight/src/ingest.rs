@@ -1,0 +1,127 @@
+//! Bulk ingest: the statements that make the table ready, and a COPY whose rows are Arrow's already.
+
+use std::time::Duration;
+
+use arrow::array::{Array, ArrayRef, RecordBatch, new_null_array};
+use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
+use coordinator::{CopyIn, Outcome};
+use expression::{Coercion, Compiled, Environment};
+use model::{Column, ColumnId, Error, Result, SqlState, TableColumn, Type, schema_of};
+use tokio::time::timeout;
+
+use crate::{clients::DATABASE, grpc::violation, service::Call, upload::Upload};
+
+/// A client that has kept us waiting for this long lets another have its place.
+const SLOW_CLIENT: Duration = Duration::from_secs(1);
+
+impl Call<'_> {
+    /// All of it is one transaction, so a table that is replaced is never seen missing or half full.
+    pub async fn ingest(self, command: &CommandStatementIngest, upload: &mut Upload<'_>) -> Result<i64> {
+        let mut turn = self.turn(command.transaction_id.as_deref()).await?;
+        let (statements, memory) = self.read(&script(command, &upload.columns)?).await?;
+        let mut last = None;
+        turn.start_batch();
+        for statement in statements {
+            last = Some(turn.execute(&statement, &[]).await?);
+        }
+        drop(memory);
+        let Some(Outcome::CopyIn(mut copy)) = last else { return Err(Error::internal("an ingest began no COPY")) };
+
+        let environment = turn.environment();
+        let casts = upload.columns.iter().zip(&copy.columns).map(|((_, from), to)| Cast::new(*from, to, &environment));
+        let casts = casts.collect::<Result<Vec<_>>>()?;
+        let (room, mut place) = (self.door.coordinator.room(), None);
+        loop {
+            match timeout(SLOW_CLIENT, upload.has_more()).await {
+                Err(_) if place.is_some() && !room.is_full_of_copies() => continue,
+                Err(_) => {
+                    copy.drain().await;
+                    place = None;
+                    upload.has_more().await?;
+                }
+                Ok(more) => drop(more?),
+            }
+            if place.is_none() {
+                place = Some(room.for_copy().await?);
+            }
+            let Some(batch) = upload.next().await? else { break };
+            push(&mut copy, &casts, batch).await?;
+        }
+        let rows = turn.finish_copy(copy).await?;
+        turn.commit().await.map(|()| rows as i64)
+    }
+}
+
+async fn push(copy: &mut CopyIn, casts: &[Cast], batch: RecordBatch) -> Result<()> {
+    let arrays = casts.iter().zip(batch.columns()).map(|(cast, array)| cast.apply(array)).collect::<Result<_>>()?;
+    copy.push(RecordBatch::try_new(schema_of(copy.columns.iter().map(|column| column.ty)), arrays)?).await
+}
+
+fn script(command: &CommandStatementIngest, columns: &[(String, Type)]) -> Result<String> {
+    if command.temporary {
+        return Err(Error::unsupported("a temporary table"));
+    } else if let Some(option) = command.options.keys().next() {
+        return Err(Error::unsupported(format!("the ingest option {option}")));
+    } else if let Some(other) = command.catalog.as_ref().filter(|name| !["", DATABASE].contains(&name.as_str())) {
+        return Err(Error::new(SqlState::UNDEFINED_OBJECT, format!("catalog \"{other}\" does not exist")));
+    } else if columns.is_empty() {
+        return Err(Error::unsupported("an ingest of no columns"));
+    }
+    let schema = command.schema.iter().filter(|name| !name.is_empty());
+    let table = schema.chain([&command.table]).map(|name| quote(name)).collect::<Vec<_>>().join(".");
+    let list = |item: fn(&(String, Type)) -> String| columns.iter().map(item).collect::<Vec<_>>().join(", ");
+    let definition = format!("{table} ({})", list(|(name, ty)| format!("{} {}", quote(name), declaration(*ty))));
+
+    use {TableExistsOption as Exists, TableNotExistOption as Missing};
+    let options = command.table_definition_options.unwrap_or_default();
+    let prepare = match (options.if_not_exist(), options.if_exists()) {
+        (Missing::Create, Exists::Fail) => format!("CREATE TABLE {definition};"),
+        (Missing::Create, Exists::Append) => format!("CREATE TABLE IF NOT EXISTS {definition};"),
+        (Missing::Create, Exists::Replace) => format!("DROP TABLE IF EXISTS {table}; CREATE TABLE {definition};"),
+        (Missing::Fail, Exists::Replace) => format!("DROP TABLE {table}; CREATE TABLE {definition};"),
+        (Missing::Fail, Exists::Append) => String::new(),
+        _ => return Err(violation("an ingest must say what to do if its table exists, and if it does not")),
+    };
+    Ok(format!("{prepare} COPY {table} ({}) FROM STDIN (FORMAT binary)", list(|(name, _)| quote(name))))
+}
+
+fn quote(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+fn declaration(ty: Type) -> String {
+    match ty {
+        Type::Numeric(numeric) => format!("numeric({}, {})", numeric.precision, numeric.scale),
+        Type::Unknown => Type::Text.to_string(),
+        other => other.to_string(),
+    }
+}
+
+/// From the type in which a column comes to the table's, as in an INSERT. Text is read as in a COPY.
+struct Cast {
+    from: Type,
+    to: TableColumn,
+    /// None for a column of nothing but NULLs.
+    compiled: Option<Compiled>,
+}
+
+impl Cast {
+    fn new(from: Type, to: &TableColumn, environment: &Environment) -> Result<Self> {
+        let input = Column { id: ColumnId(0), ty: from };
+        let is_read = from == Type::Text && !matches!(to.ty, Type::Varchar(_));
+        let coercion = if is_read { Coercion::Explicit } else { Coercion::Assignment };
+        let compile = || Compiled::new(&expression::cast(input.into(), to.ty, coercion, environment)?, &[input]);
+        let compiled = (from != Type::Unknown).then(compile).transpose().map_err(|error| in_column(error, &to.name))?;
+        Ok(Self { from, to: to.clone(), compiled })
+    }
+
+    fn apply(&self, array: &ArrayRef) -> Result<ArrayRef> {
+        let Some(compiled) = &self.compiled else { return Ok(new_null_array(&self.to.ty.arrow(), array.len())) };
+        let input = RecordBatch::try_new(schema_of([self.from]), vec![array.clone()])?;
+        compiled.evaluate(&input).map_err(|error| in_column(error, &self.to.name))
+    }
+}
+
+pub fn in_column(error: Error, name: &str) -> Error {
+    error.with_context(format!("column \"{name}\""))
+}

@@ -1,0 +1,113 @@
+//! The answers to Flight SQL's questions about the server and its tables.
+
+use std::{collections::HashMap, sync::Arc};
+
+use arrow::{
+    array::RecordBatch,
+    datatypes::{DataType, Field, Schema},
+};
+use arrow_flight::{
+    error::FlightError,
+    sql::{
+        Command, SqlInfo, SqlSupportedCaseSensitivity, SqlSupportedTransaction,
+        metadata::{SqlInfoData, SqlInfoDataBuilder},
+    },
+};
+use catalog::Snapshot;
+use model::{Error, Result, TableColumn};
+
+use crate::{clients::DATABASE, columns, service::Call};
+
+const TABLE: &str = "TABLE";
+const VIEW: &str = "VIEW";
+
+impl Call<'_> {
+    pub async fn metadata(self, command: Command) -> Result<RecordBatch> {
+        let built = match command {
+            Command::CommandGetSqlInfo(request) => sql_info().and_then(|all| request.into_builder(&all).build()),
+            Command::CommandGetCatalogs(request) => {
+                let mut builder = request.into_builder();
+                builder.append(DATABASE);
+                builder.build()
+            }
+            Command::CommandGetTableTypes(request) => {
+                let mut builder = request.into_builder();
+                [TABLE, VIEW].into_iter().for_each(|kind| builder.append(kind));
+                builder.build()
+            }
+            Command::CommandGetDbSchemas(request) => {
+                let mut builder = request.into_builder();
+                self.snapshot().await?.schemas().for_each(|name| builder.append(DATABASE, name));
+                builder.build()
+            }
+            Command::CommandGetTables(request) => {
+                let snapshot = self.snapshot().await?;
+                let tables = snapshot.tables().map(|table| (&table.schema, &table.name, TABLE, &table.columns));
+                let views = snapshot.views().map(|view| (&view.name.schema, &view.name.name, VIEW, &view.columns));
+                let mut builder = request.into_builder();
+                let listed = tables.chain(views).try_for_each(|(schema, name, kind, columns)| {
+                    let fields = Schema::new(columns.iter().cloned().map(described).collect::<Vec<_>>());
+                    builder.append(DATABASE, schema, name, kind, &fields)
+                });
+                listed.and_then(|()| builder.build())
+            }
+            // No table has keys, but tools that browse tables ask.
+            Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
+            Command::CommandGetImportedKeys(_)
+            | Command::CommandGetExportedKeys(_)
+            | Command::CommandGetCrossReference(_) => Ok(no_foreign_keys()),
+            other => return Err(Error::unsupported(format!("the command {}", other.type_url()))),
+        };
+        built.map_err(Error::internal)
+    }
+
+    async fn snapshot(self) -> Result<Arc<Snapshot>> {
+        let mut turn = self.turn(None).await?;
+        let snapshot = turn.snapshot().await?;
+        turn.commit().await.map(|()| snapshot)
+    }
+}
+
+fn described(TableColumn { name, ty, not_null }: TableColumn) -> Field {
+    let field = columns::field(name, ty).with_nullable(!not_null);
+    let mut metadata = HashMap::from([("ARROW:FLIGHT:SQL:TYPE_NAME".into(), ty.to_string())]);
+    metadata.extend(field.metadata().clone());
+    field.with_metadata(metadata)
+}
+
+fn sql_info() -> Result<SqlInfoData, FlightError> {
+    use SqlInfo::*;
+    let mut info = SqlInfoDataBuilder::new();
+    info.append(FlightSqlServerName, "Shardline");
+    info.append(FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
+    info.append(FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
+    info.append(FlightSqlServerTransaction, SqlSupportedTransaction::Transaction as i32);
+    info.append(SqlIdentifierCase, SqlSupportedCaseSensitivity::SqlCaseSensitivityLowercase as i32);
+    info.append(SqlIdentifierQuoteChar, "\"");
+    for yes in [FlightSqlServerSql, FlightSqlServerBulkIngestion, FlightSqlServerIngestTransactionsSupported] {
+        info.append(yes, true);
+    }
+    for no in [FlightSqlServerReadOnly, FlightSqlServerSubstrait, FlightSqlServerCancel, SqlDdlCatalog] {
+        info.append(no, false);
+    }
+    info.build()
+}
+
+fn no_primary_keys() -> RecordBatch {
+    let mut fields = Vec::from(place_of_column(""));
+    fields.extend([Field::new("key_name", DataType::Utf8, true), Field::new("key_sequence", DataType::Int32, false)]);
+    RecordBatch::new_empty(Arc::new(Schema::new(fields)))
+}
+
+fn no_foreign_keys() -> RecordBatch {
+    let mut fields = [place_of_column("pk_"), place_of_column("fk_")].concat();
+    fields.push(Field::new("key_sequence", DataType::Int32, false));
+    fields.extend(["fk_key_name", "pk_key_name"].map(|name| Field::new(name, DataType::Utf8, true)));
+    fields.extend(["update_rule", "delete_rule"].map(|name| Field::new(name, DataType::UInt8, false)));
+    RecordBatch::new_empty(Arc::new(Schema::new(fields)))
+}
+
+fn place_of_column(prefix: &str) -> [Field; 4] {
+    [("catalog", true), ("db_schema", true), ("table", false), ("column", false)]
+        .map(|(part, nullable)| Field::new(format!("{prefix}{part}_name"), DataType::Utf8, nullable))
+}

@@ -1,0 +1,210 @@
+//! What each of Flight's methods does, and which command or action a request holds.
+
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use arrow_flight::{
+    Action, FlightDescriptor, FlightInfo, PutResult, SchemaResult, Ticket,
+    sql::{
+        ActionBeginTransactionResult, ActionClosePreparedStatementRequest, ActionEndTransactionRequest, Any, Command,
+        DoPutPreparedStatementResult, DoPutUpdateResult, EndTransaction, ProstMessageExt,
+    },
+};
+use bytes::Bytes;
+use coordinator::TransactionStatus;
+use model::{Error, Result, SqlState};
+use prost::Message;
+
+use crate::{
+    FlightDoor,
+    answer::{Answer, schema_bytes},
+    clients::{Client, Turn, handle},
+    grpc::{Incoming, Outgoing, frame, violation},
+    limits::Limits,
+    statements::Ran,
+    upload::Upload,
+};
+
+const SERVICE: &str = "/arrow.flight.protocol.FlightService/";
+
+/// A statement is copied a few times before the node has found room to parse it.
+const STATEMENT_BYTES: usize = 256 << 10;
+
+/// The other commands hold lists, which take many times their size once decoded.
+const COMMAND_BYTES: usize = 16 << 10;
+
+/// `CloseSessionResult { status: CLOSED }`, for which `arrow_flight` has no type.
+const SESSION_CLOSED: &[u8] = &[8, 1];
+
+/// One call of one client.
+#[derive(Clone, Copy)]
+pub struct Call<'a> {
+    pub door: &'a FlightDoor,
+    pub client: &'a Arc<Client>,
+}
+
+impl<'a> Call<'a> {
+    /// A node that is stopping only lets open transactions go on.
+    pub async fn turn(self, transaction: Option<&[u8]>) -> Result<Turn<'a>> {
+        let turn = self.client.turn(transaction).await?;
+        if self.door.stopping.is_cancelled() && turn.transaction_status() == TransactionStatus::Idle {
+            return Err(Error::new(SqlState::ADMIN_SHUTDOWN, "this node is stopping")
+                .with_hint("Connect to another node: any of them runs any query."));
+        }
+        Ok(turn)
+    }
+}
+
+#[derive(Default)]
+pub struct Reply {
+    pub token: Option<String>,
+    message: Option<Bytes>,
+    answer: Option<Answer>,
+}
+
+impl Reply {
+    fn of(message: &impl Message) -> Self {
+        Self { message: Some(frame(message)), ..Self::default() }
+    }
+
+    pub async fn send(self, outgoing: &mut Outgoing, limits: &Limits) -> Result<()> {
+        outgoing.send(self.message.unwrap_or_default()).await?;
+        match self.answer {
+            Some(answer) => answer.send(outgoing, limits).await,
+            None => Ok(()),
+        }
+    }
+}
+
+/// A `FlightDescriptor` without its path, which Flight SQL does not use and which could be made to swell.
+#[derive(Message)]
+struct Descriptor {
+    #[prost(bytes = "bytes", tag = "2")]
+    command: Bytes,
+}
+
+pub async fn reply(call: Call<'_>, path: &str, incoming: &mut Incoming) -> Result<Reply> {
+    match path.strip_prefix(SERVICE).unwrap_or(path) {
+        "Handshake" => {
+            incoming.drain().await?;
+            Ok(Reply { token: Some(call.client.token()), ..Reply::default() })
+        }
+        "GetFlightInfo" => {
+            let descriptor = request(call, incoming).await?;
+            let info = flight_info(call, command(&descriptor)?).await?;
+            Ok(Reply::of(&info.with_descriptor(FlightDescriptor::new_cmd(decode::<Descriptor>(&descriptor)?.command))))
+        }
+        "GetSchema" => {
+            let schema = match command(&request(call, incoming).await?)? {
+                Command::CommandStatementQuery(query) => call.schema(&query.query).await?,
+                Command::CommandPreparedStatementQuery(query) => {
+                    call.schema(&call.prepared(&query.prepared_statement_handle)?.text).await?
+                }
+                other => Schema::clone(&call.metadata(other).await?.schema()),
+            };
+            Ok(Reply::of(&SchemaResult { schema: schema_bytes(&schema)? }))
+        }
+        "DoGet" => {
+            let Ticket { ticket } = decode(&request(call, incoming).await?)?;
+            Ok(Reply { answer: Some(Answer::claim(call.client, &ticket)?), ..Reply::default() })
+        }
+        "DoPut" => Ok(Reply::of(&PutResult { app_metadata: put(call, incoming).await?.into() })),
+        "DoAction" => {
+            let body = act(call, decode(&request(call, incoming).await?)?).await?;
+            Ok(body.map(|body| Reply::of(&arrow_flight::Result::new(body))).unwrap_or_default())
+        }
+        method => Err(Error::unsupported(format!("the method {method}"))),
+    }
+}
+
+/// The statement runs here, and not when its rows are fetched: drivers take this call's success to mean "done".
+async fn flight_info(call: Call<'_>, command: Command) -> Result<FlightInfo> {
+    let ran = match command {
+        Command::CommandStatementQuery(query) => call.run(&query.query, query.transaction_id.as_deref()).await?,
+        Command::CommandPreparedStatementQuery(query) => call.run_prepared(&query.prepared_statement_handle).await?,
+        other => Ran::Rows(Answer::of_batch(call.metadata(other).await?)),
+    };
+    match ran {
+        Ran::Rows(answer) => answer.offer(call),
+        Ran::Changed(rows) => Ok(FlightInfo::new().try_with_schema(&Schema::empty())?.with_total_records(rows)),
+    }
+}
+
+async fn put(call: Call<'_>, incoming: &mut Incoming) -> Result<Vec<u8>> {
+    let (descriptor, mut upload) = Upload::open(incoming, &call.door.limits).await?;
+    let record_count = match command(&descriptor)? {
+        Command::CommandStatementUpdate(update) => {
+            upload.no_rows().await?;
+            call.run(&update.query, update.transaction_id.as_deref()).await?.changed()
+        }
+        Command::CommandPreparedStatementUpdate(update) => {
+            call.run_for_each_row(&update.prepared_statement_handle, &mut upload).await?
+        }
+        Command::CommandStatementIngest(ingest) => call.ingest(&ingest, &mut upload).await?,
+        Command::CommandPreparedStatementQuery(query) => {
+            call.bind(&query.prepared_statement_handle, &mut upload).await?;
+            let prepared_statement_handle = Some(query.prepared_statement_handle);
+            return Ok(DoPutPreparedStatementResult { prepared_statement_handle }.encode_to_vec());
+        }
+        other => return Err(Error::unsupported(format!("DoPut of {}", other.type_url()))),
+    };
+    Ok(DoPutUpdateResult { record_count }.encode_to_vec())
+}
+
+async fn act(call: Call<'_>, action: Action) -> Result<Option<Vec<u8>>> {
+    let body = || decode::<Any>(&action.body).map(|any| any.value);
+    let result = match action.r#type.as_str() {
+        "CreatePreparedStatement" => call.prepare(decode(&body()?)?).await?.as_any(),
+        "ClosePreparedStatement" => {
+            let request: ActionClosePreparedStatementRequest = decode(&body()?)?;
+            call.client.state.lock().prepared.remove(&handle(&request.prepared_statement_handle));
+            return Ok(None);
+        }
+        "BeginTransaction" => ActionBeginTransactionResult { transaction_id: call.begin().await? }.as_any(),
+        "EndTransaction" => {
+            let request: ActionEndTransactionRequest = decode(&body()?)?;
+            return match request.action() {
+                EndTransaction::Unspecified => Err(violation("a transaction ends with a commit or a rollback")),
+                end => call.end(&request.transaction_id, end == EndTransaction::Commit).await.map(|()| None),
+            };
+        }
+        "CloseSession" => {
+            call.door.clients.close(call.client);
+            // Which undoes its transaction.
+            drop(call.client.turn(None).await?);
+            return Ok(Some(SESSION_CLOSED.into()));
+        }
+        other => return Err(Error::unsupported(format!("the action {other}"))),
+    };
+    Ok(Some(result.encode_to_vec()))
+}
+
+/// The only message of a call.
+async fn request(call: Call<'_>, incoming: &mut Incoming) -> Result<Bytes> {
+    let (message, _lease) = incoming.next(&call.door.limits).await?.ok_or_else(|| violation("a request is missing"))?;
+    let message = small_copy(&message)?;
+    incoming.drain().await.map(|()| message)
+}
+
+/// A request that may be kept without a lease.
+pub fn small_copy(request: &[u8]) -> Result<Bytes> {
+    if request.len() > STATEMENT_BYTES {
+        let message = format!("a Flight request may have {STATEMENT_BYTES} bytes");
+        return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, message).with_hint("Load many rows by bulk ingest."));
+    }
+    Ok(Bytes::copy_from_slice(request))
+}
+
+fn command(descriptor: &Bytes) -> Result<Command> {
+    let any: Any = decode(&decode::<Descriptor>(descriptor)?.command)?;
+    let is_statement =
+        ["CommandStatementQuery", "CommandStatementUpdate"].iter().any(|end| any.type_url.ends_with(end));
+    if !is_statement && any.value.len() > COMMAND_BYTES {
+        return Err(violation(format!("a command may have {COMMAND_BYTES} bytes")));
+    }
+    Command::try_from(any).map_err(violation)
+}
+
+fn decode<T: Message + Default>(bytes: &Bytes) -> Result<T> {
+    T::decode(bytes.clone()).map_err(violation)
+}

@@ -1,0 +1,247 @@
+//! Statements, prepared or not, and the transactions around them.
+
+use std::sync::Arc;
+
+use arrow::{array::RecordBatch, datatypes::Schema};
+use arrow_flight::sql::{ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult};
+use bytes::Bytes;
+use coordinator::{Description, Outcome, Session, TransactionStatus};
+use memory::Reservation;
+use model::{Error, Result, SqlState, Type, Value};
+use parking_lot::Mutex;
+use sql::{Parsed, SessionCommand};
+
+use crate::{
+    answer::{Answer, schema_bytes},
+    clients::{Turn, handle, handle_bytes},
+    columns,
+    grpc::violation,
+    service::Call,
+    upload::Upload,
+};
+
+/// One session's prepared statements. Drivers keep one for each open cursor.
+const PREPARED_PER_SESSION: usize = 256;
+
+/// What a prepared statement is taken to hold beside its text.
+const STATEMENT_BYTES: usize = 256;
+
+type Row = Vec<(Value, Type)>;
+
+/// It is kept as text, which is far smaller than its syntax tree, and bound anew at each execution's snapshot.
+pub struct Prepared {
+    pub text: String,
+    /// Drivers go on using it in the transactions that follow, but it must never commit by itself.
+    needs_transaction: bool,
+    parameters: Mutex<Option<Arc<(Row, Reservation)>>>,
+    _memory: Reservation,
+}
+
+/// What the last of a call's statements gave.
+pub enum Ran {
+    Rows(Answer),
+    /// The number of rows, or -1 for a statement that counts none.
+    Changed(i64),
+}
+
+impl Ran {
+    pub fn changed(self) -> i64 {
+        match self {
+            Self::Changed(rows) => rows,
+            Self::Rows(_) => -1,
+        }
+    }
+}
+
+impl<'a> Call<'a> {
+    /// The statements of one text are one transaction.
+    pub async fn run(self, text: &str, transaction: Option<&[u8]>) -> Result<Ran> {
+        let mut turn = self.turn(transaction).await?;
+        let ran = self.execute(&mut turn, text, &[]).await?;
+        turn.commit().await.map(|()| ran)
+    }
+
+    pub async fn run_prepared(self, name: &[u8]) -> Result<Ran> {
+        let (prepared, mut turn) = self.turn_of(name).await?;
+        let parameters = prepared.parameters.lock().clone();
+        let ran = self.execute(&mut turn, &prepared.text, parameters.as_ref().map_or(&[], |kept| &kept.0)).await?;
+        turn.commit().await.map(|()| ran)
+    }
+
+    /// As one transaction. A statement that is given no parameters runs once.
+    pub async fn run_for_each_row(self, name: &[u8], upload: &mut Upload<'_>) -> Result<i64> {
+        let (prepared, mut turn) = self.turn_of(name).await?;
+        let mut changed = 0;
+        if upload.columns.is_empty() {
+            upload.no_rows().await?;
+            changed = self.execute(&mut turn, &prepared.text, &[]).await?.changed();
+        }
+        while let Some(batch) = upload.next().await? {
+            let _memory = self.door.limits.keep(memory::batch_bytes(&batch), "these parameters")?;
+            for at in 0..batch.num_rows() {
+                let rows = self.execute(&mut turn, &prepared.text, &row(upload, &batch, at)).await?.changed();
+                changed = if rows < 0 { rows } else { changed + rows };
+            }
+        }
+        turn.commit().await.map(|()| changed)
+    }
+
+    /// Keeps the parameters for the executions that follow.
+    pub async fn bind(self, name: &[u8], upload: &mut Upload<'_>) -> Result<()> {
+        let (prepared, mut bound) = (self.prepared(name)?, None);
+        *prepared.parameters.lock() = None;
+        while let Some(batch) = upload.next().await? {
+            if bound.is_some() || batch.num_rows() > 1 {
+                return Err(Error::unsupported("a query with several rows of parameters"));
+            }
+            let row = row(upload, &batch, 0);
+            let memory =
+                self.door.limits.keep(size_of_val(&row[..]) + memory::batch_bytes(&batch), "these parameters")?;
+            bound = Some(Arc::new((row, memory)));
+        }
+        *prepared.parameters.lock() = bound;
+        Ok(())
+    }
+
+    pub async fn prepare(
+        self,
+        request: ActionCreatePreparedStatementRequest,
+    ) -> Result<ActionCreatePreparedStatementResult> {
+        let mut result = ActionCreatePreparedStatementResult::default();
+        let mut turn = self.turn(request.transaction_id.as_deref()).await?;
+        match self.describe(&mut turn, &request.query).await {
+            Ok(Some(Description { parameters, columns })) => {
+                let parameters = parameters.into_iter().enumerate().map(|(at, ty)| (format!("${}", at + 1), ty));
+                result.parameter_schema = schema_bytes(&columns::schema(parameters))?;
+                result.dataset_schema = schema_bytes(&columns::schema(columns.into_iter().flatten()))?;
+            }
+            // Flight SQL cannot declare the types of parameters. They come with the values, and may settle it.
+            Err(error) if request.query.contains('$') && depends_on_types(&error) => {}
+            other => drop(other?),
+        }
+        turn.commit().await?;
+
+        let _memory = self.door.limits.keep(STATEMENT_BYTES + request.query.len(), "another statement")?;
+        let mut state = self.client.state.lock();
+        if state.prepared.len() >= PREPARED_PER_SESSION {
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many prepared statements")
+                .with_hint("Close those that are no longer needed."));
+        }
+        let (name, needs_transaction) = (state.new_handle(), request.transaction_id.is_some());
+        let prepared = Prepared { text: request.query, needs_transaction, parameters: Mutex::default(), _memory };
+        state.prepared.insert(name, Arc::new(prepared));
+        Ok(ActionCreatePreparedStatementResult { prepared_statement_handle: handle_bytes(name), ..result })
+    }
+
+    pub fn prepared(self, name: &[u8]) -> Result<Arc<Prepared>> {
+        let gone = || {
+            Error::new(SqlState::UNDEFINED_PREPARED_STATEMENT, "the prepared statement does not exist")
+                .with_hint("It ended with its connection. Prepare it again, or open another cursor.")
+        };
+        self.client.state.lock().prepared.get(&handle(name)).cloned().ok_or_else(gone)
+    }
+
+    pub async fn schema(self, text: &str) -> Result<Schema> {
+        let mut turn = self.turn(None).await?;
+        let described =
+            self.describe(&mut turn, text).await?.ok_or_else(|| Error::unsupported("describing a script"))?;
+        turn.commit().await.map(|()| columns::schema(described.columns.into_iter().flatten()))
+    }
+
+    pub async fn begin(self) -> Result<Bytes> {
+        let mut turn = self.turn(None).await?;
+        if turn.transaction_status() != TransactionStatus::Idle {
+            turn.commit().await?;
+            return Err(Error::unsupported("a second transaction in one session"));
+        }
+        own_statement(&mut turn, "BEGIN").await?;
+        let name = {
+            let mut state = self.client.state.lock();
+            let name = state.new_handle();
+            *state.transaction.insert(name)
+        };
+        turn.commit().await.map(|()| handle_bytes(name))
+    }
+
+    /// A transaction that cannot commit is undone, but stays until it is rolled back. The client still
+    /// has autocommit off, so what it sends next must not commit by itself.
+    pub async fn end(self, name: &[u8], commit: bool) -> Result<()> {
+        let mut turn = self.turn(Some(name)).await?;
+        if commit && turn.transaction_status() == TransactionStatus::Failed {
+            return Err(Error::new(
+                SqlState::IN_FAILED_TRANSACTION,
+                "the transaction has failed, and was not committed",
+            ));
+        }
+        if let Err(error) = own_statement(&mut turn, if commit { "COMMIT" } else { "ROLLBACK" }).await {
+            own_statement(&mut turn, "BEGIN").await?;
+            return Err(error);
+        }
+        turn.commit().await
+    }
+
+    async fn turn_of(self, name: &[u8]) -> Result<(Arc<Prepared>, Turn<'a>)> {
+        let (prepared, turn) = (self.prepared(name)?, self.turn(None).await?);
+        if prepared.needs_transaction && turn.transaction_status() == TransactionStatus::Idle {
+            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the statement's transaction has ended"));
+        }
+        Ok((prepared, turn))
+    }
+
+    /// A script cannot be described: its later statements may need what the earlier ones make.
+    async fn describe(self, session: &mut Session, text: &str) -> Result<Option<Description>> {
+        match &self.read(text).await? {
+            (statements, _memory) if statements.len() == 1 => session.inspect(&statements[0], &[]).await.map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    async fn execute(self, session: &mut Session, text: &str, parameters: &[(Value, Type)]) -> Result<Ran> {
+        let (statements, _memory) = self.read(text).await?;
+        let mut ran = Ran::Changed(-1);
+        for statement in statements {
+            session.start_batch();
+            ran = match session.execute(&statement, parameters).await? {
+                Outcome::Done { rows, .. } => Ran::Changed(rows.map_or(-1, |rows| rows as i64)),
+                Outcome::Rows { columns, batches } if statement.copy_to().is_none() => {
+                    Ran::Rows(Answer { schema: columns::schema(columns).into(), batches, own_bytes: 0 })
+                }
+                _ => return Err(Error::unsupported("COPY over Flight").with_hint("Use a query, or bulk ingest.")),
+            };
+        }
+        Ok(ran)
+    }
+
+    /// The reservation is for as long as the statements are kept.
+    pub async fn read(self, text: &str) -> Result<(Vec<Parsed>, Reservation)> {
+        if text.contains('\0') {
+            return Err(violation("a statement holds a zero byte"));
+        }
+        let memory = self.door.coordinator.room().for_statement(text).await?;
+        let statements = sql::parse(text)?;
+        // A transaction that had no name could be lost with its connection, and what followed would commit by itself.
+        let mut commands = statements.iter().filter_map(Parsed::session_command);
+        if commands.any(|it| matches!(it, SessionCommand::Begin(_) | SessionCommand::Commit | SessionCommand::Rollback))
+        {
+            return Err(Error::unsupported("BEGIN, COMMIT or ROLLBACK as a statement over Flight")
+                .with_hint("Turn autocommit off, and use the driver's commit and rollback."));
+        }
+        Ok((statements, memory))
+    }
+}
+
+async fn own_statement(session: &mut Session, text: &str) -> Result<()> {
+    session.execute(&sql::parse(text)?[0], &[]).await.map(drop)
+}
+
+fn depends_on_types(error: &Error) -> bool {
+    use SqlState as S;
+    [S::AMBIGUOUS_FUNCTION, S::UNDEFINED_FUNCTION, S::INDETERMINATE_DATATYPE, S::DATATYPE_MISMATCH]
+        .contains(&error.state)
+}
+
+/// A text is like a quoted literal, so that it can stand for a date or a uuid too.
+fn row(upload: &Upload, batch: &RecordBatch, at: usize) -> Row {
+    let types = upload.columns.iter().map(|(_, ty)| if *ty == Type::Text { Type::Unknown } else { *ty });
+    batch.columns().iter().map(|array| Value::from_array(array, at)).zip(types).collect()
+}

@@ -1,0 +1,193 @@
+"""Flight SQL's door: passwords, TLS, and clients that no driver would be."""
+
+import contextlib
+import random
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import adbc_driver_flightsql.dbapi as flightsql
+import grpc
+import psycopg
+import pyarrow as pa
+import pyarrow.flight
+import pytest
+from adbc_driver_manager import Error
+from flight_tools import BUDGET, credentials, eventually, within_budget
+
+SERVICE = "/arrow.flight.protocol.FlightService/"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_cluster):
+    return start_cluster("--memory", f"{BUDGET >> 20}MiB", "--threads", "2", nodes=1)
+
+
+@pytest.fixture
+def sql(cluster):
+    with psycopg.connect(cluster.dsn, autocommit=True) as connection:
+        connection.execute("DROP TABLE IF EXISTS t")
+        yield lambda text: connection.execute(text)
+
+
+def field(tag, value):
+    """One field of a protobuf message, of bytes."""
+
+    def varint(number):
+        return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+    return varint(tag << 3 | 2) + varint(len(value)) + value
+
+
+def descriptor(name, body):
+    return b"\x08\x02" + field(2, field(1, b"type.googleapis.com/arrow.flight.protocol.sql." + name) + field(2, body))
+
+
+def messages(table, **options):
+    """The header and the body of each of the table's IPC messages."""
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema, options=pa.ipc.IpcWriteOptions(**options)) as writer:
+        writer.write(table)
+    reader = pa.ipc.MessageReader.open_stream(sink.getvalue())
+    return [(message.metadata.to_pybytes(), message.body.to_pybytes()) for message in reader]
+
+
+class Raw:
+    """A client with a connection of its own, which sends whatever bytes it is given."""
+
+    def __init__(self, cluster):
+        node = cluster.nodes[0]
+        options = [("grpc.use_local_subchannel_pool", 1), ("grpc.http2.bdp_probe", 0), ("grpc.enable_http_proxy", 0)]
+        self.channel = grpc.insecure_channel(node["flight"], options)
+        with pa.flight.connect(f"grpc://{node['flight']}") as other:
+            self.headers = [tuple(map(bytes.decode, other.authenticate_basic_token(*credentials(node).values())))]
+
+    def start_ingest(self, parts):
+        def requests():
+            # Create the table t, or else append to it.
+            yield field(1, descriptor(b"CommandStatementIngest", field(1, b"\x08\x01\x10\x02") + field(2, b"t")))
+            for header, body in parts:
+                yield field(2, header) + field(1000, body)
+
+        return self.channel.stream_stream(SERVICE + "DoPut")(requests(), metadata=self.headers)
+
+    def ingest(self, parts):
+        """Gives the SQLSTATE, or None if it succeeded."""
+        call = self.start_ingest(parts)
+        with contextlib.suppress(grpc.RpcError):
+            list(call)
+        assert call.code() != grpc.StatusCode.UNAVAILABLE
+        return dict(call.trailing_metadata()).get("sqlstate")
+
+    def query(self, text):
+        request = descriptor(b"CommandStatementQuery", field(1, text.encode()))
+        info = self.channel.unary_unary(SERVICE + "GetFlightInfo")(request, metadata=self.headers)
+        ticket = pa.flight.FlightInfo.deserialize(info).endpoints[0].ticket.serialize()
+        return self.channel.unary_stream(SERVICE + "DoGet")(ticket, metadata=self.headers)
+
+
+def test_passwords_and_rights(cluster, sql):
+    def run(text, **options):
+        uri = f"grpc://{cluster.nodes[0]['flight']}"
+        with flightsql.connect(uri, db_kwargs=options, autocommit=True) as connection, connection.cursor() as cursor:
+            if text == "ingest":
+                return cursor.adbc_ingest("t", pa.table({"id": [1]}))
+            return cursor.execute(text).fetchall()
+
+    run("CREATE USER reader PASSWORD 'se:cret' RIGHTS read", **credentials(cluster.nodes[0]))
+    reader = {"username": "reader", "password": "se:cret"}
+    assert run("SELECT current_user", **reader) == [("reader",)]
+    for text in ["CREATE TABLE t (id integer)", "ingest"]:
+        with pytest.raises(Error, match="42501"):
+            run(text, **reader)
+    for options in [{}, reader | {"password": "wrong"}, {"adbc.flight.sql.authorization_header": "Bearer 1234"}]:
+        with pytest.raises(Error, match="28P01"):
+            run("SELECT 1", **options)
+    sql("DROP USER reader")
+
+
+def test_tls(start_cluster, tmp_path, monkeypatch):
+    certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
+    make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=node -addext subjectAltName=DNS:node".split()
+    subprocess.run([*make, "-out", certificate, "-keyout", key], check=True, capture_output=True)
+    monkeypatch.setenv("SHARDLINE_TLS_CERT", str(certificate))
+    monkeypatch.setenv("SHARDLINE_TLS_KEY", str(key))
+    node = start_cluster(nodes=1).nodes[0]
+    options = credentials(node) | {
+        "adbc.flight.sql.client_option.tls_root_certs": certificate.read_text(),
+        "adbc.flight.sql.client_option.tls_override_hostname": "node",
+    }
+    with flightsql.connect(f"grpc+tls://{node['flight']}", db_kwargs=options) as connection, connection.cursor() as cursor:
+        assert cursor.execute("SELECT * FROM generate_series(1, 100000)").fetch_arrow_table().num_rows == 100_000
+
+
+@pytest.mark.parametrize("how", ["cancels", "disconnects"])
+def test_a_load_that_is_cut_off_between_messages_is_not_committed(cluster, sql, how):
+    sql("CREATE TABLE t (id bigint)")
+    client, cut = Raw(cluster), []
+
+    def copies(state):
+        return sql(f"SELECT 1 FROM shardline.queries WHERE query LIKE 'COPY%' AND state = '{state}'").rowcount
+
+    def parts():
+        yield from messages(pa.table({"id": [1, 2, 3]}))
+        eventually(lambda: cut)
+
+    call = client.start_ingest(parts())
+    eventually(lambda: copies("running"))
+    call.cancel() if how == "cancels" else client.channel.close()
+    cut.append(True)
+    eventually(lambda: not copies("running"))
+    # It waits for its turn in the same session only if the connection is still there.
+    other = client if how == "cancels" else Raw(cluster)
+    assert other.ingest(messages(pa.table({"id": [10]}))) is None
+    assert sql("SELECT * FROM t").fetchall() == [(10,)]
+
+
+def test_small_messages_that_stand_for_much(cluster, sql):
+    client, long = Raw(cluster), "x" * (1 << 20)
+    repeated = pa.DictionaryArray.from_arrays(pa.array([0] * 200, pa.int8()), [long])
+    view = pa.array([long], pa.string_view())
+    _, one, data = view.buffers()
+    view = pa.Array.from_buffers(view.type, 200, [None, pa.py_buffer(one.to_pybytes()[:16] * 200), data])
+    with within_budget(cluster):
+        for codec in ["lz4", "zstd"]:
+            assert client.ingest(messages(pa.table({"v": [long] * 300}), compression=codec)) == "0A000"
+        assert client.ingest(messages(pa.table({"v": [long] * 17}))) == "54000"
+        assert client.ingest(messages(pa.table({"v": [long * 3]}))) == "54000"
+        assert client.ingest(messages(pa.table({"v": pa.array([long * 9]).dictionary_encode()}))) == "53200"
+        for array in [repeated, view]:
+            assert client.ingest(messages(pa.table({"v": array}))) is None
+    assert sql("SELECT count(*), sum(length(v)) FROM t").fetchone() == (400, 400 << 20)
+
+
+def test_damaged_data_is_refused_or_is_valid(cluster, sql):
+    texts = pa.array(["é", None, "a text that is not short"])
+    columns = [pa.array([1, None, 3]), texts, texts.dictionary_encode(), texts.cast(pa.string_view())]
+    whole, client, dice = messages(pa.table(columns, names=list("abcd"))), Raw(cluster), random.Random(1)
+    assert client.ingest(whole) is None
+    states = set()
+    with within_budget(cluster):
+        for _ in range(1000):
+            parts = [[bytearray(half) for half in message] for message in whole]
+            half = dice.choice([half for message in parts for half in message if half])
+            for _ in range(dice.randint(1, 4)):
+                half[dice.randrange(len(half))] = dice.choice([0, 1, 127, 255, dice.randrange(256)])
+            states.add(client.ingest([map(bytes, message) for message in parts]))
+    assert "22P03" in states and "XX000" not in states
+    assert sql("SELECT * FROM t").fetchall()
+
+
+def test_a_crowd_of_loaders_and_of_readers_that_stall(cluster, sql):
+    sql("CREATE TABLE t (v text)")
+    large = messages(pa.table({"v": [f"{at:1000}" for at in range(16_000)]}))
+
+    def stalled_reader(_):
+        answer = Raw(cluster).query("SELECT lpad(n::text, 1000) FROM generate_series(1, 10000) n")
+        next(answer)
+        return answer
+
+    with within_budget(cluster), ThreadPoolExecutor(12) as pool:
+        answers = list(pool.map(stalled_reader, range(30)))
+        assert list(pool.map(lambda _: Raw(cluster).ingest(large), range(12))) == [None] * 12
+        assert all(sum(map(len, answer)) > 10_000_000 for answer in answers)
+    assert sql("SELECT count(*) FROM t").fetchone() == (12 * 16_000,)
