@@ -6,6 +6,7 @@ mod copy;
 mod extended;
 mod rows;
 mod scram;
+mod shape;
 mod socket;
 mod startup;
 mod types;

@@ -1,4 +1,4 @@
-use std::{future, io, panic};
+use std::{future, io};
 
 use bytes::{Buf, Bytes, BytesMut};
 use memory::{Account, Reservation};
@@ -14,7 +14,7 @@ use pgwire::messages::{
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
-use super::socket::Socket;
+use super::{shape, socket::Socket};
 
 /// The type byte and the length.
 const HEADER_BYTES: usize = 5;
@@ -146,6 +146,9 @@ impl Wire {
         }
         self.fill(HEADER_BYTES + body_bytes).await?;
         let frame = self.input.split_to(HEADER_BYTES + body_bytes);
+        if !shape::is_whole(self.last_type, &frame[HEADER_BYTES..]) {
+            return Err(self.violation("invalid message format"));
+        }
         if matches!(self.last_type, MESSAGE_TYPE_BYTE_QUERY | MESSAGE_TYPE_BYTE_PARSE) {
             // pgwire would silently replace bytes that are not UTF-8, and we would store the replacement.
             for text in frame[HEADER_BYTES..].split(|&byte| byte == 0).take(2) {
@@ -159,11 +162,10 @@ impl Wire {
     }
 
     fn decode(&mut self, mut frame: BytesMut, context: &DecodeContext) -> Result<Request> {
-        // pgwire panics on a message that is shorter than its fields claim.
-        match panic::catch_unwind(move || Request::decode(&mut frame, context).map_err(|error| error.to_string())) {
-            Ok(Ok(Some(request))) => Ok(request),
-            Ok(Ok(None)) | Err(_) => Err(self.violation("invalid message format")),
-            Ok(Err(error)) => Err(self.violation(error)),
+        match Request::decode(&mut frame, context) {
+            Ok(Some(request)) => Ok(request),
+            Ok(None) => Err(self.violation("invalid message format")),
+            Err(error) => Err(self.violation(error.to_string())),
         }
     }
 
