@@ -186,10 +186,10 @@ async fn pump(
             }
             () = connection.changed.notified() => {}
         }
+        // A socket that is always ready must not keep the thread from the others, even if nothing can be written to it.
+        tokio::task::coop::consume_budget().await;
         if written == output.bytes.len() {
             (output, written) = (Output::default(), 0);
-            // A socket that is always ready must not keep the thread from the others.
-            tokio::task::coop::consume_budget().await;
             alive = fill(connection, &mut output, &mut seal)?;
         } else {
             alive = connection.state.lock().failure.is_none();
