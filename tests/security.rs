@@ -147,7 +147,8 @@ async fn sql_reaches_none_of_a_node_s_files() {
         format!("LOAD '{read}'"),
     ];
     let sources = ["'@'", "\"@\"", "\"file://@\"", "read_csv('@')", "pg_read_file('@')", "pg_ls_dir('@/..')"];
-    let values = ["pg_read_file('@')", "pg_read_binary_file('@')", "pg_stat_file('@')", "lo_import('@')", "lo_export(1, '@')"];
+    let values =
+        ["pg_read_file('@')", "pg_read_binary_file('@')", "pg_stat_file('@')", "lo_import('@')", "lo_export(1, '@')"];
     // Naming `pg_class` too sends the query to the other planner.
     for (from, beside) in [("", ""), (" FROM pg_catalog.pg_class", ", pg_catalog.pg_class")] {
         attempts.extend(sources.map(|source| format!("SELECT * FROM {}{beside}", source.replace('@', &read))));

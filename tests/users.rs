@@ -6,7 +6,12 @@ use futures::future::join_all;
 
 use crate::harness::{Client, Cluster, refusal};
 
-pub async fn log_in(cluster: &Cluster, node: usize, user: &str, password: &str) -> Result<Client, tokio_postgres::Error> {
+pub async fn log_in(
+    cluster: &Cluster,
+    node: usize,
+    user: &str,
+    password: &str,
+) -> Result<Client, tokio_postgres::Error> {
     let (host, port) =
         cluster.node(node).sql.split_once(':').map(|(host, port)| (host.to_owned(), port.to_owned())).unwrap();
     Client::connect(&format!("host={host} port={port} user={user} password='{password}'")).await

@@ -73,7 +73,8 @@ async fn strangers_are_never_answered_and_keep_no_node_out() {
     stream.write_all(&ping).await.unwrap();
     assert_eq!(stream.read_u8().await.unwrap(), PING as u8 + 1);
 
-    let attempts = [[HELLO, &ping].concat(), [&opening(false), NONCE, &ping].concat(), [&opening(true), NONCE].concat()];
+    let attempts =
+        [[HELLO, &ping].concat(), [&opening(false), NONCE, &ping].concat(), [&opening(true), NONCE].concat()];
     for round in 0..4000 {
         let bytes = match attempts.get(round % 4) {
             Some(attempt) if round < 4 => attempt.clone(),
@@ -117,7 +118,8 @@ async fn a_member_that_has_gone_mad_harms_no_other() {
         let (parts, mut window) = (frame(PART, 0, &[1; 32 << 10]).repeat(4), [0; 6]);
         for _ in 0..1600 {
             stream.write_all(&parts).await.ok();
-            if !matches!(tokio::time::timeout(Duration::from_secs(1), stream.read_exact(&mut window)).await, Ok(Ok(_))) {
+            if !matches!(tokio::time::timeout(Duration::from_secs(1), stream.read_exact(&mut window)).await, Ok(Ok(_)))
+            {
                 break;
             }
         }
