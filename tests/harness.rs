@@ -41,6 +41,7 @@ pub struct Node {
     pub data: PathBuf,
     pub listen: String,
     pub sql: String,
+    pub http: String,
     pub log: PathBuf,
 }
 

@@ -15,6 +15,7 @@ mod harness;
 mod hostile;
 mod launcher;
 mod memory;
+mod monitoring;
 mod moves;
 mod oracles;
 mod planning;

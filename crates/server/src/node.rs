@@ -10,7 +10,6 @@ use std::{
 };
 
 use catalog::{Catalog, SlotLimits, Start};
-use console::Console;
 use coordinator::Coordinator;
 use exchange::Exchanges;
 use executor::Executor;
@@ -22,6 +21,7 @@ use shards::{Policy, Shards};
 use tokio::net::TcpSocket;
 use tokio_util::task::AbortOnDropHandle;
 use transport::{Secret, Transport};
+use web::Console;
 
 use crate::{Tls, postgres::FrontDoor, stop::Stop};
 

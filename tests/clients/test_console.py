@@ -1,0 +1,136 @@
+"""The console in a real browser. With SCREENSHOTS set to a folder, it leaves pictures there."""
+
+import os
+import shutil
+import signal
+import threading
+from urllib.parse import urlsplit
+
+import psycopg
+import pytest
+from selenium import webdriver
+from selenium.common.exceptions import NoSuchElementException, StaleElementReferenceException
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.wait import WebDriverWait
+
+FLAGS = """--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking
+    --disable-component-update --disable-sync --window-size=1280,1100""".split()
+
+
+class Page:
+    def __init__(self, browser):
+        self.browser = browser
+
+    def until(self, holds):
+        ignored = [NoSuchElementException, StaleElementReferenceException]
+        return WebDriverWait(self.browser, 60, 0.1, ignored).until(lambda _: holds())
+
+    def find(self, selector):
+        return self.browser.find_element(By.CSS_SELECTOR, selector)
+
+    def shows(self, selector, text):
+        self.until(lambda: text in self.find(selector).text)
+
+    def click(self, selector):
+        self.until(lambda: self.find(selector).click() or True)
+
+    def open(self, node):
+        dsn = urlsplit(node["dsn"])
+        self.browser.get(f"http://{node['http']}/#user={dsn.username}&password={dsn.password}")
+
+    def picture(self, name):
+        if folder := os.environ.get("SCREENSHOTS"):
+            self.browser.save_screenshot(f"{folder}/{name}.png")
+
+
+@pytest.fixture
+def page():
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    for flag in FLAGS + ["--no-sandbox"] * (os.geteuid() == 0):
+        options.add_argument(flag)
+    with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver"))) as browser:
+        yield Page(browser)
+        # A script that failed, or something that the page's policy blocked.
+        assert [line for line in browser.get_log("browser") if line["source"] != "network"] == []
+
+
+@pytest.fixture(scope="module")
+def cluster(start_cluster):
+    cluster = start_cluster("--memory", "256MiB", "--threads", "2", nodes=4)
+    with psycopg.connect(cluster.dsn, autocommit=True) as db:
+        db.execute("""CREATE TABLE orders AS SELECT g AS id, g % 50000 AS customer FROM generate_series(1, 100000) g
+            DISTRIBUTED BY (id)""")
+        db.execute("""CREATE TABLE customers AS SELECT g AS id, g % 7 AS kind, md5(g::text) AS notes
+            FROM generate_series(1, 200000) g DISTRIBUTED BY (id)""")
+    return cluster
+
+
+def test_a_password_is_needed(cluster, page):
+    page.browser.get(f"http://{cluster.nodes[0]['http']}/")
+    page.until(lambda: page.find("#login").is_displayed())
+    page.find("[name=password]").send_keys("wrong\n")
+    page.shows("#login-error", "password authentication failed")
+    page.picture("login")
+    page.find("[name=password]").send_keys(urlsplit(cluster.dsn).password + "\n")
+    page.shows("#verdict h1", "The data is safe")
+    page.shows("#nodes", "of 256 MiB")
+    page.shows("#tables", "customers")
+    page.click("#log-out")
+    page.until(lambda: page.find("#login").is_displayed())
+
+
+def test_a_plan_shows_its_bytes_and_where_it_changed(cluster, page):
+    with psycopg.connect(cluster.dsn, autocommit=True) as db:
+        db.execute("SET shardline.estimate_scale = 0.0001")
+        db.execute("SELECT max(notes || o.id) FROM orders o JOIN customers c ON c.id = o.customer WHERE kind < 6")
+    page.open(cluster.nodes[1])
+    page.shows("#queries", "max(notes")
+    assert "password" not in page.browser.current_url
+    page.find("#filter").send_keys("max(notes")
+    page.click("#queries a")
+    page.shows(".replan", "not broadcast customers")
+    page.picture("plan")
+    # The width of each band where it ends, as the browser draws it.
+    edges = page.browser.execute_script("""return [...document.querySelectorAll("path.moved")].map((path) => {
+        const { x, y, width, height } = path.getBBox();
+        const across = Array.from({ length: Math.ceil(width) }, (_, at) => new DOMPoint(x + at + 0.5, y + height - 0.1));
+        return [Number(path.dataset.bytes), across.filter((point) => path.isPointInFill(point)).length];
+    })""")
+    most_bytes, widest = max(edges)
+    assert len(edges) >= 2 and most_bytes > 50_000 and widest > 40
+    assert all(abs(width - max(2, widest * size / most_bytes)) <= 2 for size, width in edges), edges
+
+
+def test_a_query_on_another_node_is_canceled_and_its_text_is_only_text(cluster, page):
+    markup, outcome = "<img src=x onerror=alert(1)>", []
+
+    def run():
+        with psycopg.connect(cluster.nodes[2]["dsn"]) as db, pytest.raises(psycopg.errors.QueryCanceled) as error:
+            db.execute(f"SELECT '{markup}', sum(g % 7) FROM generate_series(1, 9000000000000) g")
+        outcome.append(error.value.sqlstate)
+
+    threading.Thread(target=run, daemon=True).start()
+    page.open(cluster.nodes[0])
+    page.shows("#queries", markup)
+    assert page.browser.find_elements(By.CSS_SELECTOR, "#queries img") == []
+    page.picture("running")
+    page.click("#queries button.cancel")
+    page.until(lambda: outcome == ["57014"])
+    page.shows("#queries", "canceled")
+    assert "shardline.nodes" not in page.find("#queries").text
+
+
+def test_the_verdict_follows_the_nodes(cluster, page):
+    page.open(cluster.nodes[0])
+    page.shows(".verdict.good", "Every shard has 3 copies")
+    os.kill(cluster.nodes[3]["pid"], signal.SIGKILL)
+    page.shows(".verdict.warn", "n4 is down")
+    page.shows(".node.away", "n4")
+    page.picture("down")
+    cluster.launcher("up")
+    page.shows(".verdict.good", "4 / 4")
+    for node in cluster.nodes[2:]:
+        os.kill(node["pid"], signal.SIGKILL)
+    page.shows(".verdict.bad", "cannot be seen from here")
+    page.picture("blind")

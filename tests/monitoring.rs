@@ -1,0 +1,114 @@
+//! The HTTP port, as monitors and strangers see it. The console's page is tested in a browser, in `clients/`.
+
+use nix::sys::signal::Signal::SIGTERM;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::harness::{Cluster, eventually, patiently, shardline};
+
+/// The status, or 0 if there was no answer, and the body.
+async fn ask(address: &str, request: &str, headers: &str) -> (u16, String) {
+    let mut answer = String::new();
+    if let Ok(mut socket) = TcpStream::connect(address).await {
+        socket.write_all(format!("{request} HTTP/1.1\r\n{headers}\r\n").as_bytes()).await.ok();
+        patiently(socket.read_to_string(&mut answer)).await.ok();
+    }
+    let status = answer.split(' ').nth(1).map_or(0, |status| status.parse().unwrap());
+    (status, answer.split_once("\r\n\r\n").unwrap_or_default().1.into())
+}
+
+async fn status(address: &str, request: &str) -> u16 {
+    ask(address, request, "").await.0
+}
+
+#[tokio::test]
+async fn a_node_is_healthy_but_not_ready_while_it_waits_or_stops() {
+    let cluster = Cluster::start_with(2, "--memory 256MiB --threads 2 --grace 100").await;
+    let http = &cluster.node(1).http;
+    let probes = async || [status(http, "GET /health").await, status(http, "GET /ready").await];
+    assert_eq!(probes().await, [200, 200]);
+
+    let client = cluster.connect(1).await;
+    client.run("BEGIN").await;
+    cluster.signal(1, SIGTERM);
+    eventually("it is not ready", async || probes().await == [200, 503]).await;
+    drop(client);
+
+    cluster.launcher("down").await;
+    let alone = async {
+        eventually("it is healthy", async || status(http, "GET /health").await == 200).await;
+        assert_eq!(probes().await, [200, 503]);
+        assert!(ask(http, "GET /metrics", "").await.1.contains("shardline_serving 0\n"));
+        cluster.launcher("restart --node n2").await;
+    };
+    tokio::join!(cluster.launcher("restart --node n1"), alone);
+    eventually("it is ready", async || probes().await == [200, 200]).await;
+}
+
+#[tokio::test]
+async fn metrics_count_statements() {
+    let cluster = Cluster::start(1).await;
+    let (client, http) = (cluster.connect(1).await, cluster.node(1).http);
+    assert_eq!(client.state("SELECT * FROM nowhere").await, "42P01");
+    let (_, text) = ask(&http, "GET /metrics", "").await;
+    let value = |name: &str| text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok());
+    assert_eq!(value("shardline_statements_total{outcome=\"failed\"}"), Some(1), "{text}");
+    let all = value("shardline_statements_total{outcome=\"done\"}").map(|done| done + 1);
+    assert_eq!(value("shardline_statement_seconds_bucket{le=\"+Inf\"}"), all, "{text}");
+    assert_eq!(value("shardline_catalog_leader"), Some(1));
+    assert!(value("shardline_memory_pool_bytes") > Some(100 << 20));
+}
+
+#[tokio::test]
+async fn strangers_get_no_data_and_cannot_keep_others_out() {
+    let cluster = Cluster::start(1).await;
+    let http = &cluster.node(1).http;
+    for request in ["GET /api/views/queries", "GET /api/queries/1", "POST /api/queries/1/cancel"] {
+        for headers in ["", "authorization: Bearer \r\n", "authorization: Bearer 1\r\n"] {
+            assert_eq!(ask(http, request, &format!("host: {http}\r\n{headers}")).await.0, 401, "{request} {headers}");
+        }
+    }
+    assert_eq!(ask(http, "POST /api/login", "content-length: 1000000000\r\n").await.0, 413);
+    assert_ne!(ask(http, "GET /health", &format!("x: {}\r\n", "x".repeat(100_000))).await.0, 200);
+
+    let mut idle = Vec::new();
+    for _ in 0..500 {
+        idle.push(TcpStream::connect(http).await.unwrap());
+    }
+    assert_eq!(status(http, "GET /health").await, 200);
+    let is_open =
+        |socket: &&TcpStream| socket.try_read(&mut [0]).is_err_and(|it| it.kind() == std::io::ErrorKind::WouldBlock);
+    tokio::task::yield_now().await;
+    assert!(idle.iter().filter(is_open).count() <= 64);
+}
+
+#[tokio::test]
+async fn without_passwords_another_site_can_neither_read_nor_cancel() {
+    let cluster = Cluster::start(1).await;
+    cluster.launcher("down").await;
+    let node = cluster.node(1);
+    let mut command = shardline();
+    command.args([
+        "node",
+        "--init",
+        "--memory=256MiB",
+        "--listen",
+        &node.listen,
+        "--sql",
+        &node.sql,
+        "--http",
+        &node.http,
+    ]);
+    let _node = command.arg("--data").arg(cluster.dir().join("open")).spawn().unwrap();
+    let http = &node.http;
+    eventually("it is ready", async || status(http, "GET /ready").await == 200).await;
+
+    let nodes = async |headers: &str| ask(http, "GET /api/views/nodes", headers).await;
+    assert!(nodes(&format!("host: {http}\r\nauthorization: Bearer\r\n")).await.1.contains(r#""state":"up""#));
+    assert_eq!(nodes("host: rebound.example\r\nauthorization: Bearer\r\n").await.0, 403);
+    // A form can send this much. For a header of its own, a page would need a yes to OPTIONS.
+    assert_eq!(ask(http, "POST /api/queries/1/cancel", &format!("host: {http}\r\n")).await.0, 401);
+    assert_eq!(status(http, "OPTIONS /api/queries/1/cancel").await, 405);
+}
