@@ -51,9 +51,9 @@ async fn open_work_ends_while_new_work_goes_around_the_node() {
     eventually("the node has stopped", async || log(&cluster, 1).contains(" stopped")).await;
     let down = "SELECT state FROM shardline.nodes WHERE node = 'n1'";
     eventually("it is down", async || shop.try_check(&other).await.is_ok() && other.row(down).await == "down").await;
+    let used_again = eventually("queries use it again", async || plan().await.contains("Gather: 4 -> 1"));
+    tokio::join!(cluster.launcher("restart --node n1"), used_again);
     assert!(!log(&cluster, 2).contains("an attempt failed"));
-    cluster.launcher("restart --node n1").await;
-    eventually("queries use it again", async || plan().await.contains("Gather: 4 -> 1")).await;
 }
 
 #[tokio::test]

@@ -70,6 +70,11 @@ impl Catalog {
         self.node.seat.leave().await;
     }
 
+    /// Until this, or for ten seconds, pins list a node that has just opened its catalog as slow.
+    pub async fn say_serving(&self) {
+        self.node.say_serving().await;
+    }
+
     /// Hands over the leadership, if this node has it, and has later pins list this node as slow. It gives up within
     /// two seconds.
     pub async fn give_notice(&self) {

@@ -43,6 +43,8 @@ pub enum Request {
     Compare(Version),
     /// To the leader: the sender is about to stop, and statements should do without it if they can.
     Stopping,
+    /// To the leader: the sender, which has just started, now takes part in statements.
+    Serving,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +92,7 @@ impl Request {
             | Self::Doubt(_)
             | Self::Late { .. }
             | Self::Stopping
+            | Self::Serving
             | Self::Compare(_) => Service::Heartbeat,
             Self::Propose(_)
             | Self::Writes

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use model::{Error, Result};
+use model::{Error, Result, SqlState};
 use tracing::{Instrument, Span};
 use transport::{Channel, Receiver, Sender};
 
@@ -21,7 +21,7 @@ pub async fn serve(node: Arc<Node>, channel: Channel) {
     let span = tracing::warn_span!("stage", query = tracing::field::Empty);
     if let Err(error) = relay(&node, &mut branch, &mut to_parent, &mut from_parent).instrument(span.clone()).await {
         // The loss of another node is the coordinator's to log, and it is also how a canceled query ends.
-        if error.culprit.is_none_or(|culprit| culprit == node.catalog.me()) {
+        if error.state != SqlState::NODE_UNAVAILABLE {
             tracing::warn!(parent: &span, %error, "a stage failed on this node, or below it");
         }
         // If the parent cannot hear this, it finds that out by itself.

@@ -184,6 +184,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
     let executor =
         Executor::start(transport.clone(), catalog.clone(), shards.clone(), exchanges, governor.clone(), threads);
     let coordinator = Coordinator::new(transport, catalog, shards, executor, governor.clone(), threads);
+    coordinator.catalog().say_serving().await;
     Ok((coordinator, governor))
 }
 

@@ -49,7 +49,7 @@ const REPLACE_VOTER_AFTER: Duration = Duration::from_secs(if cfg!(test) { 5 } el
 /// How long one change of voters may take before it is planned anew.
 const APPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A node's word that it is stopping holds this long unless it is repeated. By then the node has been found down.
+/// A node's word that it is starting or stopping holds this long. By then it serves, or has been found down.
 const NOTICE_LASTS: Duration = Duration::from_secs(10);
 
 /// A voter that takes longer than this to answer is not made the leader.
@@ -68,6 +68,8 @@ pub struct Office {
     silent: watch::Sender<BTreeSet<NodeId>>,
     /// When each last said that it is about to stop. It may still answer, so it is not down.
     stopping: BTreeMap<NodeId, Instant>,
+    /// When each came back, of those that have yet to say that they serve.
+    starting: BTreeMap<NodeId, Instant>,
 }
 
 impl Office {
@@ -91,6 +93,15 @@ impl Office {
         self.stopping.keys().copied().collect()
     }
 
+    pub fn starting(&mut self) -> Vec<NodeId> {
+        self.starting.retain(|_, said| said.elapsed() < NOTICE_LASTS);
+        self.starting.keys().copied().collect()
+    }
+
+    pub fn hear_of_serving(&mut self, node: NodeId) {
+        self.starting.remove(&node);
+    }
+
     pub fn hear_of_stop(&mut self, node: NodeId) {
         self.stopping.insert(node, Instant::now());
     }
@@ -98,6 +109,7 @@ impl Office {
     /// For a node that has started again.
     pub fn welcome_back(&mut self, node: NodeId) {
         self.stopping.remove(&node);
+        self.starting.insert(node, Instant::now());
         self.heard_from(node);
     }
 

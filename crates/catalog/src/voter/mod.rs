@@ -109,7 +109,7 @@ impl Voter {
                 Answer::done(&Pinned {
                     version,
                     down: office.down(),
-                    slow: [office.laggards.start_statement(), office.stopping()].concat(),
+                    slow: [office.laggards.start_statement(), office.stopping(), office.starting()].concat(),
                     slot_lent,
                 })
             }
@@ -142,6 +142,10 @@ impl Voter {
             }
             Request::Silent(nodes) => {
                 self.office.lock().found_silent(nodes);
+                Answer::done(&())
+            }
+            Request::Serving => {
+                self.office.lock().hear_of_serving(from);
                 Answer::done(&())
             }
             Request::Stopping => {
