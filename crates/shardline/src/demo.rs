@@ -7,7 +7,10 @@ use clap::Args;
 use tempfile::TempDir;
 use workloads::{Larkspur, Part, Workload};
 
-use crate::cluster::{self, Layout, Up};
+use crate::{
+    cluster::{self, Layout, Up},
+    security::FIRST_ADMIN,
+};
 
 /// What each shows, and the start of its name among Larkspur's queries.
 const JOINS: [(&str, &str); 3] = [
@@ -50,7 +53,9 @@ async fn show(layout: &Layout, gb: f64) -> Result<()> {
     }
 
     println!("\nTo ask your own questions:\n  {}", layout.psql());
-    println!("To see the nodes, and these joins as pictures:\n  {}", layout.nodes[0].console());
+    // The link logs in. A browser sends what follows the # to nobody.
+    let console = format!("http://{}/#user={FIRST_ADMIN}&password={}", layout.nodes[0].http, layout.password);
+    println!("To see the nodes, and these joins as pictures:\n  {console}");
     if std::io::stdout().is_terminal() {
         println!("Ctrl-C stops the cluster and deletes its data.");
         std::future::pending::<()>().await;

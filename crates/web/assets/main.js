@@ -78,7 +78,7 @@ async function enter(user, password) {
   element("login-error").textContent = await logIn(user, password).then(() => "", (error) => error.message);
 }
 
-/** The launcher's link carries the password after the #, which a browser sends to nobody. */
+/** The demo's link carries the password after the #, which a browser sends to nobody. */
 async function navigate() {
   const link = new URLSearchParams(location.hash.slice(1));
   if (link.has("password")) {

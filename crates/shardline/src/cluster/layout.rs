@@ -61,14 +61,6 @@ pub struct Member {
 }
 
 impl Member {
-    /// A link that also logs in. A browser sends what follows the # to nobody.
-    pub fn console(&self) -> String {
-        let dsn = self.dsn.parse::<tokio_postgres::Config>().unwrap_or_default();
-        let login = dsn.get_user().zip(dsn.get_password());
-        let login = login.map(|(user, password)| format!("#user={user}&password={}", password.escape_ascii()));
-        format!("http://{}/{}", self.http, login.unwrap_or_default())
-    }
-
     /// The number in its name, less one. It is its position until a node is drained.
     pub fn ordinal(&self) -> usize {
         self.name.trim_start_matches('n').parse::<usize>().map_or(0, |number| number.saturating_sub(1))

@@ -103,7 +103,7 @@ fn print_summary(layout: &Layout) {
     let nodes = if layout.nodes.len() == 1 { "1 node is".into() } else { format!("{} nodes are", layout.nodes.len()) };
     println!("{nodes} serving (--memory {} --threads {}). To connect:", layout.memory, layout.threads);
     println!("  {}", layout.psql());
-    println!("The console is at {}", layout.nodes[0].console());
+    println!("The console is at http://{}/. Its password is in cluster.json.", layout.nodes[0].http);
 }
 
 /// Runs `work` on a cluster that is stopped afterwards, whatever happens. Gives nothing if the user interrupts it.
