@@ -1,6 +1,6 @@
 //! Trying a statement again on other copies when a node fails, and knowing when to give up.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use catalog::{Catalog, Snapshot};
 use executor::Finished;
@@ -71,6 +71,8 @@ pub struct Retries {
     avoided: Vec<NodeId>,
     /// All that were ever avoided for their silence, even if we could not do without them.
     considered: Vec<NodeId>,
+    /// Those that have failed an attempt, or were silent when one failed.
+    failed: BTreeSet<NodeId>,
     full_disks: usize,
     give_up: Option<Instant>,
     /// Names a shard whose copies have all failed.
@@ -86,6 +88,7 @@ impl Retries {
             snapshot: run.view.snapshot.clone(),
             avoided: Vec::new(),
             considered: Vec::new(),
+            failed: BTreeSet::new(),
             full_disks: 0,
             give_up: None,
             no_copy: None,
@@ -153,6 +156,10 @@ impl Retries {
             self.avoided.splice(..0, neighbours);
         }
         let pauses = failed_before || no_copy.is_some();
+        // A write fails on two silent copies already, so the third may never be avoided together with them.
+        self.failed.extend(self.catalog.doubted().into_iter().chain([culprit]));
+        let failed = Vec::from_iter(self.failed.iter().copied());
+        let no_copy = no_copy.or_else(|| Assignment::new(self.snapshot.shard_map(), &failed).err());
         // A copy that answers, but has no sound file, is another matter than one that cannot be reached.
         self.no_copy = no_copy.or(self.no_copy.take()).filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
         if Instant::now() >= *self.give_up.get_or_insert(Instant::now() + PATIENCE) {
