@@ -262,3 +262,31 @@ async fn too_small_a_budget_is_refused_with_the_minimum() {
     let output = shardline().args(["node", "--data", "unused", "--init", "--memory", "32MiB"]).output().await.unwrap();
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("at least 64MiB"));
 }
+
+#[tokio::test]
+async fn a_transaction_of_thousands_of_segments_commits_and_one_of_too_many_is_refused() {
+    let cluster = Cluster::start_with(8, SMALLEST).await;
+    let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
+    let columns: String = (0..31).map(|column| format!(", repeat('x', 40) || i AS c{column}")).collect();
+    let rows = format!("SELECT i{columns} FROM generate_series(1, 500) g(i)");
+    client.run(&format!("CREATE TABLE wide AS {rows} DISTRIBUTED BY (i)")).await;
+
+    let insert = format!("INSERT INTO wide {rows}");
+    client.run("BEGIN").await;
+    for _ in 0..99 {
+        client.run(&insert).await;
+    }
+    client.run("COMMIT").await;
+    assert_eq!(client.row("SELECT count(*) FROM wide").await, "50000");
+    client.run("BEGIN").await;
+    for statements in 0.. {
+        if let Err(error) = client.simple_query(&insert).await {
+            assert_eq!(error.code().unwrap().code(), "53200");
+            break;
+        }
+        assert!(statements < 1000, "the segments have no limit");
+    }
+    client.run("COMMIT").await;
+    assert_eq!(client.row("SELECT count(*) FROM wide").await, "50000");
+    gauge.assert_within(64);
+}

@@ -1,23 +1,30 @@
 use std::{
     sync::Arc,
     task::{Poll, ready},
+    time::Duration,
 };
 
 use arrow::array::RecordBatch;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, future, stream};
 use model::{Error, Result, Table, TableColumn, logical::Query};
 use shards::Written;
 use sql::CopyOptions;
-use tokio::sync::{Mutex, mpsc};
+use tokio::{
+    sync::{Mutex, mpsc},
+    time::{Instant, sleep_until},
+};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{admission::Turn, history::Record, query::Run, tracker::Wait};
+use crate::{admission::Turn, history::Record, query::Run, tracker::Wait, transaction::reserve_for};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;
 
 /// A turn ends after this many bytes of rows, which bounds what is kept on disk to try again with, and what a failure wastes.
 const TURN_BYTES: usize = 4 << 30;
+
+/// A client that sends nothing for this long has no use for its turn.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
 
 /// A COPY in progress: an ordinary write whose rows come from the client. Dropping it undoes the COPY.
 pub struct CopyIn {
@@ -78,6 +85,7 @@ async fn write_in_turns(
     received: mpsc::Receiver<RecordBatch>,
 ) -> Result<Written> {
     let (received, mut written) = (Arc::new(Mutex::new(received)), Written::default());
+    let (mut worked, mut memory) = (Duration::ZERO, run.scope.node.uncommitted.reservation());
     run.turn = Turn::new(None);
     loop {
         let first = run.scope.tracker.waiting(Wait::Client, received.lock().await.recv()).await;
@@ -90,11 +98,33 @@ async fn write_in_turns(
             bytes += next.as_ref().map_or(0, memory::batch_bytes);
             Poll::Ready(next)
         });
-        let rest = rest.take_until(wanted_back);
+        let (started, rest) = (Instant::now(), one_turn(rest, wanted_back, worked));
         let input = stream::iter([first]).chain(rest).map(Ok).boxed();
         written.merge(run.write(query.clone(), table.clone(), Some(input)).await?);
+        reserve_for(&mut memory, &written.segments)?;
+        worked += started.elapsed();
         run.turn.give_way();
     }
+}
+
+/// Every turn leaves a segment in every shard. So while rows keep coming, one lasts as long as all before it together.
+fn one_turn(
+    rows: impl Stream<Item = RecordBatch> + Send,
+    wanted_back: impl Future<Output = ()> + Send,
+    least: Duration,
+) -> impl Stream<Item = RecordBatch> + Send {
+    let (wanted_back, earliest_end) = (wanted_back.shared(), Instant::now() + least);
+    stream::unfold(Box::pin(rows), move |mut rows| {
+        let end = earliest_end.min(Instant::now() + STALLED_AFTER);
+        let ends = future::join(wanted_back.clone(), sleep_until(end));
+        async move {
+            tokio::select! {
+                biased;
+                _ = ends => None,
+                batch = rows.next() => Some((batch?, rows)),
+            }
+        }
+    })
 }
 
 async fn join(write: Option<AbortOnDropHandle<Result<Written>>>) -> Result<Written> {

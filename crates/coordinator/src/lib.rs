@@ -55,6 +55,8 @@ pub struct Coordinator {
     shards: Shards,
     executor: Executor,
     governor: Arc<Governor>,
+    /// For what transactions keep until they commit.
+    uncommitted: memory::Account,
     /// The threads that run queries.
     lanes: usize,
     history: Arc<History>,
@@ -77,6 +79,7 @@ impl Coordinator {
         let history = History::new(catalog.me());
         inquiry::serve(&transport, history.clone(), catalog.clone());
         Arc::new(Self {
+            uncommitted: governor.account(),
             transport,
             catalog,
             shards,

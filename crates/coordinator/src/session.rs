@@ -188,7 +188,7 @@ impl Session {
     /// Saves the rows of a COPY, and gives their number. To undo it instead, drop it and call `fail`.
     pub async fn finish_copy(&mut self, copy: CopyIn) -> Result<u64> {
         let (table, written) = copy.finish().await.inspect_err(|_| self.fail())?;
-        let rows = self.transaction.add_rows(table, written);
+        let rows = self.transaction.add_rows(&self.node, table, written).inspect_err(|_| self.fail())?;
         self.end_statement().await?;
         Ok(rows)
     }

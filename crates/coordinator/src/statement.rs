@@ -167,12 +167,12 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         }
         Statement::Insert { table, query } => {
             let written = run.write(query, table.clone(), None).await?;
-            Ok(Outcome::Done { tag: "INSERT", rows: Some(transaction.add_rows(table, written)) })
+            Ok(Outcome::Done { tag: "INSERT", rows: Some(transaction.add_rows(&run.scope.node, table, written)?) })
         }
         Statement::Modify { tag, table, query } => {
             let written = run.write(query, table.clone(), None).await?;
             let rows = Some(written.deleted_rows());
-            transaction.add_rows(table, written);
+            transaction.add_rows(&run.scope.node, table, written)?;
             Ok(Outcome::Done { tag, rows })
         }
         Statement::CreateTable { name, if_not_exists: true, .. }
@@ -251,7 +251,7 @@ async fn create_table(
     run.view = transaction.peek(&run.scope.node).await?;
     let Some(query) = query else { return Ok(Outcome::done("CREATE TABLE")) };
     let written = run.write(query, table.clone(), None).await?;
-    Ok(Outcome::Done { tag: "SELECT", rows: Some(transaction.add_rows(table, written)) })
+    Ok(Outcome::Done { tag: "SELECT", rows: Some(transaction.add_rows(&run.scope.node, table, written)?) })
 }
 
 /// A table whose distribution changes is written anew, beside the old one, which older snapshots go on reading.
@@ -265,7 +265,7 @@ async fn alter_table(run: &mut Run, transaction: &mut Transaction, alteration: A
     let new = Arc::new(Table { id: run.scope.node.catalog.reserve_table_id().await?, ..new });
     let written = run.write(rows, new.clone(), None).await?;
     transaction.change(Change::ReplaceTable { old: old.id, new: new.clone(), read: run.view.snapshot.version() });
-    transaction.add_rows(new, written);
+    transaction.add_rows(&run.scope.node, new, written)?;
     Ok(())
 }
 

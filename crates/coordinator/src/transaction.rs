@@ -1,10 +1,17 @@
 use std::{sync::Arc, time::SystemTime};
 
-use catalog::{Change, Intent, IntentId, Pin, Slot, Snapshot};
+use catalog::{Change, Intent, IntentId, Pin, Segment, Slot, Snapshot};
+use memory::Reservation;
 use model::{Error, NodeId, Result, Right, SqlState, Table, TableId};
 use shards::Written;
 
 use crate::{Coordinator, Login, statement::Scope};
+
+/// What a segment takes beside its summary, with the copies that statements and the commit make of it.
+const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
+
+/// The share of the pool that the segments of all open transactions may take.
+const SEGMENTS_ONE_IN: usize = 2;
 
 /// One snapshot, and the changes that will be committed together. Dropping it undoes them.
 #[derive(Default)]
@@ -16,6 +23,7 @@ pub struct Transaction {
     changes: Vec<Change>,
     /// Rows for tables as they are after `changes`.
     writes: Vec<(Arc<Table>, Written)>,
+    memory: Option<Reservation>,
     numbered_rows: u64,
     /// The most that its statements have needed.
     right: Option<Right>,
@@ -112,14 +120,16 @@ impl Transaction {
     }
 
     /// Gives the number of new rows.
-    pub fn add_rows(&mut self, table: Arc<Table>, mut written: Written) -> u64 {
+    pub fn add_rows(&mut self, node: &Coordinator, table: Arc<Table>, mut written: Written) -> Result<u64> {
         written.number_rows(&mut self.numbered_rows);
         let rows = written.rows;
         match self.writes.iter_mut().find(|(earlier, _)| earlier.id == table.id) {
             Some((_, earlier)) => earlier.merge(written),
             None => self.writes.push((table, written)),
         }
-        rows
+        let memory = self.memory.get_or_insert_with(|| node.uncommitted.reservation());
+        reserve_for(memory, self.writes.iter().flat_map(|(_, written)| &written.segments))?;
+        Ok(rows)
     }
 
     pub async fn commit(self, node: &Coordinator, login: &Login) -> Result<()> {
@@ -130,6 +140,21 @@ impl Transaction {
         let committed = node.shards.commit(intent, pin.snapshot().version(), self.writes, self.changes).await;
         committed.map(drop).inspect_err(|error| tracing::warn!(%error, "a commit failed"))
     }
+}
+
+/// The coordinator keeps the description of every segment until the commit, and cannot spill them.
+pub fn reserve_for<'a>(memory: &mut Reservation, segments: impl IntoIterator<Item = &'a Segment>) -> Result<()> {
+    let bytes = segments.into_iter().map(|segment| SEGMENT_BYTES + segment.summary.len()).sum();
+    let of_others = memory.account().used_bytes() - memory.bytes();
+    if of_others + bytes > memory.account().governor().pool_bytes() / SEGMENTS_ONE_IN {
+        let error = Error::new(
+            SqlState::OUT_OF_MEMORY,
+            "this node's open transactions have written too many files for its memory",
+        );
+        return Err(error.with_hint("Commit more often, or load through several nodes."));
+    }
+    memory.resize(bytes);
+    Ok(())
 }
 
 pub fn now_micros() -> i64 {

@@ -11,8 +11,8 @@ use statistics::Range;
 
 use crate::damaged;
 
-/// Later columns have their bounds only in the `Index`. A commit carries the summaries of all shards through Raft, which
-/// copies them a dozen times, and voters keep them in memory.
+/// Later columns have their bounds only in the `Index`. A transaction keeps the summaries of all its segments in memory, and
+/// a node those of its shards.
 pub(crate) const SUMMARIZED_COLUMNS: usize = 32;
 
 /// A segment's entry in the manifest.

@@ -8,7 +8,7 @@ use super::{
     draft::Draft,
     feed::too_old,
     manifests::{self, Edit},
-    parts,
+    parts::{self, Changes},
     removals::{self, Removal},
     rows::{ReadRows, Rows, Space},
 };
@@ -34,23 +34,22 @@ impl State {
         Ok(intents.last)
     }
 
-    pub(super) fn commit(&mut self, rows: &mut Rows, intent: IntentId, changes: Vec<Change>) -> Result<u64, Fault> {
+    /// The changes may be too many for memory. So they are read twice, a part at a time: to be checked, and to be written.
+    pub(super) fn commit(&mut self, rows: &mut Rows, intent: IntentId, changes: &Changes) -> Result<u64, Fault> {
         if !self.ledger.intents.open.contains(&intent) {
             let forgotten =
                 || Err(Error::new(SqlState::COMPLETION_UNKNOWN, "the outcome of this write is no longer known"));
             return Ok(rows.read::<Outcome>(&Space::Outcome.key([intent.0]))?.unwrap_or_else(forgotten)?);
         }
-        let mut commit = Commit {
-            base: &self.records,
-            rows,
-            intent,
-            draft: Draft::default(),
-            named: BTreeSet::new(),
-            cleared: BTreeSet::new(),
-            is_upkeep: changes.iter().any(|change| matches!(change, Change::RemoveSegments { .. })),
-        };
-        let outcome = match Fault::sort(commit.add_all(changes))? {
+        let mut check = Commit::new(&self.records, intent);
+        let outcome = match Fault::sort(check.add_all(rows, changes, |_, _| Ok(())))? {
             Ok(()) => {
+                let mut commit = Commit { is_upkeep: check.is_upkeep, ..Commit::new(&self.records, intent) };
+                drop(check);
+                let (version, listings) = (commit.version(), &mut self.ledger.listings);
+                let write =
+                    |rows: &mut Rows, edit| manifests::edit(rows, edit, version).map(|added| *listings += added);
+                Fault::sort(commit.add_all(rows, changes, write))?.map_err(io::Error::other)?;
                 let draft = commit.draft;
                 self.publish(rows, draft)?;
                 Ok(self.records.version.0)
@@ -80,28 +79,44 @@ impl State {
 }
 
 /// A commit being checked.
-struct Commit<'a, 'transaction> {
+struct Commit<'a> {
     base: &'a Records,
-    rows: &'a Rows<'transaction>,
     intent: IntentId,
     draft: Draft,
-    /// The segments that it has added or removed, and the tables that it has emptied, which the rows do not show yet.
+    /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
     /// A compaction or a cut, which leaves the rows as they are.
     is_upkeep: bool,
 }
 
-impl Commit<'_, '_> {
-    fn add_all(&mut self, changes: Vec<Change>) -> Result<(), Fault> {
-        let bears_on_views =
-            |change: &Change| matches!(change, Change::DropTable(_) | Change::DropView(_) | Change::CreateView { .. });
-        let checks_views = changes.iter().any(bears_on_views);
-        changes.into_iter().try_for_each(|change| self.add(change))?;
+impl<'base> Commit<'base> {
+    fn new(base: &'base Records, intent: IntentId) -> Self {
+        let (draft, named, cleared) = Default::default();
+        Self { base, intent, draft, named, cleared, is_upkeep: false }
+    }
+
+    /// Hands the edits of manifests to `write`, and keeps the rest in the draft.
+    fn add_all(
+        &mut self,
+        rows: &mut Rows,
+        changes: &Changes,
+        mut write: impl FnMut(&mut Rows, Edit) -> io::Result<()>,
+    ) -> Result<(), Fault> {
+        let mut checks_views = false;
+        for index in 0..=changes.earlier_parts {
+            for change in changes.part(rows, self.intent, index)? {
+                checks_views |=
+                    matches!(change, Change::DropTable(_) | Change::DropView(_) | Change::CreateView { .. });
+                self.is_upkeep |= matches!(change, Change::RemoveSegments { .. });
+                self.add(rows, change)?;
+            }
+            self.draft.edits.drain(..).try_for_each(|edit| write(rows, edit))?;
+        }
         Ok(if checks_views { self.check_views() } else { Ok(()) }?)
     }
 
-    fn add(&mut self, change: Change) -> Result<(), Fault> {
+    fn add(&mut self, rows: &Rows, change: Change) -> Result<(), Fault> {
         match change {
             Change::CreateSchema(name) if self.has_schema(&name) => return Err(schema_taken(&name).into()),
             Change::CreateSchema(name) => self.draft.put(Key::Schema(name), Record::Schema),
@@ -137,9 +152,9 @@ impl Commit<'_, '_> {
             }
             Change::AddSegments(segments) => segments.into_iter().try_for_each(|segment| self.add_segment(segment))?,
             Change::User(change) => self.draft.change_user(self.base, &change)?,
-            Change::DeleteRows { vectors, checked } => self.delete_rows(vectors, checked)?,
+            Change::DeleteRows { vectors, checked } => self.delete_rows(rows, vectors, checked)?,
             Change::RemoveSegments { table, shard, ids } => {
-                ids.into_iter().try_for_each(|id| self.remove_segment(table, shard, id))?
+                ids.into_iter().try_for_each(|id| self.remove_segment(rows, table, shard, id))?
             }
             Change::SetStatistics { table, statistics } => {
                 if self.table(table).is_ok() {
@@ -273,13 +288,13 @@ impl Commit<'_, '_> {
         members.map(|member| &member.domain).collect::<BTreeSet<_>>().len()
     }
 
-    fn delete_rows(&mut self, vectors: Vec<Segment>, checked: Version) -> Result<(), Fault> {
+    fn delete_rows(&mut self, rows: &Rows, vectors: Vec<Segment>, checked: Version) -> Result<(), Fault> {
         if checked < self.base.horizon {
             return Err(too_old(checked).into());
         }
         vectors.iter().try_for_each(|vector| self.add_segment(vector.clone()))?;
         let mut is_open = false;
-        for removal in removals::after(self.rows, checked)? {
+        for removal in removals::after(rows, checked)? {
             // In a table that the writer has emptied, it can have deleted only its own rows.
             for ours in vectors.iter().filter(|vector| !self.cleared.contains(&vector.table)) {
                 let is_sure = match &removal {
@@ -302,11 +317,11 @@ impl Commit<'_, '_> {
         Ok(())
     }
 
-    fn remove_segment(&mut self, table: TableId, shard: ShardId, id: SegmentId) -> Result<(), Fault> {
+    fn remove_segment(&mut self, rows: &Rows, table: TableId, shard: ShardId, id: SegmentId) -> Result<(), Fault> {
         let manifest = ManifestId::of(self.table(table)?, shard);
         let untouched = !self.cleared.contains(&table) && self.named.insert((table, id));
         let listing =
-            manifests::find(self.rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
+            manifests::find(rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
         let listing = listing.ok_or_else(concurrent_update)?;
         self.count(&listing.segment, -1);
         self.draft.edits.push(Edit::Remove(manifest, listing));

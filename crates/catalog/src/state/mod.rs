@@ -23,11 +23,11 @@ use serde::{Deserialize, Serialize};
 
 use self::{
     draft::Draft,
-    parts::{Part, Parts},
+    parts::{Changes, Part},
     rows::{ReadRows, Rows, Space},
 };
 use crate::{
-    Change, IntentId, Step, User,
+    IntentId, Step, User,
     member::Profile,
     records::{Entry, Key, Record, Records},
 };
@@ -79,7 +79,7 @@ pub enum Command {
     BeginWrite,
     Commit {
         intent: IntentId,
-        changes: Vec<Change>,
+        changes: Changes,
     },
     Abort(Vec<IntentId>),
     Move(Vec<Step>),
@@ -87,8 +87,6 @@ pub enum Command {
     Collect(Version),
     /// Keeps one part of a large commit until its intent ends.
     KeepPart(Part),
-    /// As `Commit`, with the changes that these parts spell.
-    CommitParts(Parts),
     /// Makes or replaces a user, on the word of one who holds the cluster's secret.
     Appoint(User),
 }
@@ -131,9 +129,8 @@ impl State {
                 return Ok(self.ledger.last_table.into());
             }
             Command::BeginWrite => return Ok(self.begin_write(rows)?.0),
-            Command::Commit { intent, changes } => return self.commit(rows, intent, changes),
+            Command::Commit { intent, changes } => return self.commit(rows, intent, &changes),
             Command::KeepPart(part) => self.keep_part(rows, part)?,
-            Command::CommitParts(parts) => return self.commit_parts(rows, parts),
             Command::Return { node, profile } => self.readmit(rows, node, profile)?,
             Command::SetVoters(voters) => {
                 let mut draft = Draft::default();
@@ -212,8 +209,8 @@ impl From<io::Error> for Fault {
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Commit { intent, changes } => write!(f, "Commit({intent}, {} changes)", changes.len()),
-            Self::KeepPart(part) => write!(f, "KeepPart({:?}, {})", part.of, part.index),
+            Self::Commit { intent, .. } => write!(f, "Commit({intent})"),
+            Self::KeepPart(part) => write!(f, "KeepPart({})", part.intent),
             Self::Move(steps) => write!(f, "Move({} steps)", steps.len()),
             small => write!(f, "{small:?}"),
         }

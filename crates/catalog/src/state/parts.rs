@@ -1,59 +1,82 @@
 //! A large commit goes through Raft in parts. The leader holds an entry twice for each voter that lacks it, and an entry
-//! that is slow to arrive costs it its office, so none may grow with the number of shards.
+//! that is slow to arrive costs it its office, so none may grow with the number of segments.
 
-use std::io;
+use std::{io, mem};
 
-use bytes::Bytes;
+use itertools::Itertools;
+use model::Error;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Command, Fault, State,
     rows::{ReadRows, Rows, Space},
 };
-use crate::{Change, IntentId};
+use crate::{Change, IntentId, Segment};
 
-/// Crosses a slow link to four voters within a heartbeat's time.
-const PART_BYTES: usize = if cfg!(test) { 1 << 10 } else { 256 << 10 };
+/// Of a wide table they take 200 KB, which crosses a slow link to four voters within a heartbeat's time.
+const PART_SEGMENTS: usize = if cfg!(test) { 8 } else { 256 };
 
-/// Names the parts of one try to commit. A writer that is told to top up tries again with other changes.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Parts {
-    intent: IntentId,
+/// All of one commit's changes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Changes {
+    /// Tells the parts of this try from those of one after which the writer was told to top up.
     draw: u64,
-    count: u64,
+    pub earlier_parts: u64,
+    last_part: Vec<Change>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
-    pub of: Parts,
-    pub index: u64,
-    bytes: Bytes,
+    pub intent: IntentId,
+    draw: u64,
+    index: u64,
+    changes: Vec<Change>,
 }
 
 /// The commands that commit these changes. Each must be applied before the next is sent, and any may be repeated.
 pub fn commands(intent: IntentId, changes: Vec<Change>) -> Vec<Command> {
-    let bytes = model::encode(&changes);
-    if bytes.len() <= PART_BYTES {
-        return vec![Command::Commit { intent, changes }];
+    let (draw, mut commands) = (rand::random(), Vec::new());
+    let (mut part, mut segments) = (Vec::new(), 0);
+    for (change, size) in changes.into_iter().flat_map(divide) {
+        if segments > 0 && segments + size > PART_SEGMENTS {
+            let (index, changes) = (commands.len() as u64, mem::take(&mut part));
+            commands.push(Command::KeepPart(Part { intent, draw, index, changes }));
+            segments = 0;
+        }
+        part.push(change);
+        segments += size;
     }
-    let of = Parts { intent, draw: rand::random(), count: bytes.len().div_ceil(PART_BYTES) as u64 };
-    let parts =
-        (0..).zip(bytes.chunks(PART_BYTES)).map(|(index, part)| Part { of, index, bytes: bytes.slice_ref(part) });
-    parts.map(Command::KeepPart).chain([Command::CommitParts(of)]).collect()
+    let changes = Changes { draw, earlier_parts: commands.len() as u64, last_part: part };
+    commands.push(Command::Commit { intent, changes });
+    commands
+}
+
+/// Changes that each fit a part and together mean the same, with the room that each takes.
+fn divide(change: Change) -> Vec<(Change, usize)> {
+    let in_chunks = |segments: Vec<Segment>, change: &dyn Fn(Vec<Segment>) -> Change| {
+        let chunks = segments.into_iter().chunks(PART_SEGMENTS);
+        chunks
+            .into_iter()
+            .map(Vec::from_iter)
+            .map(|chunk| (chunk.len(), chunk))
+            .map(|(n, chunk)| (change(chunk), n))
+            .collect()
+    };
+    match change {
+        Change::AddSegments(segments) => in_chunks(segments, &Change::AddSegments),
+        Change::DeleteRows { vectors, checked } => {
+            in_chunks(vectors, &|vectors| Change::DeleteRows { vectors, checked })
+        }
+        other => vec![(other, 1)],
+    }
 }
 
 impl State {
-    pub(super) fn keep_part(&self, rows: &mut Rows, Part { of, index, bytes }: Part) -> io::Result<()> {
-        match self.intents().open.contains(&of.intent) {
-            true => rows.write(&of.key(index), &bytes),
+    pub(super) fn keep_part(&self, rows: &mut Rows, part: Part) -> io::Result<()> {
+        match self.intents().open.contains(&part.intent) {
+            true => rows.write(&Space::Part.key([part.intent.0, part.draw, part.index]), &part.changes),
             false => Ok(()),
         }
-    }
-
-    pub(super) fn commit_parts(&mut self, rows: &mut Rows, parts: Parts) -> Result<u64, Fault> {
-        // The parts of an intent that has ended are gone, and its outcome does not depend on them.
-        let changes = if self.intents().open.contains(&parts.intent) { parts.read(rows)? } else { Vec::new() };
-        self.commit(rows, parts.intent, changes)
     }
 }
 
@@ -61,17 +84,12 @@ pub fn forget(rows: &mut Rows, intent: IntentId) -> io::Result<()> {
     rows.erase_between(&Space::Part.key([intent.0]), &Space::Part.key([intent.0 + 1]))
 }
 
-impl Parts {
-    fn key(self, index: u64) -> Vec<u8> {
-        Space::Part.key([self.intent.0, self.draw, index])
-    }
-
-    fn read(self, rows: &Rows) -> Result<Vec<Change>, Fault> {
-        let mut bytes = Vec::with_capacity(self.count as usize * PART_BYTES);
-        for index in 0..self.count {
-            let part: Option<Bytes> = rows.read(&self.key(index))?;
-            bytes.extend_from_slice(&part.ok_or_else(|| model::Error::internal("a part of a commit is missing"))?);
+impl Changes {
+    pub(super) fn part(&self, rows: &Rows, intent: IntentId, index: u64) -> Result<Vec<Change>, Fault> {
+        if index == self.earlier_parts {
+            return Ok(self.last_part.clone());
         }
-        Ok(model::decode(&bytes)?)
+        let part = rows.read(&Space::Part.key([intent.0, self.draw, index]))?;
+        Ok(part.ok_or_else(|| Error::internal("a part of a commit is missing"))?)
     }
 }

@@ -30,6 +30,8 @@ pub struct Queue {
 #[derive(Default)]
 struct Line {
     slots: usize,
+    /// Of these, how many may go to those that give way. Among heavy statements they are the loads, which may last for hours.
+    giving_slots: usize,
     holders: Vec<Ticket>,
     waiting: VecDeque<Ticket>,
 }
@@ -45,6 +47,7 @@ impl Queue {
     /// Until this is called, nothing is granted.
     pub fn open(&mut self, limits: SlotLimits) {
         (self.short.slots, self.heavy.slots) = (limits.short, limits.heavy);
+        (self.short.giving_slots, self.heavy.giving_slots) = (limits.short, limits.heavy.div_ceil(2));
         self.advance();
     }
 
@@ -90,8 +93,8 @@ impl Queue {
             *ticks < LOAN_TICKS
         });
         self.advance();
-        self.short.tick();
-        self.heavy.tick();
+        self.short.tick(self.short.slots / 2);
+        self.heavy.tick(self.heavy.giving_slots / 2);
     }
 }
 
@@ -99,19 +102,21 @@ impl Line {
     fn advance(&mut self, lent: usize) {
         self.holders.retain(|ticket| !ticket.word.is_closed());
         self.waiting.retain(|ticket| !ticket.word.is_closed());
-        while self.holders.len() + lent < self.slots
-            && let Some(ticket) = self.waiting.pop_front()
-        {
+        while self.holders.len() + lent < self.slots {
+            let is_full = self.holders.iter().filter(|ticket| ticket.gives_way).count() >= self.giving_slots;
+            let next = self.waiting.iter().position(|ticket| !(ticket.gives_way && is_full));
+            let Some(ticket) = next.and_then(|at| self.waiting.remove(at)) else { return };
             ticket.word.send_replace(Word::Granted);
             self.holders.push(ticket);
         }
     }
 
-    /// While others wait, those that overstay may keep half of the slots. The latest give way, as they lose the least.
-    fn tick(&mut self) {
+    /// While others that give way wait, `spared` of those that overstay keep their slots. The latest give way, as they
+    /// lose the least.
+    fn tick(&mut self, spared: usize) {
         self.holders.iter_mut().for_each(|ticket| ticket.held_ticks += 1);
         let overstaying = self.holders.iter().filter(|ticket| ticket.gives_way && ticket.held_ticks >= OVERSTAY_TICKS);
-        for ticket in overstaying.skip(self.slots / 2).take(self.waiting.len()) {
+        for ticket in overstaying.skip(spared).take(self.waiting.iter().filter(|ticket| ticket.gives_way).count()) {
             ticket.word.send_replace(Word::GiveWay);
         }
     }
@@ -167,6 +172,20 @@ mod tests {
         let _waiting = claim(&mut queue, Class::Short, 3);
         queue.tick();
         assert_eq!(words(&slow), [Granted, Granted, GiveWay, GiveWay]);
+    }
+
+    #[test]
+    fn loads_leave_half_of_the_heavy_slots_to_queries_and_give_way_only_to_each_other() {
+        let mut queue = queue();
+        let load = |queue: &mut Queue| queue.claim(Claim { class: Class::Heavy, gives_way: true, held: false });
+        let (mut loads, mut queries) = (vec![load(&mut queue)], claim(&mut queue, Class::Heavy, 2));
+        (0..10).for_each(|_| queue.tick());
+        assert_eq!((words(&loads), words(&queries)), (vec![Granted], vec![Granted, Wait]));
+        loads.push(load(&mut queue));
+        queries.clear();
+        queue.tick();
+        assert_eq!(words(&loads), [GiveWay, Wait]);
+        assert_eq!(words(&claim(&mut queue, Class::Heavy, 1)), [Granted]);
     }
 
     #[test]

@@ -59,7 +59,7 @@ impl Bench {
     }
 
     fn commit(&mut self, intent: IntentId, changes: Vec<Change>) -> Outcome {
-        self.apply(Command::Commit { intent, changes })
+        super::parts::commands(intent, changes).into_iter().try_fold(0, |_, command| self.apply(command))
     }
 
     fn write(&mut self, changes: impl FnOnce(IntentId) -> Vec<Change>) -> Outcome {

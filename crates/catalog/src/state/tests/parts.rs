@@ -12,7 +12,7 @@ impl Bench {
     }
 
     fn kept_parts(&self) -> usize {
-        self.rows().read_all::<bytes::Bytes>(&Space::Part.key([])).unwrap().len()
+        self.rows().read_all::<Vec<Change>>(&Space::Part.key([])).unwrap().len()
     }
 
     fn orders(&self) -> usize {
@@ -39,6 +39,19 @@ fn a_large_commit_takes_small_entries_and_counts_only_at_its_last() {
     let outcomes: Vec<_> = earlier.into_iter().chain(commands).map(|late| bench.apply(late).unwrap()).collect();
     assert!(outcomes.iter().all(|&outcome| outcome == version));
     assert_eq!((bench.orders(), bench.kept_parts()), (500, 0));
+}
+
+#[test]
+fn a_refusal_in_the_last_part_leaves_nothing_of_the_first() {
+    let mut bench = Bench::new(3);
+    let intent = bench.begin();
+    let one = segment(intent, ORDERS, &bench.shard());
+    let numbered = |number| Segment { id: SegmentId { number, ..one.id }, ..one.clone() };
+    let mut segments: Vec<_> = (0..100).map(numbered).collect();
+    segments[99].holders.clear();
+    assert_eq!(refusal(bench.commit(intent, vec![Change::AddSegments(segments)])), SqlState::STALE_HOLDERS);
+    bench.write(|_| vec![Change::Truncate(REGIONS)]).unwrap();
+    assert_eq!(bench.orders(), 0);
 }
 
 #[test]
