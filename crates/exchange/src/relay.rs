@@ -3,13 +3,16 @@
 //! That takes two pairs for each node where sending directly takes hundreds. The root also merges small frames, and
 //! keys from all over the cluster are much closer together, once sorted, than those of one sender.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
-use arrow::{array::RecordBatch, compute::concat_batches};
-use memory::Account;
+use arrow::{
+    array::RecordBatch,
+    compute::{concat_batches, take_record_batch},
+};
+use memory::{Account, Reservation};
 use model::{
     Assignment, AttemptId, NodeId, Result, Type,
-    plan::{Exchange, Route},
+    plan::{Exchange, MERGED_BROADCAST_BYTES, Route},
 };
 
 use crate::{
@@ -29,6 +32,9 @@ const TREES: u64 = 4;
 
 /// The root passes a frame of this size on as it is, rather than become the cluster's one encoder.
 const LARGE_FRAME_BYTES: usize = 128 << 10;
+
+/// Sorting takes this much for each value, beside a copy of the rows.
+const SORTING_BYTES: usize = 12;
 
 pub struct Tree {
     senders: Vec<NodeId>,
@@ -82,29 +88,63 @@ pub async fn run(tree: Tree, mut reader: Reader, types: Vec<Type>, account: Acco
     let outbox = Outbox::new(&reader.traffic, &account, receivers, 1);
     let merges = me == tree.root() && tree.senders.len() > 1;
 
-    let (mut small, mut reservation) = (Vec::new(), account.reservation());
+    let mut small = Merger { batches: Vec::new(), bytes: 0, reservation: account.reservation() };
     while outbox.is_wanted()
         && let Some(payload) = reader.next().await?
     {
         match payload {
             Payload::Frame(frame) if merges && frame.len() < LARGE_FRAME_BYTES => {
-                let batch = codec::decode(&frame, &types)?;
-                reservation.resize(reservation.bytes() + memory::held_bytes(&batch));
-                small.push(batch);
+                if !small.add(codec::decode(&frame, &types)?) {
+                    small.flush(&outbox, everyone.clone()).await?;
+                }
             }
             payload => outbox.push(payload, everyone.clone()).await?,
         }
-        if reservation.bytes() >= FRAME_ROWS_BYTES {
-            push_merged(&outbox, std::mem::take(&mut small), everyone.clone()).await?;
-            reservation.resize(0);
-        }
     }
-    push_merged(&outbox, small, everyone).await
+    small.flush(&outbox, everyone).await
 }
 
-async fn push_merged(outbox: &Arc<Outbox>, batches: Vec<RecordBatch>, to: std::ops::Range<usize>) -> Result<()> {
-    let Some(first) = batches.first() else { return Ok(()) };
-    let frame = codec::encode_in_any_order(&concat_batches(first.schema_ref(), &batches)?)?;
-    drop(batches);
-    outbox.push(Payload::Frame(frame), to).await
+/// The root's rows. As many as memory allows are sorted together before they are cut into frames: eight frames that
+/// each span all keys would take three more bits a row, on every link.
+struct Merger {
+    batches: Vec<RecordBatch>,
+    bytes: usize,
+    reservation: Reservation,
+}
+
+impl Merger {
+    /// Says whether there is room for more.
+    fn add(&mut self, batch: RecordBatch) -> bool {
+        let (bytes, values) = (memory::held_bytes(&batch), batch.num_rows() * batch.num_columns());
+        let needed_bytes = self.reservation.bytes() + 2 * bytes + values * SORTING_BYTES;
+        self.batches.push(batch);
+        self.bytes += bytes;
+        let has_room = self.bytes < FRAME_ROWS_BYTES
+            || self.bytes < MERGED_BROADCAST_BYTES
+                && needed_bytes - self.reservation.bytes() < self.reservation.account().spare_bytes() / 2
+                && self.reservation.try_resize(needed_bytes);
+        self.reservation.resize(needed_bytes);
+        has_room
+    }
+
+    async fn flush(&mut self, outbox: &Arc<Outbox>, to: Range<usize>) -> Result<()> {
+        let Some(first) = self.batches.first() else { return Ok(()) };
+        let all = concat_batches(first.schema_ref(), &self.batches)?;
+        (self.batches, self.bytes) = (Vec::new(), 0);
+        let order = codec::best_order(&all);
+        self.reservation.resize(memory::held_bytes(&all) + all.num_rows() * size_of::<u32>());
+        let frames = (memory::batch_bytes(&all) / FRAME_ROWS_BYTES).max(1);
+        let step = all.num_rows().div_ceil(frames).max(1);
+        for start in (0..all.num_rows()).step_by(step) {
+            let rows = step.min(all.num_rows() - start);
+            let frame = match &order {
+                Some(order) => codec::encode(&take_record_batch(&all, &order.slice(start, rows))?),
+                None => codec::encode(&all.slice(start, rows)),
+            };
+            outbox.push(Payload::Frame(frame), to.clone()).await?;
+            tokio::task::yield_now().await;
+        }
+        self.reservation.resize(0);
+        Ok(())
+    }
 }

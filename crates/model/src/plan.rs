@@ -12,6 +12,9 @@ use crate::{
     logical::{JoinKind, Series, Window},
 };
 
+/// The root of a broadcast sorts up to this much of its rows together, which the planner's prices rely on.
+pub const MERGED_BROADCAST_BYTES: usize = 12 << 20;
+
 /// Jobs that run side by side. A stage starts when the one before it has ended on every node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stage {

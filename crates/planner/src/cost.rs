@@ -1,6 +1,6 @@
 //! The price of moving and of working on rows. Its unit is one byte on the wire.
 
-use model::Column;
+use model::{Column, plan::MERGED_BROADCAST_BYTES};
 
 use crate::estimate::{ColumnEstimate, Estimate, drawn};
 
@@ -22,6 +22,9 @@ const FELT_SHARE: f64 = 0.25;
 
 /// Handling one row. It is set low, so that it decides only between plans that move about the same.
 const ROW: f64 = 0.02;
+
+/// Routing, sorting, encoding and decoding a row of a shuffle, as against handling it in an operator.
+const SHUFFLED_ROWS: f64 = 10.0;
 
 /// The busiest node's rows count as those of this many others.
 const BUSIEST_ROWS_WEIGHT: f64 = 8.0;
@@ -59,7 +62,9 @@ impl Traffic {
     /// The rows are gathered at the root of a tree, encoded together, and passed down.
     pub fn broadcast(rows: &Estimate, senders: f64, receivers: f64) -> Self {
         let up = if senders > 1.0 { Self::shuffle(rows, senders, 1.0, senders, 0.0).wire_bytes } else { 0.0 };
-        let once = rows.rows * encoded_row_bytes(rows, rows.rows) + PAIR_BYTES;
+        let merged_rows = if senders > 1.0 { MERGED_BROADCAST_BYTES as f64 / rows.row_bytes().max(1.0) } else { 0.0 };
+        let sorted_rows = rows.rows.min(merged_rows.max(FRAME_ROWS));
+        let once = rows.rows * sorted_row_bytes(rows, rows.rows, sorted_rows) + PAIR_BYTES;
         Self::new(up + once * (receivers - 1.0).max(1.0), up + once, receivers, work(rows.rows * receivers, receivers))
     }
 
@@ -69,7 +74,8 @@ impl Traffic {
         let bytes = rows.rows * encoded_row_bytes(rows, rows.rows / pairs) + pairs * PAIR_BYTES;
         let wire_bytes = bytes * (1.0 - 1.0 / senders.max(receivers).max(2.0));
         let busiest = (1.0 / receivers + skew).max(1.0 / senders).min(1.0);
-        Self::new(wire_bytes, wire_bytes * busiest, senders.max(receivers), work(rows.rows, 1.0 / busiest))
+        let work = work(SHUFFLED_ROWS * rows.rows, 1.0 / busiest);
+        Self::new(wire_bytes, wire_bytes * busiest, senders.max(receivers), work)
     }
 
     /// Each sender sends its own part of this share of the rows to every receiver.
@@ -104,6 +110,11 @@ pub fn skew(rows: &Estimate, key: &[Column]) -> f64 {
 
 /// What a row takes on the wire in frames of `frame_rows`.
 pub fn encoded_row_bytes(rows: &Estimate, frame_rows: f64) -> f64 {
+    sorted_row_bytes(rows, frame_rows, frame_rows.min(FRAME_ROWS))
+}
+
+/// The same if `sorted_rows` are sorted together before they are cut into frames.
+fn sorted_row_bytes(rows: &Estimate, frame_rows: f64, sorted_rows: f64) -> f64 {
     let frame_rows = frame_rows.clamp(1.0, FRAME_ROWS);
     let (mut bits, mut widest_number) = (0.0, 0.0_f64);
     for it in rows.columns.iter() {
@@ -117,6 +128,6 @@ pub fn encoded_row_bytes(rows: &Estimate, frame_rows: f64) -> f64 {
         widest_number = widest_number.max(if it.range_bits.is_some() { own } else { 0.0 });
     }
     // A frame is sorted by one number, which then travels as differences.
-    let saved = (frame_rows.log2() - 1.5).min(widest_number - 0.5).max(0.0);
+    let saved = (sorted_rows.max(1.0).log2() - 1.5).min(widest_number - 0.5).max(0.0);
     (bits - saved).max(0.5) / 8.0
 }

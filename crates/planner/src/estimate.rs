@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use model::{
     Aggregate, AggregateCall, Column, ColumnId, ColumnStats, Comparison, Expr, Function, Type, Value,
-    logical::JoinKind, plan::JoinKey,
+    logical::JoinKind, plan::{JoinKey, Side},
 };
 
-use crate::conditions::hashes_as;
+use crate::{conditions::hashes_as, partitioning::column_of};
 
 /// What a text is taken to weigh when nothing is known of it.
 const TEXT_BYTES: f64 = 32.0;
@@ -199,6 +200,13 @@ impl Matching {
             JoinKind::Mark(mark) => columns.push(ColumnEstimate::guess(mark, left.rows)),
             JoinKind::Semi | JoinKind::Anti => {}
         }
+        if matches!(kind, JoinKind::Inner | JoinKind::Left | JoinKind::Full) {
+            let (lefts, rights) = columns.split_at_mut(left.columns.len());
+            let [a, b] = [Side::Left, Side::Right].map(|side| keys.iter().map(|it| column_of(it, side)).collect_vec());
+            for (own, share) in [(lefts, repeated_share(left, &a, right, &b)), (rights, repeated_share(right, &b, left, &a))] {
+                own.iter_mut().for_each(|it| it.hot_share = it.hot_share.max(share * (1.0 - it.null_share)));
+            }
+        }
         for key in keys.iter().filter(|key| trims_left && !key.nulls_match) {
             let (a, b) = (left.of(key.left), right.of(key.right));
             for it in columns.iter_mut().filter(|it| it.column == key.left || it.column == key.right) {
@@ -211,6 +219,13 @@ impl Matching {
         }
         columns
     }
+}
+
+/// The share of a join's rows that one row of `ours` is in, by meeting the hot key of `theirs`. Its values are then
+/// that common in all of its columns, and a later join on any of them may multiply them again.
+fn repeated_share(ours: &Estimate, our_key: &[Column], theirs: &Estimate, their_key: &[Column]) -> f64 {
+    let hot_share = their_key.iter().map(|&it| theirs.of(it).hot_share).reduce(|a, b| a * b).unwrap_or(0.0);
+    if hot_share == 0.0 { 0.0 } else { hot_share * (ours.groups(our_key) / ours.rows.max(1.0)).min(1.0) }
 }
 
 /// Where statistics are silent, a key is taken to refer to the other side's key if that has fewer values.

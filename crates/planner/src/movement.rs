@@ -17,8 +17,13 @@ use crate::{
     search::Search,
 };
 
-/// Few receivers are tried in steps of this factor: the cost is flat around its least.
-const RECEIVERS_STEP: usize = 4;
+/// Few receivers are tried in steps of this factor. The cost is flat around its least, until a receiver's wait is felt.
+const RECEIVERS_STEP: usize = 2;
+
+/// A second hop adds to the wait, so it must leave no more than this share of the cost.
+const RELAYED_SHARE: f64 = 0.9;
+
+type Relayed = (usize, Traffic, f64);
 
 impl Search<'_> {
     /// A replicated result that must count once, or that differs from run to run, is computed on one node.
@@ -79,14 +84,16 @@ impl Search<'_> {
         let skew = if stay > 0.0 { 0.0 } else { cost::skew(&rows, key) };
         let mut traffic = spread(&rows, senders, receivers, skew);
         let mut technique = matches!(place, Place::Exactly(_)).then_some(Technique::FewReceivers);
-        if let Hot::Copied(_) = exceptions.hot {
-            traffic = traffic.and(Traffic::copies(&input.estimate, hot_share, senders, receivers));
-        } else if matches!(place, Place::Owners(_))
-            && exceptions == Exceptions::default()
-            && let Some((relays, last)) = self.relays(&rows, senders, skew, traffic)
+        // A row that is to stay must not have moved.
+        if !exceptions.nulls_stay
+            && !matches!(exceptions.hot, Hot::Stay(_))
+            && let Some((relays, last, _)) = self.relays(&rows, senders, &place, skew, traffic)
         {
-            input = self.shuffle(&input, key, &self.some_nodes(relays)).using(Technique::Relays);
+            input = self.direct_shuffle(&input, key, relays).using(Technique::Relays);
             traffic = last;
+        }
+        if let Hot::Copied(_) = exceptions.hot {
+            traffic = traffic.and(Traffic::copies(&input.estimate, hot_share, input.nodes(), receivers));
         }
         let mut partitioning = Partitioning::hashed(place, key);
         if exceptions.nulls_stay {
@@ -96,6 +103,15 @@ impl Search<'_> {
         technique = if exceptions.hot == Hot::None { technique } else { Some(Technique::HotKeys) };
         let step = Step::Exchange(route, exceptions, traffic.wire_bytes);
         Arc::new(Candidate { partitioning, technique, ..input.wrapped(step, traffic.cost) })
+    }
+
+    fn direct_shuffle(&self, input: &Arc<Candidate>, key: &[Column], count: usize) -> Arc<Candidate> {
+        let place = self.some_nodes(count);
+        if count == 1 {
+            return self.gather(input, place.nodes()[0]);
+        }
+        let traffic = spread(&input.estimate, input.nodes(), count as f64, cost::skew(&input.estimate, key));
+        exchange(input, Route::Spread(key.to_vec()), Partitioning::hashed(place, key), traffic)
     }
 
     /// For an input that is partitioned by `key` already: copies the rows of hot keys, this share of all, to every node.
@@ -124,9 +140,11 @@ impl Search<'_> {
     pub fn destinations(&self, inputs: &[(&Candidate, &[Column])]) -> Vec<Place> {
         let price = |count: usize| -> f64 {
             let of = |&(input, key): &(&Candidate, &[Column])| {
-                let (rows, count) = (&input.estimate, count as f64);
-                let keeping = cost::table(rows.rows / count, rows.row_bytes(), count, self.memory_bytes());
-                spread(rows, input.nodes(), count, cost::skew(rows, key)).cost + keeping
+                let (rows, skew, receivers) = (&input.estimate, cost::skew(&input.estimate, key), count as f64);
+                let keeping = cost::table(rows.rows / receivers, rows.row_bytes(), receivers, self.memory_bytes());
+                let direct = spread(rows, input.nodes(), receivers, skew);
+                let relayed = self.relays_to(rows, input.nodes(), receivers, receivers, skew, direct);
+                relayed.map_or(direct.cost, |it| it.2) + keeping
             };
             inputs.iter().map(of).sum()
         };
@@ -138,17 +156,23 @@ impl Search<'_> {
     /// From 400 nodes to 400, the pairs alone cost 32 MB, so a small result goes through a few relays. Each has one
     /// range of the hash space, and so rows for only a few of the shards.
     ///
-    /// Gives their number and the second hop, if two cost less than the `direct` one.
-    fn relays(&self, rows: &Estimate, senders: f64, skew: f64, direct: Traffic) -> Option<(usize, Traffic)> {
-        let (owners, shards) = (self.owners.len() as f64, self.context.assignment.shards().len() as f64);
+    /// Gives their number, the second hop and the cost of both, if that is less than the `direct` one's.
+    fn relays(&self, rows: &Estimate, senders: f64, place: &Place, skew: f64, direct: Traffic) -> Option<Relayed> {
+        let receivers = place.nodes().len() as f64;
+        let ranges = if let Place::Exactly(_) = place { receivers } else { self.context.assignment.shards().len() as f64 };
+        self.relays_to(rows, senders, receivers, ranges, skew, direct)
+    }
+
+    /// The receivers have this many `ranges` of the hash space between them.
+    fn relays_to(&self, rows: &Estimate, senders: f64, receivers: f64, ranges: f64, skew: f64, direct: Traffic) -> Option<Relayed> {
         // A second hop sends the rows twice, and can save only what the pairs cost.
-        let may_pay = direct.wire_bytes < 4.0 * cost::PAIR_BYTES * senders * owners && self.uses(Technique::Relays);
-        let hops = self.counts_below(senders as usize).take_while(|_| may_pay).map(|count| {
+        let may_pay = direct.wire_bytes < 4.0 * cost::PAIR_BYTES * senders * receivers && self.uses(Technique::Relays);
+        let hops = self.counts_below(senders.min(receivers) as usize).take_while(|_| may_pay).map(|count| {
             let relays = count as f64;
-            let last = Traffic::shuffle(rows, relays, owners, (relays * owners).min(shards + relays), skew);
+            let last = Traffic::shuffle(rows, relays, receivers, (relays * receivers).min(ranges + relays), skew);
             (count, last, spread(rows, senders, relays, skew).cost + last.cost)
         });
-        hops.filter(|it| it.2 < direct.cost).min_by(|a, b| a.2.total_cmp(&b.2)).map(|it| (it.0, it.1))
+        hops.filter(|it| it.2 < direct.cost * RELAYED_SHARE).min_by(|a, b| a.2.total_cmp(&b.2))
     }
 
     fn counts_below(&self, limit: usize) -> impl Iterator<Item = usize> {

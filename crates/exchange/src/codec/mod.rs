@@ -21,6 +21,7 @@ use bytes::Bytes;
 use model::{Error, Result, SqlState, Type, schema_of};
 
 use bits::{Input, write_varint};
+pub use order::best as best_order;
 
 /// Keeps a garbled row count from becoming an allocation. No batch comes near it.
 const MAX_ROWS: usize = 1 << 26;

@@ -23,6 +23,9 @@ const ZSTD_MIN_BYTES: usize = 48;
 /// If this many strings in a row are all different, the rest are not worth hashing.
 const DICTIONARY_TRIAL_ROWS: usize = 1024;
 
+/// Copying this fixed size is one instruction, where copying a word's own length is a call.
+const SHORT_WORD_BYTES: usize = 16;
+
 thread_local! {
     /// Setting zstd up takes longer than compressing a small frame. The pair holds under 1 MiB.
     static ZSTD: RefCell<(Compressor<'static>, Decompressor<'static>)> =
@@ -48,16 +51,33 @@ pub fn read(input: &mut Input, count: usize, nulls: Option<NullBuffer>) -> Resul
         0 => read_plain(input, count)?,
         word_count => {
             let (lengths, bytes) = read_plain(input, word_count)?;
-            let mut rest = Input(&bytes);
-            let words = lengths.into_iter().map(|length| rest.take(length)).collect::<Result<Vec<_>>>()?;
-            let word = |code| words.get(code as usize).copied().ok_or_else(|| garbled("a code has no string"));
-            let strings = integers::read(input, count)?.into_iter().map(word).collect::<Result<Vec<_>>>()?;
-            let lengths: Vec<_> = strings.iter().map(|string| string.len()).collect();
-            total_bytes(&lengths)?;
-            (lengths, strings.concat())
+            look_up(&lengths, bytes, &integers::read(input, count)?)?
         }
     };
     Ok(BinaryArray::try_new(OffsetBuffer::from_lengths(spread(lengths, nulls.as_ref())), bytes.into(), nulls)?)
+}
+
+/// The lengths and the bytes of the words that `codes` name.
+fn look_up(word_lengths: &[usize], mut words: Vec<u8>, codes: &[i64]) -> Result<(Vec<usize>, Vec<u8>)> {
+    if codes.iter().any(|&code| code as usize >= word_lengths.len()) {
+        return Err(garbled("a code has no string"));
+    }
+    let starts = word_lengths.iter().scan(0, |start, length| Some(std::mem::replace(start, *start + length)));
+    let starts: Vec<_> = starts.collect();
+    let lengths: Vec<_> = codes.iter().map(|&code| word_lengths[code as usize]).collect();
+    let (mut bytes, mut end) = (vec![0; total_bytes(&lengths)? + SHORT_WORD_BYTES], 0);
+    words.extend([0; SHORT_WORD_BYTES]);
+    for (&code, &length) in codes.iter().zip(&lengths) {
+        let start = starts[code as usize];
+        // The next word overwrites the excess.
+        bytes[end..end + SHORT_WORD_BYTES].copy_from_slice(&words[start..start + SHORT_WORD_BYTES]);
+        if length > SHORT_WORD_BYTES {
+            bytes[end..end + length].copy_from_slice(&words[start..start + length]);
+        }
+        end += length;
+    }
+    bytes.truncate(end);
+    Ok((lengths, bytes))
 }
 
 /// The distinct strings and each row's code, unless most are distinct. Frequent strings get the small codes.

@@ -9,7 +9,7 @@ use arrow::{
 };
 use hashbrown::DefaultHashBuilder;
 
-use super::shape::Shape;
+use super::shape::{Role, Shape};
 use crate::{
     cells::{Cells, each_integer, is_integer, nulls_of},
     slots::NONE,
@@ -110,6 +110,8 @@ pub fn forget_unequal(keys: &[ArrayRef], stored: &[ArrayRef], found: &mut [u32])
 pub struct KeyRanges {
     /// None for a key that is no integer, or that has had only NULLs.
     pub bounds: Vec<Option<(i64, i64)>>,
+    /// No build row is ever delivered or looked at.
+    pub only_keys_matter: bool,
     all_integers: bool,
     step: u64,
     nulls_match: Vec<bool>,
@@ -120,6 +122,7 @@ impl KeyRanges {
         let all_integers = shape.build.keys.iter().all(|&at| is_integer(shape.build.columns[at].ty));
         Self {
             bounds: vec![None; shape.build.keys.len()],
+            only_keys_matter: shape.build.role == Role::Silent && shape.residual.is_none(),
             all_integers,
             step: shape.key_step,
             nulls_match: shape.nulls_match.clone(),

@@ -63,6 +63,8 @@ pub struct Table {
 enum Index {
     /// By position. One more element, which is `NONE`, answers for all other codes.
     Array(Vec<u32>),
+    /// Only whether a code is there, which is all that a semi join on keys alone asks. The last bit is never set.
+    Bits(Vec<u64>),
     /// The sieve is a twelfth of the size of the slots, and stays in the cache when they do not.
     Hashed { slots: Slots, sieve: Vec<u64> },
 }
@@ -73,7 +75,17 @@ pub fn most_index_bytes(rows: usize) -> usize {
 }
 
 pub fn index_bytes(rows: usize, ranges: &KeyRanges) -> usize {
-    ranges.packed().map_or(usize::MAX, |(_, codes)| array_bytes(codes)).min(hashed_bytes(rows)) + chain_bytes(rows)
+    let Some((_, codes)) = ranges.packed() else { return most_index_bytes(rows) };
+    match bit_words(rows, codes, ranges) {
+        Some(words) => words * size_of::<u64>(),
+        None => array_bytes(codes).min(hashed_bytes(rows)) + chain_bytes(rows),
+    }
+}
+
+/// The length of an `Index::Bits`, if that will do and is no larger than a hash table.
+fn bit_words(rows: usize, codes: u64, ranges: &KeyRanges) -> Option<usize> {
+    let words = (codes / 64) as usize + 1;
+    (ranges.only_keys_matter && words <= hashed_bytes(rows) / size_of::<u64>()).then_some(words)
 }
 
 fn array_bytes(codes: u64) -> usize {
@@ -95,6 +107,11 @@ impl Table {
         let (rows, rows_bytes) = (batch.num_rows(), memory::held_bytes(&batch));
         let keys = canonical_columns(&batch, &shape.build.keys);
         let (coder, index, next) = match ranges.packed() {
+            Some((coder, codes)) if let Some(words) = bit_words(rows, codes, ranges) => {
+                let filled = Index::Bits(vec![0; words]).filled(&coder, &keys, rows).await;
+                let (index, next) = filled.expect("bits cannot crowd");
+                (coder, index, next)
+            }
             Some((coder, codes)) => {
                 let as_array = array_bytes(codes) <= hashed_bytes(rows)
                     || codes as usize <= SMALL_ARRAY_CODES.max(rows * SPARSEST_ARRAY)
@@ -139,7 +156,7 @@ impl Table {
         self.batch.num_rows()
     }
 
-    /// The first row with each of these canonical keys, or `NONE`.
+    /// The first row with each of these canonical keys, or `NONE`. If only keys matter, any row stands for it.
     ///
     /// `selective` carries over from batch to batch whether most keys are absent, which is when the sieve pays.
     pub fn find(&self, keys: &[ArrayRef], rows: usize, selective: &mut bool) -> Vec<u32> {
@@ -239,6 +256,7 @@ impl Index {
     fn held_bytes(&self) -> usize {
         match self {
             Self::Array(firsts) => size_of_val(firsts.as_slice()),
+            Self::Bits(words) => size_of_val(words.as_slice()),
             Self::Hashed { slots, sieve } => slots.held_bytes() + size_of_val(sieve.as_slice()),
         }
     }
@@ -261,6 +279,7 @@ impl Index {
             match &mut self {
                 Self::Array(firsts) => coded_rows
                     .for_each(|(row, &code)| link(row, std::mem::replace(&mut firsts[code as usize], row as u32))),
+                Self::Bits(words) => coded_rows.for_each(|(_, &code)| words[code as usize / 64] |= 1 << (code % 64)),
                 Self::Hashed { slots, sieve } => {
                     slots.warm(&codes);
                     patience = patience.saturating_add(codes.len() * MOST_MEAN_STEPS);
@@ -281,6 +300,11 @@ impl Index {
         let (slots, sieve) = match self {
             Self::Array(firsts) => {
                 return codes.iter().map(|&code| firsts[(code as usize).min(firsts.len() - 1)]).collect();
+            }
+            Self::Bits(words) => {
+                let is_set = |code: usize| words[code / 64] >> (code % 64) & 1 == 1;
+                let row = |&code: &u64| if is_set((code as usize).min(words.len() * 64 - 1)) { 0 } else { NONE };
+                return codes.iter().map(row).collect();
             }
             Self::Hashed { slots, sieve } => (slots, sieve),
         };

@@ -334,3 +334,14 @@ fn twenty_tables_are_planned_in_every_shape() {
         println!("{shape}: {:?}", started.elapsed());
     }
 }
+
+#[test]
+fn scratch() {
+    let nodes: u32 = std::env::var("N").map_or(400, |it| it.parse().unwrap());
+    let warehouse = Warehouse::new(nodes, nodes as f64 / 16.0, 1.0, 32 << 20);
+    let mut out = String::new();
+    for (name, text) in queries() {
+        out += &format!("== {name}\n{}\n", warehouse.explain(&text));
+    }
+    std::fs::write("/tmp/bytes-plans.txt", out).unwrap();
+}
