@@ -26,7 +26,11 @@ async fn explain(client: &Client, sql: &str) -> String {
 }
 
 async fn freight() -> (Cluster, Client) {
-    let cluster = Cluster::start_with(NODES, "--memory 128MiB --threads 1").await;
+    freight_on(NODES).await
+}
+
+async fn freight_on(nodes: usize) -> (Cluster, Client) {
+    let cluster = Cluster::start_with(nodes, "--memory 128MiB --threads 1").await;
     let client = cluster.connect(1).await;
     for statement in include_str!("freight.sql").split_terminator(";\n") {
         client.run(statement).await;
@@ -123,6 +127,19 @@ async fn each_technique_saves_bytes_and_changes_no_answer() {
 }
 
 #[tokio::test]
+async fn a_node_is_not_sent_the_rows_that_it_has_a_copy_of() {
+    let sql = "SELECT count(*), sum(length(c.name)) FROM shipments s JOIN shippers c ON c.shipper_id = s.shipper_id
+               WHERE c.rating > 1 AND c.name < s.manifest";
+    for (nodes, most_share) in [(3, 0.05), (4, 0.5)] {
+        let (_cluster, client) = freight_on(nodes).await;
+        let ((answer, bytes), plan) = (ask(&client, &[], sql).await, explain(&client, sql).await);
+        let without = ask(&client, &["without = local_copies"], sql).await;
+        assert_eq!(answer, without.0);
+        assert!(bytes < most_share * without.1 && plan.contains("read it themselves"), "{bytes}, {without:?}\n{plan}");
+    }
+}
+
+#[tokio::test]
 async fn a_build_side_that_is_far_larger_than_expected_is_not_broadcast() {
     let (_cluster, client) = freight().await;
     let sql = "SELECT count(*) FROM events e JOIN shipments s ON s.shipment_id = e.shipment_id
@@ -157,6 +174,8 @@ async fn neither_a_hot_key_nor_null_piles_up_on_one_node() {
         ("hot_keys", "LEFT JOIN shippers c ON c.shipper_id = s.shipper_id"),
         // No statistics know of this key, so only a sample can find it.
         ("hot_keys", "JOIN shippers c ON c.shipper_id = CASE WHEN s.day < 110 THEN 9 ELSE s.origin END"),
+        ("hot_keys", "RIGHT JOIN shippers c ON c.shipper_id = s.shipper_id"),
+        ("hot_keys", "FULL JOIN shippers c ON c.shipper_id = s.shipper_id"),
         ("null_keys", "LEFT JOIN shippers c ON c.shipper_id = s.broker_id"),
         ("null_keys", "FULL JOIN shippers c ON c.shipper_id = s.broker_id"),
     ];

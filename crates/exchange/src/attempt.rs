@@ -19,6 +19,7 @@ use crate::{
     node::{Attempts, Node},
     relay::{self, Tree},
     route,
+    rule::Copies,
 };
 
 /// Dropping it frees everything, and later frames are discarded. It must outlive the other nodes' reading: frames
@@ -62,6 +63,10 @@ impl Attempt {
             None => self.traffic.depend_on(exchange.senders.resolve(&self.assignment).iter().copied()),
         }
         reader(ReaderKind::Consumer).batches(types).boxed()
+    }
+
+    pub fn copies(&self, exchange: &Exchange, columns: &[Column]) -> Result<Copies> {
+        Copies::new(exchange, columns, &self.assignment, self.traffic.me)
     }
 
     /// Says how many rows all senders together sent to this node. Only this ends the stream.

@@ -16,6 +16,7 @@ mod node;
 mod outbox;
 mod relay;
 mod route;
+mod rule;
 mod sent;
 #[cfg(test)]
 mod tests;
@@ -23,4 +24,5 @@ mod tests;
 pub use attempt::Attempt;
 pub use codec::{decode, encode, estimate_bytes};
 pub use node::Exchanges;
+pub use rule::Copies;
 pub use sent::RowCounts;

@@ -14,8 +14,8 @@ use futures::TryStreamExt;
 use memory::{Account, Reservation};
 use model::{
     Assignment, Batches, Column, Error, NodeId, Result,
-    hash::{key_hashes, range_of},
-    plan::{Exceptions, Exchange, Hot, Route},
+    hash::key_hashes,
+    plan::{Exceptions, Exchange, Hot},
 };
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -27,6 +27,7 @@ use crate::{
     message::{Payload, ReaderKind, StreamId},
     outbox::Outbox,
     relay::Tree,
+    rule::{self, DROPPED, Rule},
 };
 
 /// The rows of one frame take about this much in memory. Both ends hold one frame beyond their reservations.
@@ -41,9 +42,6 @@ const ROW_OVERHEAD_BYTES: usize = 12;
 
 /// The last buffer is encoded by several tasks if each gets this many rows, because the query is waiting for it.
 const ROWS_WORTH_A_TASK: usize = 8192;
-
-/// The group of rows that go nowhere.
-const DROPPED: u32 = u32::MAX;
 
 pub async fn send(
     traffic: &Arc<Traffic>,
@@ -95,13 +93,6 @@ struct Router {
     sent: Mutex<RowCounts>,
 }
 
-enum Rule {
-    Everyone,
-    Spread,
-    ToNode,
-    ToShards { assignment: Arc<Assignment>, group_of_shard: Vec<u32> },
-}
-
 impl Router {
     fn new(
         traffic: &Arc<Traffic>,
@@ -111,20 +102,7 @@ impl Router {
         columns: &[Column],
     ) -> Result<Self> {
         let receivers = exchange.receivers.resolve(assignment);
-        let position = |key: &Column| {
-            let position = columns.iter().position(|column| column.id == key.id);
-            position.ok_or_else(|| Error::internal("an exchange's key is not among its columns"))
-        };
-        let (rule, keys) = match &exchange.route {
-            Route::Gather | Route::Broadcast => (Rule::Everyone, &[][..]),
-            Route::Spread(keys) => (Rule::Spread, &keys[..]),
-            Route::ToNode(stamp) => (Rule::ToNode, std::slice::from_ref(stamp)),
-            Route::ToShards(keys) => {
-                let group = |(_, owner): &(_, NodeId)| receivers.binary_search(owner).map_or(DROPPED, |at| at as u32);
-                let group_of_shard = assignment.shards().iter().map(group).collect();
-                (Rule::ToShards { assignment: assignment.clone(), group_of_shard }, &keys[..])
-            }
-        };
+        let (rule, keys) = Rule::of(exchange, columns, assignment)?;
         let groups = if let Rule::Everyone = rule { 1 } else { receivers.len() + 1 };
         if !receivers.is_sorted() {
             return Err(Error::internal("an exchange's receivers are not in order"));
@@ -137,7 +115,7 @@ impl Router {
         let senders = exchange.senders.resolve(assignment).len();
         Ok(Self {
             rule,
-            keys: keys.iter().map(position).collect::<Result<_>>()?,
+            keys,
             exceptions: exchange.exceptions.clone(),
             groups,
             me: traffic.me,
@@ -188,29 +166,24 @@ impl Router {
     fn groups_of(&self, batch: &RecordBatch) -> Vec<u32> {
         let keys: Vec<_> = self.keys.iter().map(|&key| batch.column(key).clone()).collect();
         let group_of = |node: NodeId| self.receivers.binary_search(&node).ok().map(|at| at as u32);
-        let hashes = || key_hashes(&keys, batch.num_rows());
-        let (hashes, mut groups): (_, Vec<_>) = match &self.rule {
+        match &self.rule {
             Rule::Everyone => return vec![0; batch.num_rows()],
             Rule::ToNode => {
                 let nodes = keys[0].as_primitive::<Int64Type>().values().iter();
                 return nodes.map(|&node| group_of(NodeId(node as u32)).unwrap_or(DROPPED)).collect();
             }
-            Rule::Spread => {
-                let hashes = hashes();
-                let groups = hashes.iter().map(|&hash| range_of(hash, self.receivers.len()) as u32).collect();
-                (hashes, groups)
-            }
-            Rule::ToShards { assignment, group_of_shard } => {
-                let hashes = hashes();
-                let groups = hashes.iter().map(|&hash| group_of_shard[assignment.position_of(hash)]).collect();
-                (hashes, groups)
-            }
-        };
+            Rule::Spread(_) | Rule::ToShards { .. } => {}
+        }
+        let hashes = key_hashes(&keys, batch.num_rows());
+        let mut groups = self.rule.homes(&hashes);
         let stay = group_of(self.me).unwrap_or(self.me.0 % self.receivers.len() as u32);
-        if let Hot::Stay(hot) | Hot::Copied(hot) = &self.exceptions.hot {
-            let instead = if let Hot::Stay(_) = self.exceptions.hot { stay } else { self.groups as u32 - 1 };
-            let rows = groups.iter_mut().zip(&hashes);
-            rows.filter(|(_, hash)| hot.binary_search(hash).is_ok()).for_each(|(group, _)| *group = instead);
+        match &self.exceptions.hot {
+            Hot::None => {}
+            Hot::Stay(hot) => rule::staying(&keys, &hashes, hot).for_each(|row| groups[row] = stay),
+            Hot::Copied(hot) => {
+                let copied = groups.iter_mut().zip(&hashes).filter(|(_, hash)| hot.binary_search(hash).is_ok());
+                copied.for_each(|(group, _)| *group = self.groups as u32 - 1);
+            }
         }
         for nulls in keys.iter().filter(|_| self.exceptions.nulls_stay).filter_map(|key| key.nulls()) {
             (!nulls.inner()).set_indices().for_each(|row| groups[row] = stay);

@@ -312,3 +312,28 @@ async fn rows_without_columns_keep_their_count() {
     assert_eq!(counts.iter().sum::<usize>(), 100_000);
     assert!(counts.iter().all(|&rows| rows < 2 * model::BATCH_ROWS));
 }
+
+/// Each sender has every eighth key, so only a root that sorts them all together finds no gaps between them.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_broadcast_of_several_frames_is_sorted_as_a_whole() {
+    const KEYS: i64 = 400_000;
+    let (nodes, exchange) = (cluster(8), among_all(1, Route::Broadcast));
+    let roomy = |node: &Node| Governor::new(8 * POOL_BYTES, node._dir.path().into()).unwrap().account();
+    let attempts: Vec<_> =
+        nodes.iter().map(|it| it.exchanges.attempt(ATTEMPT, roomy(it), it.assignment.clone())).collect();
+    let reads = join_all(attempts.iter().map(|attempt| attempt.receive(&exchange, &[KEY]).try_collect::<Vec<_>>()));
+    let sends = async {
+        for (attempt, node) in attempts.iter().zip(0..) {
+            let keys = Int64Array::from_iter_values((0..KEYS).filter(|&key| remix(key as u64, 0) % 8 == node));
+            let batch = RecordBatch::try_new(schema_of([Type::BigInt]), vec![Arc::new(keys)]).unwrap();
+            attempt.send(&exchange, &[KEY], vec![stream::iter([Ok(batch)]).boxed()]).await.unwrap();
+        }
+        attempts.iter().for_each(|attempt| attempt.expect(exchange.id, KEYS as u64));
+    };
+    for batches in tokio::join!(sends, reads).1 {
+        let batches = batches.unwrap();
+        let keys = batches.iter().flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec());
+        assert!(is_all(&keys.collect::<Vec<_>>(), KEYS));
+    }
+    assert!(attempts.iter().filter(|attempt| attempt.received_bytes(exchange.id) < 1000).count() >= 7);
+}

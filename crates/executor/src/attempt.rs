@@ -16,6 +16,7 @@ use statistics::Collector;
 use crate::{
     Executor, Progress, Terms,
     branch::Branch,
+    local_copies,
     message::{Orders, Up},
     participant::Participant,
     report::{Coverage, Report},
@@ -154,6 +155,12 @@ impl Attempt {
                     expected.add_scan(&self.participant.shards_of(scan, nodes));
                 }
             });
+        }
+        // Each receiver must get every shard once, whether it reads it or is sent it. One has been counted above.
+        let assignment = &self.participant.assignment;
+        for (exchange, input) in stage.exchanges().into_iter().filter(|it| it.0.exceptions.holders_read) {
+            let shards = local_copies::shards_below(&self.participant, input, exchange.senders.resolve(assignment))?;
+            (1..exchange.receivers.resolve(assignment).len()).for_each(|_| expected.add_scan(&shards));
         }
         others.sort_unstable();
         others.dedup();

@@ -18,6 +18,7 @@ use tracing::Instrument;
 
 use crate::{
     hold::hold,
+    local_copies,
     message::{Orders, Up},
     participant::Participant,
     pipeline::Pipelines,
@@ -53,8 +54,13 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
     }
     for (exchange, input) in orders.stage.exchanges() {
         if participant.is_among(&exchange.senders) {
-            let (participant, exchange, columns) = (participant.clone(), exchange.clone(), input.columns.clone());
-            let lanes = pipelines.fragment(input)?;
+            let ((exchange, columns), lanes) = match exchange.exceptions.holders_read {
+                true => {
+                    (local_copies::addressed(exchange, input), pipelines.for_those_without_copies(exchange, input)?)
+                }
+                false => ((exchange.clone(), input.columns.clone()), pipelines.fragment(input)?),
+            };
+            let participant = participant.clone();
             let send =
                 async move { Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, lanes).await?)) };
             tasks.spawn(send.in_current_span());

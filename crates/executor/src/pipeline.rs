@@ -8,6 +8,10 @@ use std::{
     time::Instant,
 };
 
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    datatypes::{Field, Schema},
+};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use model::{
     Batches, Column, Error, Expr, HeldId, NodeId, Result, ShardId, Value,
@@ -17,14 +21,16 @@ use model::{
 use operators::ProbeFilter;
 use parking_lot::Mutex;
 
-use crate::{message::Orders, participant::Participant, progress::Started, report::Coverage};
+use crate::{message::Orders, padding, participant::Participant, progress::Started, report::Coverage};
 
 /// Turns fragments into streams. Nothing runs until a stream is polled.
 pub struct Pipelines<'a> {
-    participant: &'a Arc<Participant>,
+    pub participant: &'a Arc<Participant>,
     orders: &'a Orders,
     context: operators::Context,
-    coverage: Coverage,
+    pub coverage: Coverage,
+    /// While `on_shards` runs: what its scan reads instead of this node's own shards.
+    instead: Option<Vec<ShardId>>,
     /// In the order of the profile, if there is to be one, and found by the operator's address.
     meters: Vec<Arc<Meter>>,
     numbers: HashMap<*const Plan, usize>,
@@ -40,13 +46,19 @@ impl<'a> Pipelines<'a> {
             });
         }
         let context = operators::Context { account: participant.account.clone(), lanes: participant.node.lanes };
-        Self { participant, orders, context, coverage: Coverage::default(), meters, numbers }
+        Self { participant, orders, context, coverage: Coverage::default(), instead: None, meters, numbers }
     }
 
     /// The lanes of the fragment whose top operator is `plan`.
     pub fn fragment(&mut self, plan: &Plan) -> Result<Vec<Batches>> {
         self.coverage.fragments += 1;
         self.lanes(plan, &[])
+    }
+
+    /// The rows of a plan with one scan, which reads these shards. The caller answers for their coverage.
+    pub fn on_shards(&mut self, plan: &Plan, shards: Vec<ShardId>) -> Result<Batches> {
+        self.instead = Some(shards);
+        Ok(operators::merge(self.lanes(plan, &[])?))
     }
 
     pub fn finish(self) -> (Coverage, Vec<Arc<Meter>>) {
@@ -61,6 +73,9 @@ impl<'a> Pipelines<'a> {
             }
             Operator::Scan(scan) => self.scan(scan, &plan.columns, filters),
             Operator::Held { id, positions } => self.share(self.held(*id, positions.clone())?),
+            Operator::Exchange(exchange) if exchange.exceptions.holders_read => {
+                self.with_own_copies(exchange, &plan.inputs[0])?
+            }
             Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),
             Operator::Input => {
                 vec![
@@ -75,6 +90,10 @@ impl<'a> Pipelines<'a> {
                 let me = Expr::Literal(Value::Int(self.participant.me().0.into()), stamp.ty);
                 let map = Plan { operator: Operator::Map(vec![(stamp, me)]), ..plan.clone() };
                 operators::run(&map, vec![self.lanes(&plan.inputs[0], filters)?], &self.context)?
+            }
+            Operator::Join(join) if let Some(copied) = padding::copied_side(plan, join) => {
+                let inputs = plan.inputs.iter().map(|input| self.lanes(input, &[])).collect::<Result<_>>()?;
+                padding::join(self.participant, plan, copied, inputs, &self.context)?
             }
             Operator::Join(join) => {
                 // Only a probe side waits for the build sides above it, so only there are their filters ready in time.
@@ -119,8 +138,11 @@ impl<'a> Pipelines<'a> {
 
     /// The scan starts when the first of its lanes is polled, by when the joins above know their build sides' keys.
     fn scan(&mut self, scan: &Scan, delivered: &[Column], filters: &[ProbeFilter]) -> Vec<Batches> {
-        let shards = self.participant.shards_of(scan, &[self.participant.me()]);
-        self.coverage.add_scan(&shards);
+        let shards = self.instead.take().unwrap_or_else(|| {
+            let own = self.participant.shards_of(scan, &[self.participant.me()]);
+            self.coverage.add_scan(&own);
+            own
+        });
         let progress = self.participant.progress.add_scan(self.participant.snapshot.rows(scan.table));
         let started =
             start_scan(self.participant.clone(), scan.clone(), delivered.to_vec(), shards, filters.to_vec(), progress);
@@ -144,7 +166,7 @@ impl<'a> Pipelines<'a> {
     }
 
     /// Lanes that take turns at one stream.
-    fn share(&self, batches: Batches) -> Vec<Batches> {
+    pub fn share(&self, batches: Batches) -> Vec<Batches> {
         if self.context.lanes == 1 {
             return vec![batches];
         }
@@ -155,6 +177,16 @@ impl<'a> Pipelines<'a> {
         };
         (0..self.context.lanes).map(|_| stream::try_unfold(shared.clone(), take_turn).boxed()).collect()
     }
+}
+
+pub fn with_column(batch: &RecordBatch, column: ArrayRef) -> Result<RecordBatch> {
+    let field = Arc::new(Field::new(format!("c{}", batch.num_columns()), column.data_type().clone(), true));
+    let fields: Vec<_> = batch.schema_ref().fields().iter().cloned().chain([field]).collect();
+    Ok(RecordBatch::try_new(Arc::new(Schema::new(fields)), [batch.columns(), &[column]].concat())?)
+}
+
+pub fn without_last_columns(batch: &RecordBatch, count: usize) -> Result<RecordBatch> {
+    Ok(batch.project(&(0..batch.num_columns() - count).collect::<Vec<_>>())?)
 }
 
 async fn start_scan(

@@ -144,7 +144,9 @@ impl Campaign {
             let cluster = (first + at) % self.clusters.len();
             // Most ways to send less pay only on large tables, and some only when their rivals are away.
             let size = dice.pick(&[1, 30, 1000, 100_000]);
-            let without = dice.pick(&["none", "none", "reduction", "early_aggregation, few_receivers"]);
+            // On two or three nodes, reading local copies would leave the other techniques little to do.
+            let rivals = ["local_copies, reduction", "local_copies, early_aggregation, few_receivers"];
+            let without = dice.pick(&["none", "none", "local_copies", rivals[0], rivals[1]]);
             let settings = format!(
                 "SET shardline.join_strategy = {strategy}; SET shardline.adaptive = {adaptive}; \
                  SET shardline.estimate_scale = {scale}; SET shardline.size_scale = {size}; \

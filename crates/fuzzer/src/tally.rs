@@ -27,11 +27,11 @@ const FEATURES: &str = "Stage 2|Stage 3|Stage 4|Hold #|Held #|Planned again: wil
 impl Tally {
     pub fn count_plan(&mut self, lines: &[String]) {
         let mut features = vec![];
-        // How far the joins above the current line are indented.
-        let mut joins: Vec<usize> = vec![];
+        // The joins above the current line: how far each is indented, and its kind.
+        let mut joins: Vec<(usize, &str)> = vec![];
         for line in lines {
             let (text, indent) = (line.trim_start(), line.len() - line.trim_start().len());
-            joins.retain(|&above| above < indent);
+            joins.retain(|&(above, _)| above < indent);
             features.extend(FEATURES.split('|').find(|it| text.starts_with(it)).map(str::to_owned));
             features.extend(["spilled", "gave up"].into_iter().filter(|it| text.contains(it)).map(str::to_owned));
             if let Some(techniques) = text.strip_prefix("Techniques: ") {
@@ -40,9 +40,12 @@ impl Tally {
             if text.starts_with("Partial aggregate") && !joins.is_empty() {
                 features.push("Partial aggregate below a join".into());
             }
+            if let Some((_, join)) = joins.last().filter(|_| text.contains("hot keys go to all")) {
+                features.push(format!("{join} that copies the partners of hot keys"));
+            }
             if let Some((join, _)) = text.split_once(", builds ") {
                 features.push(format!("{join})"));
-                joins.push(indent);
+                joins.push((indent, join.split(" (").next().unwrap_or(join)));
             }
         }
         self.plans += 1;

@@ -166,6 +166,9 @@ pub struct Exceptions {
     /// Rows with a NULL in their key stay.
     pub nulls_stay: bool,
     pub hot: Hot,
+    /// For a broadcast or a gather of a scan with filters and maps: a receiver that has a copy of a shard computes that
+    /// shard's rows itself, and is not sent them.
+    pub holders_read: bool,
 }
 
 /// The hashes of hot keys, in order, and what becomes of their rows.
@@ -173,8 +176,9 @@ pub struct Exceptions {
 pub enum Hot {
     #[default]
     None,
+    /// But at least one row with each key goes where it hashes to.
     Stay(Vec<u64>),
-    /// They go to every receiver.
+    /// They go to every receiver. An outer join pads them only where they hash to.
     Copied(Vec<u64>),
 }
 

@@ -33,6 +33,8 @@ pub struct Assignment {
     starts: Vec<u64>,
     shards: Vec<(ShardId, NodeId)>,
     owners: Vec<NodeId>,
+    /// Of all shards, on nodes that are not avoided.
+    copies: usize,
 }
 
 impl Assignment {
@@ -46,7 +48,8 @@ impl Assignment {
         let mut owners: Vec<_> = shards.iter().map(|&(_, owner)| owner).collect();
         owners.sort_unstable();
         owners.dedup();
-        Ok(Self { starts: map.shards.iter().map(|shard| shard.start).collect(), shards, owners })
+        let copies = map.shards.iter().flat_map(|shard| &shard.copies).filter(|it| !avoided.contains(&it.node)).count();
+        Ok(Self { starts: map.shards.iter().map(|shard| shard.start).collect(), shards, owners, copies })
     }
 
     /// The position in `shards()` of the shard that holds this key hash.
@@ -58,6 +61,11 @@ impl Assignment {
     /// Every shard with its owner, in the order of the hash space.
     pub fn shards(&self) -> &[(ShardId, NodeId)] {
         &self.shards
+    }
+
+    /// How many nodes could read a shard in this attempt.
+    pub fn mean_copies(&self) -> f64 {
+        self.copies as f64 / self.shards.len().max(1) as f64
     }
 
     /// Every node that owns a shard, in order.

@@ -1,5 +1,6 @@
 //! The price of moving and of working on rows. Its unit is one byte on the wire.
 
+use itertools::Itertools;
 use model::{Column, plan::MERGED_BROADCAST_BYTES};
 
 use crate::estimate::{ColumnEstimate, Estimate, drawn};
@@ -51,6 +52,11 @@ pub fn table(rows: f64, row_bytes: f64, nodes: f64, memory_bytes: f64) -> f64 {
     work(BUILD_ROWS * rows * nodes, nodes) + SPILL * beyond * nodes
 }
 
+/// The same for a join that sets a bit for each row, which is no more work than passing over it.
+pub fn bitmap(rows: f64, row_bytes: f64, nodes: f64, memory_bytes: f64) -> f64 {
+    work(rows * nodes, nodes) + SPILL * (2.0 * rows * row_bytes - memory_bytes).max(0.0) * nodes
+}
+
 /// One exchange.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
@@ -91,6 +97,21 @@ impl Traffic {
         )
     }
 
+    /// Each receiver has `held_share` of the rows already, and is sent the rest by their owners.
+    pub fn to_those_without_copies(rows: &Estimate, senders: f64, receivers: f64, held_share: f64) -> Self {
+        let sent = rows.rows * receivers * (1.0 - held_share);
+        let pairs = drawn(senders * receivers, sent);
+        let wire_bytes = sent * encoded_row_bytes(rows, sent / pairs.max(1.0)) + pairs * PAIR_BYTES;
+        let fewest = senders.min(receivers);
+        Self::new(wire_bytes, wire_bytes / fewest, senders.max(receivers), work(SHUFFLED_ROWS * sent, fewest))
+    }
+
+    /// About the cost of a shuffle to as many of the `owners` as these rows deserve.
+    pub fn any_shuffle(rows: &Estimate, senders: f64, owners: f64) -> f64 {
+        let receivers = (rows.rows * encoded_row_bytes(rows, rows.rows / senders) / FELT_BYTES).clamp(1.0, owners);
+        Self::shuffle(rows, senders, receivers, senders * receivers, 0.0).cost
+    }
+
     pub fn and(self, other: Self) -> Self {
         Self { wire_bytes: self.wire_bytes + other.wire_bytes, cost: self.cost + other.cost }
     }
@@ -103,9 +124,13 @@ impl Traffic {
 }
 
 /// The share of the rows that the commonest value of `key` sends to one node. NULL is such a value.
+///
+/// The commonest values of one table's columns may well go together. Those of different tables are taken not to.
 pub fn skew(rows: &Estimate, key: &[Column]) -> f64 {
-    let commonest = |it: ColumnEstimate| it.hot_share.max(it.null_share).max(1.0 / it.distinct);
-    key.iter().map(|&column| commonest(rows.of(column))).fold(1.0, f64::min)
+    let commonest = |it: &ColumnEstimate| it.hot_share.max(it.null_share).max(1.0 / it.distinct);
+    let columns = key.iter().map(|&column| rows.of(column)).sorted_by(|a, b| a.source_rows.total_cmp(&b.source_rows));
+    let tables = columns.as_slice().chunk_by(|a, b| a.source_rows == b.source_rows);
+    tables.map(|table| table.iter().map(commonest).fold(1.0, f64::min)).product()
 }
 
 /// What a row takes on the wire in frames of `frame_rows`.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use itertools::Itertools;
 use model::{
     Aggregate, AggregateCall, Column, ColumnId, ColumnStats, Comparison, Expr, Function, Type, Value,
-    logical::JoinKind, plan::{JoinKey, Side},
+    logical::JoinKind,
+    plan::{JoinKey, Side},
 };
 
 use crate::{conditions::hashes_as, partitioning::column_of};
@@ -203,7 +204,9 @@ impl Matching {
         if matches!(kind, JoinKind::Inner | JoinKind::Left | JoinKind::Full) {
             let (lefts, rights) = columns.split_at_mut(left.columns.len());
             let [a, b] = [Side::Left, Side::Right].map(|side| keys.iter().map(|it| column_of(it, side)).collect_vec());
-            for (own, share) in [(lefts, repeated_share(left, &a, right, &b)), (rights, repeated_share(right, &b, left, &a))] {
+            for (own, share) in
+                [(lefts, repeated_share(left, &a, right, &b)), (rights, repeated_share(right, &b, left, &a))]
+            {
                 own.iter_mut().for_each(|it| it.hot_share = it.hot_share.max(share * (1.0 - it.null_share)));
             }
         }

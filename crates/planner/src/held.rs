@@ -57,6 +57,8 @@ pub struct Held {
     /// As in `Checkpoint`, but corrected by the measurement.
     pub full_rows: f64,
     pub reduced: bool,
+    id: HeldId,
+    made_by: Arc<Candidate>,
 }
 
 /// A result that a stage is to hold.
@@ -82,6 +84,10 @@ impl Pending {
 impl Knowledge {
     pub fn held(&self, origin: Origin) -> Option<&Held> {
         self.held.iter().rev().find(|it| it.0 == origin).map(|it| &it.1)
+    }
+
+    pub fn made_by(&self, id: HeldId) -> Option<&Arc<Candidate>> {
+        self.held.iter().find(|it| it.1.id == id).map(|it| &it.1.made_by)
     }
 
     /// The held results of a graph that are in no later one.
@@ -196,7 +202,16 @@ impl Knowledge {
         leaf.summarized = candidate.summarized;
         let full_rows =
             if leaf.partitioning.is_replicated() { rows / leaf.summarized.unwrap_or(1.0).max(1e-9) } else { full_rows };
-        self.held.push((checkpoint.origin, Held { candidate: Arc::new(leaf), full_rows, reduced: checkpoint.reduced }));
+        self.held.push((
+            checkpoint.origin,
+            Held {
+                candidate: Arc::new(leaf),
+                full_rows,
+                reduced: checkpoint.reduced,
+                id: hold.id,
+                made_by: candidate.clone(),
+            },
+        ));
     }
 }
 

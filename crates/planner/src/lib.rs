@@ -25,6 +25,7 @@ mod hindsight;
 mod joins;
 mod late;
 mod learned;
+mod local_copies;
 mod movement;
 mod normalize;
 mod once;

@@ -122,7 +122,8 @@ impl Search<'_> {
         let traffic = Traffic::copies(&input.estimate, share, (hot.len() as f64).min(nodes), nodes);
         // The other rows cross no wire, but they wait in the node's outbox.
         let waiting = cost::table(input.rows() / nodes, input.estimate.row_bytes(), nodes, self.memory_bytes());
-        let step = Step::Exchange(route, Exceptions { nulls_stay: false, hot: Hot::Copied(hot) }, traffic.wire_bytes);
+        let step =
+            Step::Exchange(route, Exceptions { hot: Hot::Copied(hot), ..Exceptions::default() }, traffic.wire_bytes);
         Arc::new(Candidate {
             partitioning: Partitioning::hashed(place, key),
             ..input.wrapped(step, traffic.cost + waiting)
@@ -159,12 +160,21 @@ impl Search<'_> {
     /// Gives their number, the second hop and the cost of both, if that is less than the `direct` one's.
     fn relays(&self, rows: &Estimate, senders: f64, place: &Place, skew: f64, direct: Traffic) -> Option<Relayed> {
         let receivers = place.nodes().len() as f64;
-        let ranges = if let Place::Exactly(_) = place { receivers } else { self.context.assignment.shards().len() as f64 };
+        let ranges =
+            if let Place::Exactly(_) = place { receivers } else { self.context.assignment.shards().len() as f64 };
         self.relays_to(rows, senders, receivers, ranges, skew, direct)
     }
 
     /// The receivers have this many `ranges` of the hash space between them.
-    fn relays_to(&self, rows: &Estimate, senders: f64, receivers: f64, ranges: f64, skew: f64, direct: Traffic) -> Option<Relayed> {
+    fn relays_to(
+        &self,
+        rows: &Estimate,
+        senders: f64,
+        receivers: f64,
+        ranges: f64,
+        skew: f64,
+        direct: Traffic,
+    ) -> Option<Relayed> {
         // A second hop sends the rows twice, and can save only what the pairs cost.
         let may_pay = direct.wire_bytes < 4.0 * cost::PAIR_BYTES * senders * receivers && self.uses(Technique::Relays);
         let hops = self.counts_below(senders.min(receivers) as usize).take_while(|_| may_pay).map(|count| {

@@ -54,7 +54,10 @@ impl Search<'_> {
             return Arc::new(read);
         }
         let cost = (plain.cost + STAGE_BYTES * receivers) / self.twins[at].scans as f64;
-        if cost >= plain.cost || receivers < self.owners.len() as f64 || !self.uses(Technique::BroadcastOnce) {
+        if cost >= self.sparing_holders(plain.clone(), receivers).cost
+            || receivers < self.owners.len() as f64
+            || !self.uses(Technique::BroadcastOnce)
+        {
             return plain;
         }
         let plain = plain.using(Technique::BroadcastOnce);

@@ -15,7 +15,7 @@ use model::{
 use crate::{
     Technique,
     candidate::{Candidate, Step},
-    cost::STAGE_BYTES,
+    cost::{STAGE_BYTES, Traffic},
     estimate::{ColumnEstimate, Estimate},
     partitioning::{column_of, may_reduce, opposite},
     search::Search,
@@ -56,7 +56,10 @@ impl Pair<'_> {
         let hashed = self.by_buckets(side, mover, &held, share);
         let forms = exact.into_iter().chain(hashed).map(|it| mover.changed(it.using(Technique::Reduction)));
 
-        Some(Mover { reduced_by: Some(source.clone()), ..forms.min_by(|a, b| a.price(1.0).total_cmp(&b.price(1.0)))? })
+        let price = |it: &Mover| it.shuffle_price(search.owners.len() as f64);
+        let mut best = forms.min_by(|a, b| price(a).total_cmp(&price(b)))?;
+        best.reduced_by = Some(source.clone());
+        Some(best)
     }
 
     /// Sends the buckets that the keys hash into instead of the keys, and lets a few rows pass by chance. With `2^b`
@@ -66,7 +69,9 @@ impl Pair<'_> {
         let (input, [ours, theirs]) = (&mover.candidate, self.search.spare.buckets);
         let keys = source.estimate.groups(&self.key_columns(opposite(side)));
         // Where one more bit for each key, to each node, costs what it saves in rows that pass by chance.
-        let per_key = mover.wire_bytes * (1.0 - share) * 8.0 * std::f64::consts::LN_2 / (keys * input.nodes());
+        let price = |rows: &Estimate| Traffic::any_shuffle(rows, input.nodes(), self.search.owners.len() as f64);
+        let avoidable = price(&input.estimate) - price(&input.estimate.filtered(share));
+        let per_key = avoidable * 8.0 * std::f64::consts::LN_2 / (keys * input.nodes());
         let buckets = (keys * per_key).min(2_f64.powi(62));
         if per_key < MIN_BUCKETS_PER_KEY || !self.search.uses(Technique::KeyBuckets) {
             return None;

@@ -1,6 +1,6 @@
 //! What may be done to a side of a join before it moves: make it smaller, and measure it.
 
-use std::sync::Arc;
+use std::{cell::OnceCell, sync::Arc};
 
 use expression::is_volatile;
 use itertools::Itertools;
@@ -14,7 +14,7 @@ use crate::{
     Technique,
     candidate::{Candidate, Origin, Step},
     conditions::is_not_null,
-    cost::{self, STAGE_BYTES},
+    cost::{self, STAGE_BYTES, Traffic},
     graph::includes,
     held::INLINE_ROWS,
     partitioning::{column_of, may_reduce, opposite},
@@ -43,6 +43,7 @@ pub struct Mover {
     pub candidate: Arc<Candidate>,
     /// About what sending it once takes.
     pub wire_bytes: f64,
+    shuffle_price: OnceCell<f64>,
     /// The plan of the side that it was made from.
     pub plan: Arc<Candidate>,
     /// The plan of the other side whose keys have reduced it. That plan is paid for only where it is joined.
@@ -51,15 +52,28 @@ pub struct Mover {
 
 impl Mover {
     pub fn plain(plan: &Arc<Candidate>) -> Self {
-        Self { candidate: plan.clone(), wire_bytes: wire_bytes(plan), plan: plan.clone(), reduced_by: None }
+        Self {
+            candidate: plan.clone(),
+            wire_bytes: wire_bytes(plan),
+            shuffle_price: OnceCell::new(),
+            plan: plan.clone(),
+            reduced_by: None,
+        }
     }
 
     pub fn changed(&self, candidate: Arc<Candidate>) -> Self {
-        Self { wire_bytes: wire_bytes(&candidate), candidate, ..self.clone() }
+        Self { wire_bytes: wire_bytes(&candidate), shuffle_price: OnceCell::new(), candidate, ..self.clone() }
     }
 
-    pub fn price(&self, copies: f64) -> f64 {
-        self.candidate.cost + self.wire_bytes * copies
+    /// What having it on every one of these nodes costs, roughly, to choose among the forms of a side.
+    pub fn broadcast_price(&self, receivers: f64) -> f64 {
+        self.candidate.cost + self.wire_bytes * receivers
+    }
+
+    /// The same for a shuffle among at most this many nodes.
+    pub fn shuffle_price(&self, owners: f64) -> f64 {
+        let price = || Traffic::any_shuffle(&self.candidate.estimate, self.candidate.nodes(), owners);
+        self.candidate.cost + self.shuffle_price.get_or_init(price)
     }
 
     fn is_reduced(&self) -> bool {

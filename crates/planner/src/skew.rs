@@ -1,15 +1,17 @@
 //! Keys that would pile up on one node in a join's shuffle. Their rows stay where they are instead.
 //!
 //! A NULL key matches nothing, so it may be anywhere. A hot key's partners on the other side are copied to every node,
-//! which is a broadcast join for those keys alone, and legal where that is. Its result is partitioned by nothing.
+//! which is a broadcast join for those keys alone. Its result is partitioned by nothing.
 
 use std::{collections::HashMap, sync::Arc};
 
+use expression::is_volatile;
 use itertools::Itertools;
 use model::{
     Column, ColumnId, ColumnStats, Value,
     hash::key_hashes,
-    plan::{Exceptions, Hot, Side},
+    logical::JoinKind,
+    plan::{Exceptions, Hot, Join, Side},
 };
 
 use crate::{
@@ -61,7 +63,7 @@ impl CommonValues {
         let Some(parts) = key.iter().map(values).collect::<Option<Vec<_>>>() else { return vec![] };
         let hashed = |parts: Vec<(_, &Value, f64)>| {
             let arrays = parts.iter().map(|&(ty, value, _)| Value::to_array(ty, [value])).collect_vec();
-            (key_hashes(&arrays, 1)[0], parts.iter().map(|it| it.2).fold(1.0, f64::min))
+            (key_hashes(&arrays, 1)[0], parts.iter().map(|it| it.2).fold(cost::skew(&plan.estimate, key), f64::min))
         };
         parts.into_iter().multi_cartesian_product().map(hashed).collect()
     }
@@ -102,7 +104,7 @@ impl Pair<'_> {
     ) -> Option<f64> {
         let (search, receivers) = (self.search, place.nodes().len() as f64);
         let is_whole = matches!(place, Place::Exactly(_)) || place.nodes().len() == search.owners.len();
-        let is_legal = may_replicate(self.join.kind, opposite(side)) && is_whole && receivers > 1.0;
+        let is_legal = self.may_copy_partners_of(side, hot) && is_whole && receivers > 1.0;
         let least = HOT_LOAD / receivers;
         if !is_legal
             || hot.in_place
@@ -133,6 +135,18 @@ impl Pair<'_> {
         self.offer(choices, side, &stays, &copies).then_some(hottest * receivers)
     }
 
+    /// An outer join pads a copied row only on the node that its key hashes to, which gets a few of the hot rows. So
+    /// any one of those must match it if any other would.
+    fn may_copy_partners_of(&self, side: Side, hot: Shuffled) -> bool {
+        let Join { kind, residual, .. } = &*self.join;
+        let key_decides = || {
+            self.key_columns(side).iter().all(|column| hot.key.contains(column))
+                && !is_volatile(residual)
+                && !residual.columns().into_iter().any(|column| hot.plan.estimate.has(column))
+        };
+        may_replicate(*kind, opposite(side)) || matches!(kind, JoinKind::Left | JoinKind::Full) && key_decides()
+    }
+
     /// `share` is that of the hot rows.
     fn shuffled(&self, side: Side, it: Shuffled, place: &Place, hot: Hot, share: f64) -> Arc<Candidate> {
         // On a side that may be reduced, such rows have been dropped.
@@ -140,7 +154,7 @@ impl Pair<'_> {
         let nulls_stay = !may_reduce(self.join.kind, side)
             && it.key.iter().all(|&column| is_strict(column))
             && it.key.iter().any(|&column| self.may_pile_up_nulls(it.plan, column));
-        self.search.shuffle_except(it.plan, it.key, place, Exceptions { nulls_stay, hot }, share)
+        self.search.shuffle_except(it.plan, it.key, place, Exceptions { nulls_stay, hot, holders_read: false }, share)
     }
 
     pub fn may_pile_up_nulls(&self, plan: &Candidate, column: Column) -> bool {

@@ -25,6 +25,9 @@ use crate::{
     skew::Shuffled,
 };
 
+/// A bitmap that is sparser than this is larger than a hash table, and is not made.
+const MOST_BITS_PER_KEY: f64 = 100.0;
+
 pub struct Pair<'a> {
     pub search: &'a Search<'a>,
     pub graph: &'a Graph,
@@ -105,7 +108,8 @@ impl<'a> Pair<'a> {
         }
         if shuffles {
             let pairs = movers[0].iter().cartesian_product(&movers[1]).filter(|(left, right)| left.goes_with(right));
-            let price = |(left, right): &(&Mover, &Mover)| left.price(1.0) + right.price(1.0);
+            let owners = self.search.owners.len() as f64;
+            let price = |(left, right): &(&Mover, &Mover)| left.shuffle_price(owners) + right.shuffle_price(owners);
             let form =
                 |(left, right): &(&Mover, &Mover)| left.candidate.summarized.or(right.candidate.summarized).is_some();
             cheapest(pairs, form, price).for_each(|(left, right)| self.shuffle_both(choices, left, right));
@@ -113,14 +117,14 @@ impl<'a> Pair<'a> {
     }
 
     fn broadcast(&self, choices: &mut Choices, side: Side, movers: &[Mover], stays: &Arc<Candidate>) {
-        let partners = partners(movers, stays, stays.nodes());
+        let partners = partners(movers, stays, |mover| mover.broadcast_price(stays.nodes()));
         let stays = &self.search.pinned(stays);
         for mover in partners {
             let moved = match stays.partitioning.only_node() {
                 Some(node) => self.search.gather(&self.measured(side, mover, 1.0), node),
                 None => self.search.broadcast_once(&self.measured(side, mover, stays.nodes()), stays.nodes()),
             };
-            self.offer(choices, side, &moved, stays);
+            self.offer(choices, side, &self.search.sparing_holders(moved, stays.nodes()), stays);
         }
     }
 
@@ -134,7 +138,7 @@ impl<'a> Pair<'a> {
         };
         let [key, own_key] =
             [side, opposite(side)].map(|side| keys.iter().map(|key| column_of(key, side)).collect_vec());
-        for mover in partners(movers, stays, 1.0) {
+        for mover in partners(movers, stays, |mover| mover.shuffle_price(self.search.owners.len() as f64)) {
             let (moves, stays) = self.before_shuffle(side, mover, &Mover::plain(stays));
             let moves = Shuffled { plan: &moves, key: &key, in_place: false };
             self.meet(choices, side, moves, Shuffled { plan: &stays, key: &own_key, in_place: true }, &place);
@@ -226,11 +230,11 @@ impl<'a> Pair<'a> {
     }
 }
 
-/// The forms of a side that are cheapest to send `copies` times to a plan of the other side.
-fn partners<'a>(movers: &'a [Mover], stays: &Arc<Candidate>, copies: f64) -> Vec<&'a Mover> {
+/// The forms of a side that are cheapest to send to a plan of the other side.
+fn partners<'a>(movers: &'a [Mover], stays: &Arc<Candidate>, price: impl Fn(&Mover) -> f64) -> Vec<&'a Mover> {
     let stays = Mover::plain(stays);
     let movers = movers.iter().filter(|mover| mover.goes_with(&stays));
-    cheapest(movers, |mover| mover.candidate.summarized.is_some(), |mover| mover.price(copies)).collect()
+    cheapest(movers, |mover| mover.candidate.summarized.is_some(), |mover| price(mover)).collect()
 }
 
 /// The cheapest that is not summarized, and the cheapest that is.
@@ -265,8 +269,24 @@ impl Search<'_> {
         };
         let table =
             |side: &Candidate| cost::table(on_each(side), side.estimate.row_bytes(), nodes, self.memory_bytes());
-        let (build, probe, building) = match (table(left), table(right)) {
-            (building, other) if building < other => (Side::Left, right, building),
+        // Where only keys matter, integers need no more than a bit each. Nothing is lost by building on a broadcast,
+        // since no filter from the other side could reach its scan.
+        let is_set_of_integers = matches!(join.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_))
+            && join.residual == Expr::TRUE
+            && matches!(right.step, Step::Exchange(Route::Broadcast, ..))
+            && join
+                .keys
+                .iter()
+                .map(|key| right.estimate.of(key.right).range_bits)
+                .sum::<Option<f64>>()
+                .is_some_and(|bits| bits.exp2() < MOST_BITS_PER_KEY * right.rows());
+        let for_right = match is_set_of_integers {
+            true => cost::bitmap(right.rows(), right.estimate.row_bytes(), nodes, self.memory_bytes()),
+            false => table(right),
+        };
+        let probing = |side: &Candidate| cost::work(on_each(side) * nodes, nodes);
+        let (build, probe, building) = match (table(left), for_right) {
+            (building, other) if building + probing(right) < other + probing(left) => (Side::Left, right, building),
             (_, building) => (Side::Right, left, building),
         };
         let probes = on_each(probe) * nodes;

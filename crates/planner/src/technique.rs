@@ -19,9 +19,10 @@ pub enum Technique {
     FewReceivers,
     Relays,
     Sampling,
+    LocalCopies,
 }
 
-const NAMES: [(Technique, &str); 13] = [
+const NAMES: [(Technique, &str); 14] = [
     (Technique::Reduction, "reduction"),
     (Technique::KeyBuckets, "key_buckets"),
     (Technique::EarlyAggregation, "early_aggregation"),
@@ -35,6 +36,7 @@ const NAMES: [(Technique, &str); 13] = [
     (Technique::FewReceivers, "few_receivers"),
     (Technique::Relays, "relays"),
     (Technique::Sampling, "sampling"),
+    (Technique::LocalCopies, "local_copies"),
 ];
 
 /// A set of techniques. As text, it is their names with commas between them, or `none`, or `all`.

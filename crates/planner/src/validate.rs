@@ -13,10 +13,12 @@ use itertools::Itertools;
 use model::{
     Assignment, Column, Distribution, Error, Expr, HeldId, NodeId, Result, Table, TableId,
     logical::JoinKind,
-    plan::{Exceptions, Exchange, Hot, Job, Join, Operator, Plan, Route, Scan, Sink, Stage},
+    plan::{Exceptions, Exchange, Hot, Job, Join, Operator, Plan, Route, Scan, Side, Sink, Stage},
 };
 
-use crate::{Context, Goal, conditions::hashes_as, prune, search::is_repeatable, tree::window_reads};
+use crate::{
+    Context, Goal, conditions::hashes_as, partitioning::column_of, prune, search::is_repeatable, tree::window_reads,
+};
 
 pub struct Validator {
     assignment: Arc<Assignment>,
@@ -177,9 +179,7 @@ impl Validator {
             }
             Operator::Input => return (nodes == [self.coordinator]).then(|| Rows::on([self.coordinator], &[])),
             Operator::Join(join) => {
-                let is_sent_back =
-                    |it: &Plan| matches!(it.operator, Operator::Exchange(Exchange { route: Route::ToNode(_), .. }));
-                return joined(join, &inputs[0], &inputs[1], is_sent_back(&plan.inputs[0]));
+                return joined(join, &inputs[0], &inputs[1], &plan.inputs);
             }
             Operator::Union if inputs.iter().all(|input| input.homes.is_none()) => true,
             Operator::Union => {
@@ -224,6 +224,21 @@ impl Validator {
         })
     }
 
+    /// Whether each of a shard's holders would make the same rows of it.
+    fn is_read_from_shards(&self, plan: &Plan) -> bool {
+        match &plan.operator {
+            Operator::Scan(scan) => {
+                let is_hashed = |table: &Arc<Table>| matches!(table.distribution, Distribution::Hashed(_));
+                !is_volatile(&scan.filter) && self.tables.get(&scan.table).is_some_and(is_hashed)
+            }
+            Operator::Filter(condition) => !is_volatile(condition) && self.is_read_from_shards(&plan.inputs[0]),
+            Operator::Map(exprs) => {
+                !exprs.iter().any(|(_, expr)| is_volatile(expr)) && self.is_read_from_shards(&plan.inputs[0])
+            }
+            _ => false,
+        }
+    }
+
     fn exchange(&self, plan: &Plan, exchange: &Exchange, nodes: &[NodeId], wanted: Option<u64>) -> Result<Rows> {
         let input = &plan.inputs[0];
         require(exchange.receivers.resolve(&self.assignment) == nodes, "an exchange's receivers are not its readers")?;
@@ -244,8 +259,10 @@ impl Validator {
             (Route::ToShards(key), _) => Rows::on(self.assignment.owners().iter().copied(), key),
             (Route::Spread(key), _) => Rows { spread: Some(nodes.to_vec()), ..Rows::on(nodes.iter().copied(), key) },
         };
-        let Exceptions { nulls_stay, hot } = &exchange.exceptions;
-        require(!rows.key.is_empty() || exchange.exceptions == Exceptions::default(), "exceptions without a key")?;
+        let Exceptions { nulls_stay, hot, holders_read } = &exchange.exceptions;
+        require(!rows.key.is_empty() || !nulls_stay && *hot == Hot::None, "exceptions without a key")?;
+        let goes_to_all = matches!(exchange.route, Route::Gather | Route::Broadcast);
+        require(!holders_read || goes_to_all && self.is_read_from_shards(input), "holders could read other rows")?;
         if let Hot::Stay(hashes) | Hot::Copied(hashes) = hot {
             require(hashes.is_sorted(), "hot keys are not in order")?;
         }
@@ -256,18 +273,36 @@ impl Validator {
     }
 }
 
-fn joined(join: &Join, left: &Rows, right: &Rows, left_was_fetched: bool) -> Option<Rows> {
+fn joined(join: &Join, left: &Rows, right: &Rows, inputs: &[Plan]) -> Option<Rows> {
     let (keeps_left, keeps_right) =
         (!matches!(join.kind, JoinKind::Inner | JoinKind::Semi), join.kind == JoinKind::Full);
-    // For its hot keys it is a broadcast join.
+    // For its hot keys it is a broadcast join. A copied row is padded only where it hashes to, on the evidence of the
+    // few hot rows that go there, so each must match it if any would.
+    let key_decides = |hot: &Rows, plan: &Plan, side| {
+        let is_hashed = |key| hot.key.iter().flatten().any(|it| it.0 == column_of(key, side));
+        let reads_it = join.residual.columns().iter().any(|column| plan.columns.contains(column));
+        join.keys.iter().all(is_hashed) && !reads_it && !is_volatile(&join.residual)
+    };
+    let pads = matches!(join.kind, JoinKind::Left | JoinKind::Full);
     let has_hot_keys = match (&left.hot, &right.hot) {
         (Hot::None, Hot::None) => false,
-        (Hot::Stay(ours), Hot::Copied(theirs)) if ours == theirs && !keeps_right => true,
-        (Hot::Copied(ours), Hot::Stay(theirs)) if ours == theirs && join.kind == JoinKind::Inner => true,
+        (Hot::Stay(ours), Hot::Copied(theirs))
+            if ours == theirs && (!keeps_right || key_decides(left, &inputs[0], Side::Left)) =>
+        {
+            true
+        }
+        (Hot::Copied(ours), Hot::Stay(theirs))
+            if ours == theirs
+                && (join.kind == JoinKind::Inner || pads && key_decides(right, &inputs[1], Side::Right)) =>
+        {
+            true
+        }
         _ => return None,
     };
     // Rows that match have the same stamp, and so are on one node.
     if join.keys.iter().any(|key| (Some(key.left), Some(key.right)) == (left.stamp, right.stamp)) && !keeps_right {
+        let left_was_fetched =
+            matches!(inputs[0].operator, Operator::Exchange(Exchange { route: Route::ToNode(_), .. }));
         let turned = join.kind == JoinKind::Inner && left_was_fetched;
         let mut rows = if turned { right } else { left }.clone();
         for key in &join.keys {

@@ -118,7 +118,7 @@ fn a_padded_key_does_not_keep_groups_together() {
 fn shuffled_except(first: u32, nulls_stay: bool, hot: Hot) -> Plan {
     let mut plan = moved(Route::ToShards(vec![column(first + 1)]), scan(BY_FIRST, first));
     if let Operator::Exchange(exchange) = &mut plan.operator {
-        exchange.exceptions = Exceptions { nulls_stay, hot };
+        exchange.exceptions = Exceptions { nulls_stay, hot, holders_read: false };
     }
     plan
 }
@@ -131,10 +131,46 @@ fn hot_keys_stay_only_where_their_partners_are_copied() {
     let (stay, copied) = (|| Hot::Stay(vec![7]), || Hot::Copied(vec![7]));
     assert!(with(JoinKind::Inner, stay(), copied()) && with(JoinKind::Inner, copied(), stay()));
     assert!(with(JoinKind::Left, stay(), copied()));
-    assert!(!with(JoinKind::Left, copied(), stay()) && !with(JoinKind::Full, stay(), copied()));
+    assert!(!with(JoinKind::Semi, copied(), stay()) && !with(JoinKind::Anti, copied(), stay()));
     assert!(!with(JoinKind::Inner, stay(), Hot::None) && !with(JoinKind::Inner, copied(), copied()));
     assert!(!with(JoinKind::Inner, stay(), Hot::Copied(vec![8])));
     assert!(!is_valid(shuffled_except(0, false, copied())));
+}
+
+#[test]
+fn a_preserved_side_is_copied_only_if_the_key_alone_decides_a_match() {
+    let (stay, copied) = (|| Hot::Stay(vec![7]), || Hot::Copied(vec![7]));
+    for (kind, left, right, hot_column) in [
+        (JoinKind::Left, copied(), stay(), 2),
+        (JoinKind::Full, copied(), stay(), 2),
+        (JoinKind::Full, stay(), copied(), 0),
+    ] {
+        let with = |keys: &[_], residual: Expr| {
+            let (left, right) = (shuffled_except(0, false, left.clone()), shuffled_except(2, false, right.clone()));
+            let mut plan = join(kind, left, right, keys);
+            if let Operator::Join(join) = &mut plan.operator {
+                join.residual = residual;
+            }
+            is_valid(plan)
+        };
+        let reads = |id| Expr::call(Function::IsNull, [column(id).into()], Type::Boolean);
+        assert!(with(&[(1, 3)], Expr::TRUE) && with(&[(1, 3)], reads(2 - hot_column)));
+        assert!(!with(&[(1, 3), (0, 2)], Expr::TRUE) && !with(&[(1, 3)], reads(hot_column)));
+    }
+}
+
+#[test]
+fn holders_read_only_what_comes_straight_from_shards() {
+    let with = |route, input| {
+        let mut plan = moved(route, input);
+        if let Operator::Exchange(exchange) = &mut plan.operator {
+            exchange.exceptions.holders_read = true;
+        }
+        is_valid(join(JoinKind::Inner, scan(BY_FIRST, 0), plan, &[(0, 2)]))
+    };
+    assert!(with(Route::Broadcast, scan(BY_FIRST, 2)));
+    assert!(!with(Route::Broadcast, distinct(scan(BY_FIRST, 2), 2)));
+    assert!(!with(Route::ToShards(vec![column(2)]), scan(BY_FIRST, 2)));
 }
 
 #[test]

@@ -309,6 +309,23 @@ fn a_large_shuffle_uses_most_nodes() {
     assert!(most > Some(200), "{most:?}");
 }
 
+/// One customer has 8% of the orders. After a join with them, its email is as common as its id.
+#[test]
+fn a_row_that_meets_a_hot_key_is_hot_in_all_of_its_columns() {
+    let side = "SELECT c.email FROM orders o JOIN customers c USING (customer_id) LIMIT 1000000000";
+    let text = format!("SELECT a.email FROM ({side}) a JOIN ({side}) b USING (email)");
+    let mut planner = Warehouse::new(1, 1.0, 1.0, 32 << 20).planner(&text);
+    planner.next_stage().unwrap();
+    assert!(planner.rows_per_node() > (0.07 * 2.4e6_f64).powi(2), "{}", planner.rows_per_node());
+}
+
+#[test]
+fn on_400_nodes_a_million_keys_travel_rather_than_the_largest_fact() {
+    let warehouse = Warehouse::new(400, 25.0, 1.0, 32 << 20);
+    let plan = warehouse.explain(&query(16));
+    assert!(plan.contains("key_buckets"), "{plan}");
+}
+
 #[test]
 fn twenty_tables_are_planned_in_every_shape() {
     type Partners = fn(usize) -> Vec<usize>;
@@ -333,15 +350,4 @@ fn twenty_tables_are_planned_in_every_shape() {
         assert!(warehouse.planner(&text).next_stage().unwrap().is_some());
         println!("{shape}: {:?}", started.elapsed());
     }
-}
-
-#[test]
-fn scratch() {
-    let nodes: u32 = std::env::var("N").map_or(400, |it| it.parse().unwrap());
-    let warehouse = Warehouse::new(nodes, nodes as f64 / 16.0, 1.0, 32 << 20);
-    let mut out = String::new();
-    for (name, text) in queries() {
-        out += &format!("== {name}\n{}\n", warehouse.explain(&text));
-    }
-    std::fs::write("/tmp/bytes-plans.txt", out).unwrap();
 }

@@ -15,12 +15,17 @@ const SHARDS_PER_NODE: u32 = 4;
 
 /// Nodes 1 to `nodes`, of which the first coordinates.
 fn context(nodes: u32, stats: HashMap<TableId, Arc<TableStats>>, memory_bytes: u64) -> Context {
+    let assignment = assignment(nodes, 1);
+    Context { assignment, coordinator: NodeId(1), stats, settings: Settings::default(), memory_bytes, seed: 0 }
+}
+
+fn assignment(nodes: u32, copies: u32) -> Arc<Assignment> {
     let count = nodes * SHARDS_PER_NODE;
+    let copy = |at: u32| ShardCopy { node: NodeId(at % nodes + 1), generation: 1 };
     let shard = |at: u32| Shard {
         id: ShardId(at),
         start: u64::MAX / u64::from(count) * u64::from(at),
-        copies: vec![ShardCopy { node: NodeId(at % nodes + 1), generation: 1 }],
+        copies: (at..at + copies.min(nodes)).map(copy).collect(),
     };
-    let assignment = Assignment::new(&ShardMap { shards: (0..count).map(shard).collect() }, &[]).unwrap().into();
-    Context { assignment, coordinator: NodeId(1), stats, settings: Settings::default(), memory_bytes, seed: 0 }
+    Assignment::new(&ShardMap { shards: (0..count).map(shard).collect() }, &[]).unwrap().into()
 }

@@ -18,7 +18,7 @@ use rand::prelude::*;
 
 use super::{
     context,
-    simulator::{Row, Rows, Simulator},
+    simulator::{Row, Rows, Simulator, copied_side},
 };
 use crate::{Goal, JoinStrategy, Planner, Technique};
 
@@ -35,7 +35,8 @@ fn planned_queries_give_the_rows_of_the_query_as_written() {
     (0..queries).for_each(|seed| check(seed, &mut seen));
     println!("{seen:?}");
     let features =
-        ["broadcast", "to shards", "spread", "pruned", "held", "gave up", "superseded", "write"].map(String::from);
+        ["broadcast", "to shards", "spread", "pruned", "held", "gave up", "superseded", "write", "padded copies"]
+            .map(String::from);
     for feature in features.into_iter().chain(Technique::all().map(|it| it.to_string())) {
         assert!(seen.get(&feature).is_some_and(|&count| count >= 5), "{feature} is hardly tried: {seen:?}");
     }
@@ -46,6 +47,9 @@ fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
     let tables: HashMap<_, _> = (0..TABLES).map(|id| (TableId(id), table(&mut rng, id))).collect();
     let stats = (0..TABLES).filter_map(|id| Some((TableId(id), false_stats(&mut rng)?))).collect();
     let mut context = context(*[1, 2, 3, 5, 20].choose(&mut rng).unwrap(), stats, 1 << 26);
+    if seed.is_multiple_of(5) {
+        context.assignment = super::assignment(context.assignment.owners().len() as u32, 3);
+    }
     context.coordinator = NodeId(rng.random_range(1..4));
     context.seed = rng.random();
     context.settings.adaptive = rng.random_bool(0.7);
@@ -126,6 +130,7 @@ fn note_features(plan: &Plan, seen: &mut BTreeMap<String, usize>) {
             Operator::Exchange(it) if matches!(it.route, Route::ToShards(_)) => "to shards",
             Operator::Exchange(it) if matches!(it.route, Route::Spread(_)) => "spread",
             Operator::Scan(scan) if scan.shards.is_some() => "pruned",
+            Operator::Join(join) if copied_side(plan, join.kind).is_some() => "padded copies",
             _ => return,
         };
         *seen.entry(feature.into()).or_default() += 1;

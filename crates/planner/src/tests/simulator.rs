@@ -1,7 +1,7 @@
 //! Runs a query as it is written, and a stage as its nodes would, both row by row in the plainest way.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
@@ -9,8 +9,8 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use expression::Compiled;
 use itertools::Itertools;
 use model::{
-    Aggregate, AggregateCall, Assignment, Column, Comparison, Distribution, ExchangeId, Expr, HeldId, NodeId, ShardId,
-    SortKey, Table, TableId, Value,
+    Aggregate, AggregateCall, Assignment, Column, ColumnId, Comparison, Distribution, ExchangeId, Expr, HeldId, NodeId,
+    ShardId, SortKey, Table, TableId, Type, Value,
     hash::{key_hashes, range_of},
     logical::{JoinKind, Logical, Window, WindowFunction},
     plan::{Exchange, Hot, Operator, Plan, Route},
@@ -92,7 +92,24 @@ impl Simulator {
                     let comparison = if key.nulls_match { Comparison::NotDistinct } else { Comparison::Equal };
                     Expr::from(key.left).compare(comparison, key.right.into())
                 });
-                input(0).join(join.kind, &input(1), &Expr::all(keys.chain([join.residual.clone()])))
+                let (mut sides, on) = ([input(0), input(1)], Expr::all(keys.chain([join.residual.clone()])));
+                match copied_side(plan, join.kind) {
+                    None => sides[0].join(join.kind, &sides[1], &on),
+                    Some((at, exchange)) => {
+                        let [copy, matched] =
+                            [0, 1].map(|at| Column { id: ColumnId(u32::MAX - at), ty: Type::Boolean });
+                        let is_copy = self.copies(exchange, &sides[at], node).into_iter().map(Value::Boolean).collect();
+                        sides[at] = sides[at].clone().with(copy, is_copy);
+                        sides[1 - at] = sides[1 - at].map(&[(matched, Expr::TRUE)]);
+                        let all = sides[0].join(join.kind, &sides[1], &on);
+                        all.keep(
+                            all.project(&[copy, matched])
+                                .rows
+                                .iter()
+                                .map(|it| *it != [Value::Boolean(true), Value::Null]),
+                        )
+                    }
+                }
             }
             Operator::Aggregate(it) => input(0).aggregate(&it.keys, &it.calls, it.partial),
             Operator::Window(window) => input(0).window(window),
@@ -116,14 +133,30 @@ impl Simulator {
         };
         let stays_on =
             if receivers.contains(&sender) { sender } else { receivers[sender.0 as usize % receivers.len()] };
-        let goes_here = |(hash, key): (u64, Row)| match (&exchange.exceptions.hot, &exchange.route) {
+        let mut seen = BTreeSet::new();
+        let goes_here = |(hash, key): (u64, Row)| match &exchange.exceptions.hot {
             _ if exchange.exceptions.nulls_stay && key.contains(&Value::Null) => stays_on == node,
-            (Hot::Stay(hot), _) if hot.contains(&hash) => stays_on == node,
-            (Hot::Copied(hot), _) if hot.contains(&hash) => true,
-            (_, Route::Spread(_)) => receivers[range_of(hash, receivers.len())] == node,
-            _ => self.assignment.shards()[self.assignment.position_of(hash)].1 == node,
+            Hot::Stay(hot) if hot.contains(&hash) && !seen.insert(key) => stays_on == node,
+            Hot::Copied(hot) if hot.contains(&hash) => true,
+            _ => self.receiver(exchange, hash) == node,
         };
         rows.keep(rows.hashes(key).zip(rows.project(key).rows).map(goes_here))
+    }
+
+    fn receiver(&self, exchange: &Exchange, hash: u64) -> NodeId {
+        let receivers = exchange.receivers.resolve(&self.assignment);
+        match exchange.route {
+            Route::Spread(_) => receivers[range_of(hash, receivers.len())],
+            _ => self.assignment.shards()[self.assignment.position_of(hash)].1,
+        }
+    }
+
+    /// For each row that `node` has received, whether it is there only as a copy.
+    fn copies(&self, exchange: &Exchange, rows: &Rows, node: NodeId) -> Vec<bool> {
+        let (Route::ToShards(key) | Route::Spread(key)) = &exchange.route else { panic!("only shuffles copy") };
+        let has_stayed = |key: Row| exchange.exceptions.nulls_stay && key.contains(&Value::Null);
+        let keys = rows.hashes(key).zip(rows.project(key).rows);
+        keys.map(|(hash, key)| self.receiver(exchange, hash) != node && !has_stayed(key)).collect()
     }
 
     /// The shard of a row of a table, and its owner.
@@ -132,6 +165,15 @@ impl Simulator {
         let arrays = key.iter().map(|&at| Value::to_array(table.columns[at].ty, [&row[at]])).collect_vec();
         Some(self.assignment.shards()[self.assignment.position_of(key_hashes(&arrays, 1)[0])])
     }
+}
+
+/// The input of an outer join that is both preserved and copied, and its exchange.
+pub fn copied_side(join: &Plan, kind: JoinKind) -> Option<(usize, &Exchange)> {
+    let is_preserved = |at| kind == JoinKind::Full || kind == JoinKind::Left && at == 0;
+    join.inputs.iter().enumerate().find_map(|(at, input)| match &input.operator {
+        Operator::Exchange(it) if is_preserved(at) && matches!(it.exceptions.hot, Hot::Copied(_)) => Some((at, it)),
+        _ => None,
+    })
 }
 
 fn pick(rows: &[Row], columns: &[(usize, Column)]) -> Rows {

@@ -1,0 +1,121 @@
+//! Which receiver a key belongs to, and which rows of hot keys are elsewhere.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, RecordBatch, make_comparator},
+    buffer::BooleanBuffer,
+};
+use model::{
+    Assignment, Column, Error, NodeId, Result,
+    hash::{key_hashes, range_of},
+    plan::{Exceptions, Exchange, Hot, Route},
+};
+
+/// The receiver of rows that go nowhere.
+pub const DROPPED: u32 = u32::MAX;
+
+pub enum Rule {
+    Everyone,
+    /// Over this many receivers.
+    Spread(usize),
+    ToNode,
+    ToShards {
+        assignment: Arc<Assignment>,
+        receiver_of_shard: Vec<u32>,
+    },
+}
+
+impl Rule {
+    /// With the positions of the columns that it reads.
+    pub fn of(exchange: &Exchange, columns: &[Column], assignment: &Arc<Assignment>) -> Result<(Self, Vec<usize>)> {
+        let receivers = exchange.receivers.resolve(assignment);
+        let (rule, keys) = match &exchange.route {
+            Route::Gather | Route::Broadcast => (Self::Everyone, &[][..]),
+            Route::Spread(keys) => (Self::Spread(receivers.len()), &keys[..]),
+            Route::ToNode(stamp) => (Self::ToNode, std::slice::from_ref(stamp)),
+            Route::ToShards(keys) => {
+                let receiver =
+                    |(_, owner): &(_, NodeId)| receivers.binary_search(owner).map_or(DROPPED, |at| at as u32);
+                let receiver_of_shard = assignment.shards().iter().map(receiver).collect();
+                (Self::ToShards { assignment: assignment.clone(), receiver_of_shard }, &keys[..])
+            }
+        };
+        let position = |key: &Column| {
+            let position = columns.iter().position(|column| column.id == key.id);
+            position.ok_or_else(|| Error::internal("an exchange's key is not among its columns"))
+        };
+        Ok((rule, keys.iter().map(position).collect::<Result<_>>()?))
+    }
+
+    /// For each hash, the position of its receiver. Only shuffles have any.
+    pub fn homes(&self, hashes: &[u64]) -> Vec<u32> {
+        match self {
+            Self::Spread(receivers) => hashes.iter().map(|&hash| range_of(hash, *receivers) as u32).collect(),
+            Self::ToShards { assignment, receiver_of_shard } => {
+                hashes.iter().map(|&hash| receiver_of_shard[assignment.position_of(hash)]).collect()
+            }
+            Self::Everyone | Self::ToNode => vec![DROPPED; hashes.len()],
+        }
+    }
+}
+
+/// The rows of a batch that `Hot::Stay` keeps on their sender. The first with each hash does not stay, nor does one that
+/// has only its hash in common with that one, so the node that a key hashes to always learns that it exists.
+pub fn staying<'a>(keys: &[ArrayRef], hashes: &'a [u64], hot: &'a [u64]) -> impl Iterator<Item = usize> + use<'a> {
+    let comparator =
+        |key: &ArrayRef| make_comparator(key, key, Default::default()).expect("every SQL type has an order");
+    let (comparators, mut firsts): (Vec<_>, _) = (keys.iter().map(comparator).collect(), vec![None; hot.len()]);
+    (0..hashes.len()).filter(move |&row| {
+        let Ok(at) = hot.binary_search(&hashes[row]) else { return false };
+        let first = *firsts[at].get_or_insert(row);
+        first != row && comparators.iter().all(|compare| compare(first, row).is_eq())
+    })
+}
+
+/// Tells a receiver which of its rows are here only because `Hot::Copied` sent them everywhere.
+pub struct Copies {
+    rule: Rule,
+    keys: Vec<usize>,
+    exceptions: Exceptions,
+    /// This node's position among the receivers.
+    here: Option<u32>,
+}
+
+impl Copies {
+    pub(crate) fn new(
+        exchange: &Exchange,
+        columns: &[Column],
+        assignment: &Arc<Assignment>,
+        me: NodeId,
+    ) -> Result<Self> {
+        let (rule, keys) = Rule::of(exchange, columns, assignment)?;
+        let here = exchange.receivers.resolve(assignment).binary_search(&me).ok().map(|at| at as u32);
+        Ok(Self { rule, keys, exceptions: exchange.exceptions.clone(), here })
+    }
+
+    pub fn among(&self, batch: &RecordBatch) -> BooleanBuffer {
+        let keys: Vec<_> = self.keys.iter().map(|&key| batch.column(key).clone()).collect();
+        let hashes = key_hashes(&keys, batch.num_rows());
+        let homes = self.rule.homes(&hashes);
+        let is_hot = |row: usize| matches!(&self.exceptions.hot, Hot::Copied(hot) if hot.contains(&hashes[row]));
+        let has_stayed = |row| self.exceptions.nulls_stay && keys.iter().any(|key| key.is_null(row));
+        BooleanBuffer::collect_bool(hashes.len(), |row| {
+            Some(homes[row]) != self.here && is_hot(row) && !has_stayed(row)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int32Array;
+
+    use super::*;
+
+    #[test]
+    fn a_row_of_every_key_goes_home_even_if_hashes_collide() {
+        let keys: ArrayRef = Arc::new(Int32Array::from(vec![1, 1, 2, 3, 1, 3, 4, 4]));
+        let stay: Vec<_> = staying(&[keys], &[7, 7, 7, 9, 7, 9, 5, 5], &[7, 9]).collect();
+        assert_eq!(stay, [1, 4, 5]);
+    }
+}
