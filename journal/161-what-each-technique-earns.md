@@ -29,13 +29,14 @@ The same run twice differs by 2% in bytes and by a fifth in CPU. Techniques stan
 `late_columns`, Larkspur 13 fetches; without both and the rest, it moves 17 times as much. TPC-H 19 is the one query that
 they make worse, by 20 KB.
 
-The last three rows earn nothing here, and are kept for what they do elsewhere:
+The last three rows earn nothing here, and are kept for what they do elsewhere. So is `local_copies`, which came later:
 
 | technique | where | with | without |
 |---|---|---|---|
 | relays | 400 nodes, 200,000 rows sent to their shards | 2.0 MB, 1.2 s of CPU | 21 MB, 2.6 s |
 | hot_keys | 16 nodes, a key with 30% of 400,000 rows: the busiest node against the mean | 1.02 times | 5.5 times |
 | null_keys | 8 nodes, an outer join whose key is half NULL (`tests/bytes.rs`) | under 1.3 times | over 2.5 times |
+| local_copies | Larkspur on 3 nodes, and on 4 ([163](163-local-copies.md)) | 0.037 MB; 0.154 MB | 0.131 MB; 0.174 MB |
 | sampling | Larkspur with estimates 400 times too high: the worst query | 1.2 times its bytes | 2.3 times |
 
 ## Against the goals
@@ -62,8 +63,8 @@ one run each on a busy machine; the slow link is one of 50 Mbit/s for all nodes 
 The light one saves at most a sixth of the CPU, which is about the noise, and nearly doubles the bytes. It would also
 need to know each link's speed. So there is still one codec.
 
-## Not built: sparing a node the rows that it has a copy of
-Reasoned about only. With three copies, a broadcast could skip 2 of its N - 1 receivers for each shard: 13% at 16 nodes, and
+## Not built then: sparing a node the rows that it has a copy of
+It has been built since, and entry 163 has the measurements. This was the reasoning. With three copies, a broadcast could skip 2 of its N - 1 receivers for each shard: 13% at 16 nodes, and
 0.5% at 400. But every node would scan three times the shards, a broadcast could no longer be encoded once for all, and
 "every shard is read exactly once" would no longer be the proof of a stage. It would pay on three nodes, where nothing
 needs to move at all.

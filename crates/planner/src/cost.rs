@@ -24,8 +24,8 @@ const FELT_SHARE: f64 = 0.25;
 /// Handling one row. It is set low, so that it decides only between plans that move about the same.
 const ROW: f64 = 0.02;
 
-/// Routing, sorting, encoding and decoding a row of a shuffle, as against handling it in an operator.
-const SHUFFLED_ROWS: f64 = 10.0;
+/// Routing, sorting, encoding and decoding a row of a shuffle. It is the same for any number of receivers.
+const SHUFFLED_ROW: f64 = 10.0 * ROW;
 
 /// The busiest node's rows count as those of this many others.
 const BUSIEST_ROWS_WEIGHT: f64 = 8.0;
@@ -80,7 +80,7 @@ impl Traffic {
         let bytes = rows.rows * encoded_row_bytes(rows, rows.rows / pairs) + pairs * PAIR_BYTES;
         let wire_bytes = bytes * (1.0 - 1.0 / senders.max(receivers).max(2.0));
         let busiest = (1.0 / receivers + skew).max(1.0 / senders).min(1.0);
-        let work = work(SHUFFLED_ROWS * rows.rows, 1.0 / busiest);
+        let work = SHUFFLED_ROW * rows.rows + work(rows.rows, 1.0 / busiest);
         Self::new(wire_bytes, wire_bytes * busiest, senders.max(receivers), work)
     }
 
@@ -103,7 +103,7 @@ impl Traffic {
         let pairs = drawn(senders * receivers, sent);
         let wire_bytes = sent * encoded_row_bytes(rows, sent / pairs.max(1.0)) + pairs * PAIR_BYTES;
         let fewest = senders.min(receivers);
-        Self::new(wire_bytes, wire_bytes / fewest, senders.max(receivers), work(SHUFFLED_ROWS * sent, fewest))
+        Self::new(wire_bytes, wire_bytes / fewest, senders.max(receivers), SHUFFLED_ROW * sent + work(sent, fewest))
     }
 
     /// About the cost of a shuffle to as many of the `owners` as these rows deserve.

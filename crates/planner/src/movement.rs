@@ -17,8 +17,8 @@ use crate::{
     search::Search,
 };
 
-/// Few receivers are tried in steps of this factor. The cost is flat around its least, until a receiver's wait is felt.
-const RECEIVERS_STEP: usize = 2;
+/// Fewer receivers than this, but for one, would share too little work to be worth sending the result on again.
+const FEWEST_RECEIVERS: usize = 4;
 
 /// A second hop adds to the wait, so it must leave no more than this share of the cost.
 const RELAYED_SHARE: f64 = 0.9;
@@ -186,7 +186,8 @@ impl Search<'_> {
     }
 
     fn counts_below(&self, limit: usize) -> impl Iterator<Item = usize> {
-        std::iter::successors(Some(1), |count| Some(count * RECEIVERS_STEP)).take_while(move |&count| count < limit)
+        std::iter::successors(Some(1), |count| Some(FEWEST_RECEIVERS.max(count * 2)))
+            .take_while(move |&count| count < limit)
     }
 
     /// The same nodes whenever this query asks for as many, and other nodes for other queries.
