@@ -4,6 +4,7 @@ mod activity;
 mod admission;
 mod advice;
 mod alter;
+mod browsing;
 mod bytes;
 mod compaction;
 mod copy;

@@ -41,7 +41,8 @@ public class Jdbc {
         expect("true", meta.getTablePrivileges(null, "public", "orders").next());
         expect("true", meta.getSQLKeywords().contains("ilike"));
         expect("63", meta.getMaxTableNameLength());
-        expect("" + Connection.TRANSACTION_REPEATABLE_READ, meta.getDefaultTransactionIsolation());
+        meta.getConnection().setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+        expect("" + Connection.TRANSACTION_REPEATABLE_READ, meta.getConnection().getTransactionIsolation());
     }
 
     static void resultMetadata(Connection connection) throws SQLException {

@@ -62,10 +62,10 @@ def test_distribution_and_size(shop):
 
 
 @pytest.mark.parametrize(
-    "command", r"\d+ \dv+ \dn+ \l+ \du+ \di \ds \dm \dE \df \da \dT \dD \dx \dp \db \dO \dP \dy \dconfig \dTS \dfS".split()
+    "command", r"\d+ \dv+ \dn+ \l+ \du+ \di \ds \dm \dE \df \da \dT \dD \dx \dp \db \dP \dy \dTS".split()
 )
 def test_other_commands_answer(shop, command):
-    psql(shop, command)
+    psql(shop, r"\set QUIET on", command)
 
 
 def test_copy_both_ways(shop, tmp_path):

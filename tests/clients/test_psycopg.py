@@ -52,3 +52,52 @@ def test_a_pipeline_that_fails_saves_nothing_since_its_last_sync(cluster):
             for k in [10, None, 11]:
                 connection.execute("insert into piped values (%s)", [k])
         assert connection.execute("select count(*), max(k) from piped").fetchone() == (10, 9)
+
+
+NUMBERS = "select n from generate_series(1, %s) n order by n"
+
+
+@pytest.mark.parametrize("binary", [False, True])
+def test_a_named_cursor_gives_every_row_once(connection, binary):
+    with connection.cursor("numbers", binary=binary) as cursor:
+        cursor.execute(NUMBERS, [50_000])
+        assert cursor.description[0].name == "n"
+        assert cursor.fetchone() == (1,)
+        assert cursor.fetchmany(9999)[-1] == (10_000,)
+        cursor.scroll(5)
+        assert connection.execute("select name from pg_cursors").fetchall() == [("numbers",)]
+        assert cursor.fetchone() == (10_006,)
+        cursor.scroll(20_000, mode="absolute")
+        cursor.itersize = 777
+        assert [n for (n,) in cursor] == list(range(20_001, 50_001))
+        assert cursor.fetchall() == []
+    with connection.cursor("never executed"):
+        assert connection.execute("select name from pg_cursors").fetchall() == []
+
+
+def test_only_a_held_cursor_outlives_its_transaction(connection):
+    held, plain = connection.cursor("held", withhold=True), connection.cursor("plain")
+    for cursor in held, plain:
+        assert cursor.execute(NUMBERS, [3]).fetchone() == (1,)
+    connection.commit()
+    with pytest.raises(psycopg.errors.InvalidCursorName):
+        plain.fetchone()
+    connection.rollback()
+    assert held.fetchall() == [(2,), (3,)]
+    held.close()
+
+
+def test_a_nested_transaction_fails_alone(connection):
+    connection.execute("create table nested (k int not null)")
+    with connection.transaction():
+        connection.execute("insert into nested values (1)")
+    with pytest.raises(psycopg.errors.NotNullViolation), connection.transaction():
+        connection.execute("insert into nested values (2)")
+        connection.execute("insert into nested values (null)")
+    assert connection.execute("select k from nested").fetchall() == [(1,)]
+
+
+def test_types_are_looked_up(connection):
+    found = psycopg.types.TypeInfo.fetch(connection, "double precision")
+    assert (found.name, found.oid, found.array_oid, found.regtype) == ("float8", 701, 1022, "double precision")
+    assert psycopg.types.TypeInfo.fetch(connection, "hstore") is None

@@ -15,9 +15,15 @@ const CURSOR_LIMIT: usize = 128;
 
 /// A session's, by name.
 #[derive(Default)]
-pub struct Cursors(HashMap<String, Cursor>);
+pub struct Cursors {
+    open: HashMap<String, Cursor>,
+    /// How many there have ever been.
+    declared: u64,
+}
 
 struct Cursor {
+    /// How many were declared before it.
+    number: u64,
     columns: Vec<(String, Type)>,
     batches: Batches,
     /// The rest of the batch in which the last fetch stopped, and its memory.
@@ -32,10 +38,10 @@ struct Cursor {
 impl Cursors {
     /// Before its query is run.
     pub fn check_room(&self, name: &str) -> Result<()> {
-        if self.0.contains_key(name) {
+        if self.open.contains_key(name) {
             return Err(Error::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
         }
-        if self.0.len() >= CURSOR_LIMIT {
+        if self.open.len() >= CURSOR_LIMIT {
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many open cursors"));
         }
         Ok(())
@@ -44,25 +50,29 @@ impl Cursors {
     pub fn declare(&mut self, declared: &Declaration, answer: Outcome, governor: &Arc<Governor>) -> Result<()> {
         let Outcome::Rows { columns, batches } = answer else { return Err(Error::internal("a query without rows")) };
         // One account for all of a session's, or they would shrink the shares of queries.
-        let account = self.0.values().next().map_or_else(|| governor.account(), |other| other.memory.account().clone());
+        let account =
+            self.open.values().next().map_or_else(|| governor.account(), |other| other.memory.account().clone());
         let (memory, with_hold) = (account.reservation(), declared.with_hold);
-        let cursor = Cursor { columns, batches, rest: None, memory, position: 0, with_hold, is_committed: false };
-        self.0.insert(declared.name.clone(), cursor);
+        let number = self.declared;
+        self.declared += 1;
+        let cursor =
+            Cursor { number, columns, batches, rest: None, memory, position: 0, with_hold, is_committed: false };
+        self.open.insert(declared.name.clone(), cursor);
         Ok(())
     }
 
     pub fn columns(&self, name: &str) -> Option<&[(String, Type)]> {
-        self.0.get(name).map(|cursor| &cursor.columns[..])
+        self.open.get(name).map(|cursor| &cursor.columns[..])
     }
 
     /// Each with whether it outlives its transaction.
     pub fn list(&self) -> Vec<(String, bool)> {
-        self.0.iter().map(|(name, cursor)| (name.clone(), cursor.with_hold)).collect()
+        self.open.iter().map(|(name, cursor)| (name.clone(), cursor.with_hold)).collect()
     }
 
     /// A cursor that fails, or whose fetch is dropped halfway, is gone: going on could only skip rows.
     pub async fn fetch(&mut self, name: &str, motion: Motion, gives_rows: bool) -> Result<Outcome> {
-        let mut cursor = self.0.remove(name).ok_or_else(|| no_cursor(name))?;
+        let mut cursor = self.open.remove(name).ok_or_else(|| no_cursor(name))?;
         let (skipped, wanted) = match motion {
             Motion::Forward(rows) if rows > 0 => (0, rows),
             Motion::All => (0, u64::MAX),
@@ -70,7 +80,7 @@ impl Cursors {
             Motion::Absolute(row) if row > cursor.position => (row - cursor.position - 1, 1),
             Motion::Absolute(0) | Motion::Forward(0) | Motion::Relative(0) if cursor.position == 0 => (0, 0),
             _ => {
-                self.0.insert(name.into(), cursor);
+                self.open.insert(name.into(), cursor);
                 return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward"));
             }
         };
@@ -80,21 +90,29 @@ impl Cursors {
         } else {
             Outcome::Done { tag: "MOVE", rows: Some(cursor.advance(wanted, |_| Ok(())).await?) }
         };
-        self.0.insert(name.into(), cursor);
+        self.open.insert(name.into(), cursor);
         Ok(outcome)
     }
 
     /// No name means all.
     pub fn close(&mut self, name: Option<&str>) -> Result<()> {
         match name {
-            Some(name) => drop(self.0.remove(name).ok_or_else(|| no_cursor(name))?),
-            None => self.0.clear(),
+            Some(name) => drop(self.open.remove(name).ok_or_else(|| no_cursor(name))?),
+            None => self.open.clear(),
         }
         Ok(())
     }
 
+    pub fn mark(&self) -> u64 {
+        self.declared
+    }
+
+    pub fn close_since(&mut self, mark: u64) {
+        self.open.retain(|_, cursor| cursor.number < mark);
+    }
+
     pub fn end_transaction(&mut self, committed: bool) {
-        self.0.retain(|_, cursor| {
+        self.open.retain(|_, cursor| {
             cursor.is_committed |= committed && cursor.with_hold;
             cursor.is_committed
         });

@@ -17,6 +17,7 @@ mod query;
 mod replay;
 mod retry;
 mod room;
+mod savepoints;
 mod session;
 mod settings;
 mod skew;

@@ -10,6 +10,7 @@ use tokio::{sync::Notify, time::Instant};
 use crate::{
     Coordinator, CopyIn, Description, Login, Outcome,
     cursors::Cursors,
+    savepoints::{Savepoint, Savepoints},
     settings::Settings,
     statement::{self, Scope, text_columns, text_rows},
     transaction::Transaction,
@@ -38,7 +39,7 @@ enum Block {
     /// The end of the batch of statements.
     Batch,
     /// COMMIT or ROLLBACK, which each leave the settings as given here.
-    Explicit { on_commit: Settings, on_rollback: Settings, failed: bool },
+    Explicit { on_commit: Settings, on_rollback: Settings, failed: bool, savepoints: Savepoints },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -209,6 +210,13 @@ impl Session {
 
     /// Undoes the transaction after an error. An explicit one then waits for its ROLLBACK.
     pub fn fail(&mut self) {
+        // Nothing but a ROLLBACK can follow, and that may be one to a savepoint.
+        if let Block::Explicit { failed, savepoints, .. } = &mut self.block
+            && !savepoints.is_empty()
+        {
+            *failed = true;
+            return;
+        }
         self.cursors.end_transaction(false);
         self.transaction = Transaction::default();
         match &mut self.block {
@@ -224,8 +232,7 @@ impl Session {
         self.check_not_failed()?;
         if let Some(cursor) = parsed.declares() {
             if !cursor.with_hold && self.transaction_status() == TransactionStatus::Idle {
-                let message = "DECLARE CURSOR can only be used in transaction blocks";
-                return Err(Error::new(SqlState::NO_ACTIVE_TRANSACTION, message));
+                return Err(needs_block("DECLARE CURSOR"));
             }
             self.cursors.check_room(&cursor.name)?;
         }
@@ -256,7 +263,7 @@ impl Session {
     }
 
     async fn command(&mut self, command: &SessionCommand) -> Result<Outcome> {
-        if !matches!(command, SessionCommand::Commit | SessionCommand::Rollback) {
+        if !matches!(command, SessionCommand::Commit | SessionCommand::Rollback | SessionCommand::RollbackTo(_)) {
             self.check_not_failed()?;
         }
         let tag = match command {
@@ -299,10 +306,37 @@ impl Session {
                 self.set_modes(modes)?;
                 if !matches!(self.block, Block::Explicit { .. }) {
                     let (on_commit, on_rollback) = (self.settings.clone(), self.settings.clone());
-                    self.block = Block::Explicit { on_commit, on_rollback, failed: false };
+                    self.block =
+                        Block::Explicit { on_commit, on_rollback, failed: false, savepoints: Savepoints::default() };
                 }
                 self.transaction.start();
                 "BEGIN"
+            }
+            SessionCommand::Savepoint(name) => {
+                let Block::Explicit { savepoints, on_commit, .. } = &mut self.block else {
+                    return Err(needs_block("SAVEPOINT"));
+                };
+                let (transaction, cursors) = (self.transaction.mark(), self.cursors.mark());
+                let (settings, on_commit) = (self.settings.clone(), on_commit.clone());
+                savepoints.add(name, Savepoint { transaction, cursors, settings, on_commit }, &self.node.governor)?;
+                "SAVEPOINT"
+            }
+            SessionCommand::Release(name) => {
+                let Block::Explicit { savepoints, .. } = &mut self.block else {
+                    return Err(needs_block("RELEASE SAVEPOINT"));
+                };
+                savepoints.release(name)?;
+                "RELEASE"
+            }
+            SessionCommand::RollbackTo(name) => {
+                let Block::Explicit { savepoints, on_commit, failed, .. } = &mut self.block else {
+                    return Err(needs_block("ROLLBACK TO SAVEPOINT"));
+                };
+                let savepoint = savepoints.go_back(name)?;
+                self.transaction.go_back(savepoint.transaction);
+                self.cursors.close_since(savepoint.cursors);
+                (self.settings, *on_commit, *failed) = (savepoint.settings, savepoint.on_commit, false);
+                "ROLLBACK"
             }
             SessionCommand::SetTransaction(modes) => {
                 if !matches!(self.block, Block::Statement) {
@@ -373,6 +407,10 @@ impl Session {
             deadline: self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
         }
     }
+}
+
+fn needs_block(command: &str) -> Error {
+    Error::new(SqlState::NO_ACTIVE_TRANSACTION, format!("{command} can only be used in transaction blocks"))
 }
 
 /// A bug in binding or planning fails one statement. That also drops its transaction, which is all that it could have

@@ -147,10 +147,19 @@ const SETTINGS: &[Setting] = &[
     },
     fixed("IntervalStyle", "postgres"),
     fixed("bytea_output", "hex"),
-    fixed("default_transaction_isolation", "repeatable read"),
+    fixed("default_table_access_method", "shardline"),
+    // Pools of connections set it. Every transaction gets at least what these levels ask for.
+    Setting {
+        name: "default_transaction_isolation",
+        default: "repeatable read",
+        expected: "repeatable read, or a weaker level",
+        apply: |_, value| one_of(value, &["read uncommitted", "read committed"], "repeatable read"),
+    },
     fixed("integer_datetimes", "on"),
     fixed("max_identifier_length", "63"),
     fixed("password_encryption", "scram-sha-256"),
+    // We have no indexes, but pgJDBC asks before it looks for foreign keys.
+    fixed("max_index_keys", "32"),
     fixed("server_encoding", "UTF8"),
     fixed("server_version", "15.0"),
     fixed("server_version_num", "150000"),

@@ -29,6 +29,14 @@ pub struct Transaction {
     right: Option<Right>,
 }
 
+/// What a transaction had done at some point.
+#[derive(Clone)]
+pub struct Mark {
+    read_only: bool,
+    changes: usize,
+    writes: Vec<(Arc<Table>, Written)>,
+}
+
 /// What a statement sees: the pinned snapshot, and its transaction's earlier changes.
 #[derive(Clone)]
 pub struct View {
@@ -130,6 +138,16 @@ impl Transaction {
         let memory = self.memory.get_or_insert_with(|| node.uncommitted.reservation());
         reserve_for(memory, self.writes.iter().flat_map(|(_, written)| &written.segments))?;
         Ok(rows)
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { read_only: self.read_only, changes: self.changes.len(), writes: self.writes.clone() }
+    }
+
+    /// The snapshot stays, and no row's id is given out again. Files that no commit names are collected as ever.
+    pub fn go_back(&mut self, mark: Mark) {
+        (self.read_only, self.writes) = (mark.read_only, mark.writes);
+        self.changes.truncate(mark.changes);
     }
 
     pub async fn commit(self, node: &Coordinator, login: &Login) -> Result<()> {

@@ -19,7 +19,7 @@ use tokio::{
 use crate::{
     Inventory, SUBCOMMAND,
     engine::RUN_LIMIT_SECONDS,
-    message::{Parameters, Question, REPLY_LIMIT_BYTES, Reply, framed},
+    message::{Parameters, Question, REPLY_LIMIT_BYTES, Reply, framed, out_of_memory},
 };
 
 /// The clerk's memory is this part of the pool, but at least what DataFusion needs to start and plan, and no more
@@ -164,10 +164,7 @@ impl Process {
                 SqlState::PROGRAM_LIMIT_EXCEEDED,
                 format!("a query on the catalog may run for at most {RUN_LIMIT_SECONDS} seconds"),
             ),
-            Some(Signal::SIGABRT | Signal::SIGSEGV) => {
-                Error::new(SqlState::OUT_OF_MEMORY, "this query on the catalog needs more memory than it may have")
-                    .with_hint("Ask for less at once, or give the node more memory.")
-            }
+            Some(Signal::SIGABRT | Signal::SIGSEGV) => out_of_memory(),
             _ => Error::internal(format!("the process that answers queries on the catalog ended: {status:?}")),
         }
     }

@@ -1,6 +1,6 @@
 //! What the node and its clerk say to each other, through pipes. Each message follows its length.
 
-use model::{Error, Result, Type, Value};
+use model::{Error, Result, SqlState, Type, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::Inventory;
@@ -35,4 +35,10 @@ pub fn framed(message: &impl Serialize) -> Result<Vec<u8>> {
     let length = u32::try_from(bytes.len() - 4).map_err(Error::internal)?;
     bytes[..4].copy_from_slice(&length.to_be_bytes());
     Ok(bytes)
+}
+
+/// The clerk says so if it can. Mostly it dies, and the node does.
+pub fn out_of_memory() -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, "this query on the catalog needs more memory than it may have")
+        .with_hint("Ask for less at once, or give the node more memory.")
 }

@@ -173,6 +173,7 @@ states! {
     INVALID_PASSWORD = b"28P01",
     DEPENDENT_OBJECTS_STILL_EXIST = b"2BP01",
     UNDEFINED_CURSOR = b"34000",
+    UNDEFINED_SAVEPOINT = b"3B001",
     INVALID_SCHEMA_NAME = b"3F000",
     /// The write did not happen, and may be tried again.
     SERIALIZATION_FAILURE = b"40001",

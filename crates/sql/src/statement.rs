@@ -120,6 +120,9 @@ pub enum SessionCommand {
     SetTransaction(TransactionModes),
     Commit,
     Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
     /// No name means all prepared statements.
     Deallocate {
         name: Option<String>,

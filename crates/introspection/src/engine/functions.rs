@@ -1,40 +1,26 @@
 //! The functions that describe the catalog's objects. The library's answer the same whatever they are asked.
 
-use std::{
-    hash::{Hash, Hasher},
-    sync::Arc,
-};
+use std::sync::Arc;
 
-use datafusion::{
-    arrow::{array::new_empty_array, datatypes::DataType},
-    common::ScalarValue,
-    logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility},
-};
+use datafusion::{arrow::datatypes::DataType, logical_expr::ScalarUDF};
 use model::{Distribution, Error, Result, Right, SqlState};
 use sql::quote_name;
-use sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 
 use super::{
+    calls::{Body, Call, function},
     directory::{Directory, OWNER, hashed_oid},
-    output::raise,
     relations::is_catalog_relation,
-    syntax::parts,
     types,
 };
 use crate::{Kind, Relation};
 
-/// Each gives NULL if its first argument is NULL.
-#[derive(Clone, Copy, Debug)]
-enum Body {
-    Boolean(fn(&Call) -> Result<Option<bool>>),
-    Oid(fn(&Call) -> Result<Option<i32>>),
-    Size(fn(&Call) -> Result<Option<i64>>),
-    Text(fn(&Call) -> Result<Option<String>>),
-    Texts(fn(&Call) -> Vec<String>),
-}
-
-/// Our own engine has these too, so they are no reason to ask the clerk.
-const SESSION_FUNCTIONS: &[(&str, Body)] = &[
+/// These are not about the catalog, so they are no reason to ask the clerk.
+const OTHER_FUNCTIONS: &[(&str, Body)] = &[
+    ("json_build_object", Body::Text(|call| Ok(Some(json_object(call))))),
+    (
+        "like_escape",
+        Body::Text(|call| Ok(call.text(0).zip(call.text(1)).map(|(pattern, escape)| like_escape(&pattern, &escape)))),
+    ),
     ("current_database current_catalog", Body::Text(|call| Ok(Some(call.directory.database.clone())))),
     ("current_schema", Body::Text(|call| Ok(call.directory.search_path.first().cloned()))),
     ("current_user session_user user", Body::Text(|call| Ok(Some(call.directory.user.clone())))),
@@ -50,7 +36,7 @@ const CATALOG_FUNCTIONS: &[(&str, Body)] = &[
     ("col_description", Body::Text(column_description)),
     ("pg_get_viewdef", Body::Text(view_text)),
     ("pg_get_userbyid regroleout", Body::Text(role_name)),
-    ("pg_encoding_to_char", Body::Text(|_| Ok(Some("UTF8".into())))),
+    ("pg_encoding_to_char getdatabaseencoding", Body::Text(|_| Ok(Some("UTF8".into())))),
     ("pg_size_pretty", Body::Text(|call| Ok(call.number(0).map(pretty_size)))),
     ("pg_relation_size pg_table_size pg_total_relation_size", Body::Size(|call| Ok(call.relation()?.map(size)))),
     ("pg_database_size", Body::Size(|call| Ok(Some(call.directory.relations.values().map(size).sum())))),
@@ -64,11 +50,17 @@ const CATALOG_FUNCTIONS: &[(&str, Body)] = &[
         "has_table_privilege has_any_column_privilege has_schema_privilege has_database_privilege",
         Body::Boolean(|call| has_privilege(call, 2)),
     ),
+    // No role is a member of another.
+    (
+        "pg_has_role",
+        Body::Boolean(|call| Ok(Some(call.args.len() == 2 && call.text(0).as_ref() == Some(&call.directory.user)))),
+    ),
     ("has_column_privilege", Body::Boolean(|call| has_privilege(call, 3))),
     // There is nothing that these could describe.
     (
         "pg_get_expr pg_get_constraintdef pg_get_indexdef pg_get_triggerdef pg_get_ruledef pg_get_partkeydef \
-         pg_get_serial_sequence pg_get_statisticsobjdef_columns shobj_description",
+         pg_get_serial_sequence pg_get_statisticsobjdef_columns pg_get_function_result \
+         pg_get_function_arguments pg_get_function_identity_arguments pg_tablespace_location shobj_description",
         Body::Text(|_| Ok(None)),
     ),
     // A cast to a type such as regclass calls the first of each group, and one from there to text the last.
@@ -98,45 +90,15 @@ pub fn is_catalog_function(name: &str) -> bool {
 }
 
 pub fn find(name: &str, directory: &Arc<Directory>) -> Option<ScalarUDF> {
-    let body = body(CATALOG_FUNCTIONS, name).or_else(|| body(SESSION_FUNCTIONS, name))?;
-    Some(Function { name: name.into(), signature: any_arguments(), body, directory: directory.clone() }.into())
+    let body = body(CATALOG_FUNCTIONS, name).or_else(|| body(OTHER_FUNCTIONS, name))?;
+    Some(function(name, body, directory))
 }
 
 fn body(functions: &[(&str, Body)], wanted: &str) -> Option<Body> {
     functions.iter().find(|(names, _)| names.split(' ').any(|name| name == wanted)).map(|(_, body)| *body)
 }
 
-struct Call<'a> {
-    directory: &'a Directory,
-    args: &'a [ScalarValue],
-}
-
 impl Call<'_> {
-    fn text(&self, at: usize) -> Option<String> {
-        self.args.get(at).filter(|arg| !arg.is_null()).map(ScalarValue::to_string)
-    }
-
-    fn number(&self, at: usize) -> Option<i64> {
-        self.text(at)?.parse().ok()
-    }
-
-    fn oid(&self, at: usize) -> Option<i32> {
-        self.number(at)?.try_into().ok()
-    }
-
-    /// The first argument as SQL would read it.
-    fn name(&self) -> Option<Vec<String>> {
-        let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(&self.text(0)?).ok()?;
-        let name = parser.parse_object_name(false).ok()?;
-        (parser.peek_token().token == sqlparser::tokenizer::Token::EOF).then(|| parts(&name))
-    }
-
-    /// The first argument is an OID already, or a name that must exist.
-    fn look_up(&self, by_name: fn(&Call) -> Option<i32>, state: SqlState, what: &str) -> Result<Option<i32>> {
-        let missing = || Error::new(state, format!("{what} \"{}\" does not exist", self.text(0).unwrap_or_default()));
-        self.oid(0).or_else(|| by_name(self)).ok_or_else(missing).map(Some)
-    }
-
     fn relation(&self) -> Result<Option<&Relation>> {
         let oid = self.look_up(relation_oid, SqlState::UNDEFINED_TABLE, "relation")?;
         Ok(oid.and_then(|oid| self.directory.relations.get(&oid)))
@@ -266,86 +228,26 @@ fn pretty_size(bytes: i64) -> String {
     format!("{} {}", in_unit(power), units[power])
 }
 
-#[derive(Debug)]
-struct Function {
-    name: String,
-    signature: Signature,
-    body: Body,
-    directory: Arc<Directory>,
-}
-
-impl ScalarUDFImpl for Function {
-    fn name(&self) -> &str {
-        &self.name
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.signature
-    }
-
-    fn return_type(&self, _: &[DataType]) -> datafusion::error::Result<DataType> {
-        Ok(match self.body {
-            Body::Boolean(_) => DataType::Boolean,
-            Body::Oid(_) => DataType::Int32,
-            Body::Size(_) => DataType::Int64,
-            Body::Text(_) => DataType::Utf8,
-            Body::Texts(_) => DataType::new_list(DataType::Utf8, true),
-        })
-    }
-
-    fn invoke_with_args(&self, all: ScalarFunctionArgs) -> datafusion::error::Result<ColumnarValue> {
-        for_each_row(&all, |args| {
-            let call = Call { directory: &self.directory, args };
-            let value = match self.body {
-                _ if args.first().is_some_and(ScalarValue::is_null) => return all.return_type().try_into(),
-                Body::Boolean(body) => body(&call).map(ScalarValue::Boolean),
-                Body::Oid(body) => body(&call).map(ScalarValue::Int32),
-                Body::Size(body) => body(&call).map(ScalarValue::Int64),
-                Body::Text(body) => body(&call).map(ScalarValue::Utf8),
-                Body::Texts(body) => {
-                    let texts: Vec<_> = body(&call).into_iter().map(ScalarValue::from).collect();
-                    Ok(ScalarValue::List(ScalarValue::new_list_nullable(&texts, &DataType::Utf8)))
-                }
-            };
-            value.map_err(raise)
-        })
-    }
-}
-
-impl PartialEq for Function {
-    fn eq(&self, other: &Self) -> bool {
-        self.name == other.name
-    }
-}
-
-impl Eq for Function {}
-
-impl Hash for Function {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.name.hash(state);
-    }
-}
-
-pub fn any_arguments() -> Signature {
-    Signature::one_of(vec![TypeSignature::VariadicAny, TypeSignature::Nullary], Volatility::Stable)
-}
-
-pub fn for_each_row(
-    call: &ScalarFunctionArgs,
-    value: impl Fn(&[ScalarValue]) -> datafusion::error::Result<ScalarValue>,
-) -> datafusion::error::Result<ColumnarValue> {
-    let row = |at: usize| {
-        let args = call.args.iter().map(|arg| match arg {
-            ColumnarValue::Array(array) => ScalarValue::try_from_array(array, at),
-            ColumnarValue::Scalar(value) => Ok(value.clone()),
-        });
-        value(&args.collect::<datafusion::error::Result<Vec<_>>>()?)
+fn json_object(call: &Call) -> String {
+    let string = |at| serde_json::Value::from(call.text(at)).to_string();
+    let value = |at: usize| match call.args[at].data_type() {
+        ty if ty.is_numeric() || ty == DataType::Boolean => call.text(at).unwrap_or("null".into()),
+        _ => string(at),
     };
-    if call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_))) {
-        return row(0).map(ColumnarValue::Scalar);
+    let pairs: Vec<_> =
+        (1..call.args.len()).step_by(2).map(|at| format!("{} : {}", string(at - 1), value(at))).collect();
+    format!("{{{}}}", pairs.join(", "))
+}
+
+/// The same pattern, with the backslash as its escape.
+fn like_escape(pattern: &str, escape: &str) -> String {
+    let (mut written, mut characters) = (String::new(), pattern.chars());
+    while let Some(character) = characters.next() {
+        match character {
+            _ if escape.starts_with(character) => written.extend(['\\'].into_iter().chain(characters.next())),
+            '\\' => written.push_str("\\\\"),
+            _ => written.push(character),
+        }
     }
-    let values = (0..call.number_rows).map(row).collect::<datafusion::error::Result<Vec<_>>>()?;
-    let array =
-        if values.is_empty() { new_empty_array(call.return_type()) } else { ScalarValue::iter_to_array(values)? };
-    Ok(ColumnarValue::Array(array))
+    written
 }

@@ -22,6 +22,8 @@ use datafusion_pg_catalog::pg_catalog::{
     context::EmptyContextProvider, quote_ident_udf,
 };
 
+use super::arithmetic::CheckedIntegers;
+
 /// A cross join makes a batch of this many rows at a time.
 const BATCH_ROWS: usize = 1024;
 
@@ -40,7 +42,7 @@ type Keep = fn(i32) -> bool;
 
 pub struct Library {
     /// It knows no table, file format or table function.
-    pub state: Arc<SessionState>,
+    pub state: SessionState,
     /// Every relation of `pg_catalog` with its columns, and most of them with no rows.
     pub tables: HashMap<&'static str, RecordBatch>,
     pub keywords: RecordBatch,
@@ -64,7 +66,7 @@ impl Library {
             };
             tables.insert(name, rows);
         }
-        Ok(Self { state: Arc::new(state()?), tables, keywords })
+        Ok(Self { state: state()?, tables, keywords })
     }
 }
 
@@ -89,7 +91,7 @@ fn state() -> Result<SessionState> {
     Ok(SessionStateBuilder::new()
         .with_config(config)
         .with_runtime_env(RuntimeEnvBuilder::new().with_disk_manager_builder(no_files).build_arc()?)
-        .with_expr_planners(Defaults::default_expr_planners())
+        .with_expr_planners([vec![Arc::new(CheckedIntegers) as _], Defaults::default_expr_planners()].concat())
         .with_scalar_functions(functions)
         .with_aggregate_functions(Defaults::default_aggregate_functions())
         .with_window_functions(Defaults::default_window_functions())

@@ -3,12 +3,15 @@
 //! A statement is rewritten into DataFusion's SQL (`rewrite`, `emptiness`), planned against the `directory`'s
 //! `relations` and `functions`, relieved of its `subqueries`, and run.
 
+mod arithmetic;
+mod calls;
 mod directory;
 mod emptiness;
 mod functions;
 mod library;
 mod output;
 mod planning;
+mod refusals;
 mod relations;
 mod rewrite;
 mod subqueries;

@@ -14,7 +14,7 @@ use datafusion::{
 use model::{Error, Result, SqlState, Type, Value};
 
 use super::syntax::UNIQUE_MARK;
-use crate::message::{REPLY_LIMIT_BYTES, Reply, framed};
+use crate::message::{REPLY_LIMIT_BYTES, Reply, framed, out_of_memory};
 
 /// Rows are sent once they take this much in the node's memory.
 const ROWS_BYTES: usize = 64 << 10;
@@ -96,9 +96,11 @@ pub fn error(error: DataFusionError) -> Error {
         },
         DataFusionError::ArrowError(cause, _) => match &**cause {
             ArrowError::DivideByZero => Error::new(SqlState::DIVISION_BY_ZERO, "division by zero"),
+            ArrowError::ArithmeticOverflow(_) => Error::new(SqlState::NUMERIC_OUT_OF_RANGE, "integer out of range"),
             ArrowError::CastError(message) => Error::new(SqlState::INVALID_TEXT, message),
             other => refusal(other),
         },
+        other if other.message().contains("memory allocation failed") => out_of_memory(),
         other => refusal(other.message()),
     }
 }

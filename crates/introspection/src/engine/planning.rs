@@ -8,6 +8,7 @@ use datafusion::{
     common::{DataFusionError, TableReference, config::ConfigOptions},
     datasource::provider_as_source,
     error::Result,
+    execution::SessionState,
     logical_expr::{
         AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF,
         planner::{ContextProvider, ExprPlanner, TypePlanner},
@@ -25,6 +26,7 @@ use super::{
     functions,
     library::Library,
     output::raise,
+    refusals,
     relations::{self, Definition},
     rewrite, subqueries, syntax,
 };
@@ -33,11 +35,19 @@ use crate::Inventory;
 pub struct Planner<'a> {
     library: &'a Library,
     directory: Arc<Directory>,
+    /// The library's, with this statement's time.
+    state: Arc<SessionState>,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(library: &'a Library, inventory: Inventory) -> Self {
-        Self { library, directory: Arc::new(Directory::new(inventory, &library.tables["pg_type"])) }
+        let mut state = library.state.clone();
+        state.mark_start_execution();
+        Self {
+            library,
+            state: Arc::new(state),
+            directory: Arc::new(Directory::new(inventory, &library.tables["pg_type"])),
+        }
     }
 
     /// A SELECT that can have no rows loses its columns' types if it is cut out, and hides mistakes. So that is done
@@ -54,12 +64,13 @@ impl<'a> Planner<'a> {
     }
 
     async fn physical(&self, query: Query, reach: Reach) -> Result<Arc<dyn ExecutionPlan>> {
-        let plan = subqueries::as_functions(self.logical(query, reach)?, &self.library.state)?;
-        self.library.state.create_physical_plan(&plan).await
+        let plan = subqueries::as_functions(self.logical(query, reach)?, &self.state)?;
+        self.state.create_physical_plan(&plan).await
     }
 
     fn logical(&self, mut query: Query, reach: Reach) -> Result<LogicalPlan> {
-        rewrite::name_columns(&mut query).map_err(raise)?;
+        refusals::check(&query).map_err(raise)?;
+        rewrite::name_columns(&mut query);
         emptiness::cut(&mut query, reach, self.library);
         SqlToRel::new(self).sql_statement_to_plan(rewrite::for_datafusion(Statement::Query(Box::new(query))))
     }
@@ -90,15 +101,15 @@ impl ContextProvider for Planner<'_> {
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
         let ours = functions::find(name, &self.directory).or_else(|| subqueries::array_marker(name));
-        ours.map(Arc::new).or_else(|| self.library.state.scalar_functions().get(name).cloned())
+        ours.map(Arc::new).or_else(|| self.state.scalar_functions().get(name).cloned())
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        self.library.state.aggregate_functions().get(name).cloned()
+        self.state.aggregate_functions().get(name).cloned()
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
-        self.library.state.window_functions().get(name).cloned()
+        self.state.window_functions().get(name).cloned()
     }
 
     fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
@@ -106,7 +117,7 @@ impl ContextProvider for Planner<'_> {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        self.library.state.expr_planners()
+        self.state.expr_planners()
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
@@ -118,12 +129,12 @@ impl ContextProvider for Planner<'_> {
     }
 
     fn options(&self) -> &ConfigOptions {
-        self.library.state.config_options()
+        self.state.config_options()
     }
 
-    // The lists of names only serve to suggest a spelling.
+    // The lists of names only serve to suggest a spelling, which we do not pass on. They must not all be empty.
     fn udf_names(&self) -> Vec<String> {
-        Vec::new()
+        vec!["format_type".into()]
     }
 
     fn higher_order_function_names(&self) -> Vec<String> {
@@ -135,6 +146,6 @@ impl ContextProvider for Planner<'_> {
     }
 
     fn udwf_names(&self) -> Vec<String> {
-        Vec::new()
+        vec!["rank".into()]
     }
 }

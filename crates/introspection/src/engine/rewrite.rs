@@ -8,8 +8,8 @@ use datafusion_pg_catalog::sql::rules::{
 };
 use model::{Error, Result, SqlState, Type, Value};
 use sqlparser::ast::{
-    self, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, SelectItem,
-    Statement, TableAlias, TableFactor, VisitMut, VisitorMut, visit_expressions_mut,
+    self, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, OrderByKind, Query, Select,
+    SelectItem, Statement, TableAlias, TableFactor, VisitMut, VisitorMut, visit_expressions_mut,
 };
 
 use super::{
@@ -72,10 +72,8 @@ fn literal(value: &Value, ty: Type) -> Result<Expr> {
 }
 
 /// Gives every column the name that PostgreSQL would, before other rules change what it is named after.
-pub fn name_columns(query: &mut Query) -> Result<()> {
-    if let ControlFlow::Break(error) = query.visit(&mut Naming) {
-        return Err(error);
-    }
+pub fn name_columns(query: &mut Query) {
+    let _ = query.visit(&mut Naming);
     // Only what the client sees is printed as a name. Further in, it may still be compared with an OID.
     for item in selects(&mut query.body).into_iter().flat_map(|select| &mut select.projection) {
         if let SelectItem::ExprWithAlias { expr, .. } = item
@@ -84,27 +82,31 @@ pub fn name_columns(query: &mut Query) -> Result<()> {
             *expr = cast(mem::replace(expr, null()), DataType::Text);
         }
     }
-    Ok(())
 }
 
 struct Naming;
 
 impl VisitorMut for Naming {
-    type Break = Error;
+    type Break = ();
 
-    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        let is_sorted = query.order_by.is_some();
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        let sorted_by_names = query.order_by.as_ref().map(|order| match &order.kind {
+            OrderByKind::Expressions(keys) => keys
+                .iter()
+                .filter(|key| matches!(key.expr, Expr::Identifier(_)))
+                .map(|key| sql::column_name(&key.expr))
+                .collect(),
+            OrderByKind::All(_) => Vec::new(),
+        });
         for select in selects(&mut query.body) {
-            if select.into.is_some() {
-                return ControlFlow::Break(Error::unsupported("SELECT INTO"));
-            }
-            name_items(select, is_sorted);
+            name_items(select, sorted_by_names.as_deref());
         }
         ControlFlow::Continue(())
     }
 }
 
-fn name_items(select: &mut Select, is_sorted: bool) {
+/// `sorted_by_names` is there if the rows are sorted at all.
+fn name_items(select: &mut Select, sorted_by_names: Option<&[String]>) {
     let is_star = |item: &SelectItem| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
     let (has_star, mut taken) = (select.projection.iter().any(is_star), HashSet::new());
     for (at, item) in select.projection.iter_mut().enumerate() {
@@ -120,7 +122,8 @@ fn name_items(select: &mut Select, is_sorted: bool) {
             }
             SelectItem::UnnamedExpr(expr) => {
                 let name = sql::column_name(expr);
-                (expr, name, is_sorted || has_star)
+                let may_clash = has_star || sorted_by_names.is_some_and(|names| !names.contains(&name));
+                (expr, name, may_clash)
             }
             SelectItem::ExprWithAlias { expr, alias } => (expr, sql::identifier(alias), false),
             _ => continue,
@@ -144,6 +147,12 @@ impl VisitorMut for Constructs {
     type Break = ();
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        // DataFusion knows only the backslash.
+        if let Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } = expr
+            && let Some(escape) = escape_char.take()
+        {
+            **pattern = call("like_escape", [mem::replace(&mut **pattern, null()), Expr::value(escape)]);
+        }
         if let Some(rewritten) = construct(expr) {
             *expr = rewritten;
         }

@@ -36,9 +36,10 @@ use model::{Error, SqlState};
 
 use super::{
     block_on,
-    functions::{any_arguments, for_each_row},
+    calls::{any_arguments, for_each_row},
     output::raise,
 };
+use crate::message::out_of_memory;
 
 /// `ARRAY(SELECT ..)` is planned as this function of a scalar subquery.
 pub const ARRAY_MARKER: &str = "array_of_subquery";
@@ -210,7 +211,8 @@ impl ScalarUDFImpl for PerRow {
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
         thread::scope(|scope| {
             let work = || for_each_row(&args, |row| self.answer(row));
-            let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work)?;
+            let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
+            let thread = thread.map_err(|_| raise(out_of_memory()))?;
             thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
     }

@@ -10,6 +10,10 @@ SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS 
     pg_get_viewdef(c.oid) AS definition
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
 
+CREATE VIEW pg_catalog.pg_stat_user_tables AS
+SELECT c.oid AS relid, nspname AS schemaname, relname, reltuples::bigint AS n_live_tup
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
+
 CREATE VIEW pg_catalog.pg_indexes AS
 SELECT '' AS schemaname, '' AS tablename, '' AS indexname, '' AS tablespace, '' AS indexdef WHERE false;
 

@@ -37,7 +37,8 @@ pub fn declared(oid: u32) -> Result<Option<Type>> {
         None if oid == 0 => Ok(None),
         None => Err(Error::unsupported(format_args!("a parameter of the type with OID {oid}"))),
         Some(Pg::UNKNOWN) => Ok(None),
-        Some(Pg::NAME) => Ok(Some(Type::Text)),
+        Some(Pg::NAME | Pg::CHAR) => Ok(Some(Type::Text)),
+        Some(Pg::OID) => Ok(Some(Type::Integer)),
         Some(wanted) => match TYPES.iter().find(|(_, pg, _)| *pg == wanted) {
             Some((ty, ..)) => Ok(Some(*ty)),
             None => Err(Error::unsupported(format_args!("a parameter of type {}", wanted.name()))),

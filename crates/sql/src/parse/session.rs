@@ -19,8 +19,16 @@ impl Reader<'_> {
         } else if let Some(word) = self.eat_any(&["commit", "end", "rollback", "abort"]) {
             self.eat_any(&["work", "transaction"]);
             self.eat("and no chain");
-            self.refuse(&["and chain", "prepared", "to savepoint", "to"], &word.to_uppercase())?;
+            self.refuse(&["and chain", "prepared"], &word.to_uppercase())?;
+            if word == "rollback" && self.eat("to") {
+                self.eat("savepoint");
+                return Ok(Some(SessionCommand::RollbackTo(self.word()?)));
+            }
             if matches!(word, "commit" | "end") { SessionCommand::Commit } else { SessionCommand::Rollback }
+        } else if self.eat("savepoint") {
+            SessionCommand::Savepoint(self.word()?)
+        } else if self.eat_any(&["release savepoint", "release"]).is_some() {
+            SessionCommand::Release(self.word()?)
         } else if self.eat("deallocate") {
             self.eat("prepare");
             SessionCommand::Deallocate { name: if self.eat("all") { None } else { Some(self.word()?) } }

@@ -14,8 +14,7 @@ use super::{
 #[rustfmt::skip]
 const OTHER_STATEMENTS: &[&str] = &[
     "call", "checkpoint", "cluster", "comment", "do", "execute", "grant", "import", "listen", "load", "lock", "merge",
-    "notify", "prepare", "reassign", "refresh", "reindex", "release", "revoke", "savepoint", "security", "unlisten",
-    "vacuum",
+    "notify", "prepare", "reassign", "refresh", "reindex", "revoke", "security", "unlisten", "vacuum",
 ];
 
 pub fn read(text: &StatementText) -> Result<Syntax> {

@@ -1,0 +1,146 @@
+//! How DataFusion calls a function of ours: for one row at a time, with arguments of whatever types.
+
+use std::{
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
+
+use datafusion::{
+    arrow::{array::new_empty_array, datatypes::DataType},
+    common::ScalarValue,
+    logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility},
+};
+use model::{Error, Result, SqlState};
+use sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
+
+use super::{directory::Directory, output::raise, syntax::parts};
+
+pub fn function(name: &str, body: Body, directory: &Arc<Directory>) -> ScalarUDF {
+    Function { name: name.into(), signature: any_arguments(), body, directory: directory.clone() }.into()
+}
+
+/// Each gives NULL if its first argument is NULL.
+#[derive(Clone, Copy, Debug)]
+pub enum Body {
+    Boolean(fn(&Call) -> Result<Option<bool>>),
+    Oid(fn(&Call) -> Result<Option<i32>>),
+    Size(fn(&Call) -> Result<Option<i64>>),
+    Text(fn(&Call) -> Result<Option<String>>),
+    Texts(fn(&Call) -> Vec<String>),
+}
+
+pub struct Call<'a> {
+    pub directory: &'a Directory,
+    pub args: &'a [ScalarValue],
+}
+
+impl Call<'_> {
+    pub fn text(&self, at: usize) -> Option<String> {
+        self.args.get(at).filter(|arg| !arg.is_null()).map(ScalarValue::to_string)
+    }
+
+    pub fn number(&self, at: usize) -> Option<i64> {
+        self.text(at)?.parse().ok()
+    }
+
+    pub fn oid(&self, at: usize) -> Option<i32> {
+        self.number(at)?.try_into().ok()
+    }
+
+    /// The first argument as SQL would read it.
+    pub fn name(&self) -> Option<Vec<String>> {
+        let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(&self.text(0)?).ok()?;
+        let name = parser.parse_object_name(false).ok()?;
+        (parser.peek_token().token == sqlparser::tokenizer::Token::EOF).then(|| parts(&name))
+    }
+
+    /// The first argument is an OID already, or a name that must exist.
+    pub fn look_up(&self, by_name: fn(&Call) -> Option<i32>, state: SqlState, what: &str) -> Result<Option<i32>> {
+        let missing = || Error::new(state, format!("{what} \"{}\" does not exist", self.text(0).unwrap_or_default()));
+        self.oid(0).or_else(|| by_name(self)).ok_or_else(missing).map(Some)
+    }
+}
+
+#[derive(Debug)]
+struct Function {
+    name: String,
+    signature: Signature,
+    body: Body,
+    directory: Arc<Directory>,
+}
+
+impl ScalarUDFImpl for Function {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> datafusion::error::Result<DataType> {
+        Ok(match self.body {
+            Body::Boolean(_) => DataType::Boolean,
+            Body::Oid(_) => DataType::Int32,
+            Body::Size(_) => DataType::Int64,
+            Body::Text(_) => DataType::Utf8,
+            Body::Texts(_) => DataType::new_list(DataType::Utf8, true),
+        })
+    }
+
+    fn invoke_with_args(&self, all: ScalarFunctionArgs) -> datafusion::error::Result<ColumnarValue> {
+        for_each_row(&all, |args| {
+            let call = Call { directory: &self.directory, args };
+            let value = match self.body {
+                _ if args.first().is_some_and(ScalarValue::is_null) => return all.return_type().try_into(),
+                Body::Boolean(body) => body(&call).map(ScalarValue::Boolean),
+                Body::Oid(body) => body(&call).map(ScalarValue::Int32),
+                Body::Size(body) => body(&call).map(ScalarValue::Int64),
+                Body::Text(body) => body(&call).map(ScalarValue::Utf8),
+                Body::Texts(body) => {
+                    let texts: Vec<_> = body(&call).into_iter().map(ScalarValue::from).collect();
+                    Ok(ScalarValue::List(ScalarValue::new_list_nullable(&texts, &DataType::Utf8)))
+                }
+            };
+            value.map_err(raise)
+        })
+    }
+}
+
+impl PartialEq for Function {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Function {}
+
+impl Hash for Function {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}
+
+pub fn any_arguments() -> Signature {
+    Signature::one_of(vec![TypeSignature::VariadicAny, TypeSignature::Nullary], Volatility::Stable)
+}
+
+pub fn for_each_row(
+    call: &ScalarFunctionArgs,
+    value: impl Fn(&[ScalarValue]) -> datafusion::error::Result<ScalarValue>,
+) -> datafusion::error::Result<ColumnarValue> {
+    let row = |at: usize| {
+        let args = call.args.iter().map(|arg| match arg {
+            ColumnarValue::Array(array) => ScalarValue::try_from_array(array, at),
+            ColumnarValue::Scalar(value) => Ok(value.clone()),
+        });
+        value(&args.collect::<datafusion::error::Result<Vec<_>>>()?)
+    };
+    if call.args.iter().all(|arg| matches!(arg, ColumnarValue::Scalar(_))) {
+        return row(0).map(ColumnarValue::Scalar);
+    }
+    let values = (0..call.number_rows).map(row).collect::<datafusion::error::Result<Vec<_>>>()?;
+    let array =
+        if values.is_empty() { new_empty_array(call.return_type()) } else { ScalarValue::iter_to_array(values)? };
+    Ok(ColumnarValue::Array(array))
+}
