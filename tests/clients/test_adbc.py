@@ -116,12 +116,12 @@ def test_parameters_bring_their_types(connect):
 
 def test_ingest_in_each_mode(cursor):
     table = pa.table({"id": [1, 2], 'Odd "name"': ["a", None], "at": [datetime(2024, 1, 1, 1, 1, 1, 1), None]})
-    with sqlstate("42P01"):
+    with pytest.raises(Error, match="does not exist"):
         cursor.adbc_ingest("t", table, mode="append")
     for mode, count in [("create", 2), ("append", 4), ("create_append", 6), ("replace", 2)]:
         assert cursor.adbc_ingest("t", table, mode=mode) == 2
         assert rows(cursor, "SELECT count(*) FROM t") == [(count,)]
-    with sqlstate("42P07"):
+    with pytest.raises(Error, match="already exists"):
         cursor.adbc_ingest("t", table, mode="create")
     cursor.execute("CREATE SCHEMA other")
     cursor.adbc_ingest("t", table, db_schema_name="other")

@@ -177,6 +177,15 @@ def test_damaged_data_is_refused_or_is_valid(cluster, sql):
     assert sql("SELECT * FROM t").fetchall()
 
 
+def test_readers_that_stall_on_large_rows(cluster):
+    answers = []
+    with within_budget(cluster):
+        for _ in range(55):
+            answers.append(Raw(cluster).query("SELECT repeat(n::text, 1900000) FROM generate_series(1, 3) n"))
+        with ThreadPoolExecutor(len(answers)) as pool:
+            assert min(pool.map(lambda answer: sum(map(len, answer)), answers)) > 3 * 1_900_000
+
+
 def test_a_crowd_of_loaders_and_of_readers_that_stall(cluster, sql):
     sql("CREATE TABLE t (v text)")
     large = messages(pa.table({"v": [f"{at:1000}" for at in range(16_000)]}))

@@ -29,7 +29,10 @@ const ANSWERS_PER_SESSION: usize = 16;
 const TICKET_LIFE: Duration = Duration::from_secs(300);
 
 /// The spool's small pieces are joined up to this size, since clients pay for each batch.
-const MESSAGE_BYTES: usize = 256 << 10;
+const MESSAGE_BYTES: usize = 192 << 10;
+
+/// A message with a row that makes it larger than this is sent from disk, since the client may stop reading in it.
+const HELD_BYTES: usize = MESSAGE_BYTES + (64 << 10);
 
 /// What a column takes beside its name: its field, and its array in each piece.
 const COLUMN_BYTES: usize = 256;
@@ -84,8 +87,18 @@ impl Answer {
         loop {
             limits.memory().await?;
             let Some(message) = self.next_message().await? else { return Ok(()) };
-            let _memory = limits.count(message.len());
-            outgoing.send(message).await?;
+            if message.len() <= HELD_BYTES {
+                let _memory = limits.count(message.len());
+                outgoing.send(message).await?;
+                continue;
+            }
+            let mut file = limits.spill_file()?;
+            let pieces = message.chunks(MESSAGE_BYTES).map(|piece| file.append(piece)).collect::<Result<Vec<_>>>()?;
+            drop(message);
+            let _memory = limits.count(MESSAGE_BYTES);
+            for piece in pieces {
+                outgoing.send(Bytes::copy_from_slice(&file.read(piece)?)).await?;
+            }
         }
     }
 

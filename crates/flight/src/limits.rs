@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use memory::{Account, Governor, Reservation};
+use memory::{Account, Governor, Reservation, SpillFile};
 use model::{Error, Result, SqlState};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -120,6 +120,10 @@ impl Limits {
         let mut reservation = self.in_flight.reservation();
         reservation.resize(bytes);
         reservation
+    }
+
+    pub fn spill_file(&self) -> Result<SpillFile> {
+        self.in_flight.spill_file()
     }
 
     pub fn keep(&self, bytes: usize, what: &str) -> Result<Reservation> {

@@ -12,6 +12,7 @@ use arrow_flight::{
 };
 use bytes::Bytes;
 use coordinator::TransactionStatus;
+use memory::Reservation;
 use model::{Error, Result, SqlState};
 use prost::Message;
 
@@ -27,8 +28,9 @@ use crate::{
 
 const SERVICE: &str = "/arrow.flight.protocol.FlightService/";
 
-/// A statement is copied a few times before the node has found room to parse it.
+/// A statement is held as it came and as text, before the node has found room to parse it.
 const STATEMENT_BYTES: usize = 256 << 10;
+const REQUEST_COPIES: usize = 2;
 
 /// The other commands hold lists, which take many times their size once decoded.
 const COMMAND_BYTES: usize = 16 << 10;
@@ -182,17 +184,29 @@ async fn act(call: Call<'_>, action: Action) -> Result<Option<Vec<u8>>> {
 /// The only message of a call.
 async fn request(call: Call<'_>, incoming: &mut Incoming) -> Result<Bytes> {
     let (message, _lease) = incoming.next(&call.door.limits).await?.ok_or_else(|| violation("a request is missing"))?;
-    let message = small_copy(&message)?;
+    let message = small_copy(&message, &call.door.limits)?;
     incoming.drain().await.map(|()| message)
 }
 
 /// A request that may be kept without a lease.
-pub fn small_copy(request: &[u8]) -> Result<Bytes> {
+pub fn small_copy(request: &[u8], limits: &Limits) -> Result<Bytes> {
     if request.len() > STATEMENT_BYTES {
         let message = format!("a Flight request may have {STATEMENT_BYTES} bytes");
         return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, message).with_hint("Load many rows by bulk ingest."));
     }
-    Ok(Bytes::copy_from_slice(request))
+    let memory = (request.len() > COMMAND_BYTES).then(|| limits.keep(REQUEST_COPIES * request.len(), "this request"));
+    Ok(Bytes::from_owner(Kept { bytes: request.into(), _memory: memory.transpose()? }))
+}
+
+struct Kept {
+    bytes: Vec<u8>,
+    _memory: Option<Reservation>,
+}
+
+impl AsRef<[u8]> for Kept {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 fn command(descriptor: &Bytes) -> Result<Command> {

@@ -55,7 +55,7 @@ impl<'a> Upload<'a> {
         let (mut descriptor, mut schema) = (None, Schema::empty());
         while let Some((message, _lease)) = incoming.next(limits).await? {
             let parts = Parts::of(&message)?;
-            descriptor.get_or_insert(small_copy(&message[parts.descriptor])?);
+            descriptor.get_or_insert(small_copy(&message[parts.descriptor], limits)?);
             if !parts.header.is_empty() {
                 let found = header(&message[parts.header])?.header_as_schema();
                 let found = found.filter(|schema| schema.endianness().equals_to_target_endianness());
@@ -79,7 +79,7 @@ impl<'a> Upload<'a> {
         Ok(self.rest.is_some() || self.incoming.has_more().await?)
     }
 
-    /// For a statement that takes no parameters.
+    /// Passes over the rest, for a statement that takes no parameters.
     pub async fn no_rows(&mut self) -> Result<()> {
         self.incoming.drain().await
     }
@@ -112,7 +112,7 @@ impl<'a> Upload<'a> {
         if parts.header.is_empty() {
             return Ok(None);
         }
-        let (head, message_bytes) = (small_copy(&message[parts.header])?, message.len());
+        let (head, message_bytes) = (small_copy(&message[parts.header], self.limits)?, message.len());
         let head = header(&head)?;
         // At the start of the buffer the body is aligned, and its arrays need no copies.
         message.copy_within(parts.body.clone(), 0);

@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod calls;
+mod arrays;
 mod directory;
 mod emptiness;
 mod functions;

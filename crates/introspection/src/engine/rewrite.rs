@@ -13,6 +13,7 @@ use sqlparser::ast::{
 };
 
 use super::{
+    arrays::in_literal,
     subqueries::ARRAY_MARKER,
     syntax::{
         self, UNIQUE_MARK, call, cast, is_name_type, last_part, null, quoted, selects, text, type_name, unnested,
@@ -195,7 +196,7 @@ fn construct(expr: &Expr) -> Option<Expr> {
         Expr::Subquery(query) => {
             Some(Expr::InSubquery { expr: Box::new(expr.clone()), subquery: query.clone(), negated })
         }
-        _ => None,
+        _ => in_literal(expr, right, negated),
     };
     match expr {
         Expr::Cast { expr, data_type, .. } if is_name_type(data_type) => Some(oid_of(expr, data_type)),
