@@ -4,8 +4,8 @@ use expression::TimeZone;
 use model::{Error, PUBLIC, Result, SYSTEM_SCHEMAS, SqlState};
 use planner::JoinStrategy;
 
-/// Every name in every statement is looked for in each schema of the path.
-const MAX_SEARCH_PATH_BYTES: usize = 2048;
+/// Every session keeps its settings. Every name in every statement is also looked for in each schema of the search path.
+const MAX_VALUE_BYTES: usize = 2048;
 
 /// What SET changes and SHOW returns.
 #[derive(Clone, Debug, Default)]
@@ -126,7 +126,7 @@ const SETTINGS: &[Setting] = &[
         default: "\"$user\", public",
         expected: "a list of schemas",
         apply: |settings, value| {
-            let schemas = (value.len() <= MAX_SEARCH_PATH_BYTES).then(|| sql::names_in_list(value).ok())??;
+            let schemas = sql::names_in_list(value).ok()?;
             settings.search_path = Some(schemas.into());
             Some(value.into())
         },
@@ -175,6 +175,10 @@ const fn fixed(name: &'static str, value: &'static str) -> Setting {
 impl Settings {
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         let setting = find(name)?;
+        if value.len() > MAX_VALUE_BYTES {
+            let message = format!("the value of \"{}\" is longer than {MAX_VALUE_BYTES} bytes", setting.name);
+            return Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message));
+        }
         let text = (setting.apply)(self, value).or_else(|| one_of(value, &[setting.default], setting.default));
         let text = text.ok_or_else(|| {
             let message = format!("invalid value for parameter \"{}\": \"{value}\"", setting.name);

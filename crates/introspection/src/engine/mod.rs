@@ -4,8 +4,8 @@
 //! `relations` and `functions`, relieved of its `subqueries`, and run.
 
 mod arithmetic;
-mod calls;
 mod arrays;
+mod calls;
 mod directory;
 mod emptiness;
 mod functions;
