@@ -130,3 +130,16 @@ async fn a_key_with_one_value_shows_as_skew() {
     let lump = format!("lump|100000|{shards}|4");
     assert_eq!(client.rows(skews).await, ["copied|1|NULL|NULL", "empty|0|NULL|NULL", "even|100000|1|1", &lump]);
 }
+
+#[tokio::test]
+async fn hundreds_of_readers_of_full_histories_stay_within_the_budget() {
+    let cluster = Cluster::start_with(4, "--memory 128MiB --threads 2").await;
+    let gauge = crate::gauge::Gauge::start(&cluster);
+    let clients = join_all((0..300).map(|at| cluster.connect(if at < 4 { at + 1 } else { 1 }))).await;
+    for client in clients[..4].iter().cycle().take(800) {
+        client.run(&format!("SELECT '{}'", "x".repeat(1000))).await;
+    }
+    let read = "SELECT count(*), max(query), max(profile) FROM shardline.queries";
+    join_all(clients.iter().map(|client| client.row(read))).await;
+    gauge.assert_within(128);
+}

@@ -92,6 +92,29 @@ async fn older_snapshots_read_and_write_the_old_shape() {
 }
 
 #[tokio::test]
+async fn the_definition_shown_for_a_view_makes_the_same_view_again() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let setup = "CREATE SCHEMA s; SET search_path = s, public;
+        CREATE TABLE t AS SELECT 1 AS a, 2 AS b; CREATE TABLE public.u AS SELECT 3 AS c; CREATE VIEW w AS SELECT 4 AS d;
+        CREATE VIEW public.v (é) AS WITH q AS (SELECT 'é' AS e, x.b AS f FROM s.t x)
+            SELECT u.c AS first, * FROM t, \"u\", q, w WHERE t.a IN (SELECT a FROM t AS inner_t);
+        RESET search_path";
+    client.run(setup).await;
+    let changes = [
+        "SELECT 1",
+        "ALTER TABLE u RENAME TO \"U 2\"; CREATE TABLE u AS SELECT 9 AS c",
+        "ALTER TABLE s.t RENAME b TO \"order\"; ALTER TABLE s.t ADD b text; ALTER TABLE s.t SET SCHEMA public",
+        "CREATE OR REPLACE VIEW s.w AS SELECT 4 AS d, 5 AS more",
+    ];
+    for change in changes {
+        client.run(change).await;
+        let text = client.row("SELECT definition FROM pg_views WHERE viewname = 'v'").await;
+        assert_eq!([client.row("TABLE v").await, client.row(&text).await], ["3|1|2|3|é|2|4"; 2], "{text}");
+    }
+}
+
+#[tokio::test]
 async fn compactions_and_splits_keep_new_columns_and_fail_no_change() {
     let cluster = Cluster::start(3).await;
     let (client, other) = (cluster.connect(1).await, cluster.connect(2).await);

@@ -4,7 +4,7 @@ use introspection::{Answer, Inventory, Kind, Relation, Role};
 use model::{Error, FullName, Result, Right, SYSTEM_SCHEMAS};
 use sql::{Parameters, Parsed};
 
-use crate::{statement::Scope, transaction::View};
+use crate::{statement::Scope, system, transaction::View};
 
 /// For a statement that our binder has refused with `refusal`. That stands, unless the statement is about the catalog.
 pub async fn answer(
@@ -41,11 +41,11 @@ fn inventory(scope: &Scope, view: &View) -> Inventory {
             bytes: snapshot.size(table.id).bytes,
         },
     });
-    let views = snapshot.views().map(|view| Relation {
-        schema: view.name.schema.clone(),
-        name: view.name.name.clone(),
-        columns: view.columns.clone(),
-        kind: Kind::View { text: view.sql.clone() },
+    let views = snapshot.views().map(|defined| Relation {
+        schema: defined.name.schema.clone(),
+        name: defined.name.name.clone(),
+        columns: defined.columns.clone(),
+        kind: Kind::View { text: system::definition(scope, view, defined) },
     });
     let role = |name: &str, right| Role { name: name.into(), right };
     let mut roles: Vec<_> = snapshot.users().map(|user| role(&user.name, user.right)).collect();

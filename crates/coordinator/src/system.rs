@@ -51,6 +51,12 @@ pub async fn bind(scope: &Scope, view: &View, parsed: &Parsed, parameters: Param
     scope.watched(|| sql::bind(parsed, &names, &scope.environment, parameters))
 }
 
+/// The query of `defined` in today's names, or as it was written if that cannot be had.
+pub fn definition(scope: &Scope, view: &View, defined: &Arc<model::View>) -> String {
+    let names = Visible { view, named: Mutex::default(), heard: Heard::default() };
+    scope.watched(|| sql::definition(defined, &names, &scope.environment)).unwrap_or_else(|_| defined.sql.clone())
+}
+
 pub struct Visible<'a> {
     pub view: &'a View,
     /// The views in `shardline` that the binder has asked for.

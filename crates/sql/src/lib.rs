@@ -13,7 +13,7 @@ mod statement;
 #[cfg(test)]
 mod tests;
 
-pub use bind::{bind, column_name};
+pub use bind::{bind, column_name, definition};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
 pub use parse::{Parsed, identifier, memory_needed, names_in_list, parse, quote_name};

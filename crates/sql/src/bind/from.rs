@@ -64,7 +64,7 @@ impl Binder<'_> {
                     (version.is_some() || !partitions.is_empty() || json_path.is_some(), "reading part of a table"),
                 ])?;
                 match args {
-                    None => self.named_relation(&Name::new(name)?, alias),
+                    None => self.named_relation(name, alias),
                     Some(ast::TableFunctionArgs { args, settings: _ }) => {
                         self.table_function(name, args, alias, to_left)
                     }
@@ -96,7 +96,8 @@ impl Binder<'_> {
         }
     }
 
-    fn named_relation(&mut self, name: &Name, alias: &Option<ast::TableAlias>) -> Result<Relation> {
+    fn named_relation(&mut self, written: &ast::ObjectName, alias: &Option<ast::TableAlias>) -> Result<Relation> {
+let name = &Name::new(written)?;
         let label = alias.as_ref().map_or_else(|| name.name.clone(), |alias| identifier(&alias.name));
         let cte = self.ctes.iter().rev().find(|(own, _)| *own == name.name && name.schema.is_none());
         if let Some((_, Rows { plan, outputs, order })) = cte {
@@ -106,6 +107,7 @@ impl Binder<'_> {
             return self.relation(Rows { plan, outputs, order }, &name.name, alias);
         }
         let (source, named) = self.source(name)?;
+self.respell(written, alias.is_some(), &source, &named);
         let mut fields_for = |columns: &[model::TableColumn]| -> Vec<_> {
             let field = |(name, own): (&String, &model::TableColumn)| Field {
                 name: name.clone(),

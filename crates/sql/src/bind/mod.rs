@@ -4,6 +4,7 @@ mod aggregate;
 mod alter;
 mod comparison;
 mod deferred;
+mod definition;
 mod drop;
 mod expr;
 mod from;
@@ -28,6 +29,7 @@ mod writes;
 
 use std::{collections::HashMap, sync::Arc};
 
+pub use definition::definition;
 use expression::Environment;
 use model::{
     Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SortKey, SqlState, View, ViewSource, logical::Logical,
@@ -64,6 +66,8 @@ struct Binder<'a> {
     open_views: Vec<Arc<View>>,
     /// The view whose definition this is, and what its own text has named so far.
     defined_view: Option<(FullName, Vec<ViewSource>)>,
+    /// If a view is being bound for its `definition`.
+    respellings: Option<Vec<definition::Respelling>>,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: the rows of series, and constants, parameters and views.
     series_rows: usize,
@@ -90,6 +94,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             open_views: Vec::new(),
             defined_view: None,
+respellings: None,
             deferred: HashMap::new(),
             series_rows: 0,
             written_out_bytes: 0,

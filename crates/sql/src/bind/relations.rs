@@ -14,7 +14,7 @@ pub enum Named {
 }
 
 impl Named {
-    fn columns(&self) -> &[TableColumn] {
+    pub fn columns(&self) -> &[TableColumn] {
         match self {
             Self::Table(table) => &table.columns,
             Self::View(view) => &view.columns,
@@ -52,13 +52,7 @@ impl Binder<'_> {
                 let schema = source.is_qualified.then_some(&source.name.schema);
                 source.name.name == name.name && schema == name.schema.as_ref()
             };
-            let found = view.sources.iter().find(is_meant).and_then(|source| {
-                let named = match source.table {
-                    Some(origin) => Named::Table(self.schema.tables().find(|table| table.origin == origin)?.clone()),
-                    None => self.find(&source.name)?,
-                };
-                Some((source.clone(), named))
-            });
+            let found = view.sources.iter().find(is_meant).and_then(|it| Some((it.clone(), self.bound_to(it)?)));
             return found.ok_or_else(|| no_such_relation(name));
         }
         let (full, named) = self.look_up(name).ok_or_else(|| match name.schema.as_deref() {
@@ -75,6 +69,13 @@ impl Binder<'_> {
             sources.push(source.clone());
         }
         Ok((source, named))
+    }
+
+    pub fn bound_to(&self, source: &ViewSource) -> Option<Named> {
+        match source.table {
+            Some(origin) => self.schema.tables().find(|table| table.origin == origin).cloned().map(Named::Table),
+            None => self.find(&source.name),
+        }
     }
 
     /// A table that is to be changed.

@@ -1,0 +1,69 @@
+//! A view's query in today's names, for those who would create it again.
+
+use std::sync::Arc;
+
+use expression::Environment;
+use itertools::{Itertools, izip};
+use model::{FullName, PUBLIC, Result, View, ViewSource};
+use sqlparser::{
+    ast::{self, Spanned},
+    tokenizer::{Location, Span},
+};
+
+use super::{Binder, relations::Named};
+use crate::{Parameters, Schema, limits::on_large_stack, parse::quote_name};
+
+/// Text that means what the view means, if `search_path` is `public`. It is what was written, unless that would not.
+pub fn definition(view: &Arc<View>, schema: &dyn Schema, environment: &Environment) -> Result<String> {
+    on_large_stack(|| {
+        let mut binder = Binder::new(schema, environment, Parameters::NONE);
+        let is_unchanged = |source| binder.bound_to(source).is_some_and(|named| today(source, &named, true).is_none());
+        if view.sources.iter().all(is_unchanged) {
+            return Ok(view.sql.clone());
+        }
+        binder.respellings = Some(Vec::new());
+        binder.view(view.clone())?;
+        let mut text = view.sql.clone();
+        for (span, new) in binder.respellings.into_iter().flatten().sorted().rev().dedup() {
+            text.replace_range(offset(&view.sql, span.start)..offset(&view.sql, span.end), &new);
+        }
+        Ok(text)
+    })
+}
+
+/// A place in a view's text, and what should stand there.
+pub type Respelling = (Span, String);
+
+impl Binder<'_> {
+    /// For each table or view that FROM names.
+    pub fn respell(&mut self, written: &ast::ObjectName, has_alias: bool, source: &ViewSource, named: &Named) {
+        if let (Some(respellings), 1) = (&mut self.respellings, self.open_views.len()) {
+            respellings.extend(today(source, named, has_alias).map(|new| (written.span(), new)));
+        }
+    }
+}
+
+/// None if the name that was written still serves.
+fn today(source: &ViewSource, named: &Named, has_alias: bool) -> Option<String> {
+    let name = if let Named::Table(table) = named { table.full_name() } else { source.name.clone() };
+    let has_same_columns = named.columns().iter().map(|column| &column.name).eq(&source.columns);
+    if has_same_columns && name == source.name && (source.is_qualified || name.schema == PUBLIC) {
+        return None;
+    }
+    let FullName { schema, name } = name;
+    let mut item = format!("{}.{}", quote_name(&schema), quote_name(&name));
+    if !has_same_columns {
+        let column = |(old, new): (&String, &model::TableColumn)| match *old == new.name {
+            true => quote_name(old),
+            false => format!("{} AS {}", quote_name(&new.name), quote_name(old)),
+        };
+        item = format!("(SELECT {} FROM {item})", izip!(&source.columns, named.columns()).map(column).join(", "));
+    }
+    let needs_alias = !has_alias && (!has_same_columns || name != source.name.name);
+    Some(if needs_alias { format!("{item} AS {}", quote_name(&source.name.name)) } else { item })
+}
+
+fn offset(text: &str, Location { line, column }: Location) -> usize {
+    let start: usize = text.split_inclusive('\n').take((line as usize).saturating_sub(1)).map(str::len).sum();
+    start + text[start..].chars().take((column as usize).saturating_sub(1)).map(char::len_utf8).sum::<usize>()
+}
