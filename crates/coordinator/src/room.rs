@@ -1,4 +1,5 @@
-//! What clients can make a node hold before the cluster has admitted them: syntax trees, and the buffers of a COPY.
+//! What clients can make a node hold before the cluster has admitted them: syntax trees, the buffers of a COPY, and
+//! the histories of other nodes.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,6 +9,7 @@ use tokio::{
     sync::{Mutex, Semaphore, SemaphorePermit},
     time::{sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 /// A statement that needs no more than this never queues behind a larger one. The backstop counts what it holds.
 const SMALL_STATEMENT_BYTES: usize = 400 << 10;
@@ -24,18 +26,33 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// Memory comes back from running queries batch by batch, and nobody announces it.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
+/// Statements that read the cluster's history at once. Each holds a few copies of up to 2 MiB.
+const READERS_OF_HISTORY: usize = 4;
+
+/// A reader that runs for longer no longer counts, or a few of them could hide every statement, themselves included.
+const READER_COUNTS_FOR: Duration = Duration::from_secs(2);
+
 pub struct Room {
     /// One for all clients: with one each, a crowd of them would shrink every query's share to nothing.
     account: Account,
     /// Large statements ask in the order of their arrival.
     line: Mutex<()>,
     copies: Semaphore,
+    readers: Arc<Semaphore>,
 }
+
+/// A place among the readers of the history, until it is dropped or has counted for long enough.
+pub type Reading = AbortOnDropHandle<()>;
 
 impl Room {
     pub(crate) fn new(governor: &Arc<Governor>) -> Self {
         let copies = Semaphore::new(governor.pool_bytes().div_ceil(POOL_BYTES_PER_COPY));
-        Self { account: governor.account(), line: Mutex::new(()), copies }
+        Self {
+            account: governor.account(),
+            line: Mutex::new(()),
+            readers: Arc::new(Semaphore::new(READERS_OF_HISTORY)),
+            copies,
+        }
     }
 
     /// Waits until there is memory to parse and plan `text`.
@@ -55,6 +72,18 @@ impl Room {
         };
         timeout(PATIENCE, wait).await.map_err(|_| busy("this node has no memory for another statement just now"))?;
         Ok(reservation)
+    }
+
+    /// Runs `gather` once there is a place.
+    pub(crate) async fn for_history(&self, gather: impl Future<Output = Result<()>>) -> Result<Reading> {
+        let place = timeout(PATIENCE, self.readers.clone().acquire_owned()).await;
+        let place = place.map_err(|_| busy("too many statements read the history"))?.map_err(Error::internal)?;
+        gather.await?;
+        let keep = async move {
+            sleep(READER_COUNTS_FOR).await;
+            drop(place);
+        };
+        Ok(AbortOnDropHandle::new(tokio::spawn(keep)))
     }
 
     pub fn is_full_of_copies(&self) -> bool {

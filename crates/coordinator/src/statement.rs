@@ -74,8 +74,8 @@ pub async fn describe(
     let view = transaction.peek(&scope.node).await?;
     scope.login.require(&scope.node, Right::Read)?;
     let parameters = Parameters::Declared(declared);
-    let bound = match system::bind(scope, &view, parsed, parameters).await {
-        Ok(bound) => bound,
+    let bound = match system::bind(scope, &view, parsed, parameters, &mut None).await {
+        Ok((bound, _)) => bound,
         Err(refusal) => {
             let answer = browsing::answer(scope, &view, parsed, parameters, refusal).await?;
             return Ok(Description { parameters: answer.parameters, columns: Some(answer.columns) });
@@ -97,14 +97,14 @@ pub async fn execute(
 ) -> Result<Outcome> {
     let mut record = scope.node.history.begin(scope, parsed.text());
     let bound = async {
-        let (view, slot) =
+        let (view, mut slot) =
             scope.tracker.waiting(Wait::Snapshot, transaction.view(&scope.node, parsed.writes())).await?;
         transaction.require(scope, parsed.right())?;
-        Ok((system::bind(scope, &view, parsed, parameters).await, view, slot))
+        Ok((system::bind(scope, &view, parsed, parameters, &mut slot).await, view, slot))
     };
     let (bound, view, slot) = bound.await.inspect_err(|error| record.end(Some(error)))?;
-    let statement = match bound {
-        Ok(bound) => bound.statement,
+    let (statement, _reading) = match bound {
+        Ok((bound, reading)) => (bound.statement, reading),
         Err(refusal) => {
             drop(slot);
             let answer = browsing::answer(scope, &view, parsed, parameters, refusal).await;

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use catalog::{MemberState, Progress, Snapshot, Task};
+use catalog::{MemberState, Progress, Slot, Snapshot, Task};
 use model::{FullName, NodeId, Result, Table, TableColumn, TableId, Type, Value};
 use parking_lot::Mutex;
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
@@ -16,39 +16,58 @@ use crate::{
     advice::{self, Advice},
     history::{Entry, Selection, coordinator_of},
     inquiry::{Question, share_bytes},
+    room::Reading,
     skew::{self, Skew},
     statement::Scope,
     transaction::View,
 };
 
-/// Some views need word from other nodes. We bind once without it, to find out what to ask for.
-pub async fn bind(scope: &Scope, view: &View, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Bound> {
+/// Some views need word from other nodes. We bind once without it, to find out what to ask for. The
+/// `Reading` is to be kept for as long as the statement is.
+pub async fn bind(
+    scope: &Scope,
+    view: &View,
+    parsed: &Parsed,
+    parameters: Parameters<'_>,
+    slot: &mut Option<Slot>,
+) -> Result<(Bound, Option<Reading>)> {
     let mut names = Visible { view, named: Mutex::default(), heard: Heard::default() };
     let mut bound = scope.watched(|| sql::bind(parsed, &names, &scope.environment, parameters))?;
     let named = std::mem::take(names.named.get_mut());
     if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
-        return Ok(bound);
+        return Ok((bound, None));
     }
     let Reads { profiles, skew, only_query } = names.reads(&mut bound.statement);
     drop(bound);
     let (node, heard) = (&scope.node, &mut names.heard);
     let mut nodes: Vec<_> = view.snapshot.members().iter().map(|member| member.id).collect();
     nodes.retain(|node| !view.down().contains(node) && only_query.is_none_or(|id| coordinator_of(id) == *node));
-    for name in named {
-        match name.as_str() {
-            "moves" => heard.moves = node.catalog.progress().await?,
-            "memory" => heard.vitals = Vitals::gather(&node.transport, nodes.clone()).await,
-            "tables" if skew => heard.skews = skew::measure(node, view).await,
-            "advice" => heard.advice = advice::advise(scope, view, &nodes).await?,
-            "queries" => {
-                let selection =
-                    Selection { only: only_query, with_profiles: profiles, limit_bytes: share_bytes(nodes.len()) };
-                heard.queries = node.gather(&nodes, || Question::Entries(selection)).await;
+    let ask = async {
+        for name in &named {
+            match name.as_str() {
+                "moves" => heard.moves = node.catalog.progress().await?,
+                "memory" => heard.vitals = Vitals::gather(&node.transport, nodes.clone()).await,
+                "tables" if skew => heard.skews = skew::measure(node, view).await,
+                "advice" => heard.advice = advice::advise(scope, view, &nodes).await?,
+                "queries" => {
+                    let selection =
+                        Selection { only: only_query, with_profiles: profiles, limit_bytes: share_bytes(nodes.len()) };
+                    heard.queries = node.gather(&nodes, || Question::Entries(selection)).await;
+                }
+                _ => {}
             }
-            _ => {}
         }
-    }
-    scope.watched(|| sql::bind(parsed, &names, &scope.environment, parameters))
+        Ok(())
+    };
+    let reading = match named.contains("queries") || named.contains("advice") {
+        true => {
+            // This may take seconds, for which other statements can have the slot.
+            *slot = None;
+            Some(node.room.for_history(ask).await?)
+        }
+        false => ask.await.map(|()| None)?,
+    };
+    Ok((scope.watched(|| sql::bind(parsed, &names, &scope.environment, parameters))?, reading))
 }
 
 /// The query of `defined` in today's names, or as it was written if that cannot be had.

@@ -97,7 +97,7 @@ impl Binder<'_> {
     }
 
     fn named_relation(&mut self, written: &ast::ObjectName, alias: &Option<ast::TableAlias>) -> Result<Relation> {
-let name = &Name::new(written)?;
+        let name = &Name::new(written)?;
         let label = alias.as_ref().map_or_else(|| name.name.clone(), |alias| identifier(&alias.name));
         let cte = self.ctes.iter().rev().find(|(own, _)| *own == name.name && name.schema.is_none());
         if let Some((_, Rows { plan, outputs, order })) = cte {
@@ -107,7 +107,7 @@ let name = &Name::new(written)?;
             return self.relation(Rows { plan, outputs, order }, &name.name, alias);
         }
         let (source, named) = self.source(name)?;
-self.respell(written, alias.is_some(), &source, &named);
+        self.respell(written, alias.is_some(), &source, &named);
         let mut fields_for = |columns: &[model::TableColumn]| -> Vec<_> {
             let field = |(name, own): (&String, &model::TableColumn)| Field {
                 name: name.clone(),

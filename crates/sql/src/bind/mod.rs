@@ -94,7 +94,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             open_views: Vec::new(),
             defined_view: None,
-respellings: None,
+            respellings: None,
             deferred: HashMap::new(),
             series_rows: 0,
             written_out_bytes: 0,
