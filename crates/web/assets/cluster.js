@@ -5,7 +5,7 @@ import { badge, bar, bytes, figure, h, memory, note, percent, plural, show, tabl
 const COPIES = 3;
 /** Beyond this many, nodes are small tiles, and only those that need a look get a card. */
 const MOST_CARDS = 12;
-const FULLEST_SHOWN = 4;
+const CARDS_IN_A_ROW = 4;
 const MOVES_SHOWN = 6;
 /** From here on a node admits no new statements. */
 const HIGH_SHARE = 0.8;
@@ -83,7 +83,8 @@ export function showNodes(all) {
   const isOdd = (node) => node.state !== "up" || level(node) === "silent";
   const fullest = nodes.filter((node) => !isOdd(node)).sort((a, b) => share(b) - share(a));
   const odd = nodes.filter(isOdd);
-  const cards = [...odd.slice(0, MOST_CARDS - FULLEST_SHOWN), ...fullest.slice(0, FULLEST_SHOWN)];
+  const cards = odd.slice(0, MOST_CARDS - 1);
+  cards.push(...fullest.slice(0, CARDS_IN_A_ROW - (cards.length % CARDS_IN_A_ROW)));
   const median = fullest.length ? ` The median node holds ${usage(fullest[fullest.length >> 1])}.` : "";
   const those = odd.length ? "those that are not well, and the fullest" : "the fullest";
   show("nodes", h("div.tiles", nodes.map(tile)),

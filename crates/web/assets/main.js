@@ -10,6 +10,8 @@ import { showAdvice, showTables } from "./tables.js";
 const REST_MILLIS = 2000;
 const REST_MILLIS_PER_NODE = 30;
 const TABLES_EVERY_ROUNDS = 5;
+// Advice plans the recent queries again for each change that it weighs.
+const ADVICE_EVERY_ROUNDS = 30;
 
 const element = (id) => document.getElementById(id);
 let [nodeCount, round, turn, timer, queries] = [0, 0, 0, null, []];
@@ -37,10 +39,8 @@ async function readOverview() {
   showNodes(nodes);
   showMoves(moves);
   await fill("queries", (rows) => showQueries((queries = rows), refresh));
-  if (round++ % TABLES_EVERY_ROUNDS === 0) {
-    await fill("tables", showTables);
-    await fill("advice", showAdvice);
-  }
+  if (round % TABLES_EVERY_ROUNDS === 0) await fill("tables", showTables);
+  if (round++ % ADVICE_EVERY_ROUNDS === 0) await fill("advice", showAdvice);
   return true;
 }
 

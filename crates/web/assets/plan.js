@@ -2,14 +2,21 @@
 
 import { bytes, count, duration, h } from "./dom.js";
 
-const BOX = { width: 236, height: 56 };
+const BOX = { width: 264, height: 58 };
 const COLUMN = BOX.width + 24;
 /** Between two boxes. An exchange needs room for its label. */
-const GAP = { local: 20, exchange: 72 };
+const GAP = { local: 20, exchange: 68 };
 /** One scale holds for all stages of a query. */
 const EDGE = { thinnest: 2, thickest: 56 };
 
+/** The labels of the outermost edges reach this far beyond their boxes. */
+const MARGIN = 36;
+/** What the page's padding and a stage's caption leave of the window. A wider picture shrinks, and then scrolls. */
+const room = () => Math.min(innerWidth, 1280) - 200;
+const LEAST_ZOOM = 0.7;
+
 const carried = (exchange) => exchange.bytes ?? exchange.expected_bytes ?? 0;
+const rowCount = (rows) => `${count(rows)} ${rows === 1 ? "row" : "rows"}`;
 const all = (operator) => [operator, ...operator.inputs.flatMap(all)];
 
 export function plan({ stages }) {
@@ -39,7 +46,7 @@ function place(box, column, rise) {
   const gap = box.inputs.some((input) => input.exchange) ? GAP.exchange : GAP.local * Math.min(box.inputs.length, 2);
   const next = box.inputs.reduce((free, input) => place(input, free, rise + BOX.height + gap), column);
   box.rise = rise;
-  box.x = box.inputs.length ? (box.inputs[0].x + box.inputs.at(-1).x) / 2 : (column + 0.5) * COLUMN;
+  box.x = box.inputs.length ? (box.inputs[0].x + box.inputs.at(-1).x) / 2 : MARGIN + (column + 0.5) * COLUMN;
   return Math.max(next, column + 1);
 }
 
@@ -50,14 +57,15 @@ function sink(job) {
 }
 
 function rows({ rows, expected_rows: expected, kind }) {
-  if (rows == null) return `about ${count(expected)} rows`;
+  if (rows == null) return `expected ${rowCount(expected)}`;
   const isSurprise = kind !== "sink.answer" && Math.max(rows, expected) > 4 * Math.min(rows, expected) + 100;
-  return [`${count(rows)} ${rows === 1 ? "row" : "rows"}`, isSurprise && h("b.warn", `, expected ${count(expected)}`)];
+  return isSurprise ? h("b.warn", `found ${rowCount(rows)}, expected ${count(expected)}`) : rowCount(rows);
 }
 
 function picture(job, mostBytes) {
   const root = box(sink(job));
-  const width = place(root, 0, 0) * COLUMN;
+  const width = place(root, 0, 0) * COLUMN + 2 * MARGIN;
+  const zoom = Math.max(LEAST_ZOOM, Math.min(1, room() / width));
   const boxes = all(root);
   const height = Math.max(...boxes.map((it) => it.rise)) + BOX.height;
   const top = (it) => height - it.rise - BOX.height;
@@ -79,14 +87,15 @@ function picture(job, mostBytes) {
       edges.push(h(`path.${kind}`, { d: band, "data-bytes": exchange?.bytes }));
       if (!exchange) return;
       const amount = `${exchange.bytes == null ? "about " : ""}${bytes(carried(exchange))}`;
-      const centre = (x + port) / 2;
-      labels.push(h("div.label", { style: at(centre + half + 10, middle), title: exchange.title },
-        h("b", amount), h("span", `${exchange.title.match(/^\w+/)[0].toLowerCase()}, ${count(exchange.rows ?? exchange.expected_rows)} rows`)));
+      // On the outside of the bend, where no other edge is.
+      const [side, beside] = x < port - 1 ? ["left", -half - 8] : ["right", half + 8];
+      labels.push(h(`div.label.${side}`, { style: at((3 * x + port) / 4 + beside, middle + 6), title: exchange.title },
+        h("b", amount), h("span", `${exchange.title.match(/^\w+/)[0].toLowerCase()}, ${rowCount(exchange.rows ?? exchange.expected_rows)}`)));
     });
   }
   const drawn = boxes.map((it) => {
     const style = { ...at(it.x - BOX.width / 2, top(it)), width: `${BOX.width}px`, height: `${BOX.height}px` };
     return h(`div.operator.${it.operator.kind}`, { style, title: it.operator.title }, h("div.title", it.operator.title), h("div.small", rows(it.operator)));
   });
-  return h("div.picture", { style: { width: `${width}px`, height: `${height}px` } }, h("svg", { width, height }, edges), drawn, labels);
+  return h("div.picture", { style: { width: `${width}px`, height: `${height}px`, zoom } }, h("svg", { width, height }, edges), drawn, labels);
 }

@@ -16,7 +16,7 @@ function skew(row) {
 export function showTables(tables) {
   show("tables", tables.length === 0 ? note("There are no tables yet.") : h("div.scroll", table(tables, [
     ["Name", "", (row) => h("b", name(row))],
-    ["Distribution", "small", (row) => row.distribution],
+    ["Distribution", "", (row) => h("span.small", row.distribution)],
     ["Rows", "number", (row) => count(row.rows)],
     ["Size", "number", (row) => bytes(row.bytes)],
     ["", "wide", (row) => bar(row.bytes / tables[0].bytes)],
@@ -28,6 +28,6 @@ export function showAdvice(advice) {
   const item = (row) => h("div.advice",
     h("p", row.advice),
     h("pre", row.statement),
-    h("p.small", `${bytes(row.bytes_saved)} saved over ${plural(row.queries, "query", "queries")}. The change moves ${bytes(row.bytes_to_change)}, once.`));
+    h("p.small", `Over ${plural(row.queries, "query", "queries")}. The change moves ${bytes(row.bytes_to_change)}, once.`));
   show("advice", advice.length === 0 ? note("No change of distribution would have saved much.") : advice.map(item));
 }
