@@ -112,3 +112,17 @@ async fn without_passwords_another_site_can_neither_read_nor_cancel() {
     assert_eq!(ask(http, "POST /api/queries/1/cancel", &format!("host: {http}\r\n")).await.0, 401);
     assert_eq!(status(http, "OPTIONS /api/queries/1/cancel").await, 405);
 }
+
+#[tokio::test]
+async fn a_participant_logs_a_failure_with_the_id_of_the_query() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT g AS id FROM generate_series(1, 1000) g DISTRIBUTED BY (id)").await;
+    let others = || [2, 3].map(|node| std::fs::read_to_string(cluster.node(node).log).unwrap()).concat();
+    // Each key fails on one node only, which may be the coordinator.
+    for key in 1..=30 {
+        assert_eq!(client.state(&format!("SELECT sum(1 / (id - {key})) FROM t")).await, "22012");
+    }
+    let failed = client.rows("SELECT id FROM shardline.queries WHERE state = 'failed'").await;
+    assert!(failed.iter().any(|id| others().contains(&format!("stage{{query={id}}}"))), "{}", others());
+}

@@ -3,8 +3,11 @@
 import os
 import shutil
 import signal
+import ssl
+import subprocess
 import threading
 from urllib.parse import urlsplit
+from urllib.request import urlopen
 
 import psycopg
 import pytest
@@ -118,7 +121,7 @@ def test_a_query_on_another_node_is_canceled_and_its_text_is_only_text(cluster, 
     page.click("#queries button.cancel")
     page.until(lambda: outcome == ["57014"])
     page.shows("#queries", "canceled")
-    assert "shardline.nodes" not in page.find("#queries").text
+    assert "shardline.memory" not in page.find("#queries").text
 
 
 def test_the_verdict_follows_the_nodes(cluster, page):
@@ -134,3 +137,13 @@ def test_the_verdict_follows_the_nodes(cluster, page):
         os.kill(node["pid"], signal.SIGKILL)
     page.shows(".verdict.bad", "cannot be seen from here")
     page.picture("blind")
+
+
+def test_a_node_with_a_certificate_speaks_https(start_cluster, tmp_path):
+    certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
+    make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=node".split()
+    subprocess.run([*make, "-out", certificate, "-keyout", key], check=True)
+    cluster = start_cluster("--memory", "256MiB", "--tls-cert", certificate, "--tls-key", key, nodes=1)
+    trust = ssl.create_default_context(cafile=certificate)
+    trust.check_hostname = False
+    assert urlopen(f"https://{cluster.nodes[0]['http']}/ready", context=trust).read() == b"ready\n"
