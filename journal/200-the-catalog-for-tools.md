@@ -49,5 +49,6 @@ A waiting clerk holds 2.7 MiB. The limit on columns comes from building `pg_attr
 - The parser maps a stack of 64 MiB and touches little of it, but `RLIMIT_DATA` counts what is mapped. The limit is raised while it runs,
   and the text's length is limited instead.
 - We expected SQLAlchemy to fail in its reflection. It failed at connecting: psycopg looks up `hstore` inside a savepoint. So we have savepoints.
+- ADBC listed no tables, and reported no error. It passes `{"r","v"}` to `= ANY`, and the library's rule leaves the quotes on. We read such arrays ourselves.
 - Trying queries of our own showed that `SIMILAR TO 'ord%'` silently matched nothing, and that integers wrapped around. The first is refused
   now, and the second is an error. More such differences may remain: no fuzzer reads the catalog.

@@ -113,7 +113,8 @@ const SETTINGS: &[Setting] = &[
         name: "client_encoding",
         default: "UTF8",
         expected: "UTF8",
-        apply: |_, value| one_of(value, &["utf8", "utf-8", "unicode", "sql_ascii"], "UTF8"),
+        // asyncpg sends the quotes.
+        apply: |_, value| one_of(value, &["utf8", "utf-8", "'utf-8'", "unicode", "sql_ascii"], "UTF8"),
     },
     Setting {
         name: "DateStyle",

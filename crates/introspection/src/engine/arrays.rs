@@ -6,18 +6,23 @@ use super::syntax::{null, text, unnested};
 
 /// `left = ANY ('{..}')` as a list, if `array` is such a literal of one dimension.
 pub fn in_literal(left: &Expr, array: &Expr, negated: bool) -> Option<Expr> {
-    let list: Vec<_> = match unnested(array) {
-        Expr::Cast { expr, .. } => return in_literal(left, expr, negated),
-        Expr::Value(value) => elements(&value.value.clone().into_string()?)?,
-        _ => return None,
-    }
-    .into_iter()
-    .map(|element| element.map_or_else(null, text))
-    .collect();
+    let list = items(array)?;
     Some(match list.is_empty() {
         true => Expr::value(Value::Boolean(negated)),
         false => Expr::InList { expr: Box::new(left.clone()), list, negated },
     })
+}
+
+/// Of such a literal. DataFusion would cast it to an array of one item.
+pub fn items(array: &Expr) -> Option<Vec<Expr>> {
+    match unnested(array) {
+        Expr::Cast { expr, .. } => items(expr),
+        Expr::Value(value) => {
+            let elements = elements(&value.value.clone().into_string()?)?;
+            Some(elements.into_iter().map(|element| element.map_or_else(null, text)).collect())
+        }
+        _ => None,
+    }
 }
 
 fn elements(literal: &str) -> Option<Vec<Option<String>>> {

@@ -13,7 +13,7 @@ use sqlparser::ast::{
 };
 
 use super::{
-    arrays::in_literal,
+    arrays::{in_literal, items},
     subqueries::ARRAY_MARKER,
     syntax::{
         self, UNIQUE_MARK, call, cast, is_name_type, last_part, null, quoted, selects, text, type_name, unnested,
@@ -199,6 +199,9 @@ fn construct(expr: &Expr) -> Option<Expr> {
         _ => in_literal(expr, right, negated),
     };
     match expr {
+        Expr::Cast { expr, data_type: data_type @ DataType::Array(_), .. } => {
+            Some(cast(call("make_array", items(expr)?), data_type.clone()))
+        }
         Expr::Cast { expr, data_type, .. } if is_name_type(data_type) => Some(oid_of(expr, data_type)),
         Expr::Cast { expr, data_type, .. } => {
             let textual = ["text", "varchar", "character varying", "name", "char", "bpchar"];
