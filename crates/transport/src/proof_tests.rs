@@ -145,7 +145,8 @@ async fn a_message_beyond_the_limit_ends_its_connection() {
     }
 }
 
-/// Alone in a network namespace, so that the kernel's counters are its own. Both ends are in this process.
+/// Run it with no `MODE`, `MODE=proof` and `MODE=tls`, alone in a network namespace,
+/// so that the kernel's counters are its own. Both ends are in this process.
 #[tokio::test]
 #[ignore = "measures, and asserts nothing"]
 async fn what_a_connection_costs() {
@@ -160,27 +161,24 @@ async fn what_a_connection_costs() {
         let traffic = |at| field("/proc/self/net/dev", "lo:", at);
         [traffic(1), traffic(2), cpu_micros, field("/proc/self/status", "RssAnon", 1) * 1024.0]
     };
-    let mut kept = Vec::new();
-    for (mode, secret) in [("none", None), ("proof", Some(secret(b'a', false))), ("TLS", Some(secret(b'a', true)))] {
-        let (node, caller) = (Echo::new(secret.clone()), Echo::new(secret));
-        node.transport.serve(Service::Query, async |_, mut channel| {
-            while let Ok(Some(_)) = channel.recv().await {
-                channel.send(Bytes::new()).await.unwrap();
-            }
-        });
-        let open = || caller.transport.open_address(node.address, Service::Query);
-        let mut channels = Vec::new();
-        for (what, bytes) in [("first call", 10), ("small call", 10), ("1 MB", 1_000_000)] {
-            let (before, message) = (numbers(), Bytes::from(vec![7; bytes]));
-            for at in 0..CONNECTIONS {
-                channels.extend((at == channels.len()).then(open));
-                channels[at].send(message.clone()).await.unwrap();
-                channels[at].recv().await.unwrap();
-            }
-            let each = numbers().into_iter().zip(before).map(|(after, before)| (after - before) / CONNECTIONS as f64);
-            println!("{mode}, {what}: bytes, packets, CPU µs, memory: {:.1?}", each.collect::<Vec<_>>());
+    let mode = std::env::var("MODE").unwrap_or_default();
+    let secret = (!mode.is_empty()).then(|| secret(b'a', mode == "tls"));
+    let (node, caller) = (Echo::new(secret.clone()), Echo::new(secret));
+    node.transport.serve(Service::Query, async |_, mut channel| {
+        while let Ok(Some(_)) = channel.recv().await {
+            channel.send(Bytes::new()).await.unwrap();
         }
-        node.transport.close();
-        kept.push((channels, node, caller));
+    });
+    let open = || caller.transport.open_address(node.address, Service::Query);
+    let mut channels = Vec::new();
+    for (what, bytes) in [("first call", 10), ("small call", 10), ("1 MB", 1_000_000)] {
+        let (before, message) = (numbers(), Bytes::from(vec![7; bytes]));
+        for at in 0..CONNECTIONS {
+            channels.extend((at == channels.len()).then(open));
+            channels[at].send(message.clone()).await.unwrap();
+            channels[at].recv().await.unwrap();
+        }
+        let each = numbers().into_iter().zip(before).map(|(after, before)| (after - before) / CONNECTIONS as f64);
+        println!("{what}: bytes, packets, CPU µs, memory: {:.1?}", each.collect::<Vec<_>>());
     }
 }
