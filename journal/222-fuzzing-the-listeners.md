@@ -11,6 +11,10 @@ real nodes of 128 MiB, before and after authentication. The kernel's figure for 
 - **pgwire panicked 31 times in 1,200 mutated conversations.** Entry 080 caught those panics, but each wrote to the log. We now measure a
   message's fields before pgwire reads them.
 
+## Missed by it
+About 40 clients that stopped reading in the middle of 2 MB rows held 106 MiB of a node, which then admitted no statement. The same had been seen at the
+Flight door. Such a client now loses its connection after 2 s, but only while the node is that short of memory.
+
 ## Found by reading, before it ran
 - A message between nodes could have any length. All that have arrived in part now share a quarter of the budget.
 - Both listeners stopped accepting when too many connections had yet to speak: about 576 silent ones closed the SQL port for 30 s, and

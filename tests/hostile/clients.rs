@@ -159,3 +159,16 @@ async fn thousands_of_idle_connections_keep_nobody_out() {
     assert_eq!(hogs[0].row("SELECT count(*) FROM t").await, "1000");
     target.assert_unharmed().await;
 }
+
+#[tokio::test]
+async fn readers_that_stall_in_huge_rows_keep_nobody_out() {
+    let (target, mut stalled) = (Target::start().await, Vec::new());
+    for _ in 0..70 {
+        let mut stream = RawClient::connect(&target.cluster).await.0;
+        let query = framed(b"QSELECT repeat(md5(i::text), 60000) FROM generate_series(1, 8) i\0");
+        stream.write_all(&query).await.unwrap();
+        assert_eq!(patiently(stream.read_u8()).await.unwrap(), b'T');
+        stalled.push(stream);
+    }
+    target.assert_unharmed().await;
+}

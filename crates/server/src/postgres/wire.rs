@@ -1,4 +1,4 @@
-use std::{future, io};
+use std::{future, io, time::Duration};
 
 use bytes::{Buf, Bytes, BytesMut};
 use memory::{Account, Reservation};
@@ -27,6 +27,11 @@ const COPY_PIECE_BYTES: usize = 64 << 10;
 
 /// Output is sent once it reaches this size, and nothing more is made until the client has taken it.
 const FLUSH_BYTES: usize = 16 << 10;
+
+/// Only a huge row makes this much output. A client that stops reading in the middle of it for `STALL_LIMIT`, while the
+/// node is too short of memory to admit statements, loses its connection.
+const LARGE_OUTPUT_BYTES: usize = 4 * FLUSH_BYTES;
+const STALL_LIMIT: Duration = Duration::from_secs(2);
 
 /// While a statement runs, this much of what follows is read, to see whether the connection ends behind it.
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -61,6 +66,7 @@ pub struct Wire {
     broken: bool,
     message_limit_bytes: usize,
     message_memory: Reservation,
+    account: Account,
 }
 
 impl Wire {
@@ -75,6 +81,7 @@ impl Wire {
             broken: false,
             message_limit_bytes: pool_bytes / MESSAGE_POOL_DIVISOR,
             message_memory: account.reservation(),
+            account: account.clone(),
         }
     }
 
@@ -261,7 +268,7 @@ impl Wire {
     /// Tells the client why the connection ends, if it still listens.
     pub async fn close(mut self, why: &Error) {
         self.broken = true;
-        if self.send_error(why).is_ok() {
+        if self.output.len() <= LARGE_OUTPUT_BYTES && self.send_error(why).is_ok() {
             self.flush().await.ok();
         }
     }
@@ -273,7 +280,15 @@ impl Wire {
     /// If it is dropped halfway, the next flush goes on where it stopped.
     pub async fn flush(&mut self) -> Result<()> {
         while self.flushed_bytes < self.output.len() {
-            let written = self.socket.write(&self.output[self.flushed_bytes..]).await;
+            let write = self.socket.write(&self.output[self.flushed_bytes..]);
+            let written = match self.output.len() > LARGE_OUTPUT_BYTES {
+                false => write.await,
+                true => match tokio::time::timeout(STALL_LIMIT, write).await {
+                    Ok(written) => written,
+                    Err(_) if self.account.governor().admits() => continue,
+                    Err(_) => Err(io::Error::other("it does not read, and the node needs the memory")),
+                },
+            };
             self.flushed_bytes += written.map_err(|error| self.lost(error))?;
         }
         self.socket.flush().await.map_err(|error| self.lost(error))?;
