@@ -48,7 +48,7 @@ By an outside count of bytes on loopback, with all 22 answers right. Larkspur, 1
 | estimates 400 times too low; too high | 1.01 times; 1.03 times | 1.20 times; 1.22 times |
 | shuffles forced; broadcasts forced | 1.67 MB; 1.43 MB | the automatic plan is at most 3% above either |
 
-The tag `baseline` moved 0.68 MB. In two alternating runs it took 0.40 and 0.46 s of CPU a query, and we take 0.39 and 0.41.
+After the changes of entry 164 the first figure is 0.451 MB; the rest were not measured again. The tag `baseline` moved 0.68 MB. In two alternating runs it took 0.40 and 0.46 s of CPU a query, and we take 0.39 and 0.41.
 Query 03 is the exception, at 1.4 s against 0.8: its early aggregation merges only a third of the rows.
 
 ## A lighter codec

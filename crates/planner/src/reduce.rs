@@ -52,7 +52,7 @@ impl Pair<'_> {
 
         let turned = |key: &JoinKey| JoinKey { left: column_of(key, side), right: column_of(key, other), ..*key };
         let keys = self.join.keys.iter().map(turned).collect();
-        let exact = search.semi_join(input, &held, keys, input.estimate.filtered(share));
+        let exact = search.semi_join(input, &held, keys, self.survivors(side, input, share));
         let hashed = self.by_buckets(side, mover, &held, share);
         let forms = exact.into_iter().chain(hashed).map(|it| mover.changed(it.using(Technique::Reduction)));
 
@@ -60,6 +60,16 @@ impl Pair<'_> {
         let mut best = forms.min_by(|a, b| price(a).total_cmp(&price(b)))?;
         best.reduced_by = Some(source.clone());
         Some(best)
+    }
+
+    /// Unlike a filter on another column, a reduction keeps all rows of a key or none.
+    fn survivors(&self, side: Side, input: &Candidate, share: f64) -> Estimate {
+        let mut estimate = input.estimate.filtered(share);
+        if let [key] = self.key_columns(side)[..] {
+            let keys = Arc::make_mut(&mut estimate.columns).iter_mut().filter(|it| it.column == key);
+            keys.for_each(|it| it.distinct = (input.estimate.of(key).distinct * share).max(1.0));
+        }
+        estimate
     }
 
     /// Sends the buckets that the keys hash into instead of the keys, and lets a few rows pass by chance. With `2^b`
@@ -90,7 +100,7 @@ impl Pair<'_> {
             &with_bucket(input, side, input.estimate.delivered(), ours),
             &with_bucket(source, opposite(side), vec![], theirs),
             vec![JoinKey { left: ours, right: theirs, nulls_match: false }],
-            input.estimate.filtered(share + (1.0 - share) / per_key),
+            self.survivors(side, input, share + (1.0 - share) / per_key),
         )
     }
 }

@@ -25,6 +25,9 @@ use crate::{
 /// A step that would leave more than this share of the rows is not worth weighing.
 pub const WORTH_SHARE: f64 = 0.9;
 
+/// A column is skewed if one value has more than this share of the rows.
+const SKEWED_SHARE: f64 = 0.01;
+
 /// A size is as good as measured if it cannot exceed its estimate by more than this factor.
 const CERTAIN: f64 = 1.5;
 
@@ -103,12 +106,26 @@ impl Pair<'_> {
         let mut movers = plans.map(trimmed).collect_vec();
         let grouped = |it: &Mover| {
             self.search.uses(Technique::EarlyAggregation).then_some(())?;
-            let grouped = self.distinct(side, &it.candidate).or_else(|| self.summarized(side, &it.candidate))?;
+            let grouped =
+                self.distinct(side, &it.candidate, WORTH_SHARE).or_else(|| self.summarized(side, &it.candidate))?;
             Some(it.changed(grouped.using(Technique::EarlyAggregation)))
         };
         movers.extend(movers.iter().filter_map(grouped).collect_vec());
-        movers.extend(movers.iter().filter_map(|mover| self.reduced(side, mover)).collect_vec());
+        let reduced = |mover: &Mover| Some(self.distinct_after_reduction(side, mover, self.reduced(side, mover)?));
+        movers.extend(movers.iter().filter_map(reduced).collect_vec());
         movers
+    }
+
+    /// Few rows are left to be grouped. If keys are skewed, the common ones are the likeliest to be among them, so they
+    /// repeat far more than the estimate says.
+    fn distinct_after_reduction(&self, side: Side, before: &Mover, reduced: Mover) -> Mover {
+        let is_skewed = |key| reduced.candidate.estimate.of(key).hot_share > SKEWED_SHARE;
+        let worth_share = if self.key_columns(side).into_iter().all(is_skewed) { f64::INFINITY } else { WORTH_SHARE };
+        let is_due = !before.candidate.is_aggregate() && self.search.uses(Technique::EarlyAggregation);
+        match is_due.then(|| self.distinct(side, &reduced.candidate, worth_share)).flatten() {
+            Some(distinct) => reduced.changed(distinct.using(Technique::EarlyAggregation)),
+            None => reduced,
+        }
     }
 
     /// Rows with a NULL key match nothing, and would all go to one node.
@@ -128,11 +145,11 @@ impl Pair<'_> {
     }
 
     /// A join that asks only whether there is a match needs each right row once.
-    fn distinct(&self, side: Side, input: &Arc<Candidate>) -> Option<Arc<Candidate>> {
+    fn distinct(&self, side: Side, input: &Arc<Candidate>, worth_share: f64) -> Option<Arc<Candidate>> {
         let asks_only = matches!(self.join.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_));
         (side == Side::Right && asks_only && !is_volatile(&self.join.residual)).then_some(())?;
         let distinct = self.search.partially_grouped(input, &input.estimate.delivered(), vec![]);
-        (distinct.rows() < input.rows() * WORTH_SHARE && !input.estimate.columns.is_empty()).then(|| Arc::new(distinct))
+        (distinct.rows() < input.rows() * worth_share && !input.estimate.columns.is_empty()).then(|| Arc::new(distinct))
     }
 
     /// Does a part of the aggregation above the joins now.
