@@ -52,6 +52,9 @@ pub struct Arguments {
     /// Only load this part of the data, so that several machines can share a load
     #[arg(long, value_name = "I/N", help_heading = "The cluster")]
     load_part: Option<Part>,
+    /// Keep DuckDB's copy of the data in this file, for other runs with the same scale and seed [default: in --dir]
+    #[arg(long, value_name = "FILE", help_heading = "The cluster")]
+    oracle: Option<PathBuf>,
 
     /// Only the queries whose names contain this
     #[arg(long, default_value = "", hide_default_value = true, help_heading = "The queries")]
@@ -144,7 +147,7 @@ async fn measure(
         processes: local.map_or_else(|| Processes::watch([]), |local| local.processes.clone()),
         variants: arguments.variants.get() as u64,
         only: arguments.only.clone(),
-        oracle_file: arguments.dir.as_ref().map(|dir| dir.join("oracle.duckdb")),
+        oracle_file: arguments.oracle.clone().or(arguments.dir.as_ref().map(|dir| dir.join("oracle.duckdb"))),
     };
     if let Some(seconds) = arguments.idle {
         bench::idle(&bench, Duration::from_secs(seconds)).await;
