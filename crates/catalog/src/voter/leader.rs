@@ -30,6 +30,9 @@ const MAJORITY_LOST_AFTER: Duration = Duration::from_secs(5);
 /// It is several heartbeats, and less than it takes to find a node silent.
 const DEAF_AFTER: Duration = Duration::from_secs(2);
 
+/// A node that is said to be silent gets this long to answer the leader. It adds to what a lost node costs a query.
+const HEARING: Duration = Duration::from_millis(300);
+
 /// Raising the horizon is a write to the log, so it waits until this many ticks have passed since the last time.
 const COLLECT_EVERY_TICKS: usize = 10;
 
@@ -247,11 +250,19 @@ impl Voter {
         }
     }
 
-    /// The leader's own check takes seconds more, during which every node would run into the same silence.
+    /// The leader's own check takes seconds more, during which every node would run into the same silence. But a node
+    /// with a bad link finds healthy ones silent, so the accused get a short hearing first.
     async fn spread_doubts(&self, node: &Node) -> Infallible {
         let mut silent = self.office.lock().silent.subscribe();
         loop {
-            let nodes = Vec::from_iter(silent.borrow_and_update().iter().copied());
+            let accused = silent.borrow_and_update().clone();
+            let hear = |accused| async move {
+                if timeout(HEARING, node.compare_with(accused)).await == Ok(true) {
+                    self.office.lock().heard_from(accused);
+                }
+            };
+            stream::iter(accused.iter().copied()).for_each_concurrent(CONCURRENT_CALLS, hear).await;
+            let nodes = Vec::from_iter(accused.intersection(&silent.borrow()).copied());
             if !nodes.is_empty() && !self.has_heard_no_majority_for(DEAF_AFTER) {
                 let members: Vec<_> = node.follower.latest().members().iter().map(|member| member.id).collect();
                 let listeners: Vec<_> = members.into_iter().filter(|member| !nodes.contains(member)).collect();
