@@ -1,10 +1,20 @@
 use std::{collections::HashMap, sync::Arc};
 
 use catalog::{Change, Intent, Segment, Snapshot, concurrent_update};
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    StreamExt,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
 use model::{Error, Result, SegmentKind, ShardCopy, SqlState, Table, TableId, Version};
+use tokio::time::timeout;
 
-use crate::{Shards, Written, piece::starts, transfer::Request};
+use crate::{
+    Shards, Written,
+    piece::starts,
+    transfer::Request,
+    write::{SUSPECT_WAIT, majority_of},
+};
 
 /// Each further try needs a shard to have moved again since the last one, or its copies to stay out of reach.
 const COMMIT_TRIES: usize = 8;
@@ -39,7 +49,7 @@ impl Shards {
             latest.shard(segment.shard).is_some_and(|shard| shard.copies.iter().any(is_new))
         };
         let overtaken: Vec<_> = segments.extract_if(.., |segment| is_overtaken(segment)).collect();
-        let top_ups = stream::iter(overtaken).map(|segment| self.top_up(segment, &latest));
+        let top_ups = stream::iter(overtaken).map(|segment| self.top_up(segment, &latest, false));
         segments.extend(top_ups.buffered(TOP_UPS).collect::<Vec<_>>().await);
 
         let (mut checked, mut checks, mut tries) = (read, 0, 0);
@@ -61,7 +71,7 @@ impl Shards {
                     tries += 1;
                     match tries == COMMIT_TRIES {
                         true => Err(shards_moved()),
-                        false => self.follow_moves(&mut segments, &tables, intent).await,
+                        false => self.follow_moves(&mut segments, &tables, intent, tries > 1).await,
                     }
                 }
                 outcome => break outcome?,
@@ -80,6 +90,7 @@ impl Shards {
         segments: &mut Vec<Segment>,
         tables: &HashMap<TableId, Arc<Table>>,
         intent: &Intent,
+        insists: bool,
     ) -> Result<()> {
         let latest = self.0.catalog.latest();
         let (cuts, mut pieces) = (starts(&latest), Vec::new());
@@ -89,7 +100,11 @@ impl Shards {
                 false => pieces.push(segment),
             }
         }
-        *segments = stream::iter(pieces).map(|segment| self.top_up(segment, &latest)).buffered(TOP_UPS).collect().await;
+        *segments = stream::iter(pieces)
+            .map(|segment| self.top_up(segment, &latest, insists))
+            .buffered(TOP_UPS)
+            .collect()
+            .await;
         Ok(())
     }
 
@@ -108,19 +123,30 @@ impl Shards {
     }
 
     /// Has the copies that the shard gained since the write fetch the segment. The open intent keeps the old files.
-    pub(crate) async fn top_up(&self, mut segment: Segment, latest: &Snapshot) -> Segment {
+    /// Unless it `insists`, a segment that has its majority does not wait long for suspects: a lost node is why shards move.
+    pub(crate) async fn top_up(&self, mut segment: Segment, latest: &Snapshot, insists: bool) -> Segment {
         let shard = latest.shard_at(segment.hashes.0);
         segment.shard = shard.id;
         let lacking =
             shard.copies.iter().chain(latest.incoming(segment.shard)).filter(|copy| !segment.holders.contains(copy));
-        let lacking: Vec<_> = lacking.copied().collect();
-        let requests: Vec<_> = lacking.iter().map(|&copy| Request::TopUp(segment.clone(), copy)).collect();
-        let answers = join_all(lacking.iter().zip(&requests).map(|(copy, request)| self.ask(copy.node, request))).await;
+        let mut lacking: Vec<_> = lacking.copied().collect();
+        let ask = |&copy: &ShardCopy| {
+            let request = Request::TopUp(segment.clone(), copy);
+            async move { (copy, self.ask(copy.node, &request).await) }
+        };
+        let mut answers: FuturesUnordered<_> = lacking.iter().map(ask).collect();
         // Whether those that answered are enough is for the catalog to say.
-        segment
-            .holders
-            .extend(lacking.into_iter().zip(answers).filter_map(|(copy, answer)| answer.ok().map(|()| copy)));
-        segment
+        loop {
+            let held = shard.copies.iter().filter(|copy| segment.holders.contains(copy)).count();
+            let only_suspects = lacking.iter().all(|copy| self.0.is_suspect(copy.node));
+            let next = match !insists && only_suspects && held >= majority_of(&shard.copies) {
+                true => timeout(SUSPECT_WAIT, answers.next()).await.unwrap_or(None),
+                false => answers.next().await,
+            };
+            let Some((copy, answer)) = next else { return segment };
+            lacking.retain(|&other| other != copy);
+            segment.holders.extend(answer.is_ok().then_some(copy));
+        }
     }
 }
 

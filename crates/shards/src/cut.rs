@@ -76,7 +76,7 @@ impl Shards {
             let (holders, mut segments) = (segment.holders.clone(), Vec::new());
             let is_safe = |piece: &Segment| holders.iter().all(|holder| piece.holders.contains(holder));
             for piece in self.cut(table, segment, cuts, intent.id()).await? {
-                segments.push(if is_safe(&piece) { piece } else { self.top_up(piece, pin.snapshot()).await });
+                segments.push(if is_safe(&piece) { piece } else { self.top_up(piece, pin.snapshot(), true).await });
             }
             if !segments.iter().all(is_safe) {
                 return wait();

@@ -3,7 +3,7 @@ use std::{sync::Arc, time::Duration};
 use catalog::{IntentId, Segment, Snapshot};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream::FuturesUnordered};
 use memory::Account;
-use model::{Batches, Error, Result, RowId, RowIds, SegmentKind, Table};
+use model::{Batches, Error, Result, RowId, RowIds, SegmentKind, ShardCopy, Table};
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::NewFile;
@@ -15,7 +15,7 @@ use crate::{Shards, load::Load, place::FileId};
 const STRAGGLER_WAIT: Duration = Duration::from_secs(30);
 
 /// How long it waits for copies that could not be reached a moment ago. One that is back has time to show it.
-const SUSPECT_WAIT: Duration = Duration::from_millis(100);
+pub const SUSPECT_WAIT: Duration = Duration::from_millis(100);
 
 /// What a write has made durable. It travels up the query's tree.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -77,7 +77,7 @@ impl Shards {
     ) -> Result<Segment> {
         let unknown = || Error::internal(format!("version {} has no shard {}", snapshot.version(), segment.shard));
         let copies = &snapshot.shard(segment.shard).ok_or_else(unknown)?.copies;
-        let majority = copies.len().min(placement::COPIES) / 2 + 1;
+        let majority = majority_of(copies);
         let mut waiting = [copies, snapshot.incoming(segment.shard)].concat();
         let (source, ours) = (file.reader()?, waiting.iter().find(|copy| copy.node == self.0.me).copied());
 
@@ -125,4 +125,9 @@ impl Shards {
             }
         }
     }
+}
+
+/// How many of a shard's copies a write needs.
+pub fn majority_of(copies: &[ShardCopy]) -> usize {
+    copies.len().min(placement::COPIES) / 2 + 1
 }
