@@ -4,9 +4,10 @@
 //! at a time, and the receiver grants whole asks out of the node's one pool. So credit is never lying unused at a
 //! sender with nothing to send, and nothing ever has to be taken back.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use model::NodeId;
+use tokio::time::Instant;
 
 /// What all senders of an exchange together may send to one receiver unasked. With 400 senders that is 2.6 KB each,
 /// beyond which the four packets of an ask and a grant add less than a tenth.
@@ -14,6 +15,13 @@ const EAGER_BYTES: usize = 1 << 20;
 
 /// One ask covers this much, or one larger frame. Smaller asks would share the pool more finely and cost more packets.
 const ASK_BYTES: usize = 256 << 10;
+
+/// No more is on its way to a stream than has arrived in the last one to two of these. Whatever a link's speed, its queue
+/// then holds about that long, which is what every other query's packets wait. More would only be dropped.
+const FLOW_PERIOD: Duration = Duration::from_millis(50);
+
+/// What may be on its way to a stream that has had nothing lately.
+const LEAST_WINDOW_BYTES: usize = 64 << 10;
 
 /// One sender's side, towards one receiver.
 #[derive(Debug)]
@@ -71,6 +79,10 @@ pub struct Granter {
     asks: VecDeque<(NodeId, usize)>,
     /// Frames that were granted or have arrived, and are not yet consumed.
     held_bytes: usize,
+    /// Those of them that have not arrived.
+    awaited_bytes: usize,
+    /// What arrived on credit in the period that began then, and in the one before.
+    flow: Option<(Instant, [usize; 2])>,
 }
 
 impl Granter {
@@ -80,6 +92,16 @@ impl Granter {
 
     pub fn arrived_eagerly(&mut self, bytes: usize) {
         self.held_bytes += bytes;
+    }
+
+    pub fn arrived_on_credit(&mut self, bytes: usize, now: Instant) {
+        self.awaited_bytes = self.awaited_bytes.saturating_sub(bytes);
+        let (began, flow) = self.flow.get_or_insert((now, [0, 0]));
+        if now - *began >= FLOW_PERIOD {
+            *flow = [0, if now - *began < 2 * FLOW_PERIOD { flow[0] } else { 0 }];
+            *began = now;
+        }
+        flow[0] += bytes;
     }
 
     pub fn consumed(&mut self, bytes: usize) {
@@ -92,7 +114,10 @@ impl Granter {
     /// gets one ask whatever the pool has left, and so no stream can ever be waiting for another.
     pub fn grant(&mut self, pool_spare_bytes: usize) -> Option<NodeId> {
         let &(sender, bytes) = self.asks.front()?;
-        (self.held_bytes == 0 || self.held_bytes + 2 * bytes <= pool_spare_bytes).then(|| {
+        let window_bytes = self.flow.map_or(0, |(_, flow)| flow[0] + flow[1]).max(LEAST_WINDOW_BYTES);
+        let fits = self.held_bytes + 2 * bytes <= pool_spare_bytes && self.awaited_bytes < window_bytes;
+        (self.held_bytes == 0 || fits).then(|| {
+            self.awaited_bytes += bytes;
             self.asks.pop_front();
             self.held_bytes += bytes;
             sender
@@ -153,6 +178,24 @@ mod tests {
         granter.consumed(100);
         assert_eq!([(); 2].map(|()| grant(&mut granter)), [Some(3), None]);
         assert_eq!((granter.close().collect(), granter.held_bytes()), (vec![NodeId(4)], 0));
+    }
+
+    #[test]
+    fn no_more_is_on_its_way_than_has_lately_arrived() {
+        const ASK: usize = LEAST_WINDOW_BYTES / 4;
+        // One ask's bytes arrive in each step, and the pool is no limit.
+        let most_awaited = |step: Duration| {
+            let (mut granter, mut now, mut awaited, mut most) = (Granter::default(), Instant::now(), 0, 0);
+            (0..400).for_each(|sender| granter.asked(NodeId(sender), ASK));
+            for _ in 0..200 {
+                awaited += std::iter::from_fn(|| granter.grant(usize::MAX)).count();
+                (most, awaited, now) = (most.max(awaited), awaited - 1, now + step);
+                granter.arrived_on_credit(ASK, now);
+                granter.consumed(ASK);
+            }
+            most
+        };
+        assert_eq!([1, 10, 50].map(|steps| most_awaited(FLOW_PERIOD / steps)), [4, 20, 100]);
     }
 
     #[test]

@@ -6,7 +6,10 @@ use arrow::{array::RecordBatch, compute::concat_batches};
 use futures::{Stream, stream};
 use memory::{Account, Reservation};
 use model::{BATCH_BYTES, BATCH_ROWS, Error, NodeId, Result, SqlState, Type};
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
 
 use crate::{
     attempt::Traffic,
@@ -54,6 +57,8 @@ impl Inbox {
         if let Message::Eager = message {
             self.granter.arrived_eagerly(cost_bytes);
             self.settle();
+        } else {
+            self.granter.arrived_on_credit(cost_bytes, Instant::now());
         }
         self.arrived.push_back((payload, cost_bytes));
         self.changed.notify_one();
