@@ -34,6 +34,9 @@ const NEIGHBOUR_EVERY: Duration = Duration::from_secs(2);
 /// A node that cannot reach a leader in this time is probably the one that is cut off, and should accuse nobody later.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Enough to tell a link of 20 Mbit/s from one of 200 behind a shaper that lets a burst pass.
+const BALLAST_BYTES: usize = 512 << 10;
+
 /// A node that should vote waits at most this long until it can, and then serves queries all the same.
 const SEATING_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -105,6 +108,7 @@ impl Node {
                 this.renew_leases(),
                 this.watch_neighbour(),
                 this.report_silence(),
+                this.report_stalls(),
                 this.save_voters(identity, dir)
             )
         }));
@@ -159,10 +163,12 @@ impl Node {
                 self.follower.announce(version);
                 Answer::done(&self.follower.version())
             }
-            (Request::Doubt(nodes), _) => {
-                nodes.into_iter().for_each(|node| self.transport.doubts().add(node));
+            (Request::Doubt { nodes, is_firm }, _) => {
+                nodes.into_iter().for_each(|node| self.transport.doubts().add(node, is_firm));
                 Answer::done(&())
             }
+            (Request::TimeLink(from), _) => Answer::of(self.time_link(from).await),
+            (Request::Ballast, _) => Answer::Done(vec![0; BALLAST_BYTES].into()),
             (request, Some(voter)) => voter.answer(from, request).await,
             (_, None) => Answer::AskAnother { leader: self.client.leader() },
         }
@@ -230,6 +236,24 @@ impl Node {
             let silent = self.transport.doubts().news().await;
             let _ = timeout(REPORT_TIMEOUT, self.client.ask::<()>(Request::Silent(silent))).await;
         }
+    }
+
+    async fn report_stalls(&self) -> Infallible {
+        loop {
+            let stalled = self.transport.stalls().news().await;
+            let _ = timeout(REPORT_TIMEOUT, self.client.ask::<()>(Request::Stalled(stalled))).await;
+        }
+    }
+
+    /// The better of two tries, since the first may have to connect.
+    async fn time_link(&self, from: NodeId) -> Result<Duration> {
+        let mut best = Duration::MAX;
+        for _ in 0..2 {
+            let started = tokio::time::Instant::now();
+            self.transport.call::<_, Answer>(from, Request::Ballast.service(), &Request::Ballast).await?;
+            best = best.min(started.elapsed());
+        }
+        Ok(best)
     }
 
     async fn save_voters(&self, mut identity: Identity, dir: PathBuf) -> Infallible {

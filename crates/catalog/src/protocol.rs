@@ -27,8 +27,8 @@ pub enum Request {
     Suspect(Vec<NodeId>),
     /// To the leader: the sender has waited for these nodes in vain, and others need not.
     Silent(Vec<NodeId>),
-    /// From the leader to every node, which passes that on.
-    Doubt(Vec<NodeId>),
+    /// From the leader to every node, which passes that on. It `is_firm` if their link is bad, whether or not they answer.
+    Doubt { nodes: Vec<NodeId>, is_firm: bool },
     /// To the leader: a query waited long for these, out of so many members.
     Late { nodes: Vec<NodeId>, members: usize },
     /// To any voter, for an `Update` that reaches at least `through`.
@@ -45,6 +45,12 @@ pub enum Request {
     Stopping,
     /// To the leader: the sender, which has just started, now takes part in statements.
     Serving,
+    /// To the leader: the sender's packets to these nodes are being lost.
+    Stalled(Vec<NodeId>),
+    /// To any node, for the time that it takes to fetch `Ballast` from this one.
+    TimeLink(NodeId),
+    /// To any node, for bytes that mean nothing.
+    Ballast,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,13 +95,16 @@ impl Request {
             | Self::Renew { .. }
             | Self::Suspect(_)
             | Self::Silent(_)
-            | Self::Doubt(_)
+            | Self::Doubt { .. }
             | Self::Late { .. }
             | Self::Stopping
             | Self::Serving
+            | Self::Stalled(_)
+            | Self::TimeLink(_)
             | Self::Compare(_) => Service::Heartbeat,
             Self::Propose(_)
             | Self::Writes
+            | Self::Ballast
             | Self::Pull { .. }
             | Self::Segments { .. }
             | Self::Progress(_)

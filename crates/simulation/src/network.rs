@@ -12,12 +12,15 @@ use std::{
 use model::hash::remix;
 use parking_lot::Mutex;
 use rand::{Rng, rngs::StdRng};
+use transport::Delivery;
 
 /// How long TCP takes to send a lost packet again.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
 
 /// What the transport sets on its sockets.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(15);
+
+const CROWDED_LOSS_SHARE: f64 = 0.75;
 
 pub struct Network {
     pub now: Duration,
@@ -26,6 +29,8 @@ pub struct Network {
     /// Machines without power, which do not even refuse a connection.
     pub dark: BTreeSet<usize>,
     pub loss_share: f64,
+    /// A machine whose link loses most of its packets, both ways.
+    pub crowded: Option<usize>,
     pub longest_delay: Duration,
     /// Sums up every delivery: its time, its connection and its size.
     pub trace: u64,
@@ -69,6 +74,7 @@ impl Network {
             cuts: BTreeSet::new(),
             dark: BTreeSet::new(),
             loss_share: 0.0,
+            crowded: None,
             longest_delay: Duration::from_millis(1),
             trace: 0,
             random,
@@ -188,7 +194,8 @@ impl Network {
 
     fn schedule(&mut self, end: usize) {
         let mut due = self.now + self.random.random_range(self.longest_delay / 10..=self.longest_delay);
-        while self.random.random_bool(self.loss_share) {
+        let is_crowded = [end, end ^ 1].iter().any(|&end| Some(self.ends[end].machine) == self.crowded);
+        while self.random.random_bool(if is_crowded { CROWDED_LOSS_SHARE } else { self.loss_share }) {
             due += RETRANSMIT_AFTER;
         }
         self.due.insert((due, end));
@@ -208,6 +215,17 @@ impl Network {
     fn wake(&mut self, end: usize) -> Option<Arrival> {
         self.ends[end].reader.take()?.wake();
         Some(Arrival::Bytes { machine: self.ends[end].machine })
+    }
+}
+
+impl transport::Carrier for Pipe {
+    fn delivery(&self) -> Delivery {
+        let network = self.0.lock();
+        match network.ends[self.1].unsent.front() {
+            None => Delivery::Acknowledged,
+            Some((since, _)) if network.now - *since > RETRANSMIT_AFTER => Delivery::Stalled,
+            Some(_) => Delivery::OnTheirWay,
+        }
     }
 }
 

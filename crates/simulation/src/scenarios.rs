@@ -135,6 +135,35 @@ fn a_node_that_cannot_hear_costs_a_short_delay() {
 }
 
 #[test]
+fn a_node_on_a_crowded_link_costs_a_short_delay() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let victim = [2, 6][seed as usize % 2];
+        Scene::new(seed, root, 6).only_delays(victim, |cluster, node| cluster.network().crowded = Some(node));
+    });
+}
+
+#[test]
+fn a_crowded_link_is_left_out_until_it_is_good_again() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut scene = Scene::new(seed, root, 6);
+        let nodes_used_after = |scene: &mut Scene, seconds| {
+            scene.cluster.run_for(Duration::from_secs(seconds));
+            scene.succeeds(History::read, 1);
+            let last = "SELECT nodes FROM shardline.queries WHERE nodes > 1 ORDER BY started_at DESC LIMIT 1";
+            scene.cluster.execute(1, last).unwrap().remove(0)
+        };
+        scene.cluster.network().crowded = Some(6);
+        for machine in (1..=5).cycle().take(20) {
+            scene.history.read(&mut scene.cluster, machine);
+            scene.cluster.run_for(Duration::from_millis(150));
+        }
+        assert_eq!(nodes_used_after(&mut scene, 90), [Value::Int(5)]);
+        scene.cluster.network().crowded = None;
+        assert_eq!(nodes_used_after(&mut scene, 30), [Value::Int(6)]);
+    });
+}
+
+#[test]
 fn the_minority_side_says_so_and_serves_nothing_stale() {
     Runner::new(0..2).expect_no_failure(|seed, root| {
         let mut scene = Scene::new(seed, root, 5);

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::{
-    Channel, MAX_POST_BYTES, Service, UNIDENTIFIED,
+    Carrier, Channel, Delivery, MAX_POST_BYTES, Service, UNIDENTIFIED,
     channel::Flow,
     frame::{Frame, Kind, Violation},
     liveness::{Action, Liveness},
@@ -54,6 +54,9 @@ pub struct State {
     pub channels: HashMap<u64, Flow>,
     /// Those who wait for the peer without having a channel.
     pub watchers: usize,
+    pub carrier: Option<Weak<dyn Carrier>>,
+    /// Something was written since the carrier last had all acknowledged.
+    pub may_be_undelivered: bool,
     /// The dialer's channels are even and the other end's are odd.
     next_channel: u64,
     control: VecDeque<Frame>,
@@ -138,6 +141,7 @@ impl Connection {
             frame.write(&mut output.bytes);
             output.rooms.extend(room);
             state.liveness.spoke();
+            state.may_be_undelivered = true;
         }
         state.failure.is_none()
     }
@@ -208,6 +212,13 @@ impl Connection {
     pub fn is_unused(&self) -> bool {
         let state = self.state.lock();
         state.channels.is_empty() && state.control.is_empty() && state.data.is_empty()
+    }
+
+    pub fn delivery(&self) -> Delivery {
+        let carrier = self.state.lock().carrier.as_ref().and_then(Weak::upgrade);
+        let delivery = carrier.map_or(Delivery::Acknowledged, |carrier| carrier.delivery());
+        self.state.lock().may_be_undelivered = delivery != Delivery::Acknowledged;
+        delivery
     }
 
     pub fn tick(self: &Arc<Self>) {

@@ -1,9 +1,13 @@
 //! Which nodes have lately kept somebody waiting in vain.
 //!
 //! Finding out that a node is silent takes seconds, and nobody should have to find it out twice. A doubt is only advice
-//! on whom to ask first: it ends no connection, and the first answer from the node ends the doubt.
+//! on whom to ask first: it ends no connection, and the first answer from the node ends the doubt, unless it is
+//! the node's link that is in doubt.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
 
 use model::NodeId;
 use parking_lot::Mutex;
@@ -22,6 +26,8 @@ struct Doubt {
     since: Instant,
     /// We found it out ourselves, and have told nobody.
     is_news: bool,
+    /// No answer ends it.
+    is_firm: bool,
 }
 
 impl Doubts {
@@ -33,9 +39,9 @@ impl Doubts {
         self.doubted.lock().iter().filter(|(_, doubt)| doubt.is_current()).map(|(node, _)| *node).collect()
     }
 
-    /// Takes another node's word.
-    pub fn add(&self, node: NodeId) {
-        self.doubted.lock().insert(node, Doubt { since: Instant::now(), is_news: false });
+    /// Takes another node's word. It `is_firm` for a node that does answer, but on a link that loses most packets.
+    pub fn add(&self, node: NodeId, is_firm: bool) {
+        self.doubted.lock().insert(node, Doubt { since: Instant::now(), is_news: false, is_firm });
     }
 
     /// Waits until this node itself has found some to be silent. It is for one caller.
@@ -51,12 +57,16 @@ impl Doubts {
     }
 
     pub(crate) fn found_silent(&self, node: NodeId) {
-        self.doubted.lock().insert(node, Doubt { since: Instant::now(), is_news: true });
+        self.doubted.lock().insert(node, Doubt { since: Instant::now(), is_news: true, is_firm: false });
         self.found.notify_one();
     }
 
     pub(crate) fn heard_from(&self, node: NodeId) {
-        self.doubted.lock().remove(&node);
+        if let Entry::Occupied(doubt) = self.doubted.lock().entry(node)
+            && !(doubt.get().is_firm && doubt.get().is_current())
+        {
+            doubt.remove();
+        }
     }
 }
 

@@ -20,6 +20,7 @@ mod proof;
 #[cfg(test)]
 mod proof_tests;
 mod socket;
+mod stall;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -32,6 +33,7 @@ pub use node::Transport;
 pub use pipe::Pipe;
 pub use post::{Link, MAX_POST_BYTES, PostHandler, Watch};
 pub use proof::Secret;
+pub use stall::{Carrier, Delivery, Stalls};
 pub use tls::crypto_provider;
 
 use model::NodeId;

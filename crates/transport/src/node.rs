@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Channel, Doubts, Link, PostHandler, Secret, Service, UNIDENTIFIED,
+    Channel, Doubts, Link, PostHandler, Secret, Service, Stalls, UNIDENTIFIED,
     connection::Connection,
     frame::{Frame, Hello, Kind},
     liveness::TICK,
@@ -38,6 +38,7 @@ pub(crate) struct Node {
     /// Room for the messages that have arrived in part.
     pub unfinished: Arc<Semaphore>,
     pub doubts: Doubts,
+    stalls: Stalls,
     pub secret: Option<Arc<Secret>>,
     address: SocketAddr,
     io: Handle,
@@ -98,6 +99,7 @@ impl Transport {
             unsent: Arc::new(Semaphore::new(NODE_UNSENT_BYTES)),
             unfinished: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
             doubts: Doubts::default(),
+            stalls: Stalls::default(),
             secret,
             address,
             io,
@@ -154,6 +156,10 @@ impl Transport {
 
     pub fn doubts(&self) -> &Doubts {
         &self.0.doubts
+    }
+
+    pub fn stalls(&self) -> &Stalls {
+        &self.0.stalls
     }
 
     /// Where the next connection to `node` goes.
@@ -306,9 +312,14 @@ impl Drop for Node {
 async fn tick(node: Weak<Node>) {
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    loop {
+    for turn in 0_u64.. {
         ticks.tick().await;
-        let Some(all) = node.upgrade().map(|node| node.state.lock().all.clone()) else { return };
+        let Some(node) = node.upgrade() else { return };
+        let (all, me) = {
+            let state = node.state.lock();
+            (state.all.clone(), state.me)
+        };
         all.iter().for_each(|connection| connection.tick());
+        node.stalls.look(&all, turn << 32 | u64::from(me.0));
     }
 }

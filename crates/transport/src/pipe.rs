@@ -12,13 +12,13 @@ use std::{
 use tokio::{runtime::Handle, sync::oneshot};
 
 use crate::{
-    Transport, UNIDENTIFIED,
+    Carrier, Transport, UNIDENTIFIED,
     connection::{Connection, Output},
     frame::Hello,
 };
 
 /// One end of an ordered stream of bytes. Dropping it ends the stream, after what was written.
-pub trait Pipe: Send + Sync + 'static {
+pub trait Pipe: Carrier + 'static {
     fn write(&self, bytes: Vec<u8>);
 
     /// The end of the stream is an error.
@@ -65,6 +65,8 @@ async fn pump(
     mut input: Vec<u8>,
     single_use: bool,
 ) -> io::Result<Infallible> {
+    let pipe = Arc::new(pipe);
+    connection.state.lock().carrier = Some(Arc::downgrade(&pipe) as _);
     let mut has_news = !input.is_empty();
     loop {
         if std::mem::take(&mut has_news) {

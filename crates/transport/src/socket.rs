@@ -159,6 +159,8 @@ async fn pump(
     connection: &Arc<Connection>,
     single_use: bool,
 ) -> io::Result<std::convert::Infallible> {
+    let stream = Arc::new(stream);
+    connection.state.lock().carrier = Some(Arc::<TcpStream>::downgrade(&stream));
     let mut partial_frame = Vec::new();
     let mut written = 0;
     if let Some(seal) = &mut seal {

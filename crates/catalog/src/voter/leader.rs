@@ -13,7 +13,7 @@ use tokio::{
 };
 use transport::Channel;
 
-use super::{Voter, laggards::Laggards, leases::Leases, queue::Queue};
+use super::{Voter, laggards::Laggards, leases::Leases, links::Links, queue::Queue};
 use crate::{
     Member, MemberState, Snapshot, Step,
     node::Node,
@@ -64,6 +64,7 @@ pub struct Office {
     pub leases: Leases,
     pub queue: Queue,
     pub laggards: Laggards,
+    pub links: Links,
     /// To be checked on. A node that is heard from leaves this set, which voids a check that is under way.
     suspects: BTreeSet<NodeId>,
     down_since: BTreeMap<NodeId, Instant>,
@@ -158,6 +159,8 @@ impl Voter {
             never = self.announce_versions(node) => never,
             never = self.check_suspects(node) => never,
             never = self.spread_doubts(node) => never,
+            never = self.judge_links(node) => never,
+            never = self.end_rests(node) => never,
             never = self.keep_voters(node) => never,
         }
     }
@@ -264,14 +267,7 @@ impl Voter {
             stream::iter(accused.iter().copied()).for_each_concurrent(CONCURRENT_CALLS, hear).await;
             let nodes = Vec::from_iter(accused.intersection(&silent.borrow()).copied());
             if !nodes.is_empty() && !self.has_heard_no_majority_for(DEAF_AFTER) {
-                let members: Vec<_> = node.follower.latest().members().iter().map(|member| member.id).collect();
-                let listeners: Vec<_> = members.into_iter().filter(|member| !nodes.contains(member)).collect();
-                let request = &Request::Doubt(nodes);
-                let tell = |listener| async move {
-                    let told = node.transport.call::<_, Answer>(listener, request.service(), request);
-                    let _ = timeout(ANNOUNCE_TIMEOUT, told).await;
-                };
-                stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, tell).await;
+                node.spread_doubt(nodes, false).await;
             }
             let _ = silent.changed().await;
         }
@@ -385,6 +381,19 @@ impl Voter {
         if let Err(error) = self.raft.client_write(command).await {
             tracing::debug!("the catalog's upkeep must wait: {error}");
         }
+    }
+}
+
+impl Node {
+    pub(super) async fn spread_doubt(&self, nodes: Vec<NodeId>, is_firm: bool) {
+        let members: Vec<_> = self.follower.latest().members().iter().map(|member| member.id).collect();
+        let listeners: Vec<_> = members.into_iter().filter(|member| is_firm || !nodes.contains(member)).collect();
+        let request = &Request::Doubt { nodes, is_firm };
+        let tell = |listener| async move {
+            let told = self.transport.call::<_, Answer>(listener, request.service(), request);
+            let _ = timeout(ANNOUNCE_TIMEOUT, told).await;
+        };
+        stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, tell).await;
     }
 }
 

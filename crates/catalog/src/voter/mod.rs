@@ -5,6 +5,7 @@ mod floor;
 mod laggards;
 mod leader;
 mod leases;
+mod links;
 mod log;
 mod machine;
 mod network;
@@ -109,7 +110,13 @@ impl Voter {
                 Answer::done(&Pinned {
                     version,
                     down: office.down(),
-                    slow: [office.laggards.start_statement(), office.stopping(), office.starting()].concat(),
+                    slow: [
+                        office.laggards.start_statement(),
+                        office.links.resting(),
+                        office.stopping(),
+                        office.starting(),
+                    ]
+                    .concat(),
                     slot_lent,
                 })
             }
@@ -152,7 +159,11 @@ impl Voter {
                 self.office.lock().hear_of_stop(from);
                 Answer::done(&())
             }
-            Request::Compare(_) | Request::Doubt(_) => return None,
+            Request::Stalled(nodes) => {
+                self.office.lock().links.complain(from, &nodes);
+                Answer::done(&())
+            }
+            Request::Compare(_) | Request::Doubt { .. } | Request::TimeLink(_) | Request::Ballast => return None,
         })
     }
 
