@@ -123,7 +123,7 @@ impl Traffic {
     }
 
     pub fn inbox(&self, stream: StreamId) -> MappedMutexGuard<'_, Inbox> {
-        MutexGuard::map(self.inboxes.lock(), |all| all.entry(stream).or_insert_with(|| Inbox::new(&self.node.pool)))
+        MutexGuard::map(self.inboxes.lock(), |all| all.entry(stream).or_insert_with(|| Inbox::new(&self.node)))
     }
 
     /// Takes a post of `wire_bytes` from another node.

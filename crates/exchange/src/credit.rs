@@ -21,7 +21,7 @@ const ASK_BYTES: usize = 256 << 10;
 const FLOW_PERIOD: Duration = Duration::from_millis(50);
 
 /// What may be on its way to a stream that has had nothing lately.
-const LEAST_WINDOW_BYTES: usize = 64 << 10;
+const LEAST_WINDOW_BYTES: usize = 256 << 10;
 
 /// One sender's side, towards one receiver.
 #[derive(Debug)]
@@ -83,9 +83,15 @@ pub struct Granter {
     awaited_bytes: usize,
     /// What arrived on credit in the period that began then, and in the one before.
     flow: Option<(Instant, [usize; 2])>,
+    /// There is no link to crowd then, and a sender that is late only waits for a core.
+    is_on_loopback: bool,
 }
 
 impl Granter {
+    pub fn new(is_on_loopback: bool) -> Self {
+        Self { is_on_loopback, ..Self::default() }
+    }
+
     pub fn asked(&mut self, sender: NodeId, bytes: usize) {
         self.asks.push_back((sender, bytes));
     }
@@ -115,7 +121,8 @@ impl Granter {
     pub fn grant(&mut self, pool_spare_bytes: usize) -> Option<NodeId> {
         let &(sender, bytes) = self.asks.front()?;
         let window_bytes = self.flow.map_or(0, |(_, flow)| flow[0] + flow[1]).max(LEAST_WINDOW_BYTES);
-        let fits = self.held_bytes + 2 * bytes <= pool_spare_bytes && self.awaited_bytes < window_bytes;
+        let link_has_room = self.is_on_loopback || self.awaited_bytes < window_bytes;
+        let fits = self.held_bytes + 2 * bytes <= pool_spare_bytes && link_has_room;
         (self.held_bytes == 0 || fits).then(|| {
             self.awaited_bytes += bytes;
             self.asks.pop_front();

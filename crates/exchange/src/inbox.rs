@@ -4,7 +4,7 @@ use std::{cmp::Ordering, collections::VecDeque, sync::Arc, time::Duration};
 
 use arrow::{array::RecordBatch, compute::concat_batches};
 use futures::{Stream, stream};
-use memory::{Account, Reservation};
+use memory::Reservation;
 use model::{BATCH_BYTES, BATCH_ROWS, Error, NodeId, Result, SqlState, Type};
 use tokio::{
     sync::Notify,
@@ -16,6 +16,7 @@ use crate::{
     codec,
     credit::Granter,
     message::{Answer, Message, Payload, StreamId},
+    node::Node,
 };
 
 /// How long a small batch waits for more rows. A wide shuffle delivers hundreds of frames of a few rows each.
@@ -38,12 +39,12 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(pool: &Account) -> Self {
+    pub fn new(node: &Node) -> Self {
         Self {
             wire_bytes: 0,
             arrived: VecDeque::new(),
-            granter: Granter::default(),
-            reservation: pool.reservation(),
+            granter: Granter::new(node.transport.local_address().ip().is_loopback()),
+            reservation: node.pool.reservation(),
             expected_rows: None,
             closed: false,
             changed: Arc::default(),
