@@ -18,6 +18,7 @@ use shards::Written;
 
 use crate::{
     admission::Turn,
+    part,
     replay::Replay,
     retry::{Retries, Work},
     statement::Scope,
@@ -34,6 +35,8 @@ pub struct Run {
     /// Whether to profile every operator and fill in `explanation`.
     pub explain: bool,
     pub explanation: Vec<String>,
+    /// The only shards that it is to read.
+    pub part: Option<sql::Part>,
     pub totals: Totals,
     /// Those that its latest attempt at a query read.
     pub tables: Vec<TableId>,
@@ -60,6 +63,7 @@ impl Run {
             view,
             explain: false,
             explanation: Vec::new(),
+            part: None,
             totals: Totals::default(),
             tables: Vec::new(),
             turn: Turn::new(lent),
@@ -69,6 +73,9 @@ impl Run {
     }
 
     pub async fn answer(&mut self, query: Query) -> Result<Batches> {
+        if self.part.is_some() {
+            part::check(&query)?;
+        }
         let answer = self.persist(Work::Query(query, Goal::Answer)).await?.answer;
         Ok(answer.ok_or_else(|| Error::internal("the last stage gave no answer"))?.read())
     }
@@ -177,7 +184,10 @@ impl Run {
         self.tables = tables;
         attempt.set_input(input);
         let (mut last, mut late) = (None, BTreeSet::new());
-        while let Some(stage) = next {
+        while let Some(mut stage) = next {
+            if let Some(part) = self.part {
+                part::restrict(&mut stage, part, self.view.snapshot.shard_map());
+            }
             self.scope.tracker.stage_starts(planner.outline());
             let mut finished = attempt.run(&stage).await?;
             self.totals.nodes = self.totals.nodes.max(finished.nodes);

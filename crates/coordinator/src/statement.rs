@@ -113,7 +113,8 @@ pub async fn execute(
         }
     };
     let mut run = Run::new(scope.clone(), view, slot, record.id());
-    let is_habit = !matches!(statement, Statement::AlterTable(_));
+    run.part = parsed.part();
+    let is_habit = !matches!(statement, Statement::AlterTable(_)) && run.part.is_none();
     let span = tracing::warn_span!("statement", query = %record.id());
     let outcome = match statement {
         Statement::Copy { table, columns, options, query } => {

@@ -14,6 +14,7 @@ use crate::{
     Vitals,
     activity::Reads,
     advice::{self, Advice},
+    definitions::definitions,
     history::{Entry, Selection, coordinator_of},
     inquiry::{Question, share_bytes},
     room::Reading,
@@ -133,6 +134,7 @@ impl Schema for Visible<'_> {
         let table = match name.name.as_str() {
             "shards" => Some(self.shards()),
             "tables" => Some(self.sizes()),
+            "definitions" => Some(definitions(&self.view.snapshot)),
             "users" => Some(self.users()),
             "nodes" => Some(self.nodes()),
             "memory" => Some(self.memory()),

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use arrow::array::{Array, ArrayRef, RecordBatch, new_null_array};
+use arrow::array::RecordBatch;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use coordinator::{CopyIn, Outcome};
-use expression::{Coercion, Compiled, Environment};
-use model::{Column, ColumnId, Error, Result, SqlState, TableColumn, Type, schema_of};
+use interchange::Cast;
+use model::{Error, Result, SqlState, Type, schema_of};
+use sql::quote;
 use tokio::time::timeout;
 
 use crate::{clients::DATABASE, grpc::violation, service::Call, upload::Upload};
@@ -70,7 +71,7 @@ fn script(command: &CommandStatementIngest, columns: &[(String, Type)]) -> Resul
     let schema = command.schema.iter().filter(|name| !name.is_empty());
     let table = schema.chain([&command.table]).map(|name| quote(name)).collect::<Vec<_>>().join(".");
     let list = |item: fn(&(String, Type)) -> String| columns.iter().map(item).collect::<Vec<_>>().join(", ");
-    let definition = format!("{table} ({})", list(|(name, ty)| format!("{} {}", quote(name), declaration(*ty))));
+    let definition = format!("{table} ({})", list(|(name, ty)| format!("{} {}", quote(name), sql::declaration(*ty))));
 
     use {TableExistsOption as Exists, TableNotExistOption as Missing};
     let options = command.table_definition_options.unwrap_or_default();
@@ -83,45 +84,4 @@ fn script(command: &CommandStatementIngest, columns: &[(String, Type)]) -> Resul
         _ => return Err(violation("an ingest must say what to do if its table exists, and if it does not")),
     };
     Ok(format!("{prepare} COPY {table} ({}) FROM STDIN (FORMAT binary)", list(|(name, _)| quote(name))))
-}
-
-fn quote(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
-}
-
-fn declaration(ty: Type) -> String {
-    match ty {
-        Type::Numeric(numeric) => format!("numeric({}, {})", numeric.precision, numeric.scale),
-        Type::Unknown => Type::Text.to_string(),
-        other => other.to_string(),
-    }
-}
-
-/// From the type in which a column comes to the table's, as in an INSERT. Text is read as in a COPY.
-struct Cast {
-    from: Type,
-    to: TableColumn,
-    /// None for a column of nothing but NULLs.
-    compiled: Option<Compiled>,
-}
-
-impl Cast {
-    fn new(from: Type, to: &TableColumn, environment: &Environment) -> Result<Self> {
-        let input = Column { id: ColumnId(0), ty: from };
-        let is_read = from == Type::Text && !matches!(to.ty, Type::Varchar(_));
-        let coercion = if is_read { Coercion::Explicit } else { Coercion::Assignment };
-        let compile = || Compiled::new(&expression::cast(input.into(), to.ty, coercion, environment)?, &[input]);
-        let compiled = (from != Type::Unknown).then(compile).transpose().map_err(|error| in_column(error, &to.name))?;
-        Ok(Self { from, to: to.clone(), compiled })
-    }
-
-    fn apply(&self, array: &ArrayRef) -> Result<ArrayRef> {
-        let Some(compiled) = &self.compiled else { return Ok(new_null_array(&self.to.ty.arrow(), array.len())) };
-        let input = RecordBatch::try_new(schema_of([self.from]), vec![array.clone()])?;
-        compiled.evaluate(&input).map_err(|error| in_column(error, &self.to.name))
-    }
-}
-
-pub fn in_column(error: Error, name: &str) -> Error {
-    error.with_context(format!("column \"{name}\""))
 }

@@ -6,7 +6,6 @@
 
 mod answer;
 mod clients;
-mod columns;
 mod connection;
 mod grpc;
 mod ingest;

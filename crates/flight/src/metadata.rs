@@ -14,9 +14,10 @@ use arrow_flight::{
     },
 };
 use catalog::Snapshot;
+use interchange::columns;
 use model::{Error, Result, TableColumn};
 
-use crate::{clients::DATABASE, columns, service::Call};
+use crate::{clients::DATABASE, service::Call};
 
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";

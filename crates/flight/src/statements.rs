@@ -6,6 +6,7 @@ use arrow::{array::RecordBatch, datatypes::Schema};
 use arrow_flight::sql::{ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult};
 use bytes::Bytes;
 use coordinator::{Description, Outcome, Session, TransactionStatus};
+use interchange::columns;
 use memory::Reservation;
 use model::{Error, Result, SqlState, Type, Value};
 use parking_lot::Mutex;
@@ -14,7 +15,6 @@ use sql::{Parsed, SessionCommand};
 use crate::{
     answer::{Answer, schema_bytes},
     clients::{Turn, handle, handle_bytes},
-    columns,
     grpc::violation,
     service::Call,
     upload::Upload,

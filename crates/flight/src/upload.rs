@@ -15,14 +15,13 @@ use arrow::{
 };
 use bytes::Bytes;
 use flatbuffers::VerifierOptions;
+use interchange::{columns, in_column};
 use memory::Reservation;
 use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, Type, schema_of};
 use prost::encoding::{WireType, decode_key, decode_varint};
 
 use crate::{
-    columns,
     grpc::{Incoming, violation},
-    ingest::in_column,
     limits::{Lease, Limits},
     service::small_copy,
 };

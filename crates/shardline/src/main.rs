@@ -35,6 +35,14 @@ enum Command {
     /// Start, grow and stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Load CSV or Parquet files into a table, as one transaction
+    Load(loader::Load),
+    /// Write a table or a query's rows to Parquet or CSV files
+    Export(loader::Export),
+    /// Save all schemas, tables and views as they are at one moment
+    Backup(loader::Backup),
+    /// Bring a backup into a cluster, as one transaction
+    Restore(loader::Restore),
     /// Make a cluster's secret, in a new file that only you can read. Copy it to every machine
     Secret { file: PathBuf },
     /// Make a cluster's first admin, or replace a lost password. It takes the cluster's secret, and prints the password
@@ -56,6 +64,10 @@ fn main() -> ExitCode {
         Command::Fuzz(arguments) => fuzz::run(arguments),
         Command::Clerk { memory_bytes } => introspection::serve(memory_bytes).map_err(Into::into),
         Command::Node(arguments) => node::run(*arguments),
+        Command::Load(arguments) => arguments.run(),
+        Command::Export(arguments) => arguments.run(),
+        Command::Backup(arguments) => arguments.run(),
+        Command::Restore(arguments) => arguments.run(),
         Command::Secret { file } => security::new_secret(&file),
         Command::Admin(arguments) => arguments.run(),
         Command::Cluster(command) => cluster::run(command),

@@ -9,6 +9,7 @@ mod limits;
 mod lower;
 mod parse;
 mod schema;
+mod script;
 mod statement;
 #[cfg(test)]
 mod tests;
@@ -18,7 +19,8 @@ pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
 pub use parse::{Parsed, identifier, memory_needed, names_in_list, parse, quote_name};
 pub use schema::{MemorySchema, Schema, SystemTable};
+pub use script::{create_table, create_view, declaration, distribution_text, quote, quote_full_name};
 pub use statement::{
-    Alteration, Bound, CopyFormat, CopyOptions, Declaration, ForceQuote, Isolation, Motion, Parameters, Password,
+    Alteration, Bound, CopyFormat, CopyOptions, Declaration, ForceQuote, Isolation, Motion, Parameters, Part, Password,
     SessionCommand, Statement, TransactionModes, UserCommand,
 };

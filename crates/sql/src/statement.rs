@@ -184,6 +184,13 @@ pub struct CopyOptions {
     pub force_quote: ForceQuote,
 }
 
+/// One of `count` shares of a table, counted from one. Within a snapshot, they hold each of its rows once.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Part {
+    pub number: usize,
+    pub count: usize,
+}
+
 /// The columns whose values COPY TO puts in quotes even if they need none.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum ForceQuote {

@@ -40,6 +40,7 @@ use crate::{
     Bound, Parameters, Parsed, Schema,
     limits::{on_large_stack, too_complex},
     lower::Builder,
+    parse::ListedSource,
 };
 
 /// Resolves the names in `parsed`, and types its expressions.
@@ -68,6 +69,8 @@ struct Binder<'a> {
     defined_view: Option<(FullName, Vec<ViewSource>)>,
     /// If a view is being bound for its `definition`.
     respellings: Option<Vec<definition::Respelling>>,
+    /// What its definition says that names in that text mean.
+    listed_sources: Vec<ListedSource>,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: the rows of series, and constants, parameters and views.
     series_rows: usize,
@@ -95,6 +98,7 @@ impl<'a> Binder<'a> {
             open_views: Vec::new(),
             defined_view: None,
             respellings: None,
+            listed_sources: Vec::new(),
             deferred: HashMap::new(),
             series_rows: 0,
             written_out_bytes: 0,

@@ -47,24 +47,33 @@ impl Binder<'_> {
 
     /// For an item of FROM: what it is, and how this text knows it.
     pub fn source(&mut self, name: &Name) -> Result<(ViewSource, Named)> {
+        let is_written = |full: &FullName, is_qualified: bool| {
+            full.name == name.name && is_qualified.then_some(&full.schema) == name.schema.as_ref()
+        };
         if let Some(view) = self.open_views.last() {
-            let is_meant = |source: &&ViewSource| {
-                let schema = source.is_qualified.then_some(&source.name.schema);
-                source.name.name == name.name && schema == name.schema.as_ref()
-            };
+            let is_meant = |source: &&ViewSource| is_written(&source.name, source.is_qualified);
             let found = view.sources.iter().find(is_meant).and_then(|it| Some((it.clone(), self.bound_to(it)?)));
             return found.ok_or_else(|| no_such_relation(name));
         }
-        let (full, named) = self.look_up(name).ok_or_else(|| match name.schema.as_deref() {
-            Some("pg_catalog" | "information_schema") => Error::unsupported(format!("the table {name}")),
-            _ => no_such_relation(name),
+        let listed = self.listed_sources.iter().find(|listed| is_written(&listed.name, listed.is_qualified));
+        let meant = listed.map_or(name, |listed| &listed.meant);
+        let (full, named) = self.look_up(meant).ok_or_else(|| match meant.schema.as_deref() {
+            Some("pg_catalog" | "information_schema") => Error::unsupported(format!("the table {meant}")),
+            _ => no_such_relation(meant),
         })?;
-        let source = ViewSource {
+        let mut source = ViewSource {
             name: full,
             is_qualified: name.schema.is_some(),
             table: if let Named::Table(table) = &named { Some(table.origin) } else { None },
             columns: named.columns().iter().map(|column| column.name.clone()).collect(),
         };
+        if let Some(listed) = listed {
+            // Only a table is found again by something other than its name.
+            if listed.columns.len() > source.columns.len() || (source.table.is_none() && listed.name != source.name) {
+                return fail(SqlState::INVALID_OBJECT_DEFINITION, format!("{name} cannot stand for {meant}"));
+            }
+            (source.name, source.columns) = (listed.name.clone(), listed.columns.clone());
+        }
         if let Some((_, sources)) = self.defined_view.as_mut().filter(|(_, sources)| !sources.contains(&source)) {
             sources.push(source.clone());
         }

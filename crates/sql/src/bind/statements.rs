@@ -40,9 +40,7 @@ impl Binder<'_> {
                 let distribution = distribution(&columns, distributed)?;
                 Ok(Statement::CreateTable { name, columns, distribution, if_not_exists: *if_not_exists, query })
             }
-            Syntax::CreateView { name, or_replace, columns, query, text } => {
-                self.create_view(self.new_name(name)?, *or_replace, columns, query, text)
-            }
+            Syntax::CreateView(definition) => self.create_view(definition),
             Syntax::Drop { views, names, if_exists, cascade } => self.drop(*views, names, *if_exists, *cascade),
             Syntax::AlterTable { name, if_exists, actions } => self.alter_table(name, *if_exists, actions),
             Syntax::CreateSchema { name, .. } if name.starts_with("pg_") || SYSTEM_SCHEMAS.contains(&name.as_str()) => {

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::{Error, FullName, Result, SqlState, TableColumn, View};
-use sqlparser::ast;
+use model::{Error, Result, SqlState, TableColumn, View};
 
 use super::{
     Binder, Rows, fail,
@@ -14,20 +13,16 @@ use super::{
 };
 use crate::{
     Parameters, Statement,
-    parse::{Syntax, parse, quote_name},
+    parse::{Syntax, ViewDefinition, parse, quote_name},
 };
 
 impl Binder<'_> {
-    pub fn create_view(
-        &self,
-        name: FullName,
-        or_replace: bool,
-        listed: &[String],
-        query: &ast::Query,
-        text: &str,
-    ) -> Result<Statement> {
+    pub fn create_view(&self, definition: &ViewDefinition) -> Result<Statement> {
+        let ViewDefinition { columns: listed, query, text, .. } = definition;
+        let (name, or_replace) = (self.new_name(&definition.name)?, definition.or_replace);
         let mut binder = Binder::new(self.schema, self.environment, Parameters::NONE);
         binder.defined_view = Some((name.clone(), Vec::new()));
+        binder.listed_sources.clone_from(&definition.sources);
         let mut rows = binder.query(query)?;
         rename_outputs(&mut rows, listed)?;
         let column = |field: Field| TableColumn { name: field.name, ty: field.column.ty, not_null: false };

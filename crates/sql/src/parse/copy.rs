@@ -8,7 +8,7 @@ use super::{
     Syntax,
     reader::{Name, Reader, read_all, switch},
 };
-use crate::{CopyFormat, CopyOptions, ForceQuote};
+use crate::{CopyFormat, CopyOptions, ForceQuote, Part};
 
 type Options = Vec<(String, Option<String>)>;
 
@@ -30,10 +30,13 @@ impl Reader<'_> {
             return Err(Error::unsupported("COPY from a file or a program")
                 .with_hint("Use COPY FROM STDIN, as psql's \\copy does."));
         }
-        let options = self.copy_options()?;
+        let (options, part) = self.copy_options()?;
         self.refuse(&["where"], "COPY")?;
         if options.force_quote != ForceQuote::None {
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "COPY force quote only available using COPY TO"));
+        }
+        if part.is_some() {
+            return Err(Error::unsupported("PART in COPY FROM"));
         }
         Ok(Syntax::Copy { table, columns, options })
     }
@@ -43,17 +46,19 @@ impl Reader<'_> {
             return Err(Error::unsupported("COPY to a file or a program")
                 .with_hint("Use COPY TO STDOUT, as psql's \\copy does."));
         }
-        Ok(Syntax::CopyTo { query: Box::new(Syntax::Query(query)), options: self.copy_options()? })
+        let (options, part) = self.copy_options()?;
+        Ok(Syntax::CopyTo { query: Box::new(Syntax::Query(query)), options, part })
     }
 
-    fn copy_options(&mut self) -> Result<CopyOptions> {
+    fn copy_options(&mut self) -> Result<(CopyOptions, Option<Part>)> {
         self.eat("with");
         let mut force_quote = ForceQuote::None;
-        let given = match self.peek(0) {
+        let mut given = match self.peek(0) {
             Token::LParen => self.in_parentheses(|reader| reader.copy_option(&mut force_quote))?,
             _ => self.old_copy_options(&mut force_quote)?,
         };
-        Ok(CopyOptions { force_quote, ..checked(&given)? })
+        let part = given.iter().position(|(name, _)| name == "part").map(|at| part(given.remove(at).1)).transpose()?;
+        Ok((CopyOptions { force_quote, ..checked(&given)? }, part))
     }
 
     fn copy_option(&mut self, force_quote: &mut ForceQuote) -> Result<(String, Option<String>)> {
@@ -168,4 +173,12 @@ fn checked(given: &Options) -> Result<CopyOptions> {
     } else {
         Ok(options)
     }
+}
+
+fn part(text: Option<String>) -> Result<Part> {
+    let numbers = text.as_ref().and_then(|text| text.split_once('/'));
+    let part =
+        numbers.and_then(|(number, count)| Some(Part { number: number.parse().ok()?, count: count.parse().ok()? }));
+    part.filter(|part| (1..=part.count).contains(&part.number))
+        .ok_or_else(|| Error::new(SqlState::INVALID_PARAMETER_VALUE, "PART takes a value like '2/8', counted from 1"))
 }

@@ -14,6 +14,7 @@ mod statements;
 mod tokens;
 mod types;
 mod users;
+mod view;
 
 use std::sync::Arc;
 
@@ -26,9 +27,10 @@ pub use reader::{Name, identifier};
 pub use split::memory_needed;
 use sqlparser::ast;
 pub use types::{sql_type, type_name, type_named};
+pub use view::{ListedSource, ViewDefinition};
 
 use crate::{
-    CopyOptions, Declaration, SessionCommand, UserCommand,
+    CopyOptions, Declaration, Part, SessionCommand, UserCommand,
     limits::{MAX_TEXT_BYTES, on_large_stack, too_complex},
 };
 
@@ -77,6 +79,11 @@ impl Parsed {
         }
     }
 
+    /// The share of its table's shards that a COPY TO is to read.
+    pub fn part(&self) -> Option<Part> {
+        if let Syntax::CopyTo { part, .. } = self.0.1 { part } else { None }
+    }
+
     /// The options of a COPY TO. It is bound and run as its query, and differs only in how the rows are sent.
     pub fn copy_to(&self) -> Option<&CopyOptions> {
         match &self.0.1 {
@@ -108,7 +115,7 @@ impl Parsed {
             Syntax::Query(query)
             | Syntax::Insert { source: Source::Query(query), .. }
             | Syntax::CreateTable { contents: Contents::Query { query, .. }, .. }
-            | Syntax::CreateView { query, .. } => Some(query),
+            | Syntax::CreateView(ViewDefinition { query, .. }) => Some(query),
             _ => None,
         }
     }
@@ -146,10 +153,10 @@ pub enum Syntax {
     Insert { table: Name, columns: Option<Vec<String>>, source: Source },
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
-    CopyTo { query: Box<Syntax>, options: CopyOptions },
+    CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },
     Declare { query: Box<Syntax>, cursor: Declaration },
     CreateTable { name: Name, if_not_exists: bool, contents: Contents, distributed: Distributed },
-    CreateView { name: Name, or_replace: bool, columns: Vec<String>, query: Box<ast::Query>, text: String },
+    CreateView(ViewDefinition),
     Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },
     AlterTable { name: Name, if_exists: bool, actions: Vec<Action> },
     CreateSchema { name: String, if_not_exists: bool },

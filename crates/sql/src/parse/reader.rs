@@ -232,7 +232,7 @@ fn fold(name: &str, quote: Option<char>) -> String {
 }
 
 /// The name of a table, a view or a function.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Name {
     pub schema: Option<String>,
     pub name: String,

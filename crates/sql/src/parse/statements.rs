@@ -110,7 +110,7 @@ impl Reader<'_> {
         }
         match self.statement()? {
             Syntax::CreateTable { contents: Contents::Columns(_), .. }
-            | Syntax::CreateView { .. }
+            | Syntax::CreateView(_)
             | Syntax::CreateSchema { .. }
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
@@ -162,12 +162,7 @@ impl Reader<'_> {
     fn create(&mut self) -> Result<Syntax> {
         let or_replace = self.eat("or replace");
         if self.eat("view") {
-            let (name, columns) = (self.name()?, self.column_names()?.unwrap_or_default());
-            self.refuse(&["with"], "CREATE VIEW")?;
-            self.expect("as")?;
-            let (text, query) = (self.rest(), self.query()?);
-            self.refuse(&["with check option", "with local check option", "with cascaded check option"], "a view")?;
-            Ok(Syntax::CreateView { name, or_replace, columns, query, text })
+            self.view_definition(or_replace).map(Syntax::CreateView)
         } else if !or_replace && self.eat("table") {
             self.create_table()
         } else if !or_replace && self.eat("schema") {

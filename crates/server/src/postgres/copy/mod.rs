@@ -1,24 +1,17 @@
 //! COPY. On the way in, the connection's task cuts the bytes into chunks of whole lines, other tasks parse the chunks,
 //! and the batches go to the coordinator in their order. So the first bad line is the one that is named.
 
-mod fields;
-mod lines;
 mod out;
-mod parser;
-#[cfg(test)]
-mod tests;
-mod tuples;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use coordinator::CopyIn;
 use expression::TimeZone;
-use lines::{Chunk, Cutter, Lines};
+use interchange::{Chunk, Cutter, Lines, Parser, Tuples};
 use memory::Account;
 use model::{BATCH_BYTES, Error, Result, SqlState};
 pub use out::send;
-use parser::Parser;
 use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};
 use sql::CopyFormat;
 use tokio::{
@@ -26,7 +19,6 @@ use tokio::{
     task::JoinHandle,
     time::{Instant, timeout},
 };
-use tuples::Tuples;
 
 use super::{FrontDoor, wire::Wire};
 
@@ -66,7 +58,7 @@ pub async fn receive<'door>(
         false => Box::new(Lines::new(&copy.options)),
     };
     let (table, columns, options) = (copy.table.name.clone(), copy.columns.clone(), copy.options.clone());
-    let parser = Arc::new(Parser { table, columns, options, time_zone });
+    let parser = Arc::new(Parser { origin: format!("COPY {table}"), table, columns, options, time_zone });
     let mut load = Load { copy, parser, parsing: VecDeque::new() };
     loop {
         match request {

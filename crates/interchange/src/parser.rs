@@ -3,7 +3,7 @@ use expression::{ColumnBuilder, TimeZone};
 use model::{Error, Result, SqlState, TableColumn, schema_of};
 use sql::{CopyFormat, CopyOptions};
 
-use super::{
+use crate::{
     fields::{Field, Fields, bad_format},
     lines::Chunk,
     tuples::next_field,
@@ -14,6 +14,8 @@ const QUOTED_BYTES: usize = 100;
 
 /// Turns the lines of one COPY into batches.
 pub struct Parser {
+    /// What an error says before the line's number.
+    pub origin: String,
     pub table: String,
     pub columns: Vec<TableColumn>,
     pub options: CopyOptions,
@@ -38,12 +40,12 @@ impl Parser {
         let mut fields = Fields::new(&self.options);
         for range in &chunk.lines {
             let line = &chunk.bytes[range.clone()];
-            let place = || format!("COPY {}, line {}", self.table, chunk.line_number(range.start));
+            let place = || format!("{}, line {}", self.origin, chunk.line_number(range.start));
             let in_line = |error: Error| error.with_context(format!("{}: {}", place(), quote(line)));
             fields.start(line);
             for (column, builder) in self.columns.iter().zip(&mut *builders) {
                 let name = &column.name;
-                match fields.next().map_err(in_line)? {
+                match fields.take().map_err(in_line)? {
                     Some(Field::Text(text)) => builder
                         .append_text(text)
                         .map_err(|error| error.with_context(format!("{}, column {name}: {}", place(), quote(text))))?,
@@ -51,7 +53,7 @@ impl Parser {
                     None => return Err(in_line(bad_format(format!("missing data for column \"{name}\"")))),
                 }
             }
-            if fields.next().map_err(in_line)?.is_some() {
+            if fields.take().map_err(in_line)?.is_some() {
                 return Err(in_line(bad_format("extra data after last expected column")));
             }
         }
@@ -66,7 +68,7 @@ impl Parser {
                     Some(field) => builder.append_binary(field),
                     None => self.append_null(column, builder),
                 };
-                let place = || format!("COPY {}, line {line}, column {}", self.table, column.name);
+                let place = || format!("{}, line {line}, column {}", self.origin, column.name);
                 appended.map_err(|error| error.with_context(place()))?;
             }
         }

@@ -22,6 +22,7 @@ pub struct Lines {
     in_header: bool,
     /// The end marker has been seen, and the rest is ignored.
     ended: bool,
+    has_end_marker: bool,
 }
 
 /// Finds the rows in one of COPY's formats.
@@ -65,7 +66,13 @@ impl Lines {
             newlines: 0,
             in_header: options.header,
             ended: false,
+            has_end_marker: true,
         }
+    }
+
+    /// A file ends where its bytes do, so a line `\.` is a row like any other.
+    pub fn of_file(options: &CopyOptions) -> Self {
+        Self { has_end_marker: false, ..Self::new(options) }
     }
 
     fn find_newline(&mut self) -> Option<usize> {
@@ -100,7 +107,7 @@ impl Lines {
             Some(rest) if self.options.format == CopyFormat::Csv || !ends_in_escape(rest) => rest,
             _ => line,
         };
-        if line == b"\\." {
+        if self.has_end_marker && line == b"\\." {
             self.ended = true;
         } else if !std::mem::take(&mut self.in_header) {
             self.lines.push(self.start..self.start + line.len());

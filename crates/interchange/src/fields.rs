@@ -26,7 +26,7 @@ impl<'a> Fields<'a> {
     }
 
     #[inline]
-    pub fn next(&mut self) -> Result<Option<Field<'_>>> {
+    pub fn take(&mut self) -> Result<Option<Field<'_>>> {
         let Some(line) = self.rest else { return Ok(None) };
         let (csv, delimiter) = (self.options.format == CopyFormat::Csv, self.options.delimiter);
         let special = if csv { self.options.quote } else { b'\\' };

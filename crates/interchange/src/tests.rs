@@ -1,8 +1,9 @@
 use arrow::array::AsArray;
-use model::{BATCH_ROWS, TableColumn, Type};
-use sql::CopyOptions;
+use expression::TimeZone;
+use model::{BATCH_ROWS, Result, SqlState, TableColumn, Type};
+use sql::{CopyFormat, CopyOptions};
 
-use super::*;
+use crate::*;
 
 fn csv() -> CopyOptions {
     CopyOptions {
@@ -23,7 +24,13 @@ fn text() -> CopyOptions {
 /// Reads rows of two text columns, shown as `a|b`, from `input` cut into pieces of this size.
 fn read_in_pieces(options: &CopyOptions, input: &[u8], piece_bytes: usize) -> Result<Vec<String>> {
     let columns = ["a", "b"].map(|name| TableColumn { name: name.into(), ty: Type::Text, not_null: false }).into();
-    let parser = Parser { table: "t".into(), columns, options: options.clone(), time_zone: TimeZone::default() };
+    let parser = Parser {
+        origin: "COPY t".into(),
+        table: "t".into(),
+        columns,
+        options: options.clone(),
+        time_zone: TimeZone::default(),
+    };
     let mut lines: Box<dyn Cutter> = match options.format {
         CopyFormat::Binary => Box::new(Tuples::new("t", 2)),
         _ => Box::new(Lines::new(options)),

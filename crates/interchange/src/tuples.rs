@@ -5,12 +5,14 @@ use std::{mem, ops::Range};
 use bytes::BytesMut;
 use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState};
 
-use super::{
+use crate::{
     fields::bad_format,
     lines::{Chunk, Cutter},
 };
 
-pub const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
+/// The signature, no flags and no extension.
+pub const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+pub const SIGNATURE: &[u8] = BINARY_HEADER.split_at(11).0;
 
 /// In place of a row's count of fields it ends the data, and in place of a field's length it is NULL.
 pub const ABSENT: i16 = -1;

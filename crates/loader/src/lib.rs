@@ -1,0 +1,61 @@
+//! Rows between files and a cluster: `shardline load`, `export`, `backup` and `restore`.
+//!
+//! It is an ordinary client, which speaks SQL and binary COPY on one connection. It never knows where rows live.
+
+mod backup;
+mod connection;
+mod csv;
+mod export;
+mod infer;
+mod load;
+mod parquet;
+mod restore;
+mod send;
+mod store;
+
+use std::time::Duration;
+
+pub use backup::Backup;
+pub use export::Export;
+use indicatif::{ProgressBar, ProgressStyle};
+pub use load::Load;
+pub use restore::Restore;
+
+/// It is drawn on standard error, and only if that is a terminal.
+fn progress_bar(what: String, template: &str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    let bar = ProgressBar::new(length).with_style(style).with_message(what);
+    bar.enable_steady_tick(Duration::from_millis(250));
+    bar.with_finish(indicatif::ProgressFinish::AndClear)
+}
+
+fn byte_bar(what: String, bytes: u64) -> ProgressBar {
+    progress_bar(what, "{msg} {bar:30} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left", bytes)
+}
+
+fn row_bar(what: String, rows: Option<u64>) -> ProgressBar {
+    match rows {
+        Some(rows) => progress_bar(what, "{msg} {bar:30} {human_pos} of {human_len} rows, {eta} left", rows),
+        None => progress_bar(what, "{msg} {spinner} {human_pos} rows, {elapsed}", 0),
+    }
+}
+
+/// Gives up at Ctrl-C, so that the caller can tidy up.
+async fn interruptible<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::select! {
+        outcome = work => outcome,
+        Ok(()) = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+    }
+}
+
+/// With its place and its hint, which its own text leaves out.
+fn explained(error: model::Error) -> anyhow::Error {
+    let place = error.context.as_ref().map(|place| format!("{place}: ")).unwrap_or_default();
+    let hint = error.hint.as_ref().map(|hint| format!("\n{hint}")).unwrap_or_default();
+    anyhow::anyhow!("{place}{error}{hint}")
+}
+
+/// One connection takes no more than this many threads can prepare.
+fn default_jobs() -> u16 {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8) as u16)
+}

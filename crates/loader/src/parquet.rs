@@ -1,0 +1,204 @@
+//! Parquet files, and our types in them.
+
+use std::{collections::HashMap, ops::Range, sync::Arc};
+
+use anyhow::{Context, Result, anyhow, bail};
+use arrow::{
+    array::{ArrayRef, RecordBatch, StringArray},
+    datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit},
+};
+use bytes::Bytes;
+use expression::{ANY_NUMERIC, ColumnWriter, TimeZone};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use interchange::columns;
+use model::{BATCH_BYTES, BATCH_ROWS, TableColumn, Type};
+use parquet::{
+    arrow::{
+        ArrowSchemaConverter, ArrowWriter, ParquetRecordBatchStreamBuilder,
+        arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions},
+        arrow_writer::ArrowWriterOptions,
+        async_reader::{AsyncFileReader, ParquetRecordBatchStream},
+    },
+    basic::{Compression, ConvertedType, LogicalType, Type as Physical},
+    errors::{ParquetError, Result as ParquetResult},
+    file::{
+        metadata::{ParquetMetaData, ParquetMetaDataReader},
+        properties::WriterProperties,
+    },
+    schema::types::{SchemaDescriptor, Type as Node},
+};
+
+use crate::store::File;
+
+/// A field has this key if Parquet has no word for its SQL type.
+const TYPE_KEY: &str = "shardline.type";
+
+/// A writer holds a row group in memory, and so does a reader.
+const ROW_GROUP_BYTES: usize = 32 << 20;
+
+/// Most footers are shorter, and so take one request.
+const FOOTER_BYTES: usize = 64 << 10;
+
+const COLUMNS_FETCHED_AT_ONCE: usize = 8;
+
+pub struct ParquetFile {
+    pub file: File,
+    /// As a table made for this file would have them.
+    pub columns: Vec<TableColumn>,
+    /// Those of its arrays, once `columns::convert` has had them.
+    pub array_types: Vec<Type>,
+    metadata: ArrowReaderMetadata,
+}
+
+impl ParquetFile {
+    pub async fn open(file: File) -> Result<Self> {
+        let unread = format!("cannot read {}", file.location);
+        Self::read_footer(file).await.context(unread)
+    }
+
+    async fn read_footer(mut file: File) -> Result<Self> {
+        let found = ArrowReaderMetadata::load_async(&mut file, ArrowReaderOptions::new()).await?;
+        let (mut fields, mut columns, mut array_types) = (Vec::new(), Vec::new(), Vec::new());
+        for (field, node) in found.schema().fields().iter().zip(found.parquet_schema().root_schema().get_fields()) {
+            let (mut field, info) = (Field::clone(field), node.get_basic_info());
+            let name = field.name().clone();
+            if info.converted_type() == ConvertedType::INTERVAL {
+                bail!("column {name} is a Parquet INTERVAL, whose months cannot be read. Write it as text");
+            }
+            // Spark's old timestamps. Counted in nanoseconds, the year 9999 would wrap around.
+            if node.is_primitive() && node.get_physical_type() == Physical::INT96 {
+                let zone = if let DataType::Timestamp(_, zone) = field.data_type() { zone.clone() } else { None };
+                field.set_data_type(DataType::Timestamp(TimeUnit::Microsecond, zone));
+            }
+            let array_type = match info.logical_type_ref() {
+                Some(LogicalType::Uuid) => Type::Uuid,
+                _ => columns::sql_type(&field).map_err(|error| anyhow!("column {name}: {error}"))?,
+            };
+            let ty = field.metadata().get(TYPE_KEY).and_then(|text| declared(text)).unwrap_or(array_type);
+            columns.push(TableColumn { name, ty, not_null: false });
+            array_types.push(array_type);
+            fields.push(field);
+        }
+        let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
+        let metadata = ArrowReaderMetadata::try_new(found.metadata().clone(), options)?;
+        Ok(Self { file, columns, array_types, metadata })
+    }
+
+    /// The rows and the stored bytes of each row group.
+    pub fn groups(&self) -> Vec<(u64, u64)> {
+        let groups = self.metadata.metadata().row_groups().iter();
+        groups.map(|group| (group.num_rows() as u64, group.compressed_size() as u64)).collect()
+    }
+
+    pub fn read(&self, group: usize) -> Result<ParquetRecordBatchStream<File>> {
+        let sizes = self.metadata.metadata().row_group(group);
+        let row_bytes = sizes.total_byte_size() / sizes.num_rows().max(1);
+        let batch_rows = (BATCH_BYTES / row_bytes.max(1) as usize).clamp(1, BATCH_ROWS);
+        let builder = ParquetRecordBatchStreamBuilder::new_with_metadata(self.file.clone(), self.metadata.clone());
+        Ok(builder.with_row_groups(vec![group]).with_batch_size(batch_rows).build()?)
+    }
+}
+
+fn declared(text: &str) -> Option<Type> {
+    let length = text.strip_prefix("varchar(").and_then(|rest| rest.strip_suffix(')')?.parse().ok());
+    [Type::Varchar(length), Type::Interval, ANY_NUMERIC].into_iter().find(|ty| sql::declaration(*ty) == text)
+}
+
+impl AsyncFileReader for File {
+    fn get_bytes(&mut self, range: Range<u64>) -> BoxFuture<'_, ParquetResult<Bytes>> {
+        self.range(range).map(|bytes| bytes.map_err(external)).boxed()
+    }
+
+    fn get_byte_ranges(&mut self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, ParquetResult<Vec<Bytes>>> {
+        let file = &*self;
+        stream::iter(ranges)
+            .map(|range| file.range(range))
+            .buffered(COLUMNS_FETCHED_AT_ONCE)
+            .map_err(external)
+            .try_collect()
+            .boxed()
+    }
+
+    fn get_metadata<'a>(
+        &'a mut self,
+        _: Option<&'a ArrowReaderOptions>,
+    ) -> BoxFuture<'a, ParquetResult<Arc<ParquetMetaData>>> {
+        let (reader, bytes) = (ParquetMetaDataReader::new().with_prefetch_hint(Some(FOOTER_BYTES)), self.bytes);
+        async move { reader.load_and_finish(self, bytes).await.map(Arc::new) }.boxed()
+    }
+}
+
+fn external(error: object_store::Error) -> ParquetError {
+    ParquetError::External(error.into())
+}
+
+/// Makes the bytes of one file.
+pub struct ParquetWriter {
+    writer: ArrowWriter<Vec<u8>>,
+    schema: SchemaRef,
+    types: Vec<Type>,
+}
+
+impl ParquetWriter {
+    pub fn new(columns: &[TableColumn]) -> Result<Self> {
+        let schema = Arc::new(Schema::new(columns.iter().map(field).collect::<Vec<_>>()));
+        let plain = ArrowSchemaConverter::new().convert(&schema)?;
+        let node = |(node, column): (&Arc<Node>, &TableColumn)| match column.ty {
+            Type::Uuid => {
+                let uuid = Node::primitive_type_builder(&column.name, Physical::FIXED_LEN_BYTE_ARRAY).with_length(16);
+                uuid.with_logical_type(Some(LogicalType::Uuid)).build().map(Arc::new)
+            }
+            _ => Ok(node.clone()),
+        };
+        let nodes = plain.root_schema().get_fields().iter().zip(columns).map(node).collect::<Result<_, _>>()?;
+        let root = Node::group_type_builder("schema").with_fields(nodes).build()?;
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::ZSTD(Default::default()))
+            .set_max_row_group_bytes(Some(ROW_GROUP_BYTES));
+        let options = ArrowWriterOptions::new()
+            .with_properties(properties.build())
+            .with_parquet_schema(SchemaDescriptor::new(root.into()));
+        let writer = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options)?;
+        Ok(Self { writer, schema, types: columns.iter().map(|column| column.ty).collect() })
+    }
+
+    /// Gives the bytes that are ready.
+    pub fn write(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
+        let stored = |((array, &ty), field): ((&ArrayRef, &Type), &Arc<Field>)| match ty {
+            Type::Interval => Ok(as_text(array, ty)),
+            _ => arrow::compute::cast(array, field.data_type()),
+        };
+        let arrays = batch.columns().iter().zip(&self.types).zip(self.schema.fields()).map(stored);
+        self.writer.write(&RecordBatch::try_new(self.schema.clone(), arrays.collect::<Result<_, _>>()?)?)?;
+        Ok(std::mem::take(self.writer.inner_mut()))
+    }
+
+    /// Those of the row group that is still being made.
+    pub fn held_bytes(&self) -> u64 {
+        self.writer.in_progress_size() as u64
+    }
+
+    pub fn finish(self) -> Result<Vec<u8>> {
+        Ok(self.writer.into_inner()?)
+    }
+}
+
+/// Parquet's own INTERVAL has neither a sign nor microseconds, so ours are text.
+fn field(column: &TableColumn) -> Field {
+    let stored = if column.ty == Type::Interval { Type::Text } else { column.ty };
+    let (field, declaration) = (columns::field(column.name.clone(), stored), sql::declaration(column.ty));
+    match declared(&declaration) {
+        Some(_) => field.with_metadata(HashMap::from([(TYPE_KEY.into(), declaration)])),
+        None => field,
+    }
+}
+
+fn as_text(array: &ArrayRef, ty: Type) -> ArrayRef {
+    let writer = ColumnWriter::new(array, ty, TimeZone::default());
+    let text = |row| {
+        let mut text = Vec::new();
+        writer.write_text(row, &mut text);
+        String::from_utf8_lossy(&text).into_owned()
+    };
+    Arc::new(StringArray::from_iter((0..array.len()).map(|row| (!writer.is_null(row)).then(|| text(row)))))
+}

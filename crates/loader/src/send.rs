@@ -1,0 +1,309 @@
+//! Files into a table. Several threads read ahead, others convert, and one COPY takes the rows in the files' order.
+//! So rows that lay together stay together, and the first bad row is the one that is named.
+
+use std::{pin::pin, sync::Arc};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use arrow::array::{ArrayRef, RecordBatch, new_null_array};
+use bytes::Bytes;
+use expression::{ColumnWriter, Environment, TimeZone};
+use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use interchange::{BINARY_HEADER, Cast, Chunk, Parser, columns, in_column, write_tuple};
+use model::TableColumn;
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, mpsc},
+    task::spawn_blocking,
+};
+
+use crate::{
+    connection::{Connection, Relation, refusal},
+    csv::{CsvFile, Dialect},
+    explained,
+    parquet::ParquetFile,
+    store::{File, Format},
+};
+
+/// Files or row groups that are open beside the one that is being sent, and the pieces that each may have ready.
+const READERS_AHEAD: usize = 3;
+const PIECES_AHEAD: usize = 16;
+
+/// A row group is fetched whole. Together they may take this much, and a larger one is read alone.
+const ROW_GROUPS_MIB: u32 = 128;
+
+pub const FOOTERS_AHEAD: usize = 8;
+
+/// Every COPY leaves a segment in every shard, so one takes many files. But its refusal is only heard at its end, and a
+/// node starts new segments after about this much anyway.
+const COPY_BYTES: usize = 4 << 30;
+
+/// A node holds a whole message in memory.
+const MESSAGE_BYTES: usize = 64 << 10;
+
+/// Some rows of a file, and the work of converting them, which is yet to be done.
+type Piece = Box<dyn FnOnce() -> Result<Converted> + Send>;
+
+struct Converted {
+    /// In COPY's binary format, with every column of the table.
+    tuples: Vec<u8>,
+    place: Place,
+}
+
+/// Where some rows came from.
+struct Place {
+    file: Arc<str>,
+    /// A line of CSV or a row of Parquet, and the number of the first.
+    unit: &'static str,
+    first: u64,
+    rows: u64,
+    /// Not if a value spans lines.
+    is_exact: bool,
+}
+
+#[derive(Clone)]
+pub struct Sender {
+    pub table: Arc<Relation>,
+    pub dialect: Dialect,
+    pub time_zone: TimeZone,
+    pub jobs: usize,
+    pub progress: ProgressBar,
+}
+
+impl Sender {
+    /// Gives the number of rows. They are part of the connection's open transaction.
+    pub async fn send(self, connection: &Connection, files: Vec<(File, Format)>) -> Result<u64> {
+        let names: Vec<_> = self.table.columns.iter().map(|column| sql::quote(&column.name)).collect();
+        let table = sql::quote_full_name(&self.table.name);
+        let sql = format!("COPY {table} ({}) FROM STDIN (FORMAT binary)", names.join(", "));
+        let (jobs, (readers, started)) = (self.jobs, mpsc::channel(READERS_AHEAD));
+        let starting = tokio::spawn(self.start_readers(files, readers));
+        let convert = |piece: Result<Piece>| async { spawn_blocking(piece?).await? };
+        let mut pieces = pin!(received(started).flat_map(received).map(convert).buffered(jobs));
+
+        let mut rows = 0;
+        while let Some(first) = pieces.try_next().await? {
+            let mut copy = pin!(connection.client.copy_in(&sql).await.map_err(refusal)?);
+            copy.feed(Bytes::from_static(BINARY_HEADER)).await?;
+            let (mut next, mut places, mut bytes) = (Some(first), Vec::new(), 0);
+            while let Some(Converted { tuples, place }) = next {
+                let mut tuples = Bytes::from(tuples);
+                bytes += tuples.len();
+                places.push(place);
+                while !tuples.is_empty() {
+                    let message = tuples.split_to(tuples.len().min(MESSAGE_BYTES));
+                    copy.feed(message).await.context("the connection to the cluster was lost")?;
+                }
+                next = if bytes < COPY_BYTES { pieces.try_next().await? } else { None };
+            }
+            let taken = copy.finish().await.map_err(|error| placed(error, &places))?;
+            let sent: u64 = places.iter().map(|place| place.rows).sum();
+            ensure!(taken == sent, "{sent} rows were sent, but the cluster counted {taken}");
+            rows += sent;
+        }
+        starting.await?.map(|()| rows)
+    }
+
+    async fn start_readers(self, files: Vec<(File, Format)>, readers: Readers) -> Result<()> {
+        let open = |(file, format): (File, Format)| async move {
+            let footer = (format == Format::Parquet).then(|| tokio::spawn(ParquetFile::open(file.clone())));
+            anyhow::Ok((file, if let Some(footer) = footer { Some(footer.await??) } else { None }))
+        };
+        let (mut files, room) =
+            (stream::iter(files).map(open).buffered(FOOTERS_AHEAD), Semaphore::new(ROW_GROUPS_MIB as usize));
+        let room = Arc::new(room);
+        while let Some((file, parquet)) = files.try_next().await? {
+            let Some(parquet) = parquet else {
+                let sender = self.clone();
+                start(&readers, move |pieces| sender.read_csv(&file, pieces)).await?;
+                continue;
+            };
+            let (parquet, mut first) = (Arc::new(self.converter(parquet)?), 1);
+            for (group, (rows, bytes)) in parquet.file.groups().into_iter().enumerate() {
+                let held =
+                    room.clone().acquire_many_owned(bytes.div_ceil(1 << 20).min(ROW_GROUPS_MIB.into()) as u32).await?;
+                let (parquet, progress) = (parquet.clone(), self.progress.clone());
+                let read = move |pieces: &Pieces| {
+                    let _held = held;
+                    parquet.read(group, first, pieces, |done| progress.inc(bytes * done / rows.max(1)))
+                };
+                start(&readers, read).await?;
+                first += rows;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_csv(&self, file: &File, pieces: &Pieces) -> Result<()> {
+        let Some(CsvFile { layout, chunks }) = CsvFile::open(file, &self.dialect, self.progress.clone())? else {
+            return Ok(());
+        };
+        let targets = match layout.has_header {
+            true => self.targets(file, &layout.names)?,
+            false => (0..self.table.columns.len()).collect(),
+        };
+        let parser = Parser {
+            origin: file.location.to_string(),
+            table: self.table.name.name.clone(),
+            columns: targets.iter().map(|&at| self.table.columns[at].clone()).collect(),
+            options: layout.options,
+            time_zone: self.time_zone,
+        };
+        let shared = Arc::new((parser, targets, self.table.clone(), Arc::<str>::from(file.location.to_string())));
+        for chunk in chunks {
+            let (mut chunk, shared): (Chunk, _) = (chunk?, shared.clone());
+            hand_on(pieces, move || {
+                let (parser, targets, table, file) = &*shared;
+                // Only in a file of one column is a blank line a row.
+                chunk.lines.retain(|line| !line.is_empty() || targets.len() == 1);
+                let batch = parser.parse(&chunk).map_err(explained)?;
+                let line = |at: Option<&std::ops::Range<usize>>| chunk.line_number(at.map_or(0, |at| at.start)) as u64;
+                let (first, last, rows) =
+                    (line(chunk.lines.first()), line(chunk.lines.last()), batch.num_rows() as u64);
+                let place = Place { file: file.clone(), unit: "line", first, rows, is_exact: last + 1 == first + rows };
+                Ok(Converted { tuples: tuples(&table.columns, targets, batch.columns()), place })
+            })?;
+        }
+        Ok(())
+    }
+
+    fn converter(&self, file: ParquetFile) -> Result<Converter> {
+        let names: Vec<_> = file.columns.iter().map(|column| column.name.clone()).collect();
+        let (targets, name) = (self.targets(&file.file, &names)?, file.file.location.to_string());
+        let environment = Environment { time_zone: self.time_zone, ..Default::default() };
+        let cast = |(&from, &at): (_, &usize)| Cast::new(from, &self.table.columns[at], &environment);
+        let casts = file.array_types.iter().zip(&targets).map(cast).collect::<Result<_, _>>();
+        let casts = casts.map_err(|error| anyhow!("{name}, {}", explained(error)))?;
+        Ok(Converter { file, name: name.into(), table: self.table.clone(), targets, casts })
+    }
+
+    /// The table's column for each of a file's: the one of that name, or else of that name in any case.
+    fn targets(&self, file: &File, names: &[String]) -> Result<Vec<usize>> {
+        let (Relation { name: table, columns }, place) = (&*self.table, &file.location);
+        let mut targets = Vec::new();
+        for name in names {
+            let alike = || columns.iter().position(|column| column.name.to_lowercase() == name.to_lowercase());
+            let Some(at) = columns.iter().position(|column| column.name == *name).or_else(alike) else {
+                bail!("{place} has a column \"{name}\", and the table {table} has not");
+            };
+            ensure!(!targets.contains(&at), "{place} has the column \"{name}\" twice");
+            targets.push(at);
+        }
+        for (_, absent) in columns.iter().enumerate().filter(|(at, _)| !targets.contains(at)) {
+            ensure!(!absent.not_null, "{place} has no column \"{}\", which is NOT NULL", absent.name);
+        }
+        check_folders(file, names).map(|()| targets)
+    }
+}
+
+/// Hive and Spark keep a column's values in the names of folders, as in `year=2024/`. Loading the rest would lose them.
+pub fn check_folders(file: &File, names: &[String]) -> Result<()> {
+    for (key, _) in file.below.split('/').rev().skip(1).filter_map(|folder| folder.split_once('=')) {
+        ensure!(
+            names.iter().any(|name| name.eq_ignore_ascii_case(key)),
+            "{} has the column \"{key}\" only in its folder's name, which is not supported. Name the files to load them without it",
+            file.location
+        );
+    }
+    Ok(())
+}
+
+/// For the rows of one Parquet file.
+struct Converter {
+    file: ParquetFile,
+    name: Arc<str>,
+    table: Arc<Relation>,
+    targets: Vec<usize>,
+    casts: Vec<Cast>,
+}
+
+impl Converter {
+    fn read(self: Arc<Self>, group: usize, mut first: u64, pieces: &Pieces, done: impl Fn(u64)) -> Result<()> {
+        let (mut batches, unread) = (self.file.read(group)?, || format!("cannot read {}", self.name));
+        while let Some(batch) = Handle::current().block_on(batches.try_next()).with_context(unread)? {
+            let (converter, rows) = (self.clone(), batch.num_rows() as u64);
+            hand_on(pieces, move || converter.convert(&batch, first))?;
+            first += rows;
+            done(rows);
+        }
+        Ok(())
+    }
+
+    fn convert(&self, batch: &RecordBatch, first: u64) -> Result<Converted> {
+        let arrays = self.arrays(batch).map_err(|error| {
+            let alone = |row| Some((row, self.arrays(&batch.slice(row, 1)).err()?));
+            let (row, error) = (0..batch.num_rows()).find_map(alone).unwrap_or((0, error));
+            anyhow!("{}, row {}, {}", self.name, first + row as u64, explained(error))
+        })?;
+        let place =
+            Place { file: self.name.clone(), unit: "row", first, rows: batch.num_rows() as u64, is_exact: true };
+        Ok(Converted { tuples: tuples(&self.table.columns, &self.targets, &arrays), place })
+    }
+
+    fn arrays(&self, batch: &RecordBatch) -> model::Result<Vec<ArrayRef>> {
+        let array = |at: usize| {
+            let column = &self.table.columns[self.targets[at]];
+            let ours = columns::convert(batch.column(at), self.file.array_types[at]);
+            let array = self.casts[at].apply(&ours.map_err(|error| in_column(error, &column.name))?)?;
+            if column.not_null && array.null_count() > 0 {
+                let error =
+                    model::Error::new(model::SqlState::NOT_NULL_VIOLATION, "null value violates not-null constraint");
+                return Err(in_column(error, &column.name));
+            }
+            Ok(array)
+        };
+        (0..self.targets.len()).map(array).collect()
+    }
+}
+
+/// `arrays` are the columns at `targets`, and the others are NULL.
+fn tuples(columns: &[TableColumn], targets: &[usize], arrays: &[ArrayRef]) -> Vec<u8> {
+    let rows = arrays.first().map_or(0, |array| array.len());
+    let writer = |(at, column): (usize, &TableColumn)| {
+        let array = targets.iter().position(|&target| target == at).map(|found| arrays[found].clone());
+        let array = array.unwrap_or_else(|| new_null_array(&column.ty.arrow(), rows));
+        ColumnWriter::new(&array, column.ty, TimeZone::default())
+    };
+    let (writers, mut out): (Vec<_>, _) = (columns.iter().enumerate().map(writer).collect(), Vec::new());
+    (0..rows).for_each(|row| write_tuple(&writers, row, &mut out));
+    out
+}
+
+/// A node may refuse a row that we took, such as one that is too long for its budget. It counts from the COPY's start.
+fn placed(error: tokio_postgres::Error, places: &[Place]) -> anyhow::Error {
+    let row = |context: &str| context.rsplit_once(", line ")?.1.split(',').next()?.parse::<u64>().ok()?.checked_sub(1);
+    let Some(mut row) = error.as_db_error().and_then(|error| row(error.where_()?)) else { return refusal(error) };
+    for Place { file, unit, first, rows, is_exact } in places {
+        if row < *rows {
+            let later = if *is_exact { "" } else { " or a little later" };
+            return refusal(error).context(format!("{file}, {unit} {}{later}", first + row));
+        }
+        row -= rows;
+    }
+    refusal(error)
+}
+
+type Pieces = mpsc::Sender<Result<Piece>>;
+type Readers = mpsc::Sender<mpsc::Receiver<Result<Piece>>>;
+
+/// Runs `read` on a thread, once there is room for another reader.
+async fn start(readers: &Readers, read: impl FnOnce(&Pieces) -> Result<()> + Send + 'static) -> Result<()> {
+    let (pieces, received) = mpsc::channel(PIECES_AHEAD);
+    readers.send(received).await.ok().context("the load has ended")?;
+    let failures = pieces.clone();
+    // Even a panic must be heard of, or it would pass for the end of the file.
+    tokio::spawn(async move {
+        if let Err(error) = spawn_blocking(move || read(&pieces)).await.map_err(Into::into).flatten() {
+            failures.send(Err(error)).await.ok();
+        }
+    });
+    Ok(())
+}
+
+fn hand_on(pieces: &Pieces, convert: impl FnOnce() -> Result<Converted> + Send + 'static) -> Result<()> {
+    pieces.blocking_send(Ok(Box::new(convert))).ok().context("the load has ended")
+}
+
+fn received<T>(mut receiver: mpsc::Receiver<T>) -> impl Stream<Item = T> {
+    stream::poll_fn(move |context| receiver.poll_recv(context))
+}

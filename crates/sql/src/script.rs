@@ -1,0 +1,63 @@
+//! Tables and views, written back as the statements that make them.
+
+use itertools::Itertools;
+use model::{Distribution, FullName, Numeric, PUBLIC, Table, TableColumn, Type, View, ViewSource};
+
+/// `name` and `distribution` are SQL already.
+pub fn create_table(name: &str, columns: &[TableColumn], distribution: &str) -> String {
+    let column = |column: &TableColumn| {
+        let not_null = if column.not_null { " NOT NULL" } else { "" };
+        format!("\n    {} {}{not_null}", quote(&column.name), declaration(column.ty))
+    };
+    format!("CREATE TABLE {name} ({}\n) DISTRIBUTED {distribution}", columns.iter().map(column).join(","))
+}
+
+/// What follows DISTRIBUTED.
+pub fn distribution_text(table: &Table) -> String {
+    match &table.distribution {
+        Distribution::Hashed(key) => {
+            format!("BY ({})", key.iter().map(|&at| quote(&table.columns[at].name)).join(", "))
+        }
+        Distribution::Replicated => "REPLICATED".into(),
+    }
+}
+
+/// To be run with `public` as the search path. `now` gives a source's present name and columns. Where those are no
+/// longer what the view's text says, SOURCES tells the difference.
+pub fn create_view(view: &View, now: impl Fn(&ViewSource) -> Option<(FullName, Vec<String>)>) -> String {
+    let listed = |source: &ViewSource| {
+        let (name, columns) = now(source)?;
+        let is_found = source.is_qualified || name.schema == PUBLIC;
+        let written = match source.is_qualified {
+            true => quote_full_name(&source.name),
+            false => format!("{} IN {}", quote(&source.name.name), quote(&source.name.schema)),
+        };
+        let known = source.columns.iter().map(|column| quote(column)).join(", ");
+        let is_plain = is_found && name == source.name && columns == source.columns;
+        (!is_plain).then(|| format!("{written} ({known}) AS {}", quote_full_name(&name)))
+    };
+    let sources = match view.sources.iter().filter_map(listed).join(", ") {
+        sources if sources.is_empty() => sources,
+        sources => format!(" SOURCES ({sources})"),
+    };
+    format!("CREATE VIEW {}{sources} AS {}", quote_full_name(&view.name), view.sql)
+}
+
+/// The type with its length, or its precision and scale.
+pub fn declaration(ty: Type) -> String {
+    match ty {
+        Type::Numeric(Numeric { precision, scale, floating: false }) => format!("numeric({precision},{scale})"),
+        Type::Varchar(Some(length)) => format!("varchar({length})"),
+        Type::Unknown => Type::Text.to_string(),
+        other => other.to_string(),
+    }
+}
+
+pub fn quote_full_name(name: &FullName) -> String {
+    format!("{}.{}", quote(&name.schema), quote(&name.name))
+}
+
+/// Always in quotes: a backup must still be read when more words have become keywords.
+pub fn quote(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}

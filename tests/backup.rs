@@ -1,0 +1,110 @@
+//! `shardline backup` and `restore`.
+
+use std::{cell::Cell, fs};
+
+use crate::{
+    files::{EVERY_TYPE, tool},
+    harness::Cluster,
+};
+
+/// Views whose texts no longer say what they mean, and whose names sort against the order that they need.
+const OBJECTS: &str = r#"
+    CREATE SCHEMA "Odd ""one"; CREATE SCHEMA sales; CREATE SCHEMA unused;
+    CREATE TABLE "Odd ""one"."a/b.c" ("select" text NOT NULL) DISTRIBUTED REPLICATED;
+    INSERT INTO "Odd ""one"."a/b.c" VALUES ('x');
+    CREATE TABLE nothing (a integer, b text) DISTRIBUTED BY (b, a);
+    SET search_path = sales;
+    CREATE TABLE orders (id integer, net integer, gross integer);
+    INSERT INTO orders VALUES (1, 10, 12), (2, 20, 24), (3, 30, 36);
+    DELETE FROM orders WHERE id = 3;
+    CREATE VIEW z AS SELECT * FROM orders -- every one
+    ;
+    CREATE VIEW public.y (total) AS SELECT sum(sales.orders.net) FROM sales.orders JOIN z USING (id);
+    CREATE VIEW public.x AS SELECT * FROM public.y;
+    RESET search_path;
+    CREATE OR REPLACE VIEW y AS SELECT sum(o.net) AS total, 1 AS more FROM sales.orders o JOIN sales.z USING (id);
+    CREATE VIEW w AS SELECT count(*) > 0 AS has_nodes FROM shardline.nodes;
+    ALTER TABLE sales.orders RENAME net TO swap;
+    ALTER TABLE sales.orders RENAME gross TO net;
+    ALTER TABLE sales.orders ADD note text;
+    ALTER TABLE sales.orders RENAME TO old_orders;
+    ALTER TABLE sales.old_orders SET SCHEMA public;
+    CREATE TABLE sales.orders (id integer, net integer, gross integer)"#;
+
+#[tokio::test]
+async fn all_comes_back_in_a_cluster_of_another_size() {
+    let (old, new) = tokio::join!(Cluster::start(3), Cluster::start(5));
+    let (before, after) = (old.connect(2).await, new.connect(4).await);
+    before.run(EVERY_TYPE).await;
+    before.run(OBJECTS).await;
+    let folder = old.dir().join("saved");
+    let restore = async || tool(&new, &["restore", folder.to_str().unwrap()]).await;
+    tool(&old, &["backup", "saved"]).await.unwrap();
+
+    let definitions = "SELECT kind, schema, name, statement FROM shardline.definitions ORDER BY 1, 2, 3";
+    let refused = async |file: &str, change: fn(Vec<u8>) -> Option<Vec<u8>>, expected: &str| {
+        let (path, empty) = (folder.join(file), after.rows(definitions).await);
+        let sound = fs::read(&path).unwrap();
+        change(sound.clone()).map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+        let complaint = restore().await.unwrap_err();
+        assert!(complaint.contains(expected), "{complaint}");
+        assert_eq!(after.rows(definitions).await, empty);
+        fs::write(&path, sound).unwrap();
+    };
+    let flip = |mut bytes: Vec<u8>| {
+        bytes[30] ^= 1;
+        Some(bytes)
+    };
+    let miscount = |bytes| Some(String::from_utf8(bytes).unwrap().replace("\"rows\": 2,", "\"rows\": 3,").into());
+    refused("0001-every/part-00001.parquet", flip, "is damaged").await;
+    refused("0001-every/part-00001.parquet", |_| None, "is missing").await;
+    refused("manifest.json", |_| None, "did not finish").await;
+    refused("manifest.json", miscount, "has 2 rows, but 3 were saved").await;
+
+    restore().await.unwrap();
+    assert_eq!(after.rows(definitions).await, before.rows(definitions).await);
+    for name in ["every", r#""Odd ""one"."a/b.c""#, "nothing", "old_orders", "sales.orders", "sales.z", "y", "x", "w"] {
+        let sql = format!("SELECT * FROM {name} ORDER BY 1");
+        assert_eq!(after.rows(&sql).await, before.rows(&sql).await, "{name}");
+    }
+    assert_eq!(after.rows("SELECT * FROM x").await, ["30"]);
+    assert_eq!(after.state("INSERT INTO every (b) VALUES (true)").await, "23502");
+    assert!(restore().await.unwrap_err().contains("already exists"));
+    assert!(tool(&old, &["backup", "saved"]).await.unwrap_err().contains("is not empty"));
+}
+
+#[tokio::test]
+async fn a_backup_is_one_snapshot_while_writes_go_on() {
+    let (old, new) = tokio::join!(Cluster::start(3), Cluster::start(1));
+    let writer = old.connect(2).await;
+    writer.run("CREATE TABLE a AS SELECT n FROM generate_series(1, 20000) AS n; CREATE TABLE b (n integer)").await;
+    let (moved, is_saved) = (Cell::new(0), Cell::new(false));
+    let write = async {
+        while !is_saved.get() {
+            let n = moved.get() + 1;
+            writer.run(&format!("BEGIN; DELETE FROM a WHERE n = {n}; INSERT INTO b VALUES ({n}); COMMIT")).await;
+            moved.set(n);
+        }
+    };
+    // Each backup is checked. They are taken until the writer has been seen to get well past one's snapshot meanwhile.
+    let save = async {
+        let reader = new.connect(1).await;
+        for round in 0.. {
+            let (folder, acknowledged) = (old.dir().join(format!("saved{round}")), moved.get());
+            tool(&old, &["backup", folder.to_str().unwrap(), "--file-bytes", "1"]).await.unwrap();
+            let at_end = moved.get();
+            tool(&new, &["restore", folder.to_str().unwrap()]).await.unwrap();
+            let all = "SELECT count(*), count(DISTINCT n) FROM (SELECT n FROM a UNION ALL SELECT n FROM b) AS rows";
+            assert_eq!(reader.row(all).await, "20000|20000");
+            let saved: u32 = reader.row("SELECT count(*) FROM b").await.parse().unwrap();
+            assert!(saved >= acknowledged);
+            if saved > 0 && at_end > saved + 1 {
+                break;
+            }
+            assert!(round < 50, "the writer never overtook a backup");
+            reader.run("DROP TABLE a, b").await;
+        }
+        is_saved.set(true);
+    };
+    tokio::join!(write, save);
+}

@@ -1,0 +1,160 @@
+//! `shardline load` and `export`. Other programs' files, and S3, are in clients/test_files.py.
+
+use std::{fmt::Write, fs};
+
+use crate::harness::{Cluster, shardline};
+
+pub const EVERY_TYPE: &str = r#"
+    CREATE TABLE every (id bigint NOT NULL, b boolean, s smallint, i integer, n numeric(38,10), a numeric, r real,
+        d double precision, t text, v varchar(5), y bytea, day date, at timestamp, "At Zone" timestamptz, span interval, u uuid);
+    INSERT INTO every VALUES
+        (1, true, -32768, 2147483647, -9999999999999999999999999999.9999999999, 1.5, 'NaN', '-Infinity', E'a,"b"\n\\.', 'héllo',
+            '\x00ff', '4713-01-01 BC', '1969-12-31 23:59:59.999999', '2024-03-31 02:30:00+02',
+            '-1 year 2 days -00:00:00.000001', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'),
+        (2, false, 0, 0, 0, 0.000000000000000001, 1.17e-38, 0.1, '', '', '', '200000-12-31', '0001-01-01', '1970-01-01', '0', NULL);
+    INSERT INTO every (id) VALUES (3)"#;
+
+/// Runs `shardline` as a client of the cluster, in its directory. Gives what it printed, or its complaint.
+pub async fn tool(cluster: &Cluster, arguments: &[&str]) -> Result<String, String> {
+    let mut command = shardline();
+    command.args(arguments).env("SHARDLINE_DSN", cluster.node(1).dsn).current_dir(cluster.dir());
+    let output = command.output().await.unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+fn put(cluster: &Cluster, name: &str, contents: impl AsRef<[u8]>) {
+    let path = cluster.dir().join(name);
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, contents).unwrap();
+}
+
+fn numbered(ids: std::ops::Range<u32>) -> String {
+    ids.fold("id,price\n".to_owned(), |mut text, id| writeln!(text, "{id},{id}.5").map(|()| text).unwrap())
+}
+
+#[tokio::test]
+async fn a_folder_goes_through_one_copy_and_its_types_are_found_from_all_rows() {
+    let cluster = Cluster::start(3).await;
+    for file in 0..10 {
+        put(&cluster, &format!("in/{file}.csv"), numbered(file * 10_000..(file + 1) * 10_000));
+    }
+    put(&cluster, "in/z/last.csv", "\u{feff}Zip,Price,ID\r\n01234,0.125,-1\r\n\r\n\"\",,-2\r\n");
+    put(&cluster, "in/_SUCCESS", "");
+    put(&cluster, "in/empty.csv", "");
+    let said = tool(&cluster, &["load", "t", "in", "--create", "--distributed-by", "id"]).await.unwrap();
+    assert!(said.contains("\"id\" bigint,\n    \"price\" numeric(18,3),\n    \"zip\" text\n"), "{said}");
+
+    let client = cluster.connect(2).await;
+    assert_eq!(client.row("SELECT count(*), sum(price) FROM t").await, "100002|5000000000.125");
+    assert_eq!(client.rows("SELECT * FROM t WHERE id < 0 ORDER BY id").await, ["-2|NULL|", "-1|0.125|01234"]);
+    let copies = "SELECT count(*) FROM shardline.queries WHERE query LIKE 'COPY%'";
+    assert_eq!(client.row(copies).await, "1");
+
+    put(&cluster, "plain.tsv", "7\tNA\t\"NA\"\n");
+    tool(&cluster, &["load", "t", "plain.tsv", "--no-header", "--null", "NA", "--truncate"]).await.unwrap();
+    assert_eq!(client.rows("SELECT * FROM t").await, ["7|NULL|NA"]);
+
+    put(&cluster, "marks.csv", "mark\na\n\\.\n\nb\n");
+    tool(&cluster, &["load", "marks", "marks.csv", "--create", "--replicated"]).await.unwrap();
+    assert_eq!(client.rows("SELECT * FROM marks ORDER BY 1").await, ["\\.", "a", "b", "NULL"]);
+}
+
+#[tokio::test]
+async fn a_bad_row_is_named_and_leaves_nothing_behind() {
+    let cluster = Cluster::start_with(3, "--memory 128MiB --threads 2").await;
+    let client = cluster.connect(2).await;
+    client.run("CREATE TABLE t (id integer NOT NULL, price numeric(9,1), note text); INSERT INTO t VALUES (0)").await;
+    put(&cluster, "good.csv", numbered(0..100_000));
+    let long = format!("id,note\n1,a\n2,{}\n", "x".repeat(3 << 20));
+    let cases = [
+        (numbered(0..50_000) + "1,cheap\n" + &numbered(0..50_000), "bad.csv, line 50002, column price"),
+        ("id,note\n1,\"two\nlines\"\n,none\n".into(), "bad.csv, line 4"),
+        ("id,note\n1,a,b\n".into(), "extra data"),
+        ("id,note\n1,\"open\n".into(), "unterminated"),
+        ("id,colour\n".into(), "bad.csv has a column \"colour\""),
+        ("note\na\n".into(), "bad.csv has no column \"id\""),
+        // Only the node knows that this is too long for it.
+        (long, "bad.csv, line 3"),
+    ];
+    for (contents, expected) in cases {
+        put(&cluster, "bad.csv", contents);
+        let complaint = tool(&cluster, &["load", "t", "good.csv", "bad.csv", "--truncate"]).await.unwrap_err();
+        assert!(complaint.contains(expected) && complaint.contains("nothing was loaded"), "{complaint}");
+        assert_eq!(client.row("SELECT count(*) FROM t").await, "1");
+    }
+
+    let query = "SELECT n * 100000::bigint AS id FROM generate_series(1, 30000) AS n ORDER BY 1";
+    tool(&cluster, &["export", query, "large.parquet"]).await.unwrap();
+    put(&cluster, "cut.parquet", &fs::read(cluster.dir().join("large.parquet")).unwrap()[..1000]);
+    put(&cluster, "hive/year=2024/a.csv", "id\n1\n");
+    let cases = [
+        ("large.parquet", "large.parquet, row 21475, column \"id\""),
+        ("cut.parquet", "cannot read cut.parquet"),
+        ("hive", "only in its folder's name"),
+    ];
+    for (file, expected) in cases {
+        let complaint = tool(&cluster, &["load", "t", "good.csv", file]).await.unwrap_err();
+        assert!(complaint.contains(expected), "{complaint}");
+        assert_eq!(client.row("SELECT count(*) FROM t").await, "1");
+    }
+
+    put(&cluster, "bad.csv", "id\n1,2\n");
+    tool(&cluster, &["load", "fresh", "good.csv", "bad.csv", "--create"]).await.unwrap_err();
+    assert_eq!(client.state("SELECT * FROM fresh").await, "42P01");
+}
+
+#[tokio::test]
+async fn every_type_comes_back_from_an_export() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.connect(2).await;
+    client.run(EVERY_TYPE).await;
+    let rows = async |table: &str| client.rows(&format!("SELECT * FROM {table} ORDER BY id")).await;
+    let definition = async |table: &str| {
+        let text = client.row(&format!("SELECT statement FROM shardline.definitions WHERE name = '{table}'")).await;
+        text.replace(" NOT NULL", "").replacen(table, "", 1)
+    };
+
+    tool(&cluster, &["export", "every", "out"]).await.unwrap();
+    tool(&cluster, &["load", "again", "out", "--create"]).await.unwrap();
+    assert_eq!(rows("again").await, rows("every").await);
+    assert_eq!(definition("again").await, definition("every").await);
+
+    tool(&cluster, &["export", "every", "out.csv", "--delimiter", ";"]).await.unwrap();
+    tool(&cluster, &["load", "again", "out.csv", "--delimiter", ";", "--truncate"]).await.unwrap();
+    assert_eq!(rows("again").await, rows("every").await);
+
+    tool(&cluster, &["export", "SELECT 2 / 3.0 AS share, NULL AS nothing;", "share.csv"]).await.unwrap();
+    assert_eq!(fs::read_to_string(cluster.dir().join("share.csv")).unwrap(), "share,nothing\n0.666666666666666667,\n");
+
+    assert!(tool(&cluster, &["export", "every", "out"]).await.unwrap_err().contains("out is not empty"));
+    assert!(tool(&cluster, &["export", "every", "out.csv"]).await.unwrap_err().contains("exists already"));
+    tool(&cluster, &["export", "SELECT 1 / (id - 3) AS x FROM every", "failed"]).await.unwrap_err();
+    assert_eq!(fs::read_dir(cluster.dir().join("failed")).into_iter().flatten().count(), 0);
+}
+
+#[tokio::test]
+async fn a_table_that_no_node_could_spool_is_exported_in_parts() {
+    let cluster = Cluster::start_with(3, "--memory 128MiB --threads 2 --spill 8MiB").await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (id bigint, noise text); CREATE TABLE r (id bigint) DISTRIBUTED REPLICATED").await;
+    for start in (0..800_000).step_by(100_000) {
+        let noise = "md5(n::text) || md5(n || 'a') || md5(n || 'b') || md5(n || 'c')";
+        client
+            .run(&format!("INSERT INTO t SELECT n, {noise} FROM generate_series({start}, {start} + 99999) AS n"))
+            .await;
+    }
+    let complaint = tool(&cluster, &["export", "SELECT * FROM t", "whole"]).await.unwrap_err();
+    assert!(complaint.contains("53100"), "{complaint}");
+
+    tool(&cluster, &["export", "t", "parts", "--file-bytes", "2000000"]).await.unwrap();
+    assert!(fs::read_dir(cluster.dir().join("parts")).unwrap().count() > 10);
+    tool(&cluster, &["load", "again", "parts", "--create"]).await.unwrap();
+    let sums = "SELECT count(*), sum(id), min(noise), max(noise) FROM";
+    assert_eq!(client.row(&format!("{sums} again")).await, client.row(&format!("{sums} t")).await);
+
+    for source in ["r", "(SELECT count(*) FROM t)", "(SELECT * FROM t LIMIT 1)"] {
+        assert_eq!(client.state(&format!("COPY {source} TO STDOUT (PART '1/2')")).await, "0A000");
+    }
+    assert_eq!(client.state("COPY t TO STDOUT (PART '3/2')").await, "22023");
+}
