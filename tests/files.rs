@@ -11,7 +11,7 @@ pub const EVERY_TYPE: &str = r#"
         (1, true, -32768, 2147483647, -9999999999999999999999999999.9999999999, 1.5, 'NaN', '-Infinity', E'a,"b"\n\\.', 'héllo',
             '\x00ff', '4713-01-01 BC', '1969-12-31 23:59:59.999999', '2024-03-31 02:30:00+02',
             '-1 year 2 days -00:00:00.000001', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'),
-        (2, false, 0, 0, 0, 0.000000000000000001, 1.17e-38, 0.1, '', '', '', '200000-12-31', '0001-01-01', '1970-01-01', '0', NULL);
+        (2, false, 0, 0, 0, 0.000000000000000001, '1.17e-38', 0.1, '', '', '', '200000-12-31', '0001-01-01', '1970-01-01', '0', NULL);
     INSERT INTO every (id) VALUES (3)"#;
 
 /// Runs `shardline` as a client of the cluster, in its directory. Gives what it printed, or its complaint.

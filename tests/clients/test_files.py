@@ -1,0 +1,150 @@
+"""`shardline load`, `export`, `backup` and `restore` with other programs' files, with S3 and with TLS."""
+
+import datetime as dt
+import gzip
+import os
+import pty
+import subprocess
+import uuid
+from decimal import Decimal
+
+import boto3
+import duckdb
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import BINARY
+from moto.server import ThreadedMotoServer
+
+
+def shardline(cluster, *arguments, fails=False, **variables):
+    variables = {**os.environ, "SHARDLINE_DSN": cluster.dsn, **variables}
+    done = subprocess.run([BINARY, *arguments], env=variables, capture_output=True, text=True)
+    assert (done.returncode != 0) == fails, done.stderr
+    return done.stderr
+
+
+def rows(cluster, sql):
+    with psycopg.connect(cluster.dsn) as connection:
+        cursor = connection.execute(sql)
+        return cursor.fetchall() if cursor.description else None
+
+
+@pytest.fixture(scope="module")
+def s3():
+    """A client, and the variables that lead to the same server."""
+    server = ThreadedMotoServer(ip_address="127.0.0.1", port=0, verbose=False)
+    server.start()
+    url = "http://%s:%d" % server.get_host_and_port()
+    client = boto3.client("s3", "us-east-1", endpoint_url=url, aws_access_key_id="k", aws_secret_access_key="s")
+    client.create_bucket(Bucket="lake")
+    yield client, {"AWS_ENDPOINT_URL": url, "AWS_ACCESS_KEY_ID": "k", "AWS_SECRET_ACCESS_KEY": "s"}
+    server.stop()
+
+
+def test_duckdb_and_pyarrow_read_an_export(cluster, tmp_path):
+    key = uuid.uuid4()
+    query = f"""SELECT 1::smallint AS s, 2::bigint AS l, 1.50::numeric(9,2) AS n, 0.1::float8 AS d, 'é'::varchar(3) AS v,
+        '\\x00'::bytea AS y, date '2024-02-29' AS day, timestamp '2024-02-29 01:02:03.000004' AS at, true AS b,
+        '{key}'::uuid AS u, interval '1 mon -2 days' AS span, NULL::integer AS nothing,
+        timestamptz '2024-02-29 12:00+02' AS instant"""
+    shardline(cluster, "export", query, tmp_path / "a.parquet")
+    expected = [1, 2, Decimal("1.50"), 0.1, "é", b"\0", dt.date(2024, 2, 29), dt.datetime(2024, 2, 29, 1, 2, 3, 4)]
+    expected += [True, key, "1 mon -2 days", None]
+    instant = dt.datetime(2024, 2, 29, 10, tzinfo=dt.timezone.utc)
+    assert list(pq.read_table(tmp_path / "a.parquet").to_pylist()[0].values()) == [*expected, instant]
+    sql = f"SELECT * EXCLUDE instant, typeof(instant), epoch(instant) FROM '{tmp_path}/a.parquet'"
+    assert duckdb.sql(sql).fetchall() == [(*expected, "TIMESTAMP WITH TIME ZONE", instant.timestamp())]
+
+
+@pytest.mark.parametrize("codec", ["snappy", "gzip", "brotli", "zstd", "lz4"])
+def test_pyarrows_parquet_is_loaded(cluster, tmp_path, codec):
+    table = pa.table({
+        "id": pa.array(range(3), pa.uint64()),
+        "kind": pa.array(["a", None, "a"]).dictionary_encode(),
+        "at": pa.array([dt.datetime(9999, 12, 31), dt.datetime(1, 1, 1), None], pa.timestamp("us")),
+        "took": pa.array([dt.timedelta(seconds=90)] * 3, pa.duration("s")),
+        "nothing": pa.nulls(3),
+    })
+    pq.write_table(table, tmp_path / "a.parquet", row_group_size=2, compression=codec, use_deprecated_int96_timestamps=True)
+    shardline(cluster, "load", codec, tmp_path, "--create")
+    assert rows(cluster, f"SELECT * FROM {codec} ORDER BY id") == [tuple(row.values()) for row in table.to_pylist()]
+
+
+def test_duckdbs_parquet_is_loaded_or_refused(cluster, tmp_path):
+    duckdb.sql(f"COPY (SELECT i, uuid() AS u, (i / 8)::decimal(9,3) AS n FROM range(5) t(i)) TO '{tmp_path}/a.parquet'")
+    shardline(cluster, "load", "ducks", tmp_path / "a.parquet", "--create")
+    assert rows(cluster, "SELECT * FROM ducks ORDER BY i") == duckdb.sql(f"FROM '{tmp_path}/a.parquet'").fetchall()
+    for value in ["INTERVAL 1 MONTH", "[1]"]:
+        duckdb.sql(f"COPY (SELECT {value} AS odd) TO '{tmp_path}/b.parquet'")
+        assert "column odd" in shardline(cluster, "load", "odd", tmp_path / "b.parquet", "--create", fails=True)
+
+
+def test_gzip_is_read_to_its_end_or_refused(cluster, tmp_path):
+    packed = gzip.compress(b"id\n1\n") + gzip.compress(b"2\n" * 1000)
+    (tmp_path / "a.csv.gz").write_bytes(packed)
+    shardline(cluster, "load", "packed", tmp_path / "a.csv.gz", "--create")
+    (tmp_path / "a.csv.gz").write_bytes(packed[:-10])
+    assert "a.csv.gz" in shardline(cluster, "load", "packed", tmp_path / "a.csv.gz", fails=True)
+    assert rows(cluster, "SELECT sum(id) FROM packed") == [(2001,)]
+
+
+def test_a_terminal_is_shown_progress(cluster, tmp_path):
+    (tmp_path / "a.csv").write_text("id\n" + "1\n" * 500_000)
+    ours, theirs = pty.openpty()
+    command = [BINARY, "load", "shown", tmp_path, "--create", "--dsn", cluster.dsn]
+    subprocess.run(command, stderr=theirs, env={"TERM": "xterm"}, check=True)
+    os.write(theirs, b"end")
+    shown = b""
+    while not shown.endswith(b"end"):
+        shown += os.read(ours, 1 << 16)
+    assert b"loading shown" in shown
+
+
+def test_all_four_commands_use_s3(start_cluster, s3):
+    (client, aws), old, new = s3, start_cluster(), start_cluster(nodes=2)
+    # Large enough for several requests to read each file, and for an upload in parts.
+    for part in range(2):
+        lines = "".join(f"{part * 100_000 + n},x{os.urandom(80).hex()}\n" for n in range(100_000))
+        client.put_object(Bucket="lake", Key=f"in/day {part}.csv", Body=f"id,noise\n{lines}")
+    client.put_object(Bucket="lake", Key="in/", Body="")
+    client.put_object(Bucket="lake", Key="inner/other.csv", Body="id,noise\n-1,a\n")
+    sums = "SELECT count(*), sum(id), min(noise), max(noise) FROM "
+
+    shardline(old, "load", "t", "s3://lake/in", "--create", **aws)
+    assert rows(old, sums + "t")[0][:2] == (200_000, sum(range(200_000)))
+    shardline(old, "export", "t", "s3://lake/t.parquet", **aws)
+    assert pq.read_table(pa.BufferReader(client.get_object(Bucket="lake", Key="t.parquet")["Body"].read())).num_rows == 200_000
+    shardline(old, "load", "again", "s3://lake/t.parquet", "--create", **aws)
+    shardline(old, "backup", "s3://lake/backup", **aws)
+    shardline(new, "restore", "s3://lake/backup", **aws)
+    assert rows(new, sums + "t") == rows(new, sums + "again") == rows(old, sums + "t")
+
+    assert "is not empty" in shardline(old, "backup", "s3://lake/backup", fails=True, **aws)
+    assert "no files" in shardline(old, "load", "t", "s3://lake/absent", fails=True, **aws)
+    client.delete_object(Bucket="lake", Key="backup/0001-t/part-00001.parquet")
+    assert "is missing" in shardline(new, "restore", "s3://lake/backup", "--check", fails=True, **aws)
+
+
+def test_passwords_rights_and_certificates_are_checked(start_cluster, tmp_path):
+    def certificate(name):
+        subject = "-subj /CN=node -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+        command = f"openssl req -x509 -newkey rsa:2048 -nodes -keyout {name}.key -out {name}.pem {subject}"
+        subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
+        return tmp_path / f"{name}.pem"
+
+    ours, other = certificate("node"), certificate("other")
+    cluster = start_cluster("--tls-cert", ours, "--tls-key", tmp_path / "node.key", nodes=1)
+    rows(cluster, "CREATE TABLE t (id integer); CREATE USER ann PASSWORD 'a:b' RIGHTS read")
+    (tmp_path / "a.csv").write_text("id\n1\n")
+    (tmp_path / "pgpass").write_text("*:*:*:bob:no\n127.0.0.1:*:*:ann:a\\:b\n")
+    dsn = f"postgresql://ann@{cluster.nodes[0]['sql']}?sslmode=verify-full&channel_binding=require"
+    ann = {"SHARDLINE_DSN": dsn, "PGPASSFILE": tmp_path / "pgpass"}
+
+    shardline(cluster, "backup", tmp_path / "saved", "--ca", ours, **ann)
+    assert "42501" in shardline(cluster, "load", "t", tmp_path / "a.csv", "--ca", ours, fails=True, **ann)
+    backup = ["backup", tmp_path / "never"]
+    assert "certificate" in shardline(cluster, *backup, "--ca", other, fails=True, **ann)
+    assert "certificate" in shardline(cluster, *backup, fails=True, **ann)
+    assert "28P01" in shardline(cluster, *backup, "--ca", ours, fails=True, PGPASSWORD="wrong", **ann)
