@@ -115,7 +115,7 @@ async fn every_type_comes_back_from_an_export() {
         text.replace(" NOT NULL", "").replacen(table, "", 1)
     };
 
-    tool(&cluster, &["export", "every", "out"]).await.unwrap();
+    assert!(tool(&cluster, &["export", "SELECT * FROM every", "out"]).await.unwrap().starts_with("Exported 3 rows"));
     tool(&cluster, &["load", "again", "out", "--create"]).await.unwrap();
     assert_eq!(rows("again").await, rows("every").await);
     assert_eq!(definition("again").await, definition("every").await);

@@ -129,7 +129,7 @@ def test_all_four_commands_use_s3(start_cluster, s3):
 
 def test_passwords_rights_and_certificates_are_checked(start_cluster, tmp_path):
     def certificate(name):
-        subject = "-subj /CN=node -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+        subject = "-subj /CN=node -addext subjectAltName=DNS:node -addext basicConstraints=CA:FALSE"
         command = f"openssl req -x509 -newkey rsa:2048 -nodes -keyout {name}.key -out {name}.pem {subject}"
         subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
         return tmp_path / f"{name}.pem"
@@ -138,8 +138,9 @@ def test_passwords_rights_and_certificates_are_checked(start_cluster, tmp_path):
     cluster = start_cluster("--tls-cert", ours, "--tls-key", tmp_path / "node.key", nodes=1)
     rows(cluster, "CREATE TABLE t (id integer); CREATE USER ann PASSWORD 'a:b' RIGHTS read")
     (tmp_path / "a.csv").write_text("id\n1\n")
-    (tmp_path / "pgpass").write_text("*:*:*:bob:no\n127.0.0.1:*:*:ann:a\\:b\n")
-    dsn = f"postgresql://ann@{cluster.nodes[0]['sql']}?sslmode=verify-full&channel_binding=require"
+    (tmp_path / "pgpass").write_text("*:*:*:bob:no\nnode:*:*:ann:a\\:b\n")
+    address, port = cluster.nodes[0]["sql"].split(":")
+    dsn = f"host=node hostaddr={address} port={port} user=ann sslmode=verify-full channel_binding=require"
     ann = {"SHARDLINE_DSN": dsn, "PGPASSFILE": tmp_path / "pgpass"}
 
     shardline(cluster, "backup", tmp_path / "saved", "--ca", ours, **ann)

@@ -64,8 +64,8 @@ impl Export {
             output.remove().await;
             return Err(error.context("nothing was exported"));
         }
-        progress.finish_and_clear();
         let (rows, bytes) = (HumanCount(progress.position()), HumanBytes(output.saved.iter().map(|it| it.bytes).sum()));
+        drop(progress);
         println!("Exported {rows} rows to {}: {bytes}", self.destination);
         Ok(())
     }
