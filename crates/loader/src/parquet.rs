@@ -11,7 +11,7 @@ use bytes::Bytes;
 use expression::{ANY_NUMERIC, ColumnWriter, TimeZone};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use interchange::columns;
-use model::{BATCH_BYTES, BATCH_ROWS, TableColumn, Type};
+use model::{BATCH_BYTES, TableColumn, Type};
 use parquet::{
     arrow::{
         ArrowSchemaConverter, ArrowWriter, ParquetRecordBatchStreamBuilder,
@@ -38,6 +38,9 @@ const ROW_GROUP_BYTES: usize = 32 << 20;
 
 /// Most footers are shorter, and so take one request.
 const FOOTER_BYTES: usize = 64 << 10;
+
+/// Few, since a row may be far larger than its footer says.
+const BATCH_ROWS: usize = 1024;
 
 const COLUMNS_FETCHED_AT_ONCE: usize = 8;
 

@@ -29,6 +29,9 @@ use crate::{
 const READERS_AHEAD: usize = 3;
 const PIECES_AHEAD: usize = 16;
 
+/// A footer may not tell how large rows are once their dictionaries are undone, so a reader's batches are weighed too.
+const BATCHES_AHEAD_KIB: usize = 8 << 10;
+
 /// A row group is fetched whole. Together they may take this much, and a larger one is read alone.
 const ROW_GROUPS_MIB: u32 = 128;
 
@@ -220,9 +223,15 @@ struct Converter {
 impl Converter {
     fn read(self: Arc<Self>, group: usize, mut first: u64, pieces: &Pieces, done: impl Fn(u64)) -> Result<()> {
         let (mut batches, unread) = (self.file.read(group)?, || format!("cannot read {}", self.name));
+        let room = Arc::new(Semaphore::new(BATCHES_AHEAD_KIB));
         while let Some(batch) = Handle::current().block_on(batches.try_next()).with_context(unread)? {
             let (converter, rows) = (self.clone(), batch.num_rows() as u64);
-            hand_on(pieces, move || converter.convert(&batch, first))?;
+            let kib = (batch.get_array_memory_size() >> 10).min(BATCHES_AHEAD_KIB) as u32;
+            let held = Handle::current().block_on(room.clone().acquire_many_owned(kib))?;
+            hand_on(pieces, move || {
+                let _held = held;
+                converter.convert(&batch, first)
+            })?;
             first += rows;
             done(rows);
         }
