@@ -112,6 +112,28 @@ async fn conversations_go_as_with_postgres() {
 }
 
 #[tokio::test]
+async fn a_portal_outlives_an_error_behind_a_later_savepoint_and_ends_with_an_earlier_one() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    let (parse, bind): (&[u8], &[u8]) = (b"P\0SELECT a FROM t ORDER BY a\0\0\0", b"Bp\0\0\0\0\0\0\0\0");
+    let one_row: &[u8] = b"Ep\0\0\0\0\x01";
+    client.ask(&[b"QBEGIN; CREATE TABLE t (a int); SAVEPOINT s; INSERT INTO t VALUES (1), (2), (3)\0"]).await;
+    let conversations: &[(&[&[u8]], &str)] = &[
+        (&[parse, bind, one_row, SYNC], "1 2 D:1 s Z:T"),
+        (&[b"QSAVEPOINT later; SELECT 1 / 0\0"], "C:SAVEPOINT E:22012 Z:E"),
+        (&[one_row, SYNC], "E:25P02 Z:E"),
+        (&[b"QROLLBACK TO later\0"], "C:ROLLBACK Z:T"),
+        (&[one_row, SYNC], "D:2 s Z:T"),
+        // Its last row has been undone.
+        (&[b"QROLLBACK TO s\0"], "C:ROLLBACK Z:T"),
+        (&[one_row, SYNC], "E:34000 Z:E"),
+    ];
+    for (messages, replies) in conversations {
+        assert_eq!(client.ask(messages).await, *replies, "{}", messages[0].escape_ascii());
+    }
+}
+
+#[tokio::test]
 async fn garbage_costs_only_its_own_connection() {
     let cluster = Cluster::start(1).await;
     let bystander = cluster.connect(1).await;

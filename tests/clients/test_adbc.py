@@ -214,6 +214,13 @@ def test_transactions(connect):
     assert rows(reader, "SELECT sum(id)::bigint FROM t") == [(9,)]
 
 
+@pytest.mark.parametrize("statement", ["SAVEPOINT s", "DECLARE c CURSOR WITH HOLD FOR SELECT 1"])
+def test_flight_refuses_what_would_outlive_its_connection(cluster, statement):
+    with by_flight(cluster.nodes[0], autocommit=False) as connection, connection.cursor() as cursor:
+        with sqlstate("0A000"):
+            cursor.execute(statement)
+
+
 def test_tables_are_listed_and_described(cursor):
     cursor.execute("CREATE TABLE t (id bigint NOT NULL, note text)")
     cursor.execute("CREATE VIEW v AS SELECT note FROM t")

@@ -17,7 +17,7 @@ const CURSOR_LIMIT: usize = 128;
 #[derive(Default)]
 pub struct Cursors {
     open: HashMap<String, Cursor>,
-    /// How many there have ever been.
+    /// How many there have ever been, counting a door's portals.
     declared: u64,
 }
 
@@ -53,8 +53,7 @@ impl Cursors {
         let account =
             self.open.values().next().map_or_else(|| governor.account(), |other| other.memory.account().clone());
         let (memory, with_hold) = (account.reservation(), declared.with_hold);
-        let number = self.declared;
-        self.declared += 1;
+        let number = self.next_number();
         let cursor =
             Cursor { number, columns, batches, rest: None, memory, position: 0, with_hold, is_committed: false };
         self.open.insert(declared.name.clone(), cursor);
@@ -101,6 +100,11 @@ impl Cursors {
             None => self.open.clear(),
         }
         Ok(())
+    }
+
+    pub fn next_number(&mut self) -> u64 {
+        self.declared += 1;
+        self.declared - 1
     }
 
     pub fn mark(&self) -> u64 {

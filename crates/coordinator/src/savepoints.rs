@@ -25,6 +25,10 @@ impl Savepoints {
         self.0.is_empty()
     }
 
+    pub fn latest(&self) -> Option<&Savepoint> {
+        self.0.last().map(|(_, savepoint)| savepoint)
+    }
+
     pub fn add(&mut self, name: &str, savepoint: Savepoint, governor: &Governor) -> Result<()> {
         if self.0.len() >= SAVEPOINT_LIMIT || !governor.admits() {
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "there is no room for another savepoint")

@@ -151,6 +151,19 @@ impl Session {
         self.cursors.columns(name)
     }
 
+    /// A door keeps its own portals. They are numbered with the cursors, since savepoints end both alike.
+    pub fn number_portal(&mut self) -> u64 {
+        self.cursors.next_number()
+    }
+
+    /// Portals with a lower number than this outlive a rollback to the latest savepoint.
+    pub fn portals_before_savepoint(&self) -> u64 {
+        match &self.block {
+            Block::Explicit { savepoints, .. } => savepoints.latest().map_or(0, |savepoint| savepoint.cursors),
+            Block::Statement | Block::Batch => 0,
+        }
+    }
+
     /// The tables and views that the next statement would see.
     pub async fn snapshot(&mut self) -> Result<Arc<Snapshot>> {
         let view = self.transaction.peek(&self.node).await?;
@@ -384,7 +397,7 @@ impl Session {
         Ok(())
     }
 
-    fn check_not_failed(&self) -> Result<()> {
+    pub fn check_not_failed(&self) -> Result<()> {
         if self.transaction_status() == TransactionStatus::Failed {
             let message = "current transaction is aborted, commands ignored until end of transaction block";
             return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));

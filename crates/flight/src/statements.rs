@@ -226,6 +226,14 @@ impl<'a> Call<'a> {
             return Err(Error::unsupported("BEGIN, COMMIT or ROLLBACK as a statement over Flight")
                 .with_hint("Turn autocommit off, and use the driver's commit and rollback."));
         }
+        // These would keep a snapshot or an answer after the connection has ended, for a token that may never return.
+        let lingers = |it: &Parsed| {
+            matches!(it.session_command(), Some(SessionCommand::Savepoint(_)))
+                || it.declares().is_some_and(|cursor| cursor.with_hold)
+        };
+        if statements.iter().any(lingers) {
+            return Err(Error::unsupported("a savepoint or a cursor WITH HOLD over Flight"));
+        }
         Ok((statements, memory))
     }
 }

@@ -164,7 +164,7 @@ impl Connection {
         };
         self.idle = status != response::TransactionStatus::Transaction;
         if status != response::TransactionStatus::Transaction {
-            self.prepared.close_portals();
+            self.prepared.close_portals(&self.session);
         }
         self.wire.send(ReadyForQuery::new(status))?;
         self.wire.flush().await
@@ -243,7 +243,7 @@ impl Connection {
         match statement.session_command() {
             Some(SessionCommand::Deallocate { name }) => self.prepared.deallocate(name.as_deref())?,
             Some(SessionCommand::DiscardAll) => self.prepared.deallocate(None)?,
-            Some(SessionCommand::Commit | SessionCommand::Rollback) => self.prepared.close_portals(),
+            Some(SessionCommand::Commit | SessionCommand::Rollback | SessionCommand::RollbackTo(_)) => self.prepared.close_portals(&self.session),
             _ => {}
         }
         self.completed = Some(tag);

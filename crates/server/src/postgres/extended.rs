@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use coordinator::Session;
 use memory::{Account, Reservation};
 use model::{Error, Result, SqlState, Type, Value};
 use pgwire::messages::{
@@ -44,6 +45,7 @@ struct Statement {
 }
 
 struct Portal {
+    number: u64,
     statement: Arc<Statement>,
     parameters: Vec<(Value, Type)>,
     formats: Formats,
@@ -62,8 +64,9 @@ impl Prepared {
         Self { statements: HashMap::new(), portals: HashMap::new(), account: account.clone(), limit_bytes }
     }
 
-    pub fn close_portals(&mut self) {
-        self.portals.clear();
+    /// All that the end of the transaction, or a rollback to its latest savepoint, leaves no use for.
+    pub fn close_portals(&mut self, session: &Session) {
+        self.portals.retain(|_, portal| portal.number < session.portals_before_savepoint());
     }
 
     /// No name means all named statements.
@@ -184,7 +187,8 @@ impl Connection {
         };
         let parameters_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let memory = self.prepared.reserve(name.len() + statement.text.len() + parameters_bytes);
-        let portal = Portal { statement, parameters, formats, progress: Progress::NotRun, memory };
+        let number = self.session.number_portal();
+        let portal = Portal { number, statement, parameters, formats, progress: Progress::NotRun, memory };
         self.prepared.portals.insert(name, portal);
         self.wire.send(BindComplete::new())
     }
@@ -210,6 +214,9 @@ impl Connection {
     /// A portal that fails is gone: fetching from it again could only skip rows.
     async fn fetch(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
+        if self.prepared.portals.get(&name).is_some_and(|portal| matches!(portal.progress, Progress::Rows(_))) {
+            self.session.check_not_failed()?;
+        }
         let mut portal = self.prepared.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         match portal.progress {
             Progress::NotRun => {
