@@ -43,8 +43,11 @@ async fn three_hundred_connections_firing_at_once_all_get_their_answer() {
         ("SELECT count(*) FROM (SELECT DISTINCT repeat(s, 50) FROM t) d", "20000"),
         ("SELECT count(*) FROM t a JOIN t b ON a.k = b.i JOIN t c ON b.k = c.i JOIN t d ON c.s = d.s", "19980"),
     ];
-    for coordinators in [1, 4] {
-        let clients = join_all((0..300).map(|at| cluster.connect(at % coordinators + 1))).await;
+    for (coordinators, sends_rows) in [(1, true), (4, true), (4, false)] {
+        let mut clients = join_all((0..300).map(|at| cluster.connect(at % coordinators + 1))).await;
+        if sends_rows {
+            clients = join_all(clients.into_iter().map(Client::sending_rows)).await;
+        }
         let asked = clients.iter().zip(queries.iter().cycle());
         join_all(asked.map(async |(client, (sql, answer))| assert_eq!(client.row(sql).await, *answer))).await;
     }

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use futures::future::join_all;
+use nix::sys::signal::Signal;
 
 use crate::harness::{Client, Cluster, eventually, patiently, refusal};
 
@@ -211,10 +212,16 @@ async fn a_death_in_the_middle_of_a_change_leaves_the_old_table_or_the_new() {
     for (turn, (victim, key, left)) in deaths.into_iter().enumerate() {
         let (client, change) = (cluster.connect(3).await, format!("ALTER /* {turn} */ TABLE t SET DISTRIBUTED {key}"));
         client.run("BEGIN").await;
+        // However slow this test is, the change cannot end before the death. A paused node makes it worse.
+        cluster.close_gate("write");
+        let paused = if victim == 5 { 4 } else { 5 };
         let kill = async {
             let begun = format!("SELECT count(*) FROM shardline.queries WHERE query = '{change}' AND progress > 0");
             eventually("rows are being copied", async || watcher.row(&begun).await == "1").await;
+            cluster.signal(paused, Signal::SIGSTOP);
             cluster.kill([victim]).await;
+            cluster.signal(paused, Signal::SIGCONT);
+            cluster.open_gate("write");
         };
         let (changed, ()) = tokio::join!(patiently(client.simple_query(&change)), kill);
         let outcome = changed.and(patiently(client.simple_query("COMMIT")).await);

@@ -45,15 +45,18 @@ async fn no_larkspur_query_moves_a_fifth_more_than_it_did() {
     let (client, dsns) = (cluster.connect(1).await, [cluster.node(1).dsn]);
     let larkspur: Arc<dyn Workload> = Arc::new(Larkspur::new(0.1, 1));
     workloads::create_tables(&*larkspur, &dsns[0]).await.unwrap();
-    workloads::load(&larkspur, Part::WHOLE, &dsns).await.unwrap();
 
     // The row sample is random, and about one in twenty tips a close choice of plan. So the median of several counts.
+    // Each is drawn by a load, not by ANALYZE: those are the statistics that a user who does nothing has.
     let mut moved = BTreeMap::<_, Vec<f64>>::new();
     for _ in 0..SAMPLES {
+        workloads::load(&larkspur, Part::WHOLE, &dsns).await.unwrap();
         for query in larkspur.queries(0) {
             moved.entry(query.name).or_default().push(ask(&client, &[], &query.sql).await.1);
         }
-        client.run("ANALYZE").await;
+        for (table, _) in larkspur.tables() {
+            client.run(&format!("TRUNCATE {table}")).await;
+        }
     }
 
     let lines = include_str!("bytes.txt").lines().filter_map(|line| line.split_once(' '));
@@ -61,6 +64,7 @@ async fn no_larkspur_query_moves_a_fifth_more_than_it_did() {
     let (mut now, mut grown) = (String::new(), vec![]);
     for (name, mut runs) in moved {
         runs.sort_by(f64::total_cmp);
+        println!("{name}: {runs:?}");
         let (bytes, before) = (runs[SAMPLES / 2], recorded.get(name.as_str()).copied().unwrap_or(0.0));
         writeln!(now, "{name} {bytes}").unwrap();
         grown.extend((bytes > 1.2 * before).then(|| format!("{name}: {before} -> {bytes}")));

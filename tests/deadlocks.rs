@@ -50,9 +50,9 @@ async fn an_ordered_result_whose_senders_have_disjoint_ranges() {
 #[ignore = "needs prlimit"]
 async fn queries_that_each_hold_files_and_want_more() {
     let cluster = Cluster::start_with(2, SMALLEST).await;
-    let client = numbers(&cluster, 20_000).await;
+    let client = numbers(&cluster, 20_000).await.sending_rows().await;
     let query = "SELECT count(*) FROM (SELECT a.s FROM t a JOIN t b USING (s) ORDER BY 1 OFFSET 1) s";
-    let clients = join_all((0..8).map(|at| cluster.connect(at % 2 + 1))).await;
+    let clients = join_all((0..8).map(async |at| cluster.connect(at % 2 + 1).await.sending_rows().await)).await;
     join_all(clients.iter().map(|client| client.run("SET shardline.query_memory = '8kB'"))).await;
     assert_eq!(client.row(query).await, "19999");
     for node in cluster.nodes() {

@@ -181,6 +181,12 @@ impl Client {
         Ok(Self { postgres, _connection: task })
     }
 
+    /// In a small cluster most joins read local copies. These are tests of rows that cross the wire.
+    pub async fn sending_rows(self) -> Self {
+        self.run("SET shardline.without = local_copies").await;
+        self
+    }
+
     /// Runs statements that must succeed.
     pub async fn run(&self, sql: &str) {
         self.rows(sql).await;

@@ -146,7 +146,7 @@ async fn a_shuffle_larger_than_the_cluster_finishes_with_one_receiver_stopped_mo
 async fn hundreds_of_clients_that_load_or_do_not_read_hold_only_their_share() {
     let cluster = Cluster::start_with(2, REFERENCE).await;
     let gauge = Gauge::start(&cluster);
-    let client = numbers(&cluster, 20_000).await;
+    let client = numbers(&cluster, 20_000).await.sending_rows().await;
     let clients = join_all((0..200).map(|_| cluster.connect(1))).await;
     // Nobody reads these answers, which come to 700 MB.
     let unread = clients.iter().map(|client| client.simple_query_raw("SELECT *, repeat(s, 20) FROM t WHERE i <= 5000"));
@@ -225,7 +225,7 @@ async fn ten_thousand_queries_leave_nothing_behind() {
     numbers(&cluster, 2000).await;
     let ask = async |rounds: usize| {
         let one_client = async |number: usize| {
-            let client = cluster.connect(number % 3 + 1).await;
+            let client = cluster.connect(number % 3 + 1).await.sending_rows().await;
             for round in 0..rounds {
                 let spilling =
                     "SET LOCAL shardline.query_memory = '8kB'; SELECT count(DISTINCT s) FROM t WHERE i <= 500";

@@ -120,6 +120,7 @@ async fn a_cluster_changes_to_encryption_node_by_node_and_keeps_its_users() {
         let login: tokio_postgres::Config = "user=ann password=a sslmode=disable".parse().unwrap();
         let (client, connection) = login.connect_raw(stream.unwrap(), NoTls).await.unwrap();
         tokio::spawn(connection);
+        client.batch_execute("SET shardline.without = local_copies").await.unwrap();
         let sql = format!("SELECT a.s FROM t a JOIN t b ON a.s = b.s -- {}", "x".repeat(100_000));
         assert_eq!(patiently(client.query(&sql, &[])).await.unwrap().len(), 200_000);
     }

@@ -38,7 +38,7 @@ impl Target {
 
     async fn assert_serves(&self) {
         for node in [1, 2] {
-            let client = patiently(self.cluster.connect(node)).await;
+            let client = patiently(self.cluster.connect(node)).await.sending_rows().await;
             assert_eq!(client.row("SELECT count(*) FROM t a JOIN t b ON a.s = b.s").await, "1000");
         }
     }

@@ -1,4 +1,4 @@
-//! Lets a test hold a move or a split at a named step. It does nothing unless `SHARDLINE_GATES` names a directory.
+//! Lets a test hold a write, a move or a split at a named step. It does nothing unless `SHARDLINE_GATES` names a directory.
 
 use std::{env, fs, path::PathBuf, process, sync::LazyLock, time::Duration};
 

@@ -9,7 +9,7 @@ use statistics::Collector;
 use storage::NewFile;
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Shards, load::Load, place::FileId};
+use crate::{Shards, gate, load::Load, place::FileId};
 
 /// How long a segment that a majority has waits for a copy that answers pings but does not finish, as on a hung disk.
 const STRAGGLER_WAIT: Duration = Duration::from_secs(30);
@@ -65,6 +65,7 @@ impl Shards {
             load.push(&batch).await?;
             tokio::task::yield_now().await;
         }
+        gate::pass("write").await;
         load.finish().await
     }
 

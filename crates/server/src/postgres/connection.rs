@@ -243,7 +243,9 @@ impl Connection {
         match statement.session_command() {
             Some(SessionCommand::Deallocate { name }) => self.prepared.deallocate(name.as_deref())?,
             Some(SessionCommand::DiscardAll) => self.prepared.deallocate(None)?,
-            Some(SessionCommand::Commit | SessionCommand::Rollback | SessionCommand::RollbackTo(_)) => self.prepared.close_portals(&self.session),
+            Some(SessionCommand::Commit | SessionCommand::Rollback | SessionCommand::RollbackTo(_)) => {
+                self.prepared.close_portals(&self.session)
+            }
             _ => {}
         }
         self.completed = Some(tag);
