@@ -87,10 +87,11 @@ impl ParquetFile {
         Ok(Self { file, columns, array_types, metadata })
     }
 
-    /// The rows and the stored bytes of each row group.
-    pub fn groups(&self) -> Vec<(u64, u64)> {
+    /// The rows of each row group, its stored bytes, and the most that reading it holds: a column may be a single page.
+    pub fn groups(&self) -> Vec<(u64, u64, u64)> {
         let groups = self.metadata.metadata().row_groups().iter();
-        groups.map(|group| (group.num_rows() as u64, group.compressed_size() as u64)).collect()
+        let sizes = groups.map(|group| (group.num_rows(), group.compressed_size(), group.total_byte_size()));
+        sizes.map(|(rows, stored, plain)| (rows as u64, stored as u64, stored.saturating_add(plain) as u64)).collect()
     }
 
     pub fn read(&self, group: usize) -> Result<ParquetRecordBatchStream<File>> {

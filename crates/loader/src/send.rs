@@ -32,8 +32,8 @@ const PIECES_AHEAD: usize = 16;
 /// A footer may not tell how large rows are once their dictionaries are undone, so a reader's batches are weighed too.
 const BATCHES_AHEAD_KIB: usize = 8 << 10;
 
-/// A row group is fetched whole. Together they may take this much, and a larger one is read alone.
-const ROW_GROUPS_MIB: u32 = 128;
+/// A row group is fetched whole. Together they may take this much when decompressed, and a larger one is read alone.
+const ROW_GROUPS_MIB: u32 = 256;
 
 pub const FOOTERS_AHEAD: usize = 8;
 
@@ -122,9 +122,11 @@ impl Sender {
                 continue;
             };
             let (parquet, mut first) = (Arc::new(self.converter(parquet)?), 1);
-            for (group, (rows, bytes)) in parquet.file.groups().into_iter().enumerate() {
-                let held =
-                    room.clone().acquire_many_owned(bytes.div_ceil(1 << 20).min(ROW_GROUPS_MIB.into()) as u32).await?;
+            for (group, (rows, bytes, held_bytes)) in parquet.file.groups().into_iter().enumerate() {
+                let held = room
+                    .clone()
+                    .acquire_many_owned(held_bytes.div_ceil(1 << 20).min(ROW_GROUPS_MIB.into()) as u32)
+                    .await?;
                 let (parquet, progress) = (parquet.clone(), self.progress.clone());
                 let read = move |pieces: &Pieces| {
                     let _held = held;
