@@ -149,6 +149,9 @@ async fn what_is_copied_out_is_copied_in_unchanged() {
         ("COPY w FROM '/etc/passwd'", "0A000"),
         ("COPY w (id, id) TO STDOUT", "42701"),
         ("COPY w TO STDOUT (FORMAT csv, FORCE_QUOTE (nothing))", "42703"),
+        ("COPY w TO STDOUT (FORMAT csv, FORCE_NULL (id))", "0A000"),
+        ("COPY w FROM STDIN (FORCE_NULL (id))", "0A000"),
+        ("COPY w FROM STDIN CSV FORCE NOT NULL id, nothing", "42703"),
         ("COPY (SELECT 1 / (id - 8) FROM w) TO STDOUT", "22012"),
     ] {
         assert_eq!(client.state(sql).await, state, "{sql}");

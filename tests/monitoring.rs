@@ -58,6 +58,7 @@ async fn metrics_count_statements() {
     let all = value("shardline_statements_total{outcome=\"done\"}").map(|done| done + 1);
     assert_eq!(value("shardline_statement_seconds_bucket{le=\"+Inf\"}"), all, "{text}");
     assert_eq!(value("shardline_catalog_leader"), Some(1));
+    assert!(text.contains("# TYPE shardline_statements_total counter\n"), "{text}");
     assert!(value("shardline_memory_pool_bytes") > Some(100 << 20));
 }
 

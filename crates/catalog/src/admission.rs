@@ -87,7 +87,10 @@ pub async fn identify(
                     return Ok((identity, badge));
                 }
                 Err(error) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => return Err(error),
-                Err(error) if pause == LONGEST_PAUSE => tracing::warn!("still trying to join through {seed}: {error}"),
+                Err(error) if pause == LONGEST_PAUSE => tracing::warn!(
+                    "still trying to join through {seed}: {error}. --join takes a node's --listen address, and \
+                     both need the same --secret-file"
+                ),
                 Err(_) => {}
             }
         }

@@ -29,6 +29,8 @@ pub struct Session {
     cursors: Cursors,
     canceller: Canceller,
     is_hidden: bool,
+    /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
+    pub backend_pid: i32,
 }
 
 /// What ends the transaction.
@@ -97,6 +99,7 @@ impl Session {
             cursors: Cursors::default(),
             canceller: Canceller::default(),
             is_hidden: false,
+            backend_pid: 0,
         }
     }
 
@@ -134,6 +137,7 @@ impl Session {
             time_zone: self.settings.time_zone,
             user: self.login.name().into(),
             database: self.database.clone(),
+            backend_pid: self.backend_pid,
             search_path: self.settings.search_path(self.login.name()),
         }
     }
@@ -178,7 +182,8 @@ impl Session {
     pub async fn inspect(&mut self, parsed: &Parsed, declared: &[Option<Type>]) -> Result<Description> {
         if let Some(command) = parsed.session_command() {
             let columns = match command {
-                SessionCommand::Show { name: Some(name) } => Some(text_columns(&[self.settings.show(name)?.0])),
+                SessionCommand::Show { name: Some(name) } => Some(text_columns(&[self.shown(name)?.0])),
+                SessionCommand::SetConfig { .. } => Some(text_columns(&["set_config"])),
                 SessionCommand::Show { name: None } => Some(text_columns(&["name", "setting"])),
                 SessionCommand::Fetch { name, gives_rows: true, .. } => self.cursors.columns(name).map(Vec::from),
                 _ => None,
@@ -249,7 +254,7 @@ impl Session {
             }
             self.cursors.check_room(&cursor.name)?;
         }
-        self.transaction.start();
+        self.transaction.start(self.settings.read_only);
         let scope = self.scope();
         let work = statement::execute(&scope, &mut self.transaction, parsed, Parameters::Values(parameters));
         let mut outcome = scope.canceller.guard(scope.deadline, catch_panic(work)).await?;
@@ -281,7 +286,7 @@ impl Session {
         }
         let tag = match command {
             SessionCommand::Show { name: Some(name) } => {
-                let (name, value) = self.settings.show(name)?;
+                let (name, value) = self.shown(name)?;
                 return text_rows(&[name], [vec![value.into()]]);
             }
             SessionCommand::Show { name: None } => {
@@ -291,6 +296,12 @@ impl Session {
             SessionCommand::Set { name, value, local } => {
                 self.change_settings(*local, |settings| settings.set(name, value))?;
                 "SET"
+            }
+            SessionCommand::SetConfig { name, value, local } => {
+                let mut changed = self.settings.clone();
+                changed.set(name, value)?;
+                self.change_settings(*local, |settings| settings.set(name, value))?;
+                return text_rows(&["set_config"], [vec![changed.show(name)?.1.into()]]);
             }
             SessionCommand::Reset { name } => {
                 let startup = self.startup.clone();
@@ -322,7 +333,7 @@ impl Session {
                     self.block =
                         Block::Explicit { on_commit, on_rollback, failed: false, savepoints: Savepoints::default() };
                 }
-                self.transaction.start();
+                self.transaction.start(self.settings.read_only);
                 "BEGIN"
             }
             SessionCommand::Savepoint(name) => {
@@ -378,6 +389,13 @@ impl Session {
         Ok(Outcome::done(tag))
     }
 
+    /// libpq and pgJDBC ask for `transaction_read_only` when they choose among several hosts.
+    fn shown(&self, name: &str) -> Result<(&'static str, &str)> {
+        const READ_ONLY: &str = "transaction_read_only";
+        let read_only = self.transaction.read_only.unwrap_or(self.settings.read_only);
+        if name == READ_ONLY { Ok((READ_ONLY, if read_only { "on" } else { "off" })) } else { self.settings.show(name) }
+    }
+
     /// A `local` change lasts only until the end of the transaction.
     fn change_settings(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
         match &mut self.block {
@@ -393,7 +411,7 @@ impl Session {
         if modes.isolation == Some(Isolation::Serializable) {
             return Err(Error::unsupported("SERIALIZABLE isolation").with_hint("Use REPEATABLE READ."));
         }
-        self.transaction.read_only = modes.read_only.unwrap_or(self.transaction.read_only);
+        self.transaction.read_only = modes.read_only.or(self.transaction.read_only);
         Ok(())
     }
 

@@ -15,6 +15,8 @@ pub struct Settings {
     pub statement_timeout: Option<Duration>,
     /// On each node.
     pub query_memory_kib: Option<u32>,
+    /// Whether a transaction is, unless it says otherwise.
+    pub read_only: bool,
     /// Unless it is the default.
     search_path: Option<Arc<[String]>>,
     /// Those that were set, as SHOW prints them.
@@ -156,6 +158,30 @@ const SETTINGS: &[Setting] = &[
         expected: "repeatable read, or a weaker level",
         apply: |_, value| one_of(value, &["read uncommitted", "read committed"], "repeatable read"),
     },
+    Setting {
+        name: "default_transaction_read_only",
+        default: "off",
+        expected: "on or off",
+        apply: |settings, value| switch(&mut settings.read_only, value),
+    },
+    // There are no locks, functions or policies, so every value of these three is honoured.
+    Setting {
+        name: "lock_timeout",
+        default: "0",
+        expected: "a time in ms, s, min or h",
+        apply: |_, value| duration(value).map(|it| if it.is_zero() { "0".into() } else { show_duration(it) }),
+    },
+    Setting {
+        name: "check_function_bodies",
+        default: "on",
+        expected: "on or off",
+        apply: |_, value| switch(&mut true, value),
+    },
+    Setting { name: "row_security", default: "on", expected: "on or off", apply: |_, value| switch(&mut true, value) },
+    // The scripts of pg_dump begin by setting these.
+    fixed("default_tablespace", ""),
+    fixed("idle_in_transaction_session_timeout", "0"),
+    fixed("xmloption", "content"),
     fixed("integer_datetimes", "on"),
     fixed("max_identifier_length", "63"),
     fixed("password_encryption", "scram-sha-256"),
@@ -215,7 +241,11 @@ impl Settings {
 
 fn find(name: &str) -> Result<&'static Setting> {
     let unknown = || Error::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""));
-    SETTINGS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name)).ok_or_else(unknown)
+    SETTINGS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name)).ok_or_else(|| match name {
+        "tables" => unknown().with_hint("Use psql's \\dt, or SELECT * FROM shardline.tables."),
+        "work_mem" => unknown().with_hint("shardline.query_memory limits a query's memory on each node."),
+        _ => unknown(),
+    })
 }
 
 fn one_of(value: &str, spellings: &[&str], shown: &str) -> Option<String> {

@@ -16,7 +16,8 @@ const SEGMENTS_ONE_IN: usize = 2;
 /// One snapshot, and the changes that will be committed together. Dropping it undoes them.
 #[derive(Default)]
 pub struct Transaction {
-    pub read_only: bool,
+    /// Unknown until it starts.
+    pub read_only: Option<bool>,
     started_micros: Option<i64>,
     pin: Option<Arc<Pin>>,
     intent: Option<Intent>,
@@ -32,7 +33,7 @@ pub struct Transaction {
 /// What a transaction had done at some point.
 #[derive(Clone)]
 pub struct Mark {
-    read_only: bool,
+    read_only: Option<bool>,
     changes: usize,
     writes: Vec<(Arc<Table>, Written)>,
 }
@@ -69,8 +70,9 @@ impl View {
 }
 
 impl Transaction {
-    /// Fixes `now()`.
-    pub fn start(&mut self) {
+    /// Fixes `now()`, and whether it may write.
+    pub fn start(&mut self, read_only_by_default: bool) {
+        self.read_only.get_or_insert(read_only_by_default);
         self.started_micros = Some(self.now());
     }
 
@@ -81,7 +83,7 @@ impl Transaction {
     /// Takes the snapshot if this is the first statement. A slot that comes with it is the statement's, so that an
     /// idle transaction holds none.
     pub async fn view(&mut self, node: &Coordinator, writes: bool) -> Result<(View, Option<Slot>)> {
-        if writes && self.read_only {
+        if writes && self.read_only == Some(true) {
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
         }
         // The intent comes first, because it holds the shard map of an empty cluster still.

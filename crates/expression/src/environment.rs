@@ -16,6 +16,7 @@ pub struct Environment {
     pub time_zone: TimeZone,
     pub user: String,
     pub database: String,
+    pub backend_pid: i32,
     /// The schemas in which a name without one is looked for. The first that exists takes new tables.
     pub search_path: Vec<String>,
 }
@@ -23,7 +24,7 @@ pub struct Environment {
 impl Default for Environment {
     fn default() -> Self {
         let (user, database, search_path) = (String::new(), String::new(), vec![model::PUBLIC.into()]);
-        Self { now: 0, time_zone: TimeZone::default(), user, database, search_path }
+        Self { now: 0, time_zone: TimeZone::default(), user, database, backend_pid: 0, search_path }
     }
 }
 

@@ -38,17 +38,29 @@ impl Parser {
 
     fn read_lines(&self, chunk: &Chunk, builders: &mut [ColumnBuilder]) -> Result<()> {
         let mut fields = Fields::new(&self.options);
+        let CopyOptions { null, force_null, force_not_null, .. } = &self.options;
+        let forced = |column: &TableColumn| (force_null.contains(&column.name), force_not_null.contains(&column.name));
+        let forced: Vec<_> = self.columns.iter().map(forced).collect();
         for range in &chunk.lines {
             let line = &chunk.bytes[range.clone()];
             let place = || format!("{}, line {}", self.origin, chunk.line_number(range.start));
             let in_line = |error: Error| error.with_context(format!("{}: {}", place(), quote(line)));
             fields.start(line);
-            for (column, builder) in self.columns.iter().zip(&mut *builders) {
+            for ((column, builder), &(to_null, from_null)) in self.columns.iter().zip(&mut *builders).zip(&forced) {
                 let name = &column.name;
-                match fields.take().map_err(in_line)? {
-                    Some(Field::Text(text)) => builder
-                        .append_text(text)
-                        .map_err(|error| error.with_context(format!("{}, column {name}: {}", place(), quote(text))))?,
+                let field = match fields.take().map_err(in_line)? {
+                    Some(Field::Text(text)) if to_null && text == null.as_bytes() => Some(Field::Null),
+                    Some(Field::Null) if from_null => Some(Field::Text(null.as_bytes())),
+                    field => field,
+                };
+                match field {
+                    Some(Field::Text(text)) => builder.append_text(text).map_err(|error| {
+                        let error = error.with_context(format!("{}, column {name}: {}", place(), quote(text)));
+                        match chunk.line_number(range.start) == 1 && text.eq_ignore_ascii_case(name.as_bytes()) {
+                            true => error.with_hint("If the first line names the columns, say HEADER."),
+                            false => error,
+                        }
+                    })?,
                     Some(Field::Null) => self.append_null(column, builder).map_err(in_line)?,
                     None => return Err(in_line(bad_format(format!("missing data for column \"{name}\"")))),
                 }

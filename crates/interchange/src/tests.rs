@@ -14,6 +14,8 @@ fn csv() -> CopyOptions {
         quote: b'"',
         escape: b'"',
         force_quote: Default::default(),
+        force_null: Vec::new(),
+        force_not_null: Vec::new(),
     }
 }
 
@@ -68,6 +70,15 @@ fn a_quoted_field_is_never_null() {
     assert_eq!(read(&csv(), ",\"\"\n\"\",\n").unwrap(), ["NULL|", "|NULL"]);
     let options = CopyOptions { null: "nil".into(), ..csv() };
     assert_eq!(read(&options, "nil,\"nil\"\n,n\"i\"l").unwrap(), ["NULL|nil", "|nil"]);
+}
+
+#[test]
+fn a_column_can_be_forced_to_null_or_from_it() {
+    let names = |names: &[&str]| names.iter().map(|name| name.to_string()).collect();
+    let options = |null, not_null| CopyOptions { force_null: names(null), force_not_null: names(not_null), ..csv() };
+    let input = ",\n\"\",\"\"\nx,\"y\"\n";
+    assert_eq!(read(&options(&["a"], &["b"]), input).unwrap(), ["NULL|", "NULL|", "x|y"]);
+    assert_eq!(read(&options(&["a"], &["a"]), input).unwrap(), ["|NULL", "NULL|", "x|y"]);
 }
 
 #[test]

@@ -47,6 +47,8 @@ impl Dialect {
             quote: b'"',
             escape: b'"',
             force_quote: Default::default(),
+            force_null: Vec::new(),
+            force_not_null: Vec::new(),
         }
     }
 }

@@ -108,6 +108,12 @@ pub enum SessionCommand {
         value: String,
         local: bool,
     },
+    /// `SELECT set_config(..)`, which is a SET that answers with the new value.
+    SetConfig {
+        name: String,
+        value: String,
+        local: bool,
+    },
     /// No name means all settings. `SET name TO DEFAULT` also becomes this.
     Reset {
         name: Option<String>,
@@ -182,6 +188,10 @@ pub struct CopyOptions {
     pub quote: u8,
     pub escape: u8,
     pub force_quote: ForceQuote,
+    /// The columns in which the text for NULL means NULL even in quotes.
+    pub force_null: Vec<String>,
+    /// The columns in which it does not, even without.
+    pub force_not_null: Vec<String>,
 }
 
 /// One of `count` shares of a table, counted from one. Within a snapshot, they hold each of its rows once.

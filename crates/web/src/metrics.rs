@@ -15,13 +15,15 @@ use prometheus_client::{
 
 use crate::Console;
 
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 pub fn text(console: Arc<Console>) -> Result<String> {
     let (mut registry, mut text) = (Registry::with_prefix("shardline"), String::new());
     registry.register_collector(Box::new(Figures(console)));
     encode(&mut text, &registry).map_err(Error::internal)?;
-    Ok(text)
+    // The library writes OpenMetrics, which describes a counter without its suffix. Every tool reads the older format.
+    let counters = text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    Ok(counters.fold(text.clone(), |text, name| text.replace(&format!(" {name} "), &format!(" {name}_total "))))
 }
 
 struct Figures(Arc<Console>);
@@ -37,8 +39,8 @@ impl Collector for Figures {
 
 fn statements(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
     let counts = node.tally().counts();
-    gauge(out, "statements_running", "Those that this node coordinates, queued ones too.", node.statements() as u64)?;
-    let mut ended = out.encode_descriptor("statements", "Those that have ended.", None, MetricType::Counter)?;
+    gauge(out, "statements_running", "Statements that this node runs or queues.", node.statements() as u64)?;
+    let mut ended = out.encode_descriptor("statements", "Statements that have ended.", None, MetricType::Counter)?;
     for (outcome, count) in [("done", counts.done), ("failed", counts.failed), ("canceled", counts.canceled)] {
         ended.encode_family(&[("outcome", outcome)])?.encode_counter::<NoLabelSet, _, u64>(&count, None)?;
     }
@@ -51,7 +53,8 @@ fn statements(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
             .encode_counter::<NoLabelSet, _, u64>(&count, None)?;
     }
     let buckets: Vec<_> = BUCKET_SECONDS.into_iter().chain([f64::INFINITY]).zip(counts.buckets).collect();
-    let mut took = out.encode_descriptor("statement_seconds", "How long they took.", None, MetricType::Histogram)?;
+    let mut took =
+        out.encode_descriptor("statement_seconds", "How long statements took.", None, MetricType::Histogram)?;
     took.encode_histogram::<NoLabelSet>(counts.seconds, counts.buckets.iter().sum(), &buckets, None)
 }
 
@@ -59,7 +62,7 @@ fn memory(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
     let vitals = node.vitals();
     let figures = [
         ("memory_budget_bytes", "The most that the process may use.", vitals.budget_bytes),
-        ("memory_resident_bytes", "What it uses, by the kernel's count.", vitals.resident_bytes),
+        ("memory_resident_bytes", "The memory that the process uses, by the kernel's count.", vitals.resident_bytes),
         ("memory_pool_bytes", "The part of the budget that work may reserve.", Some(vitals.pool_bytes)),
         ("memory_reserved_bytes", "What work has reserved.", Some(vitals.reserved_bytes)),
         ("spill_bytes", "The size of the spill files that are open.", Some(vitals.spill_bytes)),
@@ -74,13 +77,13 @@ fn catalog(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
     let incoming = shards.iter().map(|shard| snapshot.incoming(shard.id).len()).sum::<usize>();
     let lost = snapshot.members().iter().filter(|member| member.state == catalog::MemberState::Lost).count();
     let figures = [
-        ("catalog_version", "The latest that this node has.", snapshot.version().0),
+        ("catalog_version", "The latest version of the catalog on this node.", snapshot.version().0),
         ("catalog_leader", "1 if this node leads the catalog.", node.catalog().is_leader().into()),
         ("catalog_voter", "1 if this node votes.", snapshot.voters().contains(&me).into()),
         ("copies", "The complete copies on this node.", copies as u64),
-        ("cluster_nodes", "All that the catalog lists.", snapshot.members().len() as u64),
-        ("cluster_nodes_lost", "Those that were down so long that their copies are made again.", lost as u64),
-        ("cluster_shards", "In the shard map.", shards.len() as u64),
+        ("cluster_nodes", "The nodes that the catalog lists.", snapshot.members().len() as u64),
+        ("cluster_nodes_lost", "Nodes that were down so long that their copies are made again.", lost as u64),
+        ("cluster_shards", "The shards in the shard map.", shards.len() as u64),
         ("cluster_copies_incoming", "Copies that are being made.", incoming as u64),
     ];
     figures.into_iter().try_for_each(|(name, help, value)| gauge(out, name, help, value))

@@ -100,6 +100,7 @@ fn connection_value(name: &str, environment: &Environment) -> Option<Expr> {
         "current_user" | "session_user" | "current_role" | "user" => text(&environment.user),
         "current_database" | "current_catalog" => text(&environment.database),
         "current_schema" => environment.search_path.first().map_or(Expr::Literal(Value::Null, Type::Text), text),
+        "pg_backend_pid" => Expr::Literal(Value::Int(environment.backend_pid.into()), Type::Integer),
         "version" => text(VERSION),
         _ => return None,
     })

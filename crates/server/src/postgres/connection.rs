@@ -261,6 +261,7 @@ fn stopping() -> Error {
 fn rows_tag(statement: &Parsed) -> &'static str {
     match statement.session_command() {
         Some(SessionCommand::Fetch { .. }) => "FETCH",
+        Some(SessionCommand::SetConfig { .. }) => "SELECT",
         Some(_) => "SHOW",
         None if statement.text().get(..7).is_some_and(|word| word.eq_ignore_ascii_case("explain")) => "EXPLAIN",
         None => "SELECT",

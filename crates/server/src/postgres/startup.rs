@@ -93,6 +93,7 @@ async fn open_session(
     }
 
     let admission = door.admit(&session)?;
+    session.backend_pid = admission.key.0;
     wire.socket.end_opening();
     wire.send(Authentication::Ok)?;
     wire.send(BackendKeyData::new(admission.key.0, SecretKey::I32(admission.key.1)))?;

@@ -19,6 +19,7 @@ use crate::{
 
 impl Binder<'_> {
     pub fn alter_table(&mut self, name: &Name, if_exists: bool, actions: &[Action]) -> Result<Statement> {
+        self.check_database(name)?;
         if if_exists && self.look_up(name).is_none() {
             return Ok(Statement::AlterTable(None));
         }

@@ -16,6 +16,7 @@ impl Binder<'_> {
         let (kind, tag) = if of_views { ("view", "DROP VIEW") } else { ("table", "DROP TABLE") };
         let (mut views, mut tables) = (Vec::new(), Vec::new());
         for name in names {
+            self.check_database(name)?;
             match self.look_up(name) {
                 None if if_exists => {}
                 None => {

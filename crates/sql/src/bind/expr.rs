@@ -11,6 +11,15 @@ use crate::{
 };
 
 impl Binder<'_> {
+    /// An expression that is about to be converted to `ty`.
+    pub fn expr_for(&mut self, expr: &ast::Expr, ty: Type) -> Result<Expr> {
+        let digits = match unnested(expr) {
+            ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } => number(expr).map(|digits| format!("-{digits}")),
+            other => number(other).map(String::from),
+        };
+        digits.map_or_else(|| self.expr(expr), |digits| number_for(&digits, ty))
+    }
+
     pub fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
         use ast::Expr as E;
         match expr {
@@ -29,7 +38,8 @@ impl Binder<'_> {
                 array: false,
                 format: None,
             } => {
-                let (ty, value) = (sql_type(data_type)?, self.expr(expr)?);
+                let ty = sql_type(data_type)?;
+                let value = self.expr_for(expr, ty)?;
                 self.cast(value, ty, Coercion::Explicit)
             }
             E::UnaryOp { op: UnaryOperator::Not, expr } => Ok(tree::not(self.condition(expr, "NOT")?)),
@@ -272,6 +282,12 @@ pub fn negate_if(negated: bool, condition: Expr) -> Expr {
 
 pub fn quoted(text: &str) -> Expr {
     Expr::Literal(Value::Text(text.into()), Type::Unknown)
+}
+
+/// A literal such as `1e300` is too wide for our numerics, but need never be one on its way to a float.
+pub fn number_for(digits: &str, ty: Type) -> Result<Expr> {
+    let is_float = matches!(ty, Type::Real | Type::Double);
+    expression::number_literal(digits).or_else(|error| if is_float { Ok(quoted(digits)) } else { Err(error) })
 }
 
 pub fn trim_function(side: &Option<ast::TrimWhereField>) -> &'static str {

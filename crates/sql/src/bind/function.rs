@@ -104,7 +104,9 @@ impl Binder<'_> {
 /// The name of one of PostgreSQL's own functions, which are the only ones that there are.
 pub fn built_in(name: &ast::ObjectName) -> Result<String> {
     match Name::new(name)? {
-        Name { schema, name } if schema.as_ref().is_none_or(|schema| schema == "pg_catalog") => Ok(name),
+        Name { database: None, schema, name } if schema.as_ref().is_none_or(|schema| schema == "pg_catalog") => {
+            Ok(name)
+        }
         name => fail(SqlState::UNDEFINED_FUNCTION, format!("function {name} does not exist")),
     }
 }

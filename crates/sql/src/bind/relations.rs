@@ -32,8 +32,21 @@ impl Binder<'_> {
         };
         let (path, catalog) = (&self.environment.search_path, "pg_catalog".to_owned());
         match &name.schema {
+            _ if self.check_database(name).is_err() => None,
             Some(schema) => find_in(schema),
             None => (!path.contains(&catalog)).then_some(&catalog).into_iter().chain(path).find_map(find_in),
+        }
+    }
+
+    /// The one database goes by whatever name the client connected to. A view is read, and restored, under other names.
+    pub fn is_our_database(&self, name: &str) -> bool {
+        name == self.environment.database || self.defined_view.is_some() || !self.open_views.is_empty()
+    }
+
+    pub fn check_database(&self, name: &Name) -> Result<()> {
+        match name.database.as_ref().is_none_or(|database| self.is_our_database(database)) {
+            true => Ok(()),
+            false => Err(Error::unsupported(format!("naming another database, as in {name},"))),
         }
     }
 
@@ -47,6 +60,7 @@ impl Binder<'_> {
 
     /// For an item of FROM: what it is, and how this text knows it.
     pub fn source(&mut self, name: &Name) -> Result<(ViewSource, Named)> {
+        self.check_database(name)?;
         let is_written = |full: &FullName, is_qualified: bool| {
             full.name == name.name && is_qualified.then_some(&full.schema) == name.schema.as_ref()
         };
@@ -89,6 +103,7 @@ impl Binder<'_> {
 
     /// A table that is to be changed.
     pub fn table(&self, name: &Name) -> Result<Arc<Table>> {
+        self.check_database(name)?;
         name.schema.iter().try_for_each(|schema| self.check_schema(schema))?;
         match self.look_up(name) {
             Some((_, Named::Table(table))) => Ok(table),
@@ -100,6 +115,7 @@ impl Binder<'_> {
 
     /// Where a new table or view goes.
     pub fn new_name(&self, name: &Name) -> Result<FullName> {
+        self.check_database(name)?;
         let Some(schema) = name.schema.as_ref().or(self.environment.search_path.first()) else {
             return fail(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in");
         };
@@ -122,5 +138,9 @@ pub fn permission_denied<T>(schema: &str) -> Result<T> {
 }
 
 fn no_such_relation(name: &Name) -> Error {
-    Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+    let error = Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
+    match name.name.as_str() {
+        "pg_stat_activity" => error.with_hint("shardline.queries lists the statements of the whole cluster."),
+        _ => error,
+    }
 }

@@ -133,6 +133,9 @@ impl Binder<'_> {
         let is_meant = |item: &&Item| match parts {
             [name] => item.name == *name,
             [schema, name] => item.name == *name && item.schema.as_ref() == Some(schema),
+            [database, schema, name] => {
+                self.is_our_database(database) && item.name == *name && item.schema.as_ref() == Some(schema)
+            }
             _ => false,
         };
         let name = || parts.join(".");

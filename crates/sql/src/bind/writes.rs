@@ -11,7 +11,7 @@ use model::{
 
 use super::{
     Binder,
-    expr::{is_mismatch, quoted},
+    expr::{is_mismatch, number_for, quoted},
     fail,
     scope::Scope,
     values::{IN_VALUES, unequal_lengths},
@@ -51,6 +51,10 @@ impl Binder<'_> {
 
     pub fn copy(&mut self, table: Arc<Table>, listed: Option<&[String]>, options: CopyOptions) -> Result<Statement> {
         let targets = targets(&table, listed)?;
+        let mut forced = options.force_null.iter().chain(&options.force_not_null);
+        if let Some(name) = forced.find(|name| !targets.iter().any(|target| target.name == **name)) {
+            return fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" is not among those of the COPY"));
+        }
         let columns = targets.iter().map(|target| self.builder.names.column(&target.name, target.ty)).collect_vec();
         let values = columns.iter().copied().map(Expr::from).collect();
         let query = self.whole_rows(&table, Logical::Input { columns }, &targets, values)?;
@@ -60,9 +64,9 @@ impl Binder<'_> {
     pub fn cell(&mut self, cell: &Cell, target: &TableColumn) -> Result<Expr> {
         let value = match cell {
             Cell::Null => return Ok(tree::null(target.ty)),
-            Cell::Number(digits) => expression::number_literal(digits)?,
+            Cell::Number(digits) => number_for(digits, target.ty)?,
             Cell::Text(text) => quoted(text),
-            Cell::Expr(expr) => self.expr(expr)?,
+            Cell::Expr(expr) => self.expr_for(expr, target.ty)?,
         };
         self.assign(value, target)
     }

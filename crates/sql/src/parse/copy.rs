@@ -12,6 +12,14 @@ use crate::{CopyFormat, CopyOptions, ForceQuote, Part};
 
 type Options = Vec<(String, Option<String>)>;
 
+/// The options whose values are columns.
+#[derive(Default)]
+struct Forced {
+    quote: ForceQuote,
+    null: Vec<String>,
+    not_null: Vec<String>,
+}
+
 impl Reader<'_> {
     pub fn copy(&mut self) -> Result<Syntax> {
         if self.eat_token(Token::LParen) {
@@ -47,35 +55,41 @@ impl Reader<'_> {
                 .with_hint("Use COPY TO STDOUT, as psql's \\copy does."));
         }
         let (options, part) = self.copy_options()?;
+        if !options.force_null.is_empty() || !options.force_not_null.is_empty() {
+            return Err(Error::unsupported("FORCE_NULL or FORCE_NOT_NULL in COPY TO"));
+        }
         Ok(Syntax::CopyTo { query: Box::new(Syntax::Query(query)), options, part })
     }
 
     fn copy_options(&mut self) -> Result<(CopyOptions, Option<Part>)> {
         self.eat("with");
-        let mut force_quote = ForceQuote::None;
+        let mut forced = Forced::default();
         let mut given = match self.peek(0) {
-            Token::LParen => self.in_parentheses(|reader| reader.copy_option(&mut force_quote))?,
-            _ => self.old_copy_options(&mut force_quote)?,
+            Token::LParen => self.in_parentheses(|reader| reader.copy_option(&mut forced))?,
+            _ => self.old_copy_options(&mut forced)?,
         };
         let part = given.iter().position(|(name, _)| name == "part").map(|at| part(given.remove(at).1)).transpose()?;
-        Ok((CopyOptions { force_quote, ..checked(&given)? }, part))
+        let Forced { quote: force_quote, null: force_null, not_null: force_not_null } = forced;
+        Ok((CopyOptions { force_quote, force_null, force_not_null, ..checked(&given)? }, part))
     }
 
-    fn copy_option(&mut self, force_quote: &mut ForceQuote) -> Result<(String, Option<String>)> {
-        self.refuse(&["force_null", "force_not_null"], "COPY")?;
+    fn copy_option(&mut self, forced: &mut Forced) -> Result<(String, Option<String>)> {
         let name = self.word()?;
         if name == "force_quote" {
             let all = self.eat_token(Token::Mul);
-            *force_quote = if all { ForceQuote::All } else { ForceQuote::Columns(self.in_parentheses(Self::word)?) };
+            forced.quote = if all { ForceQuote::All } else { ForceQuote::Columns(self.in_parentheses(Self::word)?) };
+        } else if name == "force_null" {
+            forced.null = self.in_parentheses(Self::word)?;
+        } else if name == "force_not_null" {
+            forced.not_null = self.in_parentheses(Self::word)?;
         }
         let has_value = !matches!(self.peek(0), Token::Comma | Token::RParen);
         Ok((name, has_value.then(|| self.option_value()).transpose()?))
     }
 
-    fn old_copy_options(&mut self, force_quote: &mut ForceQuote) -> Result<Options> {
+    fn old_copy_options(&mut self, forced: &mut Forced) -> Result<Options> {
         let mut options = Vec::new();
         loop {
-            self.refuse(&["force null", "force not null"], "COPY")?;
             options.push(if let Some(format) = self.eat_any(&["csv", "binary"]) {
                 ("format".into(), Some(format.into()))
             } else if let Some(name) = self.eat_any(&["header", "freeze"]) {
@@ -85,8 +99,14 @@ impl Reader<'_> {
                 (name.into(), Some(self.option_value()?))
             } else if self.eat("force quote") {
                 let all = self.eat_token(Token::Mul);
-                *force_quote = if all { ForceQuote::All } else { ForceQuote::Columns(self.list(Self::word)?) };
+                forced.quote = if all { ForceQuote::All } else { ForceQuote::Columns(self.list(Self::word)?) };
                 ("force_quote".into(), None)
+            } else if self.eat("force null") {
+                forced.null = self.list(Self::word)?;
+                ("force_null".into(), None)
+            } else if self.eat("force not null") {
+                forced.not_null = self.list(Self::word)?;
+                ("force_not_null".into(), None)
             } else {
                 return Ok(options);
             });
@@ -101,7 +121,7 @@ fn select(table: &Name, columns: Option<&[String]>) -> Result<Box<ast::Query>> {
     }
     let quote = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
     let list = columns.map_or("*".into(), |names| names.iter().map(quote).join(", "));
-    let table = table.schema.iter().chain([&table.name]).map(quote).join(".");
+    let table = table.database.iter().chain(&table.schema).chain([&table.name]).map(quote).join(".");
     read_all(&format!("SELECT {list} FROM {table}"), |reader| reader.query())
 }
 
@@ -128,6 +148,8 @@ fn checked(given: &Options) -> Result<CopyOptions> {
         quote: b'"',
         escape: b'"',
         force_quote: ForceQuote::None,
+        force_null: Vec::new(),
+        force_not_null: Vec::new(),
     };
     let mut escape = None;
     for (name, value) in given {
@@ -141,10 +163,10 @@ fn checked(given: &Options) -> Result<CopyOptions> {
             "delimiter" | "null" if format == CopyFormat::Binary => {
                 return Err(syntax(format!("cannot specify {} in BINARY mode", name.to_uppercase())));
             }
-            "quote" | "escape" | "force_quote" if !csv => {
+            "quote" | "escape" | "force_quote" | "force_null" | "force_not_null" if !csv => {
                 return Err(refused(&format!("COPY {name} available only in CSV mode")));
             }
-            "force_quote" => {}
+            "force_quote" | "force_null" | "force_not_null" => {}
             "delimiter" => options.delimiter = byte()?,
             "null" => options.null = text()?.into(),
             "quote" => options.quote = byte()?,

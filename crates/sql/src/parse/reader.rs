@@ -234,6 +234,7 @@ fn fold(name: &str, quote: Option<char>) -> String {
 /// The name of a table, a view or a function.
 #[derive(Clone, Debug)]
 pub struct Name {
+    pub database: Option<String>,
     pub schema: Option<String>,
     pub name: String,
 }
@@ -245,16 +246,17 @@ impl Name {
     }
 
     fn from_parts(mut parts: Vec<String>) -> Result<Self> {
-        if parts.len() > 2 {
-            return Err(Error::unsupported(format!("naming a database, as in {},", parts.join("."))));
+        if parts.len() > 3 {
+            let message = format!("improper qualified name (too many dotted names): {}", parts.join("."));
+            return Err(Error::new(SqlState::SYNTAX_ERROR, message));
         }
-        Ok(Self { name: parts.pop().unwrap_or_default(), schema: parts.pop() })
+        Ok(Self { name: parts.pop().unwrap_or_default(), schema: parts.pop(), database: parts.pop() })
     }
 }
 
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.schema.iter().try_for_each(|schema| write!(f, "{schema}."))?;
+        self.database.iter().chain(&self.schema).try_for_each(|part| write!(f, "{part}."))?;
         f.write_str(&self.name)
     }
 }

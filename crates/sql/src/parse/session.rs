@@ -90,6 +90,28 @@ impl Reader<'_> {
         Ok(SessionCommand::Set { name, value: values.join(", "), local })
     }
 
+    /// `SELECT set_config('name', 'value', false)` and nothing more, which is how many tools say SET.
+    pub fn set_config(&mut self) -> Result<Option<SessionCommand>> {
+        if !self.eat("select") || (self.eat("pg_catalog") && !self.eat_token(Token::Period)) || !self.eat("set_config")
+        {
+            return Ok(None);
+        }
+        let mut text_after = |token| match (self.eat_token(token), self.peek(0).clone()) {
+            (true, Token::SingleQuotedString(text)) => {
+                self.eat_token(Token::SingleQuotedString(text.clone())).then_some(text)
+            }
+            _ => None,
+        };
+        let (Some(name), Some(value)) = (text_after(Token::LParen), text_after(Token::Comma)) else { return Ok(None) };
+        let local = self.eat_token(Token::Comma).then(|| self.eat_any(&["true", "false"])).flatten();
+        let local = local.filter(|_| self.eat_token(Token::RParen) && self.at_end());
+        Ok(local.map(|local| SessionCommand::SetConfig {
+            name: name.to_ascii_lowercase(),
+            value,
+            local: local == "true",
+        }))
+    }
+
     fn setting(&mut self) -> Result<String> {
         Ok(self.dotted_words()?.join(".").to_ascii_lowercase())
     }

@@ -17,6 +17,21 @@ const OTHER_STATEMENTS: &[&str] = &[
     "notify", "prepare", "reassign", "refresh", "reindex", "revoke", "security", "unlisten", "vacuum",
 ];
 
+/// Says what to do instead, where there is something.
+fn refusal(statement: String) -> Error {
+    let error = Error::unsupported(&statement);
+    error.with_hint(match statement.as_str() {
+        "CREATE INDEX" => "There are no indexes. With pandas' to_sql, pass index=False.",
+        "CREATE TEMP TABLE" | "CREATE TEMPORARY TABLE" => "Use WITH, or an ordinary table that you drop afterwards.",
+        "CREATE MATERIALIZED VIEW" => "Use CREATE TABLE .. AS.",
+        "CREATE DATABASE" => "A cluster has one database. Use CREATE SCHEMA.",
+        "CREATE ROLE" => "Use CREATE USER name PASSWORD 'text' RIGHTS read, write or admin.",
+        "GRANT" | "REVOKE" => "Rights are for the whole cluster. Use ALTER USER name RIGHTS read, write or admin.",
+        "VACUUM" => "The space of deleted rows is reclaimed in the background.",
+        _ => return Error::unsupported(statement),
+    })
+}
+
 pub fn read(text: &StatementText) -> Result<Syntax> {
     if let [first, rest @ ..] = &text.pieces[..]
         && !rest.is_empty()
@@ -37,7 +52,9 @@ pub fn read(text: &StatementText) -> Result<Syntax> {
 
 impl Reader<'_> {
     fn statement(&mut self) -> Result<Syntax> {
-        if self.at_query() {
+        if let Some(command) = self.attempt(Self::set_config)? {
+            Ok(Syntax::Session(command))
+        } else if self.at_query() {
             self.query_or_modify()
         } else if self.at_any(&["delete", "update"]) {
             self.modify()
@@ -82,7 +99,7 @@ impl Reader<'_> {
         } else if let Some(command) = self.session_command()? {
             Ok(Syntax::Session(command))
         } else if let Some(word) = self.eat_any(OTHER_STATEMENTS) {
-            Err(Error::unsupported(word.to_uppercase()))
+            Err(refusal(word.to_uppercase()))
         } else {
             Err(self.unexpected())
         }
@@ -173,8 +190,11 @@ impl Reader<'_> {
             Ok(Syntax::CreateSchema { name, if_not_exists })
         } else if self.at_any(&["table"]) {
             Err(self.unexpected())
+        } else if let Some(kind) = self.eat_any(&["materialized view", "temp table", "temporary table", "unique index"])
+        {
+            Err(refusal(format!("CREATE {}", kind.to_uppercase())))
         } else {
-            Err(Error::unsupported(format!("CREATE {}", self.word()?.to_uppercase())))
+            Err(refusal(format!("CREATE {}", self.word()?.to_uppercase())))
         }
     }
 
