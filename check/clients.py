@@ -1,6 +1,5 @@
 """Clients that load a cluster through all its nodes, and record all that they send and get back. They judge nothing."""
 
-import argparse
 import itertools
 import os
 import random
@@ -13,15 +12,19 @@ from contextlib import suppress
 import psycopg
 
 import workload
-from record import Record, now
+from record import now
 
 GIVE_UP_S = 120  # Four times the wait that is promised for an error.
 STRATEGIES = ["auto", "shuffle", "broadcast"]
 
 
-def connect(address, timeout_s=3):
-    dsn = f"postgresql://shardline@{address}/shardline"  # The password is in PGPASSWORD.
+def connect(address, timeout_s=3, user="shardline", password=""):
+    dsn = f"postgresql://{user}:{password}@{address}/shardline"  # The admin's password is in PGPASSWORD.
     return psycopg.connect(dsn, autocommit=True, connect_timeout=timeout_s, prepare_threshold=None, keepalives_idle=5)
+
+
+def plain_rows(rows):
+    return [[v if v is None or isinstance(v, str) else int(v) for v in row] for row in rows]
 
 
 def execute(connection, statement, timeout_s=GIVE_UP_S):
@@ -40,13 +43,19 @@ def execute(connection, statement, timeout_s=GIVE_UP_S):
             cursor = connection.cursor()
             if "sent" in statement:
                 with cursor.copy(statement["sql"]) as copy:
+                    if "types" in statement:
+                        copy.set_types(statement["types"])
                     for row in statement["sent"]:
                         copy.write_row(row)
             else:
                 cursor.execute(statement["sql"])
             statement["count"], statement["tag"] = cursor.rowcount, cursor.statusmessage
             if cursor.description:
-                statement["rows"] = [[v if v is None or isinstance(v, str) else int(v) for v in row] for row in cursor]
+                statement["rows"] = plain_rows(cursor)
+        except psycopg.Error as error:
+            if error.sqlstate != statement.get("fails_with", ""):
+                raise
+            statement["count"], statement["sqlstate"] = -1, error.sqlstate
         finally:
             statement["end"] = now()
             timer.cancel()
@@ -76,9 +85,12 @@ class Clients:
                 connection.execute(sql)
 
     def start(self, writers=3, readers=5):
-        roles = [self.write] * writers + [self.read] * readers + [self.bump] * 2 + [self.join_wide]
+        roles = [self.write] * writers + [self.read] * readers + [self.bump] * 2 + [self.join_wide] + self.more_roles()
         self.pool = ThreadPoolExecutor(len(roles))
         self.running = [self.pool.submit(role, random.Random(f"{self.seed}/{i}")) for i, role in enumerate(roles)]
+
+    def more_roles(self):
+        return []
 
     def stop(self):
         self.stopping.set()
@@ -112,6 +124,8 @@ class Clients:
                     break
         try:
             for statement in [] if error else statements:
+                if callable(statement["sql"]):  # Its text depends on earlier answers.
+                    statement["sql"] = statement["sql"](statements)
                 execute(connections[node], statement)
         except psycopg.Error as e:
             error = e
@@ -184,21 +198,3 @@ class Clients:
             read = {"sql": f"SELECT n FROM counters WHERE id = {counter}"}
             self.send(rng, "bump", in_transaction([read], "ROLLBACK"), counter=counter, is_final=True)
         self.send(rng, "wide", [{"sql": workload.WIDE_QUERY}], is_final=True)
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description="Load a fresh cluster whose faults are made by someone else.")
-    parser.add_argument("nodes", nargs="+", metavar="NAME=HOST:PORT")
-    parser.add_argument("--record", required=True, help="the record's directory")
-    parser.add_argument("--seconds", type=float, required=True)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--writers", type=int, default=3)
-    parser.add_argument("--readers", type=int, default=5)
-    args = parser.parse_args()
-    clients = Clients(dict(n.split("=") for n in args.nodes), Record(f"{args.record}/clients.jsonl"), args.seed)
-    clients.set_up()
-    clients.start(args.writers, args.readers)
-    print("loading", flush=True)
-    time.sleep(args.seconds)
-    clients.stop()
-    clients.read_everything()

@@ -6,10 +6,12 @@ Whoever runs them starts again any node that is left stopped.
 import os
 import shutil
 import signal
+import subprocess
 import time
 from contextlib import suppress
 
 from machine import shell
+from record import now
 
 
 def kill(cluster, victim, rng):
@@ -205,6 +207,39 @@ def clock_jump(cluster, victim, rng):
     victim.set_clock(0)
 
 
+def terminate(cluster, victim, rng):
+    process, victim.process, start = victim.process, None, now()
+    process.send_signal(signal.SIGTERM)
+    with suppress(subprocess.TimeoutExpired):
+        process.wait(60)
+    cluster.record.add("stop", node=victim.name, at=start, seconds=now() - start, code=process.returncode)
+    process.kill()
+    process.wait()
+    yield [victim]
+
+
+def any_node(cluster, clients, rng):
+    cluster.settle()  # As the documents ask of a rolling restart.
+    return rng.choice(cluster.others(cluster.leaving))
+
+
+def leader(cluster, clients, rng):
+    cluster.settle()
+    return cluster.leader()
+
+
+def committing_leader(cluster, clients, rng):
+    """Returns just after the COMMIT of a transaction of hundreds or thousands of files was sent."""
+    victim = cluster.leader()
+    clients.commits_large.clear()
+    clients.wants_large.set()
+    clients.commits_large.wait(30)
+    time.sleep(rng.choice([0.003, 0.01, 0.03, 0.1]) * rng.uniform(0.5, 1.5))
+    return victim
+
+
+# Faults that choose their victim and their moment.
+AIMED = [(terminate, any_node), (terminate, leader), *((fault, committing_leader) for fault in (kill, power_loss, pause, cut))]
 FAULTS = [
     kill, pause, cut, cut_inbound, cut_outbound, cut_some_links, split, power_loss, power_loss_everywhere, failing_disk,
     full_disk, empty_disk, old_disk, restart_all_with_old_disk, restart_all_with_empty_disk, damaged_files,

@@ -6,7 +6,9 @@ import os
 import struct
 import subprocess
 import threading
+import urllib.request
 
+from doors import FLIGHT_PORT
 from record import now
 from watch import watch
 
@@ -27,13 +29,13 @@ def make_network():
 
 
 class Machine:
-    def __init__(self, number, binary, disks, logs, record):
+    def __init__(self, number, binary, disks, logs, record, encrypts):
         self.name, self.ip = f"n{number}", f"10.9.0.{number}"
         self.listen, self.sql = f"{self.ip}:7433", f"{self.ip}:5433"
         self.binary, self.record, self.log = binary, record, logs / f"{self.name}.log"
         self.disk, self.image, self.clock = (disks / f"{self.name}{end}" for end in ("", ".img", ".clock"))
         self.data = self.disk / "data"
-        self.process = None
+        self.process, self.encrypts = None, encrypts
         self.may_exit = False  # A node may stop by itself when its disk fails, and at no other time.
         self.set_clock(0)
         name = self.name
@@ -53,7 +55,8 @@ class Machine:
         command += ["FAKETIME_FORCE_MONOTONIC_FIX=0"]  # With that fix, timed waits return at once and threads spin.
         command += [self.binary, "node", "--name", self.name, "--domain", self.name, "--data", self.data]
         command += ["--listen", self.listen, "--sql", self.sql, "--memory", f"{BUDGET_MIB}MiB", "--threads", "2"]
-        command += ["--secret-file", SECRET]
+        command += ["--secret-file", SECRET, "--flight", f"{self.ip}:{FLIGHT_PORT}", "--http", f"{self.ip}:8433"]
+        command += ["--encrypt"] if self.encrypts else []
         command += ["--move-rate", "2MiB"]  # Slow enough for faults to fall inside moves.
         command += ["--join", ",".join(peer.listen for peer in peers if peer is not self)] if peers else ["--init"]
         with self.log.open("a") as log:
@@ -67,6 +70,13 @@ class Machine:
 
     def is_running(self):
         return self.process is not None and self.process.poll() is None
+
+    def leads(self):
+        try:
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{self.ip}:8433/metrics", timeout=2) as page:
+                return b"\nshardline_catalog_leader 1" in page.read()
+        except OSError:
+            return False
 
     def kill(self):
         process, self.process = self.process, None

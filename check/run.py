@@ -15,14 +15,17 @@ from pathlib import Path
 import psycopg
 
 import verify
-from clients import Clients, connect, execute
-from faults import FAULTS, all_copies_down
+import wire
+from clients import connect, execute
+from faults import AIMED, FAULTS, all_copies_down
+from features import AllClients
 from machine import SECRET, Machine, make_network, shell
 from record import Record, now
 
 RECOVERY_S = 120  # A node that does not answer this long after a fault has ended is taken to be stuck.
 MOVES_BEGIN_S = 4  # Twice the documented wait after a join.
 HOLD_S = [0.3, 1, 1, 2, 2, 3, 5, 8]
+AIMED_EVERY = 3  # Of the other faults.
 LONG_HOLD_S = 40  # Outlasts the 30 seconds within which an error is promised.
 
 
@@ -31,8 +34,8 @@ class Stuck(Exception):
 
 
 class Cluster:
-    def __init__(self, binary, directory, record):
-        self.binary, self.directory, self.record = binary, directory, record
+    def __init__(self, binary, directory, record, encrypt):
+        self.binary, self.directory, self.record, self.encrypt = binary, directory, record, encrypt
         self.machines, self.addresses, self.numbers = [], {}, itertools.count(1)
         self.leaving, self.emptied = None, []  # Draining nodes: one with copies, and those that only await snapshots.
 
@@ -40,7 +43,9 @@ class Cluster:
         return [machine for machine in self.machines if machine not in machines]
 
     def add(self):
-        machine = Machine(next(self.numbers), self.binary, Path("/run/disks"), self.directory, self.record)
+        number = next(self.numbers)
+        encrypts = self.encrypt == "all" or (self.encrypt == "some" and number % 3 == 0)
+        machine = Machine(number, self.binary, Path("/run/disks"), self.directory, self.record, encrypts)
         machine.start(self.machines)
         self.machines.append(machine)
         if machine.name == "n1":
@@ -80,6 +85,9 @@ class Cluster:
         self.wait(f"{machine.name} did not answer", answers)
         machine.may_exit = False
 
+    def leader(self):
+        return self.wait("no node led the catalog", lambda: next((m for m in self.machines if m.leads()), None))
+
     def moves(self):
         rows = self.ask(self.machines[0], "SELECT count(*) FROM shardline.moves")
         return rows and rows[0][0]
@@ -115,9 +123,10 @@ class Cluster:
             self.wait("the drain was not accepted", lambda: self.ask(self.machines[0], drain) is not None)
 
 
-def inflict(cluster, fault, hold_s, rng):
-    steps = fault(cluster, rng.choice(cluster.others(cluster.leaving)), rng)
-    moves, start = cluster.moves(), now()
+def inflict(cluster, fault, hold_s, rng, aim=None, clients=None):
+    moves = cluster.moves()
+    steps = fault(cluster, aim(cluster, clients, rng) if aim else rng.choice(cluster.others(cluster.leaving)), rng)
+    start = now()
     hit = list(next(steps))
     broken = now()
     time.sleep(hold_s)
@@ -136,7 +145,7 @@ def inflict(cluster, fault, hold_s, rng):
     finally:
         names = [machine.name for machine in hit]
         times = {"start": start, "broken": broken, "undone": undone, "end": now()}
-        cluster.record.add("fault", kind=fault.__name__, nodes=names, moves=moves, **times)
+        cluster.record.add("fault", kind=fault.__name__, nodes=names, moves=moves, aim=aim and aim.__name__, **times)
 
 
 def run(args):
@@ -144,14 +153,16 @@ def run(args):
     shell("mkdir /run/disks")
     subprocess.run([args.binary.resolve(), "secret", SECRET], check=True)
     record, rng = Record(args.record / "run.jsonl"), random.Random(args.seed)
-    cluster = Cluster(args.binary.resolve(), args.record.resolve(), record)
+    cluster = Cluster(args.binary.resolve(), args.record.resolve(), record, args.encrypt)
     for _ in range(args.nodes):
         cluster.add()
-    clients = Clients(cluster.addresses, record, args.seed)
-    clients.set_up()
+    clients = AllClients(cluster.addresses, record, args.seed, cluster.binary)
+    with wire.listening(cluster.machines, record):
+        clients.set_up()
     clients.start()
     faults = [fault for fault in FAULTS if not args.faults or fault.__name__ in args.faults.split(",")]
     deadline, deck = now() + args.seconds, []
+    count, aiming, aimed_deck = 0, random.Random(f"{args.seed}/aimed"), []
     try:
         calm_until = now() + args.calm_seconds
         while now() < calm_until:
@@ -166,6 +177,13 @@ def run(args):
             time.sleep(step.uniform(0.5, 2))
             cluster.rebalance(args.nodes, random.Random(step.random()))
             inflict(cluster, deck.pop(), hold_s, step)
+            if (count := count + 1) % args.aimed_every == 0:
+                # With a generator and time of their own, they take nothing from the faults above.
+                aimed_deck, paused = aimed_deck or aiming.sample(AIMED, len(AIMED)), now()
+                (fault, aim), step = aimed_deck.pop(), random.Random(aiming.random())
+                time.sleep(step.uniform(0.5, 2))
+                inflict(cluster, fault, step.choice(HOLD_S), step, aim, clients)
+                deadline += now() - paused
         cluster.settle()
     except Stuck as stuck:
         views = {v: cluster.ask(cluster.machines[0], f"SELECT * FROM shardline.{v}") for v in ("nodes", "shards", "moves")}
@@ -188,6 +206,8 @@ if __name__ == "__main__":
     parser.add_argument("--calm-seconds", type=float, default=10, help="of rebalancing alone, before the first fault")
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--faults", help="only these, with commas between: " + ", ".join(f.__name__ for f in FAULTS))
+    parser.add_argument("--aimed-every", type=int, default=AIMED_EVERY, help="faults between SIGTERMs and blows at the leader")
+    parser.add_argument("--encrypt", choices=["none", "some", "all"], default="some", help="which nodes ask for it")
     args = parser.parse_args()
     if os.getpid() != 1:
         namespaces = ["--net", "--mount", "--pid", "--ipc", "--fork", "--kill-child", "--mount-proc"]

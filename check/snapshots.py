@@ -27,12 +27,13 @@ class Reference:
             self.db.execute(f"CREATE TABLE {table} ({columns})")
             key = "order_id" if "order_id" in columns else columns.split()[0]
             self.db.execute(f"CREATE INDEX {table}_key ON {table} ({key})")
+        self.db.execute(f"CREATE TABLE ledger ({workload.LEDGER_COLUMNS})")
         for table, rows in workload.FIRST_ROWS.items():
             self.apply(workload.copy(table, rows))
 
     def apply(self, statement):
         if "sent" not in statement:
-            return self.db.execute(statement["sql"]).rowcount
+            return self.db.execute(statement.get("replay", statement["sql"])).rowcount
         marks = ", ".join("?" * len(statement["sent"][0]))
         return self.db.executemany(f"INSERT INTO {statement['table']} VALUES ({marks})", statement["sent"]).rowcount
 
@@ -56,7 +57,7 @@ class Stream:
                         own = bag(row for row in statement["rows"] if row[0] == number)
                         if own != reference.answer(statement["query"]):
                             broken("own writes", write, f"{statement['query']} got {own[:4]} for its own stream")
-                elif statement["sql"] not in CONTROL:
+                elif statement["sql"] not in CONTROL and not statement.get("is_aside"):
                     count = reference.apply(statement)
                     if statement.get("count", count) != count:
                         broken("row count", write, f"{statement['count']} and not {count}: {statement['sql'][:120]}")
@@ -68,7 +69,7 @@ class Stream:
         db.execute("ROLLBACK")
 
     def note_answers(self, reference):
-        for name in workload.QUERIES:
+        for name in workload.ALL_QUERIES:
             self.prefixes[name, reference.answer(name)].add(len(self.commits))
 
 

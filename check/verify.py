@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 
 import record
 import snapshots
+import verify_features
 import workload
 
 ERROR_WITHIN_S = 30
@@ -15,7 +16,7 @@ EXAMPLES = 4  # Of each broken promise. One bug can break thousands of answers.
 
 def check_counters(operations, broken):
     """Each commit adds one to the number that it read, so the numbers read tell the whole history of a row."""
-    for counter in range(workload.COUNTERS):
+    for counter in range(workload.COUNTERS + 1):  # The last one counts the changes to the ledger.
         bumps = []
         for operation in operations:
             if operation.get("counter") == counter and "rows" in (operation["statements"][1:] or [{}])[0]:
@@ -52,7 +53,7 @@ def check_waits(operations, faults, broken):
     for operation in operations:
         for statement in operation["statements"]:
             wait_s = statement["end"] - statement["start"]
-            if wait_s <= ERROR_WITHIN_S:
+            if wait_s <= ERROR_WITHIN_S or operation["kind"] in verify_features.COMMANDS:  # Those send many statements.
                 continue
             own = [fault for fault in faults if operation["node"] in fault["nodes"]]
             # A paused node can say nothing. A wide join may work for a long time before anything goes wrong.
@@ -71,10 +72,10 @@ def check_waits(operations, faults, broken):
                 broken("late error", operation, f"none in {wait_s:.1f} s from a node that was cut off")
 
 
-def queries_to_healthy_nodes(operations, faults, drains):
+def queries_to_healthy_nodes(operations, faults, drains, kinds=("read", "wide")):
     """Those sent to a node that no fault touched, while at most one other node was failing."""
     for operation in operations:
-        if operation["kind"] in ("read", "wide"):
+        if operation["kind"] in kinds:
             during = [fault for fault in faults if overlap_s(operation, fault) >= 0]
             is_drained = operation["end"] >= drains.get(operation["node"], float("inf"))
             if not is_drained and all(len(f["nodes"]) == 1 and operation["node"] not in f["nodes"] for f in during):
@@ -93,6 +94,7 @@ def verify(events):
         context = f" [{at - latest['start']:+.1f} s from {latest['kind']} of {','.join(latest['nodes'])}]" if latest else ""
         findings[promise].append(f"{at:.3f} {event.get('kind', '')} on {event.get('node')}: {detail}{context}")
 
+    verify_features.gather_cursors(operations)
     snapshots.check(operations, broken)
     check_counters(operations, broken)
     check_waits(operations, faults, broken)
@@ -120,9 +122,8 @@ def verify(events):
     drains = {event["node"]: event["at"] for event in of("rebalance") if event["what"] == "drain"}
     first_fault = min((fault["start"] for fault in faults), default=0)
     for operation in operations:
-        is_conflict = operation["kind"] == "bump" and operation.get("sqlstate") == "40001"
         is_calm = operation["end"] < min(first_fault, drains.get(operation["node"], first_fault))
-        if is_calm and operation["outcome"] != "ok" and not is_conflict:
+        if is_calm and operation["outcome"] != "ok" and not verify_features.is_expected(operation, operations):
             broken("failure without a fault", operation, operation["error"])
     healthy = list(queries_to_healthy_nodes(operations, faults, drains))
     exposed = [operation for operation, during in healthy if during]
@@ -130,6 +131,16 @@ def verify(events):
     if len(failed) > (1 - LEAST_AVAILABILITY) * len(exposed):
         for operation in failed:
             broken("availability", operation, operation["error"])
+    else:
+        # Counted apart, so that their successes cannot make up for the failures above.
+        others = [o for o, during in queries_to_healthy_nodes(operations, faults, drains, verify_features.READS) if during]
+        others_failed = [operation for operation in others if operation["outcome"] != "ok"]
+        if len(failed + others_failed) > (1 - LEAST_AVAILABILITY) * len(exposed + others):
+            for operation in failed + others_failed:
+                broken("availability", operation, operation["error"])
+        figures["other reads on healthy nodes while one fails"] = len(others)
+        figures["other reads on healthy nodes while one fails, failed"] = len(others_failed)
+    verify_features.check(of, operations, drains, broken, figures)
     figures["queries to healthy nodes while one fails"] = len(exposed)
     figures["queries to healthy nodes while one fails, failed"] = len(failed)
     figures["queries between faults"] = len(healthy) - len(exposed)
@@ -145,6 +156,8 @@ def gaps(events):
     """What a record must hold, lest a cluster pass by refusing everything."""
     succeeded = {event["kind"] for event in events if event.get("outcome") == "ok" and not event.get("is_final")}
     missing = [f"no {kind} succeeded" for kind in sorted(KINDS - succeeded)]
+    ever = {event["kind"] for event in events if event.get("outcome") == "ok"}  # A short run has few of these.
+    missing += [f"no {kind} succeeded" for kind in sorted(verify_features.KINDS - ever)]
     missing += [f"no {name} was recorded" for name in {"fault", "memory", "rebalance"} - {event["event"] for event in events}]
     return missing + ([] if any(event.get("is_final") for event in events) else ["no final reads"])
 

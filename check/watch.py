@@ -4,6 +4,7 @@ import re
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from record import Record, now
@@ -11,15 +12,29 @@ from record import Record, now
 SAMPLE_S = 0.02
 
 
+def anonymous_bytes(pid):
+    found = re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
+    return int(found[1]) * 1024 if found else 0
+
+
+def clerks_bytes(pid):
+    """The child that answers queries on the catalog lives on the node's budget."""
+    with suppress(OSError):
+        children = [child for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()]
+        return sum(anonymous_bytes(child) for child in children if b"\0clerk" in Path(f"/proc/{child}/cmdline").read_bytes())
+    return 0
+
+
 def watch(process, node, budget_bytes, record):
     """Returns when the process has ended. Each new peak is recorded at once, since the watcher may lose power too."""
     peak = 0
     while process.poll() is None:
         try:
-            found = re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())
+            used = anonymous_bytes(process.pid)
         except OSError:
             continue
-        used = int(found[1]) * 1024 if found else 0
+        if used > min(peak, budget_bytes // 2):  # Looking for children is slow, and a clerk may have far less than half.
+            used += clerks_bytes(process.pid)
         if used > peak:
             peak = used
             record.add("memory", node=node, at=now(), bytes=used, budget_bytes=budget_bytes)

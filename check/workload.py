@@ -49,6 +49,13 @@ QUERIES = {
         FROM orders JOIN items USING (stream, order_id) JOIN payments USING (stream, order_id) WHERE {streams}""",
 }
 
+# See ledger.py. Which of its joins is colocated changes with its distribution.
+LEDGER_COLUMNS = TABLES["orders"][0]
+ALL_QUERIES = QUERIES | {
+    "ledger": """SELECT stream, count(*), sum(order_id % 9973 * amount), sum(quantity), sum(country_id)
+        FROM ledger LEFT JOIN items USING (stream, order_id) JOIN customers USING (customer_id) WHERE {streams} GROUP BY stream"""
+}
+
 WIDE_SETUP = [
     "CREATE TABLE wide (id bigint, next_id bigint, other_id bigint, pad text) DISTRIBUTED BY (id)",
     f"""INSERT INTO wide SELECT g, g * 7919 % {WIDE_ROWS}, g * 104729 % {WIDE_ROWS},
@@ -72,7 +79,7 @@ def wide_answer():
 def query(name, streams=None):
     """A statement that reads the given streams, or all of them."""
     condition = "stream >= 0" if streams is None else f"stream IN ({', '.join(map(str, streams))})"
-    return {"query": name, "streams": streams, "sql": QUERIES[name].format(streams=condition)}
+    return {"query": name, "streams": streams, "sql": ALL_QUERIES[name].format(streams=condition)}
 
 
 def insert(table, rows):
@@ -81,6 +88,41 @@ def insert(table, rows):
 
 def copy(table, rows):
     return {"sql": f"COPY {table} FROM STDIN", "table": table, "sent": rows}
+
+
+def binary_copy(table, rows):
+    types = [column.split()[1] for column in TABLES[table][0].split(",")]
+    return {**copy(table, rows), "sql": f"COPY {table} FROM STDIN (FORMAT binary)", "types": types}
+
+
+def aside(sql, **fields):
+    """A statement that the replay leaves out."""
+    return {"sql": sql, "is_aside": True, **fields}
+
+
+def cursor(read, is_held=False):
+    """The statement that declares it, and those that read it to its end."""
+    declare = {**read, "sql": f"DECLARE c CURSOR {'WITH HOLD ' * is_held}FOR {read['sql']}"}
+    return declare, [aside(sql) for sql in ("FETCH 1 FROM c", "FETCH 7 FROM c", "FETCH ALL FROM c", "CLOSE c")]
+
+
+def orders_and_items(rng, stream, step, count):
+    ids = range(first := (stream * 100 + step) * 10_000, first + count)
+    orders = [(stream, i, rng.randrange(CUSTOMERS), rng.randint(1, 9999)) for i in ids]
+    return orders, [(stream, i, rng.randrange(PRODUCTS), rng.randint(1, 9999)) for i in ids]
+
+
+def with_savepoints(rng, stream, orders, items):
+    """Undoes a part of its work, and recovers from an error, under a cursor that must see none of that."""
+    declare, fetches = cursor(query("census", [stream]))
+    some = lambda: f"stream = {stream} AND order_id % 3 = {rng.randrange(3)}"
+    update = lambda: {"sql": f"UPDATE orders SET amount = amount + {rng.randint(1, 9999)} WHERE {some()}"}
+    divide = f"INSERT INTO orders SELECT stream, order_id, 0, amount / (order_id - {orders[-1][1]}) FROM orders WHERE stream = {stream}"
+    return [
+        insert("orders", orders), declare, {"sql": "SAVEPOINT a"}, update(), copy("items", items), {"sql": "SAVEPOINT b"},
+        {"sql": f"DELETE FROM items WHERE {some()}"}, query("colocated", [stream]), aside(divide, fails_with="22012"),
+        {"sql": f"ROLLBACK TO {rng.choice('ab')}"}, update(), {"sql": "RELEASE a"}, query("census", [stream]), *fetches,
+    ]  # fmt: skip
 
 
 def write(rng, stream, step):
