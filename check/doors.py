@@ -1,31 +1,33 @@
-"""The ways into a cluster other than psycopg: Flight SQL, and the commands that load and back up."""
+"""The ways into a cluster other than psycopg: Flight SQL, and the commands that load, back up and restore."""
 
 import csv
 import re
 import subprocess
 import tempfile
+import time
 from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 
 import adbc_driver_flightsql.dbapi as flightsql
+import psycopg
 import pyarrow
 import pyarrow.dataset
 
 import workload
-from clients import GIVE_UP_S, plain_rows
+from clients import GIVE_UP_S, connect, execute, plain_rows
 
 FLIGHT_PORT = 6433
+RESTORED = "127.0.0.1:5533"
 BATCH_ROWS = 50  # Many batches or files to a load, so that a part of one would show.
 COMMAND_GIVE_UP_S = 300  # A command sends many statements, and each may meet a fault.
 
 
 class Refused(Exception):
-    """Without a SQLSTATE, nothing is known about the outcome."""
-
     def __init__(self, text, sqlstate=None):
         super().__init__(text)
         self.sqlstate = sqlstate
+        self.is_certain = sqlstate not in (None, "40003") or "nothing was loaded" in text
 
 
 def column_names(table):
@@ -73,7 +75,7 @@ class Command:
     def __init__(self, address, binary):
         self.dsn, self.binary = f"postgresql://shardline@{address}/shardline", binary
         self.directory = tempfile.TemporaryDirectory()
-        self.path = Path(self.directory.name)
+        self.path, self.restored = Path(self.directory.name), None
 
     def execute(self, statement):
         if "sent" in statement:
@@ -83,9 +85,28 @@ class Command:
                     csv.writer(file).writerows([column_names(statement["table"]), *rows[i : i + BATCH_ROWS]])
             self.run(statement, "load", statement["table"], self.path)
             statement["count"] = len(statement["sent"])
+        elif statement.get("is_restored"):
+            self.ask_restored(statement)
         else:
             self.run(statement, "backup", self.path / "backup")
             statement["count"], statement["rows"] = -1, self.census()
+
+    def ask_restored(self, statement):
+        """Asks a new cluster of one node, into which the backup is restored first."""
+        try:
+            if not self.restored:
+                command = [self.binary, "node", "--init", "--data", self.path / "node", "--memory", "512MiB", "--threads", "2"]
+                self.restored = subprocess.Popen([*command, "--sql", RESTORED, "--listen", "7533"], stderr=subprocess.DEVNULL)
+                for _ in range(600):
+                    with suppress(psycopg.Error), connect(RESTORED):
+                        break
+                    time.sleep(0.1)
+                self.dsn = f"postgresql://shardline@{RESTORED}/shardline"
+                self.run(statement, "restore", self.path / "backup")
+            with connect(RESTORED, 30) as connection:
+                execute(connection, statement)
+        except psycopg.Error as error:
+            raise Refused(str(error), error.sqlstate) from error
 
     def run(self, statement, *words):
         try:
@@ -102,7 +123,7 @@ class Command:
         """The query of that name, over the backup's files."""
         totals = defaultdict(lambda: [0, 0])
         for number, table in enumerate(["orders", "items", "payments", "notes"], 1):
-            files = [str(path) for path in self.path.rglob("*.parquet") if path.parent.name.split(".")[-1] == table]
+            files = [str(path) for path in self.path.rglob("*.parquet") if path.parent.name.split("-")[-1] == table]
             columns = ["stream", "order_id", column_names(table)[-1]]
             for batch in pyarrow.dataset.dataset(files).to_batches(columns=columns) if files else []:
                 for stream, order_id, value in zip(*batch.to_pydict().values()):
@@ -111,4 +132,7 @@ class Command:
         return [[*key, *total] for key, total in totals.items()]
 
     def close(self):
+        if self.restored:
+            self.restored.kill()
+            self.restored.wait()
         self.directory.cleanup()

@@ -74,7 +74,7 @@ class AllClients(Clients):
                     statement["end"] = now()
         except doors.Refused as error:
             may_commit = statement is statements[-1] and statement["sql"] != "ROLLBACK" and not statement.get("has_bad_row")
-            outcome = "unknown" if may_commit and error.sqlstate in (None, "40003") else "failed"
+            outcome = "unknown" if may_commit and not error.is_certain else "failed"
             fields.update(sqlstate=error.sqlstate, error=str(error)[:400])
         sent = [statement for statement in statements if "start" in statement]
         self.record.add("operation", kind=kind, node=node, start=start, end=now(), outcome=outcome, statements=sent, **fields)
@@ -154,7 +154,10 @@ class AllClients(Clients):
             self.send_through(doors.Flight, rng, kind, [self.some_query(rng)], **fields)
 
     def back_up(self, rng, **fields):
-        self.send_through(doors.Command, rng, "backup", [{**workload.query("census"), "sql": "shardline backup"}], **fields)
+        statements = [{**workload.query("census"), "sql": "shardline backup"}]
+        if "is_final" in fields:
+            statements += [{**workload.query(name), "is_restored": True} for name in workload.ALL_QUERIES]
+        self.send_through(doors.Command, rng, "backup", statements, **fields)
 
     def change_user(self, rng, **fields):
         """After each acknowledged change, tries on some node what it should have allowed or forbidden."""

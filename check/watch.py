@@ -1,6 +1,7 @@
 """Records a node's peak of anonymous resident memory. As a program: watch.py FILE NAME BUDGET_MIB COMMAND..."""
 
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -44,5 +45,10 @@ def watch(process, node, budget_bytes, record):
 if __name__ == "__main__":
     path, name, budget_mib, *command = sys.argv[1:]
     record, process = Record(path), subprocess.Popen(command)
+    terminated = []
+    signal.signal(signal.SIGTERM, lambda *_: (terminated.append(now()), process.terminate()))
     watch(process, name, int(budget_mib) << 20, record)
-    record.add("incident", node=name, at=now(), what=f"exited by itself with {process.returncode}")
+    if terminated:
+        record.add("stop", node=name, at=terminated[0], seconds=now() - terminated[0], code=process.returncode)
+    else:
+        record.add("incident", node=name, at=now(), what=f"exited by itself with {process.returncode}")
