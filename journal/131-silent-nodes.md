@@ -43,4 +43,4 @@ The 0.25 s are a transaction's two writes, which still offer their segments to t
   unanswered casts doubt too, whoever ended it, and the longest wait of the twelve is 3.8 s.
 - An unrelated change moved the timing, and one seed took 7.8 s. A deaf leader finds everybody else silent, and can still tell them so.
   Now a leader that has not heard a majority for two seconds spreads no doubts. Of 64 seeds, 8 failed before and 3 still do (31, 41
-  and 49): nothing waits more than 3.8 s in them, but a statement sent over 5 s after the fault still waits 2.3 to 3.4 s.
+  and 49): nothing waits more than 3.8 s in them, but a statement sent over 5 s after the fault still waits 2.3 to 3.4 s. [Entry 171](171-one-slow-link.md) ends that.

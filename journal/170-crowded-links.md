@@ -32,4 +32,4 @@ that node's failure domain, if every shard has a copy elsewhere, and asks the le
 ## The second run (`9ed8481`)
 With even links, 110 queries took one attempt each. A machine destroyed at 6,000 queries an hour cost no query more than two attempts, though the longest
 still waited 12.8 s. But with one machine's link ten times slower, 9 of 50 queries took from 2 to 22 attempts, and up to 20 s. We did not keep the logs. Our guess is
-that probes, too, are lost in that machine's queue, and that its nodes then spread doubts of healthy ones. It is open.
+that probes, too, are lost in that machine's queue, and that its nodes then spread doubts of healthy ones. [Entry 171](171-one-slow-link.md) has what it was.
