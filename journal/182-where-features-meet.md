@@ -8,6 +8,7 @@ tests. Somebody who wrote none of them read them together, and tried them togeth
 | 12,080 random statements: savepoints, ADD and RENAME COLUMN, SET DISTRIBUTED, TRUNCATE, COPY, UPDATE, DELETE, views, errors | PostgreSQL 15 | 0 |
 | 2,608 joins of every kind on hot and NULL keys, with forced strategies, false estimates and 1 MB of memory | DuckDB | 0 |
 | 1,381 commits of three writers, beside 62 new columns, 39 new distributions, 9 restarts, and growth from 3 nodes to 9 | each writer's own ledger | 0 |
+| 1,307 joins that read local copies, while the copies were killed, paused, wiped, rolled back and robbed of files | the confirmed writes | 0 |
 
 ## Two bugs, both found by reading, and both about savepoints
 
