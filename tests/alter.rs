@@ -236,3 +236,28 @@ async fn a_death_in_the_middle_of_a_change_leaves_the_old_table_or_the_new() {
     assert_eq!([client.row(distribution).await, client.row(TOTALS).await], ["BY (k)", &totals]);
     assert_placed(&client).await;
 }
+
+#[tokio::test]
+async fn a_view_is_renamed_unless_that_would_break_or_undo_another_definition() {
+    let cluster = Cluster::start(1).await;
+    let (client, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    client.run("CREATE SCHEMA s; CREATE TABLE t AS SELECT 1 AS a; CREATE VIEW v AS SELECT a FROM t").await;
+    client.run("ALTER TABLE v RENAME TO w; ALTER VIEW w SET SCHEMA s").await;
+    assert_eq!(client.row("TABLE s.w").await, "1");
+    for (sql, state) in [
+        ("TABLE v", "42P01"),
+        ("ALTER VIEW t RENAME TO u", "42809"),
+        ("ALTER VIEW s.w RENAME TO w", "42P07"),
+        ("ALTER VIEW s.w RENAME a TO b", "0A000"),
+        ("DROP TABLE t", "2BP01"),
+    ] {
+        assert_eq!(client.state(sql).await, state, "{sql}");
+    }
+    for meanwhile in ["CREATE OR REPLACE VIEW s.w AS SELECT 2 AS a", "CREATE VIEW reader AS SELECT a FROM s.w"] {
+        client.run("BEGIN; ALTER VIEW s.w RENAME TO x").await;
+        other.run(meanwhile).await;
+        assert_eq!(client.state("COMMIT").await, "40001", "{meanwhile}");
+    }
+    assert_eq!(client.state("ALTER VIEW s.w RENAME TO x").await, "0A000");
+    assert_eq!(client.row("TABLE reader").await, "2");
+}

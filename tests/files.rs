@@ -72,6 +72,7 @@ async fn a_bad_row_is_named_and_leaves_nothing_behind() {
         ("id,note\n1,\"two\nlines\"\n,none\n".into(), "bad.csv, line 4"),
         ("id,note\n1,a,b\n".into(), "extra data"),
         ("id,note\n1,\"open\n".into(), "unterminated"),
+        ("id;note\n1;a\n".into(), "--delimiter"),
         ("id,colour\n".into(), "bad.csv has a column \"colour\""),
         ("note\na\n".into(), "bad.csv has no column \"id\""),
         // Only the node knows that this is too long for it.
@@ -116,6 +117,7 @@ async fn every_type_comes_back_from_an_export() {
     };
 
     assert!(tool(&cluster, &["export", "SELECT * FROM every", "out"]).await.unwrap().starts_with("Exported 3 rows"));
+    assert!(tool(&cluster, &["export", "every", "out.json"]).await.unwrap_err().contains("must end in .parquet"));
     tool(&cluster, &["load", "again", "out", "--create"]).await.unwrap();
     assert_eq!(rows("again").await, rows("every").await);
     assert_eq!(definition("again").await, definition("every").await);

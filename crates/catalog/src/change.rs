@@ -54,6 +54,8 @@ pub enum Change {
         statistics: Bytes,
     },
     User(UserChange),
+    /// As `Expect`, for a view.
+    ExpectView(Arc<View>),
 }
 
 /// One step in moving or repairing copies.

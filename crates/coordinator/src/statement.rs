@@ -205,6 +205,10 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         Statement::CreateView { view, or_replace } => {
             change_all(vec![Change::CreateView { view, replace: or_replace }], "CREATE VIEW")
         }
+        Statement::RenameView { old, new } => {
+            let (drop, create) = (Change::DropView(old.name.clone()), Change::CreateView { view: new, replace: false });
+            change_all(vec![Change::ExpectView(old), create, drop], "ALTER VIEW")
+        }
         Statement::User(command) => users::perform(run, transaction, command).await,
         Statement::DrainNode { name } => {
             // A node that came back with an empty disk has its predecessor's name.

@@ -62,7 +62,7 @@ impl View {
     pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
         let matters = |change: &&Change| match change {
             Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
-            Change::User(_) | Change::Expect(_) => false,
+            Change::User(_) | Change::Expect(_) | Change::ExpectView(_) => false,
             _ => !tables.is_empty(),
         };
         self.uncommitted.iter().filter(matters).cloned().collect()

@@ -93,6 +93,10 @@ impl CsvFile {
             first.lines.remove(0);
         }
         ensure!(!names.concat().contains('\0'), "{} is not in UTF-8", chunks.name);
+        if let ([name], None) = (&names[..], dialect.delimiter) {
+            let hint = "has one column, with ; or | or a tab in its name. Say which is the --delimiter";
+            ensure!(!name.contains([';', '|', '\t']), "{} {hint}", chunks.name);
+        }
         chunks.first = Some(first).filter(|first| !first.lines.is_empty());
         Ok(Some(Self { layout: Layout { options, names, has_header: !dialect.no_header }, chunks }))
     }

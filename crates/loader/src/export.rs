@@ -52,6 +52,8 @@ impl Export {
         let (location, named) = (Location::parse(&self.destination)?, Format::of(&self.destination));
         let is_compressed = [".gz", ".zst"].iter().any(|end| self.destination.ends_with(end));
         ensure!(!is_compressed, "compressed CSV is not supported. Parquet is compressed");
+        let is_other = [".json", ".jsonl", ".xlsx", ".txt", ".arrow"].iter().any(|end| self.destination.ends_with(end));
+        ensure!(!is_other, "a file's name must end in .parquet, .csv or .tsv. Any other name would be a folder's");
         location.check_unused().await?;
         let connection = self.address.connect().await?;
         connection.run("BEGIN READ ONLY").await?;

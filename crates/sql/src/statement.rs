@@ -57,6 +57,10 @@ pub enum Statement {
         view: Arc<View>,
         or_replace: bool,
     },
+    RenameView {
+        old: Arc<View>,
+        new: Arc<View>,
+    },
     DrainNode {
         name: String,
     },

@@ -44,7 +44,7 @@ impl Snapshot {
                 self.put_table(Arc::new(table.clone()))?;
                 self.clear(table.id)?;
             }
-            Change::Expect(_) => {}
+            Change::Expect(_) | Change::ExpectView(_) => {}
             Change::AlterTable(table) => {
                 self.tables.remove(&table.id).ok_or_else(table_dropped)?;
                 self.put_table(table.clone())?;

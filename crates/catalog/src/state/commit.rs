@@ -124,6 +124,12 @@ impl<'base> Commit<'base> {
             Change::CreateTable(table) => self.create_table(Arc::new(table))?,
             Change::Expect(table) if *self.table(table.id)? != table => return Err(altered(&table).into()),
             Change::Expect(_) => {}
+            Change::ExpectView(view) => {
+                if !matches!(self.draft.get(self.base, &Key::View(view.name.clone())), Some(Record::View(now)) if *now == view)
+                {
+                    return Err(conflict(&format!("view \"{}\" was changed by another statement", view.name)).into());
+                }
+            }
             Change::AlterTable(table) => {
                 if !self.table(table.id)?.is_called(&table.full_name()) {
                     self.claim_name(&table.full_name(), false)?;

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    Expr, Result, SqlState, Table,
+    Error, Expr, FullName, Result, SqlState, Table, View,
     logical::{Logical, Query},
 };
 
 use super::{
     Binder, fail,
+    relations::Named,
     statements::{check_width, distribution},
 };
 use crate::{
@@ -18,16 +19,43 @@ use crate::{
 };
 
 impl Binder<'_> {
-    pub fn alter_table(&mut self, name: &Name, if_exists: bool, actions: &[Action]) -> Result<Statement> {
+    pub fn alter_table(
+        &mut self,
+        only_view: bool,
+        name: &Name,
+        if_exists: bool,
+        actions: &[Action],
+    ) -> Result<Statement> {
         self.check_database(name)?;
         if if_exists && self.look_up(name).is_none() {
             return Ok(Statement::AlterTable(None));
         }
+        if let Some((_, Named::View(view))) = self.look_up(name) {
+            return self.rename_view(view, actions);
+        }
         let old = self.table(name)?;
+        if only_view {
+            return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a view"));
+        }
         let mut new = Table::clone(&old);
         actions.iter().try_for_each(|action| self.apply(action, &mut new))?;
         let rows = (new.distribution != old.distribution).then(|| self.all_rows(&old, &new)).transpose()?;
         Ok(Statement::AlterTable(Some(Alteration { old, new, rows })))
+    }
+
+    fn rename_view(&self, old: Arc<View>, actions: &[Action]) -> Result<Statement> {
+        let name = match actions {
+            [Action::Rename(name)] => FullName::new(&old.name.schema, name),
+            [Action::SetSchema(schema)] => self.check_schema(schema).map(|()| FullName::new(schema, &old.name.name))?,
+            _ => return Err(Error::unsupported(format!("changing more than the name of the view \"{}\"", old.name))),
+        };
+        // Views find a table again by its id, but another view only by its name.
+        let reads_it = |view: &&Arc<View>| view.sources.iter().any(|it| it.table.is_none() && it.name == old.name);
+        if let Some(reader) = self.schema.views().find(reads_it) {
+            return Err(Error::unsupported("renaming a view that another view reads")
+                .with_detail(format!("{} depends on it.", reader.name)));
+        }
+        Ok(Statement::RenameView { new: Arc::new(View { name, ..View::clone(&old) }), old })
     }
 
     fn apply(&self, action: &Action, table: &mut Table) -> Result<()> {

@@ -42,7 +42,9 @@ impl Binder<'_> {
             }
             Syntax::CreateView(definition) => self.create_view(definition),
             Syntax::Drop { views, names, if_exists, cascade } => self.drop(*views, names, *if_exists, *cascade),
-            Syntax::AlterTable { name, if_exists, actions } => self.alter_table(name, *if_exists, actions),
+            Syntax::AlterTable { only_view, name, if_exists, actions } => {
+                self.alter_table(*only_view, name, *if_exists, actions)
+            }
             Syntax::CreateSchema { name, .. } if name.starts_with("pg_") || SYSTEM_SCHEMAS.contains(&name.as_str()) => {
                 fail(SqlState::RESERVED_NAME, format!("unacceptable schema name \"{name}\""))
             }

@@ -1,4 +1,4 @@
-//! The grammar of ALTER TABLE.
+//! The grammar of ALTER TABLE and ALTER VIEW.
 
 use model::{Error, Result, TableColumn};
 use sqlparser::tokenizer::Token;
@@ -17,7 +17,8 @@ pub enum Action {
 impl Reader<'_> {
     /// After ALTER.
     pub fn alter(&mut self) -> Result<Syntax> {
-        if !self.eat("table") {
+        let only_view = self.eat("view");
+        if !only_view && !self.eat("table") {
             return Err(Error::unsupported(format!("ALTER {}", self.word()?.to_uppercase())));
         }
         let if_exists = self.eat("if exists");
@@ -35,7 +36,7 @@ impl Reader<'_> {
         } else {
             self.list(Self::action)?
         };
-        Ok(Syntax::AlterTable { name, if_exists, actions })
+        Ok(Syntax::AlterTable { only_view, name, if_exists, actions })
     }
 
     /// One of those that may come in a list.

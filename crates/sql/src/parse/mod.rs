@@ -158,7 +158,7 @@ pub enum Syntax {
     CreateTable { name: Name, if_not_exists: bool, contents: Contents, distributed: Distributed },
     CreateView(ViewDefinition),
     Drop { views: bool, names: Vec<Name>, if_exists: bool, cascade: bool },
-    AlterTable { name: Name, if_exists: bool, actions: Vec<Action> },
+    AlterTable { only_view: bool, name: Name, if_exists: bool, actions: Vec<Action> },
     CreateSchema { name: String, if_not_exists: bool },
     DropSchema { names: Vec<String>, if_exists: bool, cascade: bool },
     Truncate(Vec<Name>),
