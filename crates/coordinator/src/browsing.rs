@@ -1,7 +1,9 @@
 //! Statements on `pg_catalog` and `information_schema`, which the clerk answers from what we tell it of the snapshot.
 
+use std::collections::HashMap;
+
 use introspection::{Answer, Inventory, Kind, Relation, Role};
-use model::{Error, FullName, Result, Right, SYSTEM_SCHEMAS};
+use model::{Error, FullName, Result, Right, SYSTEM_SCHEMAS, ViewSource};
 use sql::{Parameters, Parsed};
 
 use crate::{statement::Scope, system, transaction::View};
@@ -41,11 +43,19 @@ fn inventory(scope: &Scope, view: &View) -> Inventory {
             bytes: snapshot.size(table.id).bytes,
         },
     });
+    let by_origin: HashMap<_, _> = snapshot.tables().map(|table| (table.origin, table)).collect();
+    let present_name = |source: &ViewSource| match source.table.and_then(|origin| by_origin.get(&origin)) {
+        Some(table) => [table.schema.clone(), table.name.clone()],
+        None => [source.name.schema.clone(), source.name.name.clone()],
+    };
     let views = snapshot.views().map(|defined| Relation {
         schema: defined.name.schema.clone(),
         name: defined.name.name.clone(),
         columns: defined.columns.clone(),
-        kind: Kind::View { text: system::definition(scope, view, defined) },
+        kind: Kind::View {
+            text: system::definition(scope, view, defined),
+            reads: defined.sources.iter().map(present_name).collect(),
+        },
     });
     let role = |name: &str, right| Role { name: name.into(), right };
     let mut roles: Vec<_> = snapshot.users().map(|user| role(&user.name, user.right)).collect();

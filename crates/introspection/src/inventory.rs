@@ -33,13 +33,10 @@ pub struct Relation {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Kind {
     /// `bytes` are those of one copy.
-    Table {
-        id: TableId,
-        distribution: Distribution,
-        rows: u64,
-        bytes: u64,
-    },
+    Table { id: TableId, distribution: Distribution, rows: u64, bytes: u64 },
     View {
         text: String,
+        /// The schema and the name of each table and view that it reads.
+        reads: Vec<[String; 2]>,
     },
 }

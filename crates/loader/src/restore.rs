@@ -86,7 +86,10 @@ async fn write(connection: &Connection, root: &Location, manifest: &Manifest) ->
     connection.run("SET search_path = public").await?;
     let tables = manifest.tables.iter().map(|table| &table.statement);
     for statement in manifest.schemas.iter().chain(tables).chain(&manifest.views) {
-        connection.run(statement).await.with_context(|| statement.lines().next().unwrap_or_default().to_owned())?;
+        connection
+            .run(statement)
+            .await
+            .with_context(|| statement.lines().next().unwrap_or_default().trim_end_matches(" (").to_owned())?;
     }
     let files = checked_files(root, manifest).await?;
     let progress = byte_bar(String::new(), manifest.bytes());

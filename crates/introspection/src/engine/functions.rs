@@ -170,7 +170,7 @@ fn format_type(call: &Call) -> Result<Option<String>> {
 
 fn view_text(call: &Call) -> Result<Option<String>> {
     Ok(call.relation()?.and_then(|relation| match &relation.kind {
-        Kind::View { text } => Some(text.clone()),
+        Kind::View { text, .. } => Some(text.clone()),
         Kind::Table { .. } => None,
     }))
 }

@@ -3,6 +3,8 @@
 //! The library has its own `pg_class` and `pg_attribute`, but they know no sizes or type modifiers, and number tables
 //! in the order in which one process meets them. So we fill in what describes our cluster, with PostgreSQL 15's columns.
 
+use std::collections::BTreeSet;
+
 use datafusion::{
     arrow::{
         array::{ArrayRef, RecordBatch, new_empty_array},
@@ -15,7 +17,7 @@ use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
 use model::{Right, TableColumn, Type};
 
 use super::{
-    directory::{DATABASE_OID, Directory, OWNER},
+    directory::{DATABASE_OID, Directory, OWNER, hashed_oid},
     library::Library,
     types,
 };
@@ -26,12 +28,14 @@ const VIEWS: &str = include_str!("views.sql");
 
 type Fill = fn(&Directory) -> Result<RecordBatch>;
 
-const FILLED: [(&str, Fill); 7] = [
+const FILLED: [(&str, Fill); 9] = [
     ("pg_attribute", pg_attribute),
     ("pg_class", pg_class),
     ("pg_cursors", pg_cursors),
     ("pg_database", pg_database),
+    ("pg_depend", pg_depend),
     ("pg_namespace", pg_namespace),
+    ("pg_rewrite", pg_rewrite),
     ("pg_roles", pg_roles),
     ("pg_settings", pg_settings),
 ];
@@ -155,6 +159,39 @@ fn pg_attribute(directory: &Directory) -> Result<RecordBatch> {
         .all("attinhcount", 0)
         .each("attcollation", |(.., column)| if is_text(column) { DEFAULT_COLLATION } else { 0 })
         .all("attacl attoptions attfdwoptions attmissingval", no_list())
+        .finish()
+}
+
+/// To PostgreSQL a view is a rule, which here has the OID of its view.
+fn pg_rewrite(directory: &Directory) -> Result<RecordBatch> {
+    Columns::of(directory.relations.iter().filter(|(_, relation)| matches!(relation.kind, Kind::View { .. })))
+        .each("oid", |(oid, _)| **oid)
+        .all("rulename", "_RETURN")
+        .each("ev_class", |(oid, _)| **oid)
+        .all("ev_type", "1")
+        .all("ev_enabled", "O")
+        .all("is_instead", true)
+        .all("ev_qual ev_action", NO_TEXT)
+        .finish()
+}
+
+/// A view's rule is part of the view, and depends on what it reads. Tools learn from this what a CASCADE drops.
+fn pg_depend(directory: &Directory) -> Result<RecordBatch> {
+    let mut rows = BTreeSet::new();
+    for (&view, relation) in &directory.relations {
+        if let Kind::View { reads, .. } = &relation.kind {
+            rows.insert((view, view, "i"));
+            rows.extend(reads.iter().filter_map(|name| directory.relation_oid(name)).map(|read| (view, read, "n")));
+        }
+    }
+    Columns::of(rows)
+        .all("classid", hashed_oid("pg_rewrite"))
+        .each("objid", |(view, ..)| *view)
+        .all("objsubid", 0)
+        .all("refclassid", hashed_oid("pg_class"))
+        .each("refobjid", |(_, read, _)| *read)
+        .all("refobjsubid", 0)
+        .each("deptype", |(.., kind)| *kind)
         .finish()
 }
 
