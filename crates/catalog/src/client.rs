@@ -4,7 +4,7 @@ use bytes::Bytes;
 use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use transport::{Service, Transport};
 
 use crate::{
@@ -26,6 +26,10 @@ const DOUBTED_TIMEOUT: Duration = Duration::from_millis(200);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
+/// A node whose voter was behind or busy reads from another for this long. If it stayed, all nodes would end up with the
+/// leader, which is never behind. Coming back to a voter that is still cut off costs a second.
+const DETOUR: Duration = Duration::from_secs(if cfg!(test) { 2 } else { 30 });
+
 /// Finds a voter that can answer a request.
 pub struct Client {
     me: NodeId,
@@ -34,13 +38,16 @@ pub struct Client {
     /// Who answered last: as the leader, and as any voter.
     leader: Mutex<Option<NodeId>>,
     source: Mutex<Option<NodeId>>,
+    /// When a voter first sent a read elsewhere.
+    detour_began: Mutex<Option<Instant>>,
     /// Who last failed to answer. Finding out that a node is paused takes seconds, so it is asked last.
     silent: Mutex<Option<NodeId>>,
 }
 
 impl Client {
     pub fn new(me: NodeId, transport: Transport, directory: Arc<Directory>) -> Self {
-        Self { me, transport, directory, leader: Mutex::new(None), source: Mutex::new(None), silent: Mutex::new(None) }
+        let (leader, source, detour_began, silent) = Default::default();
+        Self { me, transport, directory, leader, source, detour_began, silent }
     }
 
     /// Fails with `NODE_UNAVAILABLE` if there was no answer, and otherwise with the catalog's refusal.
@@ -51,6 +58,9 @@ impl Client {
     async fn keep_asking<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         let any_voter = request.needed_version().is_some();
         let answered = if any_voter { &self.source } else { &self.leader };
+        if self.detour_began.lock().take_if(|began| began.elapsed() >= DETOUR).is_some() {
+            *self.source.lock() = None;
+        }
         let mut pause = FIRST_PAUSE;
         loop {
             let mut untried = self.candidates(*answered.lock(), any_voter);
@@ -64,6 +74,9 @@ impl Client {
                     Some(Answer::Done(bytes)) => model::decode(&bytes),
                     Some(Answer::Refused(error)) => Err(error),
                     Some(Answer::AskAnother { leader }) => {
+                        if any_voter {
+                            self.detour_began.lock().get_or_insert_with(Instant::now);
+                        }
                         untried.extend(leader);
                         continue;
                     }
@@ -131,4 +144,36 @@ pub fn no_majority() -> Error {
     Error::new(SqlState::NODE_UNAVAILABLE, "the catalog cannot be reached")
         .with_detail("No majority of the catalog's voters answered.")
         .with_hint("Start the nodes that are down, or connect to a node on the other side of the network fault.")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use model::Version;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_goes_back_to_its_own_voter_after_it_was_sent_to_the_leader() {
+        let [leader, own, me] = [1, 2, 4].map(|id| {
+            let transport = Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+            transport.identify(1, NodeId(id));
+            transport
+        });
+        let is_behind = Arc::new(AtomicBool::new(true));
+        let behind = is_behind.clone();
+        leader.serve_calls(Service::Catalog, |_, _: Request| async { Ok(Answer::done(&"leader")) });
+        own.serve_calls(Service::Catalog, move |_, _: Request| {
+            let elsewhere = Answer::AskAnother { leader: Some(NodeId(1)) };
+            std::future::ready(Ok(if behind.load(Relaxed) { elsewhere } else { Answer::done(&"own") }))
+        });
+        let voters = [&leader, &own].map(|voter| (voter.me(), voter.local_address()));
+        let client = Client::new(me.me(), me.clone(), Arc::new(Directory::new(me, &voters)));
+        let source = async || client.ask::<String>(Request::Deletions { after: Version(0), through: Version(0) }).await;
+        assert_eq!(source().await.unwrap(), "leader");
+        is_behind.store(false, Relaxed);
+        sleep(DETOUR).await;
+        assert_eq!(source().await.unwrap(), "own");
+    }
 }

@@ -31,8 +31,8 @@ const READS: usize = 2;
 /// statistics waiting here.
 const UNSENT_BYTES: usize = 8 << 20;
 
-/// No answer counts for more, so that a few nodes that have stopped reading do not hold up the others.
-const LARGEST_SHARE_BYTES: usize = UNSENT_BYTES / 8;
+/// No answer counts for more, so that one node that has stopped reading does not hold up the others.
+const LARGEST_SHARE_BYTES: usize = UNSENT_BYTES / 2;
 
 /// A read that gets no turn in this time is sent to another voter.
 const READ_WAIT: Duration = Duration::from_secs(2);
@@ -112,19 +112,25 @@ mod tests {
 
     #[tokio::test]
     async fn answers_are_made_no_faster_than_the_network_takes_them() {
+        for (answer_bytes, most_bytes) in [(250_000, 10 << 20), (3 << 20, 16 << 20)] {
+            answer_all(answer_bytes, most_bytes).await;
+        }
+    }
+
+    async fn answer_all(answer_bytes: usize, most_bytes: usize) {
         let (desk, made) = (Desk::new(), &Cell::new(0));
         let request = model::encode(&Request::Deletions { after: Version(0), through: Version(0) });
         let answer = |_| async move {
             made.set(made.get() + 1);
-            Ok(Answer::Done(vec![0; 250_000].into()))
+            Ok(Answer::Done(vec![0; answer_bytes].into()))
         };
-        let mut calls: FuturesUnordered<_> = (0..400)
+        let mut calls: FuturesUnordered<_> = (0..100_000_000 / answer_bytes)
             .map(|_| tokio::task::unconstrained(desk.serve(request.clone(), pending(), |_| async { true }, answer)))
             .collect();
         let unsent: Vec<_> = std::iter::from_fn(|| calls.next().now_or_never().flatten()).collect();
-        assert!(made.get() * 250_000 < 10 << 20, "{} answers are in memory", made.get());
+        assert!(made.get() * answer_bytes < most_bytes, "{} answers are in memory", made.get());
         drop(unsent);
-        assert!(calls.all(async |answer| answer.len() > 250_000).await);
+        assert!(calls.all(async |answer| answer.len() > answer_bytes).await);
     }
 
     #[tokio::test]

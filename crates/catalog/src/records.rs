@@ -10,6 +10,8 @@ use crate::{Member, Segment, User};
 ///
 /// Nothing is changed in place: a change is an entry under a later version. So the feed is just the entries after a
 /// node's version, and a move costs the other nodes one entry, not a shard map.
+///
+/// Only statistics have no history. They are large and decide no answer, so every version sees the newest.
 #[derive(Debug, Default, PartialEq)]
 pub struct Records {
     entries: BTreeMap<(Key, Version), Option<Record>>,
@@ -101,11 +103,26 @@ impl Key {
     pub fn is_of_cluster(&self) -> bool {
         matches!(self, Self::Layout | Self::Voters | Self::Member(_) | Self::Shard(_))
     }
+
+    fn has_history(&self) -> bool {
+        !matches!(self, Self::Statistics(_))
+    }
 }
 
 impl Records {
     pub fn extend(&mut self, entries: impl IntoIterator<Item = Entry>) {
         self.entries.extend(entries);
+    }
+
+    /// Adds the key's newest entry, and returns those that it makes needless.
+    pub fn add(&mut self, ((key, version), record): Entry) -> Vec<(Key, Version)> {
+        let mut replaced = Vec::new();
+        if !key.has_history() {
+            let earlier = (key.clone(), Version(0))..(key.clone(), version);
+            replaced.extend(self.entries.extract_if(earlier, |_, _| true).map(|(entry, _)| entry));
+        }
+        self.entries.insert((key, version), record);
+        replaced
     }
 
     pub fn latest(&self, key: &Key) -> Option<&Record> {
@@ -121,7 +138,8 @@ impl Records {
 
     /// The records that a version sees, each with the version that made it.
     pub fn at(&self, version: Version) -> impl Iterator<Item = (&Key, Version, &Record)> {
-        let mut entries = self.entries.iter().filter(move |((_, made), _)| *made <= version).peekable();
+        let seen = self.entries.iter().filter(move |((key, made), _)| *made <= version || !key.has_history());
+        let mut entries = seen.peekable();
         std::iter::from_fn(move || {
             loop {
                 let ((key, made), record) = entries.next()?;

@@ -42,7 +42,9 @@ impl Replica {
         if update.afresh {
             *self = Self::default();
         }
-        self.records.extend(update.entries);
+        for entry in update.entries {
+            self.records.add(entry);
+        }
         self.records.version = update.version;
         let mut followed = std::mem::take(&mut self.manifests);
         for (id, listings) in update.manifests {

@@ -4,7 +4,11 @@
 //! them to the published statistics once they matter. What a keeper has gathered is lost if it crashes, and that is
 //! less than a tenth of the table: statistics decide costs and never answers.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
 
 use catalog::{Change, Snapshot};
 use memory::{Account, Cache};
@@ -121,9 +125,25 @@ impl Shards {
         if self.0.catalog.latest().version() < version {
             self.0.catalog.at(version).await?;
         }
+        self.gather(table, rows).await;
+        // The lock is fair, so all reports that waited for the last publication are gathered before the next.
         let mut gathered = self.0.statistics.gathered.lock().await;
         let latest = self.0.catalog.latest();
-        let published = latest.stats_version(table);
+        gathered.retain(|&table, new| new.published == latest.stats_version(table));
+        let is_full = gathered.len() > GATHERED_TABLES;
+        let is_material =
+            |new: &Gathered| new.published.is_none() || new.rows.rows() * MATERIAL_ONE_IN >= latest.rows(table);
+        match gathered.entry(table) {
+            Entry::Occupied(new) if is_full || is_material(new.get()) => {
+                self.add_to_published(&latest, table, new.remove().rows).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn gather(&self, table: TableId, rows: Collector) {
+        let mut gathered = self.0.statistics.gathered.lock().await;
+        let published = self.0.catalog.latest().stats_version(table);
         let mut new = match gathered.remove(&table).filter(|earlier| earlier.published == published) {
             Some(mut earlier) => {
                 earlier.rows.merge(rows);
@@ -136,13 +156,8 @@ impl Shards {
                 reservation: self.0.statistics.account.reservation(),
             },
         };
-        let is_material = published.is_none() || new.rows.rows() * MATERIAL_ONE_IN >= latest.rows(table);
-        if is_material || gathered.len() >= GATHERED_TABLES {
-            return self.add_to_published(&latest, table, new.rows).await;
-        }
         new.reservation.resize(new.rows.memory_bytes());
         gathered.insert(table, new);
-        Ok(())
     }
 
     /// Publishes the rows that have waited long enough.

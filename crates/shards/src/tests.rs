@@ -385,3 +385,20 @@ async fn small_loads_through_different_nodes_add_up_to_one_new_publication() {
     cluster.load(0, 10_800..11_200).await;
     eventually(async || published().await == (11_200, Some((11_200.0, Value::Int(11_199))))).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn loads_that_end_together_are_published_together() {
+    let cluster = Cluster::start(1, hashed()).await;
+    let (keeper, table) = (&cluster.nodes[0], cluster.table.id);
+    let before = keeper.0.catalog.latest().version();
+    let mut reports = Vec::new();
+    for part in 0..20 {
+        let mut report = statistics::Collector::new([Type::BigInt, Type::Text], part as u64);
+        report.add(&rows(part * 500..(part + 1) * 500, 1).try_next().await.unwrap().unwrap());
+        reports.push(keeper.keep_statistics(table, before, report));
+    }
+    futures::future::try_join_all(reports).await.unwrap();
+    let latest = keeper.0.catalog.latest();
+    assert_eq!(decode::<statistics::Collector>(&latest.stats(table).unwrap()).unwrap().rows(), 10_000);
+    assert!(latest.version().0 - before.0 <= 3, "{} versions", latest.version().0 - before.0);
+}

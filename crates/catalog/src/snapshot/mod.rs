@@ -136,6 +136,7 @@ impl Snapshot {
         self.sizes.get(&table).map_or(Version(0), |(made, _)| *made)
     }
 
+    /// The newest that this node had when it made the snapshot. They may be of a later version.
     pub fn stats(&self, table: TableId) -> Option<Bytes> {
         self.statistics.get(&table).map(|(_, bytes)| bytes.clone())
     }

@@ -163,7 +163,7 @@ impl State {
         for (key, record) in records {
             let entry: Entry = ((key, version), record);
             rows.write(&record_key(&entry.0), &entry)?;
-            self.records.extend([entry]);
+            self.records.add(entry).iter().try_for_each(|replaced| rows.erase(&record_key(replaced)))?;
         }
         self.records.version = version;
         Ok(())

@@ -351,3 +351,30 @@ fn a_node_of_400_is_sent_only_its_part_of_a_load_and_a_join() {
     let bytes = pull_bytes(&bench);
     assert!(bytes < 700, "{bytes}");
 }
+
+#[test]
+fn only_the_newest_statistics_are_kept_and_sent_and_every_version_sees_them() {
+    let (mut bench, mut eager, mut late) = (Bench::new(3), Replica::default(), Replica::default());
+    let first = bench.state.records.version;
+    bench.pull(NodeId(2), &mut late);
+    let statistics = |round: u8| bytes::Bytes::from(vec![round; 100_000]);
+    for round in 0..50 {
+        bench.write(|_| vec![Change::SetStatistics { table: ORDERS, statistics: statistics(round) }]).unwrap();
+        bench.pull(NodeId(1), &mut eager);
+    }
+    let update = bench.state.update(&bench.rows(), NodeId(2), &late.position()).unwrap();
+    assert!(model::encode(&update).len() < 101_000);
+    late.apply(update);
+    for replica in [&mut eager, &mut late] {
+        for version in first.0..=replica.version().0 {
+            assert!(replica.at(Version(version)).unwrap().stats(ORDERS) == Some(statistics(49)));
+        }
+    }
+    assert!(State::load(&bench.rows()).unwrap() == bench.state);
+
+    bench.write(|_| vec![Change::Truncate(ORDERS)]).unwrap();
+    bench.pull(NodeId(1), &mut eager);
+    assert!(eager.latest().stats(ORDERS).is_none());
+    bench.collect();
+    assert!(State::load(&bench.rows()).unwrap().records.latest(&crate::records::Key::Statistics(ORDERS)).is_none());
+}
