@@ -8,7 +8,7 @@ use model::{
 };
 use parking_lot::Mutex;
 
-use crate::{Node, Progress, Terms};
+use crate::{Node, Progress, Terms, precedence::Rank};
 
 /// What one node keeps for an attempt from one stage to the next. Dropping it frees all of it.
 pub struct Participant {
@@ -17,6 +17,7 @@ pub struct Participant {
     pub snapshot: Arc<Snapshot>,
     pub assignment: Arc<Assignment>,
     pub account: Account,
+    pub rank: Arc<Rank>,
     pub exchanges: exchange::Attempt,
     pub progress: Progress,
     pub held: Mutex<HashMap<HeldId, Arc<Spooled>>>,
@@ -45,6 +46,7 @@ impl Participant {
             snapshot,
             assignment,
             account,
+            rank: node.precedence.enter(),
             progress: Progress::default(),
             held: Mutex::default(),
             input: Mutex::default(),
