@@ -12,7 +12,6 @@ mod message;
 mod padding;
 mod participant;
 mod pipeline;
-mod precedence;
 mod progress;
 mod report;
 mod worker;
@@ -46,7 +45,6 @@ struct Node {
     governor: Arc<Governor>,
     /// How many streams of one operator run side by side.
     lanes: usize,
-    precedence: Arc<precedence::Precedence>,
     participants: Mutex<HashMap<AttemptId, Weak<Participant>>>,
 }
 
@@ -60,16 +58,8 @@ impl Executor {
         governor: Arc<Governor>,
         lanes: usize,
     ) -> Self {
-        let node = Arc::new(Node {
-            transport,
-            catalog,
-            shards,
-            exchanges,
-            governor,
-            lanes,
-            precedence: precedence::Precedence::new(lanes),
-            participants: Mutex::default(),
-        });
+        let node =
+            Arc::new(Node { transport, catalog, shards, exchanges, governor, lanes, participants: Mutex::default() });
         let served = node.clone();
         node.transport.serve(Service::Query, move |_, channel| worker::serve(served.clone(), channel));
         Self(node)

@@ -8,7 +8,7 @@ use model::{
 };
 use parking_lot::Mutex;
 
-use crate::{Node, Progress, Terms, precedence::Rank};
+use crate::{Node, Progress, Terms};
 
 /// What one node keeps for an attempt from one stage to the next. Dropping it frees all of it.
 pub struct Participant {
@@ -17,7 +17,6 @@ pub struct Participant {
     pub snapshot: Arc<Snapshot>,
     pub assignment: Arc<Assignment>,
     pub account: Account,
-    pub rank: Arc<Rank>,
     pub exchanges: exchange::Attempt,
     pub progress: Progress,
     pub held: Mutex<HashMap<HeldId, Arc<Spooled>>>,
@@ -46,7 +45,6 @@ impl Participant {
             snapshot,
             assignment,
             account,
-            rank: node.precedence.enter(),
             progress: Progress::default(),
             held: Mutex::default(),
             input: Mutex::default(),

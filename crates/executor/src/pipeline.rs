@@ -114,7 +114,7 @@ impl<'a> Pipelines<'a> {
         };
         let checked = |lane: Batches| {
             let governor = self.participant.node.governor.clone();
-            self.participant.rank.clone().pace(lane.inspect(move |_| governor.check()).boxed())
+            lane.inspect(move |_| governor.check()).boxed()
         };
         let lanes: Vec<_> = lanes.into_iter().map(checked).collect();
         Ok(match self.numbers.get(&std::ptr::from_ref(plan)) {
