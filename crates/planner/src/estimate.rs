@@ -368,13 +368,12 @@ impl Estimate {
         let estimate = |&column: &Column| {
             let Some(call) = calls.iter().find(|call| call.output == column) else {
                 let key = self.of(column);
-                let hot_share = key.hot_share.min(1.0 / key.distinct);
-                return ColumnEstimate {
-                    hot_share,
-                    null_share: key.null_share.min(1.0 / key.distinct),
-                    zipf: 0.0,
-                    ..key
-                };
+                // A common value stays common if the other keys split its rows into many groups.
+                let is_other_key = |it: &&Column| **it != column && calls.iter().all(|call| call.output != **it);
+                let splits = self.groups(&Vec::from_iter(columns.iter().filter(is_other_key).copied()));
+                let left = |share: f64| share.min((drawn(splits, share * self.rows) / rows).max(1.0 / key.distinct));
+                let (hot_share, null_share) = (left(key.hot_share), left(key.null_share));
+                return ColumnEstimate { hot_share, null_share, zipf: 0.0, ..key };
             };
             let guess = ColumnEstimate::guess(column, rows);
             let range_bits = match (call.function, call.args.first()) {
