@@ -38,7 +38,7 @@ refuses a kept cluster that has an empty table.
 **Still open.** A load over 16 connections leaves 16 segments in each shard, which is just what starts a compaction, so the table is
 written twice.
 
-## The leader still passes its budget
+## The leader still passed its budget
 The full load (400 nodes of 128 MiB on one machine, 16 COPYs at once) was run twice more, watched node by node. Both failed with 53200 after about 200 seconds.
 
 | | the leader, before the leap | its peak | any other node |
@@ -55,4 +55,30 @@ the same disk, to be able to try again, so we suspect a stalled fsync. What pile
 | purging large entries from the log | 14 large commits, then 1,600 small ones | 64 MiB at most |
 | any election | the leader stopped for 2.5 s under 16 large commits | 49 MiB at most |
 
-To reproduce it: `shardline bench --nodes 400 --memory 128MiB --gb 69`. A heap profile of the leader is the next thing to try.
+## What heap profiles showed
+All three guesses were wrong, and so was the stalled fsync: on real machines it happened with no election at all. We stopped guessing, built with
+jemalloc's profiler, and ran the load in memory with every fsync blocked for 6 seconds of each 15. There were two causes, one behind the other.
+
+**A Raft entry was as large as its commit.** A COPY leaves a segment in each of 1,600 shards, and each describes itself in 800 bytes. For each
+voter that lacks an entry, the leader reads, decodes and encodes it again: 33 MiB of a heap of 57, at a fifth of the full load. Now a commit goes through Raft in
+parts of 256 segments, which wait on the voters' disks.
+
+**Some commits were twenty times that large.** With only the first fix, voters still reached 128 and 159 MiB, and the profile showed 28 MB of
+segments in a single commit. `shardline.queries` said why: three of the 16 COPYs had run in 17 to 26 turns. More COPYs than slots had been passing the slots
+round every four seconds, and every turn leaves a segment in every shard. Those three were also the last to end, by two minutes.
+
+| change | why |
+|---|---|
+| Loads get half of the heavy slots at most, and give way only to each other | Analysts never wait for a load, so a load need not stop for them. |
+| While its rows keep coming, a COPY's turn lasts as long as all its earlier ones together | The number of turns grows with the logarithm of its time. |
+| A voter reads a commit twice, a part at a time: to check it, and to write it | It never holds one whole. |
+| The coordinator reserves for its transactions' segments, and refuses them at a quarter of its budget | They cannot spill. Keeping them in the catalog instead would lift the limit, but a transaction reads its own rows and tops up their copies; not built. |
+| The rows that a COPY keeps for another attempt are compressed | 350 MB for each COPY of orders, not 3.2 GB. |
+
+| the full load, with blocked fsyncs | the largest node |
+|---|---|
+| commits cut into parts of bytes, and joined again to be applied (`3e49391`) | 128 MiB, and 159 with the profiler |
+| **all of the above** (`bad5efa`) | **77 MiB** |
+
+The second run was slowed by other work and took 575 s, the first 296. Two tests of the second cause that we made on the way showed nothing, since they
+left out the long COPYs of orders. It took the whole load.

@@ -393,3 +393,18 @@ impl Estimate {
 pub fn drawn(values: f64, draws: f64) -> f64 {
     values * -(-draws / values).exp_m1()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hot_value_stays_hot_only_if_another_key_splits_its_rows() {
+        let [customer, product] = [1, 2].map(|id| Column { id: ColumnId(id), ty: Type::BigInt });
+        let hot = ColumnEstimate { hot_share: 0.3, source_rows: 1e6, ..ColumnEstimate::guess(customer, 1e4) };
+        let orders = Estimate { rows: 1e6, most_rows: 1e6, columns: [hot, ColumnEstimate::guess(product, 1e6)].into() };
+        let share = |keys: &[Column]| orders.grouped(&[], keys, orders.groups(keys)).of(customer).hot_share;
+        assert!(share(&[customer]) < 0.001);
+        assert!(share(&[customer, product]) > 0.2);
+    }
+}
