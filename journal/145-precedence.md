@@ -14,7 +14,7 @@ Alone they take 0.4 and 2 s at most. Every query keeps all nodes busy, and a nod
 | factor 8 | 1.3 | 7.4 | 8.9 |
 | *The cluster: the same 279 queries in 150 s, one run each, on a busy machine* | | | |
 | **equal turns** | 3.9 | 4.1 | 6.5 |
-| factor 5 (`PRECEDENCE`) | 4.3 | 14.9 | 7.5 |
+| factor 5 (`b5c7d97`) | 4.3 | 14.9 | 7.5 |
 
 We removed it. The model, which we should have run before writing the code, says that no order helps one class without hurting another as much. It also
 says that equal turns could meet the aims, so the loss is elsewhere. One noisy pair of runs cannot show that precedence is worse, only that it is no cure.
