@@ -56,6 +56,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [110](110-admission.md) Who may run, and what asking costs
 - [111](111-holding-the-budget.md) Holding the process to its budget
 - [112](112-statements-that-grow.md) Statements that grow while they are planned
+- [190](190-spilling-narrow-rows.md) What spilling costs a join of narrow rows
 
 **Writes**
 - [120](120-row-ids.md) Deleting rows from files that never change
@@ -72,6 +73,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [141](141-slow-nodes.md) A node that is merely slow
 - [142](142-growing-by-a-tenth.md) A rebalance that moved everything
 - [143](143-the-full-load.md) The load that took the voters over their budget
+- [144](144-the-leader-of-a-thousand.md) Statistics have no history
+- [145](145-precedence.md) Who goes first on a node
 
 **The independent check**
 - [150](150-independent-check.md) An independent check of the promises
@@ -80,10 +83,38 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [160](160-replan-example.txt) A plan that changed in mid-flight
 - [161](161-what-each-technique-earns.md) What each way to send less earns
 - [162](162-skew-samples-and-fetching.md) Hot keys, samples, fetching, and how wide a shuffle is
+- [163](163-local-copies.md) Not sending a node the rows that it has a copy of
+- [164](164-plans-for-400-nodes.md) The dearest queries on 400 nodes
+- [165](165-hot-keys-in-outer-joins.md) Hot keys under outer joins, and rows that become hot
 
 **Real machines**
 - [170](170-crowded-links.md) A crowded link is not a dead node
+- [171](171-one-slow-link.md) One slow link
+- [172](172-bytes-in-flight.md) How much may be on its way
 
 **Found in review**
 - [180](180-failed-means-never.md) "Failed" must mean never applied
 - [181](181-two-holders-one-machine.md) Two holders on one machine
+- [182](182-where-features-meet.md) Where features meet
+
+**Clients, and changing tables**
+- [200](200-the-catalog-for-tools.md) pg_catalog: DataFusion in a process of its own
+- [201](201-idle-memory.md) Linking at a fixed address
+- [202](202-cursors-and-savepoints.md) Cursors and savepoints cost almost nothing here
+- [205](205-changing-a-table.md) Changing a table while it is read and written
+- [206](206-a-profile-for-every-query.md) A profile for every query, at no cost in bytes
+- [207](207-advice.md) Advice on how to distribute a table
+- [210](210-flight-sql.md) Flight SQL: Arrow's messages, our own conversation
+
+**Running a cluster**
+- [215](215-stopping.md) Stopping a node so that nobody notices
+- [216](216-console.md) The console: where its data comes from, and who may ask
+
+**Security**
+- [220](220-users-and-logins.md) Users, logins and the first admin
+- [221](221-nodes-prove-themselves.md) Nodes prove themselves, and what that costs
+- [222](222-fuzzing-the-listeners.md) What fuzzing the listeners found
+
+**Files and backups**
+- [225](225-one-connection-for-a-load.md) A load converts on many threads, and sends on one connection
+- [226](226-a-backup-is-a-client.md) A backup is made by a client

@@ -8,7 +8,7 @@ use super::{
     function::{Call, no_such_function},
     query::Order,
     refuse,
-    scope::Clause,
+    scope::{Block, Clause},
 };
 use crate::lower::tree;
 
@@ -58,14 +58,19 @@ impl Recipe {
 impl Binder<'_> {
     pub fn aggregate(&mut self, call: &Call) -> Result<Expr> {
         let (windows, had_series) = (self.block().windows.len(), self.block().has_series);
+        let cte_reads = self.correlated_cte_reads;
         let (args, mut order) = (self.exprs(call.args.iter().copied())?, self.orders(call.order)?);
         let filter = self.aggregate_filter(call)?;
         refuse(&[(self.block().has_series != had_series, "generate_series inside an aggregate")])?;
         if self.block().windows.len() > windows {
             return fail(SqlState::GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
         }
-        let level =
-            self.owner(args.iter().chain(&filter).chain(order.iter().map(|key| &key.expr)), "aggregate functions")?;
+        let inputs = args.iter().chain(&filter).chain(order.iter().map(|key| &key.expr));
+        // PostgreSQL does not count what a WITH query reads towards the owner, and ours is written out in place by now.
+        if self.correlated_cte_reads > cte_reads && self.reading_level(inputs.clone()) + 1 < self.blocks.len() {
+            return Err(Error::unsupported("an aggregate that reads only outer columns, through a WITH query"));
+        }
+        let level = self.owner(inputs, "aggregate functions")?;
         let positions: Option<Vec<_>> = order.iter().map(|key| args.iter().position(|arg| *arg == key.expr)).collect();
         let recipe = self.recipe(call, args, filter)?;
         if call.distinct {
@@ -192,18 +197,25 @@ impl Binder<'_> {
     }
 
     /// An aggregate belongs to the innermost block whose columns it reads, even if it is written in a subquery.
-    fn owner<'e>(&self, args: impl Iterator<Item = &'e Expr>, what: &str) -> Result<usize> {
-        let read: Vec<_> = args.flat_map(|arg| self.reads(arg)).collect();
-        let aggregated = |block: &super::scope::Block| block.aggregates.iter().any(|part| read.contains(&part.output));
-        let owns =
-            |block: &super::scope::Block| read.iter().any(|column| block.scope.has(*column)) || aggregated(block);
-        let level = self.blocks.iter().rposition(owns).unwrap_or(self.blocks.len() - 1);
+    fn owner<'e>(&self, args: impl Iterator<Item = &'e Expr> + Clone, what: &str) -> Result<usize> {
+        let (level, read) = (self.reading_level(args.clone()), Vec::from_iter(args.flat_map(|arg| self.reads(arg))));
         match self.blocks[level].clause {
             Clause::Plain(place) => fail(SqlState::GROUPING_ERROR, format!("{what} are not allowed in {place}")),
-            _ if aggregated(&self.blocks[level]) => {
+            _ if has_aggregate_among(&self.blocks[level], &read) => {
                 fail(SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested")
             }
             _ => Ok(level),
         }
     }
+
+    fn reading_level<'e>(&self, args: impl Iterator<Item = &'e Expr>) -> usize {
+        let read: Vec<_> = args.flat_map(|arg| self.reads(arg)).collect();
+        let owns =
+            |block: &Block| read.iter().any(|&column| block.scope.has(column)) || has_aggregate_among(block, &read);
+        self.blocks.iter().rposition(owns).unwrap_or(self.blocks.len() - 1)
+    }
+}
+
+fn has_aggregate_among(block: &Block, columns: &[Column]) -> bool {
+    block.aggregates.iter().any(|part| columns.contains(&part.output))
 }

@@ -63,6 +63,8 @@ struct Binder<'a> {
     blocks: Vec<scope::Block>,
     /// The WITH queries that are visible, outermost first.
     ctes: Vec<(String, Rows)>,
+    /// How often one has been read that itself reads an enclosing query.
+    correlated_cte_reads: usize,
     /// The views that are being expanded, outermost first. The last says what names mean.
     open_views: Vec<Arc<View>>,
     /// The view whose definition this is, and what its own text has named so far.
@@ -95,6 +97,7 @@ impl<'a> Binder<'a> {
             builder: Builder::default(),
             blocks: Vec::new(),
             ctes: Vec::new(),
+            correlated_cte_reads: 0,
             open_views: Vec::new(),
             defined_view: None,
             respellings: None,
