@@ -204,9 +204,8 @@ impl Retries {
         let is_new = !self.avoided.contains(&node);
         self.full_disks += 1;
         self.avoided.push(node);
-        is_new
-            && self.full_disks <= FULL_DISKS_SPARED
-            && Assignment::new(self.snapshot.shard_map(), &self.avoided).is_ok()
+        self.make_do();
+        is_new && self.full_disks <= FULL_DISKS_SPARED && self.avoided.contains(&node)
     }
 
     fn avoid(&mut self, node: NodeId) {

@@ -34,6 +34,9 @@ pub struct Address {
     ca: Option<PathBuf>,
 }
 
+const KEEPALIVE_EVERY: std::time::Duration = std::time::Duration::from_secs(5);
+const KEEPALIVES: u32 = 6;
+
 pub struct Connection {
     pub client: Client,
 }
@@ -46,7 +49,9 @@ pub struct Relation {
 
 impl Address {
     pub async fn connect(&self) -> Result<Connection> {
-        let config = self.config()?;
+        let mut config = self.config()?;
+        // A node that loses its power says nothing, and by default the kernel would first ask after two hours.
+        config.keepalives_idle(KEEPALIVE_EVERY).keepalives_interval(KEEPALIVE_EVERY).keepalives_retries(KEEPALIVES);
         let mut roots = rustls::RootCertStore::empty();
         if let Some(file) = &self.ca {
             let certificates = CertificateDer::pem_file_iter(file).and_then(Iterator::collect::<Result<Vec<_>, _>>);

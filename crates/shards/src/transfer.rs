@@ -148,6 +148,8 @@ impl Shards {
         // While some holder may yet have it, the segment is not lost.
         let mut states = failures.iter().map(|(_, error)| error.state);
         let state = states.find(|&state| state != SqlState::DATA_CORRUPTED).unwrap_or(SqlState::DATA_CORRUPTED);
+        // It is this copy that fails, not a query that spills too much, so others are tried as after any fault of a disk.
+        let state = if state == SqlState::DISK_FULL { SqlState::IO_ERROR } else { state };
         let message = format!("node {} cannot get a sound copy of a segment of shard {}", self.0.me, segment.shard);
         Err(Error::new(state, message).with_detail(detail.join(" ")).blaming(self.0.me))
     }

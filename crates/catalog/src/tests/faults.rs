@@ -256,3 +256,29 @@ async fn a_rolling_restart_never_leaves_the_catalog_without_a_majority() {
     }
     assert_eq!(cluster.count(leader, &table).await.unwrap(), 240);
 }
+
+#[tokio::test]
+async fn the_only_voter_that_may_stand_catches_up_with_the_others_term() {
+    let mut cluster = Cluster::start(3).await;
+    let table = cluster.create_table(0, "orders").await;
+    let leader = cluster.leader().await;
+    let others = [(leader + 1) % 3, (leader + 2) % 3];
+    for node in others {
+        cluster.stop(node).await;
+    }
+    // The leader's log becomes the longest.
+    let _ = tokio::time::timeout(Duration::from_secs(1), cluster.node(leader).propose(Command::BeginWrite)).await;
+    cluster.stop(leader).await;
+
+    // It hears the others before their term rises, as when they fence off a voter that is slow to start.
+    let [opening, first, second] = [leader, others[0], others[1]].map(|node| cluster.begin_opening(node, false));
+    tokio::time::sleep(Duration::from_millis(700)).await;
+    [first, second].iter().for_each(|opening| opening.abort());
+    for node in others {
+        cluster.stop(node).await;
+        crate::voter::skip_terms(&cluster.dir(node), 5).await;
+    }
+    cluster.restart(&others).await;
+    cluster.adopt(leader, patiently(opening).await.unwrap().unwrap());
+    cluster.load(leader, &table).await.unwrap();
+}

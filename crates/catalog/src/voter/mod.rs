@@ -189,3 +189,11 @@ impl Voter {
         self.machine.disk.read(ends).unwrap()
     }
 }
+
+/// Raises the vote on a stopped voter's disk.
+#[cfg(test)]
+pub async fn skip_terms(dir: &std::path::Path, terms: u64) {
+    let mut log = log::Log(disk::Disk::open(&dir.join("voter.redb")).unwrap());
+    let last = log.vote().unwrap().unwrap().leader_id;
+    openraft::storage::RaftLogStorage::save_vote(&mut log, &Vote::new(last.term + terms, last.node_id)).await.unwrap();
+}

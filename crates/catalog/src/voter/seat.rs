@@ -183,7 +183,14 @@ impl Seat {
                 let (own, others) = self.hear_witnesses(node, network).await?;
                 if let Some(floor) = Floor::learn(node.id, &own, &others).filter(|floor| floor.vote.is_some()) {
                     voter.floor.lock().last_log = floor.last_log;
+                    // Voters whose floor is in a later term refuse a candidate without naming that term. If this one has
+                    // the longest log, nobody else may stand, so it must catch up with the term by itself.
+                    if let Some(vote) = floor.raised(own.vote) {
+                        voter.raft.vote(VoteRequest::new(vote, last_log)).await.map_err(Error::internal)?;
+                    }
                 }
+                let logs = others.iter().map(|(node, other)| (node, other.vote, other.last_log));
+                tracing::info!(?own, floor = ?*voter.floor.lock(), others = ?Vec::from_iter(logs), "no leader calls");
                 learned = Instant::now();
             }
             sleep(PAUSE).await;
