@@ -39,3 +39,14 @@ which is far more common. So we go on, and docs/failures.md says so.
 ## A founder rolled back to when it was alone, and cut off: cannot be closed
 
 Its disk and all that it hears are those of a cluster of one that restarts. Only something outside both could tell them apart.
+
+## The only voter that may stand was a term behind: closed
+
+In 2 of 12 runs of the independent check, a cluster never came back after all of its nodes had restarted. Every node was up, and none was elected.
+The disks were not kept, so we looked for a state with that symptom, and found one. The voter with the longest log is the only one that may stand.
+If it learns its floor just before the others fence off a silent voter, their floor is a term higher than its own. They then refuse its pre-vote with an
+error that names no term, and a pre-vote raises none, so it asks in the same term for ever.
+
+Now a voter without a leader takes on the highest vote that its witnesses have. `the_only_voter_that_may_stand_catches_up_with_the_others_term` hangs
+without that. **We have not shown that this was the cause of those two runs,** and eight local clusters that were wiped, drained, grown and killed in a loop
+never hung. A voter without a leader now logs every witness's term and log, so that another case would explain itself.
