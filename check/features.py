@@ -139,12 +139,15 @@ class AllClients(Clients):
         self.send(rng, "alter", statements, counter=ledger.COUNTER, **fields)
 
     def read_otherwise(self, rng, kind=None, **fields):
-        kind = kind or rng.choice(["ledger read", "ledger read", "cursor", "flight read"])
+        kind = kind or rng.choice(["ledger read", "ledger read", "cursor", "flight read", "read only"])
         if kind == "ledger read":
             statements = ledger.read(list(self.ledger_streams))
             if rng.random() < 0.2 or "is_final" in fields:
                 statements += [{"sql": ledger.COLUMNS}, {"sql": ledger.DISTRIBUTION}]
             self.send(rng, kind, in_transaction(statements), **fields)
+        elif kind == "read only":
+            write = workload.aside("INSERT INTO notes VALUES (0, 1, 1)", fails_with="25006")
+            self.send(rng, kind, [{"sql": "BEGIN READ ONLY"}, self.some_query(rng), write, {"sql": "COMMIT"}], **fields)
         elif kind == "cursor":
             declare, fetches = workload.cursor(self.some_query(rng), is_held := rng.random() < 0.5)
             between = self.some_query(rng)
@@ -218,7 +221,7 @@ class AllClients(Clients):
             self.write_once(rng, kind, self.new_stream(), 0, is_final=True)
         for action in [self.write_large_once, *[self.alter] * len(ledger.CHANGES), self.change_user, self.cancel, self.back_up]:
             action(rng, is_final=True)
-        for kind in ["ledger read", "cursor", "flight read"]:
+        for kind in ["ledger read", "cursor", "flight read", "read only"]:
             self.read_otherwise(rng, kind, is_final=True)
         super().read_everything()
 

@@ -43,7 +43,7 @@ def change(n):
     old, new = shape(n), shape(n + 1)
     alter = f"ALTER TABLE {old.schema}.{old.name}"
     return {
-        "rename": f"{alter} RENAME TO {new.name}",
+        "rename": f"ALTER VIEW ledger RENAME TO hidden; {alter} RENAME TO {new.name}; ALTER VIEW hidden RENAME TO ledger",
         "redistribute": f"{alter} SET DISTRIBUTED {new.distribution}",
         "rename column": f"{alter} RENAME {old.amount} TO {new.amount}",
         "move": f"CREATE SCHEMA {new.schema}; {alter} SET SCHEMA {new.schema}; DROP SCHEMA {old.schema}",

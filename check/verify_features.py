@@ -2,7 +2,7 @@
 
 import ledger
 
-READS = ("ledger read", "cursor", "flight read")
+READS = ("ledger read", "cursor", "flight read", "read only")
 COMMANDS = ("load command", "backup")
 KINDS = {*READS, *COMMANDS, "binary copy", "savepoints", "flight ingest", "flight transaction", "large", "ledger write"}
 KINDS |= {"alter", "user", "cancel"}
