@@ -48,7 +48,9 @@ def cut_outbound(cluster, victim, rng):
 
 
 def cut_some_links(cluster, victim, rng):
-    yield from cut_between([victim], rng.sample(cluster.others(victim), 2))
+    peers, start = rng.sample(cluster.others(victim), 2), now()
+    yield from cut_between([victim], peers)
+    cluster.record.add("links cut", nodes=[peer.name for peer in peers], start=start, end=now())
 
 
 def split(cluster, victim, rng):

@@ -190,6 +190,8 @@ def run(args):
         time.sleep(10)  # A second look tells slow from stuck.
         views["moves later"] = cluster.ask(cluster.machines[0], "SELECT * FROM shardline.moves")
         record.add("incident", at=now(), what=str(stuck), views=views)
+        for machine in cluster.machines + cluster.emptied:  # The disks end with the run.
+            shell(f"cp -a {machine.data}/catalog {args.record}/{machine.name}.catalog || true")
     finally:
         clients.stop()
     clients.read_everything()

@@ -99,6 +99,10 @@ class Verdicts(unittest.TestCase):
             self.expect("rights outlived", access(what), fault("cut", "n1"))
         self.expect("rights not granted", access("new password", **refused))
         self.expect(None, access("new password", **refused), fault("cut", "n1"))
+        change = operation("user", 0, [], node="n2")
+        self.expect(None, change, access("new password", **refused), fault("split", "n2", "n3"))
+        self.expect("rights not granted", change, access("new password", **refused), fault("split", "n3", "n4"))
+        self.expect("rights not granted", change, access("new password", **refused), fault("cut", "n2"))
 
     def test_a_canceled_query_ends(self):
         canceled = event("canceled", acknowledged=1, has_ended=True, sqlstate="57014")

@@ -60,15 +60,23 @@ def check_statements(operations, broken):
                 broken("late error", operation, operation["error"])
 
 
-def check_access(attempts, faults, broken):
+def may_be_cut_off(attempt, changes, faults):
+    """A fault hit its node, or parted that from the majority, whose side is that of the node which acknowledged the change."""
+    since_change = {"start": attempt["changed"], "end": attempt["end"]}
+    during = [fault for fault in faults if overlap(since_change, fault)]
+    majority = {change["node"] for change in changes if attempt["changed"] <= change["start"] <= attempt["start"]}
+    is_parted = any(f.get("kind") in ("split", "all_copies_down") and majority & set(f["nodes"]) for f in during)
+    return is_parted or any(attempt["node"] in fault["nodes"] for fault in during)
+
+
+def check_access(attempts, changes, faults, broken):
     for attempt in attempts:
-        since_change = {"start": attempt["changed"], "end": attempt["end"]}
         if attempt["what"] in FORBIDDEN:
             if "error" not in attempt:
                 broken("rights outlived", attempt, f"{attempt['what']}: {attempt['user']} ran {attempt['sql']}")
         # A node that is cut off goes by the passwords that it last knew.
         elif "password authentication failed" in attempt.get("error", "") or attempt.get("sqlstate") in ("28P01", "28000", "42501"):
-            if not any(attempt["node"] in fault["nodes"] and overlap(since_change, fault) for fault in faults):
+            if not may_be_cut_off(attempt, changes, faults):
                 broken("rights not granted", attempt, f"{attempt['what']}: {attempt['error']}")
 
 
@@ -96,7 +104,7 @@ def check_stops(stops, operations, faults, drains, broken, figures):
 def check(of, operations, drains, broken, figures):
     faults = of("fault")
     check_statements(operations, broken)
-    check_access(of("access"), faults, broken)
+    check_access(of("access"), [o for o in operations if o["kind"] == "user"], faults + of("links cut"), broken)
     check_cancels(of("canceled"), faults, broken)
     check_stops(of("stop"), operations, faults, drains, broken, figures)
     for wire in of("wire"):
