@@ -110,3 +110,19 @@ Ten machines, clusters of 2, 3 and 6 nodes. **No wrong answer, no internal error
 |---|---|---|
 | 1902849393, 92 | GROUPING SETS over two aliases of one column | PostgreSQL 15 is wrong: it prints `greatest(c1, c0)` as NULL beside `c1` = 58, and agrees with us once `OFFSET 0` keeps it from flattening the subquery |
 | 1030221472, 297 | no answer in a minute with broadcasts forced; 0.05 s with `auto` | **Open.** The plan joins three copies of a view on a key with 1,366 equal rows before the join that drops them |
+
+## 224,004 queries on fresh seeds, at `8cbe228` and `94e5cd3`
+Five machines; four had clusters of 2, 3 and 6 nodes, and one of 4, 5 and 8. The share refused was 0.00% on each.
+
+| Commit | First seeds | Queries | Reports |
+|---|---|---|---|
+| `8cbe228` | 1070056009, 2590454655, 3214436814, 1845265259, 3730800976 | 120,003 | 1 |
+| `94e5cd3` | 3553220238, 3599665939, 2964124736, 4197418498, 396634123 | 104,001 | 1 |
+
+| seed, query | what | verdict |
+|---|---|---|
+| 3214436928, 215 | a false 42803, for an aggregate over a subquery on a correlated `WITH` query | **Ours, and it hid a wrong answer.** Over the rows 1, 2 and 3, `SELECT (WITH q AS (SELECT r.a AS c) SELECT sum((SELECT c FROM q))) FROM t r` gave one row, 6, where PostgreSQL gives three. `94e5cd3` refuses it. |
+| 3553220345, 35 | `ROLLUP` over two aliases of one column | PostgreSQL 15 is wrong again: a row whose `c0` is NULL passes `HAVING c0 = c0`. With `OFFSET 0` in the subquery it agrees with us. |
+
+Plans counted for each technique at `94e5cd3`: `null_keys` 4,492, `early_aggregation` 1,338, `hot_keys` 1,025, `local_copies` 974, `sampling` 756,
+`few_receivers` 629, `relays` 567, `reduction` 292, `shared_filters` 156, `passed_keys` 132, `key_buckets` 90, `late_columns` 82, `broadcast_once` 41, `fetching` 40.

@@ -87,3 +87,35 @@ After the last change to the code, by someone else who had not read it, with the
 | peak memory, of 128 MiB | 98.6 MiB | 91.3 MiB |
 
 The five were a spilling join that got 53100 because another node's disk was full. It is not run again without that node.
+
+## Extended, and repeated on 8cbe228 and 94e5cd3
+A third person who had not read the code added the newer promises: savepoints, cursors, schema changes, users, cancelling, Flight SQL, binary
+COPY, loads and backups, large commits, SIGTERM and encryption. The new writes are streams too, so the old verdict judges their rows. A table that
+changes its name is found through a counter that changes with it. The old clients, limits and order of faults are as they were.
+The two commits differ only in the binder. **No row was wrong, no write lost and no budget passed, but four promises were broken.**
+
+| | 8cbe228: 13 clusters, each on one machine | 8cbe228: 2 on 11 machines | 94e5cd3: 12, each on one machine | 94e5cd3: 1 on 11 machines |
+|---|---|---|---|---|
+| seeds | 9001; 8121, 8122 .. 8172 | 11, 12 | 9121 .. 9171; 9122, 9132; 9143 .. 9173 | 13 |
+| faults | 693 | 55 | 369 | 18 |
+| operations | 227,704 | 28,900 | 133,243 | 10,668 |
+| queries to healthy nodes while one fails; failed | 57,190; 74 | 3,696; 0 | 26,636; 0 | 1,249; 0 |
+| operations on other nodes during a SIGTERM, of which none failed unexpectedly | 22,964 | 1,981 | 9,644 | 549 |
+| large commits under way as the leader failed, all whole | 109 | not aimed at | 45 | not aimed at |
+| peak memory, of 128 MiB | 102.7 MiB | 98.1 MiB | 104.2 MiB | 93.8 MiB |
+
+Seeds that end in 2 ran with `--encrypt all --nodes 6 --aimed-every 2`, and those that end in 3 with only cuts, empty disks and restarts of all nodes.
+Nothing below was fixed between the two commits, so the quieter runs on the second prove nothing about it.
+
+| Broken | Seeds | What happened |
+|---|---|---|
+| **The cluster returns after a restart of all nodes.** | 8131, 8152 | Every node logged "waiting for a majority of the catalog's voters" until the check gave up, after 120 s. Both times a node had been drained and a disk emptied some 30 s before, and a node had joined 1 to 6 s before. In 8152 that one came back with an old disk. @REPRO@ |
+| Clients of other nodes see only a delay. | 8142; within the 1% in 8132 | 38 of 3,095 queries, and 36, failed with "cannot get a sound copy of a segment": a node had to fetch a file while its disk was full, and the query did not go on without that node. |
+| A failure gives an error. | 12, 13 | `shardline backup`, and then `shardline load`, waited for all of 300 s after their node had lost power. The socket's first keepalive was due after two hours. Only real machines show this. |
+| The error comes within 30 seconds. | 8172 | The spilling join got "no reachable copy" after 32.8 s. |
+
+In seed 8122, a node that no fault touched refused a user who had just been created, after a wait of one second, as another node was being paused.
+
+A mistake of the check: it also reported six such refusals by nodes on the minority's side of a split, which the documents allow, and one during
+`cut_some_links`, probably by the far end of a cut link (seed 8172). It now excuses those two cases and no others. The records of seeds 12 and 9161 were judged
+again, and not made again.
