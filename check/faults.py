@@ -48,9 +48,7 @@ def cut_outbound(cluster, victim, rng):
 
 
 def cut_some_links(cluster, victim, rng):
-    peers, start = rng.sample(cluster.others(victim), 2), now()
-    yield from cut_between([victim], peers)
-    cluster.record.add("links cut", nodes=[peer.name for peer in peers], start=start, end=now())
+    yield from cut_between([victim], rng.sample(cluster.others(victim), 2))
 
 
 def split(cluster, victim, rng):

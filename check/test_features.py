@@ -103,6 +103,11 @@ class Verdicts(unittest.TestCase):
         self.expect(None, change, access("new password", **refused), fault("split", "n2", "n3"))
         self.expect("rights not granted", change, access("new password", **refused), fault("split", "n3", "n4"))
         self.expect("rights not granted", change, access("new password", **refused), fault("cut", "n2"))
+        self.expect("rights not granted", change, access("new password", **refused), fault("cut_some_links", "n2"))
+        self.expect(None, change, access("new password", **refused), fault("all_copies_down", "n2", "n3"))
+        for kind in ("split", "all_copies_down"):
+            for acknowledged_outside in ({"broken": 1.5}, {"undone": 0.5}):  # As it must be if n2 lost power.
+                self.expect("rights not granted", change, access("new password", **refused), fault(kind, "n2", "n3") | acknowledged_outside)
 
     def test_a_canceled_query_ends(self):
         canceled = event("canceled", acknowledged=1, has_ended=True, sqlstate="57014")

@@ -64,8 +64,13 @@ def may_be_cut_off(attempt, changes, faults):
     """A fault hit its node, or parted that from the majority, whose side is that of the node which acknowledged the change."""
     since_change = {"start": attempt["changed"], "end": attempt["end"]}
     during = [fault for fault in faults if overlap(since_change, fault)]
-    majority = {change["node"] for change in changes if attempt["changed"] <= change["start"] <= attempt["start"]}
-    is_parted = any(f.get("kind") in ("split", "all_copies_down") and majority & set(f["nodes"]) for f in during)
+    own = [change for change in changes if attempt["changed"] <= change["start"] <= attempt["start"]]
+    # A node that has lost power acknowledges nothing from `broken` to `undone`, so only the cut form of all_copies_down counts.
+    is_parted = any(
+        fault["kind"] in ("split", "all_copies_down") and change["node"] in fault["nodes"] and fault["broken"] <= change["end"] <= fault["undone"]
+        for fault in during
+        for change in own
+    )
     return is_parted or any(attempt["node"] in fault["nodes"] for fault in during)
 
 
@@ -104,7 +109,7 @@ def check_stops(stops, operations, faults, drains, broken, figures):
 def check(of, operations, drains, broken, figures):
     faults = of("fault")
     check_statements(operations, broken)
-    check_access(of("access"), [o for o in operations if o["kind"] == "user"], faults + of("links cut"), broken)
+    check_access(of("access"), [o for o in operations if o["kind"] == "user"], faults, broken)
     check_cancels(of("canceled"), faults, broken)
     check_stops(of("stop"), operations, faults, drains, broken, figures)
     for wire in of("wire"):
