@@ -126,3 +126,8 @@ Five machines; four had clusters of 2, 3 and 6 nodes, and one of 4, 5 and 8. The
 
 Plans counted for each technique at `94e5cd3`: `null_keys` 4,492, `early_aggregation` 1,338, `hot_keys` 1,025, `local_copies` 974, `sampling` 756,
 `few_receivers` 629, `relays` 567, `reduction` 292, `shared_filters` 156, `passed_keys` 132, `key_buckets` 90, `late_columns` 82, `broadcast_once` 41, `fetching` 40.
+
+## 100,002 more, at `30eae7f`
+From seeds 2175650992, 1239989846, 699561541, 3805708589 and 3238964167. No wrong answer, and all 14 techniques were reached, the rarest in 30 plans.
+**Open:** query 22 of seed 3238964217 timed out on 6 nodes, with `size_scale` at 1000. It joins five tables of at most 1,400 rows on one key, and ends in
+`FETCH FIRST 8 ROWS WITH TIES`. The cause was not looked for.

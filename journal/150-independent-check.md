@@ -109,13 +109,29 @@ Nothing below was fixed between the two commits, so the quieter runs on the seco
 
 | Broken | Seeds | What happened |
 |---|---|---|
-| **The cluster returns after a restart of all nodes.** | 8131, 8152 | Every node logged "waiting for a majority of the catalog's voters" until the check gave up, after 120 s. Both times a node had been drained and a disk emptied some 30 s before, and a node had joined 1 to 6 s before. In 8152 that one came back with an old disk. @REPRO@ |
+| **The cluster returns after a restart of all nodes.** | 8131, 8152 | Every node logged "waiting for a majority of the catalog's voters" until the check gave up, after 120 s. Both times a node had been drained and a disk emptied some 30 s before, and a node had joined 1 to 6 s before. In 8152 that one came back with an old disk. Ten more runs of seed 8152 on 94e5cd3, made to collect the catalogs, did not reproduce it. |
 | Clients of other nodes see only a delay. | 8142; within the 1% in 8132 | 38 of 3,095 queries, and 36, failed with "cannot get a sound copy of a segment": a node had to fetch a file while its disk was full, and the query did not go on without that node. |
 | A failure gives an error. | 12, 13 | `shardline backup`, and then `shardline load`, waited for all of 300 s after their node had lost power. The socket's first keepalive was due after two hours. Only real machines show this. |
 | The error comes within 30 seconds. | 8172 | The spilling join got "no reachable copy" after 32.8 s. |
 
-In seed 8122, a node that no fault touched refused a user who had just been created, after a wait of one second, as another node was being paused.
+Healthy nodes also refused a user or a password that had just been made, nine times. Six were the check's mistake: the node was on the minority's side of
+a split, which the documents allow. The first correction was audited and found too loose. The rule now excuses only a change that was acknowledged on the other
+side while the cut was in force. Those records (seeds 12, 8151, 8161, 9161) were judged again, and not made again. **Three reports remain,** counting one below:
+seed 8122, while another node was paused, and seed 8172 and the repeat of 8142, while another node had lost some links, perhaps that to the node in question.
 
-A mistake of the check: it also reported six such refusals by nodes on the minority's side of a split, which the documents allow, and one during
-`cut_some_links`, probably by the far end of a cut link (seed 8172). It now excuses those two cases and no others. The records of seeds 12 and 9161 were judged
-again, and not made again.
+## Repeated on 30eae7f, after the fixes
+That commit fixes an election that could not be won, goes on without a full disk that cannot take a file, and has a shorter keepalive in the commands.
+
+| | 10 clusters, each on one machine | 1 on 11 machines |
+|---|---|---|
+| seeds | 8131, 8132, 8142, 8152 and 8172 as before; 7131, 7141, 7151, 7161, 7163 | 14 |
+| faults | 498, of which 70 restarted all nodes and 22 filled a disk | 18, with 8 losses of power |
+| operations | 162,232 | 10,056 |
+| queries to healthy nodes while one fails; failed | 38,399; 0 | 1,499; 0 |
+| operations on other nodes during a SIGTERM, of which none failed unexpectedly | 15,865 | none was drawn |
+| large commits under way as the leader failed, all whole | 72 | not aimed at |
+| peak memory, of 128 MiB | 100.9 MiB | 96.4 MiB |
+
+The one report is the refused user of seed 8142. No cluster was stuck, but **that does not show that the cause is gone:** before the fix it took 2 of the first 74 restarts
+of all nodes, and none of the next 81. No command was under way when power was lost, so six were then started by hand, and all ended with an error within five seconds of the loss.
+Nothing was changed for the error after 32.8 s. It did not recur.
