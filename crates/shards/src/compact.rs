@@ -27,6 +27,11 @@ const REST: Duration = Duration::from_secs(2);
 /// A segment is rewritten once one row in this many is deleted. That costs at most four rows written for each one dropped.
 const DECAYED_ONE_IN: u64 = 5;
 
+/// A load keeps every core busy and a client waiting. Meanwhile a merge of this many bytes is put off, unless it has this
+/// many segments, so that loads without end do not put it off for ever.
+const PATIENT_BYTES: u64 = 512 << 10;
+const PRESSING_SEGMENTS: usize = 48;
+
 /// What one compaction replaces, all in one shard.
 struct Job {
     shard: ShardId,
@@ -34,6 +39,13 @@ struct Job {
     segments: Vec<Segment>,
     /// They include all that bear on `segments`.
     vectors: Vec<Segment>,
+}
+
+impl Job {
+    fn can_wait(&self) -> bool {
+        let bytes: u64 = self.segments.iter().map(|segment| segment.bytes).sum();
+        self.vectors.is_empty() && bytes >= PATIENT_BYTES && self.segments.len() < PRESSING_SEGMENTS
+    }
 }
 
 /// The version of a table's segments at which a shard was found to need nothing.
@@ -64,6 +76,7 @@ impl Shards {
         for shard in self.own_copies(&latest).into_iter().map(|(shard, _)| shard) {
             if self.may_compact(&latest, table, shard) && !tidy.contains_key(&(table.id, shard.id)) {
                 match self.find_job(&latest, table, shard.id).await? {
+                    Some(job) if Arc::strong_count(&self.0.writing) > 1 && job.can_wait() => {}
                     Some(job) => jobs.push((shard, job)),
                     None => drop(tidy.insert((table.id, shard.id), latest.segments_version(table.id))),
                 }

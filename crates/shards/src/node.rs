@@ -40,6 +40,8 @@ pub(crate) struct Node {
     pub throttle: Throttle,
     /// Held while a segment is being cut, so that only one at a time has buffers.
     pub cutting: tokio::sync::Mutex<()>,
+    /// Each write that is running holds a clone.
+    pub writing: Arc<()>,
     pub account: Account,
     pub scanner: Scanner,
     /// When each node last could not be reached.
@@ -61,6 +63,7 @@ impl Shards {
             suspects: Mutex::default(),
             throttle: Throttle::default(),
             cutting: Default::default(),
+            writing: Arc::default(),
             account,
         });
         let weak = Arc::downgrade(&node);

@@ -14,12 +14,18 @@ use model::{
 };
 use storage::{Disk, Fingerprint, FinishedSegment, NewFile, SegmentWriter, row_ids};
 
+/// What one write brought is usually close together in time, and far from what a write beside it brought. So a row
+/// group ends with a write of this many rows, or its bounds would rule nothing out. Fewer are not worth a group.
+const LARGE_WRITE_ROWS: usize = 1024;
+
 pub(crate) struct Piece {
     pub writer: SegmentWriter,
     table: Arc<Table>,
     kind: SegmentKind,
     hashes: (u64, u64),
     ids: Option<RowIds>,
+    /// The write that the last stored id belongs to, and how many rows in a run it has had.
+    last_write: (i64, usize),
 }
 
 /// The rows of a batch that fall in one range of hashes.
@@ -35,7 +41,7 @@ const NO_HASHES: (u64, u64) = (u64::MAX, 0);
 impl Piece {
     pub fn new(disk: &Disk, table: &Arc<Table>, kind: SegmentKind) -> Self {
         let writer = SegmentWriter::new(disk.clone(), Arc::new(stored_as(table, kind)));
-        Self { writer, table: table.clone(), kind, hashes: NO_HASHES, ids: None }
+        Self { writer, table: table.clone(), kind, hashes: NO_HASHES, ids: None, last_write: (0, 0) }
     }
 
     pub fn push(&mut self, Part { hashes, rows, .. }: Part) -> Result<()> {
@@ -46,12 +52,30 @@ impl Piece {
             SegmentKind::Deletions => RowIds::of(row_ids(&rows, 0)),
         };
         self.ids = self.ids.into_iter().chain(ids).reduce(RowIds::with);
-        self.writer.push(&rows)
+        if self.kind == SegmentKind::Compacted { self.push_by_write(&rows) } else { self.writer.push(&rows) }
+    }
+
+    fn push_by_write(&mut self, rows: &RecordBatch) -> Result<()> {
+        let writes = rows.column(self.table.columns.len()).as_primitive::<Int64Type>().values();
+        let (mut pushed, mut seen) = (0, 0);
+        for run in writes.chunk_by(|one, other| one == other) {
+            if run[0] != self.last_write.0 {
+                if self.last_write.1 >= LARGE_WRITE_ROWS {
+                    self.writer.push(&rows.slice(pushed, seen - pushed))?;
+                    self.writer.offer_to_end_group()?;
+                    pushed = seen;
+                }
+                self.last_write = (run[0], 0);
+            }
+            self.last_write.1 += run.len();
+            seen += run.len();
+        }
+        self.writer.push(&rows.slice(pushed, seen - pushed))
     }
 
     /// The segment has no holders yet. If it is `Loaded`, it has no ids either until `Written::number_rows`.
     pub fn finish(self, id: SegmentId, shard_at: impl Fn(u64) -> ShardId) -> Result<(Segment, NewFile)> {
-        let Self { writer, table, kind, hashes, ids } = self;
+        let Self { writer, table, kind, hashes, ids, .. } = self;
         let FinishedSegment { file, rows, summary } = writer.finish()?;
         let Fingerprint { bytes, checksum } = file.fingerprint();
         let (table, shard, ids, holders) = (table.id, shard_at(hashes.0), ids.unwrap_or_default(), Vec::new());
@@ -117,4 +141,33 @@ fn widen(one: (u64, u64), other: (u64, u64)) -> (u64, u64) {
 pub(crate) fn starts(snapshot: &Snapshot) -> Vec<u64> {
     let shards = snapshot.shard_map().shards.iter();
     shards.flat_map(|shard| [&shard.start].into_iter().chain(snapshot.cuts(shard.id))).copied().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array};
+    use model::{FullName, TableId, schema_of};
+
+    use super::*;
+
+    /// A writer has no file until its first row group ends.
+    fn ends_a_group(rows_of_writes: &[usize]) -> bool {
+        let dir = tempfile::tempdir().unwrap();
+        let column = TableColumn { name: "day".into(), ty: Type::BigInt, not_null: true };
+        let table = Arc::new(Table::new(TableId(1), FullName::public("t"), vec![column], Distribution::Replicated));
+        let mut piece = Piece::new(&Disk::open(dir.path().into()).unwrap(), &table, SegmentKind::Compacted);
+        let writes: Vec<_> = rows_of_writes.iter().zip(1..).flat_map(|(&rows, write)| vec![write; rows]).collect();
+        for writes in writes.chunks(700) {
+            let columns = vec![Arc::new(Int64Array::from(writes.to_vec())) as ArrayRef; 3];
+            let rows = RecordBatch::try_new(schema_of([Type::BigInt; 3]), columns).unwrap();
+            piece.push(Part { range: 0, hashes: (0, 0), rows }).unwrap();
+        }
+        piece.writer.has_file()
+    }
+
+    #[test]
+    fn a_merge_keeps_large_writes_in_row_groups_of_their_own_and_joins_small_ones() {
+        assert!(ends_a_group(&[1500, 1]) && ends_a_group(&[1400, 1500]));
+        assert!(!ends_a_group(&[500; 10]) && !ends_a_group(&[5000]));
+    }
 }

@@ -60,7 +60,7 @@ impl Shards {
         mut input: Batches,
         account: &Account,
     ) -> Result<Written> {
-        let mut load = Load::new(self, snapshot, table, intent, account);
+        let (mut load, _writing) = (Load::new(self, snapshot, table, intent, account), self.0.writing.clone());
         while let Some(batch) = input.try_next().await? {
             load.push(&batch).await?;
             tokio::task::yield_now().await;

@@ -102,6 +102,12 @@ impl SegmentWriter {
         written_bytes + self.buffered_bytes() >= SEGMENT_BYTES || self.written_chunks() >= SEGMENT_CHUNKS
     }
 
+    /// Takes this as a good place to end a row group. Short ones may use half of the chunks, so that a full segment is
+    /// still too large to be merged again.
+    pub fn offer_to_end_group(&mut self) -> Result<()> {
+        if self.written_chunks() < SEGMENT_CHUNKS / 2 { self.flush() } else { Ok(()) }
+    }
+
     /// Ends the row group, full or not.
     pub fn flush(&mut self) -> Result<()> {
         let rows = std::mem::take(&mut self.group_rows);
