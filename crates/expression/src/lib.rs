@@ -31,7 +31,7 @@ pub use facts::{can_fail, can_swell, is_strict, is_volatile};
 pub use fold::fold;
 pub use formats::{ColumnBuilder, ColumnWriter, admit, parse_binary, parse_text};
 pub use limit::{is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes, values_bytes, within_limit};
-pub use run::{Compiled, canonical, evaluate_constant};
+pub use run::{Compiled, canonical, evaluate_constant, take};
 pub use typing::{
     ANY_NUMERIC, Coercion, Spread, average, call, case, cast, coalesce, common_type, in_list, number_literal, spread,
     sum_type,

@@ -19,12 +19,26 @@ pub use spill_file::{Extent, SpillFile};
 pub use spool::{Spool, Spooled};
 pub use watch::Watch;
 
-use arrow::array::{Array, RecordBatch};
+use arrow::{
+    array::{Array, ArrayRef, AsArray, RecordBatch},
+    datatypes::DataType,
+};
 
 /// The bytes of the rows in `batch`. A slice counts only its own rows, though it keeps its parent's alive.
 pub fn batch_bytes(batch: &RecordBatch) -> usize {
-    let bytes = |array: &dyn Array| array.to_data().get_slice_memory_size().unwrap_or(array.get_buffer_memory_size());
-    batch.columns().iter().map(|array| bytes(array)).sum()
+    let bytes = |array: &ArrayRef| {
+        let rows = array.len();
+        let with_offsets = |offsets: &[i32]| (offsets[rows] - offsets[0]) as usize + size_of_val(offsets);
+        let values_bytes = match array.data_type() {
+            DataType::Boolean => rows.div_ceil(8),
+            DataType::Utf8 => with_offsets(array.as_string().value_offsets()),
+            DataType::Binary => with_offsets(array.as_binary().value_offsets()),
+            DataType::FixedSizeBinary(width) => rows * *width as usize,
+            other => other.primitive_width().map_or_else(|| array.get_buffer_memory_size(), |width| rows * width),
+        };
+        values_bytes + array.nulls().map_or(0, |_| rows.div_ceil(8))
+    };
+    batch.columns().iter().map(bytes).sum()
 }
 
 /// The bytes that keeping `batch` keeps alive: all of every buffer that it points into, each counted once.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use arrow::{
     array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array},
     buffer::OffsetBuffer,
-    compute::{concat_batches, take_arrays},
+    compute::concat_batches,
     datatypes::SchemaRef,
 };
 use async_stream::try_stream;
@@ -42,7 +42,8 @@ pub fn canonical_columns(batch: &RecordBatch, positions: &[usize]) -> Vec<ArrayR
 
 pub fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
     let rows = UInt32Array::from(rows);
-    new_batch(batch.schema_ref(), take_arrays(batch.columns(), &rows, None)?, rows.len())
+    let arrays = batch.columns().iter().map(|array| expression::take(array, &rows));
+    new_batch(batch.schema_ref(), arrays.collect::<Result<_>>()?, rows.len())
 }
 
 /// `batch`, or a copy of it if it keeps much more memory alive than its rows need. For batches that are kept for long.

@@ -69,22 +69,38 @@ pub fn is_integer(ty: Type) -> bool {
     matches!(ty, Boolean | SmallInt | Integer | BigInt | Date | Timestamp | TimestampTz)
 }
 
+/// Runs `$body` with the array's values as an iterator of `i64`, compiled anew for each type.
+macro_rules! with_integers {
+    ($array:expr, |$values:ident| $body:expr) => {
+        with_integers!($array, $values, $body, Int16: Int16Type, Int32: Int32Type, Date32: Date32Type, Int64: Int64Type)
+    };
+    ($array:expr, $values:ident, $body:expr, $($name:ident: $ty:ty),*) => {
+        match $array.data_type() {
+            $(DataType::$name => {
+                let $values = $array.as_primitive::<$ty>().values().iter().map(|&value| i64::from(value));
+                $body
+            })*
+            DataType::Boolean => {
+                let $values = $array.as_boolean().values().iter().map(i64::from);
+                $body
+            }
+            _ => {
+                let $values = $array.as_primitive::<TimestampMicrosecondType>().values().iter().copied();
+                $body
+            }
+        }
+    };
+}
+
 /// Calls `visit` with every row and its value, NULL or not, and with that row's element of `beside`.
 #[inline(always)]
 pub fn each_integer<B>(array: &dyn Array, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, i64)) {
-    macro_rules! each {
-        ($ty:ty) => {
-            beside.zip(array.as_primitive::<$ty>().values().iter()).for_each(|(b, &value)| visit(b, value.into()))
-        };
-    }
-    match array.data_type() {
-        DataType::Boolean => beside.zip(array.as_boolean().values()).for_each(|(b, value)| visit(b, value.into())),
-        DataType::Int16 => each!(Int16Type),
-        DataType::Int32 => each!(Int32Type),
-        DataType::Date32 => each!(Date32Type),
-        DataType::Int64 => each!(Int64Type),
-        _ => each!(TimestampMicrosecondType),
-    }
+    with_integers!(array, |values| beside.zip(values).for_each(|(b, value)| visit(b, value)));
+}
+
+#[inline(always)]
+pub fn map_integers<T>(array: &dyn Array, map: impl Fn(i64) -> T) -> Vec<T> {
+    with_integers!(array, |values| values.map(map).collect())
 }
 
 /// The array's NULLs, unless it has none.
@@ -120,6 +136,27 @@ impl CellStore {
         }
     }
 
+    /// Pushes these rows of `array`.
+    pub fn extend(&mut self, array: &dyn Array, rows: &[u32]) {
+        fn copy<const WIDTH: usize>(from: &[u8], rows: &[u32], to: &mut Vec<u8>) {
+            let from = from.as_chunks::<WIDTH>().0;
+            to.extend(rows.iter().flat_map(|&row| from[row as usize]));
+        }
+        let (cells, nulls) = (Cells::new(array), nulls_of(array));
+        match (&cells, nulls) {
+            (Cells::Fixed { bytes, width: 4 }, None) => copy::<4>(bytes, rows, &mut self.bytes),
+            (Cells::Fixed { bytes, width: 8 }, None) => copy::<8>(bytes, rows, &mut self.bytes),
+            _ => {
+                self.reserve_varying(cells.varying_bytes());
+                let cell = |&row: &u32| {
+                    nulls.is_none_or(|nulls| nulls.is_valid(row as usize)).then(|| cells.get(row as usize))
+                };
+                return rows.iter().for_each(|row| self.push(cell(row)));
+            }
+        }
+        self.valid.resize(self.valid.len() + rows.len(), true);
+    }
+
     #[inline]
     pub fn get(&self, row: usize) -> &[u8] {
         &self.bytes[self.start(row)..self.start(row + 1)]
@@ -150,7 +187,7 @@ impl CellStore {
         if needed > self.bytes.capacity() { needed.max(self.bytes.capacity() / 2 * 3) } else { 0 }
     }
 
-    pub fn reserve_varying(&mut self, more: usize) {
+    fn reserve_varying(&mut self, more: usize) {
         self.bytes.reserve_exact(self.next_allocation_bytes(more).saturating_sub(self.bytes.len()));
     }
 

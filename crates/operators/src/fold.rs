@@ -26,6 +26,12 @@ pub trait Fold: Clone + Default + Send + Sync + 'static {
     /// Merges each row of `arg` into the fold of its group, and returns by how much the folds' heap bytes grew.
     fn add(folds: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
         match nulls_of(arg) {
+            // A copy stays in registers.
+            None if let [only] = folds => {
+                let mut copy = only.clone();
+                Self::each(arg, 0..groups.len(), |_, one| copy.merge(&one));
+                *only = copy;
+            }
             None => Self::each(arg, groups.iter(), |&group, one| folds[group as usize].merge(&one)),
             Some(nulls) => Self::each(arg, groups.iter().zip(nulls), |(&group, valid), one| {
                 if valid {
@@ -74,7 +80,7 @@ pub fn no_argument(rows: usize) -> ArrayRef {
     Arc::new(StructArray::new_empty_fields(rows, None))
 }
 
-/// Counts rows, or adds up counts. No query lives long enough to count to 2^63.
+/// Counts rows, or adds up counts. No query lives long enough to count to 2^63, but counts can be multiplied.
 #[derive(Clone, Default)]
 struct Count<const OF_COUNTS: bool>(i64);
 
@@ -87,7 +93,7 @@ impl<const OF_COUNTS: bool> Fold for Count<OF_COUNTS> {
     }
 
     fn merge(&mut self, later: &Self) {
-        self.0 = self.0.saturating_add(later.0);
+        self.0 = if OF_COUNTS { self.0.saturating_add(later.0) } else { self.0 + later.0 };
     }
 
     fn finish(folds: &[Self], _: Type) -> Result<ArrayRef> {

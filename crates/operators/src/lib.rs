@@ -7,16 +7,15 @@
 
 mod aggregate;
 mod batch;
+mod buckets;
 mod cells;
 mod fold;
 mod join;
 mod lanes;
 mod limits;
 mod partitions;
-mod slots;
 mod sort;
 mod streaming;
-mod take;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -28,7 +27,10 @@ use model::{
 };
 
 use crate::limits::Limits;
-pub use crate::{join::ProbeFilter, lanes::merge};
+pub use crate::{
+    join::{ProbeFilter, Sieve},
+    lanes::merge,
+};
 
 /// What a query's operators share on one node.
 #[derive(Clone, Debug)]

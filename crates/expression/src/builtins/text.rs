@@ -1,13 +1,17 @@
 //! Functions of text. Positions count characters from one. Only ASCII letters have a case, as under the C collation.
 
-use model::{Error, Expr, Result, SqlState, Value};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Int32Array};
+use model::{Error, Expr, Result, SqlState, Type, Value};
 
 use super::{Builtin, fallible, kinds::*, total};
+use crate::run::Call;
 
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
     total!("|| textcat", (a: Text, b: Text) -> Text, [a, b].concat()),
-    total!("length char_length character_length", (text: Text) -> Int, text.chars().count() as i32),
+    Builtin::new("length char_length character_length", &[Type::Text], length).returning(|_| Type::Integer),
     total!("octet_length", (text: Text) -> Int, text.len() as i32),
     total!("bit_length", (text: Text) -> Int, (text.len() as i32).saturating_mul(8)),
     total!("lower", (text: Text) -> Text, text.to_ascii_lowercase()),
@@ -45,6 +49,15 @@ pub const ALL: &[Builtin] = &[
     total!("to_hex", (number: Int) -> Text, format!("{number:x}")),
     total!("to_hex", (number: Big) -> Text, format!("{number:x}")),
 ];
+
+fn length(call: &Call) -> Result<ArrayRef> {
+    let texts = call.args[0].as_string::<i32>();
+    let lengths = match texts.is_ascii() {
+        true => texts.value_offsets().windows(2).map(|ends| ends[1] - ends[0]).collect(),
+        false => (0..texts.len()).map(|row| texts.value(row).chars().count() as i32).collect(),
+    };
+    Ok(Arc::new(Int32Array::new(lengths, texts.nulls().cloned())))
+}
 
 /// Splits after this many characters, or at the nearer end.
 #[inline]

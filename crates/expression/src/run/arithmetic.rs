@@ -90,6 +90,9 @@ fn unchecked_decimals(function: Function, call: &Call, left: Numeric, right: Num
     match (pow10(to.scale - left.scale), sign * pow10(to.scale - right.scale)) {
         (1, 1) => zip::<Decimal128Type>(call, |a, b| Ok(a.wrapping_add(b))),
         (1, -1) => zip::<Decimal128Type>(call, |a, b| Ok(a.wrapping_sub(b))),
+        (up_a, up_b) if to.precision <= NARROW_DIGITS => zip::<Decimal128Type>(call, move |a, b| {
+            Ok((a as i64).wrapping_mul(up_a as i64).wrapping_add((b as i64).wrapping_mul(up_b as i64)).into())
+        }),
         (up_a, up_b) => zip::<Decimal128Type>(call, |a, b| Ok(a.wrapping_mul(up_a).wrapping_add(b.wrapping_mul(up_b)))),
     }
 }
@@ -97,10 +100,13 @@ fn unchecked_decimals(function: Function, call: &Call, left: Numeric, right: Num
 fn checked_decimals(function: Function, call: &Call, left: Numeric, right: Numeric, to: Numeric) -> Result<ArrayRef> {
     let (l, r) = (|a: i128| Decimal::new(a, left.scale), |b: i128| Decimal::new(b, right.scale));
     let fit =
-        |digits: Option<i128>| digits.filter(|&digits| decimal::fits(digits, to.precision)).ok_or(Fault::Overflow);
+        move |digits: Option<i128>| digits.filter(|&digits| decimal::fits(digits, to.precision)).ok_or(Fault::Overflow);
     match function {
         Function::Add => zip::<Decimal128Type>(call, |a, b| fit(l(a).plus(r(b), to.scale))),
         Function::Subtract => zip::<Decimal128Type>(call, |a, b| fit(l(a).plus(r(b.wrapping_neg()), to.scale))),
+        Function::Multiply if left.scale + right.scale == to.scale => {
+            zip::<Decimal128Type>(call, move |a, b| fit(decimal::checked_mul(a, b)))
+        }
         Function::Multiply => zip::<Decimal128Type>(call, |a, b| fit(l(a).times(r(b), to.scale))),
         // A dividend that was itself rounded may be a mere residue, for which zero is as good an answer as any.
         Function::Divide => zip::<Decimal128Type>(call, |a, b| match fit(l(a).over(r(divisor(b)?), to.scale))? {

@@ -1,6 +1,9 @@
 //! Comparisons and IN lists.
 
-use std::{hash::Hash, sync::Arc};
+use std::{
+    hash::{BuildHasher, Hash},
+    sync::Arc,
+};
 
 use arrow::{
     array::*,
@@ -11,13 +14,17 @@ use arrow::{
 use hashbrown::HashSet;
 use model::{
     Comparison, Error, Expr, Result, Type, Value,
-    hash::{canonical_float, interval_nanos},
+    hash::{canonical_float, interval_nanos, range_of},
 };
 
 use crate::calendar::DAY_MICROS;
 
 /// Up to this many values, comparing with each is cheaper than hashing.
 const SHORT_LIST_VALUES: usize = 4;
+
+/// A longer list has a sieve before it, which turns most absent values away with one load.
+const SIEVE_PLACES_PER_VALUE: usize = 32;
+const MOST_SIEVE_PLACES: usize = 32 << 10;
 
 /// One representation for equal values, in the same Arrow type, which Arrow orders as PostgreSQL does.
 pub fn canonical(array: &ArrayRef) -> ArrayRef {
@@ -44,6 +51,18 @@ fn canonical_interval(interval: IntervalMonthDayNano) -> IntervalMonthDayNano {
 }
 
 pub fn compare(comparison: Comparison, left: &ArrayRef, right: &ArrayRef) -> Result<BooleanArray> {
+    let by_our_loops = match left.data_type() {
+        _ if comparison == Comparison::NotDistinct || left.data_type() != right.data_type() => None,
+        DataType::Int32 => integers::<Int32Type>(comparison, left, right),
+        DataType::Date32 => integers::<Date32Type>(comparison, left, right),
+        DataType::Int64 => integers::<Int64Type>(comparison, left, right),
+        DataType::Timestamp(..) => integers::<TimestampMicrosecondType>(comparison, left, right),
+        DataType::Decimal128(..) => integers::<Decimal128Type>(comparison, left, right),
+        _ => None,
+    };
+    if let Some(result) = by_our_loops {
+        return Ok(result);
+    }
     let operand = |array: &ArrayRef| -> Box<dyn Datum> {
         if array.len() == 1 { Box::new(Scalar::new(canonical(array))) } else { Box::new(canonical(array)) }
     };
@@ -57,6 +76,40 @@ pub fn compare(comparison: Comparison, left: &ArrayRef, right: &ArrayRef) -> Res
         Comparison::NotDistinct => cmp::not_distinct,
     };
     Ok(kernel(&*operand(left), &*operand(right))?)
+}
+
+/// None unless `left` has a value for each row, and `right` has too or is a constant that is not NULL.
+fn integers<T: ArrowPrimitiveType>(comparison: Comparison, left: &ArrayRef, right: &ArrayRef) -> Option<BooleanArray> {
+    #[inline(always)]
+    fn each<N: Copy>(left: &[N], right: &[N], test: impl Fn(N, N) -> bool) -> BooleanBuffer {
+        match *right {
+            [b] => bits_where(left, left, |a, _| test(a, b)),
+            _ => bits_where(left, right, test),
+        }
+    }
+    let nulls = match right.len() {
+        1 if right.null_count() == 0 => left.nulls().cloned(),
+        rows if rows == left.len() => NullBuffer::union(left.nulls(), right.nulls()),
+        _ => return None,
+    };
+    let (left, right) = (left.as_primitive::<T>().values(), right.as_primitive::<T>().values());
+    let bits = match comparison {
+        Comparison::Less | Comparison::GreaterOrEqual => each(left, right, |a, b| a < b),
+        Comparison::Greater | Comparison::LessOrEqual => each(left, right, |a, b| a > b),
+        _ => each(left, right, |a, b| a == b),
+    };
+    let is_opposite = matches!(comparison, Comparison::GreaterOrEqual | Comparison::LessOrEqual | Comparison::NotEqual);
+    Some(BooleanArray::new(if is_opposite { !&bits } else { bits }, nulls))
+}
+
+/// The answers are first written as bytes, which any processor's vectors can do, and then packed eight at a time.
+#[inline(always)]
+fn bits_where<N: Copy>(left: &[N], right: &[N], test: impl Fn(N, N) -> bool) -> BooleanBuffer {
+    let mut bytes: Vec<u8> = Vec::with_capacity(left.len().next_multiple_of(8));
+    bytes.extend(left.iter().zip(right).map(|(&a, &b)| u8::from(test(a, b))));
+    bytes.resize(left.len().next_multiple_of(8), 0);
+    let pack = |&eight: &[u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+    BooleanBuffer::new(bytes.as_chunks().0.iter().map(pack).collect::<Vec<_>>().into(), 0, left.len())
 }
 
 /// The literals of an IN list.
@@ -117,13 +170,17 @@ fn fixed<T: ArrowPrimitiveType, K: Copy + Eq + Hash + Send + Sync + 'static>(
         return by_value::<T>(move |value| keys.iter().fold(false, |found, &known| found | (known == key(value))));
     }
     let keys: HashSet<_> = keys.into_iter().collect();
-    by_value::<T>(move |value| keys.contains(&key(value)))
+    let (hasher, places) = (keys.hasher().clone(), (keys.len() * SIEVE_PLACES_PER_VALUE).clamp(1, MOST_SIEVE_PLACES));
+    let place = move |key: K| range_of(hasher.hash_one(key), places);
+    let mut sieve = vec![false; places];
+    keys.iter().for_each(|&key| sieve[place(key)] = true);
+    by_value::<T>(move |value| sieve[place(key(value))] && keys.contains(&key(value)))
 }
 
 fn by_value<T: ArrowPrimitiveType>(contains: impl Fn(T::Native) -> bool + Send + Sync + 'static) -> Contains {
     Box::new(move |array| {
         let values = array.as_primitive::<T>().values();
-        BooleanBuffer::collect_bool(values.len(), |row| contains(values[row]))
+        bits_where(values, values, |value, _| contains(value))
     })
 }
 

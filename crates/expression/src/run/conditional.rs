@@ -5,15 +5,18 @@ use std::sync::Arc;
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder},
     buffer::{BooleanBuffer, NullBuffer},
-    compute::interleave,
+    compute::concat,
 };
 use model::{Function, Result};
 
-use super::{Node, Rows, Step};
+use super::{Node, Rows, Step, take};
 use crate::{values_bytes, within_limit};
 
 /// Picking out rows costs more for each than a comparison does, so it pays only when this few of them remain.
 const PICK_BELOW_ONE_IN: usize = 8;
+
+/// The pieces of a result are copied together, so only the first few may be columns with all of their rows.
+const MOST_WHOLE_PIECES: usize = 2;
 
 /// The rows for which a condition is true, and those for which it is false. For the rest it is NULL.
 struct Truth {
@@ -66,11 +69,7 @@ pub fn coalesce(args: &[Node], rows: &Rows) -> Result<ArrayRef> {
     let mut open = BooleanBuffer::new_set(rows.count);
     let mut pieces = Pieces::new(rows.count);
     for arg in args {
-        pieces.add(arg, rows, &open)?;
-        if pieces.arrays.last().is_none_or(|array| array.null_count() == 0) {
-            break;
-        }
-        open = BooleanBuffer::collect_bool(rows.count, |row| pieces.is_null(row));
+        open = &open ^ &pieces.add(arg, rows, &open)?;
     }
     pieces.finish()
 }
@@ -80,25 +79,27 @@ fn truth(condition: &Node, rows: &Rows, open: &BooleanBuffer) -> Result<Truth> {
     let wanted = open.count_set_bits();
     let pick = wanted < rows.count && (condition.can_fail || wanted * PICK_BELOW_ONE_IN < rows.count);
     let array = if pick { condition.evaluate(&rows.among(open))? } else { condition.evaluate(rows)? };
-    let place = |bits: BooleanBuffer| match bits.len() {
-        1 if bits.value(0) => open.clone(),
-        0 | 1 => BooleanBuffer::new_unset(rows.count),
-        _ if pick => scatter(&bits, open),
-        _ => bits,
-    };
     let values = array.as_boolean().values();
     let (yes, no) = match array.nulls() {
         Some(known) => (values & known.inner(), &!values & known.inner()),
         None => (values.clone(), !values),
     };
-    Ok(Truth { yes: place(yes), no: place(no) })
+    Ok(Truth { yes: place(yes, pick, open), no: place(no, pick, open) })
 }
 
-fn scatter(bits: &BooleanBuffer, places: &BooleanBuffer) -> BooleanBuffer {
-    let mut scattered = BooleanBufferBuilder::new(places.len());
-    scattered.append_n(places.len(), false);
-    places.set_indices().zip(bits).filter(|&(_, bit)| bit).for_each(|(row, _)| scattered.set_bit(row, true));
-    scattered.finish()
+/// A bit for each row, from `bits` for all rows, for the `open` ones if they were `picked`, or one for all.
+fn place(bits: BooleanBuffer, picked: bool, open: &BooleanBuffer) -> BooleanBuffer {
+    match bits.len() {
+        1 if bits.value(0) => open.clone(),
+        0 | 1 => BooleanBuffer::new_unset(open.len()),
+        _ if picked => {
+            let mut placed = BooleanBufferBuilder::new(open.len());
+            placed.append_n(open.len(), false);
+            open.set_indices().zip(&bits).filter(|&(_, bit)| bit).for_each(|(row, _)| placed.set_bit(row, true));
+            placed.finish()
+        }
+        _ => bits,
+    }
 }
 
 impl Rows<'_> {
@@ -114,45 +115,46 @@ impl Rows<'_> {
 /// A result whose rows come from several arrays.
 struct Pieces {
     arrays: Vec<ArrayRef>,
-    /// For each row, an array and a place in it.
-    sources: Vec<(usize, usize)>,
+    /// For each row, its place in all of the arrays together.
+    sources: Vec<u32>,
     /// What the constants will take once each row has its own.
     repeated_bytes: usize,
 }
 
 impl Pieces {
     fn new(rows: usize) -> Self {
-        Self { arrays: Vec::new(), sources: vec![(0, 0); rows], repeated_bytes: 0 }
+        Self { arrays: Vec::new(), sources: vec![0; rows], repeated_bytes: 0 }
     }
 
-    fn add(&mut self, node: &Node, rows: &Rows, wanted: &BooleanBuffer) -> Result<()> {
+    /// Takes the `wanted` rows from `node`, and returns those of them that are not NULL.
+    fn add(&mut self, node: &Node, rows: &Rows, wanted: &BooleanBuffer) -> Result<BooleanBuffer> {
         let count = wanted.count_set_bits();
         if count == 0 {
-            return Ok(());
+            return Ok(wanted.clone());
         }
-        let pick = count < rows.count && !node.args.is_empty();
+        let is_free = match node.step {
+            Step::Column(_) => self.arrays.len() < MOST_WHOLE_PIECES,
+            _ => node.args.is_empty(),
+        };
+        let pick = count < rows.count && !is_free;
         let array = if pick { node.evaluate(&rows.among(wanted))? } else { node.evaluate(rows)? };
-        let step = usize::from(array.len() > 1);
         if array.len() == 1 && array.null_count() == 0 {
             self.repeated_bytes += values_bytes(&array) * count;
             within_limit(self.repeated_bytes)?;
         }
+        let (first, step) = (self.arrays.iter().map(|array| array.len()).sum::<usize>(), usize::from(array.len() > 1));
         for (nth, row) in wanted.set_indices().enumerate() {
-            self.sources[row] = (self.arrays.len(), step * if pick { nth } else { row });
+            self.sources[row] = (first + step * if pick { nth } else { row }) as u32;
         }
+        let valid = array.nulls().map_or(wanted.clone(), |valid| wanted & &place(valid.inner().clone(), pick, wanted));
         self.arrays.push(array);
-        Ok(())
-    }
-
-    fn is_null(&self, row: usize) -> bool {
-        let (array, at) = self.sources[row];
-        self.arrays[array].is_null(at)
+        Ok(valid)
     }
 
     fn finish(self) -> Result<ArrayRef> {
         match &self.arrays[..] {
             [only] => Ok(only.clone()),
-            arrays => Ok(interleave(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>(), &self.sources)?),
+            arrays => take(&concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>())?, &self.sources.into()),
         }
     }
 }

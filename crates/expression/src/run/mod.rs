@@ -7,12 +7,13 @@ mod cast;
 mod compare;
 mod conditional;
 mod kernel;
+mod take;
 
 use std::{cell::Cell, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array, new_empty_array, new_null_array},
-    compute::{self, take},
+    compute,
     datatypes::Int64Type,
 };
 pub use cast::{cast, from_text, to_text};
@@ -20,6 +21,7 @@ use compare::ValueSet;
 pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};
 use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value};
+pub use take::take;
 
 use crate::{builtins, facts, is_beyond_limit, values_bytes, within_limit};
 
@@ -129,7 +131,7 @@ impl Node {
         }
         match (&self.step, &rows.picks) {
             (Step::Column(at), None) => Ok(rows.columns[*at].clone()),
-            (Step::Column(at), Some(picks)) => Ok(take(&rows.columns[*at], picks, None)?),
+            (Step::Column(at), Some(picks)) => take(&rows.columns[*at], picks),
             (Step::Literal(value), _) => Ok(value.clone()),
             (Step::In(set), _) => Ok(Arc::new(set.find(&self.args[0].evaluate(rows)?))),
             (Step::Call(Function::And, _), _) => conditional::connective(&self.args, false, rows),
@@ -184,5 +186,5 @@ pub fn spread(array: ArrayRef, rows: usize) -> Result<ArrayRef> {
         return Ok(array);
     }
     within_limit(values_bytes(&array) * rows)?;
-    Ok(take(&array, &UInt32Array::from(vec![0; rows]), None)?)
+    take(&array, &UInt32Array::from(vec![0; rows]))
 }

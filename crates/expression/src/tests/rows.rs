@@ -36,6 +36,9 @@ fn each_row_of_a_batch_gets_the_answer_that_it_gets_alone() {
         "CASE WHEN a > 99 THEN 1 / 0 ELSE 3 END",
         "coalesce(nullif(a, 0), CASE WHEN b <> 0 THEN 60 / b END, b, 4)",
         "coalesce(a, 1, 1 / 0)",
+        "coalesce(nullif(a, 1)::text, NULL, b::text, 'neither')",
+        "CASE WHEN a < b THEN a WHEN a >= 9 THEN b WHEN b <= 0 THEN a WHEN a::int8 <> b THEN b END",
+        "a IN (0, 2, 9, 11, 30, 77) OR length(lpad('é', b, 'x')) = 5",
         "greatest(a, b, 1) + least(NULL, b, a) * nullif(2, a)",
         "concat(a, '-', b) || lpad(a::text, b, 'x')",
     ] {

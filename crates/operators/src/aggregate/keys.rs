@@ -4,15 +4,15 @@
 //! by their hash. A word that is zero in all rows is left out and costs nothing, so the usual key has one or two. The
 //! key's code is its first word, mixed with the others. So once the other words agree, equal codes are equal keys.
 
-use std::{hash::BuildHasher, ops::Range};
+use std::{borrow::Cow, hash::BuildHasher, ops::Range};
 
 use arrow::array::{ArrayRef, RecordBatch};
 use hashbrown::DefaultHashBuilder;
 use model::{Result, Type};
 
 use crate::{
+    buckets::{Buckets, positions_where, scatter},
     cells::{CellStore, Cells, nulls_of, width_bytes},
-    slots::{Slots, scatter},
 };
 
 /// With its length, a string of this many bytes fills two words.
@@ -23,7 +23,7 @@ type Words = Option<Vec<u64>>;
 
 pub struct Keys {
     columns: Vec<KeyColumn>,
-    slots: Slots,
+    buckets: Buckets,
     /// For each word but the first, which stays `None`. The columns' words are followed by those that mark NULLs, and
     /// last by one that counts how often the key's code had been taken by another key.
     words: Vec<Words>,
@@ -47,7 +47,7 @@ struct KeyColumn {
 struct LongStrings {
     column: usize,
     cells: Cells,
-    rows: Vec<usize>,
+    rows: Vec<u32>,
 }
 
 impl Keys {
@@ -64,7 +64,7 @@ impl Keys {
         let first_null_word = used_bits.div_ceil(64);
         let words = vec![None; first_null_word + keys.len().div_ceil(64) + 1];
         let hasher = DefaultHashBuilder::default();
-        Self { columns, slots: Slots::new(0), words, first_null_word, hasher, groups: 0, capacity: 0 }
+        Self { columns, buckets: Buckets::empty(), words, first_null_word, hasher, groups: 0, capacity: 0 }
     }
 
     pub fn groups(&self) -> usize {
@@ -84,7 +84,7 @@ impl Keys {
         }
         let (mut words, long_strings) = self.words_of(batch);
         loop {
-            let (groups, added) = self.slots.find_or_add(&codes(&words, rows), self.groups as u32);
+            let (groups, added) = self.buckets.find_or_add(&codes(&words, rows));
             self.store(batch, &words, &added);
             if self.words.iter().all(Option::is_none) && long_strings.is_empty() {
                 return groups;
@@ -92,7 +92,7 @@ impl Keys {
             let mut differences = self.compare_words(&words, &groups);
             for LongStrings { column, cells, rows } in &long_strings {
                 let values = &self.columns[*column].values;
-                for &row in rows {
+                for row in rows.iter().map(|&row| row as usize) {
                     differences[row] |= u64::from(cells.get(row) != values.get(groups[row] as usize));
                 }
             }
@@ -113,7 +113,7 @@ impl Keys {
         for (at, column) in self.columns.iter().enumerate() {
             let array = expression::canonical(batch.column(column.position));
             let (cells, mut long_rows) = (Cells::new(&array), Vec::new());
-            let (mut low, mut high) = column_words(&cells, rows, &mut long_rows);
+            let (mut low, mut high) = column_words(&cells, &mut long_rows);
             if let Some(nulls) = nulls_of(&array) {
                 let marks = words[self.first_null_word + at / 64].get_or_insert_with(|| vec![0; rows]);
                 for row in (!nulls.inner()).set_indices() {
@@ -121,9 +121,9 @@ impl Keys {
                     low[row] = 0;
                     high.get_mut(row).into_iter().for_each(|word| *word = 0);
                 }
-                long_rows.retain(|&row| nulls.is_valid(row));
+                long_rows.retain(|&row| nulls.is_valid(row as usize));
             }
-            for &row in &long_rows {
+            for row in long_rows.iter().map(|&row| row as usize) {
                 (low[row], high[row]) = (self.hasher.hash_one(cells.get(row)) | 0xff, 0);
             }
             match &mut words[column.word] {
@@ -152,12 +152,7 @@ impl Keys {
         }
         self.groups += added.len();
         for column in self.columns.iter_mut().filter(|_| !added.is_empty()) {
-            let array = batch.column(column.position);
-            let (cells, nulls) = (Cells::new(array), nulls_of(array));
-            column.values.reserve_varying(cells.varying_bytes());
-            for row in added.iter().map(|&row| row as usize) {
-                column.values.push(nulls.is_none_or(|nulls| nulls.is_valid(row)).then(|| cells.get(row)));
-            }
+            column.values.extend(batch.column(column.position), added);
         }
     }
 
@@ -179,13 +174,13 @@ impl Keys {
     /// What each group takes, not counting strings.
     pub fn group_bytes(&self) -> usize {
         let values_bytes: usize = self.columns.iter().map(|column| column.values.cell_bytes()).sum();
-        Slots::ENTRY_BYTES + values_bytes + self.words.iter().flatten().count() * size_of::<u64>()
+        Buckets::ENTRY_BYTES + values_bytes + self.words.iter().flatten().count() * size_of::<u64>()
     }
 
     pub fn held_bytes(&self) -> usize {
         let values_bytes: usize = self.columns.iter().map(|column| column.values.held_bytes()).sum();
         let words: usize = self.words.iter().flatten().map(Vec::capacity).sum();
-        self.slots.held_bytes() + values_bytes + words * size_of::<u64>()
+        self.buckets.held_bytes() + values_bytes + words * size_of::<u64>()
     }
 
     /// What must be allocated if all strings in `batch` are new.
@@ -196,7 +191,7 @@ impl Keys {
     }
 
     pub fn grow(&mut self, capacity: usize) {
-        self.slots.grow(capacity);
+        self.buckets.grow(capacity);
         self.words.iter_mut().flatten().for_each(|words| words.reserve_exact(capacity - words.len()));
         self.columns.iter_mut().for_each(|column| column.values.reserve_cells(capacity));
         self.capacity = capacity;
@@ -204,7 +199,7 @@ impl Keys {
 
     /// After this the keys can only be read.
     pub fn free_index(&mut self) {
-        (self.slots, self.words) = (Slots::new(0), Vec::new());
+        (self.buckets, self.words) = (Buckets::empty(), Vec::new());
     }
 
     pub fn varies(&self) -> bool {
@@ -221,7 +216,7 @@ impl Keys {
 }
 
 /// One column's first words, and its second ones if it has any. Those of `long_rows` are left to the caller.
-fn column_words(cells: &Cells, rows: usize, long_rows: &mut Vec<usize>) -> (Vec<u64>, Vec<u64>) {
+fn column_words(cells: &Cells, long_rows: &mut Vec<u32>) -> (Vec<u64>, Vec<u64>) {
     fn narrow<const WIDTH: usize>(bytes: &[u8]) -> (Vec<u64>, Vec<u64>) {
         let word =
             |cell: &[u8; WIDTH]| u64::from_le_bytes(std::array::from_fn(|at| cell.get(at).copied().unwrap_or(0)));
@@ -238,33 +233,51 @@ fn column_words(cells: &Cells, rows: usize, long_rows: &mut Vec<usize>) -> (Vec<
             bytes.as_chunks().0.iter().map(|&cell| halves(u128::from_le_bytes(cell))).unzip()
         }
         Cells::Varying { bytes, offsets } => {
-            let masks: [u128; SHORT_STRING_BYTES + 1] = std::array::from_fn(|length| (1 << (8 * length)) - 1);
-            let (bytes, mut low, mut high) = (bytes.as_slice(), vec![0; rows], vec![0; rows]);
-            for (row, ((ends, low), high)) in offsets.windows(2).zip(&mut low).zip(&mut high).enumerate() {
-                let (start, length) = (ends[0] as usize, (ends[1] - ends[0]) as usize);
-                if length > SHORT_STRING_BYTES {
-                    long_rows.push(row);
-                    continue;
-                }
-                // Reading past the string's end and masking is much faster than copying just its bytes.
-                let loaded = bytes[start..]
-                    .first_chunk()
-                    .copied()
-                    .unwrap_or_else(|| std::array::from_fn(|at| bytes.get(start + at).copied().unwrap_or(0)));
-                let both = (u128::from_le_bytes(loaded) & masks[length]) << 8 | length as u128;
-                (*low, *high) = (both as u64, (both >> 64) as u64);
+            let bytes = bytes.as_slice();
+            let strings =
+                || offsets.iter().zip(&offsets[1..]).map(|(&start, &end)| (start as usize, (end - start) as usize));
+            let length_bits = strings().fold(0, |bits, (_, length)| bits | length as u32) as usize;
+            if length_bits > SHORT_STRING_BYTES {
+                *long_rows = positions_where(strings(), |(_, length)| length > SHORT_STRING_BYTES);
             }
-            (low, high)
+            let low =
+                move |(start, length): (usize, usize)| first_bytes(bytes, start, length % 16) << 8 | length as u64;
+            let high =
+                move |(start, length): (usize, usize)| first_bytes(bytes, start + 7, (length % 16).saturating_sub(7));
+            (strings().map(low).collect(), if length_bits > 7 { strings().map(high).collect() } else { Vec::new() })
         }
     }
 }
 
+/// As many as fit into a word of the `count` bytes from `start`, which are fewer than 16.
+#[inline(always)]
+fn first_bytes(bytes: &[u8], start: usize, count: usize) -> u64 {
+    const MASKS: [u64; 16] = {
+        let (mut masks, mut count) = ([u64::MAX; 16], 0);
+        while count < 8 {
+            masks[count] = (1 << (8 * count)) - 1;
+            count += 1;
+        }
+        masks
+    };
+    // Reading past the string's end and masking is much faster than copying just its bytes.
+    let loaded = match bytes.get(start..start + 8) {
+        Some(eight) => eight.try_into().expect("it has eight bytes"),
+        None => {
+            std::hint::cold_path();
+            std::array::from_fn(|at| bytes.get(start + at).copied().unwrap_or(0))
+        }
+    };
+    u64::from_le_bytes(loaded) & MASKS[count % 16]
+}
+
 /// A word of zero adds nothing, so it makes no difference whether it was left out.
-fn codes(words: &[Words], rows: usize) -> Vec<u64> {
-    let mut codes = words[0].clone().unwrap_or_else(|| vec![0; rows]);
+fn codes(words: &[Words], rows: usize) -> Cow<'_, [u64]> {
+    let mut codes = words[0].as_deref().map_or_else(|| vec![0; rows].into(), Cow::from);
     for (at, words) in words.iter().enumerate().skip(1) {
+        let Some(words) = words else { continue };
         let factor = u128::from(scatter(at as u64) | 1);
-        for (code, &word) in codes.iter_mut().zip(words.iter().flatten()) {
+        for (code, &word) in codes.to_mut().iter_mut().zip(words) {
             let product = u128::from(word) * factor;
             *code = code.wrapping_add(product as u64 ^ (product >> 64) as u64);
         }

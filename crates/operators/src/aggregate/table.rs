@@ -11,14 +11,14 @@ use model::{Error, Result, SqlState, Type};
 use super::{Call, Spec, keys::Keys};
 use crate::{
     batch::{fitting_rows, new_batch},
+    buckets::Buckets,
     cells::Cells,
     fold::{self, ALLOCATION_BYTES, Fold, WithFold},
     limits::{Budget, Limits},
-    slots::Slots,
 };
 
 /// A table is between half full and full.
-pub const INDEX_BYTES_PER_GROUP: usize = 2 * Slots::ENTRY_BYTES;
+pub const INDEX_BYTES_PER_GROUP: usize = 2 * Buckets::ENTRY_BYTES;
 
 /// Groups are numbered by 32 bits.
 const MOST_GROUPS: usize = 1 << 31;
@@ -149,7 +149,7 @@ impl<'a> Table<'a> {
     }
 
     fn fitting_groups(&self, start: usize) -> usize {
-        let fixed_bytes = self.group_bytes() - Slots::ENTRY_BYTES;
+        let fixed_bytes = self.group_bytes() - Buckets::ENTRY_BYTES;
         let varies = self.keys.varies() || self.folds.iter().any(|folds| folds.uses_heap());
         let bytes_of = |group| {
             let heap_bytes = self.folds.iter().map(|folds| folds.heap_bytes(group));

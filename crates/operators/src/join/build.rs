@@ -12,11 +12,7 @@ use model::{Batches, Result};
 use parking_lot::Mutex;
 
 use super::{
-    ProbeFilter, Spilled, Task,
-    codes::KeyRanges,
-    shape::Shape,
-    sift::Sifter,
-    table::{self, Table},
+    ProbeFilter, Spilled, Task, codes::KeyRanges, index::index_bytes, shape::Shape, sift::Sifter, table::Table,
 };
 use crate::{
     batch::compact,
@@ -86,7 +82,11 @@ pub async fn read(task: Arc<Task>, lanes: Vec<Batches>, filter: ProbeFilter) -> 
         let (probe, build_rows) = (Sifter::new(&task, &shape.probe, sifter.spilled()), sifter.partitions.rows());
         Arc::new(Spilled { build: sifter, probe, build_rows: build_rows + resident.rows, next_to_join: 0.into() })
     });
-    Ok(Built { table: Arc::new(resident.into_table(shape).await?), spilled })
+    let table = Arc::new(resident.into_table(shape).await?);
+    if spilled.is_none() {
+        filter.publish_sieve(shape, &table);
+    }
+    Ok(Built { table, spilled })
 }
 
 /// Leaves out the rows whose NULL keys match nothing, unless they are to be delivered for that very reason.
@@ -148,7 +148,7 @@ impl Resident {
     /// Columns are put together one at a time, and the index is made after that.
     fn peak_bytes(&self) -> usize {
         let largest_column_bytes = self.column_bytes.iter().copied().max().unwrap_or(0);
-        self.held_bytes + largest_column_bytes.max(table::index_bytes(self.rows, &self.ranges))
+        self.held_bytes + largest_column_bytes.max(index_bytes(self.rows, &self.ranges))
     }
 
     pub async fn into_table(mut self, shape: &Shape) -> Result<Table> {

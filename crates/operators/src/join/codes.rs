@@ -9,10 +9,13 @@ use arrow::{
 };
 use hashbrown::DefaultHashBuilder;
 
-use super::shape::{Role, Shape};
+use super::{
+    index::Pairs,
+    shape::{Role, Shape},
+};
 use crate::{
-    cells::{Cells, each_integer, is_integer, nulls_of},
-    slots::NONE,
+    buckets::NONE,
+    cells::{Cells, each_integer, is_integer, map_integers, nulls_of},
 };
 
 /// The code of a key that can match nothing.
@@ -41,8 +44,16 @@ impl Coder {
         Self::Hashed { hasher: DefaultHashBuilder::default(), nulls_match: shape.nulls_match.clone() }
     }
 
-    /// `keys` must be canonical.
+    /// `keys` must be canonical. A key beyond the ranges of a packed coder has some code beyond those of all others.
     pub fn codes(&self, keys: &[ArrayRef], rows: usize) -> Vec<u64> {
+        if let (Self::Packed(digits), [key]) = (self, keys)
+            && let &[Digit { least, inverse_step: 1, nulls_match: false, .. }] = &digits[..]
+        {
+            // The usual key has no other digit that it could run into, so it needs no test of its range.
+            let mut codes = map_integers(key, move |value| value.wrapping_sub(least) as u64);
+            forget_nulls(key, &mut codes);
+            return codes;
+        }
         let mut codes = vec![0; rows];
         match self {
             Self::Packed(digits) => digits.iter().zip(keys).for_each(|(digit, key)| digit.add(key, &mut codes)),
@@ -57,21 +68,20 @@ impl Coder {
                     }
                 }
                 let strict_keys = keys.iter().zip(nulls_match).filter(|(_, nulls_match)| !**nulls_match);
-                for nulls in strict_keys.filter_map(|(key, _)| nulls_of(key)) {
-                    (!nulls.inner()).set_indices().for_each(|row| codes[row] = NO_CODE);
-                }
+                strict_keys.for_each(|(key, _)| forget_nulls(key, &mut codes));
             }
         }
         codes
     }
 }
 
-impl Digit {
-    #[cfg(test)]
-    pub fn from_zero(values: u64) -> Self {
-        Self { least: 0, inverse_step: 1, values, weight: 1, nulls_match: false }
+fn forget_nulls(key: &ArrayRef, codes: &mut [u64]) {
+    if let Some(nulls) = nulls_of(key) {
+        (!nulls.inner()).set_indices().for_each(|row| codes[row] = NO_CODE);
     }
+}
 
+impl Digit {
     fn add(&self, key: &ArrayRef, codes: &mut [u64]) {
         let &Self { least, inverse_step, values, weight, nulls_match } = self;
         let term = |value: i64| {
@@ -88,13 +98,13 @@ impl Digit {
     }
 }
 
-/// Sets to `NONE` each of `found` whose key in `stored` differs from the key in the same row of `keys`.
-pub fn forget_unequal(keys: &[ArrayRef], stored: &[ArrayRef], found: &mut [u32]) {
+/// Sets to `NONE` the build row of each pair whose key in `stored` differs from its probe row's in `keys`.
+pub fn forget_unequal(keys: &[ArrayRef], stored: &[ArrayRef], pairs: &mut Pairs) {
     for (key, stored) in keys.iter().zip(stored) {
         let (cells, stored_cells) = (Cells::new(key), Cells::new(stored));
         let any_null = key.null_count() + stored.null_count() > 0;
-        for (row, found) in found.iter_mut().enumerate().filter(|(_, found)| **found != NONE) {
-            let at = *found as usize;
+        for (&row, found) in pairs.probe.iter().zip(&mut pairs.build).filter(|(_, found)| **found != NONE) {
+            let (row, at) = (row as usize, *found as usize);
             let equal = match any_null && (key.is_null(row) || stored.is_null(at)) {
                 true => key.is_null(row) && stored.is_null(at),
                 false => cells.get(row) == stored_cells.get(at),
@@ -127,6 +137,12 @@ impl KeyRanges {
             step: shape.key_step,
             nulls_match: shape.nulls_match.clone(),
         }
+    }
+
+    #[cfg(test)]
+    pub fn from_zero(greatest: i64) -> Self {
+        let (bounds, nulls_match) = (vec![Some((0, greatest))], vec![false]);
+        Self { bounds, only_keys_matter: false, all_integers: true, step: 1, nulls_match }
     }
 
     pub fn of(shape: &Shape, batch: &RecordBatch) -> Self {

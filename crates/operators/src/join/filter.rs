@@ -5,23 +5,48 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use arrow::array::RecordBatch;
-use model::{Comparison, Expr, Function, Type, Value};
+use arrow::array::{ArrayRef, RecordBatch};
+use model::{Column, Comparison, Expr, Function, Type, Value};
 
-use super::{codes::KeyRanges, shape::Shape};
+use super::{codes::KeyRanges, shape::Shape, table::Table};
 
 /// A longer list costs the scan more than it would cost the join to refuse the rows.
 const MOST_LISTED_KEYS: usize = 16;
 
 /// Conditions that every probe row of any use meets. A scan below may prune and filter by them, or ignore them.
-#[derive(Clone, Debug, Default)]
-pub struct ProbeFilter(Arc<OnceLock<Vec<Expr>>>);
+#[derive(Clone, Default)]
+pub struct ProbeFilter {
+    conditions: Arc<OnceLock<Vec<Expr>>>,
+    sieve: Arc<OnceLock<(Vec<Column>, Sieve)>>,
+}
+
+/// From the key columns of some probe rows to the positions of those that may have a match, in order.
+pub type Sieve = Arc<dyn Fn(&[ArrayRef]) -> Vec<u32> + Send + Sync>;
 
 impl ProbeFilter {
     /// Each reads one column of the probe side. There are none until the build side has been read, and none for a join
     /// that delivers probe rows without a match.
     pub fn conditions(&self) -> Vec<Expr> {
-        self.0.get().cloned().unwrap_or_default()
+        self.conditions.get().cloned().unwrap_or_default()
+    }
+
+    /// The probe side's key columns, and a cheap test that few rows without a match pass. There is none in the cases
+    /// that have no conditions, nor if the build side has spilled.
+    pub fn sieve(&self) -> Option<(Vec<Column>, Sieve)> {
+        self.sieve.get().cloned()
+    }
+
+    /// `table` has all of the build side. The sieve does not keep it alive.
+    pub(super) fn publish_sieve(&self, shape: &Shape, table: &Arc<Table>) {
+        if shape.probe.role.delivers_unmatched() || shape.probe.keys.is_empty() {
+            return;
+        }
+        let (columns, table) = (shape.probe.keys.iter().map(|&at| shape.probe.columns[at]), Arc::downgrade(table));
+        let sieve = move |keys: &[ArrayRef]| match table.upgrade() {
+            Some(table) => table.sift(&keys.iter().map(expression::canonical).collect::<Vec<_>>()),
+            None => (0..keys[0].len() as u32).collect(),
+        };
+        self.sieve.get_or_init(|| (columns.collect(), Arc::new(sieve)));
     }
 
     /// `batches` are all of the build side, if that is in memory.
@@ -48,6 +73,6 @@ impl ProbeFilter {
                 conditions.push(Expr::call(Function::In, args, Type::Boolean));
             }
         }
-        self.0.get_or_init(|| conditions);
+        self.conditions.get_or_init(|| conditions);
     }
 }

@@ -8,6 +8,7 @@ mod blocks;
 mod build;
 mod codes;
 mod filter;
+mod index;
 mod probe;
 mod shape;
 mod sift;
@@ -20,7 +21,7 @@ use std::sync::{
 
 use arrow::array::RecordBatch;
 use async_stream::try_stream;
-pub use filter::ProbeFilter;
+pub use filter::{ProbeFilter, Sieve};
 use futures::{FutureExt, StreamExt};
 use model::{
     Batches, Result, Type,
@@ -172,7 +173,7 @@ impl Task {
         let shrank = build.rows() < spilled.build_rows / 4 * 3;
 
         // Now that both sizes are known, the smaller side goes into the table.
-        let needed_bytes = |side: &Partition| side.bytes() + table::most_index_bytes(side.rows());
+        let needed_bytes = |side: &Partition| side.bytes() + index::most_index_bytes(side.rows());
         if needed_bytes(&probe) < needed_bytes(&build) {
             (build, probe, shape) = (probe, build, shape.flipped());
         }

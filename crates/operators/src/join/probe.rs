@@ -5,17 +5,18 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
     compute::FilterBuilder,
 };
+use expression::take;
 use model::Result;
 
 use super::{
+    index::Pairs,
     shape::{Layout, Role, Shape, Source},
     table::Table,
 };
 use crate::{
     batch::{Widths, canonical_columns, fitting_rows, new_batch},
+    buckets::NONE,
     limits::Limits,
-    slots::NONE,
-    take::take,
 };
 
 /// Codes, cursors, pairs and the lookup's own lists.
@@ -43,12 +44,6 @@ pub struct Probe<'a> {
     pads: bool,
 }
 
-#[derive(Default)]
-struct Pairs {
-    probe: Vec<u32>,
-    build: Vec<u32>,
-}
-
 impl<'a> Probe<'a> {
     /// The batch, the output made from it, and what lies between them.
     pub fn working_bytes(batch: &RecordBatch) -> usize {
@@ -62,15 +57,15 @@ impl<'a> Probe<'a> {
         batch: RecordBatch,
         selective: &mut bool,
     ) -> Self {
-        let firsts = table.find(&canonical_columns(&batch, &shape.probe.keys), batch.num_rows(), selective);
+        let found = table.find(&canonical_columns(&batch, &shape.probe.keys), batch.num_rows(), selective);
         let keys_decide = shape.residual.is_none();
-        let matched = match shape.probe.role.tracks_matches() {
-            true => firsts.iter().map(|&first| keys_decide & (first != NONE)).collect(),
-            false => Vec::new(),
-        };
+        let mut matched = vec![false; if shape.probe.role.tracks_matches() { batch.num_rows() } else { 0 }];
+        if keys_decide && shape.probe.role.tracks_matches() {
+            found.probe.iter().for_each(|&row| matched[row as usize] = true);
+        }
         if keys_decide && shape.build.role.tracks_matches() {
             // All rows of a chain match together, so no chain is walked twice.
-            for &first in firsts.iter().filter(|&&first| first != NONE && !table.is_matched(first)) {
+            for &first in found.build.iter().filter(|&&first| !table.is_matched(first)) {
                 let mut row = first;
                 while row != NONE {
                     table.set_matched(row);
@@ -78,10 +73,7 @@ impl<'a> Probe<'a> {
                 }
             }
         }
-        let cursors = match keys_decide && !shape.delivers_pairs() {
-            true => Pairs::default(),
-            false => Pairs { probe: (0..firsts.len() as u32).collect(), build: firsts },
-        };
+        let cursors = if keys_decide && !shape.delivers_pairs() { Pairs::default() } else { found };
         let widths = Widths::new(shape.gathered().filter_map(|source| match source {
             Source::Probe(at) => Some(batch.column(at)),
             _ => None,
@@ -107,6 +99,12 @@ impl<'a> Probe<'a> {
     pub fn with_last_table(mut self) -> Self {
         // Padding in place keeps the probe rows in one piece, so that their columns need not be copied.
         self.pads = self.shape.probe.role == Role::Padded && self.shape.residual.is_none();
+        if self.pads {
+            let (rows, Pairs { probe, build }) = (self.batch.num_rows(), &self.cursors);
+            let mut firsts = vec![NONE; rows];
+            probe.iter().zip(build).for_each(|(&row, &first)| firsts[row as usize] = first);
+            self.cursors = Pairs { probe: (0..rows as u32).collect(), build: firsts };
+        }
         self.owes_alone = self.shape.probe.role.tracks_matches() && !self.pads;
         self
     }
@@ -131,12 +129,11 @@ impl<'a> Probe<'a> {
         let (table, matched) = (self.table, &self.matched);
         let one_match_is_enough = self.shape.build.role == Role::Silent;
         match self.rounds {
-            0 if self.pads => {}
-            1.. if one_match_is_enough => {
+            0 => {}
+            _ if one_match_is_enough => {
                 self.cursors.retain(|_, probe, build| (build != NONE) & !matched[probe as usize])
             }
-            0 if !self.cursors.build.contains(&NONE) => {}
-            _ => self.cursors.retain(|_, _, build| build != NONE),
+            _ => self.cursors.drop_unmatched(),
         }
         let mut steps = self.limits.batch_rows / self.cursors.probe.len().max(1);
         if one_match_is_enough {
@@ -172,7 +169,7 @@ impl<'a> Probe<'a> {
             if shape.probe.role == Role::Silent {
                 pairs.retain(|_, _, build| !table.is_matched(build));
             }
-            let selected = residual.select(&self.gather(layout, &pairs)?)?;
+            let selected = residual.select(&self.gather(layout, pairs.clone())?)?;
             pairs.retain(|at, _, _| selected.value(at));
             if shape.probe.role.tracks_matches() {
                 pairs.probe.iter().for_each(|&row| self.matched[row as usize] = true);
@@ -182,7 +179,7 @@ impl<'a> Probe<'a> {
             }
         }
         match shape.delivers_pairs() {
-            true => self.gather(&shape.output, &pairs),
+            true => self.gather(&shape.output, pairs),
             false => Ok(RecordBatch::new_empty(shape.output.schema.clone())),
         }
     }
@@ -202,19 +199,20 @@ impl<'a> Probe<'a> {
         Pairs { probe: probe[range.clone()].to_vec(), build: build[range].to_vec() }
     }
 
-    fn gather(&self, layout: &Layout, Pairs { probe, build }: &Pairs) -> Result<RecordBatch> {
+    fn gather(&self, layout: &Layout, Pairs { probe, build }: Pairs) -> Result<RecordBatch> {
         let rows = probe.len();
         // When each of a run of probe rows has one match, their columns are passed on as they are.
         let first = probe.first().copied().unwrap_or(0);
-        let in_one_piece = probe.iter().zip(first..).all(|(&row, expected)| row == expected);
-        let probe_rows = UInt32Array::from(if in_one_piece { Vec::new() } else { probe.clone() });
+        let in_one_piece = probe.last().is_none_or(|&last| (last - first) as usize + 1 == rows)
+            && (self.table.next.is_empty() || probe.is_sorted_by(|a, b| a < b));
+        let probe_rows = UInt32Array::from(probe);
         let build_rows = match self.pads && build.contains(&NONE) {
             true => {
                 let valid = BooleanBuffer::collect_bool(rows, |at| build[at] != NONE);
                 let rows = build.iter().map(|&row| if row == NONE { 0 } else { row });
                 UInt32Array::new(rows.collect(), Some(NullBuffer::new(valid)))
             }
-            false => UInt32Array::from(build.clone()),
+            false => UInt32Array::from(build),
         };
         let array = |source: &Source| -> Result<ArrayRef> {
             Ok(match *source {
@@ -228,22 +226,6 @@ impl<'a> Probe<'a> {
             })
         };
         new_batch(&layout.schema, layout.sources.iter().map(array).collect::<Result<_>>()?, rows)
-    }
-}
-
-impl Pairs {
-    /// Has no branch on `keep`, which is often a coin toss.
-    #[inline(always)]
-    fn retain(&mut self, keep: impl Fn(usize, u32, u32) -> bool) {
-        let (probes, mut kept) = (self.probe.as_mut_slice(), 0);
-        let builds = &mut self.build[..probes.len()];
-        for at in 0..probes.len() {
-            let (probe, build) = (probes[at], builds[at]);
-            (probes[kept], builds[kept]) = (probe, build);
-            kept += usize::from(keep(at, probe, build));
-        }
-        self.probe.truncate(kept);
-        self.build.truncate(kept);
     }
 }
 

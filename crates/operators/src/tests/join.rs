@@ -121,7 +121,13 @@ async fn the_filter_is_ready_when_the_probe_side_is_first_polled() {
         let filter = ProbeFilter::default();
         let (sender, conditions) = tokio::sync::oneshot::channel();
         let seen = filter.clone();
-        let probe = stream::once(async move { sender.send(seen.conditions()) }).filter_map(async |_| None).boxed();
+        let keys = Value::to_array(Type::BigInt, &(0..20).map(Value::Int).collect::<Vec<_>>());
+        let sifted = expected.iter().map(|&row| row as u32).collect::<Vec<_>>();
+        let look = async move {
+            assert_eq!(seen.sieve().map(|(_, sieve)| sieve(&[keys])), (kind == JoinKind::Inner).then_some(sifted));
+            sender.send(seen.conditions())
+        };
+        let probe = stream::once(look).filter_map(async |_| None).boxed();
         crate::merge(simple_join(kind, &[9, 5], vec![probe], filter)).count().await;
 
         let columns = vec![Case::new(0).column(Type::BigInt)];

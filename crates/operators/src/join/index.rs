@@ -1,0 +1,282 @@
+//! From the code of a key to the first build row that has it.
+
+use std::ops::Range;
+
+use arrow::array::ArrayRef;
+use model::BATCH_ROWS;
+
+use super::codes::{Coder, KeyRanges, NO_CODE};
+use crate::{
+    buckets::{Buckets, NONE, Spread, positions_where},
+    lanes::breathe,
+};
+
+/// This lets 3 to 6% of absent keys through, and none if the keys are at least so dense.
+const MOST_SIEVE_BITS_PER_ROW: usize = 32;
+
+/// Codes that keep their order get between half as many buckets and this many.
+const MOST_BUCKETS_PER_ROW: usize = 3;
+
+/// No kind of index takes more.
+const MOST_BYTES_PER_ROW: usize =
+    (MOST_BUCKETS_PER_ROW + 1) * size_of::<u32>() + size_of::<u64>() + MOST_SIEVE_BITS_PER_ROW / 8;
+
+/// An array is used if it is no larger than buckets would be.
+const SPARSEST_ARRAY: usize = 6;
+
+/// An evenly spread code finds a third of a code in its bucket before it, and never this many. Codes that crowd more,
+/// on average or in one bucket, are hashed instead.
+const MOST_MEAN_PASSED: usize = 2;
+const MOST_PASSED: usize = 24;
+
+pub struct Index {
+    /// Small enough to stay in the cache when the rest does not.
+    sieve: Sieve,
+    firsts: Firsts,
+}
+
+/// A bit that is set for each code, and may be shared with others.
+struct Sieve {
+    spread: Spread,
+    words: Vec<u64>,
+}
+
+enum Firsts {
+    /// Whether a code is there is all that a semi join on keys alone asks, and the sieve has a bit for every code.
+    Unneeded,
+    /// By position. One more element, which is `NONE`, answers for all other codes.
+    Array(Vec<u32>),
+    /// Each row is an entry.
+    Buckets(Buckets),
+}
+
+/// Probe rows in order, each with a build row or `NONE`.
+#[derive(Clone, Default)]
+pub struct Pairs {
+    pub probe: Vec<u32>,
+    pub build: Vec<u32>,
+}
+
+/// What a table takes beside its rows, whatever its keys are.
+pub fn most_index_bytes(rows: usize) -> usize {
+    rows * MOST_BYTES_PER_ROW + chain_bytes(rows)
+}
+
+pub fn index_bytes(rows: usize, ranges: &KeyRanges) -> usize {
+    match ranges.packed().map(|(_, codes)| codes as usize) {
+        Some(codes) if bits_will_do(rows, codes, ranges) => codes / 8,
+        Some(codes) if codes <= rows * SPARSEST_ARRAY => codes * size_of::<u32>() + codes / 8 + chain_bytes(rows),
+        _ => most_index_bytes(rows),
+    }
+}
+
+/// The next row with the same key, and whether it has had a match.
+fn chain_bytes(rows: usize) -> usize {
+    rows * (size_of::<u32>() + size_of::<bool>())
+}
+
+fn bits_will_do(rows: usize, codes: usize, ranges: &KeyRanges) -> bool {
+    ranges.only_keys_matter && codes / 8 <= rows * MOST_BYTES_PER_ROW
+}
+
+impl Index {
+    /// For keys that `coder` packs into fewer than `codes`. With the chains: for each row the next one with the same
+    /// key, or nothing if all keys differ.
+    pub async fn packed(
+        coder: &Coder,
+        codes: u64,
+        keys: &[ArrayRef],
+        rows: usize,
+        ranges: &KeyRanges,
+    ) -> (Self, Vec<u32>) {
+        let (sieve_bits, firsts) = match codes as usize {
+            codes if bits_will_do(rows, codes, ranges) => (codes, Firsts::Unneeded),
+            codes if codes <= rows * SPARSEST_ARRAY => (codes, Firsts::Array(vec![NONE; codes + 1])),
+            _ => {
+                let buckets = Buckets::unlinked(rows, Spread::in_order(codes, rows * MOST_BUCKETS_PER_ROW));
+                (rows * MOST_SIEVE_BITS_PER_ROW, Firsts::Buckets(buckets))
+            }
+        };
+        let in_order = Self { sieve: Sieve::new(Spread::in_order(codes, sieve_bits)), firsts };
+        match in_order.filled(coder, keys, rows).await {
+            Some(filled) => filled,
+            None => Self::scattered(coder, keys, rows).await,
+        }
+    }
+
+    /// For any keys, with the chains.
+    pub async fn scattered(coder: &Coder, keys: &[ArrayRef], rows: usize) -> (Self, Vec<u32>) {
+        let sieve = Sieve::new((Spread::Scattered, rows * MOST_SIEVE_BITS_PER_ROW));
+        let firsts = Firsts::Buckets(Buckets::unlinked(rows, Buckets::scattered_over(rows)));
+        Self { sieve, firsts }.filled(coder, keys, rows).await.expect("only codes in order can crowd")
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        size_of_val(self.sieve.words.as_slice())
+            + match &self.firsts {
+                Firsts::Unneeded => 0,
+                Firsts::Array(firsts) => size_of_val(firsts.as_slice()),
+                Firsts::Buckets(buckets) => buckets.held_bytes(),
+            }
+    }
+
+    /// Rows go in from the last, so that a chain leads forward through memory. None if codes in order are too crowded.
+    async fn filled(mut self, coder: &Coder, keys: &[ArrayRef], rows: usize) -> Option<(Self, Vec<u32>)> {
+        let (mut next, mut all_passed) = (Vec::new(), 0);
+        let can_crowd = self.sieve.spread != Spread::Scattered;
+        for range in in_batches(rows).rev() {
+            let codes = coder.codes(&sliced(keys, &range), range.len());
+            self.sieve.add(&codes);
+            let coded_rows = range.clone().zip(&codes).rev().filter(|(_, code)| **code != NO_CODE);
+            let mut chain = |row: usize, old_first: u32| {
+                if old_first != NONE {
+                    if next.is_empty() {
+                        next = vec![NONE; rows];
+                    }
+                    next[row] = old_first;
+                }
+            };
+            match &mut self.firsts {
+                Firsts::Unneeded => {}
+                Firsts::Array(firsts) => coded_rows
+                    .for_each(|(row, &code)| chain(row, std::mem::replace(&mut firsts[code as usize], row as u32))),
+                Firsts::Buckets(buckets) => {
+                    // This brings the buckets into the cache, many at a time.
+                    std::hint::black_box(buckets.heads(&codes));
+                    for (row, &code) in coded_rows {
+                        let (old_first, passed) = buckets.link(row as u32, code);
+                        chain(row, old_first);
+                        all_passed += passed;
+                        if can_crowd && passed > MOST_PASSED {
+                            return None;
+                        }
+                    }
+                }
+            }
+            if can_crowd && all_passed > (rows - range.start) * MOST_MEAN_PASSED {
+                return None;
+            }
+            breathe().await;
+        }
+        Some((self, next))
+    }
+
+    /// The positions of the codes that may be there.
+    pub fn sift(&self, codes: &[u64]) -> Vec<u32> {
+        let (spread, words) = (self.sieve.spread, self.sieve.words.as_slice());
+        positions_where(codes.iter(), move |&code| {
+            let bit = spread.place(code, words.len() * 64);
+            words[bit / 64] >> (bit % 64) & 1 == 1
+        })
+    }
+
+    /// Codes in order, each with its first row. If only keys matter, any row stands for it. With `sifts`, most codes that
+    /// are absent are left out.
+    pub fn find(&self, codes: Vec<u64>, sifts: bool) -> Pairs {
+        let sifted = |codes: Vec<u64>| match sifts {
+            true => {
+                let probe = self.sift(&codes);
+                (probe.iter().map(|&row| codes[row as usize]).collect(), probe)
+            }
+            false => {
+                let probe = (0..codes.len() as u32).collect();
+                (codes, probe)
+            }
+        };
+        match &self.firsts {
+            Firsts::Unneeded => {
+                let probe = self.sift(&codes);
+                Pairs { build: vec![0; probe.len()], probe }
+            }
+            Firsts::Array(firsts) => {
+                let ((codes, probe), firsts): ((Vec<_>, _), _) = (sifted(codes), firsts.as_slice());
+                let first = move |&code: &u64| firsts[(code as usize).min(firsts.len() - 1)];
+                Pairs { probe, build: codes.iter().map(first).collect() }
+            }
+            Firsts::Buckets(buckets) => {
+                let (codes, probe) = sifted(codes);
+                Pairs { probe, build: buckets.find(&codes) }
+            }
+        }
+    }
+}
+
+impl Sieve {
+    fn new((spread, bits): (Spread, usize)) -> Self {
+        Self { spread, words: vec![0; bits / 64 + 1] }
+    }
+
+    fn add(&mut self, codes: &[u64]) {
+        let (spread, words) = (self.spread, self.words.as_mut_slice());
+        for &code in codes {
+            let bit = spread.place(code, words.len() * 64);
+            words[bit / 64] |= u64::from(code != NO_CODE) << (bit % 64);
+        }
+    }
+}
+
+impl Pairs {
+    /// Has no branch on `keep`, which is often a coin toss.
+    #[inline(always)]
+    pub fn retain(&mut self, keep: impl Fn(usize, u32, u32) -> bool) {
+        let (probes, mut kept) = (self.probe.as_mut_slice(), 0);
+        let builds = &mut self.build[..probes.len()];
+        for at in 0..probes.len() {
+            let (probe, build) = (probes[at], builds[at]);
+            (probes[kept], builds[kept]) = (probe, build);
+            kept += usize::from(keep(at, probe, build));
+        }
+        self.probe.truncate(kept);
+        self.build.truncate(kept);
+    }
+
+    pub fn drop_unmatched(&mut self) {
+        if self.build.iter().fold(false, |any, &build| any | (build == NONE)) {
+            self.retain(|_, _, build| build != NONE);
+        }
+    }
+}
+
+pub fn in_batches(rows: usize) -> impl DoubleEndedIterator<Item = Range<usize>> {
+    (0..rows).step_by(BATCH_ROWS).map(move |start| start..rows.min(start + BATCH_ROWS))
+}
+
+fn sliced(arrays: &[ArrayRef], range: &Range<usize>) -> Vec<ArrayRef> {
+    arrays.iter().map(|array| array.slice(range.start, range.len())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+    use model::hash::remix;
+
+    use super::*;
+
+    /// Also checks that every key is found, and none beside it.
+    async fn keeps_order(keys: impl Iterator<Item = u64>) -> bool {
+        let keys: Vec<_> = keys.map(|key| key * 2).collect();
+        let ranges = KeyRanges::from_zero(*keys.iter().max().unwrap() as i64);
+        let array = Arc::new(Int64Array::from_iter_values(keys.iter().map(|&key| key as i64)));
+        let (coder, codes) = ranges.packed().unwrap();
+        let (index, _) = Index::packed(&coder, codes, &[array], keys.len(), &ranges).await;
+        for sifts in [false, true] {
+            let mut found = index.find(keys.iter().flat_map(|&key| [key, key + 1]).collect(), sifts);
+            found.drop_unmatched();
+            let rows = 0..keys.len() as u32;
+            assert!(found.build.into_iter().eq(rows.clone()) && found.probe.into_iter().eq(rows.map(|row| 2 * row)));
+        }
+        index.sieve.spread != Spread::Scattered
+    }
+
+    #[tokio::test]
+    async fn only_evenly_spread_keys_keep_their_order() {
+        let of_one_node = (0..4_000_000).filter(|&key| remix(key, 0).is_multiple_of(100));
+        assert!(keeps_order(of_one_node.clone()).await);
+        assert!(!keeps_order(of_one_node.clone().chain([1 << 40])).await);
+        // One crowded bucket, and then many buckets that are each a little crowded.
+        assert!(!keeps_order(of_one_node.chain(4_000_000..4_000_100)).await);
+        assert!(!keeps_order((0..40_000).map(|key| key / 10 * 1024 + key % 10)).await);
+    }
+}
