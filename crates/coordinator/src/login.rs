@@ -6,13 +6,18 @@ use catalog::{Snapshot, User, Verifier};
 use model::{Error, Result, Right, SqlState};
 use tokio::{
     sync::Mutex,
-    time::{Instant, timeout},
+    time::{Instant, timeout_at},
 };
 
 use crate::{Coordinator, Session, password};
 
-/// Without word from the leader in this time, a login goes by the users that this node last heard of.
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Without word from the leader in this time, a login goes by the users that this node last heard of. It is more than
+/// the failure of another node can cost, and less than the 10 seconds after which many drivers give up.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(7);
+
+/// For `CUT_OFF_LASTS` after a login has waited in vain, others wait only this long.
+const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(1);
+const CUT_OFF_LASTS: Duration = Duration::from_secs(10);
 
 /// A client's proof of who it is. Rights are not part of it: they are looked up whenever they are needed.
 #[derive(Clone, Debug)]
@@ -20,7 +25,7 @@ pub struct Login {
     name: Arc<str>,
     /// None if it was taken on trust, which lasts while the cluster needs no passwords.
     user: Option<Arc<User>>,
-    /// The password may have been changed already. If that turns out so, the login is void.
+    /// The users may have changed unheard. Then no password is known to be wrong, and one that was right may be void.
     is_doubtful: bool,
 }
 
@@ -34,14 +39,16 @@ pub struct Challenge {
 pub struct Turnstile {
     /// A cluster with a secret lets nobody in on trust, not even before it has users.
     has_secret: bool,
-    /// When the last call to the leader began, and whether it was answered.
-    refreshed: Mutex<Option<(Instant, bool)>>,
+    /// When the last call that the leader answered began.
+    refreshed: Mutex<Option<Instant>>,
+    /// When a login last waited in vain, unless the leader has answered since.
+    cut_off: parking_lot::Mutex<Option<Instant>>,
     hashing: Arc<Mutex<()>>,
 }
 
 impl Turnstile {
     pub fn new(has_secret: bool) -> Self {
-        Self { has_secret, refreshed: Mutex::default(), hashing: Arc::default() }
+        Self { has_secret, refreshed: Mutex::default(), cut_off: Default::default(), hashing: Arc::default() }
     }
 }
 
@@ -87,16 +94,21 @@ impl Coordinator {
 
     /// Says whether this node now knows of every change that was acknowledged before the call.
     async fn refresh_users(&self) -> bool {
-        let arrived = Instant::now();
-        let mut last = self.turnstile.refreshed.lock().await;
-        match *last {
-            Some((began, answered)) if began > arrived => answered,
-            _ => {
+        let (arrived, Turnstile { refreshed, cut_off, .. }) = (Instant::now(), &self.turnstile);
+        let refresh = async {
+            let mut refreshed = refreshed.lock().await;
+            if refreshed.is_none_or(|began| began <= arrived) {
                 let began = Instant::now();
-                let answered = matches!(timeout(REFRESH_TIMEOUT, self.catalog.pin()).await, Ok(Ok(_)));
-                last.insert((began, answered)).1
+                self.catalog.pin().await.ok()?;
+                *refreshed = Some(began);
             }
-        }
+            Some(())
+        };
+        let is_cut_off = cut_off.lock().is_some_and(|since| since.elapsed() < CUT_OFF_LASTS);
+        let wait = if is_cut_off { CUT_OFF_TIMEOUT } else { REFRESH_TIMEOUT };
+        let is_fresh = timeout_at(arrived + wait, refresh).await.ok().flatten().is_some();
+        *cut_off.lock() = (!is_fresh).then(Instant::now);
+        is_fresh
     }
 }
 
@@ -146,6 +158,11 @@ impl Login {
     }
 
     fn refusal(&self) -> Error {
+        if self.is_doubtful {
+            return Error::new(SqlState::NODE_UNAVAILABLE, "the catalog cannot be reached to check the password")
+                .with_detail("It is not one that this node last knew.")
+                .with_hint("Try again, or connect to another node.");
+        }
         Error::new(SqlState::INVALID_PASSWORD, format!("password authentication failed for user \"{}\"", self.name))
     }
 }

@@ -129,11 +129,14 @@ impl Cluster {
 
     /// Starts the node, unless it is running.
     pub fn start(&mut self, machine: usize) {
-        let others = self.machines().into_iter().filter(|&other| other != machine);
-        self.start_as(machine, Start::Join(others.map(address).collect()));
+        self.join(machine, self.machines_but(&[machine]));
     }
 
-    pub fn start_as(&mut self, machine: usize, start: Start) {
+    pub fn join(&mut self, machine: usize, through: impl IntoIterator<Item = usize>) {
+        self.start_as(machine, Start::Join(through.into_iter().map(address).collect()));
+    }
+
+    fn start_as(&mut self, machine: usize, start: Start) {
         if self.is_running(machine) {
             return;
         }
@@ -251,6 +254,12 @@ impl Cluster {
         self.replace_dir(machine, dir);
     }
 
+    /// As when the file is found damaged. The node must not be running.
+    pub fn lose_catalog(&mut self, machine: usize) {
+        self.note(format_args!("n{machine} loses its catalog"));
+        let _ = fs::remove_file(self.machines[machine - 1].dir.join("catalog/voter.redb"));
+    }
+
     /// The wall clock goes anywhere within a year, and the steady one leaps ahead, as when a machine wakes up.
     pub fn jump_clocks(&mut self, machine: usize, leap: Duration) {
         self.note(format_args!("n{machine}'s clocks jump, the steady one by {leap:?}"));
@@ -262,6 +271,11 @@ impl Cluster {
 
     /// Runs the statements in a new session. The node must be up. A COPY is sent the last batch that was selected.
     pub fn submit(&mut self, machine: usize, text: &str) -> Reply {
+        self.submit_as(machine, None, text)
+    }
+
+    /// With a name and a password, it logs in first.
+    pub fn submit_as(&mut self, machine: usize, login: Option<[&'static str; 2]>, text: &str) -> Reply {
         let now = self.now();
         let node = self.machines[machine - 1].node.as_mut().unwrap();
         let (coordinator, statements) = (node.coordinator.get().unwrap().clone(), sql::parse(text).unwrap());
@@ -270,8 +284,11 @@ impl Cluster {
         node.due = now;
         node.process.runtime.spawn(async move {
             let outcome = async {
-                let (mut session, mut rows) = (coordinator.session("simulation", "simulation"), Vec::new());
-                let mut last_batch = None;
+                let mut session = match login {
+                    Some([user, password]) => coordinator.log_in(user, password, "simulation").await?,
+                    None => coordinator.session("simulation", "simulation"),
+                };
+                let (mut rows, mut last_batch) = (Vec::new(), None);
                 for statement in &statements {
                     if let Some(SessionCommand::Commit) = statement.session_command() {
                         let _ = held.wait_for(|held| !held).await;
@@ -301,7 +318,12 @@ impl Cluster {
 
     pub fn execute(&mut self, machine: usize, text: &str) -> Result<Vec<Vec<Value>>> {
         let reply = self.submit(machine, text);
-        assert!(self.run_until(PATIENCE, |_| reply.get().is_some()), "n{machine} never answered {text}");
+        self.await_reply(&reply)
+    }
+
+    #[track_caller]
+    pub fn await_reply(&mut self, reply: &Reply) -> Result<Vec<Vec<Value>>> {
+        assert!(self.run_until(PATIENCE, |_| reply.get().is_some()), "a statement was never answered");
         reply.get().unwrap().1.clone()
     }
 

@@ -53,13 +53,11 @@ impl Laggards {
         }
     }
 
-    /// The nodes that a statement which starts now should avoid.
-    pub fn start_statement(&mut self) -> Vec<NodeId> {
+    pub fn count_statement(&mut self) {
         self.blame.retain(|_, blame| {
             *blame -= 1;
             *blame > 0
         });
-        self.slow()
     }
 
     pub fn tick(&mut self) {
@@ -67,7 +65,8 @@ impl Laggards {
         self.rests.retain(|_, rest| self.ticks < rest.end_tick + FORGET_TICKS);
     }
 
-    fn slow(&self) -> Vec<NodeId> {
+    /// The nodes that a statement which starts now should avoid.
+    pub fn slow(&self) -> Vec<NodeId> {
         self.rests.iter().filter(|(_, rest)| self.ticks < rest.end_tick).map(|(&node, _)| node).collect()
     }
 }
@@ -79,7 +78,7 @@ mod tests {
     /// Each `!` is a statement that waited for the node, and each `.` one that did not.
     fn rest_after(laggards: &mut Laggards, statements: &str) -> usize {
         for statement in statements.chars() {
-            laggards.start_statement();
+            laggards.count_statement();
             laggards.complain(if statement == '!' { &[NodeId(1)] } else { &[] }, 4);
         }
         std::iter::from_fn(|| (!laggards.slow().is_empty()).then(|| laggards.tick())).count()

@@ -107,18 +107,12 @@ impl Voter {
                 let version = self.machine.applied().borrow().version;
                 let mut office = self.office.lock();
                 let slot_lent = loans.is_some_and(|in_use| office.queue.lend(from, in_use));
-                Answer::done(&Pinned {
-                    version,
-                    down: office.down(),
-                    slow: [
-                        office.laggards.start_statement(),
-                        office.links.resting(),
-                        office.stopping(),
-                        office.starting(),
-                    ]
-                    .concat(),
-                    slot_lent,
-                })
+                // Logins and health checks pin too, and strangers must not be able to clear a slow node of its blame.
+                if loans.is_some() {
+                    office.laggards.count_statement();
+                }
+                let slow = [office.laggards.slow(), office.links.resting(), office.stopping(), office.starting()];
+                Answer::done(&Pinned { version, down: office.down(), slow: slow.concat(), slot_lent })
             }
             Request::Writes => {
                 // Any applied state will do, however stale: an intent that is over stays over.
