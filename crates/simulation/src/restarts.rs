@@ -1,0 +1,174 @@
+//! All nodes restart, again and again, at random moments around changes of the voters.
+//!
+//! There are no rows, so a restart is cheap and a drain is quick. Each change of the catalog makes a numbered view.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use model::Value;
+use rand::{
+    Rng,
+    seq::{IndexedRandom, SliceRandom},
+};
+
+use crate::{
+    cluster::{Cluster, Reply},
+    runner::Runner,
+};
+
+const RESTARTS: usize = 8;
+const MACHINES: (usize, usize) = (3, 7);
+
+/// From the start of the last node until all serve. A voter with an empty disk first waits 8 seconds for a majority.
+const LONGEST_START: Duration = Duration::from_secs(40);
+
+struct Restarts {
+    cluster: Cluster,
+    /// Without those that were drained and switched off.
+    machines: Vec<usize>,
+    old_disks: BTreeMap<usize, PathBuf>,
+    /// Whether a disk has forgotten since all nodes were last up. Two at once are not covered.
+    has_forgotten: bool,
+    views: Vec<Reply>,
+}
+
+#[test]
+fn the_cluster_comes_back_whenever_all_nodes_restart() {
+    Runner::new(0..32).expect_no_failure(run);
+}
+
+fn run(seed: u64, root: &Path) {
+    let mut cluster = Cluster::found(seed, root, MACHINES.0 + seed as usize % (MACHINES.1 - MACHINES.0 + 1));
+    cluster.longest_disk_wait = Duration::from_millis(*[2, 10, 50].choose(&mut cluster.random).unwrap());
+    let machines = cluster.machines();
+    let mut test = Restarts { cluster, machines, old_disks: BTreeMap::new(), has_forgotten: false, views: Vec::new() };
+    let mut longest = Duration::ZERO;
+    for _ in 0..RESTARTS {
+        for _ in 0..test.cluster.random.random_range(1..=3) {
+            test.change();
+            test.write_for_a_while();
+        }
+        test.restart_all();
+        let started = test.cluster.now();
+        test.cluster.await_all_up();
+        longest = longest.max(test.cluster.now() - started);
+        test.has_forgotten = false;
+        test.check();
+    }
+    assert!(longest <= LONGEST_START, "a restart took {longest:.1?}");
+    test.cluster.note(format_args!("the longest restart took {longest:.1?}"));
+}
+
+impl Restarts {
+    fn change(&mut self) {
+        let one = self.any();
+        match self.cluster.random.random_range(0..6) {
+            0 | 1 if self.machines.len() < MACHINES.1 => {
+                let new = self.cluster.add_machine();
+                self.machines.push(new);
+                self.start(new);
+            }
+            0..=2 if self.machines.len() > MACHINES.0 && self.cluster.leaving.is_none() && self.cluster.is_up(one) => {
+                self.cluster.note(format_args!("n{one} is drained"));
+                self.cluster.leaving = Some(one);
+                self.cluster.submit(one, &format!("DRAIN NODE 'n{one}'"));
+            }
+            3 if self.cluster.is_up(one) => drop(self.old_disks.insert(one, self.cluster.copy_disk(one))),
+            choice => {
+                self.cluster.await_all_up();
+                self.has_forgotten = false;
+                self.cluster.cut_power(one);
+                self.write_for_a_while();
+                if choice != 5 {
+                    self.forget(one);
+                }
+                self.start(one);
+            }
+        }
+    }
+
+    fn restart_all(&mut self) {
+        let stop = if self.cluster.random.random_bool(0.7) { Cluster::cut_power } else { Cluster::kill };
+        let is_whole = self.machines.iter().all(|&machine| self.cluster.is_up(machine));
+        self.one_by_one(&[0, 0, 20], |test, machine| stop(&mut test.cluster, machine));
+        if (is_whole || !self.has_forgotten) && self.cluster.random.random_bool(0.5) {
+            let one = self.any();
+            self.forget(one);
+        }
+        self.one_by_one(&[1, 20, 20, 300, 1500], Self::start);
+    }
+
+    fn one_by_one(&mut self, longest_gaps_ms: &[u64], act: impl Fn(&mut Self, usize)) {
+        let (mut machines, longest) = (self.machines.clone(), *longest_gaps_ms.choose(&mut self.cluster.random).unwrap());
+        machines.shuffle(&mut self.cluster.random);
+        for machine in machines {
+            let gap = self.cluster.random.random_range(Duration::ZERO..=Duration::from_millis(longest));
+            self.cluster.run_for(gap);
+            act(self, machine);
+        }
+    }
+
+    fn forget(&mut self, machine: usize) {
+        self.has_forgotten = true;
+        match (self.cluster.random.random_range(0..3), self.old_disks.get(&machine)) {
+            (0 | 1, Some(old)) => self.cluster.restore_disk(machine, old),
+            (0, None) => self.cluster.lose_catalog(machine),
+            _ => {
+                self.old_disks.remove(&machine);
+                self.cluster.wipe(machine);
+            }
+        }
+    }
+
+    fn start(&mut self, machine: usize) {
+        let others = self.machines.iter().copied().filter(|&other| other != machine);
+        self.cluster.join(machine, others);
+    }
+
+    /// Ends with a write under way, so that the voters' logs differ.
+    fn write_for_a_while(&mut self) {
+        let longest = *[5, 30, 300, 2000].choose(&mut self.cluster.random).unwrap();
+        for longest_ms in [longest, longest, 10] {
+            let machine = self.any();
+            if self.cluster.is_up(machine) {
+                let text = format!("CREATE VIEW v{} AS SELECT 1", self.views.len());
+                self.views.push(self.cluster.submit(machine, &text));
+            }
+            let time = self.cluster.random.random_range(Duration::ZERO..Duration::from_millis(longest_ms));
+            self.cluster.run_for(time);
+        }
+    }
+
+    /// Every acknowledged view must be there. A node whose drain has ended is switched off.
+    fn check(&mut self) {
+        let is_acknowledged = |number: &usize| matches!(self.views[*number].get(), Some((_, Ok(_))));
+        let acknowledged = Vec::from_iter((0..self.views.len()).filter(is_acknowledged));
+        let machine = self.any();
+        let names = self.cluster.execute(machine, "SELECT name FROM shardline.definitions").unwrap().concat();
+        for number in acknowledged {
+            assert!(names.contains(&Value::Text(format!("v{number}"))), "the acknowledged view v{number} is gone");
+        }
+
+        let Some(leaving) = self.cluster.leaving else { return };
+        let state = format!("SELECT state FROM shardline.nodes WHERE node = 'n{leaving}' AND state <> 'replaced'");
+        match self.cluster.execute(machine, &state).unwrap().concat().pop() {
+            Some(Value::Text(state)) if state != "drained" => {
+                drop(self.cluster.submit(machine, &format!("DRAIN NODE 'n{leaving}'")))
+            }
+            _ => {
+                self.cluster.cut_power(leaving);
+                self.cluster.leaving = None;
+                self.machines.retain(|&machine| machine != leaving);
+            }
+        }
+    }
+
+    /// One that is not being drained.
+    fn any(&mut self) -> usize {
+        let staying = Vec::from_iter(self.machines.iter().filter(|&&machine| self.cluster.leaving != Some(machine)));
+        **staying.choose(&mut self.cluster.random).unwrap()
+    }
+}
