@@ -15,7 +15,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{admission::Turn, history::Record, query::Run, tracker::Wait, transaction::reserve_for};
+use crate::{admission::Turn, history::Record, outage::unless_queued_in_vain, query::Run, tracker::Wait, transaction::reserve_for};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;
@@ -49,8 +49,8 @@ impl CopyIn {
         let target = table.clone();
         let write = tokio::spawn(async move {
             let scope = run.scope.clone();
-            let written =
-                scope.canceller.guard(scope.deadline, write_in_turns(&mut run, query, target, received)).await;
+            let work = unless_queued_in_vain(&scope, write_in_turns(&mut run, query, target, received));
+            let written = scope.canceller.guard(scope.deadline, work).await;
             record.end(written.as_ref().err());
             written
         });

@@ -13,6 +13,7 @@ mod habits;
 mod history;
 mod inquiry;
 mod login;
+mod outage;
 mod part;
 mod password;
 mod query;

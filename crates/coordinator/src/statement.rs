@@ -20,7 +20,8 @@ use crate::{
     Canceller, Coordinator, CopyIn, Description, Login, Outcome, browsing,
     history::{coordinator_of, not_running},
     inquiry::Question,
-    query::Run,
+    outage::unless_queued_in_vain,
+    query::{Run, tables_read},
     settings::Settings,
     system,
     tracker::{Tracker, Wait},
@@ -116,15 +117,19 @@ pub async fn execute(
     run.part = parsed.part();
     let is_habit = !matches!(statement, Statement::AlterTable(_)) && run.part.is_none();
     let span = tracing::warn_span!("statement", query = %record.id());
-    let outcome = match statement {
-        Statement::Copy { table, columns, options, query } => {
-            return Ok(Outcome::CopyIn(CopyIn::start(run, record, table, columns, options, query)));
+    if let Statement::Copy { table, columns, options, query } = statement {
+        return Ok(Outcome::CopyIn(CopyIn::start(run, record, table, columns, options, query)));
+    }
+    // During an outage, the views in `shardline` must still be answered.
+    let needs_shards = !matches!(&statement, Statement::Query { query, .. } if tables_read(query).is_empty());
+    let work = Box::pin(async {
+        match statement {
+            Statement::Explain { analyze, statement } => explain(&mut run, transaction, *statement, analyze).await,
+            statement => perform(&mut run, transaction, statement).await,
         }
-        Statement::Explain { analyze, statement } => {
-            explain(&mut run, transaction, *statement, analyze).instrument(span).await
-        }
-        statement => perform(&mut run, transaction, statement).instrument(span).await,
-    };
+    })
+    .instrument(span);
+    let outcome = if needs_shards { unless_queued_in_vain(scope, work).await } else { work.await };
     record.end(outcome.as_ref().err());
     if let (Ok(_), Parameters::Values(values), true) = (&outcome, parameters, is_habit) {
         scope.node.history.habits.note(scope, parsed.text(), values, run.tables, run.totals.wire_bytes);

@@ -4,7 +4,6 @@ use std::{path::Path, time::Duration};
 
 use model::{Result, SqlState, Value};
 use rand::Rng;
-use server::Start;
 
 use crate::{
     cluster::{Cluster, PATIENCE, Reply},
@@ -177,15 +176,19 @@ fn the_minority_side_says_so_and_serves_nothing_stale() {
     });
 }
 
+/// With two copies on the last of nine nodes, the voters keep their majority without them.
+fn holders_of_a_shard(cluster: &mut Cluster) -> Vec<usize> {
+    let holders = "SELECT substr(node, 2)::int FROM shardline.shards WHERE shard = (SELECT max(shard) FROM \
+        (SELECT shard FROM shardline.shards WHERE node > 'n5' GROUP BY shard HAVING count(*) > 1) s)";
+    let number = |row: Vec<Value>| if let Value::Int(number) = row[0] { number as usize } else { panic!() };
+    cluster.execute(1, holders).unwrap().into_iter().map(number).collect()
+}
+
 #[test]
 fn a_shard_without_a_reachable_copy_is_named() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
         let mut scene = Scene::new(seed, root, 9);
-        // With two copies on the last of nine nodes, the voters keep their majority.
-        let holders = "SELECT substr(node, 2)::int FROM shardline.shards WHERE shard = (SELECT max(shard) FROM \
-            (SELECT shard FROM shardline.shards WHERE node > 'n5' GROUP BY shard HAVING count(*) > 1) s)";
-        let number = |row: Vec<Value>| if let Value::Int(number) = row[0] { number as usize } else { panic!() };
-        let lost: Vec<_> = scene.cluster.execute(1, holders).unwrap().into_iter().map(number).collect();
+        let lost = holders_of_a_shard(&mut scene.cluster);
         match seed % 2 {
             0 => lost.iter().for_each(|&machine| scene.cluster.kill(machine)),
             _ => scene.cluster.isolate(&lost),
@@ -202,16 +205,41 @@ fn a_shard_without_a_reachable_copy_is_named() {
 fn a_copy_and_an_analyze_name_a_shard_without_a_reachable_copy_as_soon() {
     Runner::new(0..8).expect_no_failure(|seed, root| {
         let mut cluster = Scene::new(seed, root, 9).cluster;
-        let holders = "SELECT substr(node, 2)::int FROM shardline.shards WHERE shard = (SELECT max(shard) FROM \
-            (SELECT shard FROM shardline.shards WHERE node > 'n5' GROUP BY shard HAVING count(*) > 1) s)";
-        let number = |row: Vec<Value>| if let Value::Int(number) = row[0] { number as usize } else { panic!() };
-        let lost: Vec<_> = cluster.execute(1, holders).unwrap().into_iter().map(number).collect();
+        let lost = holders_of_a_shard(&mut cluster);
         cluster.isolate(&lost);
         let copy = "SELECT i::bigint, i::bigint AS k FROM generate_series(1, 1000) i; COPY a FROM STDIN";
         let (client, sent) = (cluster.machines_but(&lost)[0], cluster.now());
         let error = cluster.execute(client, [copy, "ANALYZE a"][seed as usize % 2]).unwrap_err();
         assert!(error.state == SqlState::NODE_UNAVAILABLE && error.message.contains("no reachable copy"), "{error:?}");
         assert!(cluster.now() - sent <= LONGEST_REFUSAL, "the error took {:?}", cluster.now() - sent);
+    });
+}
+
+/// Each statement that has a slot keeps it while it tries other copies, and the rest wait behind those.
+#[test]
+fn statements_in_the_queue_hear_of_a_shard_without_a_reachable_copy_as_soon() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Scene::new(seed, root, 9).cluster;
+        let lost = holders_of_a_shard(&mut cluster);
+        match seed % 2 {
+            0 => lost.iter().for_each(|&machine| cluster.kill(machine)),
+            _ => cluster.isolate(&lost),
+        }
+        let copy = "SELECT i::bigint, i::bigint AS k FROM generate_series(1, 1000) i; COPY a FROM STDIN";
+        let (clients, mut sent) = (cluster.machines_but(&lost), Vec::new());
+        for turn in 0..100 {
+            let text = [copy, "ANALYZE a"].into_iter().nth(turn % 7).unwrap_or("SELECT sum(w) FROM a");
+            sent.push((cluster.now(), cluster.submit(clients[turn % clients.len()], text)));
+            cluster.run_for(Duration::from_millis(100));
+        }
+        let mut longest = Duration::ZERO;
+        for (sent, reply) in sent {
+            let error = cluster.await_reply(&reply).unwrap_err();
+            assert!(error.message.contains("no reachable copy"), "{error:?}");
+            longest = longest.max(reply.get().unwrap().0 - sent);
+        }
+        cluster.note(format_args!("the last error took {longest:.1?}"));
+        assert!(longest <= LONGEST_REFUSAL, "an error took {longest:?}");
     });
 }
 
@@ -289,7 +317,7 @@ fn a_forgotten_acknowledgment_is_not_counted_towards_a_commit() {
         cluster.isolate(&[1]);
         cluster.cut_power(2);
         cluster.restore_disk(2, &old);
-        cluster.start_as(2, Start::Join(Vec::new()));
+        cluster.join(2, []);
         cluster.run_for(Duration::from_millis(1200));
         cluster.heal();
         cluster.isolate(&[1, 3]);
