@@ -68,9 +68,9 @@ pub fn scram_first(text: &[u8]) -> Vec<u8> {
     [b"pSCRAM-SHA-256\0", &(text.len() as u32).to_be_bytes()[..], text].concat()
 }
 
-const BIND: &[u8] = b"B\0\0\0\0\0\0\0\0";
-const EXECUTE: &[u8] = b"E\0\0\0\0\0";
-const SYNC: &[u8] = b"S";
+pub const BIND: &[u8] = b"B\0\0\0\0\0\0\0\0";
+pub const EXECUTE: &[u8] = b"E\0\0\0\0\0";
+pub const SYNC: &[u8] = b"S";
 
 #[tokio::test]
 async fn conversations_go_as_with_postgres() {

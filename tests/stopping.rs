@@ -6,9 +6,11 @@ use nix::{
     sys::signal::{Signal::SIGTERM, kill},
     unistd::Pid,
 };
+use tokio::io::AsyncWriteExt;
 
 use crate::{
     harness::{Client, Cluster, eventually, patiently, refusal, shardline},
+    raw_client::{BIND, EXECUTE, RawClient, SYNC, framed},
     shop::{Errors, Shop},
 };
 
@@ -54,6 +56,22 @@ async fn open_work_ends_while_new_work_goes_around_the_node() {
     let used_again = eventually("queries use it again", async || plan().await.contains("Gather: 4 -> 1"));
     tokio::join!(cluster.launcher("restart --node n1"), used_again);
     assert!(!log(&cluster, 2).contains("an attempt failed"));
+}
+
+/// Drivers report what they have read at ReadyForQuery, and an error before that as the statement's.
+#[tokio::test]
+async fn a_commit_that_succeeded_is_not_answered_with_an_error_when_the_grace_ends() {
+    let cluster = Cluster::start_with(1, "--memory 256MiB --threads 2 --grace 1").await;
+    let (mut client, watcher) = (RawClient::connect(&cluster).await, cluster.connect(1).await);
+    client.ask(&[b"QBEGIN; CREATE TABLE t (a int)\0"]).await;
+    client.0.write_all(&[b"P\0COMMIT\0\0\0", BIND, EXECUTE].map(framed).concat()).await.unwrap();
+    eventually("it has committed", async || watcher.row("SELECT count(*) FROM shardline.tables").await == "1").await;
+    cluster.signal(1, SIGTERM);
+    eventually("the grace is over", async || log(&cluster, 1).contains("the grace is over")).await;
+    let _ = client.0.write_all(&framed(SYNC)).await;
+    // If the node has not waited for us, the lost connection means that the outcome is unknown.
+    let replies = client.ask(&[]).await;
+    assert!(["1 2 C:COMMIT Z:I", ""].contains(&&*replies), "{replies}");
 }
 
 #[tokio::test]

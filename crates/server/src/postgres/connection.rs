@@ -82,9 +82,11 @@ impl Connection {
         loop {
             let stop = &self.admission.door.stop;
             let stopped = if std::mem::take(&mut self.idle) { &stop.begun } else { &stop.grace_over };
+            // A driver would take an error before its Sync was answered for that of the COMMIT.
+            let has_committed = self.completed.as_deref() == Some("COMMIT");
             let request = tokio::select! {
                 biased;
-                () = stopped.cancelled() => return Err(stopping()),
+                () = stopped.cancelled(), if !has_committed => return Err(stopping()),
                 request = self.wire.receive() => request,
             };
             let outcome = match request {
