@@ -61,6 +61,23 @@ async fn a_query_spills_on_other_copies_when_one_disk_is_full() {
     assert_eq!(client.row(&attempts).await, "2");
 }
 
+/// Disks tend to fill together. Three that are full from spilling would mean that the query is too large.
+#[tokio::test]
+async fn a_query_reads_other_copies_when_three_full_disks_cannot_take_their_missing_segments() {
+    let cluster = start(8).await;
+    let client = numbers(&cluster, 100_000).await;
+    let dispensable = "WITH n AS (SELECT DISTINCT node FROM shardline.shards WHERE is_owner AND node <> 'n1') \
+        SELECT substr(a.node, 2), substr(b.node, 2), substr(c.node, 2) FROM n a, n b, n c \
+        WHERE a.node < b.node AND b.node < c.node AND NOT EXISTS (SELECT FROM shardline.shards x, shardline.shards y, \
+        shardline.shards z WHERE x.shard = y.shard AND y.shard = z.shard AND x.node = a.node AND y.node = b.node \
+        AND z.node = c.node) LIMIT 1";
+    for node in client.row(dispensable).await.split('|').map(|number| number.parse().unwrap()) {
+        fs::write(cluster.node(node).data.join("shards/disk-full"), "").unwrap();
+        cluster.segments(node).keys().for_each(|file| fs::remove_file(file).unwrap());
+    }
+    assert_eq!(client.row("SELECT count(*), sum(i) FROM t WHERE s = md5(i::text)").await, "100000|5000050000");
+}
+
 #[tokio::test]
 async fn memory_that_nobody_reserved_cancels_a_running_query_and_the_node_recovers() {
     let cluster = start(2).await;

@@ -83,7 +83,7 @@ impl Request {
     pub fn needed_version(&self) -> Option<Version> {
         match *self {
             Self::Pull { through, .. } | Self::Deletions { through, .. } => Some(through),
-            Self::Segments { version, .. } => Some(version),
+            Self::Segments { version, .. } | Self::Progress(version) => Some(version),
             _ => None,
         }
     }

@@ -18,6 +18,9 @@ use crate::{
 /// the client hears of a lasting failure in under 30 seconds.
 const PATIENCE: Duration = Duration::from_secs(16);
 
+/// When a shard has no copy left, the time that the statement waited to be let in counts too, but leaves it this much.
+const LEAST_PATIENCE: Duration = Duration::from_secs(4);
+
 /// An attempt that began within our patience may overrun it by this much while those that failed us stay silent.
 const GRACE: Duration = Duration::from_secs(4);
 
@@ -74,7 +77,7 @@ pub struct Retries {
     /// Those that have failed an attempt, or were silent when one failed.
     failed: BTreeSet<NodeId>,
     full_disks: usize,
-    give_up: Option<Instant>,
+    first_failure: Option<Instant>,
     /// Names a shard whose copies have all failed.
     no_copy: Option<Error>,
 }
@@ -90,7 +93,7 @@ impl Retries {
             considered: Vec::new(),
             failed: BTreeSet::new(),
             full_disks: 0,
-            give_up: None,
+            first_failure: None,
             no_copy: None,
         };
         let doubted = retries.catalog.doubted();
@@ -130,15 +133,21 @@ impl Retries {
     /// A node that is still silent when our patience is long over, if a shard had no copy left. An attempt can take many
     /// seconds to fail by itself, and the client is promised its error in time.
     async fn hopeless(&self) -> Option<NodeId> {
-        tokio::time::sleep_until(self.give_up.filter(|_| self.no_copy.is_some())? + GRACE).await;
+        tokio::time::sleep_until(self.first_failure.filter(|_| self.no_copy.is_some())? + self.patience() + GRACE).await;
         self.catalog.doubted().into_iter().find(|node| self.considered.contains(node))
+    }
+
+    fn patience(&self) -> Duration {
+        let held_up = if self.no_copy.is_some() { self.tracker.held_up() } else { Duration::ZERO };
+        PATIENCE.saturating_sub(held_up).max(LEAST_PATIENCE)
     }
 
     /// Gives the error back, unless another attempt may do better.
     async fn prepare(&mut self, error: Error) -> Result<()> {
         let Some(culprit) = error.culprit else { return Err(error) };
         tracing::warn!(query = %self.query, %error, "an attempt failed");
-        if error.state == SqlState::DISK_FULL {
+        // A disk that has no room for a segment that it lacks would fail any statement, however small.
+        if error.state == SqlState::DISK_FULL && !error.is_bad_copy {
             return if self.spare_full_disk(culprit) { Ok(()) } else { Err(error) };
         }
         let neighbours = self.neighbours(culprit);
@@ -162,7 +171,7 @@ impl Retries {
         let no_copy = no_copy.or_else(|| Assignment::new(self.snapshot.shard_map(), &failed).err());
         // A copy that answers, but has no sound file, is another matter than one that cannot be reached.
         self.no_copy = no_copy.or(self.no_copy.take()).filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
-        if Instant::now() >= *self.give_up.get_or_insert(Instant::now() + PATIENCE) {
+        if self.first_failure.get_or_insert_with(Instant::now).elapsed() >= self.patience() {
             return Err(self.no_copy.take().map_or(error.clone(), |no_copy| no_copy.with_detail(&error.message)));
         }
         if pauses {

@@ -21,6 +21,8 @@ pub struct Fields {
     pub context: Option<String>,
     /// The node whose failure caused this. Another attempt that avoids it may succeed.
     pub culprit: Option<NodeId>,
+    /// The culprit's copy of a shard is at fault, and not what the statement asked of the node.
+    pub is_bad_copy: bool,
 }
 
 impl Error {
@@ -32,6 +34,7 @@ impl Error {
             hint: None,
             context: None,
             culprit: None,
+            is_bad_copy: false,
         }))
     }
 
@@ -66,6 +69,11 @@ impl Error {
     pub fn blaming(mut self, node: NodeId) -> Self {
         self.0.culprit = Some(node);
         self
+    }
+
+    pub fn blaming_copy_on(mut self, node: NodeId) -> Self {
+        self.0.is_bad_copy = true;
+        self.blaming(node)
     }
 }
 

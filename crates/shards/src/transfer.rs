@@ -140,6 +140,11 @@ impl Shards {
             }
             match self.0.observe(source.node, self.fetch_from(source, segment, pace).await) {
                 Ok(fetched) => return self.name(fetched, file).await,
+                // It is our own disk, so no other source would help.
+                Err(error) if error.state == SqlState::DISK_FULL => {
+                    let context = format!("node {} fetches a segment of shard {}", self.0.me, segment.shard);
+                    return Err(error.with_context(context).blaming(self.0.me));
+                }
                 Err(error) => failures.push((source.node, error)),
             }
         }
@@ -148,8 +153,6 @@ impl Shards {
         // While some holder may yet have it, the segment is not lost.
         let mut states = failures.iter().map(|(_, error)| error.state);
         let state = states.find(|&state| state != SqlState::DATA_CORRUPTED).unwrap_or(SqlState::DATA_CORRUPTED);
-        // It is this copy that fails, not a query that spills too much, so others are tried as after any fault of a disk.
-        let state = if state == SqlState::DISK_FULL { SqlState::IO_ERROR } else { state };
         let message = format!("node {} cannot get a sound copy of a segment of shard {}", self.0.me, segment.shard);
         Err(Error::new(state, message).with_detail(detail.join(" ")).blaming(self.0.me))
     }
