@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use transport::{Channel, Service, Transport};
 
 use crate::{
-    Config, MemberState, SlotLimits, admission,
+    Config, MemberState, SlotLimits, Snapshot, admission,
     client::Client,
     desk::Desk,
     directory::Directory,
@@ -272,8 +272,16 @@ impl Node {
     }
 
     /// Whoever sees this node up may stop the next. So it first takes its vote, if it is due one, and catches up.
+    /// If its disk was emptied, the voter that it used to be must be gone too, or the next would make two empty ones.
     async fn await_seat(&self) {
         let mut changes = self.follower.changes();
+        let has_old_vote = |snapshot: &Snapshot| {
+            let mut voters = snapshot.voters().iter().filter_map(|&voter| snapshot.member(voter));
+            voters.any(|voter| voter.id != self.id && voter.address == self.profile.address)
+        };
+        while has_old_vote(&self.follower.latest()) {
+            let _ = changes.changed().await;
+        }
         loop {
             let snapshot = self.follower.latest();
             if snapshot.voters().contains(&self.id) {

@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io,
+    fmt, io,
 };
 
 use model::NodeId;
@@ -42,6 +42,15 @@ impl Testimony {
             }
         }
         Ok(Self { vote: log.vote()?, last_log: log.state()?.last_log_id, voters })
+    }
+}
+
+impl fmt::Display for Testimony {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Some(vote), Some(last_log)) = (self.vote, self.last_log) else { return f.write_str("no log") };
+        let sets = self.voters.membership().get_joint_config().iter();
+        let voters = Vec::from_iter(sets.map(|set| Vec::from_iter(set.iter().map(|voter| voter.0))));
+        write!(f, "vote {vote}, log through {last_log}, voters {voters:?}")
     }
 }
 
@@ -84,7 +93,9 @@ impl Floor {
             let blanks_count = voters.iter().filter(|&&voter| is_blank(voter)).count() <= 1;
             let is_witness = |voter| others.contains_key(&voter) && (blanks_count || !is_blank(voter));
             let silent = voters.iter().filter(|&&voter| voter != me && !is_witness(voter)).count();
-            silent == 0 || silent + usize::from(voters.contains(&me)) <= voters.len() / 2
+            // With two empty disks we know who forgot. To doubt this disk too would be to wait for witnesses that do not exist.
+            let is_doubted = voters.contains(&me) && (blanks_count || is_blank(me));
+            silent == 0 || silent + usize::from(is_doubted) <= voters.len() / 2
         };
         let configurations = latest_voters(own, others).membership().get_joint_config();
         (!configurations.is_empty() && configurations.iter().all(is_met)).then(|| Self {

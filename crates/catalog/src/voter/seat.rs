@@ -8,6 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use itertools::Itertools;
 use model::{Error, NodeId, Result, SqlState, Version};
 use openraft::{RaftLogReader, async_runtime::WatchReceiver, raft::VoteRequest, storage::RaftLogStorage};
 use parking_lot::Mutex;
@@ -125,8 +126,13 @@ impl Seat {
             if own.voters.voter_ids().eq([node.id]) {
                 sleep(LONE_VOTER_LISTENS_FOR).await;
             }
+            let mut logged = Instant::now();
             let floor = loop {
                 let (own, others) = self.hear_witnesses(node, &network).await?;
+                if logged.elapsed() > RELEARN_AFTER {
+                    logged = Instant::now();
+                    tracing::info!(%own, others = summary(&others), "this voter waits for more witnesses");
+                }
                 match (Floor::learn(node.id, &own, &others), fence(node.id, &own, &others)) {
                     (Some(floor), None) => break floor,
                     (Some(_), Some(vote)) => {
@@ -189,8 +195,7 @@ impl Seat {
                         voter.raft.vote(VoteRequest::new(vote, last_log)).await.map_err(Error::internal)?;
                     }
                 }
-                let logs = others.iter().map(|(node, other)| (node, other.vote, other.last_log));
-                tracing::info!(?own, floor = ?*voter.floor.lock(), others = ?Vec::from_iter(logs), "no leader calls");
+                tracing::info!(%own, floor = ?*voter.floor.lock(), others = summary(&others), "no leader calls");
                 learned = Instant::now();
             }
             sleep(PAUSE).await;
@@ -322,6 +327,10 @@ async fn pass_on_versions(node: &Node, voter: &Voter) {
     while applied.changed().await.is_ok() {
         node.follower.announce(applied.borrow_and_update().version);
     }
+}
+
+fn summary(testimonies: &BTreeMap<NodeId, Testimony>) -> String {
+    testimonies.iter().map(|(voter, testimony)| format!("node {voter}: {testimony}")).join("; ")
 }
 
 fn sent<T: Serialize>(answer: Result<T, impl std::fmt::Display>) -> Result<Bytes> {
