@@ -12,8 +12,14 @@ use crate::{
 /// Of the one endless query, once it runs.
 pub async fn running_id(client: &Client) -> String {
     let id = format!("SELECT id FROM shardline.queries WHERE query = '{ENDLESS}' AND state = 'running'");
-    eventually("it runs", async || client.rows(&id).await.len() == 1).await;
-    client.row(&id).await
+    // It is also running before it queues, so a second look may not find it.
+    let mut found = Vec::new();
+    let is_found = async || {
+        found = client.rows(&id).await;
+        found.len() == 1
+    };
+    eventually("it runs", is_found).await;
+    found.remove(0)
 }
 
 /// The operators of all stages, parents first.

@@ -15,7 +15,10 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{admission::Turn, history::Record, outage::unless_queued_in_vain, query::Run, tracker::Wait, transaction::reserve_for};
+use crate::{
+    admission::Turn, history::Record, outage::unless_queued_in_vain, query::Run, tracker::Wait,
+    transaction::reserve_for,
+};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;

@@ -133,7 +133,8 @@ impl Retries {
     /// A node that is still silent when our patience is long over, if a shard had no copy left. An attempt can take many
     /// seconds to fail by itself, and the client is promised its error in time.
     async fn hopeless(&self) -> Option<NodeId> {
-        tokio::time::sleep_until(self.first_failure.filter(|_| self.no_copy.is_some())? + self.patience() + GRACE).await;
+        tokio::time::sleep_until(self.first_failure.filter(|_| self.no_copy.is_some())? + self.patience() + GRACE)
+            .await;
         self.catalog.doubted().into_iter().find(|node| self.considered.contains(node))
     }
 

@@ -140,8 +140,10 @@ impl Shards {
         let repair = move |position: usize| {
             let (shards, (file, segment)) = (shards.clone(), listed[position].clone());
             // Whatever keeps this node from getting the file, another may have it.
-            async move { shards.repair(file, &segment, Pace::Full).await.map_err(|error| error.blaming_copy_on(shards.0.me)) }
-                .boxed()
+            async move {
+                shards.repair(file, &segment, Pace::Full).await.map_err(|error| error.blaming_copy_on(shards.0.me))
+            }
+            .boxed()
         };
         (files, Arc::new(repair))
     }

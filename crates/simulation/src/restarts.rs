@@ -102,7 +102,8 @@ impl Restarts {
     }
 
     fn one_by_one(&mut self, longest_gaps_ms: &[u64], act: impl Fn(&mut Self, usize)) {
-        let (mut machines, longest) = (self.machines.clone(), *longest_gaps_ms.choose(&mut self.cluster.random).unwrap());
+        let (mut machines, longest) =
+            (self.machines.clone(), *longest_gaps_ms.choose(&mut self.cluster.random).unwrap());
         machines.shuffle(&mut self.cluster.random);
         for machine in machines {
             let gap = self.cluster.random.random_range(Duration::ZERO..=Duration::from_millis(longest));

@@ -20,6 +20,9 @@ const PROMPT: Duration = Duration::from_secs(1);
 /// An error that says what is missing comes within this.
 const LONGEST_REFUSAL: Duration = Duration::from_secs(30);
 
+/// What real machines may add to that.
+const SLACK: Duration = Duration::from_secs(3);
+
 type Send = fn(&mut History, &mut Cluster, usize) -> Reply;
 
 struct Scene {
@@ -226,20 +229,24 @@ fn statements_in_the_queue_hear_of_a_shard_without_a_reachable_copy_as_soon() {
             _ => cluster.isolate(&lost),
         }
         let copy = "SELECT i::bigint, i::bigint AS k FROM generate_series(1, 1000) i; COPY a FROM STDIN";
-        let (clients, mut sent) = (cluster.machines_but(&lost), Vec::new());
+        let (clients, mut replies) = (cluster.machines_but(&lost), Vec::new());
         for turn in 0..100 {
             let text = [copy, "ANALYZE a"].into_iter().nth(turn % 7).unwrap_or("SELECT sum(w) FROM a");
-            sent.push((cluster.now(), cluster.submit(clients[turn % clients.len()], text)));
+            replies.push(cluster.submit(clients[turn % clients.len()], text));
             cluster.run_for(Duration::from_millis(100));
         }
-        let mut longest = Duration::ZERO;
-        for (sent, reply) in sent {
+        for reply in replies {
             let error = cluster.await_reply(&reply).unwrap_err();
             assert!(error.message.contains("no reachable copy"), "{error:?}");
-            longest = longest.max(reply.get().unwrap().0 - sent);
         }
+        // A COPY's own time, without that of the query which makes its rows.
+        let times = "SELECT count(*), (1000 * max(seconds))::int FROM shardline.queries WHERE state = 'failed'";
+        let [Value::Int(100), Value::Int(millis)] = cluster.execute(clients[0], times).unwrap()[0][..] else {
+            panic!()
+        };
+        let longest = Duration::from_millis(millis as u64);
         cluster.note(format_args!("the last error took {longest:.1?}"));
-        assert!(longest <= LONGEST_REFUSAL, "an error took {longest:?}");
+        assert!(longest <= LONGEST_REFUSAL - SLACK, "an error took {longest:?}");
     });
 }
 
