@@ -1,4 +1,4 @@
-use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use model::{Error, NodeId, Result, ShardId, SqlState, TableId, Version};
@@ -246,8 +246,8 @@ impl Catalog {
     }
 
     /// Tells the leader that a query waited long for these nodes. If others say so too, later pins list them as slow.
-    pub fn complain_of(&self, nodes: Vec<NodeId>) {
-        self.node.tell(Request::Late { nodes, members: self.latest().members().len() });
+    pub fn complain_of(&self, nodes: Vec<NodeId>, took: Duration) {
+        self.node.tell(Request::Late { nodes, took, members: self.latest().members().len() });
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<u64> {

@@ -1,5 +1,7 @@
 //! What nodes ask of the catalog.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use model::{Error, NodeId, Result, TableId, Version};
 use serde::{Deserialize, Serialize};
@@ -29,8 +31,8 @@ pub enum Request {
     Silent(Vec<NodeId>),
     /// From the leader to every node, which passes that on. It `is_firm` if their link is bad, whether or not they answer.
     Doubt { nodes: Vec<NodeId>, is_firm: bool },
-    /// To the leader: a query waited long for these, out of so many members.
-    Late { nodes: Vec<NodeId>, members: usize },
+    /// To the leader: a query that took so long waited for these, out of so many members.
+    Late { nodes: Vec<NodeId>, took: Duration, members: usize },
     /// To any voter, for an `Update` that reaches at least `through`.
     Pull { position: Position, through: Version },
     /// To any voter.

@@ -31,6 +31,10 @@ impl Turn {
         Ok(self.slot.insert(slot))
     }
 
+    pub fn is_short(&self) -> bool {
+        self.slot.as_ref().is_some_and(|slot| slot.class() == Class::Short)
+    }
+
     /// Its next turn will be among the heavy statements.
     pub fn give_way(&mut self) {
         *self = Self { slot: None, overstayed: true };

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use catalog::Slot;
+use catalog::{Class, Slot};
 use executor::{Attempt, Finished, Terms};
 use memory::Account;
 use model::{
@@ -15,6 +15,7 @@ use model::{
 };
 use planner::{Context, Goal, Planner};
 use shards::Written;
+use tokio::time::Instant;
 
 use crate::{
     admission::Turn,
@@ -149,7 +150,7 @@ impl Run {
                 }
             }
             Work::Analyze(stage, table) => {
-                let mut attempt = self.start_attempt(avoided, None, &[*table])?;
+                let mut attempt = self.start_attempt(Class::Heavy, avoided, None, &[*table])?;
                 tokio::select! {
                     finished = attempt.run(stage) => finished.map(Some),
                     error = retries.bad_news(work) => Err(error),
@@ -180,10 +181,12 @@ impl Run {
     ) -> Result<Finished> {
         let target = if let Goal::Write(table) = goal { Some(&**table) } else { None };
         let tables = tables_read(query);
-        let mut attempt = self.start_attempt(avoided, target, &tables)?;
+        // A load's first turn is a short one, however many rows may follow.
+        let class = if self.turn.is_short() && input.is_none() { Class::Short } else { Class::Heavy };
+        let mut attempt = self.start_attempt(class, avoided, target, &tables)?;
         self.tables = tables;
         attempt.set_input(input);
-        let (mut last, mut late) = (None, BTreeSet::new());
+        let (mut last, mut late, started) = (None, BTreeSet::new(), Instant::now());
         while let Some(mut stage) = next {
             if let Some(part) = self.part {
                 part::restrict(&mut stage, part, self.view.snapshot.shard_map());
@@ -201,7 +204,7 @@ impl Run {
         }
         // A write goes at the pace of its client and of other nodes' disks.
         if !late.is_empty() && target.is_none() {
-            self.scope.node.catalog.complain_of(late.into_iter().collect());
+            self.scope.node.catalog.complain_of(late.into_iter().collect(), started.elapsed());
         }
         if self.explain {
             self.explanation = self.explained(&planner);
@@ -213,13 +216,20 @@ impl Run {
         planner.explain(&|node| self.view.snapshot.member(node).map_or(node.to_string(), |it| it.name.clone()))
     }
 
-    fn start_attempt(&mut self, avoided: &[NodeId], target: Option<&Table>, read: &[TableId]) -> Result<Attempt> {
+    fn start_attempt(
+        &mut self,
+        class: Class,
+        avoided: &[NodeId],
+        target: Option<&Table>,
+        read: &[TableId],
+    ) -> Result<Attempt> {
         self.totals.attempts = self.totals.attempts.wrapping_add(1);
         let terms = Terms {
             id: AttemptId { query: self.id, number: self.totals.attempts },
             version: self.view.snapshot.version(),
             uncommitted: self.view.uncommitted_in(read),
             avoided: avoided.to_vec(),
+            class,
             write: target.cloned().zip(self.view.intent),
             profile: self.explain,
             memory_kib: self.scope.memory_kib,

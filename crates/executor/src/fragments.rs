@@ -43,13 +43,12 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
     let spilled_before = participant.account.spilled_bytes();
     let memory = reserve_for(participant, &orders.stage)?;
     let mut pipelines = Pipelines::new(participant, orders);
-    let mut tasks = JoinSet::new();
+    let (mut tasks, workers) = (JoinSet::new(), participant.node.workers.of(participant.terms.class));
     for job in &orders.stage.jobs {
         if participant.is_among(&job.nodes) {
             let rows = operators::merge(pipelines.fragment(&job.plan)?);
-            tasks.spawn(
-                finish_job(participant.clone(), job.sink.clone(), job.plan.columns.clone(), rows).in_current_span(),
-            );
+            let finish = finish_job(participant.clone(), job.sink.clone(), job.plan.columns.clone(), rows);
+            tasks.spawn_on(finish.in_current_span(), workers);
         }
     }
     for (exchange, input) in orders.stage.exchanges() {
@@ -63,7 +62,7 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
             let participant = participant.clone();
             let send =
                 async move { Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, lanes).await?)) };
-            tasks.spawn(send.in_current_span());
+            tasks.spawn_on(send.in_current_span(), workers);
         }
     }
 

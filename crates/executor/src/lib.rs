@@ -4,6 +4,7 @@
 
 mod attempt;
 mod branch;
+mod child;
 mod fragments;
 mod hold;
 mod lateness;
@@ -14,7 +15,7 @@ mod participant;
 mod pipeline;
 mod progress;
 mod report;
-mod worker;
+mod workers;
 
 use std::{
     collections::HashMap,
@@ -32,6 +33,7 @@ use participant::Participant;
 pub use progress::Progress;
 use shards::Shards;
 use transport::{Service, Transport};
+pub use workers::Workers;
 
 /// One for the node. It serves other nodes' queries, and starts this node's own.
 #[derive(Clone)]
@@ -43,25 +45,35 @@ struct Node {
     shards: Shards,
     exchanges: Exchanges,
     governor: Arc<Governor>,
+    workers: Workers,
     /// How many streams of one operator run side by side.
     lanes: usize,
     participants: Mutex<HashMap<AttemptId, Weak<Participant>>>,
 }
 
 impl Executor {
-    /// Fragments run on the runtime on which this is called.
+    /// Trees are served on the runtime on which this is called.
     pub fn start(
         transport: Transport,
         catalog: Catalog,
         shards: Shards,
         exchanges: Exchanges,
         governor: Arc<Governor>,
+        workers: Workers,
         lanes: usize,
     ) -> Self {
-        let node =
-            Arc::new(Node { transport, catalog, shards, exchanges, governor, lanes, participants: Mutex::default() });
+        let node = Arc::new(Node {
+            transport,
+            catalog,
+            shards,
+            exchanges,
+            governor,
+            workers,
+            lanes,
+            participants: Mutex::default(),
+        });
         let served = node.clone();
-        node.transport.serve(Service::Query, move |_, channel| worker::serve(served.clone(), channel));
+        node.transport.serve(Service::Query, move |_, channel| child::serve(served.clone(), channel));
         Self(node)
     }
 

@@ -4,7 +4,7 @@
 //! attempt when its last one closes, so success, failure, a cancel and a dead coordinator all clean up the same way.
 
 use bytes::Bytes;
-use catalog::{Change, IntentId};
+use catalog::{Change, Class, IntentId};
 use exchange::RowCounts;
 use model::{
     AttemptId, Error, ExchangeId, HeldId, NodeId, Result, Table, Version,
@@ -43,6 +43,7 @@ pub struct Terms {
     pub uncommitted: Vec<Change>,
     /// Nodes that own no shard in this attempt.
     pub avoided: Vec<NodeId>,
+    pub class: Class,
     /// Where a `Sink::Write` puts its rows.
     pub write: Option<(Table, IntentId)>,
     /// Whether to report on every operator.

@@ -10,6 +10,7 @@ mod tls;
 
 pub use admin::appoint_admin;
 pub use catalog::Start;
+pub use executor::Workers;
 pub use memory::Backstop;
 pub use model::Error;
 pub use node::{Config, Node, assemble};

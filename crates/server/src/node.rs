@@ -12,7 +12,7 @@ use std::{
 use catalog::{Catalog, SlotLimits, Start};
 use coordinator::Coordinator;
 use exchange::Exchanges;
-use executor::Executor;
+use executor::{Executor, Workers};
 use flight::FlightDoor;
 use futures::future::OptionFuture;
 use memory::{Backstop, Governor};
@@ -81,7 +81,8 @@ pub struct Config {
     pub backstop: Option<Backstop>,
     /// The quota for spill files, if it is not to be half of the free space.
     pub spill_bytes: Option<u64>,
-    /// The worker threads of the runtime on which the node is started.
+    pub workers: Workers,
+    /// How many each of the workers' runtimes has, and the one on which the node is started.
     pub threads: usize,
     pub policy: Policy,
     /// With it, clients beyond this machine must use TLS.
@@ -164,6 +165,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
         memory_bytes,
         backstop,
         spill_bytes,
+        workers,
         threads,
         policy,
         ..
@@ -179,10 +181,17 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
         catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, slots };
     let catalog = Catalog::open(catalog).await?;
     let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
-    shards.start_keeping(policy).await;
+    shards.start_keeping(policy, &workers.heavy).await;
     let exchanges = Exchanges::new(transport.clone(), &governor);
-    let executor =
-        Executor::start(transport.clone(), catalog.clone(), shards.clone(), exchanges, governor.clone(), threads);
+    let executor = Executor::start(
+        transport.clone(),
+        catalog.clone(),
+        shards.clone(),
+        exchanges,
+        governor.clone(),
+        workers,
+        threads,
+    );
     let coordinator = Coordinator::new(transport, catalog, shards, executor, governor.clone(), threads);
     coordinator.catalog().say_serving().await;
     Ok((coordinator, governor))

@@ -11,6 +11,7 @@ mod logging;
 mod machine;
 mod node;
 mod options;
+mod runtimes;
 mod security;
 mod size;
 

@@ -13,19 +13,10 @@ use serde::{Deserialize, Serialize};
 use server::{Config, Node, Policy, Start};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{allocator, logging::Logging, machine, security::Security, size::Size};
+use crate::{allocator, logging::Logging, machine, runtimes::Runtimes, security::Security, size::Size};
 
 /// Below this, an idle node and its fixed buffers leave nothing for a query.
 pub const LEAST_MEMORY: Size = Size(64 << 20);
-
-/// Threads that wait for the disk, beyond one for each working thread. Each costs a stack and an allocator cache.
-const SPARE_BLOCKING_THREADS: usize = 3;
-
-/// An idle thread for disk work ends after this long, and its memory goes back.
-const BLOCKING_THREAD_IDLE: Duration = Duration::from_secs(5);
-
-/// Binding and planning recurse through a query. Only the part of a stack that is used takes memory.
-const STACK_BYTES: usize = 16 << 20;
 
 const OTHER_SOURCES: &str = "\
 Every option is also a variable and a key of the --config file: --lost-after 60, SHARDLINE_LOST_AFTER=60 or
@@ -81,9 +72,6 @@ pub struct Arguments {
     /// Statements that take this long are logged
     #[arg(long, value_name = "MILLISECONDS", default_value_t = 10_000)]
     slow_after: u64,
-    /// Leave the terminal's session, so that closing the terminal does not stop the node.
-    #[arg(long, hide = true)]
-    detach: bool,
 }
 
 /// How copies and the disk are looked after. The launcher hands these on to its nodes.
@@ -144,14 +132,13 @@ impl Upkeep {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    if arguments.detach {
-        nix::unistd::setsid().context("cannot leave the terminal's session")?;
-    }
     arguments.logging.start();
 
     let memory_bytes = arguments.memory.map_or_else(|| machine::memory().0 / 4 * 3, |size| size.0);
     ensure!(memory_bytes >= LEAST_MEMORY.0, "a node needs at least {LEAST_MEMORY}");
     let listening = [Some(arguments.listen), Some(arguments.sql), arguments.http, arguments.flight];
+    let threads = arguments.threads.map_or_else(machine::cores, usize::from);
+    let runtimes = Runtimes::start(threads)?;
     let config = Config {
         name: arguments.name.unwrap_or_else(|| arguments.listen.to_string()),
         data_dir: arguments.data,
@@ -164,24 +151,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
         memory_bytes,
         backstop: allocator::backstop(memory_bytes),
         spill_bytes: arguments.upkeep.spill.map(|size| size.0 as u64),
-        threads: arguments.threads.map_or_else(machine::cores, usize::from),
+        workers: runtimes.workers(),
+        threads,
         policy: arguments.upkeep.policy(),
         tls: arguments.security.tls()?,
         secret: arguments.security.secret(listening.into_iter().flatten())?,
     };
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.threads)
-        .max_blocking_threads(config.threads + SPARE_BLOCKING_THREADS)
-        .thread_keep_alive(BLOCKING_THREAD_IDLE)
-        .thread_stack_size(STACK_BYTES)
-        .thread_name("work")
-        .enable_all()
-        .build()?;
     let slow_after = Duration::from_millis(arguments.slow_after);
-    let outcome = runtime.block_on(serve_until_stopped(config, slow_after, arguments.upkeep.grace()));
-    // Whatever was acknowledged is on disk already, so there is nothing to wait for.
-    runtime.shutdown_background();
-    outcome
+    runtimes.run(serve_until_stopped(config, slow_after, arguments.upkeep.grace()))
 }
 
 async fn serve_until_stopped(config: Config, slow_after: Duration, grace: Duration) -> Result<()> {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use model::{Distribution, Error, Result, TableId, Version};
-use tokio::{sync::watch, time::sleep};
+use tokio::{runtime::Handle, sync::watch, time::sleep};
 
 use crate::{
     Shards,
@@ -73,20 +73,28 @@ async fn fill_caches(node: Weak<Node>, mut changes: watch::Receiver<Version>) {
 impl Shards {
     /// Starts to move, split, fill, compact and scrub copies, for as long as the runtime lasts. It returns once the catalog knows
     /// which files this disk has lost, so that nobody counts on a node that came back with an old one.
-    pub async fn start_keeping(&self, policy: Policy) {
+    ///
+    /// What reads or writes whole files runs on `background`.
+    pub async fn start_keeping(&self, policy: Policy, background: &Handle) {
         self.scrub_once(Depth::Names).await;
-        tokio::spawn(self.clone().keep_copies(policy));
+        tokio::spawn(self.clone().watch_copies(policy));
+        background.spawn(self.clone().work_on_copies(policy));
     }
 
-    async fn keep_copies(self, policy: Policy) -> Infallible {
-        let pace = Pace::BytesPerSecond(policy.bytes_per_second);
+    async fn watch_copies(self, policy: Policy) -> Infallible {
         tokio::select! {
             never = self.move_when_leading(policy.lost_after) => never,
+            never = self.watch_disk(policy.lost_after) => never,
+            never = self.scrub(NAMES_EVERY, Depth::Names) => never,
+        }
+    }
+
+    async fn work_on_copies(self, policy: Policy) -> Infallible {
+        let pace = Pace::BytesPerSecond(policy.bytes_per_second);
+        tokio::select! {
             never = self.fill_copies(pace) => never,
             never = self.split_shards(pace) => never,
-            never = self.watch_disk(policy.lost_after) => never,
             never = self.compact_shards(pace) => never,
-            never = self.scrub(NAMES_EVERY, Depth::Names) => never,
             never = self.scrub(policy.scrub_every, Depth::Checksums(pace)) => never,
         }
     }

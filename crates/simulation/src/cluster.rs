@@ -158,6 +158,7 @@ impl Cluster {
             memory_bytes: 256 << 20,
             backstop: None,
             spill_bytes: Some(1 << 30),
+            workers: process.runtime.block_on(async { server::Workers::current() }),
             threads: 1,
             policy: POLICY,
             tls: None,

@@ -137,8 +137,8 @@ impl Voter {
                 self.office.lock().suspect(nodes);
                 Answer::done(&())
             }
-            Request::Late { nodes, members } => {
-                self.office.lock().laggards.complain(&nodes, members);
+            Request::Late { nodes, took, members } => {
+                self.office.lock().laggards.complain(&nodes, took, members, tokio::time::Instant::now());
                 Answer::done(&())
             }
             Request::Silent(nodes) => {

@@ -9,6 +9,7 @@ use std::{
     fs::{self, File, TryLockError},
     io::Write,
     net::{SocketAddr, TcpListener},
+    os::unix::process::CommandExt,
     path::PathBuf,
     process::{Child, Command},
     time::{Duration, Instant},
@@ -69,7 +70,7 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
     let log = File::options().create(true).append(true).open(&node.log)?;
 
     let mut command = Command::new(env::current_exe()?);
-    command.args(["node", "--detach", "--name", &node.name]).arg("--data").arg(&node.data);
+    command.args(["node", "--name", &node.name]).arg("--data").arg(&node.data);
     command.args(["--listen", &node.listen.to_string(), "--sql", &node.sql.to_string()]);
     command.args(["--http", &node.http.to_string(), "--flight", &node.flight.to_string()]);
     command.args(["--memory", &layout.memory.to_string(), "--threads", &layout.threads.to_string()]);
@@ -84,6 +85,9 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
         command.arg("--init");
     }
     command.stdin(lock.try_clone()?).stdout(log.try_clone()?).stderr(log);
+    // The terminal's signals do not reach another process group. A session for each node would do that too, but Linux
+    // shares the cores equally among sessions, whatever the priorities of their threads.
+    command.process_group(0);
     let child = command.spawn().with_context(|| format!("cannot start {}", node.name))?;
     write!(lock, "{}", child.id())?;
 
