@@ -72,6 +72,31 @@ async fn short_queries_pass_heavy_ones_and_a_dead_coordinator_s_slots_come_back(
     }
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn heavy_work_is_done_by_threads_that_give_way() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let client = cluster.connect(1).await;
+    // The clock ticks that threads of this name have worked, and their niceness.
+    let threads = |name: &str| {
+        let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.node(1).pid)).unwrap();
+        let stats = tasks.filter_map(|task| std::fs::read_to_string(task.unwrap().path().join("stat")).ok());
+        stats.filter(|stat| stat.contains(&format!("({name})"))).fold((0, 0), |(ticks, _), stat| {
+            let field = |at: usize| stat.split(' ').nth(at).unwrap().parse::<i64>().unwrap();
+            (ticks + field(13), field(18))
+        })
+    };
+    for (rows, busy, idle) in [(100_000, "short", "heavy"), (2_000_000, "heavy", "short")] {
+        let before = [busy, idle, "control"].map(|name| threads(name).0);
+        client
+            .run(&format!("SELECT max(md5(repeat(n::text, {}))) FROM generate_series(1, {rows}) n", 20_000_000 / rows))
+            .await;
+        let worked = [threads(busy).0 - before[0], threads(idle).0 - before[1], threads("control").0 - before[2]];
+        assert!(worked[0] > 4 * (worked[1] + worked[2]), "{busy}: {worked:?}");
+    }
+    assert_eq!(threads("heavy").1, (threads("short").1 + 10).min(19));
+}
+
 #[tokio::test]
 async fn queries_that_only_looked_short_give_way() {
     let cluster = Cluster::start_with(2, REFERENCE).await;

@@ -18,6 +18,7 @@ use model::{NodeId, Version};
 use openraft::{EmptyNode, ReadPolicy, SnapshotPolicy, type_config::alias};
 use parking_lot::Mutex;
 pub use seat::Seat;
+use tokio::time::Instant;
 
 use self::{floor::Floor, leader::Office, machine::Machine};
 use crate::{
@@ -138,7 +139,7 @@ impl Voter {
                 Answer::done(&())
             }
             Request::Late { nodes, took, members } => {
-                self.office.lock().laggards.complain(&nodes, took, members, tokio::time::Instant::now());
+                self.office.lock().laggards.complain(&nodes, took, members, Instant::now());
                 Answer::done(&())
             }
             Request::Silent(nodes) => {
