@@ -201,7 +201,8 @@ async fn start_scan(
     let conditions = filters.iter().flat_map(ProbeFilter::conditions).filter(is_ours);
     scan.filter = Expr::all([scan.filter].into_iter().chain(conditions));
     let Participant { node, snapshot, account, .. } = &*participant;
-    let (lanes, groups) = node.shards.scan(snapshot, &scan, &delivered, shards, node.lanes, account).await?;
+    let request = shards::Request::new(&scan, &delivered, Vec::new())?;
+    let (lanes, groups) = node.shards.scan(snapshot, &scan, request, shards, node.lanes, account).await?;
     progress.get_or_init(|| groups);
     Ok(lanes)
 }

@@ -9,7 +9,7 @@ use arrow::{array::BooleanArray, compute::filter_record_batch};
 use catalog::{Change, IntentId, Segment, Snapshot};
 use futures::TryStreamExt;
 use model::{Batches, Column, Distribution, Error, Result, SegmentKind, Shard, ShardId, Table, TableId, Version};
-use storage::{RowSet, row_ids};
+use storage::{Request, RowSet, row_ids};
 use tokio::time::sleep;
 
 use crate::{
@@ -166,7 +166,7 @@ impl Shards {
         let mut load = Load::new(self, snapshot, table, intent, account);
         let (scan, columns) = scan_for(table, SegmentKind::Compacted);
         let (files, repair) = self.files(self.placed(snapshot, replaced()), table.columns.len());
-        let mut live = self.0.scanner.scan(files, &scan, &columns, 1, account, repair)?.0.remove(0);
+        let mut live = self.0.scanner.scan(files, Request::new(&scan, &columns, Vec::new())?, 1, account, repair)?.0.remove(0);
         while let Some(batch) = live.try_next().await? {
             load.put(SegmentKind::Compacted, &batch).await?;
         }
@@ -201,7 +201,7 @@ impl Shards {
         scan.columns.drain(..table.columns.len());
         let ids: Vec<Column> = scan.columns.iter().map(|&(_, column)| column).collect();
         let (files, repair) = self.files(self.placed(snapshot, listed), table.columns.len());
-        self.0.scanner.scan_deleted(files, &scan, &ids, &self.0.account, repair)
+        self.0.scanner.scan_deleted(files, Request::new(&scan, &ids, Vec::new())?, &self.0.account, repair)
     }
 
     pub(crate) fn placed<'a>(

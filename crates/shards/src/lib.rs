@@ -32,6 +32,6 @@ mod upkeep;
 mod write;
 
 pub use node::Shards;
-pub use storage::Groups;
+pub use storage::{Groups, Request, Sieve};
 pub use upkeep::Policy;
 pub use write::Written;

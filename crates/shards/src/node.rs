@@ -3,9 +3,9 @@ use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
 use catalog::{Catalog, Segment, Snapshot};
 use futures::FutureExt;
 use memory::{Account, Governor};
-use model::{Batches, Column, Distribution, Error, NodeId, Result, SegmentKind, ShardId, Table, plan::Scan};
+use model::{Batches, Distribution, Error, NodeId, Result, SegmentKind, ShardId, Table, plan::Scan};
 use parking_lot::Mutex;
-use storage::{Disk, Groups, Repair, Scanner, SegmentFile};
+use storage::{Disk, Groups, Repair, Request, Scanner, SegmentFile};
 use tokio::time::Instant;
 use transport::{Service, Transport};
 
@@ -85,7 +85,7 @@ impl Shards {
         &self,
         snapshot: &Arc<Snapshot>,
         scan: &Scan,
-        delivered: &[Column],
+        request: Request,
         mut shards: Vec<ShardId>,
         lanes: usize,
         account: &Account,
@@ -107,7 +107,7 @@ impl Shards {
             }
         }
         let (files, repair) = self.files(listed, table.columns.len());
-        self.0.scanner.scan(files, scan, delivered, lanes, account, repair)
+        self.0.scanner.scan(files, request, lanes, account, repair)
     }
 
     /// A statement does without these nodes, so its writes should not wait long for them either.
@@ -126,7 +126,7 @@ impl Shards {
         if kind == SegmentKind::Deletions {
             files = files.into_iter().map(SegmentFile::as_stored).collect();
         }
-        Ok(self.0.scanner.scan(files, &scan, &columns, 1, &self.0.account, repair)?.0.remove(0))
+        Ok(self.0.scanner.scan(files, Request::new(&scan, &columns, Vec::new())?, 1, &self.0.account, repair)?.0.remove(0))
     }
 
     /// The files for a scan, and the way to fetch one that turns out to be missing or damaged.

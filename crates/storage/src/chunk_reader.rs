@@ -3,20 +3,22 @@ use std::{
     fs::File,
     ops::Range,
     path::PathBuf,
+    sync::Arc,
 };
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array, new_empty_array},
-    buffer::{BooleanBuffer, NullBuffer},
-    compute::{FilterBuilder, FilterPredicate, concat, filter},
+    array::{Array, ArrayRef, AsArray, UInt32Array, new_empty_array},
+    buffer::{BooleanBuffer, NullBuffer, ScalarBuffer},
+    compute::{concat, take},
     datatypes::UInt32Type,
 };
 use model::{Result, Type};
 
 use crate::{
     index::{Chunk, Encoding, Page},
+    offsets::unpack_offsets,
     packing::unpack_keys,
-    page::{Encoded, decode_dictionary, look_up},
+    page::{Encoded, decode_dictionary, look_up, widen},
 };
 
 /// Reads some rows of one column of one row group. It touches only the pages that hold them.
@@ -25,7 +27,14 @@ pub(crate) struct ChunkReader<'a> {
     chunk: &'a Chunk,
     dictionary: Option<ArrayRef>,
     /// The page that was decoded last, by its position, since the filter and the output often want the same one.
-    decoded: Option<(usize, ArrayRef)>,
+    decoded: Option<(usize, Decoded)>,
+}
+
+/// All rows of a page, in the form from which some of them are the cheapest to pick.
+enum Decoded {
+    Values(ArrayRef),
+    Keys(ScalarBuffer<u32>),
+    Offsets { base: i64, offsets: Vec<u32>, nulls: Option<NullBuffer> },
 }
 
 /// Rows of a row group: those in `range`, or only the ones among them whose bit is set.
@@ -33,7 +42,7 @@ pub(crate) struct Selection {
     pub range: Range<usize>,
     pub mask: Option<BooleanBuffer>,
     pub rows: usize,
-    predicate: OnceCell<FilterPredicate>,
+    picked: OnceCell<ScalarBuffer<u32>>,
 }
 
 /// An open segment file, with the buffers that its pages are read into.
@@ -76,18 +85,14 @@ impl<'a> ChunkReader<'a> {
             if wanted.is_empty() {
                 continue;
             }
-            let mask =
-                selection.mask.as_ref().map(|mask| mask.slice(wanted.start - selection.range.start, wanted.len()));
-            if mask.as_ref().is_some_and(|mask| wanted != selection.range && mask.count_set_bits() == 0) {
+            let picked = selection.picked_within(&wanted);
+            if picked.as_ref().is_some_and(|picked| picked.is_empty()) {
                 continue;
             }
-            let rows = self.page(position, source)?.slice(wanted.start - page_start, wanted.len());
-            is_slice = mask.is_none() && wanted.len() < page.rows as usize && page.encoding != Encoding::Keys;
-            let mut rows = match mask {
-                None => rows,
-                Some(mask) if wanted == selection.range => selection.predicate(mask).filter(&rows)?,
-                Some(mask) => filter(&rows, &BooleanArray::new(mask, None))?,
-            };
+            let (ty, is_part) = (self.ty, picked.is_none() && wanted.len() < page.rows as usize);
+            let decoded = self.page(position, source)?;
+            is_slice = is_part && matches!(decoded, Decoded::Values(_));
+            let mut rows = decoded.pick(ty, wanted.start - page_start..wanted.end - page_start, picked)?;
             if as_values && page.encoding == Encoding::Keys {
                 rows = look_up(self.ty, &self.dictionary(source)?, rows.as_primitive())?;
             }
@@ -102,17 +107,19 @@ impl<'a> ChunkReader<'a> {
         })
     }
 
-    fn page(&mut self, position: usize, source: &mut PageSource) -> Result<&ArrayRef> {
+    fn page(&mut self, position: usize, source: &mut PageSource) -> Result<&Decoded> {
         if self.decoded.as_ref().is_none_or(|(decoded, _)| *decoded != position) {
             let page = &self.chunk.pages[position];
             let (bytes, nulls) = source.load(page)?;
             let encoded = Encoded { ty: self.ty, encoding: page.encoding, bytes, rows: page.rows as usize, nulls };
-            let rows = match self.chunk.dictionary.filter(|_| page.encoding == Encoding::Keys) {
-                Some(dictionary) => {
-                    let keys = encoded.spread(unpack_keys(bytes, encoded.values()), dictionary.rows);
-                    std::sync::Arc::new(UInt32Array::from(keys))
+            let rows = match (page.encoding, self.chunk.dictionary, self.chunk.bounds.base()) {
+                (Encoding::Keys, Some(dictionary), _) => {
+                    Decoded::Keys(encoded.spread(unpack_keys(bytes, encoded.values()), dictionary.rows).into())
                 }
-                None => encoded.decode()?,
+                (Encoding::Deltas, _, Some(base)) => {
+                    Decoded::Offsets { base, offsets: encoded.spread(unpack_offsets(bytes, base), 0), nulls: encoded.nulls }
+                }
+                _ => Decoded::Values(encoded.decode()?),
             };
             self.decoded = Some((position, rows));
         }
@@ -129,15 +136,66 @@ impl<'a> ChunkReader<'a> {
     }
 }
 
+impl Decoded {
+    /// The rows in `range`, or only the `picked` ones, which count from its start.
+    fn pick(&self, ty: Type, range: Range<usize>, picked: Option<ScalarBuffer<u32>>) -> Result<ArrayRef> {
+        let (start, rows) = (range.start, range.len());
+        Ok(match (self, picked) {
+            (Self::Values(values), None) => values.slice(start, rows),
+            (Self::Values(values), Some(picked)) => {
+                take(&values.slice(start, rows), &UInt32Array::new(picked, None), None)?
+            }
+            (Self::Keys(keys), None) => Arc::new(UInt32Array::new(keys.slice(start, rows), None)),
+            (Self::Keys(keys), Some(picked)) => Arc::new(UInt32Array::from_iter_values(at(&keys[range], &picked))),
+            (Self::Offsets { base, offsets, nulls }, None) => {
+                let nulls = nulls.as_ref().map(|nulls| nulls.slice(start, rows));
+                widen(ty, *base, offsets[range].iter().copied(), nulls)
+            }
+            (Self::Offsets { base, offsets, nulls }, Some(picked)) => {
+                let pick = |nulls: &NullBuffer| {
+                    BooleanBuffer::collect_bool(picked.len(), |row| nulls.is_valid(start + picked[row] as usize)).into()
+                };
+                widen(ty, *base, at(&offsets[range], &picked), nulls.as_ref().map(pick))
+            }
+        })
+    }
+}
+
+fn at(numbers: &[u32], rows: &[u32]) -> impl Iterator<Item = u32> {
+    rows.iter().map(move |&row| numbers[row as usize])
+}
+
 impl Selection {
     pub fn new(range: Range<usize>, mask: Option<BooleanBuffer>) -> Self {
         let rows = mask.as_ref().map_or(range.len(), BooleanBuffer::count_set_bits);
-        Self { mask: mask.filter(|_| rows < range.len()), range, rows, predicate: OnceCell::new() }
+        Self { mask: mask.filter(|_| rows < range.len()), range, rows, picked: OnceCell::new() }
     }
 
-    /// Made once for all columns.
-    fn predicate(&self, mask: BooleanBuffer) -> &FilterPredicate {
-        self.predicate.get_or_init(|| FilterBuilder::new(&BooleanArray::new(mask, None)).optimize().build())
+    /// The rows whose bit is set, counted from the start of the range. The list is made once for all columns.
+    pub fn picked(&self) -> Option<&ScalarBuffer<u32>> {
+        let mask = self.mask.as_ref()?;
+        Some(self.picked.get_or_init(|| {
+            let mut picked = Vec::with_capacity(self.rows);
+            for (mut word, start) in mask.bit_chunks().iter_padded().zip((0..).step_by(64)) {
+                picked.extend((0..word.count_ones()).map(|_| {
+                    let row = start + word.trailing_zeros();
+                    word &= word - 1;
+                    row
+                }));
+            }
+            picked.into()
+        }))
+    }
+
+    /// As `picked`, for a part of the range.
+    fn picked_within(&self, part: &Range<usize>) -> Option<ScalarBuffer<u32>> {
+        let picked = self.picked()?;
+        if *part == self.range {
+            return Some(picked.clone());
+        }
+        let [start, end] = [part.start, part.end].map(|row| (row - self.range.start) as u32);
+        let [from, to] = [start, end].map(|edge| picked.partition_point(|&row| row < edge));
+        Some(picked[from..to].iter().map(|row| row - start).collect())
     }
 }
 

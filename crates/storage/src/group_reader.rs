@@ -5,14 +5,14 @@ use arrow::{
     buffer::BooleanBuffer,
     datatypes::SchemaRef,
 };
-use expression::Compiled;
-use model::{BATCH_BYTES, Column, Error, Expr, Result, Type, plan::Scan, schema_of};
+use model::{BATCH_BYTES, Error, Result, Type};
 
 use crate::{
-    SegmentFile,
+    Request, SegmentFile,
     chunk_reader::{ChunkReader, PageSource, Selection},
     index::{Bounds, Chunk, Group},
-    prune::{Holds, Test},
+    prune::Holds,
+    request::{Check, Condition},
 };
 
 /// With fewer than one row in this many left, a condition runs on those alone. Picking them out costs more than a
@@ -28,61 +28,6 @@ pub(crate) struct GroupReader<'a> {
     chunks: Vec<Option<ChunkReader<'a>>>,
     /// The conditions that the group's bounds leave open, with their answer for each entry of a dictionary once known.
     open: Vec<(&'a Condition, Option<Vec<bool>>)>,
-}
-
-/// What a scan wants of every row group.
-pub(crate) struct Request {
-    /// The position in the table and the type of each column that is read. The rest refer to these by their index.
-    columns: Vec<(usize, Type)>,
-    conditions: Vec<Condition>,
-    delivered: Vec<usize>,
-    pub schema: SchemaRef,
-}
-
-struct Condition {
-    compiled: Compiled,
-    test: Test,
-    inputs: Vec<usize>,
-    schema: SchemaRef,
-    /// It must run once for each row that the conditions before it kept, and for no other value.
-    guarded: bool,
-    reads_strings: bool,
-}
-
-impl Request {
-    pub fn new(scan: &Scan, delivered: &[Column]) -> Result<Self> {
-        let find = |column: Column| scan.columns.iter().position(|(_, listed)| listed.id == column.id);
-        let indexes = |columns: &[Column]| {
-            let unlisted = || Error::internal("a scan uses a column that it does not list");
-            columns.iter().map(|&column| find(column).ok_or_else(unlisted)).collect::<Result<Vec<_>>>()
-        };
-        let stored_at = |column| find(column).map(|at| scan.columns[at].0);
-        let condition = |expr: Expr| {
-            let columns = expr.columns();
-            Ok(Condition {
-                compiled: Compiled::new(&expr, &columns)?,
-                test: Test::new(&expr, &stored_at),
-                inputs: indexes(&columns)?,
-                schema: schema_of(columns.iter().map(|column| column.ty)),
-                guarded: expression::can_fail(&expr) || expression::is_volatile(&expr),
-                reads_strings: columns.iter().any(|c| matches!(c.ty, Type::Text | Type::Varchar(_) | Type::Bytea)),
-            })
-        };
-        let mut conditions = scan.filter.clone().conjuncts().into_iter().map(condition).collect::<Result<Vec<_>>>()?;
-        // Cheap conditions go first. Guarded ones keep their order, since each may be what makes the next one safe.
-        conditions.sort_by_key(|condition| (condition.guarded, !condition.guarded && condition.reads_strings));
-        Ok(Self {
-            columns: scan.columns.iter().map(|&(position, column)| (position, column.ty)).collect(),
-            conditions,
-            delivered: indexes(delivered)?,
-            schema: schema_of(delivered.iter().map(|column| column.ty)),
-        })
-    }
-
-    /// Whether rows within these bounds could pass the filter.
-    pub fn may_match<'a>(&self, bounds_of: impl Fn(usize) -> &'a Bounds) -> bool {
-        self.conditions.iter().all(|condition| condition.test.holds(&bounds_of) != Holds::Never)
-    }
 }
 
 impl<'a> GroupReader<'a> {
@@ -141,6 +86,9 @@ impl<'a> GroupReader<'a> {
             return Ok(None);
         }
         for at in 0..self.open.len() {
+            if matches!(&self.open[at].0.check, Check::Sieve(_, rest) if rest.lasts(selection.rows)) {
+                continue;
+            }
             selection = Selection::new(range.clone(), Some(self.narrow(at, &selection, source)?));
             if selection.rows == 0 {
                 return Ok(None);
@@ -155,7 +103,7 @@ impl<'a> GroupReader<'a> {
         let all = Selection::new(selection.range.clone(), None);
         let on_all_rows = |passed: BooleanBuffer| selection.mask.as_ref().map_or(passed.clone(), |mask| mask & &passed);
 
-        if let (&[input], false) = (&condition.inputs[..], condition.guarded)
+        if let (Check::Expr(compiled), &[input], false) = (&condition.check, &condition.inputs[..], condition.guarded)
             && let Some(chunk) = &mut self.chunks[input]
             && let Some(dictionary) = chunk.dictionary_of_all_rows(source)?
         {
@@ -163,7 +111,7 @@ impl<'a> GroupReader<'a> {
                 Some(answers) => answers,
                 none => {
                     let entries = RecordBatch::try_new(condition.schema.clone(), vec![dictionary])?;
-                    none.insert(condition.compiled.select(&entries)?.values().iter().collect())
+                    none.insert(compiled.select(&entries)?.values().iter().collect())
                 }
             };
             let keys = chunk.keys(&all, source)?;
@@ -174,12 +122,18 @@ impl<'a> GroupReader<'a> {
         let only_selected = condition.guarded || condition.reads_strings || selection.rows * SPARSE_ONE_IN < all.rows;
         let rows = if only_selected { selection } else { &all };
         let batch = self.batch(&condition.inputs, &condition.schema, rows, source)?;
-        let passed = condition.compiled.select(&batch)?.values().clone();
-        let Some(mask) = &rows.mask else { return Ok(on_all_rows(passed)) };
-        let mut kept = BooleanBufferBuilder::new(mask.len());
-        kept.append_n(mask.len(), false);
-        mask.set_indices().zip(&passed).for_each(|(row, passed)| kept.set_bit(row, passed));
-        Ok(kept.finish())
+        match (&condition.check, rows.picked()) {
+            (Check::Expr(compiled), None) => Ok(on_all_rows(compiled.select(&batch)?.values().clone())),
+            (Check::Expr(compiled), Some(picked)) => {
+                Ok(mask_of(all.rows, compiled.select(&batch)?.values().set_indices().map(|at| picked[at])))
+            }
+            (Check::Sieve(sieve, rest), picked) => {
+                let passed = sieve(batch.columns());
+                rest.judge(rows.rows, passed.len());
+                let row = |&at: &u32| picked.map_or(at, |picked| picked[at as usize]);
+                Ok(on_all_rows(mask_of(all.rows, passed.iter().map(row))))
+            }
+        }
     }
 
     fn batch(
@@ -213,6 +167,13 @@ impl<'a> GroupReader<'a> {
     fn stored(&self) -> impl Iterator<Item = &Chunk> {
         self.request.columns.iter().filter_map(|&(position, _)| chunk(self.file, self.group, position))
     }
+}
+
+fn mask_of(rows: usize, set: impl Iterator<Item = u32>) -> BooleanBuffer {
+    let mut mask = BooleanBufferBuilder::new(rows);
+    mask.append_n(rows, false);
+    set.for_each(|row| mask.set_bit(row as usize, true));
+    mask.finish()
 }
 
 /// Where the group stores the column at this position in the table, or the part of the id that comes after them.

@@ -5,7 +5,7 @@
 
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
-use model::Result;
+use model::{Result, Value};
 use serde::{Deserialize, Serialize};
 use statistics::Range;
 
@@ -97,6 +97,18 @@ impl Bounds {
     pub const UNKNOWN: Self = Self { has_nulls: true, has_values: true, range: None };
 
     pub const ALL_NULL: Self = Self { has_nulls: true, has_values: false, range: None };
+
+    /// The least value as a page stores it, if the values are integers that all lie less than 2^32 above it.
+    pub fn base(&self) -> Option<i64> {
+        let stored = |value: &Value| match *value {
+            Value::Int(number) => Some(number),
+            Value::Numeric(digits) => digits.try_into().ok(),
+            _ => None,
+        };
+        let range = self.range.as_ref()?;
+        let (min, max) = (stored(&range.min)?, stored(&range.max)?);
+        (max.abs_diff(min) <= u32::MAX.into()).then_some(min)
+    }
 
     pub fn widen(&mut self, other: Self) {
         self.has_nulls |= other.has_nulls;

@@ -11,9 +11,11 @@ mod deletions;
 mod disk;
 mod group_reader;
 mod index;
+mod offsets;
 mod packing;
 mod page;
 mod prune;
+mod request;
 mod scan;
 mod segment_writer;
 #[cfg(test)]
@@ -21,5 +23,6 @@ mod tests;
 
 pub use deletions::{RowSet, row_ids};
 pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file, sync_name};
+pub use request::{Request, Sieve};
 pub use scan::{Groups, Repair, Scanner, SegmentFile};
 pub use segment_writer::{FinishedSegment, SegmentWriter};

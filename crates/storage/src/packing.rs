@@ -3,7 +3,7 @@
 use bitpacking::{BitPacker, BitPacker1x};
 
 /// Differences that share a least value and a width. It is the smallest block that Parquet allows.
-const BLOCK: usize = 128;
+pub(crate) const BLOCK: usize = 128;
 
 /// The values that the bit packer takes at once.
 const RUN: usize = BitPacker1x::BLOCK_LEN;
@@ -31,28 +31,53 @@ pub(crate) fn pack_deltas(values: &[i64]) -> Option<Vec<u8>> {
     Some(out)
 }
 
+/// Reads what `pack_deltas` made, a block at a time.
+pub(crate) struct Deltas<'a> {
+    pub count: usize,
+    pub first: i64,
+    rest: &'a [u8],
+}
+
+impl<'a> Deltas<'a> {
+    pub fn new(mut input: &'a [u8]) -> Self {
+        let [_, _, count, first] = [(); 4].map(|()| take_varint(&mut input));
+        Self { count: count as usize, first: unzigzag(first), rest: input }
+    }
+
+    /// The least difference, the width of what each has above it, and those bits with all that follows them.
+    #[inline]
+    pub fn next_block(&mut self) -> (i64, u8, &'a [u8]) {
+        let least = unzigzag(take_varint(&mut self.rest));
+        let (width, packed) = (self.rest[0], &self.rest[1..]);
+        self.rest = &packed[BLOCK / 8 * usize::from(width)..];
+        (least, width, packed)
+    }
+}
+
 /// Takes what `pack_deltas` made from the front of `input`.
 #[inline]
 pub(crate) fn unpack_deltas<T>(input: &mut &[u8], mut convert: impl FnMut(i64) -> T) -> Vec<T> {
-    let [_, _, count, first] = [(); 4].map(|()| take_varint(input));
-    let (count, mut value) = (count as usize, unzigzag(first));
+    let mut deltas = Deltas::new(input);
+    let (count, mut value) = (deltas.count, deltas.first);
     let mut values = Vec::with_capacity(count);
     values.extend((count > 0).then(|| convert(value)));
     let mut above = [0; BLOCK];
     while values.len() < count {
-        let least = unzigzag(take_varint(input));
-        let width = input[0];
-        *input = &input[1..];
-        for run in above.chunks_exact_mut(RUN) {
-            *input = &input[BitPacker1x::new().decompress(input, run, width)..];
-        }
-        let deltas = above[..BLOCK.min(count - values.len())].iter().map(|&above| least + i64::from(above));
-        values.extend(deltas.map(|delta| {
-            value += delta;
+        let (least, width, packed) = deltas.next_block();
+        unpack_block(packed, width, &mut above);
+        values.extend(above[..BLOCK.min(count - values.len())].iter().map(|&above| {
+            value += least + i64::from(above);
             convert(value)
         }));
     }
+    *input = deltas.rest;
     values
+}
+
+pub(crate) fn unpack_block(mut packed: &[u8], width: u8, values: &mut [u32; BLOCK]) {
+    for run in values.chunks_exact_mut(RUN) {
+        packed = &packed[BitPacker1x::new().decompress(packed, run, width)..];
+    }
 }
 
 /// RLE_DICTIONARY, as a single bit-packed run.

@@ -197,6 +197,23 @@ impl Encoded<'_> {
     }
 }
 
+/// The integers, dates, timestamps or short decimals that lie these offsets above `base`.
+pub(crate) fn widen(ty: Type, base: i64, offsets: impl Iterator<Item = u32>, nulls: Option<NullBuffer>) -> ArrayRef {
+    fn array<T: ArrowPrimitiveType>(ty: Type, values: Vec<T::Native>, nulls: Option<NullBuffer>) -> ArrayRef {
+        Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(ty.arrow()))
+    }
+    let narrow = |offset: u32| (base as u32).wrapping_add(offset) as i32;
+    let wide = |offset: u32| base + i64::from(offset);
+    match ty {
+        Type::SmallInt => array::<Int16Type>(ty, offsets.map(|offset| narrow(offset) as i16).collect(), nulls),
+        Type::Integer => array::<Int32Type>(ty, offsets.map(narrow).collect(), nulls),
+        Type::Date => array::<Date32Type>(ty, offsets.map(narrow).collect(), nulls),
+        Type::BigInt => array::<Int64Type>(ty, offsets.map(wide).collect(), nulls),
+        Type::Numeric(_) => array::<Decimal128Type>(ty, offsets.map(|offset| wide(offset).into()).collect(), nulls),
+        _ => array::<TimestampMicrosecondType>(ty, offsets.map(wide).collect(), nulls),
+    }
+}
+
 /// Decodes a dictionary page, in which each string follows its length. If asked, a NULL is added as the last entry.
 pub(crate) fn decode_dictionary(ty: Type, mut page: &[u8], with_null: bool) -> Result<ArrayRef> {
     let (mut lengths, mut bytes) = (Vec::new(), Vec::with_capacity(page.len()));

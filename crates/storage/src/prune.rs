@@ -1,3 +1,5 @@
+use std::borrow::Cow;
+
 use model::{Column, Comparison, Expr, Function, Type, Value};
 
 use crate::index::Bounds;
@@ -126,12 +128,14 @@ impl Operand {
         Some(Self { position: position_of(*column)?, factor, to_numeric: matches!(to, Type::Numeric(_)) })
     }
 
-    fn range(self, bounds: &Bounds) -> Option<(Value, Value)> {
-        let cast = |value: &Value| match *value {
-            Value::Int(number) if self.to_numeric => self.factor.checked_mul(number.into()).map(Value::Numeric),
-            Value::Int(number) => (self.factor * i128::from(number)).try_into().ok().map(Value::Int),
-            Value::Numeric(digits) => digits.checked_mul(self.factor).map(Value::Numeric),
-            _ => Some(value.clone()),
+    fn range<'a>(self, bounds: &'a Bounds) -> Option<(Cow<'a, Value>, Cow<'a, Value>)> {
+        let times = |number: i128| number.checked_mul(self.factor);
+        let cast = |value: &'a Value| match *value {
+            Value::Int(number) if self.to_numeric => Some(Cow::Owned(Value::Numeric(times(number.into())?))),
+            _ if self.factor == 1 => Some(Cow::Borrowed(value)),
+            Value::Int(number) => Some(Cow::Owned(Value::Int(times(number.into())?.try_into().ok()?))),
+            Value::Numeric(digits) => Some(Cow::Owned(Value::Numeric(times(digits)?))),
+            _ => Some(Cow::Borrowed(value)),
         };
         let range = bounds.range.as_ref()?;
         Some((cast(&range.min)?, cast(&range.max)?))

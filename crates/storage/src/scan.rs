@@ -10,18 +10,21 @@ use arrow::{array::RecordBatch, buffer::BooleanBuffer, compute::concat_batches};
 use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture};
 use memory::{Account, Cache};
-use model::{BATCH_BYTES, BATCH_ROWS, Batches, Column, Result, RowIds, SegmentKind, SqlState, plan::Scan};
+use model::{BATCH_BYTES, BATCH_ROWS, Batches, Result, RowIds, SegmentKind, SqlState};
 
 use crate::{
-    Fingerprint,
+    Fingerprint, Request,
     chunk_reader::PageSource,
-    group_reader::{GroupReader, Request},
+    group_reader::GroupReader,
     index::{Bounds, Extent, Index, Summary},
     open_file,
 };
 
 /// What the cache spends on a segment's live rows beside the bits themselves.
 const CACHE_ENTRY_BYTES: usize = 200;
+
+/// Reading a row group at all costs about as much as this many of its rows.
+const LEAST_GROUP_COST_ROWS: usize = 1024;
 
 /// Reads segments, and remembers their indexes from one scan to the next.
 #[derive(Clone)]
@@ -105,17 +108,16 @@ impl Scanner {
     }
 
     /// The rows of `files` that no deletion vector among them names and that pass the scan's filter, in at least one
-    /// and at most `lanes` lanes. The filter must not read the rows' ids.
+    /// and at most `lanes` lanes.
     pub fn scan(
         &self,
         files: Vec<SegmentFile>,
-        scan: &Scan,
-        delivered: &[Column],
+        request: Request,
         lanes: usize,
         account: &Account,
         repair: Repair,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
-        let work = Arc::new(self.work(files, Request::new(scan, delivered)?, repair)?);
+        let work = Arc::new(self.work(files, request, repair)?);
         let rows: u64 = work.sources.iter().map(|source| source.file.rows).sum();
         let lanes = (0..lanes.min(rows as usize / BATCH_ROWS).max(1)).map(|_| lane(work.clone(), account.clone()));
         Ok((lanes.collect(), work.groups.clone()))
@@ -125,12 +127,11 @@ impl Scanner {
     pub fn scan_deleted(
         &self,
         files: Vec<SegmentFile>,
-        scan: &Scan,
-        delivered: &[Column],
+        request: Request,
         account: &Account,
         repair: Repair,
     ) -> Result<Batches> {
-        let work = self.work(files, Request::new(scan, delivered)?, repair)?;
+        let work = self.work(files, request, repair)?;
         Ok(lane(Arc::new(Work { deleted: true, ..work }), account.clone()))
     }
 
@@ -216,7 +217,7 @@ fn lane(work: Arc<Work>, account: Account) -> Batches {
         let mut reservation = account.reservation();
         let mut output = Coalescer::default();
         let mut current: Option<(usize, (PageSource, Arc<Index>))> = None;
-        let mut wanted = None;
+        let (mut wanted, mut unyielded_rows) = (None, 0);
         while let Some((source, group)) = work.take_group() {
             let opened = match current.take().filter(|(position, _)| *position == source.position) {
                 Some((_, opened)) => opened,
@@ -250,7 +251,11 @@ fn lane(work: Arc<Work>, account: Account) -> Batches {
                 }
             }
             // A filter that keeps nothing must not hold on to the thread.
-            tokio::task::yield_now().await;
+            unyielded_rows += group.rows.max(LEAST_GROUP_COST_ROWS);
+            if unyielded_rows >= BATCH_ROWS {
+                unyielded_rows = 0;
+                tokio::task::yield_now().await;
+            }
         }
         if let Some(batch) = output.take()? {
             yield batch;

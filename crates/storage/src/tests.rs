@@ -50,6 +50,7 @@ struct Stored {
     sound: Bytes,
     summary: Bytes,
     repairs: Arc<AtomicUsize>,
+    sieves: Vec<(Vec<Column>, Sieve)>,
 }
 
 impl Stored {
@@ -80,7 +81,7 @@ impl Stored {
         assert_eq!(Fingerprint::of(&path), Ok(fingerprint));
         let governor = Governor::new(64 << 20, dir.path().join("spill")).unwrap();
         let sound = fs::read(&path).unwrap().into();
-        Self { _dir: dir, governor, types: types.into(), rows: batch, path, sound, summary, repairs: Arc::default() }
+        Self { _dir: dir, governor, types: types.into(), rows: batch, path, sound, summary, repairs: Arc::default(), sieves: Vec::new() }
     }
 
     fn column(&self, position: usize) -> Column {
@@ -96,6 +97,7 @@ impl Stored {
         let read = positions.iter().copied().chain(filter.columns().into_iter().map(|column| column.id.0 as usize));
         let columns = read.map(|position| (position, self.column(position))).collect();
         let scan = Scan { table: TableId(1), columns, filter, shards: None };
+        let request = Request::new(&scan, &delivered, self.sieves.clone())?;
         let fingerprint = Fingerprint { bytes: self.sound.len() as u64, checksum: 0 };
         let rows = self.rows.num_rows() as u64;
         let (kind, ids, hashes) = Default::default();
@@ -116,7 +118,7 @@ impl Stored {
         };
         let account = self.governor.account();
         let lanes =
-            Scanner::new(1 << 20, &account).scan(vec![file], &scan, &delivered, lanes, &account, Arc::new(repair))?.0;
+            Scanner::new(1 << 20, &account).scan(vec![file], request, lanes, &account, Arc::new(repair))?.0;
         Ok(try_join_all(lanes.into_iter().map(|lane| lane.try_collect::<Vec<_>>())).await?.concat())
     }
 
@@ -266,6 +268,30 @@ async fn a_condition_that_can_fail_sees_only_the_rows_that_the_others_kept() {
     let batches = stored.scan(guarded, &[], 2).await.unwrap();
     assert_eq!(batches.iter().map(RecordBatch::num_rows).sum::<usize>(), 2000);
     assert_eq!(stored.scan(risky, &[], 2).await.unwrap_err().state, SqlState::DIVISION_BY_ZERO);
+}
+
+#[tokio::test]
+async fn a_sieve_drops_rows_while_it_drops_most_and_rests_while_it_does_not() {
+    let value = |at, row| if at == 0 { Value::Int(row as i64) } else { Value::Int(row as i64 % 100) };
+    let mut stored = Stored::new(&[Type::BigInt, Type::Integer], 100_000, value).await;
+    for (one_in, kept_percent, is_used) in [(7, 100, true), (7, 50, true), (7, 3, true), (2, 100, false)] {
+        let seen = Arc::new(AtomicUsize::new(0));
+        let counter = seen.clone();
+        let sieve = move |key: &[arrow::array::ArrayRef]| {
+            counter.fetch_add(key[0].len(), Relaxed);
+            let rows = (0..).zip(key[0].as_primitive::<Int64Type>().values());
+            rows.filter(|(_, id)| *id % one_in == 0).map(|(row, _)| row).collect()
+        };
+        stored.sieves = vec![(vec![stored.column(0)], Arc::new(sieve))];
+        let batches = stored.scan(stored.compare(1, Less, Value::Int(kept_percent)), &[0], 1).await.unwrap();
+        let mut found: Vec<_> =
+            batches.iter().flat_map(|b| b.column(0).as_primitive::<Int64Type>().values().to_vec()).collect();
+        if !is_used {
+            assert_eq!(seen.load(Relaxed), BATCH_ROWS);
+            found.retain(|id| id % one_in == 0);
+        }
+        assert!(found == Vec::from_iter((0..100_000).filter(|id| id % one_in == 0 && id % 100 < kept_percent)));
+    }
 }
 
 #[tokio::test]

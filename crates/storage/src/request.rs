@@ -1,0 +1,104 @@
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use arrow::{array::ArrayRef, datatypes::SchemaRef};
+use expression::Compiled;
+use model::{Column, Error, Result, Type, plan::Scan, schema_of};
+
+use crate::{
+    index::Bounds,
+    prune::{Holds, Test},
+};
+
+/// A sieve that keeps more than one row in this many saves less than it costs, since its join tests the rows again.
+const USEFUL_ONE_IN: usize = 3;
+
+/// Such a sieve rests for this many rows for each one that it saw. Later rows may be different.
+const REST_TIMES: usize = 32;
+
+/// What a scan wants of every row group.
+pub struct Request {
+    /// The position in the table and the type of each column that is read. The rest refer to these by their index.
+    pub(crate) columns: Vec<(usize, Type)>,
+    pub(crate) conditions: Vec<Condition>,
+    pub(crate) delivered: Vec<usize>,
+    pub(crate) schema: SchemaRef,
+}
+
+/// Given the keys of some rows, it lists in order those that may be of use. A scan is free to deliver others too.
+pub type Sieve = Arc<dyn Fn(&[ArrayRef]) -> Vec<u32> + Send + Sync>;
+
+pub(crate) struct Condition {
+    pub check: Check,
+    pub test: Test,
+    pub inputs: Vec<usize>,
+    pub schema: SchemaRef,
+    /// It must run once for each row that the conditions before it kept, and for no other value.
+    pub guarded: bool,
+    pub reads_strings: bool,
+}
+
+pub(crate) enum Check {
+    Expr(Compiled),
+    Sieve(Sieve, Rest),
+}
+
+/// The rows that a sieve will yet let pass unseen.
+#[derive(Default)]
+pub(crate) struct Rest(AtomicUsize);
+
+impl Request {
+    /// The filter must not read the rows' ids. Each sieve comes with its key's columns.
+    pub fn new(scan: &Scan, delivered: &[Column], sieves: Vec<(Vec<Column>, Sieve)>) -> Result<Self> {
+        let find = |column: Column| scan.columns.iter().position(|(_, listed)| listed.id == column.id);
+        let indexes = |columns: &[Column]| {
+            let unlisted = || Error::internal("a scan uses a column that it does not list");
+            columns.iter().map(|&column| find(column).ok_or_else(unlisted)).collect::<Result<Vec<_>>>()
+        };
+        let condition = |check, test, columns: &[Column], guarded| {
+            Result::<_>::Ok(Condition {
+                check,
+                test,
+                inputs: indexes(columns)?,
+                schema: schema_of(columns.iter().map(|column| column.ty)),
+                guarded,
+                reads_strings: columns.iter().any(|c| matches!(c.ty, Type::Text | Type::Varchar(_) | Type::Bytea)),
+            })
+        };
+        let mut conditions = Vec::new();
+        for expr in scan.filter.clone().conjuncts() {
+            let test = Test::new(&expr, &|column| find(column).map(|at| scan.columns[at].0));
+            let (columns, guarded) = (expr.columns(), expression::can_fail(&expr) || expression::is_volatile(&expr));
+            conditions.push(condition(Check::Expr(Compiled::new(&expr, &columns)?), test, &columns, guarded)?);
+        }
+        for (key, sieve) in sieves {
+            conditions.push(condition(Check::Sieve(sieve, Rest::default()), Test::Constant(Holds::Perhaps), &key, false)?);
+        }
+        // Cheap conditions go first. Guarded ones keep their order, since each may be what makes the next one safe.
+        conditions.sort_by_key(|condition| (condition.guarded, !condition.guarded && condition.reads_strings));
+        Ok(Self {
+            columns: scan.columns.iter().map(|&(position, column)| (position, column.ty)).collect(),
+            conditions,
+            delivered: indexes(delivered)?,
+            schema: schema_of(delivered.iter().map(|column| column.ty)),
+        })
+    }
+
+    /// Whether rows within these bounds could pass the filter.
+    pub(crate) fn may_match<'a>(&self, bounds_of: impl Fn(usize) -> &'a Bounds) -> bool {
+        self.conditions.iter().all(|condition| condition.test.holds(&bounds_of) != Holds::Never)
+    }
+}
+
+impl Rest {
+    /// Whether these rows pass unseen.
+    pub fn lasts(&self, rows: usize) -> bool {
+        self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(rows)).is_ok()
+    }
+
+    pub fn judge(&self, seen_rows: usize, kept_rows: usize) {
+        self.0.store(if kept_rows * USEFUL_ONE_IN > seen_rows { seen_rows * REST_TIMES } else { 0 }, Relaxed);
+    }
+}
