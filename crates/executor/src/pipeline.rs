@@ -197,11 +197,12 @@ async fn start_scan(
     filters: Vec<ProbeFilter>,
     progress: Started,
 ) -> Result<Vec<Batches>> {
-    let is_ours = |condition: &Expr| condition.columns().iter().all(|column| delivered.contains(column));
-    let conditions = filters.iter().flat_map(ProbeFilter::conditions).filter(is_ours);
+    let are_ours = |columns: &[Column]| columns.iter().all(|column| delivered.contains(column));
+    let conditions = filters.iter().flat_map(ProbeFilter::conditions).filter(|it| are_ours(&it.columns()));
+    let sieves = filters.iter().rev().filter_map(ProbeFilter::sieve).filter(|(key, _)| are_ours(key)).collect();
     scan.filter = Expr::all([scan.filter].into_iter().chain(conditions));
     let Participant { node, snapshot, account, .. } = &*participant;
-    let request = shards::Request::new(&scan, &delivered, Vec::new())?;
+    let request = shards::ScanRequest::new(&scan, &delivered, sieves)?;
     let (lanes, groups) = node.shards.scan(snapshot, &scan, request, shards, node.lanes, account).await?;
     progress.get_or_init(|| groups);
     Ok(lanes)

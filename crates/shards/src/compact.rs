@@ -9,7 +9,7 @@ use arrow::{array::BooleanArray, compute::filter_record_batch};
 use catalog::{Change, IntentId, Segment, Snapshot};
 use futures::TryStreamExt;
 use model::{Batches, Column, Distribution, Error, Result, SegmentKind, Shard, ShardId, Table, TableId, Version};
-use storage::{Request, RowSet, row_ids};
+use storage::{RowSet, ScanRequest, row_ids};
 use tokio::time::sleep;
 
 use crate::{
@@ -53,43 +53,49 @@ type Tidy = HashMap<(TableId, ShardId), Version>;
 
 impl Shards {
     pub(crate) async fn compact_shards(&self, pace: Pace) -> Infallible {
-        let mut tidy = Tidy::new();
+        let (mut tidy, mut idle_at) = (Tidy::new(), None);
         loop {
             // Nodes that started together must not all commit together.
             sleep(REST.mul_f64(rand::random_range(0.5..1.5))).await;
             let tables = self.0.catalog.latest();
+            if idle_at.replace(tables.version()) == Some(tables.version()) {
+                continue;
+            }
             tidy.retain(|&(table, _), version| tables.segments_version(table) == *version);
             for table in tables.tables() {
-                if let Err(error) = self.compact(table.id, &mut tidy, pace).await {
+                let had_work = self.compact(table.id, &mut tidy, pace).await.unwrap_or_else(|error| {
                     tracing::debug!(%error, table = table.name, "a compaction is put off");
-                }
+                    true
+                });
+                idle_at.take_if(|_| had_work);
             }
         }
     }
 
-    /// One commit, with a job for each of this node's shards that needs one.
-    async fn compact(&self, table: TableId, tidy: &mut Tidy, pace: Pace) -> Result<()> {
+    /// One commit, with a job for each of this node's shards that needs one. Returns whether any does.
+    async fn compact(&self, table: TableId, tidy: &mut Tidy, pace: Pace) -> Result<bool> {
         let (catalog, latest) = (&self.0.catalog, self.0.catalog.latest());
         // The definition must be as new as the segments, which may have a column that was added a moment ago.
-        let Some(table) = latest.table_by_id(table) else { return Ok(()) };
+        let Some(table) = latest.table_by_id(table) else { return Ok(false) };
         let mut jobs = Vec::new();
         for shard in self.own_copies(&latest).into_iter().map(|(shard, _)| shard) {
             if self.may_compact(&latest, table, shard) && !tidy.contains_key(&(table.id, shard.id)) {
                 match self.find_job(&latest, table, shard.id).await? {
-                    Some(job) if Arc::strong_count(&self.0.writing) > 1 && job.can_wait() => {}
                     Some(job) => jobs.push((shard, job)),
                     None => drop(tidy.insert((table.id, shard.id), latest.segments_version(table.id))),
                 }
             }
         }
+        let (has_work, is_loading) = (!jobs.is_empty(), Arc::strong_count(&self.0.writing) > 1);
+        jobs.retain(|(_, job)| !(is_loading && job.can_wait()));
         if jobs.is_empty() {
-            return Ok(());
+            return Ok(has_work);
         }
         // The pin keeps the files of every job that can still commit.
         let pin = catalog.pin().await?;
         jobs.retain(|(shard, _)| shard.copies.iter().all(|copy| !pin.down().contains(&copy.node)));
         if jobs.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let intent = catalog.begin_write().await?;
         gate::pass("compact").await;
@@ -109,7 +115,7 @@ impl Shards {
             }
         }
         gate::pass("compacted").await;
-        self.commit(&intent, latest.version(), vec![(table.clone(), written)], removals).await.map(drop)
+        self.commit(&intent, latest.version(), vec![(table.clone(), written)], removals).await.map(|_| true)
     }
 
     /// It is the job of the copy that queries read. A shard that is being copied or cut is left alone, or that work
@@ -166,7 +172,8 @@ impl Shards {
         let mut load = Load::new(self, snapshot, table, intent, account);
         let (scan, columns) = scan_for(table, SegmentKind::Compacted);
         let (files, repair) = self.files(self.placed(snapshot, replaced()), table.columns.len());
-        let mut live = self.0.scanner.scan(files, Request::new(&scan, &columns, Vec::new())?, 1, account, repair)?.0.remove(0);
+        let mut live =
+            self.0.scanner.scan(files, ScanRequest::new(&scan, &columns, Vec::new())?, 1, account, repair)?.0.remove(0);
         while let Some(batch) = live.try_next().await? {
             load.put(SegmentKind::Compacted, &batch).await?;
         }
@@ -201,7 +208,7 @@ impl Shards {
         scan.columns.drain(..table.columns.len());
         let ids: Vec<Column> = scan.columns.iter().map(|&(_, column)| column).collect();
         let (files, repair) = self.files(self.placed(snapshot, listed), table.columns.len());
-        self.0.scanner.scan_deleted(files, Request::new(&scan, &ids, Vec::new())?, &self.0.account, repair)
+        self.0.scanner.scan_deleted(files, ScanRequest::new(&scan, &ids, Vec::new())?, &self.0.account, repair)
     }
 
     pub(crate) fn placed<'a>(

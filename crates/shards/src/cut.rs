@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use transport::Service;
 
 use crate::{
-    Shards, Written, gate,
-    keeper::batches,
+    Shards, Written,
+    filler::batches,
+    gate,
     piece::{Piece, divide},
     place::FileId,
     throttle::Pace,

@@ -6,7 +6,7 @@
 //!
 //! A DELETE writes deletion vectors in the same way, and `compact` later drops their rows and merges small segments.
 //!
-//! The `mover`, on the catalog's leader, says where copies should be. Each node's `keeper` fetches what its own copies
+//! The `mover`, on the catalog's leader, says where copies should be. Each node's `filler` fetches what its own copies
 //! lack and `cut`s the segments of shards that are to be split, and its `scrub` finds what its disk has lost.
 //!
 //! It must never know what a query does with the rows, or how a segment is laid out.
@@ -14,8 +14,8 @@
 mod commit;
 mod compact;
 mod cut;
+mod filler;
 mod gate;
-mod keeper;
 mod load;
 mod mover;
 mod node;
@@ -32,6 +32,6 @@ mod upkeep;
 mod write;
 
 pub use node::Shards;
-pub use storage::{Groups, Request, Sieve};
+pub use storage::{Groups, ScanRequest};
 pub use upkeep::Policy;
 pub use write::Written;

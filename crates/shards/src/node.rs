@@ -5,7 +5,7 @@ use futures::FutureExt;
 use memory::{Account, Governor};
 use model::{Batches, Distribution, Error, NodeId, Result, SegmentKind, ShardId, Table, plan::Scan};
 use parking_lot::Mutex;
-use storage::{Disk, Groups, Repair, Request, Scanner, SegmentFile};
+use storage::{Disk, Groups, Repair, ScanRequest, Scanner, SegmentFile};
 use tokio::time::Instant;
 use transport::{Service, Transport};
 
@@ -85,7 +85,7 @@ impl Shards {
         &self,
         snapshot: &Arc<Snapshot>,
         scan: &Scan,
-        request: Request,
+        request: ScanRequest,
         mut shards: Vec<ShardId>,
         lanes: usize,
         account: &Account,
@@ -126,7 +126,12 @@ impl Shards {
         if kind == SegmentKind::Deletions {
             files = files.into_iter().map(SegmentFile::as_stored).collect();
         }
-        Ok(self.0.scanner.scan(files, Request::new(&scan, &columns, Vec::new())?, 1, &self.0.account, repair)?.0.remove(0))
+        Ok(self
+            .0
+            .scanner
+            .scan(files, ScanRequest::new(&scan, &columns, Vec::new())?, 1, &self.0.account, repair)?
+            .0
+            .remove(0))
     }
 
     /// The files for a scan, and the way to fetch one that turns out to be missing or damaged.

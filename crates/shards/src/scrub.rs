@@ -6,7 +6,7 @@ use catalog::{Segment, Step};
 use model::{Result, SqlState};
 use tokio::time::sleep;
 
-use crate::{Shards, keeper::batches, place::FileId, throttle::Pace};
+use crate::{Shards, filler::batches, place::FileId, throttle::Pace};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
@@ -55,7 +55,7 @@ impl Shards {
         self.0.disk.probe().await.or_else(|error| if error.state == SqlState::DISK_FULL { Ok(()) } else { Err(error) })
     }
 
-    /// Only tells the catalog, so that nobody counts on a bad file while the keeper fetches it again.
+    /// Only tells the catalog, so that nobody counts on a bad file while the filler fetches it again.
     async fn check_files(&self, depth: Depth) -> Result<()> {
         let (catalog, latest) = (&self.0.catalog, self.0.catalog.latest());
         for (shard, copy) in self.own_copies(&latest) {

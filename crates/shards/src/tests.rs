@@ -98,7 +98,17 @@ impl Cluster {
         let id = Column { id: ColumnId(0), ty: Type::BigInt };
         let scan = Scan { table: self.table.id, columns: vec![(0, id)], filter: Expr::TRUE, shards };
         let all = pin.snapshot().shard_map().shards.iter().map(|shard| shard.id).collect();
-        let lanes = self.nodes[node].scan(pin.snapshot(), &scan, crate::Request::new(&scan, &[id], Vec::new())?, all, 1, &self.governor.account()).await?.0;
+        let lanes = self.nodes[node]
+            .scan(
+                pin.snapshot(),
+                &scan,
+                crate::ScanRequest::new(&scan, &[id], Vec::new())?,
+                all,
+                1,
+                &self.governor.account(),
+            )
+            .await?
+            .0;
         let batches: Vec<_> = stream::iter(lanes).flatten().try_collect().await?;
         Ok(batches.iter().flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec()).collect())
     }

@@ -9,16 +9,17 @@ use std::{
 use arrow::{
     array::{Array, ArrayRef, AsArray, UInt32Array, new_empty_array},
     buffer::{BooleanBuffer, NullBuffer, ScalarBuffer},
-    compute::{concat, take},
+    compute::concat,
     datatypes::UInt32Type,
 };
+use expression::take;
 use model::{Result, Type};
 
 use crate::{
     index::{Chunk, Encoding, Page},
     offsets::unpack_offsets,
     packing::unpack_keys,
-    page::{Encoded, decode_dictionary, look_up, widen},
+    page::{Encoded, decode_dictionary, widen},
 };
 
 /// Reads some rows of one column of one row group. It touches only the pages that hold them.
@@ -28,6 +29,8 @@ pub(crate) struct ChunkReader<'a> {
     dictionary: Option<ArrayRef>,
     /// The page that was decoded last, by its position, since the filter and the output often want the same one.
     decoded: Option<(usize, Decoded)>,
+    /// Whether a condition reads it too. If not, a page is let go as soon as its last row has been read.
+    is_tested: bool,
 }
 
 /// All rows of a page, in the form from which some of them are the cheapest to pick.
@@ -51,16 +54,18 @@ pub(crate) struct PageSource {
     pub path: PathBuf,
     pub stored: Vec<u8>,
     pub uncompressed: Vec<u8>,
+    /// What the last page was decoded into. It is still in the processor's cache, and need not be cleared.
+    pub offsets: Vec<u32>,
 }
 
 impl<'a> ChunkReader<'a> {
-    pub fn new(ty: Type, chunk: &'a Chunk) -> Self {
-        Self { ty, chunk, dictionary: None, decoded: None }
+    pub fn new(ty: Type, chunk: &'a Chunk, is_tested: bool) -> Self {
+        Self { ty, chunk, dictionary: None, decoded: None, is_tested }
     }
 
     pub fn read(&mut self, selection: &Selection, source: &mut PageSource) -> Result<ArrayRef> {
         if let Some(dictionary) = self.dictionary_of_all_rows(source)? {
-            return look_up(self.ty, &dictionary, &self.keys(selection, source)?);
+            return take(&dictionary, &self.keys(selection, source)?);
         }
         self.gather(selection, source, true)
     }
@@ -93,8 +98,12 @@ impl<'a> ChunkReader<'a> {
             let decoded = self.page(position, source)?;
             is_slice = is_part && matches!(decoded, Decoded::Values(_));
             let mut rows = decoded.pick(ty, wanted.start - page_start..wanted.end - page_start, picked)?;
+            let is_spent = !self.is_tested && wanted.end == page_end;
+            if let Some((_, Decoded::Offsets { offsets, .. })) = self.decoded.take_if(|_| is_spent) {
+                source.offsets = offsets;
+            }
             if as_values && page.encoding == Encoding::Keys {
-                rows = look_up(self.ty, &self.dictionary(source)?, rows.as_primitive())?;
+                rows = take(&self.dictionary(source)?, rows.as_primitive())?;
             }
             parts.push(rows);
         }
@@ -110,14 +119,17 @@ impl<'a> ChunkReader<'a> {
     fn page(&mut self, position: usize, source: &mut PageSource) -> Result<&Decoded> {
         if self.decoded.as_ref().is_none_or(|(decoded, _)| *decoded != position) {
             let page = &self.chunk.pages[position];
+            let base = self.chunk.bounds.base().filter(|_| page.encoding == Encoding::Deltas);
+            let base = base.map(|base| (base, std::mem::take(&mut source.offsets)));
             let (bytes, nulls) = source.load(page)?;
             let encoded = Encoded { ty: self.ty, encoding: page.encoding, bytes, rows: page.rows as usize, nulls };
-            let rows = match (page.encoding, self.chunk.dictionary, self.chunk.bounds.base()) {
+            let rows = match (page.encoding, self.chunk.dictionary, base) {
                 (Encoding::Keys, Some(dictionary), _) => {
                     Decoded::Keys(encoded.spread(unpack_keys(bytes, encoded.values()), dictionary.rows).into())
                 }
-                (Encoding::Deltas, _, Some(base)) => {
-                    Decoded::Offsets { base, offsets: encoded.spread(unpack_offsets(bytes, base), 0), nulls: encoded.nulls }
+                (_, _, Some((base, mut offsets))) => {
+                    unpack_offsets(bytes, base, &mut offsets);
+                    Decoded::Offsets { base, offsets: encoded.spread(offsets, 0), nulls: encoded.nulls }
                 }
                 _ => Decoded::Values(encoded.decode()?),
             };
@@ -142,9 +154,7 @@ impl Decoded {
         let (start, rows) = (range.start, range.len());
         Ok(match (self, picked) {
             (Self::Values(values), None) => values.slice(start, rows),
-            (Self::Values(values), Some(picked)) => {
-                take(&values.slice(start, rows), &UInt32Array::new(picked, None), None)?
-            }
+            (Self::Values(values), Some(picked)) => take(&values.slice(start, rows), &UInt32Array::new(picked, None))?,
             (Self::Keys(keys), None) => Arc::new(UInt32Array::new(keys.slice(start, rows), None)),
             (Self::Keys(keys), Some(picked)) => Arc::new(UInt32Array::from_iter_values(at(&keys[range], &picked))),
             (Self::Offsets { base, offsets, nulls }, None) => {

@@ -17,7 +17,7 @@ use model::{
     plan::Scan,
 };
 
-use crate::{Repair, Request, Scanner, SegmentFile};
+use crate::{Repair, ScanRequest, Scanner, SegmentFile};
 
 const WORD_BITS: u64 = 64;
 
@@ -117,7 +117,7 @@ impl Scanner {
         let as_rows = |(position, file): (usize, SegmentFile)| (position, file.as_stored());
         let (listed_at, files): (Vec<_>, Vec<_>) = files.into_iter().map(as_rows).unzip();
         let repair = Arc::new(move |position: usize| repair(listed_at[position]));
-        Ok(self.scan(files, Request::new(&scan, &delivered, Vec::new())?, 1, account, repair)?.0.remove(0))
+        Ok(self.scan(files, ScanRequest::new(&scan, &delivered, Vec::new())?, 1, account, repair)?.0.remove(0))
     }
 }
 

@@ -8,7 +8,7 @@ use arrow::{
 use model::{BATCH_BYTES, Error, Result, Type};
 
 use crate::{
-    Request, SegmentFile,
+    ScanRequest, SegmentFile,
     chunk_reader::{ChunkReader, PageSource, Selection},
     index::{Bounds, Chunk, Group},
     prune::Holds,
@@ -21,7 +21,7 @@ const SPARSE_ONE_IN: usize = 8;
 
 /// Reads one row group: the filter's conditions one by one, and then the delivered columns of the rows that are left.
 pub(crate) struct GroupReader<'a> {
-    request: &'a Request,
+    request: &'a ScanRequest,
     group: &'a Group,
     file: &'a SegmentFile,
     /// One for each of the request's columns, but for ids that are not stored and columns that were added since.
@@ -32,7 +32,7 @@ pub(crate) struct GroupReader<'a> {
 
 impl<'a> GroupReader<'a> {
     /// None if the group's bounds rule out all of its rows.
-    pub fn new(request: &'a Request, group: &'a Group, file: &'a SegmentFile) -> Result<Option<Self>> {
+    pub fn new(request: &'a ScanRequest, group: &'a Group, file: &'a SegmentFile) -> Result<Option<Self>> {
         // Whoever rewrote such a segment would lose a column.
         if file.own_columns(group.chunks.len()) > file.table_columns {
             return Err(Error::internal("a segment has more columns than its table"));
@@ -48,9 +48,11 @@ impl<'a> GroupReader<'a> {
                 Holds::Always => {}
             }
         }
-        let reader =
-            |&(position, ty): &(usize, Type)| chunk(file, group, position).map(|chunk| ChunkReader::new(ty, chunk));
-        Ok(Some(Self { request, group, file, chunks: request.columns.iter().map(reader).collect(), open }))
+        let reader = |(column, &(position, ty)): (usize, &(usize, Type))| {
+            let is_tested = open.iter().any(|(condition, _)| condition.inputs.contains(&column));
+            chunk(file, group, position).map(|chunk| ChunkReader::new(ty, chunk, is_tested))
+        };
+        Ok(Some(Self { request, group, file, chunks: request.columns.iter().enumerate().map(reader).collect(), open }))
     }
 
     /// The rows to read at once, so that even the widest of them make a batch of at most `BATCH_BYTES`.

@@ -5,23 +5,23 @@
 
 use crate::packing::{BLOCK, Deltas, unpack_block};
 
-/// How far each of the values that `pack_deltas` was given lies above `base`, modulo 2^32.
-pub(crate) fn unpack_offsets(input: &[u8], base: i64) -> Vec<u32> {
-    offsets_by(input, base, |packed, width, least, last, sums| {
+/// Overwrites `offsets` with how far each of the values that `pack_deltas` was given lies above `base`.
+pub(crate) fn unpack_offsets(input: &[u8], base: i64, offsets: &mut Vec<u32>) {
+    offsets_by(input, base, offsets, |packed, width, least, last, sums| {
         #[cfg(target_arch = "x86_64")]
         if width <= avx2::MOST_BITS && is_x86_feature_detected!("avx2") {
             // SAFETY: the processor has AVX2.
-            #[expect(unsafe_code, reason = "it is several times as fast: journal 033")]
+            #[expect(unsafe_code, reason = "it is faster: journal 033")]
             return unsafe { avx2::sum_block(packed, width, least, last, sums) };
         }
         sum_block(packed, width, least, last, sums);
-    })
+    });
 }
 
 #[inline]
-fn offsets_by(input: &[u8], base: i64, sum: impl Fn(&[u8], u8, u32, u32, &mut [u32; BLOCK])) -> Vec<u32> {
+fn offsets_by(input: &[u8], base: i64, offsets: &mut Vec<u32>, sum: impl Fn(&[u8], u8, u32, u32, &mut [u32; BLOCK])) {
     let mut deltas = Deltas::new(input);
-    let mut offsets = vec![0; deltas.count.saturating_sub(1).next_multiple_of(BLOCK) + 1];
+    offsets.resize(deltas.count.saturating_sub(1).next_multiple_of(BLOCK) + 1, 0);
     let mut last = deltas.first.wrapping_sub(base) as u32;
     offsets[0] = last;
     for sums in offsets[1..].as_chunks_mut().0 {
@@ -30,7 +30,6 @@ fn offsets_by(input: &[u8], base: i64, sum: impl Fn(&[u8], u8, u32, u32, &mut [u
         last = sums[BLOCK - 1];
     }
     offsets.truncate(deltas.count);
-    offsets
 }
 
 fn sum_block(packed: &[u8], width: u8, least: u32, mut last: u32, sums: &mut [u32; BLOCK]) {
@@ -66,7 +65,8 @@ mod avx2 {
         let all = _mm256_set1_epi32;
         let (w, odd) = (i32::from(width), i32::from(width % 2) * 4);
         let bits = _mm256_setr_epi32(0, w, 2 * w, 3 * w, odd, odd + w, odd + 2 * w, odd + 3 * w);
-        let bytes = _mm256_add_epi32(_mm256_mullo_epi32(_mm256_srli_epi32::<3>(bits), all(0x0101_0101)), all(0x0302_0100));
+        let bytes =
+            _mm256_add_epi32(_mm256_mullo_epi32(_mm256_srli_epi32::<3>(bits), all(0x0101_0101)), all(0x0302_0100));
         let (shifts, mask) = (_mm256_and_si256(bits, all(7)), all((1 << w) - 1));
         let load = |at: usize| bytemuck::pod_read_unaligned::<__m128i>(&packed[at..at + LOAD_BYTES]);
 
@@ -99,8 +99,10 @@ mod tests {
             for base in [i64::MIN, -5, 1 << 40] {
                 let offsets: Vec<_> = (0..count).map(|at| (remix(at, bits) % (1 << bits)) as u32).collect();
                 let packed = pack_deltas(&Vec::from_iter(offsets.iter().map(|&it| base + i64::from(it)))).unwrap();
-                assert!(unpack_offsets(&packed, base) == offsets, "{count} of {bits} bits");
-                assert!(offsets_by(&packed, base, sum_block) == offsets, "{count} of {bits} bits");
+                let (mut fast, mut plain) = (vec![7; 200], Vec::new());
+                unpack_offsets(&packed, base, &mut fast);
+                offsets_by(&packed, base, &mut plain, sum_block);
+                assert!(fast == offsets && plain == offsets, "{count} of {bits} bits");
             }
         }
     }

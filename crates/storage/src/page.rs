@@ -7,7 +7,6 @@ use std::sync::Arc;
 use arrow::{
     array::*,
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
-    compute::take,
     datatypes::*,
 };
 use model::{Result, Type};
@@ -23,9 +22,6 @@ use crate::{
 
 /// A decimal of at most this many digits is stored as a 64-bit integer.
 const INT64_DIGITS: u8 = 18;
-
-/// One vector register.
-const SHORT_STRING_BYTES: usize = 16;
 
 pub(crate) fn parquet_type(name: &str, ty: Type) -> parquet::errors::Result<ParquetType> {
     let (physical, logical) = match ty {
@@ -226,34 +222,6 @@ pub(crate) fn decode_dictionary(ty: Type, mut page: &[u8], with_null: bool) -> R
     let nulls = with_null.then(|| (0..=lengths.len()).map(|entry| entry < lengths.len()).collect());
     lengths.extend(with_null.then_some(0));
     string_array(ty, OffsetBuffer::from_lengths(lengths), bytes.into(), nulls)
-}
-
-/// The strings that `keys` stand for.
-pub(crate) fn look_up(ty: Type, dictionary: &dyn Array, keys: &UInt32Array) -> Result<ArrayRef> {
-    let (offsets, bytes) = strings_of(dictionary).expect("only strings have dictionaries");
-    let longest = || offsets.windows(2).map(|pair| (pair[1] - pair[0]) as usize).max().unwrap_or(0);
-    if keys.len() < 4 * dictionary.len() || longest() > SHORT_STRING_BYTES {
-        return Ok(take(dictionary, keys, None)?);
-    }
-    // Copying a fixed size is one instruction and not a call. The next string overwrites the excess.
-    let padded = |pair: &[i32]| {
-        let (mut entry, string) = ([0; SHORT_STRING_BYTES], &bytes[pair[0] as usize..pair[1] as usize]);
-        entry[..string.len()].copy_from_slice(string);
-        (entry, string.len())
-    };
-    let entries: Vec<_> = offsets.windows(2).map(padded).collect();
-    let mut strings = vec![0; keys.len() * longest() + SHORT_STRING_BYTES];
-    let (mut ends, mut end) = (vec![0; keys.len() + 1], 0);
-    for (&key, slot) in keys.values().iter().zip(&mut ends[1..]) {
-        let (entry, length) = &entries[key as usize];
-        strings[end..end + SHORT_STRING_BYTES].copy_from_slice(entry);
-        end += length;
-        *slot = end as i32;
-    }
-    strings.truncate(end);
-    let is_valid = |row| keys.values()[row] as usize + 1 < entries.len();
-    let nulls = dictionary.nulls().map(|_| BooleanBuffer::collect_bool(keys.len(), is_valid).into());
-    string_array(ty, OffsetBuffer::new(ends.into()), Buffer::from_vec(strings), nulls)
 }
 
 fn string_array(ty: Type, offsets: OffsetBuffer<i32>, bytes: Buffer, nulls: Option<NullBuffer>) -> Result<ArrayRef> {

@@ -19,7 +19,7 @@ const USEFUL_ONE_IN: usize = 3;
 const REST_TIMES: usize = 32;
 
 /// What a scan wants of every row group.
-pub struct Request {
+pub struct ScanRequest {
     /// The position in the table and the type of each column that is read. The rest refer to these by their index.
     pub(crate) columns: Vec<(usize, Type)>,
     pub(crate) conditions: Vec<Condition>,
@@ -49,7 +49,7 @@ pub(crate) enum Check {
 #[derive(Default)]
 pub(crate) struct Rest(AtomicUsize);
 
-impl Request {
+impl ScanRequest {
     /// The filter must not read the rows' ids. Each sieve comes with its key's columns.
     pub fn new(scan: &Scan, delivered: &[Column], sieves: Vec<(Vec<Column>, Sieve)>) -> Result<Self> {
         let find = |column: Column| scan.columns.iter().position(|(_, listed)| listed.id == column.id);
@@ -74,7 +74,12 @@ impl Request {
             conditions.push(condition(Check::Expr(Compiled::new(&expr, &columns)?), test, &columns, guarded)?);
         }
         for (key, sieve) in sieves {
-            conditions.push(condition(Check::Sieve(sieve, Rest::default()), Test::Constant(Holds::Perhaps), &key, false)?);
+            conditions.push(condition(
+                Check::Sieve(sieve, Rest::default()),
+                Test::Constant(Holds::Perhaps),
+                &key,
+                false,
+            )?);
         }
         // Cheap conditions go first. Guarded ones keep their order, since each may be what makes the next one safe.
         conditions.sort_by_key(|condition| (condition.guarded, !condition.guarded && condition.reads_strings));

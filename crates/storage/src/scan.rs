@@ -13,7 +13,7 @@ use memory::{Account, Cache};
 use model::{BATCH_BYTES, BATCH_ROWS, Batches, Result, RowIds, SegmentKind, SqlState};
 
 use crate::{
-    Fingerprint, Request,
+    Fingerprint, ScanRequest,
     chunk_reader::PageSource,
     group_reader::GroupReader,
     index::{Bounds, Extent, Index, Summary},
@@ -70,7 +70,7 @@ pub type Repair = Arc<dyn Fn(usize) -> BoxFuture<'static, Result<()>> + Send + S
 /// What the lanes of one scan share. Each takes the next row group when it is ready for one.
 struct Work {
     scanner: Scanner,
-    request: Request,
+    request: ScanRequest,
     sources: Vec<Source>,
     vectors: Vec<(usize, SegmentFile)>,
     /// Whether it reads the deleted rows instead of the live ones.
@@ -112,7 +112,7 @@ impl Scanner {
     pub fn scan(
         &self,
         files: Vec<SegmentFile>,
-        request: Request,
+        request: ScanRequest,
         lanes: usize,
         account: &Account,
         repair: Repair,
@@ -127,7 +127,7 @@ impl Scanner {
     pub fn scan_deleted(
         &self,
         files: Vec<SegmentFile>,
-        request: Request,
+        request: ScanRequest,
         account: &Account,
         repair: Repair,
     ) -> Result<Batches> {
@@ -135,7 +135,7 @@ impl Scanner {
         Ok(lane(Arc::new(Work { deleted: true, ..work }), account.clone()))
     }
 
-    fn work(&self, files: Vec<SegmentFile>, request: Request, repair: Repair) -> Result<Work> {
+    fn work(&self, files: Vec<SegmentFile>, request: ScanRequest, repair: Repair) -> Result<Work> {
         let (mut sources, mut vectors, mut groups) = (Vec::new(), Vec::new(), 0);
         for (position, file) in files.into_iter().enumerate() {
             if file.kind == SegmentKind::Deletions {
@@ -164,7 +164,7 @@ impl Work {
 
     fn open(&self, source: &Source) -> Result<(PageSource, Arc<Index>)> {
         let (file, path) = (open_file(&source.file.path)?, source.file.path.clone());
-        let mut pages = PageSource { file, path, stored: Vec::new(), uncompressed: Vec::new() };
+        let mut pages = PageSource { file, path, stored: Vec::new(), uncompressed: Vec::new(), offsets: Vec::new() };
         let index = self.scanner.indexes.get_or_make(source.file.fingerprint, || {
             let index: Index = model::decode(source.index.read(&pages.file, &pages.path, &mut pages.stored)?)?;
             let bytes = index.memory_bytes();

@@ -81,7 +81,17 @@ impl Stored {
         assert_eq!(Fingerprint::of(&path), Ok(fingerprint));
         let governor = Governor::new(64 << 20, dir.path().join("spill")).unwrap();
         let sound = fs::read(&path).unwrap().into();
-        Self { _dir: dir, governor, types: types.into(), rows: batch, path, sound, summary, repairs: Arc::default(), sieves: Vec::new() }
+        Self {
+            _dir: dir,
+            governor,
+            types: types.into(),
+            rows: batch,
+            path,
+            sound,
+            summary,
+            repairs: Arc::default(),
+            sieves: Vec::new(),
+        }
     }
 
     fn column(&self, position: usize) -> Column {
@@ -97,7 +107,7 @@ impl Stored {
         let read = positions.iter().copied().chain(filter.columns().into_iter().map(|column| column.id.0 as usize));
         let columns = read.map(|position| (position, self.column(position))).collect();
         let scan = Scan { table: TableId(1), columns, filter, shards: None };
-        let request = Request::new(&scan, &delivered, self.sieves.clone())?;
+        let request = ScanRequest::new(&scan, &delivered, self.sieves.clone())?;
         let fingerprint = Fingerprint { bytes: self.sound.len() as u64, checksum: 0 };
         let rows = self.rows.num_rows() as u64;
         let (kind, ids, hashes) = Default::default();
@@ -117,8 +127,7 @@ impl Stored {
             futures::future::ready(fs::write(&path, &sound).map_err(Error::from)).boxed()
         };
         let account = self.governor.account();
-        let lanes =
-            Scanner::new(1 << 20, &account).scan(vec![file], request, lanes, &account, Arc::new(repair))?.0;
+        let lanes = Scanner::new(1 << 20, &account).scan(vec![file], request, lanes, &account, Arc::new(repair))?.0;
         Ok(try_join_all(lanes.into_iter().map(|lane| lane.try_collect::<Vec<_>>())).await?.concat())
     }
 
