@@ -24,4 +24,5 @@ tests. Somebody who wrote none of them read them together, and tried them togeth
   are co-located, and the independent check forces a strategy two times in three, so those were left alone.
 - **The median of seven** in `tests/bytes.rs` took six of its samples from ANALYZE, so worse statistics from a load would have passed.
   Each sample is now a load. It still forgives a plan that is worse in fewer than half of them: one sample alone made the test flaky.
+  (It now forgives one of the seven.)
 - **The death in the middle of ALTER TABLE** could come after the statement had ended, and had lost its paused node. A gate now holds the write.

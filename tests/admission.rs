@@ -8,7 +8,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::{
     gauge::Gauge,
-    harness::{Client, Cluster, eventually, patiently, refusal},
+    harness::{Client, Cluster, Joins, eventually, patiently, refusal},
     memory::{REFERENCE, numbers},
 };
 
@@ -46,7 +46,7 @@ async fn three_hundred_connections_firing_at_once_all_get_their_answer() {
     for (coordinators, sends_rows) in [(1, true), (4, true), (4, false)] {
         let mut clients = join_all((0..300).map(|at| cluster.connect(at % coordinators + 1))).await;
         if sends_rows {
-            clients = join_all(clients.into_iter().map(Client::sending_rows)).await;
+            clients = join_all(clients.into_iter().map(|client| client.joining(Joins::SendRows))).await;
         }
         let asked = clients.iter().zip(queries.iter().cycle());
         join_all(asked.map(async |(client, (sql, answer))| assert_eq!(client.row(sql).await, *answer))).await;

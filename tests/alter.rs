@@ -207,18 +207,35 @@ async fn a_death_in_the_middle_of_a_change_leaves_the_old_table_or_the_new() {
     fill(&watcher, 1_000_000, 1).await;
     let totals = watcher.row(TOTALS).await;
     let distribution = "SELECT distribution FROM shardline.tables WHERE name = 't'";
-    // Node 1 leads the catalog at first. Only the coordinator's own death undoes the change.
-    let deaths = [(3, "BY (k)", "BY (id)"), (1, "BY (k, id)", "BY (k, id)"), (5, "BY (k)", "BY (k)")];
-    for (turn, (victim, key, left)) in deaths.into_iter().enumerate() {
+    // Node 1 leads the catalog at first. Only the coordinator's own death undoes the change. Another node is paused
+    // meanwhile, from before the change or from its middle.
+    let deaths = [
+        (3, true, "BY (k)", "BY (id)"),
+        (1, true, "BY (k)", "BY (k)"),
+        (3, false, "BY (id)", "BY (k)"),
+        (1, false, "BY (k, id)", "BY (k, id)"),
+        (5, false, "BY (k)", "BY (k)"),
+    ];
+    for (turn, (victim, pauses_first, key, left)) in deaths.into_iter().enumerate() {
         let (client, change) = (cluster.connect(3).await, format!("ALTER /* {turn} */ TABLE t SET DISTRIBUTED {key}"));
-        client.run("BEGIN").await;
-        // However slow this test is, the change cannot end before the death. A paused node makes it worse.
+        client.run("BEGIN; SELECT 1").await;
+        // However slow this test is, the change cannot end before the death.
         cluster.close_gate("write");
         let paused = if victim == 5 { 4 } else { 5 };
-        let kill = async {
-            let begun = format!("SELECT count(*) FROM shardline.queries WHERE query = '{change}' AND progress > 0");
-            eventually("rows are being copied", async || watcher.row(&begun).await == "1").await;
+        if pauses_first {
             cluster.signal(paused, Signal::SIGSTOP);
+        }
+        let kill = async {
+            let is = async |what: &str| {
+                let found = format!("SELECT count(*) FROM shardline.queries WHERE query = '{change}' AND {what}");
+                watcher.row(&found).await == "1"
+            };
+            if !pauses_first {
+                eventually("rows are being copied", async || is("progress > 0").await).await;
+                cluster.signal(paused, Signal::SIGSTOP);
+            }
+            // The view waits for the paused node until it counts as silent.
+            eventually("the change is running", async || is("state = 'running'").await).await;
             cluster.kill([victim]).await;
             cluster.signal(paused, Signal::SIGCONT);
             cluster.open_gate("write");

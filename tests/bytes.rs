@@ -46,7 +46,7 @@ async fn no_larkspur_query_moves_a_fifth_more_than_it_did() {
     let larkspur: Arc<dyn Workload> = Arc::new(Larkspur::new(0.1, 1));
     workloads::create_tables(&*larkspur, &dsns[0]).await.unwrap();
 
-    // The row sample is random, and about one in twenty tips a close choice of plan. So the median of several counts.
+    // The row sample is random, and may tip a close choice of plan. So one sample, and no more, may be worse.
     // Each is drawn by a load, not by ANALYZE: those are the statistics that a user who does nothing has.
     let mut moved = BTreeMap::<_, Vec<f64>>::new();
     for _ in 0..SAMPLES {
@@ -65,8 +65,8 @@ async fn no_larkspur_query_moves_a_fifth_more_than_it_did() {
     for (name, mut runs) in moved {
         runs.sort_by(f64::total_cmp);
         println!("{name}: {runs:?}");
-        let (bytes, before) = (runs[SAMPLES / 2], recorded.get(name.as_str()).copied().unwrap_or(0.0));
-        writeln!(now, "{name} {bytes}").unwrap();
+        let (bytes, before) = (runs[SAMPLES - 2], recorded.get(name.as_str()).copied().unwrap_or(0.0));
+        writeln!(now, "{name} {}", runs[SAMPLES / 2]).unwrap();
         grown.extend((bytes > 1.2 * before).then(|| format!("{name}: {before} -> {bytes}")));
     }
     match std::env::var_os("UPDATE_BYTES") {

@@ -1,7 +1,10 @@
 use bytes::Bytes;
 use futures::{SinkExt, TryStreamExt};
 
-use crate::harness::{Client, Cluster, eventually, patiently, refusal};
+use crate::{
+    gauge::Gauge,
+    harness::{Client, Cluster, eventually, patiently, refusal},
+};
 
 const TABLE: &str = "CREATE TABLE t (id bigint NOT NULL, price numeric(6,2), note text) DISTRIBUTED BY (id)";
 const COPY: &str = "COPY t FROM STDIN (FORMAT csv)";
@@ -78,20 +81,9 @@ async fn one_message_may_be_larger_than_the_node() {
     let data = lines(100_000).repeat(100);
     assert!(data.len() > 200 << 20);
 
-    let status = format!("/proc/{}/status", cluster.node(1).pid);
-    let watch = async {
-        loop {
-            let status = std::fs::read_to_string(&status).unwrap();
-            let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
-            let kib: usize = line.trim().trim_end_matches(" kB").parse().unwrap();
-            assert!(kib < 128 << 10, "the node holds {kib} KiB");
-            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
-        }
-    };
-    tokio::select! {
-        copied = client.copy(COPY, data) => assert_eq!(copied.unwrap(), 10_000_000),
-        () = watch => {}
-    }
+    let gauge = Gauge::start(&cluster);
+    assert_eq!(client.copy(COPY, data).await.unwrap(), 10_000_000);
+    gauge.assert_within(128);
     assert_eq!(client.row("SELECT count(*), sum(price) FROM t").await, "10000000|12500000.00");
 }
 

@@ -4,7 +4,7 @@ use futures::future::join_all;
 
 use crate::{
     gauge::open_files,
-    harness::{Client, Cluster, eventually, patiently},
+    harness::{Client, Cluster, Joins, eventually, patiently},
     memory::{SMALLEST, numbers},
 };
 
@@ -49,10 +49,14 @@ async fn an_ordered_result_whose_senders_have_disjoint_ranges() {
 #[tokio::test]
 #[ignore = "needs prlimit"]
 async fn queries_that_each_hold_files_and_want_more() {
+    tokio::join!(want_more_files(Joins::SendRows), want_more_files(Joins::ReadLocalCopies));
+}
+
+async fn want_more_files(way: Joins) {
     let cluster = Cluster::start_with(2, SMALLEST).await;
-    let client = numbers(&cluster, 20_000).await.sending_rows().await;
+    let client = numbers(&cluster, 20_000).await.joining(way).await;
     let query = "SELECT count(*) FROM (SELECT a.s FROM t a JOIN t b USING (s) ORDER BY 1 OFFSET 1) s";
-    let clients = join_all((0..8).map(async |at| cluster.connect(at % 2 + 1).await.sending_rows().await)).await;
+    let clients = join_all((0..8).map(async |at| cluster.connect(at % 2 + 1).await.joining(way).await)).await;
     join_all(clients.iter().map(|client| client.run("SET shardline.query_memory = '8kB'"))).await;
     assert_eq!(client.row(query).await, "19999");
     for node in cluster.nodes() {

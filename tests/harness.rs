@@ -167,6 +167,13 @@ pub fn shardline() -> Command {
     command
 }
 
+/// In a small cluster most joins read local copies, and no row crosses the wire. Each way holds other things.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Joins {
+    ReadLocalCopies,
+    SendRows,
+}
+
 /// Dropping it closes its socket at once, even in the middle of a statement.
 pub struct Client {
     pub postgres: tokio_postgres::Client,
@@ -181,9 +188,10 @@ impl Client {
         Ok(Self { postgres, _connection: task })
     }
 
-    /// In a small cluster most joins read local copies. These are tests of rows that cross the wire.
-    pub async fn sending_rows(self) -> Self {
-        self.run("SET shardline.without = local_copies").await;
+    pub async fn joining(self, way: Joins) -> Self {
+        if way == Joins::SendRows {
+            self.run("SET shardline.without = local_copies").await;
+        }
         self
     }
 

@@ -9,7 +9,7 @@ use tokio_postgres::NoTls;
 
 use crate::{
     gauge::{Gauge, MIB, anonymous_bytes, open_files, spill_files},
-    harness::{Client, Cluster, eventually, patiently, refusal, shardline},
+    harness::{Client, Cluster, Joins, eventually, patiently, refusal, shardline},
 };
 
 pub const SMALLEST: &str = "--memory 64MiB --threads 1";
@@ -146,7 +146,8 @@ async fn a_shuffle_larger_than_the_cluster_finishes_with_one_receiver_stopped_mo
 async fn hundreds_of_clients_that_load_or_do_not_read_hold_only_their_share() {
     let cluster = Cluster::start_with(2, REFERENCE).await;
     let gauge = Gauge::start(&cluster);
-    let client = numbers(&cluster, 20_000).await.sending_rows().await;
+    let client = numbers(&cluster, 20_000).await.joining(Joins::SendRows).await;
+    let local = cluster.connect(1).await;
     let clients = join_all((0..200).map(|_| cluster.connect(1))).await;
     // Nobody reads these answers, which come to 700 MB.
     let unread = clients.iter().map(|client| client.simple_query_raw("SELECT *, repeat(s, 20) FROM t WHERE i <= 5000"));
@@ -154,7 +155,9 @@ async fn hundreds_of_clients_that_load_or_do_not_read_hold_only_their_share() {
     let running =
         "SELECT count(*) FROM shardline.queries WHERE state IN ('running', 'queued') AND query LIKE 'SELECT *%'";
     eventually("all answers are spooled", async || client.row(running).await == "0").await;
-    assert_eq!(client.row("SELECT count(*) FROM t a JOIN t b USING (s)").await, "20000");
+    for client in [&client, &local] {
+        assert_eq!(client.row("SELECT count(*) FROM t a JOIN t b USING (s)").await, "20000");
+    }
     drop(unread);
     drop(clients);
 
@@ -220,12 +223,21 @@ async fn the_spill_quota_fails_one_query_and_harms_nothing_else() {
 }
 
 #[tokio::test]
-async fn ten_thousand_queries_leave_nothing_behind() {
+async fn ten_thousand_queries_that_send_rows_leave_nothing_behind() {
+    ten_thousand_queries(Joins::SendRows).await;
+}
+
+#[tokio::test]
+async fn ten_thousand_queries_that_read_local_copies_leave_nothing_behind() {
+    ten_thousand_queries(Joins::ReadLocalCopies).await;
+}
+
+async fn ten_thousand_queries(way: Joins) {
     let cluster = Cluster::start_with(3, REFERENCE).await;
     numbers(&cluster, 2000).await;
     let ask = async |rounds: usize| {
         let one_client = async |number: usize| {
-            let client = cluster.connect(number % 3 + 1).await.sending_rows().await;
+            let client = cluster.connect(number % 3 + 1).await.joining(way).await;
             for round in 0..rounds {
                 let spilling =
                     "SET LOCAL shardline.query_memory = '8kB'; SELECT count(DISTINCT s) FROM t WHERE i <= 500";

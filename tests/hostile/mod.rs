@@ -14,7 +14,7 @@ use tokio::{
 
 use crate::{
     gauge::Gauge,
-    harness::{Cluster, patiently},
+    harness::{Cluster, Joins, patiently},
     memory::{REFERENCE, numbers},
     security::certificate,
 };
@@ -37,8 +37,9 @@ impl Target {
     }
 
     async fn assert_serves(&self) {
-        for node in [1, 2] {
-            let client = patiently(self.cluster.connect(node)).await.sending_rows().await;
+        for (node, way) in [1, 2].into_iter().flat_map(|node| [(node, Joins::SendRows), (node, Joins::ReadLocalCopies)])
+        {
+            let client = patiently(self.cluster.connect(node)).await.joining(way).await;
             assert_eq!(client.row("SELECT count(*) FROM t a JOIN t b ON a.s = b.s").await, "1000");
         }
     }
