@@ -51,4 +51,4 @@ A waiting clerk holds 2.7 MiB. The limit on columns comes from building `pg_attr
 - We expected SQLAlchemy to fail in its reflection. It failed at connecting: psycopg looks up `hstore` inside a savepoint. So we have savepoints.
 - ADBC listed no tables, and reported no error. It passes `{"r","v"}` to `= ANY`, and the library's rule leaves the quotes on. We read such arrays ourselves.
 - Trying queries of our own showed that `SIMILAR TO 'ord%'` silently matched nothing, and that integers wrapped around. The first is refused
-  now, and the second is an error. More such differences may remain: no fuzzer reads the catalog.
+  now, and the second is an error. More such differences may remain: no fuzzer reads the catalog. (They did: see [230](230-whose-meaning-in-the-catalog.md).)

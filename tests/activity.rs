@@ -6,7 +6,8 @@ use serde_json::Value;
 
 use crate::{
     admission::ENDLESS,
-    harness::{Client, Cluster, eventually},
+    harness::{Client, Cluster, eventually, patiently, refusal},
+    memory::numbers,
 };
 
 /// Of the one endless query, once it runs.
@@ -71,7 +72,10 @@ async fn a_paused_or_dead_node_is_left_out() {
     cluster.signal(4, Signal::SIGSTOP);
     cluster.kill([5]).await;
     assert_eq!(client.rows(&format!("SELECT node {marks} ORDER BY 1")).await, ["n1", "n2", "n3"]);
-    assert_eq!(client.state(&format!("CANCEL QUERY {paused}")).await, "58000");
+    let error = refusal(patiently(client.simple_query(&format!("CANCEL QUERY {paused}"))).await);
+    assert_eq!(error.code().code(), "58000");
+    let listed = client.row("SELECT error FROM shardline.queries WHERE query LIKE 'CANCEL%'").await;
+    assert!([error.message(), &listed].iter().all(|text| text.starts_with("node n4 ")), "{error:?}, {listed}");
     assert_eq!(client.rows("SELECT * FROM shardline.tables").await.len(), 5);
     assert_eq!(client.row("SELECT count(*) FROM shardline.advice").await, "0");
 }
@@ -110,6 +114,33 @@ async fn an_ordinary_query_s_profile_accounts_for_its_bytes_and_tells_of_its_new
     let changed = stages.iter().position(|stage| stage["replan"]["change"].is_string()).expect("a new plan");
     let is_surprise = |job: &Value| job["measured_rows"].as_u64() > job["expected_rows"].as_u64().map(|rows| 10 * rows);
     assert!(stages[changed - 1]["jobs"].as_array().unwrap().iter().any(is_surprise), "{misjudged}");
+}
+
+#[tokio::test]
+async fn a_statement_s_progress_is_one_only_once_it_is_done() {
+    let cluster = Cluster::start(1).await;
+    let (client, watcher) = (numbers(&cluster, 1000).await, cluster.connect(1).await);
+    let progress = "SELECT state, progress FROM shardline.queries WHERE query LIKE 'INSERT%'";
+    cluster.close_gate("write");
+    let look = async {
+        cluster.held_at("write").await;
+        assert_eq!(watcher.row(progress).await, "running|0.99");
+        cluster.open_gate("write");
+    };
+    tokio::join!(client.run("INSERT INTO t SELECT * FROM t"), look);
+    assert_eq!(watcher.row(progress).await, "done|1");
+}
+
+#[tokio::test]
+async fn a_split_counts_the_bytes_that_it_has_cut() {
+    let cluster = Cluster::start(3).await;
+    let client = numbers(&cluster, 10_000).await;
+    cluster.close_gate("split");
+    cluster.launcher("add --nodes 3").await;
+    cluster.held_at("split").await;
+    let cut =
+        "SELECT count(*) > 0 FROM shardline.moves WHERE kind = 'split' AND bytes_done = bytes_total AND bytes_done > 0";
+    assert_eq!(client.row(cut).await, "t");
 }
 
 #[tokio::test]

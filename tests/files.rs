@@ -155,7 +155,9 @@ async fn a_table_that_no_node_could_spool_is_exported_in_parts() {
     let sums = "SELECT count(*), sum(id), min(noise), max(noise) FROM";
     assert_eq!(client.row(&format!("{sums} again")).await, client.row(&format!("{sums} t")).await);
 
-    for source in ["r", "(SELECT count(*) FROM t)", "(SELECT * FROM t LIMIT 1)"] {
+    for source in
+        ["r", "(SELECT count(*) FROM t)", "(SELECT * FROM t LIMIT 1)", "pg_class", "shardline.nodes", "(SELECT 1)"]
+    {
         assert_eq!(client.state(&format!("COPY {source} TO STDOUT (PART '1/2')")).await, "0A000");
     }
     assert_eq!(client.state("COPY t TO STDOUT (PART '3/2')").await, "22023");

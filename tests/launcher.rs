@@ -5,7 +5,7 @@ use std::{fs, net::TcpListener};
 use nix::sys::signal::Signal;
 use tokio::{net::TcpStream, process::Command};
 
-use crate::harness::{Cluster, patiently, shardline};
+use crate::harness::{Client, Cluster, patiently, shardline};
 
 const TABLE: &str = "CREATE TABLE t AS SELECT g AS id FROM generate_series(1, 1000) g DISTRIBUTED BY (id)";
 
@@ -80,4 +80,20 @@ async fn a_directory_has_one_node_at_a_time() {
     let cluster = Cluster::start(1).await;
     let second = patiently(shardline().args(["node", "--init", "--data"]).arg(cluster.node(1).data).output()).await;
     assert!(String::from_utf8_lossy(&second.unwrap().stderr).contains("another node is running"));
+}
+
+#[tokio::test]
+async fn a_command_that_nobody_reads_ends_quietly_and_stops_its_cluster() {
+    let cluster = Cluster::unstarted();
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut bench = shardline();
+    bench
+        .args(["bench", "--nodes", "1", "--dir"])
+        .arg(cluster.dir())
+        .stdout(writer)
+        .stderr(std::process::Stdio::piped());
+    let output = bench.spawn().unwrap().wait_with_output().await.unwrap();
+    assert_eq!((output.status.code(), String::from_utf8_lossy(&output.stderr)), (Some(141), "".into()));
+    assert!(Client::connect(&cluster.node(1).dsn).await.is_err());
 }

@@ -7,6 +7,7 @@ mod alter;
 mod backup;
 mod browsing;
 mod bytes;
+mod catalog_answers;
 mod compaction;
 mod copy;
 mod deadlocks;

@@ -6,7 +6,7 @@ use introspection::{Answer, Inventory, Kind, Relation, Role};
 use model::{Error, FullName, Result, Right, SYSTEM_SCHEMAS, ViewSource};
 use sql::{Parameters, Parsed};
 
-use crate::{statement::Scope, system, transaction::View};
+use crate::{part, statement::Scope, system, transaction::View};
 
 /// For a statement that our binder has refused with `refusal`. That stands, unless the statement is about the catalog.
 pub async fn answer(
@@ -26,6 +26,9 @@ pub async fn answer(
     };
     if !introspection::is_for_clerk(parsed, is_ours)? {
         return Err(refusal);
+    }
+    if parsed.part().is_some() {
+        return Err(part::refusal());
     }
     Box::pin(scope.node.clerk.ask(parsed.text(), parameters, || inventory(scope, view))).await
 }
@@ -68,6 +71,9 @@ fn inventory(scope: &Scope, view: &View) -> Inventory {
     Inventory {
         user: environment.user.clone(),
         database: environment.database.clone(),
+        now: environment.now,
+        time_zone: environment.time_zone.to_string(),
+        backend_pid: environment.backend_pid,
         settings: scope.shown.all().map(|(name, value)| (name.into(), value.into())).collect(),
         cursors: scope.cursors.clone(),
         search_path: environment.search_path.iter().filter(is_schema).cloned().collect(),

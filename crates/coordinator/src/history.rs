@@ -8,6 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use catalog::Catalog;
 use model::{Error, NodeId, QueryId, Result, SqlState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Canceller, Tally,
     habits::Habits,
+    naming::with_node_names,
     query::Totals,
     statement::Scope,
     tracker::{Status, Tracker},
@@ -91,6 +93,7 @@ pub struct Selection {
 /// A statement's place in the history. One that is dropped before its `end` was canceled.
 pub struct Record {
     history: Arc<History>,
+    catalog: Catalog,
     id: QueryId,
 }
 
@@ -124,7 +127,7 @@ impl History {
             let (tracker, canceller) = (scope.tracker.clone(), scope.canceller.clone());
             self.running.lock().insert(id, Running { entry, start: Instant::now(), tracker, canceller });
         }
-        Record { history: self.clone(), id }
+        Record { history: self.clone(), catalog: scope.node.catalog.clone(), id }
     }
 
     pub fn running(&self) -> usize {
@@ -221,7 +224,8 @@ impl Record {
     }
 
     pub fn end(&mut self, error: Option<&Error>) {
-        self.history.close(self.id, error.map_or(State::Done, |error| State::Failed(shortened(&error.to_string()))));
+        let error = error.map(|error| with_node_names(error, &self.catalog.latest()).to_string());
+        self.history.close(self.id, error.map_or(State::Done, |error| State::Failed(shortened(&error))));
     }
 }
 

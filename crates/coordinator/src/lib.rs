@@ -13,6 +13,7 @@ mod habits;
 mod history;
 mod inquiry;
 mod login;
+mod naming;
 mod outage;
 mod part;
 mod password;
@@ -51,6 +52,12 @@ use shards::Shards;
 pub use tally::{BUCKET_SECONDS, Counts, Tally};
 use transport::Transport;
 pub use vitals::Vitals;
+
+/// A cluster is one database. This is its name at the doors whose clients give none.
+pub const DATABASE: &str = "shardline";
+
+/// The user of a client that names none, in a cluster that has no passwords.
+pub const ANYBODY: &str = "shardline";
 
 /// One for the node. Every client connection has a `Session` of it.
 pub struct Coordinator {

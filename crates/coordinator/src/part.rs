@@ -15,8 +15,12 @@ pub fn check(query: &Query) -> Result<()> {
     }
     match logical {
         Logical::Scan { table, .. } if table.distribution != Distribution::Replicated => Ok(()),
-        _ => Err(Error::unsupported("PART of anything but a table that has a distribution key")),
+        _ => Err(refusal()),
     }
+}
+
+pub fn refusal() -> Error {
+    Error::unsupported("PART of anything but a table that has a distribution key")
 }
 
 /// Shards are dealt out in turn, so that every part keeps many nodes busy.

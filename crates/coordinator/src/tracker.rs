@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::query::Totals;
 
+/// A stage still joins, sorts and writes after its scans have ended. Only a statement that is done has the progress 1.
+const MOST_PROGRESS: f64 = 0.99;
+
 #[derive(Clone, Default)]
 pub struct Tracker(Arc<Mutex<Tracked>>);
 
@@ -93,11 +96,12 @@ impl Tracker {
 
     pub fn status(&self) -> Status {
         let tracked = self.0.lock();
+        let share = tracked.progress.as_ref().filter(|_| tracked.waiting.is_none()).and_then(Progress::share);
         Status {
             waiting: tracked.waiting.map(|(wait, _)| wait),
             queued_seconds: tracked.queued_so_far().as_secs_f64(),
             stage: tracked.stage,
-            progress: tracked.progress.as_ref().filter(|_| tracked.waiting.is_none()).and_then(Progress::share),
+            progress: share.map(|share| share.min(MOST_PROGRESS)),
         }
     }
 

@@ -3,7 +3,7 @@
 //! - `typing` turns names and arguments into a `model::Expr` in which every cast is explicit.
 //! - `facts`, `fold` and `display` tell the planner about an expression.
 //! - `run` evaluates one over Arrow batches, and `builtins` lists the functions.
-//! - `formats` reads and writes PostgreSQL's text and binary formats.
+//! - `formats` reads and writes PostgreSQL's text and binary formats, and `oids` has its numbers for our types.
 //!
 //! It never knows SQL's syntax, tables, or where an expression runs.
 //!
@@ -19,6 +19,7 @@ mod facts;
 mod fold;
 mod formats;
 mod limit;
+pub mod oids;
 mod run;
 #[cfg(test)]
 mod tests;

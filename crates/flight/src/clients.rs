@@ -8,7 +8,7 @@ use std::{
 };
 
 use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
-use coordinator::{Session, TransactionStatus};
+use coordinator::{ANYBODY, DATABASE, Session, TransactionStatus};
 use http::HeaderValue;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
@@ -24,12 +24,6 @@ const SESSIONS_PER_CONNECTION: usize = 4;
 
 /// gRPC closes a connection that has been idle for half an hour, and opens another when it is next needed.
 const TOKEN_OUTLIVES_CONNECTION: Duration = Duration::from_secs(24 * 3600);
-
-/// There is one database. Flight SQL calls it a catalog.
-pub const DATABASE: &str = "shardline";
-
-/// The user of a client that names none, in a cluster that has no passwords.
-const ANYBODY: &str = "shardline";
 
 /// The node's sessions, by their tokens.
 pub struct Clients {

@@ -116,5 +116,5 @@ async fn call(
         Ok((reply, _place)) => reply.send(&mut outgoing, &door.limits).await,
         Err(error) => Err(error),
     };
-    outgoing.finish(sent);
+    outgoing.finish(sent.map_err(|error| door.coordinator.with_node_names(&error)));
 }

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
-use coordinator::{CopyIn, Outcome};
+use coordinator::{CopyIn, DATABASE, Outcome};
 use interchange::Cast;
 use model::{Error, Result, SqlState, Type, schema_of};
 use sql::quote;
 use tokio::time::timeout;
 
-use crate::{clients::DATABASE, grpc::violation, service::Call, upload::Upload};
+use crate::{grpc::violation, service::Call, upload::Upload};
 
 /// A client that has kept us waiting for this long lets another have its place.
 const SLOW_CLIENT: Duration = Duration::from_secs(1);

@@ -28,9 +28,6 @@ use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tokio_util::sync::CancellationToken;
 use transport::Lobby;
 
-/// Accepting fails when the node is out of file descriptors, and would fail again at once.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-
 /// Connections on which nobody has logged in yet have places of their own, and only for this long.
 const CONNECTIONS_PER_STRANGER: usize = 4;
 const LOG_IN_WITHIN: Duration = Duration::from_secs(20);
@@ -69,20 +66,13 @@ impl FlightDoor {
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
         let lobby = Lobby::new(self.limits.connection_count / CONNECTIONS_PER_STRANGER, LOG_IN_WITHIN);
         loop {
-            match listener.accept().await {
-                Ok((socket, from)) => {
-                    let (door, place) = (self.clone(), lobby.enter(from.ip()).await);
-                    tokio::spawn(async move {
-                        if let Err(error) = connection::serve(door, socket, place).await {
-                            tracing::debug!(%error, "a Flight connection ended");
-                        }
-                    });
+            let (socket, from) = transport::accept(&listener).await;
+            let (door, place) = (self.clone(), lobby.enter(from).await);
+            tokio::spawn(async move {
+                if let Err(error) = connection::serve(door, socket, place).await {
+                    tracing::debug!(%error, "a Flight connection ended");
                 }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a Flight client");
-                    tokio::time::sleep(ACCEPT_PAUSE).await;
-                }
-            }
+            });
         }
     }
 }

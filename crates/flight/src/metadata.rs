@@ -14,10 +14,11 @@ use arrow_flight::{
     },
 };
 use catalog::Snapshot;
+use coordinator::DATABASE;
 use interchange::columns;
 use model::{Error, Result, TableColumn};
 
-use crate::{clients::DATABASE, service::Call};
+use crate::service::Call;
 
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";

@@ -6,21 +6,11 @@ use sql::{CopyFormat, CopyOptions};
 use crate::*;
 
 fn csv() -> CopyOptions {
-    CopyOptions {
-        format: CopyFormat::Csv,
-        delimiter: b',',
-        null: "".into(),
-        header: false,
-        quote: b'"',
-        escape: b'"',
-        force_quote: Default::default(),
-        force_null: Vec::new(),
-        force_not_null: Vec::new(),
-    }
+    CopyOptions::of(CopyFormat::Csv)
 }
 
 fn text() -> CopyOptions {
-    CopyOptions { format: CopyFormat::Text, delimiter: b'\t', null: "\\N".into(), ..csv() }
+    CopyOptions::of(CopyFormat::Text)
 }
 
 /// Reads rows of two text columns, shown as `a|b`, from `input` cut into pieces of this size.
@@ -135,7 +125,7 @@ fn an_unclosed_quote_cannot_swallow_memory() {
 
 #[test]
 fn binary_rows_are_found_and_no_length_is_believed() {
-    let binary = CopyOptions { format: CopyFormat::Binary, ..text() };
+    let binary = CopyOptions::of(CopyFormat::Binary);
     let signed = |rest: &[&[u8]]| read(&binary, [tuples::SIGNATURE, &rest.concat()].concat());
     let (plain, row, end): (&[u8], &[u8], &[u8]) = (&[0; 8], b"\0\x02\0\0\0\x02hi\xff\xff\xff\xff", b"\xff\xff");
     assert_eq!(signed(&[plain, row, b"\0\x02\0\0\0\0\0\0\0\x01\n", end]).unwrap(), ["hi|NULL", "|\n"]);

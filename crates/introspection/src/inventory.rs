@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 pub struct Inventory {
     pub user: String,
     pub database: String,
+    /// Microseconds since 1970, UTC.
+    pub now: i64,
+    pub time_zone: String,
+    pub backend_pid: i32,
     pub settings: Vec<(String, String)>,
     /// Each with whether it outlives its transaction.
     pub cursors: Vec<(String, bool)>,

@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     connection::{Address, Connection},
-    export::{FILE_BYTES, Output, Rows, SavedFile},
-    interruptible, row_bar,
+    interruptible,
+    output::{FILE_BYTES, Output, SavedFile},
+    row_bar,
+    rows::Rows,
     store::Location,
 };
 

@@ -4,23 +4,24 @@ use std::{
     env, fs,
     net::IpAddr,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use expression::ANY_NUMERIC;
-use model::{FullName, TableColumn, Type};
+use expression::oids;
+use model::{FullName, TableColumn};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio_postgres::{
     Client, Config, SimpleQueryMessage,
     config::{Host, SslMode},
     error::{Severity, SqlState},
-    types::Type as Pg,
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-/// PostgreSQL counts the header of a variable-length value in a type's modifier.
-const MODIFIER_OFFSET: i32 = 4;
+/// A node that loses its power says nothing, and by default the kernel would first ask after two hours.
+const KEEPALIVE_EVERY: Duration = Duration::from_secs(5);
+const KEEPALIVES: u32 = 6;
 
 #[derive(Args)]
 #[command(next_help_heading = "Connection")]
@@ -33,9 +34,6 @@ pub struct Address {
     #[arg(long, value_name = "FILE", env = "PGSSLROOTCERT")]
     ca: Option<PathBuf>,
 }
-
-const KEEPALIVE_EVERY: std::time::Duration = std::time::Duration::from_secs(5);
-const KEEPALIVES: u32 = 6;
 
 pub struct Connection {
     pub client: Client,
@@ -50,7 +48,6 @@ pub struct Relation {
 impl Address {
     pub async fn connect(&self) -> Result<Connection> {
         let mut config = self.config()?;
-        // A node that loses its power says nothing, and by default the kernel would first ask after two hours.
         config.keepalives_idle(KEEPALIVE_EVERY).keepalives_interval(KEEPALIVE_EVERY).keepalives_retries(KEEPALIVES);
         let mut roots = rustls::RootCertStore::empty();
         if let Some(file) = &self.ca {
@@ -185,33 +182,12 @@ impl Connection {
     pub async fn columns(&self, query: &str) -> Result<Vec<TableColumn>> {
         let statement = self.client.prepare(query).await.map_err(refusal)?;
         let column = |column: &tokio_postgres::Column| {
-            let ty = our_type(column.type_(), column.type_modifier())?;
+            let ty = oids::type_of(column.type_().oid(), column.type_modifier());
+            let ty = ty.with_context(|| format!("the type {} is not supported", column.type_()))?;
             Ok(TableColumn { name: column.name().into(), ty, not_null: false })
         };
         statement.columns().iter().map(column).collect()
     }
-}
-
-fn our_type(ty: &Pg, modifier: i32) -> Result<Type> {
-    let modifier = u32::try_from(modifier - MODIFIER_OFFSET).ok();
-    Ok(match *ty {
-        Pg::BOOL => Type::Boolean,
-        Pg::INT2 => Type::SmallInt,
-        Pg::INT4 => Type::Integer,
-        Pg::INT8 => Type::BigInt,
-        Pg::NUMERIC => modifier.map_or(ANY_NUMERIC, |digits| Type::numeric((digits >> 16) as u8, digits as u8)),
-        Pg::FLOAT4 => Type::Real,
-        Pg::FLOAT8 => Type::Double,
-        Pg::TEXT => Type::Text,
-        Pg::VARCHAR => Type::Varchar(modifier),
-        Pg::BYTEA => Type::Bytea,
-        Pg::DATE => Type::Date,
-        Pg::TIMESTAMP => Type::Timestamp,
-        Pg::TIMESTAMPTZ => Type::TimestampTz,
-        Pg::INTERVAL => Type::Interval,
-        Pg::UUID => Type::Uuid,
-        _ => bail!("the type {ty} is not supported"),
-    })
 }
 
 pub fn literal(text: &str) -> String {

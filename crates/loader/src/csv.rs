@@ -39,17 +39,8 @@ impl Dialect {
     /// The header is left to the caller.
     pub fn options(&self, file_name: &str) -> CopyOptions {
         let is_tsv = [".tsv", ".tsv.gz", ".tsv.zst"].iter().any(|end| file_name.to_lowercase().ends_with(end));
-        CopyOptions {
-            format: CopyFormat::Csv,
-            delimiter: self.delimiter.unwrap_or(if is_tsv { b'\t' } else { b',' }),
-            null: self.null.clone(),
-            header: false,
-            quote: b'"',
-            escape: b'"',
-            force_quote: Default::default(),
-            force_null: Vec::new(),
-            force_not_null: Vec::new(),
-        }
+        let delimiter = self.delimiter.unwrap_or(if is_tsv { b'\t' } else { b',' });
+        CopyOptions { delimiter, null: self.null.clone(), ..CopyOptions::of(CopyFormat::Csv) }
     }
 }
 

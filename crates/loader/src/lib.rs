@@ -8,8 +8,10 @@ mod csv;
 mod export;
 mod infer;
 mod load;
+mod output;
 mod parquet;
 mod restore;
+mod rows;
 mod send;
 mod store;
 

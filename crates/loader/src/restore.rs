@@ -12,7 +12,7 @@ use crate::{
     byte_bar,
     connection::{Address, Connection, Relation},
     default_jobs,
-    export::SavedFile,
+    output::SavedFile,
     send::Sender,
     store::{File, Format, Location},
 };

@@ -15,7 +15,7 @@ mod runtimes;
 mod security;
 mod size;
 
-use std::{env, ffi::OsString, path::PathBuf, process::ExitCode};
+use std::{any::Any, env, ffi::OsString, panic, path::PathBuf, process::ExitCode};
 
 use clap::{Args, Parser, Subcommand};
 
@@ -57,7 +57,29 @@ enum Command {
     Clerk { memory_bytes: u64 },
 }
 
+/// What a shell reports of a command that SIGPIPE has ended.
+const READER_GONE: u8 = 141;
+
+/// `println!` panics once nobody reads, as after `| head -1`. That ends a command quietly, and unlike SIGPIPE it lets the
+/// command stop the cluster that it has started.
 fn main() -> ExitCode {
+    let usual = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        if !is_reader_gone(panic.payload()) {
+            usual(panic);
+        }
+    }));
+    panic::catch_unwind(run).unwrap_or_else(|panic| match is_reader_gone(&*panic) {
+        true => READER_GONE.into(),
+        false => panic::resume_unwind(panic),
+    })
+}
+
+fn is_reader_gone(panic: &dyn Any) -> bool {
+    panic.downcast_ref::<String>().is_some_and(|text| text.starts_with("failed printing to stdout: Broken pipe"))
+}
+
+fn run() -> ExitCode {
     machine::raise_open_files_limit();
     let outcome = parse().and_then(|command| match command {
         Command::Demo(arguments) => demo::run(arguments),

@@ -17,7 +17,7 @@ mod tests;
 pub use bind::{bind, column_name, definition};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
-pub use parse::{Parsed, identifier, memory_needed, names_in_list, parse, quote_name};
+pub use parse::{Parsed, identifier, memory_needed, names_in_list, parse, quote_name, sql_type};
 pub use schema::{MemorySchema, Schema, SystemTable};
 pub use script::{create_table, create_view, declaration, distribution_text, quote, quote_full_name};
 pub use statement::{

@@ -198,6 +198,24 @@ pub struct CopyOptions {
     pub force_not_null: Vec<String>,
 }
 
+impl CopyOptions {
+    /// PostgreSQL's defaults for the format.
+    pub fn of(format: CopyFormat) -> Self {
+        let (delimiter, null) = if format == CopyFormat::Csv { (b',', "") } else { (b'\t', "\\N") };
+        Self {
+            format,
+            delimiter,
+            null: null.into(),
+            header: false,
+            quote: b'"',
+            escape: b'"',
+            force_quote: ForceQuote::None,
+            force_null: Vec::new(),
+            force_not_null: Vec::new(),
+        }
+    }
+}
+
 /// One of `count` shares of a table, counted from one. Within a snapshot, they hold each of its rows once.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Part {

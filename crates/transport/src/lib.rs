@@ -28,7 +28,7 @@ pub mod tree;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use doubt::Doubts;
-pub use lobby::{Lobby, Place};
+pub use lobby::{Lobby, Place, accept};
 pub use node::Transport;
 pub use pipe::Pipe;
 pub use post::{Link, MAX_POST_BYTES, PostHandler, Watch};

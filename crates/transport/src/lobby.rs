@@ -12,12 +12,27 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{
+    net::{TcpListener, TcpStream},
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
-    time::{Instant, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 
 /// Nobody is turned out sooner, so that a crowd of real clients does not turn one another out.
 const GRACE: Duration = Duration::from_millis(500);
+
+/// Accepting fails when the node is out of file descriptors, and would fail again at once.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// The next connection, however long the node must wait to be able to take one.
+pub async fn accept(listener: &TcpListener) -> (TcpStream, IpAddr) {
+    loop {
+        match listener.accept().await {
+            Ok((socket, from)) => return (socket, from.ip()),
+            Err(error) => tracing::warn!(%error, at = ?listener.local_addr().ok(), "cannot accept a connection"),
+        }
+        sleep(ACCEPT_PAUSE).await;
+    }
+}
 
 pub struct Lobby {
     places: Arc<Semaphore>,

@@ -12,7 +12,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 use tokio::{
     io::{AsyncReadExt, Interest},
     net::{TcpListener, TcpSocket, TcpStream},
-    time::{sleep, timeout},
+    time::timeout,
 };
 
 use crate::{
@@ -32,9 +32,6 @@ const MAX_GREETINGS: usize = 2048;
 
 /// Long, because a dialer that is merely stalled is better waited for than hung up on.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// After an error such as running out of files, accepting again at once would spin.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// Data that the kernel may hold unsent for a socket. The rest waits with us, where control frames can pass it.
 #[cfg(target_os = "linux")]
@@ -65,23 +62,15 @@ pub async fn accept_all(listener: std::net::TcpListener, node: Weak<Node>) -> io
     let listener = TcpListener::from_std(listener)?;
     let lobby = Lobby::new(MAX_GREETINGS, HELLO_TIMEOUT);
     loop {
-        match listener.accept().await {
-            Ok((stream, from)) => {
-                let (node, place) = (node.clone(), lobby.enter(from.ip()).await);
-                tokio::spawn(async move {
-                    let Some((connection, proven)) = Box::pin(place.hold_for(greet(stream, node))).await.flatten()
-                    else {
-                        return;
-                    };
-                    let Err(error) = pump(proven, &connection, false).await;
-                    connection.break_off(error);
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                sleep(ACCEPT_PAUSE).await;
-            }
-        }
+        let (stream, from) = crate::accept(&listener).await;
+        let (node, place) = (node.clone(), lobby.enter(from).await);
+        tokio::spawn(async move {
+            let Some((connection, proven)) = Box::pin(place.hold_for(greet(stream, node))).await.flatten() else {
+                return;
+            };
+            let Err(error) = pump(proven, &connection, false).await;
+            connection.break_off(error);
+        });
     }
 }
 

@@ -91,13 +91,19 @@ export function showNodes(all) {
     note(`Each tile is a node, filled as far as its memory is.${median} Below are ${those}.`), h("div.nodes", cards.map(card)));
 }
 
+/** A shard that is done leaves the view, and a small one is done in one step. So a bar counts from the most that was left. */
+let mostLeft = new Map();
+
 export function showMoves(moves) {
   document.getElementById("moves-card").hidden = moves.length === 0;
-  const what = { copy: "New copies on", repair: "Missed writes for", split: "Splits" };
+  const kinds = { copy: "New copies on", repair: "Missed writes for", split: "Splits" };
+  const what = (move) => `${kinds[move.kind]} ${move.to_node ?? ""}`;
+  const left = (move) => move.bytes_total - move.bytes_done;
+  mostLeft = new Map(moves.map((move) => [what(move), Math.max(move.bytes_total, mostLeft.get(what(move)) ?? 0)]));
   show("moves", table(moves.slice(0, MOVES_SHOWN), [
-    ["What", "", (move) => `${what[move.kind]} ${move.to_node ?? ""}`],
+    ["What", "", what],
     ["Shards", "number", (move) => move.tasks],
-    ["Progress", "wide", (move) => bar(move.bytes_done / move.bytes_total)],
-    ["Done", "number", (move) => `${bytes(move.bytes_done)} of ${bytes(move.bytes_total)}`],
-  ]), moves.length > MOVES_SHOWN && note(`And ${bytes(sum(moves.slice(MOVES_SHOWN), (move) => move.bytes_total - move.bytes_done))} for ${plural(moves.length - MOVES_SHOWN, "more node")}.`));
+    ["Progress", "wide", (move) => bar(1 - left(move) / mostLeft.get(what(move)))],
+    ["Left", "number", (move) => bytes(left(move))],
+  ]), moves.length > MOVES_SHOWN && note(`And ${bytes(sum(moves.slice(MOVES_SHOWN), left))} for ${plural(moves.length - MOVES_SHOWN, "more node")}.`));
 }

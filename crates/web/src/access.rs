@@ -13,14 +13,9 @@ use std::{
 
 use axum::http::{HeaderMap, header, uri::Authority};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use coordinator::{Coordinator, Login, Right, Session};
+use coordinator::{ANYBODY, Coordinator, DATABASE, Login, Right, Session};
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
-
-const DATABASE: &str = "shardline";
-
-/// Who the console is where there are no users.
-const ANYBODY: &str = "shardline";
 
 /// One more logs out the oldest.
 const TOKENS: usize = 256;

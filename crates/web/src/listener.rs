@@ -11,7 +11,7 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    time::{sleep, timeout},
+    time::timeout,
 };
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tokio_util::task::AbortOnDropHandle;
@@ -28,9 +28,6 @@ const HEAD_WAIT: Duration = Duration::from_secs(10);
 /// A connection carries one request, and ends after this long whatever it is doing.
 const CONNECTION_LIFE: Duration = Duration::from_secs(30);
 
-/// Accepting fails when the node is out of file descriptors, and would fail again at once.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-
 /// The first byte of every TLS connection.
 const TLS_HANDSHAKE: u8 = 0x16;
 
@@ -39,14 +36,7 @@ const TLS_NEEDED: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncon
 pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) -> Infallible {
     let mut open = VecDeque::<AbortOnDropHandle<_>>::new();
     loop {
-        let socket = match listener.accept().await {
-            Ok((socket, _)) => socket,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept an HTTP connection");
-                sleep(ACCEPT_PAUSE).await;
-                continue;
-            }
-        };
+        let (socket, _) = transport::accept(&listener).await;
         open.retain(|connection| !connection.is_finished());
         if open.len() == CONNECTIONS
             && let Some(oldest) = open.pop_front()

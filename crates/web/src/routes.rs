@@ -124,7 +124,8 @@ async fn cancel(State(console): Shared, Path(id): Path<i64>, headers: HeaderMap)
 async fn run(console: &Console, headers: &HeaderMap, statement: &str) -> Answer {
     let Serving { coordinator, reader } = console.serving()?;
     let session = console.tokens.session(coordinator, headers)?.hidden();
-    Ok(([(header::CONTENT_TYPE, "application/json")], reader.read(session, statement).await?).into_response())
+    let json = reader.read(session, statement).await.map_err(|error| coordinator.with_node_names(&error))?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
 }
 
 struct Refusal(Error);

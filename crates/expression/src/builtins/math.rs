@@ -69,6 +69,8 @@ pub const ALL: &[Builtin] = &[
     fallible!("width_bucket", (x: Double, low: Double, high: Double, count: Int) -> Int, float_bucket(x, low, high, count)?),
 
     total!("abs @", (x: Numeric) -> Numeric, Decimal::new(x.digits.abs(), x.scale)).returning(|args| args[0].ty()),
+    total!("pg_size_pretty", (bytes: Big) -> Text, pretty_size(Decimal::new(bytes, 0))),
+    total!("pg_size_pretty", (bytes: Numeric) -> Text, pretty_size(bytes)),
     total!("sign", (x: Numeric) -> Numeric, Decimal::new(x.digits.signum(), 0)).returning(|_| Type::numeric(1, 0)),
     total!("round", (x: Numeric) -> Numeric, exact(x.cut(0, true))?).returning(cut_type),
     total!("trunc", (x: Numeric) -> Numeric, exact(x.cut(0, false))?).returning(cut_type),
@@ -227,4 +229,18 @@ fn bucket(x: Decimal, low: Decimal, high: Decimal, count: i32) -> Result<i32> {
     let (distance, width) = (above_low(x)?, above_low(high)?);
     let scaled = exact((distance * width.signum()).checked_mul(count.into()))?;
     bucket_number(scaled.checked_div_euclid(width.abs()), count)
+}
+
+/// In the first unit that needs no more than about four digits.
+fn pretty_size(bytes: Decimal) -> String {
+    let whole = bytes.digits / decimal::pow10(bytes.scale);
+    if whole.abs() < 10_240 {
+        return format!("{bytes} bytes");
+    }
+    // Half units, so that only the last step rounds.
+    let (mut halves, mut units) = (whole / 512, ["kB", "MB", "GB", "TB", "PB"].as_slice());
+    while halves.abs() >= 2 * 10_240 - 1 && units.len() > 1 {
+        (halves, units) = (halves / 1024, &units[1..]);
+    }
+    format!("{} {}", (halves + halves.signum()) / 2, units[0])
 }

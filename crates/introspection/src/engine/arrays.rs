@@ -1,28 +1,22 @@
-//! Arrays in PostgreSQL's text form. The library's rule keeps the quotes and spaces of their elements.
+//! Arrays of one dimension, in PostgreSQL's text form.
 
-use sqlparser::ast::{Expr, Value};
+use model::{Error, Result};
 
-use super::syntax::{null, text, unnested};
-
-/// `left = ANY ('{..}')` as a list, if `array` is such a literal of one dimension.
-pub fn in_literal(left: &Expr, array: &Expr, negated: bool) -> Option<Expr> {
-    let list = items(array)?;
-    Some(match list.is_empty() {
-        true => Expr::value(Value::Boolean(negated)),
-        false => Expr::InList { expr: Box::new(left.clone()), list, negated },
-    })
+pub fn print(items: &[Option<String>]) -> String {
+    let is_plain = |text: &str| {
+        let special = |c: char| c.is_ascii_whitespace() || "{},\"\\".contains(c);
+        !text.is_empty() && !text.eq_ignore_ascii_case("null") && !text.contains(special)
+    };
+    let items = items.iter().map(|item| match item {
+        None => "NULL".into(),
+        Some(text) if is_plain(text) => text.clone(),
+        Some(text) => format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")),
+    });
+    format!("{{{}}}", items.collect::<Vec<String>>().join(","))
 }
 
-/// Of such a literal. DataFusion would cast it to an array of one item.
-pub fn items(array: &Expr) -> Option<Vec<Expr>> {
-    match unnested(array) {
-        Expr::Cast { expr, .. } => items(expr),
-        Expr::Value(value) => {
-            let elements = elements(&value.value.clone().into_string()?)?;
-            Some(elements.into_iter().map(|element| element.map_or_else(null, text)).collect())
-        }
-        _ => None,
-    }
+pub fn read(text: &str) -> Result<Vec<Option<String>>> {
+    elements(text).ok_or_else(|| Error::unsupported(format_args!("the array \"{text:.100}\"")))
 }
 
 fn elements(literal: &str) -> Option<Vec<Option<String>>> {

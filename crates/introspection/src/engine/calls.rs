@@ -13,17 +13,25 @@ use datafusion::{
 use model::{Error, Result, SqlState};
 use sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 
-use super::{directory::Directory, output::raise, syntax::parts};
+use super::{arrays, directory::Directory, output::raise, syntax::parts, values};
 
 pub fn function(name: &str, body: Body, directory: &Arc<Directory>) -> ScalarUDF {
-    Function { name: name.into(), signature: any_arguments(), body, directory: directory.clone() }.into()
+    Function {
+        name: name.into(),
+        signature: any_arguments(),
+        body: Unkeyed(body),
+        directory: Unkeyed(directory.clone()),
+    }
+    .into()
 }
 
 /// Each gives NULL if its first argument is NULL.
 #[derive(Clone, Copy, Debug)]
 pub enum Body {
     Boolean(fn(&Call) -> Result<Option<bool>>),
-    Oid(fn(&Call) -> Result<Option<i32>>),
+    Integer(fn(&Call) -> Result<Option<i32>>),
+    /// An OID, and the name as which it prints.
+    Named(fn(&Call) -> Result<Option<i32>>, fn(&Directory, i32) -> Option<String>),
     Size(fn(&Call) -> Result<Option<i64>>),
     Text(fn(&Call) -> Result<Option<String>>),
     Texts(fn(&Call) -> Vec<String>),
@@ -36,7 +44,20 @@ pub struct Call<'a> {
 
 impl Call<'_> {
     pub fn text(&self, at: usize) -> Option<String> {
-        self.args.get(at).filter(|arg| !arg.is_null()).map(ScalarValue::to_string)
+        match self.args.get(at).filter(|arg| !arg.is_null())? {
+            ScalarValue::Struct(named) => {
+                ScalarValue::try_from_array(named.column(0), 0).ok().map(|oid| oid.to_string())
+            }
+            other => Some(other.to_string()),
+        }
+    }
+
+    /// The first argument is an array, or the text of one.
+    pub fn items(&self) -> Result<Vec<Option<String>>> {
+        match self.args.first() {
+            Some(ScalarValue::List(list)) => values::printed(&list.value(0)),
+            _ => arrays::read(&self.text(0).unwrap_or_default()),
+        }
     }
 
     pub fn number(&self, at: usize) -> Option<i64> {
@@ -61,12 +82,12 @@ impl Call<'_> {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq, Hash)]
 struct Function {
     name: String,
     signature: Signature,
-    body: Body,
-    directory: Arc<Directory>,
+    body: Unkeyed<Body>,
+    directory: Unkeyed<Arc<Directory>>,
 }
 
 impl ScalarUDFImpl for Function {
@@ -79,9 +100,10 @@ impl ScalarUDFImpl for Function {
     }
 
     fn return_type(&self, _: &[DataType]) -> datafusion::error::Result<DataType> {
-        Ok(match self.body {
+        Ok(match self.body.0 {
             Body::Boolean(_) => DataType::Boolean,
-            Body::Oid(_) => DataType::Int32,
+            Body::Integer(_) => DataType::Int32,
+            Body::Named(..) => DataType::Struct(values::named_oid_fields()),
             Body::Size(_) => DataType::Int64,
             Body::Text(_) => DataType::Utf8,
             Body::Texts(_) => DataType::new_list(DataType::Utf8, true),
@@ -90,11 +112,16 @@ impl ScalarUDFImpl for Function {
 
     fn invoke_with_args(&self, all: ScalarFunctionArgs) -> datafusion::error::Result<ColumnarValue> {
         for_each_row(&all, |args| {
-            let call = Call { directory: &self.directory, args };
-            let value = match self.body {
+            let call = Call { directory: &self.directory.0, args };
+            let value = match self.body.0 {
                 _ if args.first().is_some_and(ScalarValue::is_null) => return all.return_type().try_into(),
                 Body::Boolean(body) => body(&call).map(ScalarValue::Boolean),
-                Body::Oid(body) => body(&call).map(ScalarValue::Int32),
+                Body::Integer(body) => body(&call).map(ScalarValue::Int32),
+                Body::Named(body, name) => match body(&call).map_err(raise)? {
+                    Some(0) => Ok(values::named_oid(0, "-".into())),
+                    Some(oid) => Ok(values::named_oid(oid, name(call.directory, oid).unwrap_or(oid.to_string()))),
+                    None => return all.return_type().try_into(),
+                },
                 Body::Size(body) => body(&call).map(ScalarValue::Int64),
                 Body::Text(body) => body(&call).map(ScalarValue::Utf8),
                 Body::Texts(body) => {
@@ -107,18 +134,20 @@ impl ScalarUDFImpl for Function {
     }
 }
 
-impl PartialEq for Function {
-    fn eq(&self, other: &Self) -> bool {
-        self.name == other.name
+/// DataFusion compares and hashes functions. This is a part of one that its name already decides.
+#[derive(Debug)]
+pub struct Unkeyed<T>(pub T);
+
+impl<T> PartialEq for Unkeyed<T> {
+    fn eq(&self, _: &Self) -> bool {
+        true
     }
 }
 
-impl Eq for Function {}
+impl<T> Eq for Unkeyed<T> {}
 
-impl Hash for Function {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.name.hash(state);
-    }
+impl<T> Hash for Unkeyed<T> {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
 }
 
 pub fn any_arguments() -> Signature {

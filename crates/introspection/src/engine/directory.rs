@@ -1,12 +1,9 @@
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use datafusion::arrow::{
-    array::{AsArray, RecordBatch},
-    datatypes::Int32Type,
-};
+use datafusion::arrow::{array::AsArray, datatypes::Int32Type};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::types::SQL_NAMES;
+use super::{library::Library, types::SQL_NAMES};
 use crate::{Inventory, Kind, Relation, Role};
 
 /// Rights are given for the whole cluster, so nothing has an owner of its own. This role stands in, under the OID
@@ -37,10 +34,12 @@ pub struct Directory {
     /// As `pg_type` names them.
     pub types: BTreeMap<i32, String>,
     by_name: HashMap<(String, String), i32>,
+    /// The keywords that are names only in quotes.
+    reserved: HashSet<String>,
 }
 
 impl Directory {
-    pub fn new(inventory: Inventory, pg_type: &RecordBatch) -> Self {
+    pub fn new(inventory: Inventory, library: &Library) -> Self {
         let Inventory { user, database, settings, cursors, search_path, .. } = inventory;
         let mut schemas = BTreeMap::from(FIXED_SCHEMAS.map(|(oid, name)| (oid, name.to_owned())));
         for name in inventory.schemas.into_iter().filter(|name| FIXED_SCHEMAS.iter().all(|(_, fixed)| fixed != name)) {
@@ -59,9 +58,20 @@ impl Directory {
             by_name.insert((relation.schema.clone(), relation.name.clone()), oid);
             relations.insert(oid, relation);
         }
+        let (pg_type, keywords) = (&library.tables["pg_type"], &library.keywords);
+        let keywords = keywords["word"].as_string::<i32>().iter().zip(keywords["catcode"].as_string::<i32>());
+        let reserved =
+            keywords.filter(|(_, kind)| *kind != Some("U")).filter_map(|(word, _)| Some(word?.into())).collect();
         let names = pg_type["typname"].as_string::<i32>().iter().map(|name| name.unwrap_or_default().to_owned());
         let types = pg_type["oid"].as_primitive::<Int32Type>().values().iter().copied().zip(names).collect();
-        Self { user, database, settings, cursors, search_path, schemas, roles, relations, types, by_name }
+        Self { user, database, settings, cursors, search_path, schemas, roles, relations, types, by_name, reserved }
+    }
+
+    /// As PostgreSQL's `quote_ident`.
+    pub fn quote(&self, name: &str) -> String {
+        let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
+            && name.bytes().all(|letter| matches!(letter, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+        if is_plain && !self.reserved.contains(name) { name.into() } else { sql::quote(name) }
     }
 
     pub fn schema_oid(&self, name: &str) -> Option<i32> {
@@ -93,9 +103,14 @@ impl Directory {
     pub fn type_oid(&self, name: &str) -> Option<i32> {
         let name = name.trim().to_lowercase();
         let name = name.strip_prefix("pg_catalog.").unwrap_or(&name);
+        if let Some(item) = name.strip_suffix("[]") {
+            return self.type_oid(&format!("_{}", self.types.get(&self.type_oid(item)?)?));
+        }
         let name = match name.split('(').next().unwrap_or(name) {
             "int" => "int4",
             "decimal" => "numeric",
+            "char" => "bpchar",
+            _ if name == "float" => "float8",
             other => other,
         };
         self.types

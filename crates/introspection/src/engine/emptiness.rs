@@ -173,7 +173,7 @@ impl sqlparser::ast::Visitor for Aggregates<'_> {
                 let name = last_part(&function.name);
                 let is_aggregate = self.library.state.aggregate_functions().contains_key(&name)
                     || name.ends_with("_agg")
-                    || name == "every";
+                    || ["every", "variance"].contains(&name.as_str());
                 if is_aggregate { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             }
             _ => ControlFlow::Continue(()),

@@ -4,27 +4,23 @@ use std::sync::Arc;
 
 use datafusion::{arrow::datatypes::DataType, logical_expr::ScalarUDF};
 use model::{Distribution, Error, Result, Right, SqlState};
-use sql::quote_name;
 
 use super::{
     calls::{Body, Call, function},
     directory::{Directory, OWNER, hashed_oid},
-    relations::is_catalog_relation,
+    relations::{catalog_relations, is_catalog_relation},
     types,
 };
 use crate::{Kind, Relation};
 
 /// These are not about the catalog, so they are no reason to ask the clerk.
 const OTHER_FUNCTIONS: &[(&str, Body)] = &[
-    ("json_build_object", Body::Text(|call| Ok(Some(json_object(call))))),
-    (
-        "like_escape",
-        Body::Text(|call| Ok(call.text(0).zip(call.text(1)).map(|(pattern, escape)| like_escape(&pattern, &escape)))),
-    ),
-    ("current_database current_catalog", Body::Text(|call| Ok(Some(call.directory.database.clone())))),
-    ("current_schema", Body::Text(|call| Ok(call.directory.search_path.first().cloned()))),
-    ("current_user session_user user", Body::Text(|call| Ok(Some(call.directory.user.clone())))),
-    ("version", Body::Text(|_| Ok(Some(format!("PostgreSQL 15.0 (Shardline {})", env!("CARGO_PKG_VERSION")))))),
+    ("json_build_object", Body::Text(json_object)),
+    ("quote_ident", Body::Text(|call| Ok(call.text(0).map(|name| call.directory.quote(&name))))),
+    ("array_to_string", Body::Text(joined)),
+    ("cardinality", Body::Integer(|call| Ok(Some(call.items()?.len() as i32)))),
+    ("array_length array_upper", Body::Integer(upper_bound)),
+    ("array_lower", Body::Integer(|call| Ok(upper_bound(call)?.map(|_| 1)))),
 ];
 
 /// With spaces between the names that share a body.
@@ -35,9 +31,8 @@ const CATALOG_FUNCTIONS: &[(&str, Body)] = &[
     ("obj_description", Body::Text(table_description)),
     ("col_description", Body::Text(column_description)),
     ("pg_get_viewdef", Body::Text(view_text)),
-    ("pg_get_userbyid regroleout", Body::Text(role_name)),
+    ("pg_get_userbyid", Body::Text(user_name)),
     ("pg_encoding_to_char getdatabaseencoding", Body::Text(|_| Ok(Some("UTF8".into())))),
-    ("pg_size_pretty", Body::Text(|call| Ok(call.number(0).map(pretty_size)))),
     ("pg_relation_size pg_table_size pg_total_relation_size", Body::Size(|call| Ok(call.relation()?.map(size)))),
     ("pg_database_size", Body::Size(|call| Ok(Some(call.directory.relations.values().map(size).sum())))),
     ("pg_indexes_size", Body::Size(|call| Ok(call.relation()?.map(|_| 0)))),
@@ -45,17 +40,15 @@ const CATALOG_FUNCTIONS: &[(&str, Body)] = &[
     // All types, functions and collations are in pg_catalog.
     ("pg_type_is_visible pg_function_is_visible pg_collation_is_visible", Body::Boolean(|_| Ok(Some(true)))),
     ("pg_is_in_recovery pg_is_other_temp_schema pg_relation_is_publishable", Body::Boolean(|_| Ok(Some(false)))),
-    ("pg_my_temp_schema", Body::Oid(|_| Ok(Some(0)))),
-    (
-        "has_table_privilege has_any_column_privilege has_schema_privilege has_database_privilege",
-        Body::Boolean(|call| has_privilege(call, 2)),
-    ),
+    ("pg_my_temp_schema", Body::Integer(|_| Ok(Some(0)))),
+    ("has_table_privilege has_any_column_privilege", Body::Boolean(|call| has_table_privilege(call, 2))),
+    ("has_column_privilege", Body::Boolean(|call| has_table_privilege(call, 3))),
+    ("has_schema_privilege has_database_privilege", Body::Boolean(|call| has_privilege(call, 2))),
     // No role is a member of another.
     (
         "pg_has_role",
         Body::Boolean(|call| Ok(Some(call.args.len() == 2 && call.text(0).as_ref() == Some(&call.directory.user)))),
     ),
-    ("has_column_privilege", Body::Boolean(|call| has_privilege(call, 3))),
     // There is nothing that these could describe.
     (
         "pg_get_expr pg_get_constraintdef pg_get_indexdef pg_get_triggerdef pg_get_ruledef pg_get_partkeydef \
@@ -63,26 +56,18 @@ const CATALOG_FUNCTIONS: &[(&str, Body)] = &[
          pg_get_function_arguments pg_get_function_identity_arguments pg_tablespace_location shobj_description",
         Body::Text(|_| Ok(None)),
     ),
-    // A cast to a type such as regclass calls the first of each group, and one from there to text the last.
-    ("regclass", Body::Oid(|call| call.look_up(relation_oid, SqlState::UNDEFINED_TABLE, "relation"))),
-    ("to_regclass", Body::Oid(|call| Ok(relation_oid(call)))),
-    ("regclassout", Body::Text(relation_name)),
-    ("regtype", Body::Oid(|call| call.look_up(type_oid, SqlState::UNDEFINED_OBJECT, "type"))),
-    ("to_regtype", Body::Oid(|call| Ok(type_oid(call)))),
-    ("regtypeout", Body::Text(format_type)),
-    ("regnamespace", Body::Oid(|call| call.look_up(schema_oid, SqlState::INVALID_SCHEMA_NAME, "schema"))),
-    ("to_regnamespace", Body::Oid(|call| Ok(schema_oid(call)))),
+    // A cast to one of these types calls the function of its name.
+    ("regclass", Body::Named(|call| call.look_up(relation_oid, SqlState::UNDEFINED_TABLE, "relation"), relation_name)),
+    ("to_regclass", Body::Named(|call| Ok(relation_oid(call)), relation_name)),
+    ("regtype", Body::Named(|call| call.look_up(type_oid, SqlState::UNDEFINED_OBJECT, "type"), Directory::type_name)),
+    ("to_regtype", Body::Named(|call| Ok(type_oid(call)), Directory::type_name)),
     (
-        "regnamespaceout",
-        Body::Text(|call| {
-            Ok(call.oid(0).and_then(|oid| call.directory.schemas.get(&oid)).map(|name| quote_name(name)))
-        }),
+        "regnamespace",
+        Body::Named(|call| call.look_up(schema_oid, SqlState::INVALID_SCHEMA_NAME, "schema"), schema_name),
     ),
-    ("regrole", Body::Oid(|call| call.look_up(role_oid, SqlState::UNDEFINED_OBJECT, "role"))),
-    (
-        "regproc regprocout",
-        Body::Text(|call| Ok(call.text(0).map(|name| name.trim_start_matches("pg_catalog.").into()))),
-    ),
+    ("to_regnamespace", Body::Named(|call| Ok(schema_oid(call)), schema_name)),
+    ("regrole", Body::Named(|call| call.look_up(role_oid, SqlState::UNDEFINED_OBJECT, "role"), role_name)),
+    ("regproc", Body::Text(|call| Ok(call.text(0).map(|name| name.trim_start_matches("pg_catalog.").into())))),
 ];
 
 pub fn is_catalog_function(name: &str) -> bool {
@@ -126,22 +111,26 @@ fn role_oid(call: &Call) -> Option<i32> {
     user.map(|(oid, _)| *oid).or((name == OWNER.1).then_some(OWNER.0))
 }
 
-fn relation_name(call: &Call) -> Result<Option<String>> {
-    Ok(match call.relation()? {
-        Some(relation) if call.oid(0).and_then(|oid| call.directory.is_visible(oid)) == Some(true) => {
-            Some(quote_name(&relation.name))
-        }
-        Some(relation) => Some(format!("{}.{}", quote_name(&relation.schema), quote_name(&relation.name))),
-        None => call.text(0),
+fn relation_name(directory: &Directory, oid: i32) -> Option<String> {
+    let Some(Relation { schema, name, .. }) = directory.relations.get(&oid) else {
+        return catalog_relations().find(|name| hashed_oid(name) == oid).map(Into::into);
+    };
+    Some(match directory.is_visible(oid)? {
+        true => directory.quote(name),
+        false => format!("{}.{}", directory.quote(schema), directory.quote(name)),
     })
 }
 
-fn role_name(call: &Call) -> Result<Option<String>> {
-    Ok(call.oid(0).map(|oid| match call.directory.roles.get(&oid) {
-        Some(role) => role.name.clone(),
-        None if oid == OWNER.0 => OWNER.1.into(),
-        None => format!("unknown (OID={oid})"),
-    }))
+fn schema_name(directory: &Directory, oid: i32) -> Option<String> {
+    directory.schemas.get(&oid).map(|name| directory.quote(name))
+}
+
+fn role_name(directory: &Directory, oid: i32) -> Option<String> {
+    directory.roles.get(&oid).map(|role| role.name.clone()).or((oid == OWNER.0).then(|| OWNER.1.into()))
+}
+
+fn user_name(call: &Call) -> Result<Option<String>> {
+    Ok(call.oid(0).map(|oid| role_name(call.directory, oid).unwrap_or(format!("unknown (OID={oid})"))))
 }
 
 fn current_schemas(call: &Call) -> Vec<String> {
@@ -161,8 +150,9 @@ fn current_setting(call: &Call) -> Result<Option<String>> {
 }
 
 fn format_type(call: &Call) -> Result<Option<String>> {
-    Ok(call.oid(0).map(|oid| match call.directory.type_name(oid) {
-        Some(name) => name + &types::modifier_text(oid, call.oid(1).unwrap_or(-1)),
+    let Some(oid) = call.oid(0) else { return Ok(None) };
+    Ok(Some(match call.directory.type_name(oid) {
+        Some(name) => name + &types::modifier_text(oid, call.oid(1).unwrap_or(-1))?,
         None if oid == 0 => "-".into(),
         None => "???".into(),
     }))
@@ -182,7 +172,7 @@ fn table_description(call: &Call) -> Result<Option<String>> {
     Ok(Some(match distribution {
         Distribution::Replicated => "distributed replicated".into(),
         Distribution::Hashed(key) => {
-            let names: Vec<_> = key.iter().map(|&at| quote_name(&columns[at].name)).collect();
+            let names: Vec<_> = key.iter().map(|&at| call.directory.quote(&columns[at].name)).collect();
             format!("distributed by ({})", names.join(", "))
         }
     }))
@@ -213,6 +203,11 @@ fn has_privilege(call: &Call, plain_args: usize) -> Result<Option<bool>> {
     Ok(Some(role.is_none_or(|role| role.right >= Right::Write) || only_reads))
 }
 
+fn has_table_privilege(call: &Call, plain_args: usize) -> Result<Option<bool>> {
+    Call { args: &call.args[call.args.len().saturating_sub(plain_args)..], ..*call }.relation()?;
+    has_privilege(call, plain_args)
+}
+
 fn size(relation: &Relation) -> i64 {
     match relation.kind {
         Kind::Table { bytes, .. } => bytes as i64,
@@ -220,34 +215,24 @@ fn size(relation: &Relation) -> i64 {
     }
 }
 
-/// In the first unit that needs no more than about four digits, as PostgreSQL does.
-fn pretty_size(bytes: i64) -> String {
-    let in_unit = |power: usize| (bytes as f64 / 1024_f64.powi(power as i32)).round();
-    let units = ["bytes", "kB", "MB", "GB", "TB", "PB"];
-    let power = (0..units.len()).find(|&power| in_unit(power).abs() < 10_240.0).unwrap_or(units.len() - 1);
-    format!("{} {}", in_unit(power), units[power])
+/// `array_to_string`, whose third argument stands for NULL.
+fn joined(call: &Call) -> Result<Option<String>> {
+    let items: Vec<_> = call.items()?.into_iter().filter_map(|item| item.or(call.text(2))).collect();
+    Ok(call.text(1).map(|separator| items.join(&separator)))
 }
 
-fn json_object(call: &Call) -> String {
+/// An empty array has no dimension, and others have one.
+fn upper_bound(call: &Call) -> Result<Option<i32>> {
+    Ok(Some(call.items()?.len() as i32).filter(|&length| length > 0 && call.number(1) == Some(1)))
+}
+
+fn json_object(call: &Call) -> Result<Option<String>> {
     let string = |at| serde_json::Value::from(call.text(at)).to_string();
     let value = |at: usize| match call.args[at].data_type() {
-        ty if ty.is_numeric() || ty == DataType::Boolean => call.text(at).unwrap_or("null".into()),
-        _ => string(at),
+        ty if ty.is_integer() || ty == DataType::Boolean => Ok(call.text(at).unwrap_or("null".into())),
+        ty if ty.is_string() || ty.is_null() => Ok(string(at)),
+        _ => Err(Error::unsupported("JSON of anything but text, whole numbers and booleans")),
     };
-    let pairs: Vec<_> =
-        (1..call.args.len()).step_by(2).map(|at| format!("{} : {}", string(at - 1), value(at))).collect();
-    format!("{{{}}}", pairs.join(", "))
-}
-
-/// The same pattern, with the backslash as its escape.
-fn like_escape(pattern: &str, escape: &str) -> String {
-    let (mut written, mut characters) = (String::new(), pattern.chars());
-    while let Some(character) = characters.next() {
-        match character {
-            _ if escape.starts_with(character) => written.extend(['\\'].into_iter().chain(characters.next())),
-            '\\' => written.push_str("\\\\"),
-            _ => written.push(character),
-        }
-    }
-    written
+    let pairs = (1..call.args.len()).step_by(2).map(|at| Ok(format!("{} : {}", string(at - 1), value(at)?)));
+    Ok(Some(format!("{{{}}}", pairs.collect::<Result<Vec<_>>>()?.join(", "))))
 }

@@ -15,14 +15,12 @@ use datafusion::{
         disk_manager::{DiskManagerBuilder, DiskManagerMode},
         runtime_env::RuntimeEnvBuilder,
     },
+    optimizer::Optimizer,
     prelude::SessionConfig,
 };
 use datafusion_pg_catalog::pg_catalog::{
-    PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables, PgCatalogTable, array_bounds_udf,
-    context::EmptyContextProvider, quote_ident_udf,
+    PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables, PgCatalogTable, context::EmptyContextProvider,
 };
-
-use super::arithmetic::CheckedIntegers;
 
 /// A cross join makes a batch of this many rows at a time.
 const BATCH_ROWS: usize = 1024;
@@ -40,9 +38,21 @@ const KEPT: [(&str, Keep); 6] = [
 
 type Keep = fn(i32) -> bool;
 
+/// Only those without which a plan would not run, or would join every row to every other. The rule that simplifies
+/// expressions is the one that matters among the rest: it gets NULLs wrong.
+const OPTIMIZER_RULES: [&str; 7] = [
+    "optimize_unions",
+    "replace_distinct_aggregate",
+    "extract_equijoin_predicate",
+    "eliminate_duplicated_expr",
+    "eliminate_cross_join",
+    "push_down_filter",
+    "optimize_projections",
+];
+
 pub struct Library {
     /// It knows no table, file format or table function.
-    pub state: SessionState,
+    pub state: Arc<SessionState>,
     /// Every relation of `pg_catalog` with its columns, and most of them with no rows.
     pub tables: HashMap<&'static str, RecordBatch>,
     pub keywords: RecordBatch,
@@ -66,7 +76,7 @@ impl Library {
             };
             tables.insert(name, rows);
         }
-        Ok(Self { state: state()?, tables, keywords })
+        Ok(Self { state: Arc::new(state()?), tables, keywords })
     }
 }
 
@@ -79,20 +89,15 @@ fn state() -> Result<SessionState> {
     // The tables are tiny, so planning is most of the work.
     options.optimizer.max_passes = 1;
     let no_files = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
-    let mut functions = Defaults::default_scalar_functions();
-    functions.extend(
-        [
-            array_bounds_udf::create_array_lower_udf(),
-            array_bounds_udf::create_array_upper_udf(),
-            quote_ident_udf::create_quote_ident_udf(),
-        ]
-        .map(Arc::new),
-    );
+    let mut rules = Optimizer::new().rules;
+    rules.retain(|rule| OPTIMIZER_RULES.contains(&rule.name()));
+    assert_eq!(rules.len(), OPTIMIZER_RULES.len(), "DataFusion has renamed a rule");
     Ok(SessionStateBuilder::new()
         .with_config(config)
         .with_runtime_env(RuntimeEnvBuilder::new().with_disk_manager_builder(no_files).build_arc()?)
-        .with_expr_planners([vec![Arc::new(CheckedIntegers) as _], Defaults::default_expr_planners()].concat())
-        .with_scalar_functions(functions)
+        .with_optimizer_rules(rules)
+        .with_expr_planners(Defaults::default_expr_planners())
+        .with_scalar_functions(Defaults::default_scalar_functions())
         .with_aggregate_functions(Defaults::default_aggregate_functions())
         .with_window_functions(Defaults::default_window_functions())
         .build())

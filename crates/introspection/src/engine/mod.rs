@@ -1,11 +1,12 @@
 //! The clerk's process: it reads questions from its standard input until that is closed.
 //!
-//! A statement is rewritten into DataFusion's SQL (`rewrite`, `emptiness`), planned against the `directory`'s
-//! `relations` and `functions`, relieved of its `subqueries`, and run.
+//! A statement is rewritten into DataFusion's SQL (`rewrite`, `emptiness`, `constructs`), planned against the
+//! `directory`'s `relations` and `functions`, relieved of its `subqueries`, and run. DataFusion joins, groups and sorts.
+//! What values mean is left to our own `scalars`.
 
-mod arithmetic;
 mod arrays;
 mod calls;
+mod constructs;
 mod directory;
 mod emptiness;
 mod functions;
@@ -15,9 +16,11 @@ mod planning;
 mod refusals;
 mod relations;
 mod rewrite;
+mod scalars;
 mod subqueries;
 mod syntax;
 mod types;
+mod values;
 
 use std::{
     io::{self, Read, Write},
@@ -76,7 +79,7 @@ async fn answer(library: &Library, question: Question, memory_bytes: u64, out: &
     let parsed = parse(&text, memory_bytes)?;
     let query = parsed.first().and_then(|parsed| parsed.query()).ok_or_else(|| Error::internal("not a query"))?;
     let (query, parameter_types) = rewrite::with_parameters(query.clone(), &parameters)?;
-    let plan = Planner::new(library, inventory).plan(query).await.map_err(output::error)?;
+    let plan = Planner::new(library, inventory)?.plan(query).await.map_err(output::error)?;
     let columns = output::columns(&plan.schema());
     out.write_all(&framed(&Reply::Shape { parameters: parameter_types, columns: columns.clone() })?)?;
     if let Parameters::Values(_) = parameters {

@@ -1,19 +1,17 @@
-//! DataFusion's values and errors as ours.
+//! DataFusion's answers and errors as ours.
 
 use std::{io::Write, mem};
 
 use datafusion::{
-    arrow::{
-        array::{ArrayRef, AsArray, RecordBatch, StringArray},
-        compute::cast,
-        datatypes::{DataType, Schema},
-        error::ArrowError,
-    },
+    arrow::{array::RecordBatch, datatypes::Schema, error::ArrowError},
     common::{DataFusionError, SchemaError},
 };
 use model::{Error, Result, SqlState, Type, Value};
 
-use super::syntax::UNIQUE_MARK;
+use super::{
+    syntax::UNIQUE_MARK,
+    values::{Form, convert, our_type},
+};
 use crate::message::{REPLY_LIMIT_BYTES, Reply, framed, out_of_memory};
 
 /// Rows are sent once they take this much in the node's memory.
@@ -21,19 +19,7 @@ const ROWS_BYTES: usize = 64 << 10;
 
 /// Names, `"char"`s and arrays become text, and OIDs integers.
 pub fn columns(schema: &Schema) -> Vec<(String, Type)> {
-    let ty = |data_type: &DataType| match data_type {
-        DataType::Boolean => Type::Boolean,
-        DataType::Int8 | DataType::Int16 => Type::SmallInt,
-        DataType::Int32 => Type::Integer,
-        DataType::Float32 => Type::Real,
-        DataType::Date32 => Type::Date,
-        DataType::Timestamp(_, None) => Type::Timestamp,
-        DataType::Timestamp(_, Some(_)) => Type::TimestampTz,
-        &DataType::Decimal128(precision, scale @ 0..) => Type::numeric(precision, scale as u8),
-        other if other.is_integer() => Type::BigInt,
-        other if other.is_floating() => Type::Double,
-        _ => Type::Text,
-    };
+    let ty = |data_type| our_type(data_type, Form::Printed).filter(|ty| *ty != Type::Unknown).unwrap_or(Type::Text);
     let name = |name: &str| name.split(UNIQUE_MARK).next().unwrap_or(name).to_owned();
     schema.fields().iter().map(|field| (name(field.name()), ty(field.data_type()))).collect()
 }
@@ -57,27 +43,6 @@ pub fn write_rows(batch: &RecordBatch, columns: &[(String, Type)], out: &mut imp
         }
     }
     Ok(())
-}
-
-fn convert(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
-    let Some(lists) = array.as_list_opt::<i32>() else { return Ok(cast(array, &ty.arrow())?) };
-    let texts = lists.iter().map(|list| list.map(|list| array_text(&list)).transpose());
-    Ok(std::sync::Arc::new(texts.collect::<Result<StringArray>>()?))
-}
-
-/// As PostgreSQL writes an array.
-fn array_text(list: &ArrayRef) -> Result<String> {
-    let is_plain = |text: &str| {
-        let special = |c: char| c.is_ascii_whitespace() || "{},\"\\".contains(c);
-        !text.is_empty() && !text.eq_ignore_ascii_case("null") && !text.contains(special)
-    };
-    let texts = cast(list, &DataType::Utf8)?;
-    let items = texts.as_string::<i32>().iter().map(|item| match item {
-        None => "NULL".into(),
-        Some(text) if is_plain(text) => text.into(),
-        Some(text) => format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")),
-    });
-    Ok(format!("{{{}}}", items.collect::<Vec<String>>().join(",")))
 }
 
 /// Carries an error of ours through DataFusion.

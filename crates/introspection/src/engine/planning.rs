@@ -13,14 +13,17 @@ use datafusion::{
         AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF,
         planner::{ContextProvider, ExprPlanner, TypePlanner},
     },
+    optimizer::{AnalyzerRule, analyzer::type_coercion::TypeCoercion},
     physical_plan::ExecutionPlan,
     sql::planner::SqlToRel,
 };
 use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
+use expression::{Environment, TimeZone};
 use model::{Error, SqlState};
 use sqlparser::ast::{Query, Statement};
 
 use super::{
+    constructs,
     directory::Directory,
     emptiness::{self, Reach},
     functions,
@@ -28,26 +31,37 @@ use super::{
     output::raise,
     refusals,
     relations::{self, Definition},
-    rewrite, subqueries, syntax,
+    rewrite, scalars, subqueries, syntax,
 };
 use crate::Inventory;
+
+/// All that we take of DataFusion's functions. These mean what PostgreSQL's do.
+const ARRAY_FUNCTIONS: &str = "array_element generate_series make_array";
+const AGGREGATES: &str = "array_agg bit_and bit_or bool_and bool_or count grouping max min string_agg sum";
+const WINDOW_FUNCTIONS: &str =
+    "cume_dist dense_rank first_value lag last_value lead nth_value ntile percent_rank rank row_number";
 
 pub struct Planner<'a> {
     library: &'a Library,
     directory: Arc<Directory>,
-    /// The library's, with this statement's time.
-    state: Arc<SessionState>,
+    environment: Arc<Environment>,
+    expr_planners: Vec<Arc<dyn ExprPlanner>>,
+    state: &'a Arc<SessionState>,
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(library: &'a Library, inventory: Inventory) -> Self {
-        let mut state = library.state.clone();
-        state.mark_start_execution();
-        Self {
-            library,
-            state: Arc::new(state),
-            directory: Arc::new(Directory::new(inventory, &library.tables["pg_type"])),
-        }
+    pub fn new(library: &'a Library, inventory: Inventory) -> model::Result<Self> {
+        let environment = Arc::new(Environment {
+            now: inventory.now,
+            time_zone: TimeZone::parse(&inventory.time_zone)?,
+            user: inventory.user.clone(),
+            database: inventory.database.clone(),
+            backend_pid: inventory.backend_pid,
+            search_path: inventory.search_path.clone(),
+        });
+        let (state, directory) = (&library.state, Arc::new(Directory::new(inventory, library)));
+        let expr_planners = [&[Arc::new(scalars::Operators(environment.clone())) as _], state.expr_planners()].concat();
+        Ok(Self { library, directory, environment, expr_planners, state })
     }
 
     /// A SELECT that can have no rows loses its columns' types if it is cut out, and hides mistakes. So that is done
@@ -64,16 +78,24 @@ impl<'a> Planner<'a> {
     }
 
     async fn physical(&self, query: Query, reach: Reach) -> Result<Arc<dyn ExecutionPlan>> {
-        let plan = subqueries::as_functions(self.logical(query, reach)?, &self.state)?;
-        self.state.create_physical_plan(&plan).await
+        let plan = self.logical(query, reach)?;
+        refusals::check_types(&plan)?;
+        // Until now the columns of a UNION have had the types of its first branch.
+        let plan = TypeCoercion::new().analyze(plan, self.state.config_options())?;
+        self.state.create_physical_plan(&subqueries::runnable(plan, self.state)?).await
     }
 
     fn logical(&self, mut query: Query, reach: Reach) -> Result<LogicalPlan> {
-        refusals::check(&query).map_err(raise)?;
         rewrite::name_columns(&mut query);
         emptiness::cut(&mut query, reach, self.library);
-        SqlToRel::new(self).sql_statement_to_plan(rewrite::for_datafusion(Statement::Query(Box::new(query))))
+        refusals::check_syntax(&query)?;
+        constructs::translate(&mut query)?;
+        SqlToRel::new(self).sql_statement_to_plan(Statement::Query(Box::new(query)))
     }
+}
+
+fn is_among(names: &str, wanted: &str) -> bool {
+    names.split(' ').any(|name| name == wanted)
 }
 
 fn source(rows: RecordBatch) -> Result<Arc<dyn TableSource>> {
@@ -100,12 +122,18 @@ impl ContextProvider for Planner<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        let ours = functions::find(name, &self.directory).or_else(|| subqueries::array_marker(name));
-        ours.map(Arc::new).or_else(|| self.state.scalar_functions().get(name).cloned())
+        if name == "unnest" || is_among(AGGREGATES, name) || is_among(WINDOW_FUNCTIONS, name) {
+            None
+        } else if is_among(ARRAY_FUNCTIONS, name) {
+            self.state.scalar_functions().get(name).cloned()
+        } else {
+            let known = functions::find(name, &self.directory).or_else(|| subqueries::array_marker(name));
+            Some(Arc::new(known.unwrap_or_else(|| scalars::function(name, &self.environment))))
+        }
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        self.state.aggregate_functions().get(name).cloned()
+        self.state.aggregate_functions().get(name).filter(|_| is_among(AGGREGATES, name)).cloned()
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
@@ -117,7 +145,7 @@ impl ContextProvider for Planner<'_> {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        self.state.expr_planners()
+        &self.expr_planners
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {

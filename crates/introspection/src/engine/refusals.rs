@@ -2,16 +2,50 @@
 
 use std::ops::ControlFlow;
 
-use model::{Error, Result};
+use datafusion::{
+    arrow::datatypes::DataType,
+    common::{
+        DataFusionError,
+        tree_node::{TreeNode, TreeNodeRecursion},
+    },
+    error::Result,
+    logical_expr::{self, ExprSchemable, LogicalPlan, utils::merge_schema},
+};
 use sqlparser::ast::{
-    Expr, JoinConstraint, JoinOperator, Query, Select, SetExpr, SetOperator, SetQuantifier, Visit, Visitor,
+    Expr, JoinConstraint, JoinOperator, OrderByKind, Query, Select, SelectItem, SetExpr, SetOperator, SetQuantifier,
+    TableFactor, TableWithJoins, Visit, Visitor, visit_expressions,
 };
 
-pub fn check(query: &Query) -> Result<()> {
-    match query.visit(&mut Finder) {
-        ControlFlow::Break(what) => Err(Error::unsupported(format_args!("{what} in a query on the catalog"))),
-        ControlFlow::Continue(()) => Ok(()),
-    }
+pub fn check_syntax(query: &Query) -> Result<()> {
+    query.visit(&mut Finder).break_value().map_or(Ok(()), refuse)
+}
+
+/// Where PostgreSQL reads a text as another type, DataFusion turns the other into text, or into an array of one item.
+pub fn check_types(plan: &LogicalPlan) -> Result<()> {
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::Union(union) = node {
+            for at in 0..union.schema.fields().len() {
+                let types = || union.inputs.iter().map(|input| input.schema().field(at).data_type());
+                if types().any(DataType::is_string) && types().any(|ty| !ty.is_string() && !ty.is_null()) {
+                    return refuse("a UNION of text and another type");
+                }
+            }
+        }
+        let schema = merge_schema(&node.inputs());
+        node.apply_expressions(|expr| {
+            expr.apply(|expr| match expr {
+                logical_expr::Expr::Cast(cast) if cast.expr.get_type(&schema)?.is_string() => {
+                    refuse("a cast from text to an array")
+                }
+                _ => Ok(TreeNodeRecursion::Continue),
+            })
+        })
+    })
+    .map(drop)
+}
+
+fn refuse<T>(what: &str) -> Result<T> {
+    Err(DataFusionError::NotImplemented(what.into()))
 }
 
 struct Finder;
@@ -24,20 +58,45 @@ impl Visitor for Finder {
     type Break = &'static str;
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
-        refuse_if(counts_duplicates(&query.body), "EXCEPT ALL or INTERSECT ALL")
+        refuse_if(counts_duplicates(&query.body), "EXCEPT ALL or INTERSECT ALL")?;
+        refuse_if(sorts_by_hidden_column(query), "ORDER BY an expression of a name that the SELECT gives anew")
     }
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
         refuse_if(select.into.is_some(), "SELECT INTO")?;
-        let merges_keys = select.from.iter().flat_map(|from| &from.joins).any(|join| {
-            matches!(join.join_operator, JoinOperator::FullOuter(JoinConstraint::Using(_) | JoinConstraint::Natural))
-        });
-        refuse_if(merges_keys, "FULL JOIN without ON")
+        let has_star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
+        select.from.iter().try_for_each(|from| check_joins(from, has_star))
     }
 
-    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Self::Break> {
-        refuse_if(matches!(expr, Expr::SimilarTo { .. }), "SIMILAR TO")
+    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<Self::Break> {
+        match factor {
+            TableFactor::Table { sample, .. } => refuse_if(sample.is_some(), "TABLESAMPLE"),
+            TableFactor::Derived { lateral, sample, .. } => {
+                refuse_if(sample.is_some(), "TABLESAMPLE")?;
+                refuse_if(*lateral, "LATERAL")
+            }
+            _ => ControlFlow::Continue(()),
+        }
     }
+}
+
+/// DataFusion does not merge the keys of USING. It takes the left side's, and leaves them where they stand.
+fn check_joins(from: &TableWithJoins, has_star: bool) -> ControlFlow<&'static str> {
+    use JoinOperator::*;
+    let merges = |constraint: &JoinConstraint| matches!(constraint, JoinConstraint::Using(_) | JoinConstraint::Natural);
+    for join in &from.joins {
+        match &join.join_operator {
+            Right(on) | RightOuter(on) | FullOuter(on) => refuse_if(merges(on), "RIGHT or FULL JOIN without ON")?,
+            Join(on) | Inner(on) | Left(on) | LeftOuter(on) => {
+                refuse_if(has_star && merges(on), "SELECT * of a join without ON")?
+            }
+            _ => {}
+        }
+    }
+    from.joins.iter().map(|join| &join.relation).chain([&from.relation]).try_for_each(|factor| match factor {
+        TableFactor::NestedJoin { table_with_joins, .. } => check_joins(table_with_joins, has_star),
+        _ => ControlFlow::Continue(()),
+    })
 }
 
 fn counts_duplicates(body: &SetExpr) -> bool {
@@ -45,4 +104,25 @@ fn counts_duplicates(body: &SetExpr) -> bool {
     *op != SetOperator::Union && *set_quantifier == SetQuantifier::All
         || counts_duplicates(left)
         || counts_duplicates(right)
+}
+
+/// In `SELECT -n AS n .. ORDER BY n + 1` the last `n` is the table's. DataFusion takes it for the SELECT's.
+fn sorts_by_hidden_column(query: &Query) -> bool {
+    let (SetExpr::Select(select), Some(order)) = (&*query.body, &query.order_by) else { return false };
+    let OrderByKind::Expressions(keys) = &order.kind else { return false };
+    let is_given_anew = |name: String| {
+        select.projection.iter().any(|item| match item {
+            SelectItem::ExprWithAlias { expr, alias } if sql::identifier(alias) == name => {
+                !matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) || sql::column_name(expr) != name
+            }
+            _ => false,
+        })
+    };
+    keys.iter().filter(|key| !matches!(key.expr, Expr::Identifier(_))).any(|key| {
+        let found = visit_expressions(&key.expr, |expr| match expr {
+            Expr::Identifier(name) if is_given_anew(sql::identifier(name)) => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        });
+        found.is_break()
+    })
 }

@@ -14,6 +14,7 @@ use datafusion::{
     error::Result,
 };
 use datafusion_pg_catalog::pg_catalog::PG_CATALOG_TABLES;
+use expression::oids;
 use model::{Right, TableColumn, Type};
 
 use super::{
@@ -60,13 +61,14 @@ pub fn find(name: &[String], library: &Library, directory: &Directory) -> Result
     })
 }
 
+/// Those of `pg_catalog` that are no views.
+pub fn catalog_relations() -> impl Iterator<Item = &'static str> {
+    PG_CATALOG_TABLES.iter().copied().chain(FILLED.map(|(name, _)| name))
+}
+
 pub fn is_catalog_relation(name: &[String]) -> bool {
     match name {
-        [name] => {
-            PG_CATALOG_TABLES.contains(&name.as_str())
-                || FILLED.iter().any(|(filled, _)| filled == name)
-                || view("pg_catalog", name).is_some()
-        }
+        [name] => catalog_relations().any(|known| known == name) || view("pg_catalog", name).is_some(),
         _ => matches!(schema_and_name(name).0, "pg_catalog" | "information_schema"),
     }
 }
@@ -135,20 +137,20 @@ fn pg_attribute(directory: &Directory) -> Result<RecordBatch> {
     let columns = directory.relations.iter().flat_map(|(oid, relation)| {
         relation.columns.iter().zip(1_i16..).map(move |(column, number)| (*oid, number, column))
     });
-    let length = |column: &TableColumn| types::storage(column.ty).1;
+    let length = |column: &TableColumn| oids::length(column.ty);
     let is_text = |column: &TableColumn| matches!(column.ty, Type::Text | Type::Varchar(_));
     Columns::of(columns)
         .each("attrelid", |(oid, ..)| *oid)
         .each("attname", |(.., column)| column.name.as_str())
-        .each("atttypid", |(.., column)| types::storage(column.ty).0)
+        .each("atttypid", |(.., column)| oids::oid(column.ty) as i32)
         .all("attstattarget", -1)
         .each("attlen", |(.., column)| length(column))
         .each("attnum", |(_, number, _)| *number)
         .all("attndims", 0)
         .all("attcacheoff", -1)
-        .each("atttypmod", |(.., column)| types::modifier(column.ty))
+        .each("atttypmod", |(.., column)| oids::modifier(column.ty))
         .each("attbyval", |(.., column)| (1..=8).contains(&length(column)))
-        .each("attalign", |(.., column)| types::storage(column.ty).2)
+        .each("attalign", |(.., column)| types::alignment(column.ty))
         .each("attstorage", |(.., column)| if length(column) < 0 { "x" } else { "p" })
         .all("attcompression", "")
         .each("attnotnull", |(.., column)| column.not_null)

@@ -1,29 +1,14 @@
-//! PostgreSQL's SQL to DataFusion's. Every rule is about a construct, and none about a particular client's query.
+//! Gives a query its parameters, and its columns their names.
 
 use std::{collections::HashSet, mem, ops::ControlFlow};
 
-use datafusion_pg_catalog::sql::rules::{
-    RewriteArrayAnyAllOperation, RewritePgCatalogOperator, SqlStatementRewriteRule, StripCallableQualifier,
-    StripCollate,
-};
 use model::{Error, Result, SqlState, Type, Value};
 use sqlparser::ast::{
-    self, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, OrderByKind, Query, Select,
-    SelectItem, Statement, TableAlias, TableFactor, VisitMut, VisitorMut, visit_expressions_mut,
+    self, DataType, Expr, OrderByKind, Query, Select, SelectItem, VisitMut, VisitorMut, visit_expressions_mut,
 };
 
-use super::{
-    arrays::{in_literal, items},
-    subqueries::ARRAY_MARKER,
-    syntax::{
-        self, UNIQUE_MARK, call, cast, is_name_type, last_part, null, quoted, selects, text, type_name, unnested,
-    },
-};
+use super::syntax::{UNIQUE_MARK, cast, null, quoted, selects, text};
 use crate::message::Parameters;
-
-/// The library holds these columns of type `regproc` as names, with a dash for the OID zero.
-const PROCEDURE_COLUMNS: [&str; 7] =
-    ["typanalyze", "typinput", "typmodin", "typmodout", "typoutput", "typreceive", "typsend"];
 
 /// The protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -75,14 +60,6 @@ fn literal(value: &Value, ty: Type) -> Result<Expr> {
 /// Gives every column the name that PostgreSQL would, before other rules change what it is named after.
 pub fn name_columns(query: &mut Query) {
     let _ = query.visit(&mut Naming);
-    // Only what the client sees is printed as a name. Further in, it may still be compared with an OID.
-    for item in selects(&mut query.body).into_iter().flat_map(|select| &mut select.projection) {
-        if let SelectItem::ExprWithAlias { expr, .. } = item
-            && matches!(unnested(expr), Expr::Cast { data_type, .. } if is_name_type(data_type))
-        {
-            *expr = cast(mem::replace(expr, null()), DataType::Text);
-        }
-    }
 }
 
 struct Naming;
@@ -131,105 +108,5 @@ fn name_items(select: &mut Select, sorted_by_names: Option<&[String]>) {
         };
         let name = if may_clash || !taken.insert(name.clone()) { format!("{name}{UNIQUE_MARK}{at}") } else { name };
         *item = SelectItem::ExprWithAlias { expr: mem::replace(expr, null()), alias: quoted(name) };
-    }
-}
-
-pub fn for_datafusion(mut statement: Statement) -> Statement {
-    let _ = statement.visit(&mut Constructs);
-    // The library's other rules are left out. One of them turns a correlated subquery into NULL.
-    let rules: [&dyn SqlStatementRewriteRule; 4] =
-        [&StripCollate, &RewritePgCatalogOperator, &RewriteArrayAnyAllOperation, &StripCallableQualifier];
-    rules.iter().fold(statement, |statement, rule| rule.rewrite(statement))
-}
-
-struct Constructs;
-
-impl VisitorMut for Constructs {
-    type Break = ();
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        // DataFusion knows only the backslash.
-        if let Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } = expr
-            && let Some(escape) = escape_char.take()
-        {
-            **pattern = call("like_escape", [mem::replace(&mut **pattern, null()), Expr::value(escape)]);
-        }
-        if let Some(rewritten) = construct(expr) {
-            *expr = rewritten;
-        }
-        ControlFlow::Continue(())
-    }
-
-    /// `f(..) AS x` in FROM becomes `(SELECT unnest(f(..)) AS x) AS x`, whose arguments need not be constants.
-    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
-        let (name, args, alias) = match factor {
-            TableFactor::Table { name, args: Some(args), alias, with_ordinality: false, .. } => {
-                let plain = |arg: &FunctionArg| match arg {
-                    FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr.clone()),
-                    _ => None,
-                };
-                let Some(args) = args.args.iter().map(plain).collect() else { return ControlFlow::Continue(()) };
-                (last_part(name), args, alias)
-            }
-            TableFactor::UNNEST { array_exprs, alias, with_ordinality: false, .. } => {
-                ("unnest".into(), array_exprs.clone(), alias)
-            }
-            _ => return ControlFlow::Continue(()),
-        };
-        let expr = match name.as_str() {
-            "pg_get_keywords" => return ControlFlow::Continue(()),
-            "generate_series" => call("unnest", [call(&name, args)]),
-            _ => call(&name, args),
-        };
-        let alias =
-            alias.take().unwrap_or(TableAlias { explicit: true, name: quoted(name), columns: vec![], at: None });
-        let mut subquery = Box::new(syntax::query("SELECT 1"));
-        selects(&mut subquery.body)[0].projection = vec![SelectItem::ExprWithAlias { expr, alias: alias.name.clone() }];
-        *factor = TableFactor::Derived { lateral: false, subquery, alias: Some(alias), sample: None };
-        ControlFlow::Continue(())
-    }
-}
-
-fn construct(expr: &Expr) -> Option<Expr> {
-    let oid_of = |expr: &Expr, data_type| call(&type_name(data_type), [expr.clone()]);
-    let is_in = |expr: &Expr, right: &Expr, negated| match right {
-        Expr::Subquery(query) => {
-            Some(Expr::InSubquery { expr: Box::new(expr.clone()), subquery: query.clone(), negated })
-        }
-        _ => in_literal(expr, right, negated),
-    };
-    match expr {
-        Expr::Cast { expr, data_type: data_type @ DataType::Array(_), .. } => {
-            Some(cast(call("make_array", items(expr)?), data_type.clone()))
-        }
-        Expr::Cast { expr, data_type, .. } if is_name_type(data_type) => Some(oid_of(expr, data_type)),
-        Expr::Cast { expr, data_type, .. } => {
-            let textual = ["text", "varchar", "character varying", "name", "char", "bpchar"];
-            textual.contains(&type_name(data_type).as_str()).then(|| match unnested(expr) {
-                Expr::Cast { expr, data_type, .. } if is_name_type(data_type) => {
-                    call(&format!("{}out", type_name(data_type)), [oid_of(expr, data_type)])
-                }
-                other => cast(other.clone(), DataType::Text),
-            })
-        }
-        Expr::Identifier(name) if name.quote_style.is_none() && sql::identifier(name) == "current_schema" => {
-            Some(call("current_schema", []))
-        }
-        Expr::Function(function) => match &function.args {
-            FunctionArguments::Subquery(query) if last_part(&function.name) == "array" => {
-                Some(call(ARRAY_MARKER, [Expr::Subquery(query.clone())]))
-            }
-            _ => None,
-        },
-        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => is_in(left, right, false),
-        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => is_in(left, right, true),
-        Expr::BinaryOp { left, op: op @ (BinaryOperator::Eq | BinaryOperator::NotEq), right }
-            if matches!(**left, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
-                && PROCEDURE_COLUMNS.contains(&sql::column_name(left).as_str())
-                && right.to_string() == "0" =>
-        {
-            Some(Expr::BinaryOp { left: left.clone(), op: op.clone(), right: Box::new(text("-")) })
-        }
-        _ => None,
     }
 }

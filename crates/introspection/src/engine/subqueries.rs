@@ -5,7 +5,6 @@
 
 use std::{
     collections::HashMap,
-    hash::{Hash, Hasher},
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -15,12 +14,12 @@ use std::{
 
 use datafusion::{
     arrow::{
-        array::{Array, ArrayRef, new_empty_array},
+        array::{Array, ArrayRef, RecordBatch, new_empty_array},
         compute::{cast, concat},
-        datatypes::DataType,
+        datatypes::{DataType, Schema},
     },
     common::{
-        DataFusionError, ScalarValue,
+        DFSchema, DataFusionError, ScalarValue,
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
         utils::SingleRowListArrayBuilder,
     },
@@ -28,7 +27,7 @@ use datafusion::{
     execution::SessionState,
     logical_expr::{
         ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Subquery,
-        expr_rewriter::NamePreserver,
+        expr_rewriter::NamePreserver, utils::merge_schema,
     },
     physical_plan::collect,
 };
@@ -36,8 +35,9 @@ use model::{Error, SqlState};
 
 use super::{
     block_on,
-    calls::{any_arguments, for_each_row},
+    calls::{Unkeyed, any_arguments, for_each_row},
     output::raise,
+    scalars,
 };
 use crate::message::out_of_memory;
 
@@ -47,35 +47,48 @@ pub const ARRAY_MARKER: &str = "array_of_subquery";
 /// DataFusion's recursive functions find more for themselves when they need it.
 const STACK_BYTES: usize = 1 << 20;
 
-pub fn as_functions(plan: LogicalPlan, state: &Arc<SessionState>) -> Result<LogicalPlan> {
-    rewrite_expressions(plan, |expr, node| {
-        let function = |subquery, wanted, tested| function(subquery, wanted, tested, node, state);
-        let negated_if = |negated: bool, expr: Expr| if negated { !expr } else { expr };
+/// Settles the plan's calls, and turns its subqueries into functions.
+pub fn runnable(plan: LogicalPlan, state: &Arc<SessionState>) -> Result<LogicalPlan> {
+    let plan = rewrite_expressions(plan, |expr, inputs| {
+        let function = |subquery, wanted| function(subquery, wanted, inputs, state);
         Ok(Some(match expr {
             Expr::ScalarFunction(marker) if marker.name() == ARRAY_MARKER => match &marker.args[..] {
-                [Expr::ScalarSubquery(subquery)] => function(subquery, Wanted::Array, None)?,
+                [Expr::ScalarSubquery(subquery)] => function(subquery, Wanted::Array)?,
                 _ => return Ok(None),
             },
-            Expr::ScalarSubquery(subquery) => function(subquery, Wanted::Value, None)?,
-            Expr::Exists(exists) => negated_if(exists.negated, function(&exists.subquery, Wanted::Exists, None)?),
-            Expr::InSubquery(is_in) => {
-                negated_if(is_in.negated, function(&is_in.subquery, Wanted::Contains, Some(&is_in.expr))?)
-            }
-            _ => return Ok(None),
+            Expr::ScalarSubquery(subquery) => function(subquery, Wanted::Value)?,
+            Expr::Exists(exists) if exists.negated => !function(&exists.subquery, Wanted::Exists)?,
+            Expr::Exists(exists) => function(&exists.subquery, Wanted::Exists)?,
+            _ => return scalars::settle(expr, inputs),
         }))
-    })
+    })?;
+    // DataFusion leaves it to the rule that simplifies expressions to make a number of a LIMIT.
+    let as_number = |expr| {
+        let row = RecordBatch::try_new_with_options(
+            Schema::empty().into(),
+            Vec::new(),
+            &datafusion::arrow::array::RecordBatchOptions::new().with_row_count(Some(1)),
+        )?;
+        let value = state.create_physical_expr(expr, &DFSchema::empty())?.evaluate(&row)?.into_array(1)?;
+        Ok(Transformed::yes(Expr::Literal(ScalarValue::try_from_array(&value, 0)?, None)))
+    };
+    let plan = plan.transform_up(|node| match node {
+        LogicalPlan::Limit(_) => node.map_expressions(as_number),
+        _ => Ok(Transformed::no(node)),
+    });
+    Ok(plan?.data)
 }
 
-/// Columns keep their names. `replace` also gets the plan's node in which the expression stands.
+/// Columns keep their names. `replace` also gets the columns that the expression can see.
 fn rewrite_expressions(
     plan: LogicalPlan,
-    replace: impl Fn(&Expr, &LogicalPlan) -> Result<Option<Expr>>,
+    replace: impl Fn(&Expr, &DFSchema) -> Result<Option<Expr>>,
 ) -> Result<LogicalPlan> {
     let rewritten = plan.transform_up(|node| {
-        let (names, before) = (NamePreserver::new(&node), node.clone());
+        let (names, inputs) = (NamePreserver::new(&node), merge_schema(&node.inputs()));
         let node = node.map_expressions(|expr| {
             let name = names.save(&expr);
-            let step = |expr| Ok(replace(&expr, &before)?.map_or(Transformed::no(expr), Transformed::yes));
+            let step = |expr| Ok(replace(&expr, &inputs)?.map_or(Transformed::no(expr), Transformed::yes));
             Ok(expr.transform_down(step)?.update_data(|expr| name.restore(expr)))
         })?;
         if node.transformed { node.map_data(LogicalPlan::recompute_schema) } else { Ok(node) }
@@ -83,15 +96,9 @@ fn rewrite_expressions(
     Ok(rewritten?.data)
 }
 
-fn function(
-    subquery: &Subquery,
-    wanted: Wanted,
-    tested: Option<&Expr>,
-    node: &LogicalPlan,
-    state: &Arc<SessionState>,
-) -> Result<Expr> {
+fn function(subquery: &Subquery, wanted: Wanted, inputs: &DFSchema, state: &Arc<SessionState>) -> Result<Expr> {
     static NUMBER: AtomicUsize = AtomicUsize::new(0);
-    let plan = as_functions(LogicalPlan::clone(&subquery.subquery), state)?;
+    let plan = runnable(LogicalPlan::clone(&subquery.subquery), state)?;
     let mut outer = Vec::new();
     plan.apply(|node| {
         node.apply_expressions(|expr| {
@@ -105,17 +112,12 @@ fn function(
     })?;
     // A column that this node cannot see belongs to a query further out, and stays an outer one.
     let args = outer.iter().map(|expr| match expr {
-        Expr::OuterReferenceColumn(_, column)
-            if node.inputs().iter().any(|input| input.schema().has_column(column)) =>
-        {
-            Expr::Column(column.clone())
-        }
+        Expr::OuterReferenceColumn(_, column) if inputs.has_column(column) => Expr::Column(column.clone()),
         _ => expr.clone(),
     });
-    let args = args.chain(tested.cloned()).collect();
-    let (name, state) = (format!("subquery_{}", NUMBER.fetch_add(1, Relaxed)), state.clone());
-    let function = PerRow { name, signature: any_arguments(), plan, outer, wanted, state, known: Mutex::default() };
-    Ok(ScalarUDF::from(function).call(args))
+    let (args, name) = (args.collect(), format!("subquery_{}", NUMBER.fetch_add(1, Relaxed)));
+    let runs = Unkeyed(PerRow { plan, outer, wanted, state: state.clone(), known: Mutex::default() });
+    Ok(ScalarUDF::from(Function { name, signature: any_arguments(), runs }).call(args))
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -123,17 +125,20 @@ enum Wanted {
     Value,
     Array,
     Exists,
-    /// Whether the last argument is among the values.
-    Contains,
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Function {
+    /// No other has it.
+    name: String,
+    signature: Signature,
+    runs: Unkeyed<PerRow>,
 }
 
 #[derive(Debug)]
 struct PerRow {
-    /// No other has it.
-    name: String,
-    signature: Signature,
     plan: LogicalPlan,
-    /// What the first arguments stand for in `plan`.
+    /// What the arguments stand for in `plan`.
     outer: Vec<Expr>,
     wanted: Wanted,
     state: Arc<SessionState>,
@@ -145,8 +150,7 @@ impl PerRow {
         self.plan.schema().fields().first().map_or(DataType::Null, |field| field.data_type().clone())
     }
 
-    fn answer(&self, args: &[ScalarValue]) -> Result<ScalarValue> {
-        let (outer, tested) = args.split_at(self.outer.len());
+    fn answer(&self, outer: &[ScalarValue]) -> Result<ScalarValue> {
         let mut known = self.known.lock().expect("a panic ends the statement");
         if !known.contains_key(outer) {
             known.insert(outer.to_vec(), block_on(self.first_column(outer))??);
@@ -161,8 +165,6 @@ impl PerRow {
             ))),
             (Wanted::Array, _) => Ok(SingleRowListArrayBuilder::new(values.clone()).build_list_scalar()),
             (Wanted::Exists, rows) => Ok((rows > 0).into()),
-            (Wanted::Contains, 0) => Ok(false.into()),
-            (Wanted::Contains, _) => contains(values, &tested[0]).map(ScalarValue::from),
         }
     }
 
@@ -181,16 +183,7 @@ impl PerRow {
     }
 }
 
-/// As `IN` does, it gives NULL if only a NULL could have been equal.
-fn contains(values: &ArrayRef, tested: &ScalarValue) -> Result<Option<bool>> {
-    let is_number = values.data_type().is_numeric() || tested.data_type().is_numeric();
-    let ty = if is_number { DataType::Float64 } else { DataType::Utf8 };
-    let equal = datafusion::arrow::compute::kernels::cmp::eq(&cast(values, &ty)?, &tested.cast_to(&ty)?.to_scalar()?)?;
-    let found = equal.true_count() > 0;
-    Ok((found || equal.null_count() == 0).then_some(found))
-}
-
-impl ScalarUDFImpl for PerRow {
+impl ScalarUDFImpl for Function {
     fn name(&self) -> &str {
         &self.name
     }
@@ -200,35 +193,22 @@ impl ScalarUDFImpl for PerRow {
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(match self.wanted {
-            Wanted::Value => self.value_type(),
-            Wanted::Array => DataType::new_list(self.value_type(), true),
-            Wanted::Exists | Wanted::Contains => DataType::Boolean,
+        let runs = &self.runs.0;
+        Ok(match runs.wanted {
+            Wanted::Value => runs.value_type(),
+            Wanted::Array => DataType::new_list(runs.value_type(), true),
+            Wanted::Exists => DataType::Boolean,
         })
     }
 
     /// On a thread of its own, because one that is running a plan cannot wait for another.
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
         thread::scope(|scope| {
-            let work = || for_each_row(&args, |row| self.answer(row));
+            let work = || for_each_row(&args, |row| self.runs.0.answer(row));
             let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
             let thread = thread.map_err(|_| raise(out_of_memory()))?;
             thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
-    }
-}
-
-impl PartialEq for PerRow {
-    fn eq(&self, other: &Self) -> bool {
-        self.name == other.name
-    }
-}
-
-impl Eq for PerRow {}
-
-impl Hash for PerRow {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.name.hash(state);
     }
 }
 

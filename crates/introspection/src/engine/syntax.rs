@@ -67,7 +67,7 @@ pub fn cast(expr: Expr, data_type: DataType) -> Expr {
 pub fn call(name: &str, args: impl IntoIterator<Item = Expr>) -> Expr {
     let args = args.into_iter().map(|arg| FunctionArg::Unnamed(arg.into())).collect();
     Expr::Function(Function {
-        name: Ident::new(name).into(),
+        name: quoted(name).into(),
         args: FunctionArguments::List(FunctionArgumentList { args, duplicate_treatment: None, clauses: Vec::new() }),
         uses_odbc_syntax: false,
         parameters: FunctionArguments::None,

@@ -133,7 +133,7 @@ impl Connection {
         }
         self.session.fail();
         self.send_completed()?;
-        self.wire.send_error(&error)
+        self.wire.send_error(&self.admission.door.coordinator.with_node_names(&error))
     }
 
     async fn commit_and_ready(&mut self) -> Result<()> {

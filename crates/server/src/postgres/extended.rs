@@ -3,6 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use coordinator::Session;
+use expression::oids;
 use memory::{Account, Reservation};
 use model::{Error, Result, SqlState, Type, Value};
 use pgwire::messages::{
@@ -135,7 +136,8 @@ impl Connection {
         };
         let with_oid = |(at, ty): (usize, Type)| match declared.get(at) {
             Some(Some(declared)) => (type_oids[at], *declared),
-            _ => (types::oid(ty), types::without_modifier(ty)),
+            // A parameter has no length or scale: `price = $1` must not round `$1` to the price's cents.
+            _ => (oids::oid(ty), oids::without_modifier(ty)),
         };
         let parameters: Vec<_> = types.into_iter().enumerate().map(with_oid).collect();
 
@@ -245,7 +247,7 @@ impl Connection {
         };
         let Some(answer) = self.execute(&parsed, parameters, formats).await? else { return Ok(Progress::Done) };
         // The client will read the rows by the description that it was given, perhaps of a table since dropped.
-        let oid = |(_, ty): &(String, Type)| types::oid(*ty);
+        let oid = |(_, ty): &(String, Type)| oids::oid(*ty);
         if !answer.columns.iter().map(oid).eq(statement.columns.iter().flatten().map(oid)) {
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
         }

@@ -49,9 +49,6 @@ const STARTUP_WAIT: Duration = Duration::from_secs(30);
 const REFUSAL_LOGGED_EVERY: Duration = Duration::from_secs(1);
 const REFUSAL_BYTES: usize = 128;
 
-/// Accepting fails when the node is out of file descriptors, and would fail again at once.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-
 pub struct FrontDoor {
     coordinator: Arc<Coordinator>,
     governor: Arc<Governor>,
@@ -85,21 +82,14 @@ impl FrontDoor {
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
         let lobby = Lobby::new(self.session_limit(), STARTUP_WAIT);
         loop {
-            match listener.accept().await {
-                Ok((socket, from)) => {
-                    let (door, place) = (self.clone(), lobby.enter(from.ip()).await);
-                    tokio::spawn(async move {
-                        let greeting = Box::pin(startup::greet(door, socket, from.ip()));
-                        if let Some(connection) = place.hold_for(greeting).await.flatten() {
-                            connection.converse().await;
-                        }
-                    });
+            let (socket, from) = transport::accept(&listener).await;
+            let (door, place) = (self.clone(), lobby.enter(from).await);
+            tokio::spawn(async move {
+                let greeting = Box::pin(startup::greet(door, socket, from));
+                if let Some(connection) = place.hold_for(greeting).await.flatten() {
+                    connection.converse().await;
                 }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a client");
-                    tokio::time::sleep(ACCEPT_PAUSE).await;
-                }
-            }
+            });
         }
     }
 

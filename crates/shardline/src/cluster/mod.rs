@@ -8,11 +8,13 @@ mod readiness;
 
 use std::{
     num::NonZeroUsize,
+    panic::{AssertUnwindSafe, resume_unwind},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use futures::FutureExt;
 use layout::Directory;
 pub use layout::Layout;
 use process::Started;
@@ -114,13 +116,13 @@ pub async fn while_up<T>(arguments: Up, work: impl AsyncFnOnce(&Layout) -> Resul
     let dir = arguments.dir.clone();
     let layout = up(arguments).await?;
     let outcome = tokio::select! {
-        outcome = work(&layout) => outcome.map(Some),
-        _ = interrupt.recv() => Ok(None),
-        _ = terminate.recv() => Ok(None),
-        _ = hangup.recv() => Ok(None),
+        outcome = AssertUnwindSafe(work(&layout)).catch_unwind() => Some(outcome),
+        _ = interrupt.recv() => None,
+        _ = terminate.recv() => None,
+        _ = hangup.recv() => None,
     };
     down(&dir).await?;
-    outcome
+    outcome.map(|outcome| outcome.unwrap_or_else(|panic| resume_unwind(panic))).transpose()
 }
 
 pub async fn up(arguments: Up) -> Result<Layout> {

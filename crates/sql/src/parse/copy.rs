@@ -139,18 +139,7 @@ fn checked(given: &Options) -> Result<CopyOptions> {
         Some(other) => return Err(invalid(&format!("COPY format \"{other}\" not recognized"))),
     };
     let csv = format == CopyFormat::Csv;
-    let (delimiter, null) = if csv { (b',', "") } else { (b'\t', "\\N") };
-    let mut options = CopyOptions {
-        format,
-        delimiter,
-        null: null.into(),
-        header: false,
-        quote: b'"',
-        escape: b'"',
-        force_quote: ForceQuote::None,
-        force_null: Vec::new(),
-        force_not_null: Vec::new(),
-    };
+    let mut options = CopyOptions::of(format);
     let mut escape = None;
     for (name, value) in given {
         let text = || value.as_deref().ok_or_else(|| syntax(format!("{name} requires a parameter")));

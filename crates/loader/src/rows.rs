@@ -1,0 +1,100 @@
+//! The rows of a table or a query, as they come out of a cluster for an export or a backup.
+
+use std::{pin::Pin, sync::Arc};
+
+use anyhow::{Result, ensure};
+use arrow::array::RecordBatch;
+use expression::TimeZone;
+use futures::{Stream, TryStreamExt, stream};
+use interchange::{Chunk, Cutter, Parser, Tuples};
+use model::{FullName, TableColumn, Type};
+use sql::{CopyFormat, CopyOptions};
+use tokio::task::spawn_blocking;
+use tokio_postgres::CopyOutStream;
+
+use crate::{
+    connection::{Connection, literal, refusal},
+    explained,
+};
+
+/// Chunks that are being parsed while the one before is written.
+const CHUNKS_AHEAD: usize = 4;
+
+pub struct Rows {
+    pub columns: Vec<TableColumn>,
+    /// The COPY statements that give them.
+    pub statements: Vec<String>,
+    /// The catalog's count, for a table.
+    pub expected: Option<u64>,
+}
+
+impl Rows {
+    pub async fn of_query(connection: &Connection, query: &str) -> Result<Self> {
+        let columns = connection.columns(query).await?;
+        for (at, TableColumn { name, .. }) in columns.iter().enumerate() {
+            let is_first = columns[..at].iter().all(|earlier| earlier.name != *name);
+            ensure!(is_first, "the query has two columns called \"{name}\". Give one another name with AS");
+        }
+        Ok(Self { columns, statements: vec![format!("COPY ({query}\n) TO STDOUT (FORMAT binary)")], expected: None })
+    }
+
+    /// A node keeps a whole answer on its disk before it sends any, so a large table is asked for a few shards at a time.
+    pub async fn of_relation(connection: &Connection, name: &FullName, part_bytes: u64) -> Result<Self> {
+        let quoted = sql::quote_full_name(name);
+        let mut rows = Self::of_query(connection, &format!("SELECT * FROM {quoted}")).await?;
+        let sql = format!(
+            "SELECT rows, bytes, distribution, (SELECT count(DISTINCT shard) FROM shardline.shards) \
+             FROM shardline.tables WHERE schema = {} AND name = {}",
+            literal(&name.schema),
+            literal(&name.name)
+        );
+        if let Some([count, bytes, distribution, shards]) = connection.rows(&sql).await?.pop() {
+            rows.expected = Some(count.parse()?);
+            let parts = bytes.parse::<u64>()?.div_ceil(part_bytes.max(1)).min(shards.parse()?);
+            if parts > 1 && distribution != "REPLICATED" {
+                let copy = |part| format!("COPY {quoted} TO STDOUT (FORMAT binary, PART '{part}/{parts}')");
+                rows.statements = (1..=parts).map(copy).collect();
+            }
+        }
+        Ok(rows)
+    }
+
+    pub async fn batches(
+        &self,
+        connection: &Connection,
+        sql: &str,
+    ) -> Result<impl Stream<Item = Result<RecordBatch>> + use<>> {
+        // A quotient may have two more places than a column of `numeric`, and is rounded to those.
+        let declared = |column: &TableColumn| match column.ty {
+            Type::Numeric(numeric) => {
+                TableColumn { ty: Type::numeric(numeric.precision, numeric.scale), ..column.clone() }
+            }
+            _ => column.clone(),
+        };
+        let parser = Arc::new(Parser {
+            origin: "the answer".into(),
+            table: String::new(),
+            columns: self.columns.iter().map(declared).collect(),
+            options: CopyOptions::of(CopyFormat::Binary),
+            time_zone: TimeZone::default(),
+        });
+        let messages = Box::pin(connection.client.copy_out(sql).await.map_err(refusal)?);
+        let cut = |(mut messages, tuples): (Pin<Box<CopyOutStream>>, Option<Tuples>)| async {
+            let Some(mut tuples) = tuples else { return anyhow::Ok(None) };
+            while let Some(message) = messages.try_next().await.map_err(refusal)? {
+                tuples.push(&message);
+                if let Some(chunk) = tuples.next_chunk()? {
+                    return Ok(Some((chunk, (messages, Some(tuples)))));
+                }
+            }
+            Ok(Some((tuples.finish()?, (messages, None))))
+        };
+        let parse = move |chunk: Chunk| {
+            let parser = parser.clone();
+            let parsed = spawn_blocking(move || parser.parse(&chunk));
+            async { parsed.await?.map_err(explained) }
+        };
+        let tuples = Tuples::new("the answer", self.columns.len());
+        Ok(stream::try_unfold((messages, Some(tuples)), cut).map_ok(parse).try_buffered(CHUNKS_AHEAD))
+    }
+}
