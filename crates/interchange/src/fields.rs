@@ -58,6 +58,14 @@ impl<'a> Fields<'a> {
             self.rest = line.get(close + 2..);
             return Ok(Field::Text(&line[1..close]));
         }
+        if line[0] == quote
+            && quote == escape
+            && let Some((end, length)) = self.undouble_quotes(line)
+            && line.get(end).is_none_or(|&next| next == delimiter)
+        {
+            self.rest = line.get(end + 1..);
+            return Ok(Field::Text(&self.scratch[..length]));
+        }
 
         self.scratch.clear();
         let (mut at, mut inside) = (0, false);
@@ -81,6 +89,24 @@ impl<'a> Fields<'a> {
         }
         self.rest = line.get(at + 1..);
         Ok(Field::Text(&self.scratch))
+    }
+
+    /// Copies what the quote at the start of `line` encloses to `scratch`, with no branch for a doubled quote. Gives the
+    /// place after the closing quote, and the length of the copy.
+    fn undouble_quotes(&mut self, line: &[u8]) -> Option<(usize, usize)> {
+        self.scratch.resize(self.scratch.len().max(line.len()), 0);
+        let (quote, copy) = (line[0], &mut self.scratch[..]);
+        let (mut length, mut odd_quotes) = (0, 0);
+        for (at, &byte) in line.iter().enumerate().skip(1) {
+            let quotes = usize::from(byte == quote);
+            if odd_quotes > quotes {
+                return Some((at, length));
+            }
+            odd_quotes ^= quotes;
+            copy[length] = byte;
+            length += 1 - odd_quotes;
+        }
+        (odd_quotes == 1).then_some((line.len(), length))
     }
 
     /// NULL is recognised before escapes are undone, so that `\N` is NULL and `\\N` is not.

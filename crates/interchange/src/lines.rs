@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
-use memchr::{memchr_iter, memchr2};
+use memchr::{memchr, memchr_iter, memchr2};
 use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState};
 use sql::{CopyFormat, CopyOptions};
 
@@ -77,6 +77,9 @@ impl Lines {
 
     fn find_newline(&mut self) -> Option<usize> {
         let CopyOptions { format, quote, escape, .. } = self.options;
+        if format == CopyFormat::Csv && quote == escape {
+            return self.find_newline_after_even_quotes(quote);
+        }
         loop {
             let rest = &self.buffer[self.searched..];
             let found = match (format, self.quoted) {
@@ -91,11 +94,26 @@ impl Lines {
             self.searched += found;
             match self.buffer[self.searched] {
                 b'\n' => return Some(self.searched),
-                // A doubled quote closes and opens again, which comes to the same.
                 byte if format == CopyFormat::Csv && byte == quote => self.quoted = !self.quoted,
                 // An escape hides the next byte, which may not have come yet.
                 _ if self.searched + 1 == self.buffer.len() => return None,
                 _ => self.searched += 1,
+            }
+            self.searched += 1;
+        }
+    }
+
+    /// A doubled quote closes and opens again, which comes to the same. JSON has one every few bytes, and counting them
+    /// is far quicker than stopping at each.
+    fn find_newline_after_even_quotes(&mut self, quote: u8) -> Option<usize> {
+        loop {
+            let rest = &self.buffer[self.searched..];
+            let newline = memchr(b'\n', rest);
+            let before = &rest[..newline.unwrap_or(rest.len())];
+            self.quoted ^= memchr_iter(quote, before).count() % 2 == 1;
+            self.searched += before.len();
+            if newline.is_none() || !self.quoted {
+                return newline.map(|_| self.searched);
             }
             self.searched += 1;
         }

@@ -78,6 +78,17 @@ fn quotes_hide_delimiters_and_line_ends() {
 }
 
 #[test]
+fn every_mix_of_quotes_delimiters_and_line_ends_comes_back() {
+    for number in 0..4usize.pow(5) {
+        let value: String = (0..5).map(|at| ["\"", ",", "\n", "a"][number >> (2 * at) & 3]).collect();
+        let field = format!("\"{}\"", value.replace('"', "\"\""));
+        let rows = read(&csv(), format!("{field},{field}\n{field}x,\"\"\"\"")).unwrap();
+        assert_eq!(rows, [format!("{value}|{value}"), format!("{value}x|\"")]);
+    }
+    assert!(read(&csv(), "a,\"b\"\"").is_err());
+}
+
+#[test]
 fn the_escape_may_differ_from_the_quote() {
     let options = CopyOptions { delimiter: b';', quote: b'\'', escape: b'\\', ..csv() };
     assert_eq!(read(&options, "'it\\'s\n';'\\\\'\n\\x;'a\\b''c'\n").unwrap(), ["it's\n|\\", "\\x|a\\bc"]);
