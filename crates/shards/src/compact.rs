@@ -24,6 +24,10 @@ use crate::{
 /// Each round is a commit, and finds more to merge the longer it has waited.
 const REST: Duration = Duration::from_secs(2);
 
+/// One load leaves every node with the same merge to do. A large cluster rests longer, so that they do not all take
+/// the cores and the catalog's leader in the same second.
+const REST_PER_NODE: Duration = Duration::from_millis(50);
+
 /// A segment is rewritten once one row in this many is deleted. That costs at most four rows written for each one dropped.
 const DECAYED_ONE_IN: u64 = 5;
 
@@ -55,8 +59,8 @@ impl Shards {
     pub(crate) async fn compact_shards(&self, pace: Pace) -> Infallible {
         let (mut tidy, mut idle_at) = (Tidy::new(), None);
         loop {
-            // Nodes that started together must not all commit together.
-            sleep(REST.mul_f64(rand::random_range(0.5..1.5))).await;
+            let rest = REST.max(REST_PER_NODE * self.0.catalog.latest().members().len() as u32);
+            sleep(rest.mul_f64(rand::random_range(0.5..1.5))).await;
             let tables = self.0.catalog.latest();
             if idle_at.replace(tables.version()) == Some(tables.version()) {
                 continue;
