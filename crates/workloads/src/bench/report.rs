@@ -5,6 +5,9 @@ use crate::Query;
 
 pub const CLASSES: [&str; 3] = ["short", "medium", "heavy"];
 
+/// For this long after an event, a query may still be the first to meet what it has changed.
+const AFTERMATH: Duration = Duration::from_secs(10);
+
 pub struct Outcome {
     pub query: Arc<Query>,
     pub verdict: Verdict,
@@ -30,7 +33,10 @@ pub fn report(phases: &[Phase], outcomes: &[Outcome], marks: &[Mark]) {
         println!("{count} like {} at {:.0} s: {trouble}", first.query.name, first.due.as_secs_f64());
     }
     for Mark { from, to, note, .. } in marks {
-        println!("from {:.1} s to {:.1} s: {note}", from.as_secs_f64(), to.as_secs_f64());
+        let met = outcomes.iter().filter(|one| one.due <= *to + AFTERMATH && one.due + one.wait >= *from);
+        let longest = met.map(Outcome::seconds).fold(0.0, f64::max);
+        let (from, to) = (from.as_secs_f64(), to.as_secs_f64());
+        println!("from {from:.1} s to {to:.1} s: {note}; the longest wait around it was {longest:.2} s");
     }
 
     println!(
