@@ -28,4 +28,4 @@ other keys split its rows. With that mended, query 20 shuffles both sides, and i
 We took that trade: the old plan put about 20 MB on one link, which is six seconds at 25 Mbit/s.
 
 The same 672 arrivals then gave 3.0, 3.8 and 5.8 s, but on a quieter machine than before, so not all of that gain is this change's. Short queries still miss their aim.
-Not yet tried: fewer heavy slots, and fewer stages for short queries, each of whose steps waits for one of 32 cores among 400 busy processes.
+[Entry 146](146-threads-that-give-way.md) found the cause.
