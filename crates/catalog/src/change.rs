@@ -34,7 +34,8 @@ pub enum Change {
         replace: bool,
     },
     DropView(FullName),
-    /// Each must lie within one shard, straddle none of its cuts, and be held by a majority of its copies, or the commit fails with `STALE_HOLDERS`.
+    /// Each must lie within one shard, straddle none of its cuts, and be held by a majority of its copies, or the commit
+    /// fails with `STALE_HOLDERS`.
     AddSegments(Vec<Segment>),
     /// Adds a transaction's deletion vectors, which share no row with those committed up to `checked`. If a later one
     /// might, the commit fails with `UNCHECKED_DELETIONS`. If it surely does, or the table was truncated, with 40001.

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use model::{Error, Result, SqlState};
+use model::{Error, NodeId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -21,6 +21,9 @@ const LOAN_LASTS: Duration = Duration::from_secs(1);
 
 /// After a leader has dropped a claim, the voters need a moment to agree on the next.
 const RECLAIM_PAUSE: Duration = Duration::from_millis(50);
+
+/// How often a claim makes sure that it is still before the leader.
+const LEADER_CHECK_EVERY: Duration = Duration::from_millis(200);
 
 /// Dropping it gives it back. Slots only bound the load: no answer's correctness rests on them.
 pub struct Slot {
@@ -122,8 +125,13 @@ impl Keeper {
         loop {
             if let Some(leader) = self.node.client.leader() {
                 let channel = self.node.transport.open(leader, Service::Slots);
-                if let Ok(Some(refusal)) = self.claim(channel).await {
-                    return self.tell(Err(refusal));
+                let replaced = replaced(self.node.clone(), leader);
+                tokio::select! {
+                    biased;
+                    ended = self.claim(channel) => if let Ok(Some(refusal)) = ended {
+                        return self.tell(Err(refusal));
+                    },
+                    () = replaced => {}
                 }
                 sleep(RECLAIM_PAUSE).await;
             }
@@ -159,5 +167,12 @@ impl Keeper {
             // A waiter that has left is about to end this task.
             let _ = waiter.send(outcome);
         }
+    }
+}
+
+/// A deposed leader that cannot hear goes on talking, so its connection may outlive its term by seconds.
+async fn replaced(node: Arc<Node>, leader: NodeId) {
+    while node.client.leader().is_none_or(|latest| latest == leader) {
+        sleep(LEADER_CHECK_EVERY).await;
     }
 }
