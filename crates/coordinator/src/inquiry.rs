@@ -4,13 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use catalog::Catalog;
 use futures::{Stream, StreamExt, stream};
+use memory::Governor;
 use model::{Error, NodeId, QueryId, Result, ShardId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 use transport::{Service, Transport};
 
 use crate::{
-    Coordinator,
+    Coordinator, Vitals,
     history::{History, Selection},
     skew,
 };
@@ -28,15 +29,17 @@ pub enum Question {
     Entries(Selection),
     Habits { limit_bytes: usize },
     RowsIn(Vec<ShardId>),
+    Vitals,
     Cancel { id: QueryId, only_of: Option<String> },
 }
 
-pub fn serve(transport: &Transport, history: Arc<History>, catalog: Catalog) {
+pub fn serve(transport: &Transport, history: Arc<History>, catalog: Catalog, governor: Arc<Governor>) {
     transport.serve_calls(Service::History, move |_, question| {
         std::future::ready(match question {
             Question::Entries(selection) => Ok(model::encode(&history.entries(selection))),
             Question::Habits { limit_bytes } => Ok(model::encode(&history.habits.latest(limit_bytes))),
             Question::RowsIn(shards) => Ok(model::encode(&skew::rows_in(&catalog, &shards))),
+            Question::Vitals => Ok(model::encode(&vec![(catalog.me(), Vitals::of(&governor))])),
             Question::Cancel { id, only_of } => history.cancel(id, only_of.as_deref()).map(|()| model::encode(&())),
         })
     });

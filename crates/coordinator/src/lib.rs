@@ -85,10 +85,9 @@ impl Coordinator {
         governor: Arc<Governor>,
         lanes: usize,
     ) -> Arc<Self> {
-        Vitals::serve(&transport, governor.clone());
         let turnstile = Turnstile::new(transport.has_secret());
         let history = History::new(catalog.me());
-        inquiry::serve(&transport, history.clone(), catalog.clone());
+        inquiry::serve(&transport, history.clone(), catalog.clone(), governor.clone());
         Arc::new(Self {
             uncommitted: governor.account(),
             transport,

@@ -47,7 +47,7 @@ pub async fn bind(
         for name in &named {
             match name.as_str() {
                 "moves" => heard.moves = node.catalog.progress().await?,
-                "memory" => heard.vitals = Vitals::gather(&node.transport, nodes.clone()).await,
+                "memory" => heard.vitals = node.gather(&nodes, || Question::Vitals).await,
                 "tables" if skew => heard.skews = skew::measure(node, view).await,
                 "advice" => heard.advice = advice::advise(scope, view, &nodes).await?,
                 "queries" => {

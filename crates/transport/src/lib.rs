@@ -56,11 +56,10 @@ pub enum Service {
     History,
     /// Claims on the slots that statements run in. It shares Raft's connection too.
     Slots,
-    Vitals,
 }
 
 impl Service {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 8] = [
         Self::Raft,
         Self::Catalog,
         Self::Join,
@@ -69,7 +68,6 @@ impl Service {
         Self::Heartbeat,
         Self::History,
         Self::Slots,
-        Self::Vitals,
     ];
 
     fn is_urgent(self) -> bool {
