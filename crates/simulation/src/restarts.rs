@@ -40,6 +40,41 @@ fn the_cluster_comes_back_whenever_all_nodes_restart() {
     Runner::new(0..32).expect_no_failure(run);
 }
 
+/// Whoever sees a node serve may empty the next disk.
+#[test]
+fn a_wiped_node_serves_only_once_its_old_vote_is_gone() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, [3, 6][seed as usize % 2]);
+        cluster.longest_disk_wait = Duration::from_millis(50);
+        cluster.cut_power(2);
+        cluster.wipe(2);
+        cluster.start(2);
+        cluster.await_all_up();
+        let old_votes = cluster.execute(2, "SELECT id FROM shardline.nodes WHERE is_voter AND state = 'replaced'");
+        assert!(old_votes.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn three_voters_of_five_that_remember_start_beside_two_empty_disks() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 5);
+        // Of the three that have the view, only node 3 will remember.
+        cluster.isolate(&[4, 5]);
+        cluster.execute(1, "CREATE VIEW v AS SELECT 1").unwrap();
+        cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.heal();
+        for machine in [1, 2] {
+            if seed % 2 == 0 { cluster.wipe(machine) } else { cluster.lose_catalog(machine) }
+        }
+        [1, 2, 4, 5].into_iter().for_each(|machine| cluster.start(machine));
+        assert!(!cluster.run_until(LONGEST_START, |cluster| cluster.is_up(4)), "it did not wait for node 3");
+        cluster.start(3);
+        cluster.await_all_up();
+        cluster.execute(4, "SELECT * FROM v").unwrap();
+    });
+}
+
 fn run(seed: u64, root: &Path) {
     let mut cluster = Cluster::found(seed, root, MACHINES.0 + seed as usize % (MACHINES.1 - MACHINES.0 + 1));
     cluster.longest_disk_wait = Duration::from_millis(*[2, 10, 50].choose(&mut cluster.random).unwrap());
