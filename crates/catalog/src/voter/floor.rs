@@ -98,9 +98,11 @@ impl Floor {
             silent == 0 || silent + usize::from(is_doubted) <= voters.len() / 2
         };
         let configurations = latest_voters(own, others).membership().get_joint_config();
+        // A leader that has just given up its vote may have the longest log. It cannot stand, so nobody could reach that.
+        let votes = |(witness, _): &(&NodeId, &Testimony)| configurations.iter().any(|voters| voters.contains(witness));
         (!configurations.is_empty() && configurations.iter().all(is_met)).then(|| Self {
             vote: others.values().filter_map(|other| other.vote).max_by_key(|vote| vote.leader_id),
-            last_log: others.values().filter_map(|other| other.last_log).max(),
+            last_log: others.iter().filter(votes).filter_map(|(_, other)| other.last_log).max(),
         })
     }
 
@@ -196,6 +198,13 @@ mod tests {
     fn a_disk_from_a_smaller_cluster_must_ask_the_present_voters() {
         let others = BTreeMap::from([(NodeId(1), testimony(0b11111, 2, 200))]);
         assert_eq!(Floor::learn(NodeId(0), &testimony(0b11, 1, 100), &others), None);
+    }
+
+    #[test]
+    fn the_log_of_a_node_without_a_vote_sets_no_floor() {
+        let others = [(1, 100), (2, 101), (3, 107)].map(|(node, index)| (NodeId(node), testimony(0b111, 2, index)));
+        let floor = Floor::learn(NodeId(0), &testimony(0b111, 2, 100), &others.into()).unwrap();
+        assert_eq!(floor.last_log, entry(2, 101));
     }
 
     #[test]

@@ -195,7 +195,8 @@ impl Seat {
                         voter.raft.vote(VoteRequest::new(vote, last_log)).await.map_err(Error::internal)?;
                     }
                 }
-                tracing::info!(%own, floor = ?*voter.floor.lock(), others = summary(&others), "no leader calls");
+                let floor = voter.floor.lock().last_log.map(tracing::field::display);
+                tracing::info!(%own, floor, others = summary(&others), "no leader calls");
                 learned = Instant::now();
             }
             sleep(PAUSE).await;
