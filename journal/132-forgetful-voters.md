@@ -50,3 +50,4 @@ error that names no term, and a pre-vote raises none, so it asks in the same ter
 Now a voter without a leader takes on the highest vote that its witnesses have. `the_only_voter_that_may_stand_catches_up_with_the_others_term` hangs
 without that. **We have not shown that this was the cause of those two runs,** and eight local clusters that were wiped, drained, grown and killed in a loop
 never hung. A voter without a leader now logs every witness's term and log, so that another case would explain itself.
+[Entry 184](184-restarts.md) finds this deadlock in the simulation, and two more.

@@ -17,6 +17,7 @@ long as one transaction stays open. A user has a random id, so that a new user o
 | **ask the leader, one call at a time for all who wait, for at most a second** | an old password gets in on a node that is cut off |
 
 Such a login is marked, and is void as soon as the node hears of another verifier. It could not have taken a snapshot before that.
+A second proved too short: see [entry 183](183-late-and-wrong-errors.md).
 
 ## SCRAM
 pgwire has a server side of SCRAM, which we meant to use. It wants the *salted password*, which is enough to log in with, and it compares

@@ -134,6 +134,8 @@ fn a_node_that_cannot_send_costs_a_short_delay() {
 fn a_node_that_cannot_hear_costs_a_short_delay() {
     let fault = |seed, root: &Path| one_node_fails(seed, root, |c, node| c.cut(&c.machines(), &[node]));
     Runner::new(0..8).expect_no_failure(fault);
+    // In this one a statement once waited for its slot until the deaf leader hung up.
+    Runner::new(89..90).expect_no_failure(fault);
 }
 
 #[test]
