@@ -4,7 +4,7 @@ Five small cases in which no row was wrong, but a client was told something untr
 figures were only reasoned about.
 
 ## "Wrong password", for the right one
-The independent check saw a healthy node refuse a new user three times. The two records that we still had showed the same wait, 1.01 s.
+The independent check saw a healthy node refuse a new user three times. All three records show the same wait, 1.01 s.
 That was the login's wait for the leader. After it, the node went by the users that it last knew. But the failure of *another* node can cost 5 s.
 
 | Option | |

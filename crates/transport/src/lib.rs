@@ -59,16 +59,8 @@ pub enum Service {
 }
 
 impl Service {
-    const ALL: [Self; 8] = [
-        Self::Raft,
-        Self::Catalog,
-        Self::Join,
-        Self::Shards,
-        Self::Query,
-        Self::Heartbeat,
-        Self::History,
-        Self::Slots,
-    ];
+    const ALL: [Self; 8] =
+        [Self::Raft, Self::Catalog, Self::Join, Self::Shards, Self::Query, Self::Heartbeat, Self::History, Self::Slots];
 
     fn is_urgent(self) -> bool {
         matches!(self, Self::Raft | Self::Heartbeat | Self::Slots)
