@@ -3,8 +3,14 @@
 /// No row, or no group.
 pub const NONE: u32 = u32::MAX;
 
+/// The code of a join key that can match nothing.
+pub const NO_CODE: u64 = u64::MAX;
+
 /// Four codes in five are then the first in their bucket.
 const BUCKETS_PER_ENTRY: usize = 2;
+
+/// So many of the first codes of a batch tell whether equal ones come in runs.
+const SAMPLED_CODES: usize = 32;
 
 /// Each bucket is a list of entries. It is never resized behind its owner's back.
 ///
@@ -13,9 +19,15 @@ const BUCKETS_PER_ENTRY: usize = 2;
 pub struct Buckets {
     spread: Spread,
     heads: Vec<u32>,
-    /// For each entry, its code and the next entry in its bucket.
-    codes: Vec<u64>,
-    links: Vec<u32>,
+    entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct Entry {
+    code: u64,
+    /// The next in its bucket.
+    link: u32,
 }
 
 /// How codes are spread over some places: buckets, or the bits of a sieve.
@@ -66,16 +78,16 @@ pub fn positions_where<T>(items: impl ExactSizeIterator<Item = T>, mut passes: i
 }
 
 impl Buckets {
-    pub const ENTRY_BYTES: usize = (BUCKETS_PER_ENTRY + 1) * size_of::<u32>() + size_of::<u64>();
+    pub const ENTRY_BYTES: usize = BUCKETS_PER_ENTRY * size_of::<u32>() + size_of::<Entry>();
 
     /// Has room for no entry until it grows.
     pub fn empty() -> Self {
-        Self::unlinked(0, (Spread::Scattered, 1))
+        Self::unlinked(0, Self::scattered_over(0))
     }
 
     /// With entries that are in no bucket until `link` puts them there.
     pub fn unlinked(entries: usize, (spread, buckets): (Spread, usize)) -> Self {
-        Self { spread, heads: vec![NONE; buckets], codes: vec![0; entries], links: vec![0; entries] }
+        Self { spread, heads: vec![NONE; buckets], entries: vec![Entry { code: 0, link: 0 }; entries] }
     }
 
     pub fn scattered_over(entries: usize) -> (Spread, usize) {
@@ -83,40 +95,50 @@ impl Buckets {
     }
 
     pub fn held_bytes(&self) -> usize {
-        (self.heads.len() + self.links.capacity()) * size_of::<u32>() + self.codes.capacity() * size_of::<u64>()
+        size_of_val(self.heads.as_slice()) + self.entries.capacity() * size_of::<Entry>()
     }
 
     /// Only for a table that is filled by `find_or_add`.
     pub fn grow(&mut self, entries: usize) {
         self.heads = Vec::new();
-        self.codes.reserve_exact(entries - self.codes.len());
-        self.links.reserve_exact(entries - self.links.len());
+        self.entries.reserve_exact(entries - self.entries.len());
         let (spread, buckets) = Self::scattered_over(entries);
         let mut heads = vec![NONE; buckets];
-        for (entry, (&code, link)) in self.codes.iter().zip(&mut self.links).enumerate() {
-            *link = std::mem::replace(&mut heads[spread.place(code, buckets)], entry as u32);
+        for (number, entry) in self.entries.iter_mut().enumerate() {
+            entry.link = std::mem::replace(&mut heads[spread.place(entry.code, buckets)], number as u32);
         }
         self.heads = heads;
     }
 
-    /// The first entry in each code's bucket. The loads do not depend on one another, so their cache misses overlap.
-    pub fn heads(&self, codes: &[u64]) -> Vec<u32> {
-        let (spread, heads) = (self.spread, self.heads.as_slice());
-        codes.iter().map(move |&code| heads[spread.place(code, heads.len())]).collect()
+    /// Each code's entry, or `NONE`. If equal codes come in runs, as the lines of an order do, each run is sought once.
+    pub fn find(&self, codes: &[u64]) -> Vec<u32> {
+        if codes.windows(2).take(SAMPLED_CODES).filter(|pair| pair[0] == pair[1]).count() <= SAMPLED_CODES / 2 {
+            return self.find_each(codes);
+        }
+        let (mut distinct, mut last_run, mut last_code) = (vec![0; codes.len()], 0, codes[0]);
+        let mut runs = vec![0; codes.len()];
+        for (run, &code) in runs.iter_mut().zip(codes) {
+            last_run += usize::from(code != last_code);
+            (distinct[last_run], last_code, *run) = (code, code, last_run as u32);
+        }
+        let found = self.find_each(&distinct[..=last_run]);
+        runs.iter_mut().for_each(|run| *run = found[*run as usize]);
+        runs
     }
 
-    /// Each code's entry, or `NONE`. The codes that have not arrived all take one step at a time, with no branch.
-    pub fn find(&self, codes: &[u64]) -> Vec<u32> {
-        let (mut found, stored) = (self.heads(codes), self.codes.as_slice());
-        let Some(last) = stored.len().checked_sub(1) else { return found };
-        let is_other = move |entry: u32, code: u64| (entry != NONE) & (stored[last.min(entry as usize)] != code);
-        let mut open = positions_where(found.iter().zip(codes), |(&entry, &code)| is_other(entry, code));
+    /// All codes that have not arrived take one step at a time. No load waits for another, so cache misses overlap.
+    fn find_each(&self, codes: &[u64]) -> Vec<u32> {
+        let (spread, heads, entries) = (self.spread, self.heads.as_slice(), self.entries.as_slice());
+        let mut found: Vec<_> = codes.iter().map(move |&code| heads[spread.place(code, heads.len())]).collect();
+        let Some(last) = entries.len().checked_sub(1) else { return found };
+        let is_other = move |at: u32, code: u64| (at != NONE) & ({ entries[last.min(at as usize)].code } != code);
+        let mut open = positions_where(found.iter().zip(codes), |(&at, &code)| is_other(at, code));
         while !open.is_empty() {
-            let mut count = 0;
-            for at in 0..open.len() {
-                let row = open[at] as usize;
-                found[row] = self.links[found[row] as usize];
-                open[count] = row as u32;
+            let (rows, found, mut count) = (open.as_mut_slice(), &mut found[..codes.len()], 0);
+            for at in 0..rows.len() {
+                let row = rows[at] as usize;
+                found[row] = entries[found[row] as usize].link;
+                rows[count] = row as u32;
                 count += usize::from(is_other(found[row], codes[row]));
             }
             open.truncate(count);
@@ -126,48 +148,63 @@ impl Buckets {
 
     /// Each code's entry, and the rows whose codes were new. Those get the next entries, in order.
     pub fn find_or_add(&mut self, codes: &[u64]) -> (Vec<u32>, Vec<u32>) {
-        let (mut found, first_new) = (self.find(codes), self.codes.len() as u32);
-        if found.iter().fold(true, |all, &entry| all & (entry != NONE)) {
+        let (mut found, first_new) = (self.find(codes), self.entries.len() as u32);
+        if !has_none(&found) {
             return (found, Vec::new());
         }
-        let (mut rows, buckets) = (positions_where(found.iter(), |&entry| entry == NONE), self.heads.len());
+        let (mut rows, buckets) = (positions_where(found.iter(), |&at| at == NONE), self.heads.len());
         rows.retain(|&row| {
-            let code = codes[row as usize];
+            let (code, found) = (codes[row as usize], &mut found[row as usize]);
             let head = &mut self.heads[self.spread.place(code, buckets)];
             // Only the entries that this call has added are left to look at, and they come first. NONE wraps to zero.
-            let mut entry = *head;
-            while entry.wrapping_add(1) > first_new {
-                if self.codes[entry as usize] == code {
-                    found[row as usize] = entry;
+            *found = *head;
+            while found.wrapping_add(1) > first_new {
+                let entry = self.entries[*found as usize];
+                if entry.code == code {
                     return false;
                 }
-                entry = self.links[entry as usize];
+                *found = entry.link;
             }
-            found[row as usize] = self.codes.len() as u32;
-            self.links.push(std::mem::replace(head, self.codes.len() as u32));
-            self.codes.push(code);
+            *found = self.entries.len() as u32;
+            self.entries.push(Entry { code, link: std::mem::replace(head, *found) });
             true
         });
         (found, rows)
     }
 
-    /// Gives `entry` its code. Returns the entry that had the code until now, or `NONE`, and how many others it passed.
-    #[inline(always)]
-    pub fn link(&mut self, entry: u32, code: u64) -> (u32, usize) {
-        let bucket = self.spread.place(code, self.heads.len());
-        self.codes[entry as usize] = code;
-        self.links[entry as usize] = std::mem::replace(&mut self.heads[bucket], entry);
-        let (mut before, mut passed) = (entry, 0);
-        loop {
-            let other = self.links[before as usize];
-            if other == NONE {
-                return (NONE, passed);
-            }
-            if self.codes[other as usize] == code {
-                self.links[before as usize] = self.links[other as usize];
-                return (other, passed);
-            }
-            (before, passed) = (other, passed + 1);
+    /// Gives codes to the entries from `first` on, the last one first, and leaves out those with `NO_CODE`. Each takes
+    /// the place of the entry that had its code, and for each that one or `NONE` is returned.
+    ///
+    /// `is_crowded` hears how many other codes each entry passed, and may end it all.
+    pub fn link(&mut self, first: usize, codes: &[u64], mut is_crowded: impl FnMut(usize) -> bool) -> Option<Vec<u32>> {
+        let (spread, heads, entries) = (self.spread, self.heads.as_mut_slice(), self.entries.as_mut_slice());
+        for (at, (entry, &code)) in entries[first..][..codes.len()].iter_mut().zip(codes).enumerate().rev() {
+            let head = &mut heads[spread.place(code, heads.len())];
+            *entry =
+                Entry { code, link: if code == NO_CODE { NONE } else { std::mem::replace(head, (first + at) as u32) } };
         }
+        let mut replaced = vec![NONE; codes.len()];
+        for at in positions_where(entries[first..][..codes.len()].iter(), |entry| entry.link != NONE).into_iter().rev()
+        {
+            let (mut before, code, mut passed) = (first + at as usize, codes[at as usize], 0);
+            while let other = entries[before].link
+                && other != NONE
+            {
+                if entries[other as usize].code == code {
+                    (entries[before].link, replaced[at as usize]) = (entries[other as usize].link, other);
+                    break;
+                }
+                (before, passed) = (other as usize, passed + 1);
+            }
+            if is_crowded(passed) {
+                return None;
+            }
+        }
+        Some(replaced)
     }
+}
+
+/// Unlike `contains`, it is done a vector at a time.
+pub fn has_none(numbers: &[u32]) -> bool {
+    numbers.iter().fold(false, |any, &number| any | (number == NONE))
 }

@@ -3,9 +3,10 @@
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, AsArray, Datum, Scalar, StringArray},
+    array::{ArrayRef, AsArray, BooleanArray, Datum, Scalar, StringArray},
     compute::kernels::comparison,
 };
+use memchr::memmem::Finder;
 use model::{Error, Expr, Result, SqlState, Type, Value};
 use regex::{Captures, Regex, RegexBuilder};
 
@@ -46,10 +47,30 @@ fn like(texts: &ArrayRef, patterns: &ArrayRef) -> Result<ArrayRef> {
     if patterns.as_string::<i32>().iter().flatten().any(ends_in_escape) {
         return Err(Error::new(SqlState::INVALID_ESCAPE, "LIKE pattern must not end with escape character"));
     }
+    if let (1, Some(Some(pattern))) = (patterns.len(), patterns.as_string::<i32>().iter().next())
+        && !pattern.contains(['_', '\\'])
+        && pattern.trim_matches('%').contains('%')
+    {
+        return Ok(Arc::new(like_parts(texts.as_string(), pattern)));
+    }
     let operand = |array: &ArrayRef| -> Box<dyn Datum> {
         if array.len() == 1 { Box::new(Scalar::new(array.clone())) } else { Box::new(array.clone()) }
     };
     Ok(Arc::new(comparison::like(&*operand(texts), &*operand(patterns))?))
+}
+
+/// For a pattern of several plain parts with `%` between them. Arrow would compile a regular expression for each batch.
+fn like_parts(texts: &StringArray, pattern: &str) -> BooleanArray {
+    let parts: Vec<_> = pattern.split('%').collect();
+    let [first, ref middle @ .., last] = parts[..] else { unreachable!("it has a %") };
+    let finders: Vec<_> = middle.iter().map(Finder::new).collect();
+    let after = |rest: usize, finder: &Finder, text: &str| {
+        Some(rest + finder.find(&text.as_bytes()[rest..])? + finder.needle().len())
+    };
+    BooleanArray::from_unary(texts, |text| {
+        let inside = text.strip_prefix(first).and_then(|text| text.strip_suffix(last));
+        inside.and_then(|inside| finders.iter().try_fold(0, |rest, finder| after(rest, finder, inside))).is_some()
+    })
 }
 
 /// Arrow's own ILIKE also folds letters beyond ASCII, which the C collation does not.
@@ -271,4 +292,24 @@ fn expand(mut template: &str, groups: &Captures, out: &mut String) -> Result<()>
     }
     out.push_str(template);
     within_limit(out.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn like_by_parts_agrees_with_arrow_on_all_short_texts_and_patterns() {
+        let words = |letters: [&'static str; 3], most: usize| {
+            let longer = move |words: &Vec<String>| {
+                Some(words.iter().flat_map(|word| letters.map(|letter| format!("{word}{letter}"))).collect())
+            };
+            std::iter::successors(Some(vec![String::new()]), longer).take(most + 1).flatten()
+        };
+        let texts: StringArray = words(["a", "é", "\n"], 4).map(Some).chain([None]).collect();
+        for pattern in words(["a", "é", "%"], 5).filter(|pattern| pattern.contains('%')) {
+            let expected = comparison::like(&texts, &StringArray::new_scalar(&pattern)).unwrap();
+            assert_eq!(like_parts(&texts, &pattern), expected, "{pattern}");
+        }
+    }
 }

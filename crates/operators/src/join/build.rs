@@ -28,6 +28,9 @@ const MOST_PER_TABLE: usize = i32::MAX as usize;
 /// partitions would stay, all go.
 const LEAST_KEPT_DIVISOR: usize = 4;
 
+/// So few rows with NULL keys are not worth copying the others to be rid of. The index passes over them.
+const FEW_NULLS_ONE_IN: usize = 8;
+
 #[derive(Clone)]
 pub struct Built {
     pub table: Arc<Table>,
@@ -93,7 +96,9 @@ pub async fn read(task: Arc<Task>, lanes: Vec<Batches>, filter: ProbeFilter) -> 
 fn without_hopeless_rows(shape: &Shape, batch: RecordBatch) -> Result<RecordBatch> {
     let keys = shape.strict_keys(&shape.build);
     match keys.fold(None, |all, at| NullBuffer::union(all.as_ref(), nulls_of(batch.column(at)))) {
-        Some(valid) if !shape.build.role.delivers_unmatched() => {
+        Some(valid)
+            if !shape.build.role.delivers_unmatched() && valid.null_count() * FEW_NULLS_ONE_IN > valid.len() =>
+        {
             Ok(filter_record_batch(&batch, &BooleanArray::new(valid.into_inner(), None))?)
         }
         _ => Ok(batch),

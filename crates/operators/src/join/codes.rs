@@ -14,12 +14,9 @@ use super::{
     shape::{Role, Shape},
 };
 use crate::{
-    buckets::NONE,
+    buckets::{NO_CODE, NONE},
     cells::{Cells, each_integer, is_integer, map_integers, nulls_of},
 };
-
-/// The code of a key that can match nothing.
-pub const NO_CODE: u64 = u64::MAX;
 
 pub enum Coder {
     /// Integer keys are the digits of one number, each counted from its least value. Equal codes are equal keys.

@@ -11,7 +11,7 @@ use model::{Column, Comparison, Expr, Function, Type, Value};
 use super::{codes::KeyRanges, shape::Shape, table::Table};
 
 /// A longer list costs the scan more than it would cost the join to refuse the rows.
-const MOST_LISTED_KEYS: usize = 16;
+const MOST_LISTED_KEYS: usize = 64;
 
 /// Conditions that every probe row of any use meets. A scan below may prune and filter by them, or ignore them.
 #[derive(Clone, Default)]

@@ -5,9 +5,9 @@ use std::ops::Range;
 use arrow::array::ArrayRef;
 use model::BATCH_ROWS;
 
-use super::codes::{Coder, KeyRanges, NO_CODE};
+use super::codes::{Coder, KeyRanges};
 use crate::{
-    buckets::{Buckets, NONE, Spread, positions_where},
+    buckets::{Buckets, NO_CODE, NONE, Spread, has_none, positions_where},
     lanes::breathe,
 };
 
@@ -50,7 +50,7 @@ enum Firsts {
     Buckets(Buckets),
 }
 
-/// Probe rows in order, each with a build row or `NONE`.
+/// Probe rows, each with a build row or `NONE`.
 #[derive(Clone, Default)]
 pub struct Pairs {
     pub probe: Vec<u32>,
@@ -127,34 +127,26 @@ impl Index {
         for range in in_batches(rows).rev() {
             let codes = coder.codes(&sliced(keys, &range), range.len());
             self.sieve.add(&codes);
-            let coded_rows = range.clone().zip(&codes).rev().filter(|(_, code)| **code != NO_CODE);
-            let mut chain = |row: usize, old_first: u32| {
-                if old_first != NONE {
-                    if next.is_empty() {
-                        next = vec![NONE; rows];
-                    }
-                    next[row] = old_first;
-                }
-            };
-            match &mut self.firsts {
-                Firsts::Unneeded => {}
-                Firsts::Array(firsts) => coded_rows
-                    .for_each(|(row, &code)| chain(row, std::mem::replace(&mut firsts[code as usize], row as u32))),
-                Firsts::Buckets(buckets) => {
-                    // This brings the buckets into the cache, many at a time.
-                    std::hint::black_box(buckets.heads(&codes));
-                    for (row, &code) in coded_rows {
-                        let (old_first, passed) = buckets.link(row as u32, code);
-                        chain(row, old_first);
-                        all_passed += passed;
-                        if can_crowd && passed > MOST_PASSED {
-                            return None;
+            let most_passed = (rows - range.start) * MOST_MEAN_PASSED;
+            let replaced = match &mut self.firsts {
+                Firsts::Unneeded => Vec::new(),
+                Firsts::Array(firsts) => {
+                    let mut replaced = vec![NONE; codes.len()];
+                    for ((row, &code), replaced) in range.clone().zip(&codes).zip(&mut replaced).rev() {
+                        if code != NO_CODE {
+                            *replaced = std::mem::replace(&mut firsts[code as usize], row as u32);
                         }
                     }
+                    replaced
                 }
-            }
-            if can_crowd && all_passed > (rows - range.start) * MOST_MEAN_PASSED {
-                return None;
+                Firsts::Buckets(buckets) => buckets.link(range.start, &codes, |passed| {
+                    all_passed += passed;
+                    can_crowd && (passed > MOST_PASSED || all_passed > most_passed)
+                })?,
+            };
+            if replaced.iter().fold(NONE, |all, row| all & row) != NONE {
+                next.resize(rows, NONE);
+                next[range].copy_from_slice(&replaced);
             }
             breathe().await;
         }
@@ -231,7 +223,7 @@ impl Pairs {
     }
 
     pub fn drop_unmatched(&mut self) {
-        if self.build.iter().fold(false, |any, &build| any | (build == NONE)) {
+        if has_none(&self.build) {
             self.retain(|_, _, build| build != NONE);
         }
     }

@@ -15,12 +15,15 @@ use super::{
 };
 use crate::{
     batch::{Widths, canonical_columns, fitting_rows, new_batch},
-    buckets::NONE,
+    buckets::{NONE, has_none},
     limits::Limits,
 };
 
 /// Codes, cursors, pairs and the lookup's own lists.
 const SCRATCH_BYTES_PER_ROW: usize = 40;
+
+/// So many chains are walked side by side, which needs no branch at their ends. Fewer are walked one after another.
+const LEAST_CURSORS_IN_STEP: usize = 16;
 
 /// Works in rounds. Each round moves every probe row a few steps along its chain of build rows, so the loads of one
 /// round do not depend on one another, and a row that needs only one match leaves as soon as it has it.
@@ -126,40 +129,42 @@ impl<'a> Probe<'a> {
     }
 
     fn start_round(&mut self) {
-        let (table, matched) = (self.table, &self.matched);
-        let one_match_is_enough = self.shape.build.role == Role::Silent;
-        match self.rounds {
-            0 => {}
-            _ if one_match_is_enough => {
-                self.cursors.retain(|_, probe, build| (build != NONE) & !matched[probe as usize])
-            }
-            _ => self.cursors.drop_unmatched(),
+        let (table, matched, cursors, pairs) = (self.table, &self.matched, &mut self.cursors, &mut self.pairs);
+        let mut steps = usize::MAX;
+        if self.shape.build.role == Role::Silent && self.shape.residual.is_some() {
+            // One match is enough, so the first rounds are short.
+            cursors.retain(|_, probe, _| !matched[probe as usize]);
+            steps = 1 << self.rounds.min(30);
         }
-        let mut steps = self.limits.batch_rows / self.cursors.probe.len().max(1);
-        if one_match_is_enough {
-            steps = steps.min(1 << self.rounds.min(30));
-        }
+        (self.done, self.rounds) = (0, self.rounds.saturating_add(1));
         if table.next.is_empty() {
-            self.pairs = std::mem::take(&mut self.cursors);
-        } else if steps <= 1 {
-            let build = self.cursors.build.iter().map(|&row| table.after(row)).collect();
-            let probe = self.cursors.probe.clone();
-            self.pairs = std::mem::replace(&mut self.cursors, Pairs { probe, build });
-        } else {
-            self.pairs.probe.clear();
-            self.pairs.build.clear();
-            for (&probe, build) in self.cursors.probe.iter().zip(&mut self.cursors.build) {
-                for _ in 0..steps {
-                    self.pairs.probe.push(probe);
-                    self.pairs.build.push(*build);
-                    *build = table.after(*build);
-                    if *build == NONE {
-                        break;
-                    }
+            *pairs = std::mem::take(cursors);
+            return;
+        }
+        *pairs = Pairs::default();
+        while steps > 0 && cursors.probe.len() >= LEAST_CURSORS_IN_STEP {
+            if !pairs.probe.is_empty() && pairs.probe.len() + cursors.probe.len() > self.limits.batch_rows {
+                return;
+            }
+            pairs.probe.extend(&cursors.probe);
+            pairs.build.extend(&cursors.build);
+            cursors.build.iter_mut().for_each(|row| *row = table.after(*row));
+            cursors.drop_unmatched();
+            steps -= 1;
+        }
+        let room = self.limits.batch_rows.saturating_sub(pairs.probe.len());
+        let steps = steps.min(room.div_ceil(cursors.probe.len().max(1)));
+        for (&probe, build) in cursors.probe.iter().zip(&mut cursors.build) {
+            for _ in 0..steps {
+                pairs.probe.push(probe);
+                pairs.build.push(*build);
+                *build = table.after(*build);
+                if *build == NONE {
+                    break;
                 }
             }
         }
-        (self.done, self.rounds) = (0, self.rounds.saturating_add(1));
+        cursors.drop_unmatched();
     }
 
     fn next_pairs(&mut self) -> Result<RecordBatch> {
@@ -203,10 +208,10 @@ impl<'a> Probe<'a> {
         let rows = probe.len();
         // When each of a run of probe rows has one match, their columns are passed on as they are.
         let first = probe.first().copied().unwrap_or(0);
-        let in_one_piece = probe.last().is_none_or(|&last| (last - first) as usize + 1 == rows)
+        let in_one_piece = probe.last().is_none_or(|&last| last.wrapping_sub(first) as usize + 1 == rows)
             && (self.table.next.is_empty() || probe.is_sorted_by(|a, b| a < b));
         let probe_rows = UInt32Array::from(probe);
-        let build_rows = match self.pads && build.contains(&NONE) {
+        let build_rows = match self.pads && has_none(&build) {
             true => {
                 let valid = BooleanBuffer::collect_bool(rows, |at| build[at] != NONE);
                 let rows = build.iter().map(|&row| if row == NONE { 0 } else { row });

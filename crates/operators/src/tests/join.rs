@@ -55,6 +55,21 @@ fn integer_keys_match_whatever_their_remainders() {
     }
 }
 
+#[test]
+fn keys_that_come_in_runs_match_all_of_their_rows() {
+    for stride in [1, 1000] {
+        let mut case = Case::new(0);
+        let [left, right] = [(0..400, 4), (100..400, 3)].map(|(rows, run)| Relation {
+            columns: vec![case.column(Type::BigInt), case.column(Type::Integer)],
+            rows: rows.map(|row| vec![Value::Int(row / run * stride), Value::Int(row)]).collect(),
+        });
+        let keys = vec![JoinKey { left: left.columns[0], right: right.columns[0], nulls_match: false }];
+        let expected = nested_loops(JoinKind::Full, &left, &right, |l, r| l[0] == r[0]);
+        let join = Join { kind: JoinKind::Full, build: Side::Right, keys, residual: Expr::TRUE };
+        case.expect(Operator::Join(join), &[&left, &right], &expected);
+    }
+}
+
 fn nested_loops(kind: JoinKind, left: &Relation, right: &Relation, matches: impl Fn(&Row, &Row) -> bool) -> Relation {
     let nulls = |side: &Relation| vec![Value::Null; side.columns.len()];
     let mut rows = Vec::new();
