@@ -9,9 +9,6 @@ pub const NO_CODE: u64 = u64::MAX;
 /// Four codes in five are then the first in their bucket.
 const BUCKETS_PER_ENTRY: usize = 2;
 
-/// So many of the first codes of a batch tell in what order they come.
-const SAMPLED_CODES: usize = 32;
-
 /// Each bucket is a list of entries. It is never resized behind its owner's back.
 ///
 /// Entries lie in the order of their numbers, and only the heads of the lists are spread out. So the part that is read
@@ -20,8 +17,6 @@ pub struct Buckets {
     spread: Spread,
     heads: Vec<u32>,
     entries: Vec<Entry>,
-    /// Whether every entry is in a bucket, so that one with the right code is the right one.
-    all_linked: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -89,12 +84,7 @@ impl Buckets {
 
     /// With entries that are in no bucket until `link` puts them there.
     pub fn unlinked(entries: usize, (spread, buckets): (Spread, usize)) -> Self {
-        Self {
-            spread,
-            heads: vec![NONE; buckets],
-            entries: vec![Entry { code: 0, link: 0 }; entries],
-            all_linked: true,
-        }
+        Self { spread, heads: vec![NONE; buckets], entries: vec![Entry { code: 0, link: 0 }; entries] }
     }
 
     pub fn scattered_over(entries: usize) -> (Spread, usize) {
@@ -117,44 +107,9 @@ impl Buckets {
         self.heads = heads;
     }
 
-    /// Each code's entry, or `NONE`. If equal codes come in runs, as the lines of an order do, each run is sought once.
+    /// Each code's entry, or `NONE`. All codes that have not arrived take one step at a time. No load waits for another,
+    /// so cache misses overlap.
     pub fn find(&self, codes: &[u64]) -> Vec<u32> {
-        if codes.windows(2).take(SAMPLED_CODES).filter(|pair| pair[0] == pair[1]).count() <= SAMPLED_CODES / 2 {
-            return self.find_distinct(codes);
-        }
-        let (mut distinct, mut last_run, mut last_code) = (vec![0; codes.len()], 0, codes[0]);
-        let mut runs = vec![0; codes.len()];
-        for (run, &code) in runs.iter_mut().zip(codes) {
-            last_run += usize::from(code != last_code);
-            (distinct[last_run], last_code, *run) = (code, code, last_run as u32);
-        }
-        let found = self.find_distinct(&distinct[..=last_run]);
-        runs.iter_mut().for_each(|run| *run = found[*run as usize]);
-        runs
-    }
-
-    /// Tables that were loaded together have their keys in the same order. Then each code is first looked for in the
-    /// entry after the last one that was found, which reads neither the buckets nor the entries of other shards.
-    fn find_distinct(&self, codes: &[u64]) -> Vec<u32> {
-        let mut sample = self.find_each(&codes[..codes.len().min(SAMPLED_CODES)]);
-        sample.retain(|&at| at != NONE);
-        if !self.all_linked || sample.len() <= SAMPLED_CODES / 2 || !sample.is_sorted_by(|a, b| a + 1 == *b) {
-            return self.find_each(codes);
-        }
-        let (entries, mut next, mut found) = (self.entries.as_slice(), sample[0] as usize, vec![NONE; codes.len()]);
-        for (found, &code) in found.iter_mut().zip(codes) {
-            let Some(&entry) = entries.get(next) else { break };
-            *found = std::hint::select_unpredictable(entry.code == code, next as u32, NONE);
-            next += usize::from(entry.code == code);
-        }
-        let open = positions_where(found.iter(), |&at| at == NONE);
-        let sought = self.find_each(&open.iter().map(|&row| codes[row as usize]).collect::<Vec<_>>());
-        open.iter().zip(sought).for_each(|(&row, at)| found[row as usize] = at);
-        found
-    }
-
-    /// All codes that have not arrived take one step at a time. No load waits for another, so cache misses overlap.
-    fn find_each(&self, codes: &[u64]) -> Vec<u32> {
         let (spread, heads, entries) = (self.spread, self.heads.as_slice(), self.entries.as_slice());
         let mut found: Vec<_> = codes.iter().map(move |&code| heads[spread.place(code, heads.len())]).collect();
         let Some(last) = entries.len().checked_sub(1) else { return found };
@@ -227,7 +182,6 @@ impl Buckets {
                 return None;
             }
         }
-        self.all_linked &= !codes.contains(&NO_CODE) && replaced.iter().all(|&at| at == NONE);
         Some(replaced)
     }
 }
@@ -235,27 +189,4 @@ impl Buckets {
 /// Unlike `contains`, it is done a vector at a time.
 pub fn has_none(numbers: &[u32]) -> bool {
     numbers.iter().fold(false, |any, &number| any | (number == NONE))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn codes_in_the_order_of_the_entries_find_what_they_find_one_by_one() {
-        let in_order = || (0..200).map(|code| code * 3);
-        let with = |odd| in_order().take(100).chain([odd]).chain(in_order().skip(100)).collect::<Vec<_>>();
-        let lists =
-            [in_order().collect(), with(1), with(30), with(NO_CODE), in_order().filter(|&code| code != 450).collect()];
-        for (stored, sought) in lists.iter().flat_map(|stored| lists.iter().map(move |sought| (stored, sought))) {
-            let mut buckets = Buckets::unlinked(stored.len(), Buckets::scattered_over(stored.len()));
-            buckets.link(0, stored, |_| false);
-            for run in [1, 3] {
-                let sought: Vec<_> = sought.iter().chain(&[597, 0]).flat_map(|&code| vec![code; run]).collect();
-                let first = |&code: &u64| stored.iter().position(|&known| known == code && code != NO_CODE);
-                let expected: Vec<_> = sought.iter().map(|code| first(code).map_or(NONE, |at| at as u32)).collect();
-                assert_eq!(buckets.find(&sought), expected);
-            }
-        }
-    }
 }

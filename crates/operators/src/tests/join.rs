@@ -56,7 +56,7 @@ fn integer_keys_match_whatever_their_remainders() {
 }
 
 #[test]
-fn keys_that_come_in_runs_match_all_of_their_rows() {
+fn many_chains_of_dense_or_sparse_keys_are_walked_to_their_ends() {
     for stride in [1, 1000] {
         let mut case = Case::new(0);
         let [left, right] = [(0..400, 4), (100..400, 3)].map(|(rows, run)| Relation {
