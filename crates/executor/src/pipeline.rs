@@ -12,7 +12,7 @@ use arrow::{
     array::{ArrayRef, RecordBatch},
     datatypes::{Field, Schema},
 };
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use model::{
     Batches, Column, Error, Expr, HeldId, NodeId, Result, ShardId, Value,
     logical::JoinKind,
@@ -167,15 +167,7 @@ impl<'a> Pipelines<'a> {
 
     /// Lanes that take turns at one stream.
     pub fn share(&self, batches: Batches) -> Vec<Batches> {
-        if self.context.lanes == 1 {
-            return vec![batches];
-        }
-        let shared = Arc::new(tokio::sync::Mutex::new(batches.fuse()));
-        let take_turn = |shared: Arc<tokio::sync::Mutex<stream::Fuse<Batches>>>| async move {
-            let batch = shared.lock().await.try_next().await?;
-            Ok(batch.map(|batch| (batch, shared)))
-        };
-        (0..self.context.lanes).map(|_| stream::try_unfold(shared.clone(), take_turn).boxed()).collect()
+        operators::spread(vec![batches], self.context.lanes)
     }
 }
 

@@ -29,7 +29,7 @@ use model::{
 use crate::limits::Limits;
 pub use crate::{
     join::{ProbeFilter, Sieve},
-    lanes::merge,
+    lanes::{merge, spread},
 };
 
 /// What a query's operators share on one node.
