@@ -52,3 +52,5 @@ too; a slow disk was not measured. It suggests partitioning large tables in memo
 
 ## Not done
 One task builds the table, however many lanes probe it. Only key ranges and up to 16 keys reach the scan below (`ProbeFilter`), not the sieve.
+
+Journal 073 has since replaced the slots with buckets, dropped the sparse arrays, and offered the sieve to the scan.
