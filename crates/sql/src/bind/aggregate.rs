@@ -58,7 +58,7 @@ impl Recipe {
 impl Binder<'_> {
     pub fn aggregate(&mut self, call: &Call) -> Result<Expr> {
         let (windows, had_series) = (self.block().windows.len(), self.block().has_series);
-        let cte_reads = self.correlated_cte_reads;
+        let first_mention = self.mentions.len();
         let (args, mut order) = (self.exprs(call.args.iter().copied())?, self.orders(call.order)?);
         let filter = self.aggregate_filter(call)?;
         refuse(&[(self.block().has_series != had_series, "generate_series inside an aggregate")])?;
@@ -66,11 +66,7 @@ impl Binder<'_> {
             return fail(SqlState::GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
         }
         let inputs = args.iter().chain(&filter).chain(order.iter().map(|key| &key.expr));
-        // PostgreSQL does not count what a WITH query reads towards the owner, and ours is written out in place by now.
-        if self.correlated_cte_reads > cte_reads && self.reading_level(inputs.clone()) + 1 < self.blocks.len() {
-            return Err(Error::unsupported("an aggregate that reads only outer columns, through a WITH query"));
-        }
-        let level = self.owner(inputs, "aggregate functions")?;
+        let level = self.owner(first_mention, inputs, "aggregate functions")?;
         let positions: Option<Vec<_>> = order.iter().map(|key| args.iter().position(|arg| *arg == key.expr)).collect();
         let recipe = self.recipe(call, args, filter)?;
         if call.distinct {
@@ -101,6 +97,7 @@ impl Binder<'_> {
                 },
             ));
         }
+        self.mentions.push(outputs[0]);
         recipe.finish(&outputs)
     }
 
@@ -180,14 +177,16 @@ impl Binder<'_> {
         Ok(Recipe { args: args.collect(), parts, finish })
     }
 
-    pub fn grouping(&mut self, args: Vec<Expr>) -> Result<Expr> {
+    pub fn grouping(&mut self, call: &Call) -> Result<Expr> {
+        let first_mention = self.mentions.len();
+        let args = self.exprs(call.args.iter().copied())?;
         if args.is_empty() || args.len() > MAX_GROUPING_ARGUMENTS {
             return fail(
                 SqlState::TOO_MANY_ARGUMENTS,
                 format!("GROUPING must have 1 to {MAX_GROUPING_ARGUMENTS} arguments"),
             );
         }
-        let level = self.owner(args.iter(), "grouping operations")?;
+        let level = self.owner(first_mention, args.iter(), "grouping operations")?;
         if let Some((column, _)) = self.blocks[level].groupings.iter().find(|(_, earlier)| *earlier == args) {
             return Ok((*column).into());
         }
@@ -196,23 +195,26 @@ impl Binder<'_> {
         Ok(column.into())
     }
 
-    /// An aggregate belongs to the innermost block whose columns it reads, even if it is written in a subquery.
-    fn owner<'e>(&self, args: impl Iterator<Item = &'e Expr> + Clone, what: &str) -> Result<usize> {
-        let (level, read) = (self.reading_level(args.clone()), Vec::from_iter(args.flat_map(|arg| self.reads(arg))));
+    /// An aggregate belongs to the innermost block whose columns its text mentions, even if it is written in a subquery.
+    /// As in PostgreSQL, what it reads through a WITH query does not count.
+    fn owner<'e>(&self, first_mention: usize, args: impl Iterator<Item = &'e Expr>, what: &str) -> Result<usize> {
+        let (mentioned, read) = (&self.mentions[first_mention..], Vec::from_iter(args.flat_map(|arg| self.reads(arg))));
+        let innermost = |columns: &[Column]| {
+            let has =
+                |it: &Block| columns.iter().any(|&column| it.scope.has(column)) || has_aggregate_among(it, columns);
+            self.blocks.iter().rposition(has)
+        };
+        let level = innermost(mentioned).unwrap_or(self.blocks.len() - 1);
         match self.blocks[level].clause {
             Clause::Plain(place) => fail(SqlState::GROUPING_ERROR, format!("{what} are not allowed in {place}")),
             _ if has_aggregate_among(&self.blocks[level], &read) => {
                 fail(SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested")
             }
+            _ if innermost(&read) > Some(level) => {
+                Err(Error::unsupported("an outer query's aggregate over a WITH query that reads a subquery's columns"))
+            }
             _ => Ok(level),
         }
-    }
-
-    fn reading_level<'e>(&self, args: impl Iterator<Item = &'e Expr>) -> usize {
-        let read: Vec<_> = args.flat_map(|arg| self.reads(arg)).collect();
-        let owns =
-            |block: &Block| read.iter().any(|&column| block.scope.has(column)) || has_aggregate_among(block, &read);
-        self.blocks.iter().rposition(owns).unwrap_or(self.blocks.len() - 1)
     }
 }
 

@@ -129,9 +129,12 @@ impl Binder<'_> {
 
     /// `expr` is a scalar subquery, an EXISTS or an IN.
     pub fn subquery(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        if let Some((_, bound)) = self.block().subqueries.iter().find(|(earlier, _)| earlier == expr) {
-            return Ok(bound.clone());
+        if let Some((_, bound, mentions)) = self.block().subqueries.iter().find(|it| it.0 == *expr) {
+            let (bound, mentions) = (bound.clone(), mentions.clone());
+            self.mentions.extend_from_within(mentions);
+            return Ok(bound);
         }
+        let first_mention = self.mentions.len();
         let bound = match expr {
             ast::Expr::InSubquery { expr, subquery, negated } => {
                 negate_if(*negated, self.against_subquery(expr, "=", subquery, false)?)
@@ -154,7 +157,8 @@ impl Binder<'_> {
             matches!(&self.deferred[placeholder].work, Work::Subquery(subquery) if tree::is_volatile(&subquery.plan))
         });
         if self.block().clause == Clause::Output && !volatile {
-            self.block().subqueries.push((expr.clone(), bound.clone()));
+            let mentions = first_mention..self.mentions.len();
+            self.block().subqueries.push((expr.clone(), bound.clone(), mentions));
         }
         Ok(bound)
     }

@@ -23,8 +23,8 @@ impl Binder<'_> {
     pub fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
         use ast::Expr as E;
         match expr {
-            E::Identifier(name) => Ok(self.column(&[identifier(name)])?.into()),
-            E::CompoundIdentifier(parts) => Ok(self.column(&parts.iter().map(identifier).collect::<Vec<_>>())?.into()),
+            E::Identifier(name) => self.mention(std::slice::from_ref(name)),
+            E::CompoundIdentifier(parts) => self.mention(parts),
             E::Nested(inner) => self.expr(inner),
             E::Value(value) => self.literal(&value.value),
             E::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
@@ -108,6 +108,12 @@ impl Binder<'_> {
             E::Array(_) => Err(Error::unsupported("an array, outside ANY and ALL,")),
             other => Err(Error::unsupported(format!("the expression {other}"))),
         }
+    }
+
+    fn mention(&mut self, name: &[ast::Ident]) -> Result<Expr> {
+        let column = self.column(&name.iter().map(identifier).collect::<Vec<_>>())?;
+        self.mentions.push(column);
+        Ok(column.into())
     }
 
     pub fn exprs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Vec<Expr>> {

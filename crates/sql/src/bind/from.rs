@@ -101,7 +101,6 @@ impl Binder<'_> {
         let label = alias.as_ref().map_or_else(|| name.name.clone(), |alias| identifier(&alias.name));
         let cte = self.ctes.iter().rev().find(|(own, _)| *own == name.name && name.schema.is_none());
         if let Some((_, Rows { plan, outputs, order })) = cte {
-            self.correlated_cte_reads += usize::from(!tree::outer_columns(plan).is_empty());
             let (plan, renaming) = self.builder.copy(plan)?;
             let outputs = outputs.iter().map(|(name, expr)| (name.clone(), tree::renamed(expr, &renaming))).collect();
             let order = order.iter().map(|key| SortKey { column: renaming[&key.column], ..*key }).collect();

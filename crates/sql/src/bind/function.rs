@@ -84,9 +84,11 @@ impl Binder<'_> {
             let message = format!("{syntax} specified, but {name} is not an aggregate function");
             return fail(SqlState::WRONG_OBJECT_TYPE, message);
         }
+        if name == "grouping" {
+            return self.grouping(&call);
+        }
         let mut args = self.exprs(call.args)?;
         match (name, type_named(name)) {
-            ("grouping", _) => self.grouping(args),
             ("generate_series", _) => self.series_in_select_list(args),
             ("row", _) => Err(Error::unsupported("a row as a value, outside a comparison,")),
             ("all", _) => Err(Error::unsupported("LIKE ALL")),

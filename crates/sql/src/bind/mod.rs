@@ -63,8 +63,8 @@ struct Binder<'a> {
     blocks: Vec<scope::Block>,
     /// The WITH queries that are visible, outermost first.
     ctes: Vec<(String, Rows)>,
-    /// How often one has been read that itself reads an enclosing query.
-    correlated_cte_reads: usize,
+    /// The columns and aggregates that the text has named so far, in its order and as often as it does.
+    mentions: Vec<Column>,
     /// The views that are being expanded, outermost first. The last says what names mean.
     open_views: Vec<Arc<View>>,
     /// The view whose definition this is, and what its own text has named so far.
@@ -97,7 +97,7 @@ impl<'a> Binder<'a> {
             builder: Builder::default(),
             blocks: Vec::new(),
             ctes: Vec::new(),
-            correlated_cte_reads: 0,
+            mentions: Vec::new(),
             open_views: Vec::new(),
             defined_view: None,
             respellings: None,

@@ -1,5 +1,7 @@
 //! What a name means at one place in a query.
 
+use std::ops::Range;
+
 use itertools::Itertools;
 use model::{Column, Error, Expr, Result, SqlState};
 use sqlparser::ast;
@@ -16,7 +18,8 @@ pub struct Block {
     pub windows: Vec<WindowPart>,
     pub named_windows: Vec<(String, ast::WindowSpec)>,
     /// The subqueries of the select list, so that GROUP BY and ORDER BY can repeat them and mean the same.
-    pub subqueries: Vec<(ast::Expr, Expr)>,
+    /// Each has its part of `Binder::mentions`.
+    pub subqueries: Vec<(ast::Expr, Expr, Range<usize>)>,
     pub has_series: bool,
 }
 

@@ -127,7 +127,9 @@ impl Binder<'_> {
                 }
                 QualifiedWildcard(ObjectName(table), options) if *options == plain => {
                     let parts = table.0.iter().filter_map(|part| part.as_ident()).map(identifier).collect_vec();
-                    outputs.extend(all(self.table_fields(&parts)?));
+                    let fields = self.table_fields(&parts)?.to_vec();
+                    self.mentions.extend(fields.first().map(|field| field.column));
+                    outputs.extend(all(&fields));
                 }
                 other => return fail(SqlState::SYNTAX_ERROR, format!("syntax error in \"{other}\"")),
             }
