@@ -44,7 +44,7 @@ pub async fn hold(
     let position = |wanted| columns.iter().position(|column| column == wanted);
     let positions: Option<Vec<_>> = hold.sketched.iter().map(position).collect();
     let positions = positions.ok_or_else(|| Error::internal("a sketched column is not held"))?;
-    let mut sketches: Vec<_> = hold.sketched.iter().map(|column| Sketch::new(column.ty)).collect();
+    let mut sketches = vec![Sketch::default(); hold.sketched.len()];
 
     let (mut spool, mut complete) = (Spool::new(account), true);
     let (mut encoded_rows, mut encoded_bytes) = (0, 0);

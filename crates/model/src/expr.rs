@@ -60,6 +60,19 @@ pub enum Comparison {
     NotDistinct,
 }
 
+impl Comparison {
+    /// The same comparison with its sides exchanged.
+    pub fn mirrored(self) -> Self {
+        match self {
+            Self::Less => Self::Greater,
+            Self::LessOrEqual => Self::GreaterOrEqual,
+            Self::Greater => Self::Less,
+            Self::GreaterOrEqual => Self::LessOrEqual,
+            Self::Equal | Self::NotEqual | Self::NotDistinct => self,
+        }
+    }
+}
+
 impl Expr {
     pub const TRUE: Self = Self::Literal(Value::Boolean(true), Type::Boolean);
     pub const FALSE: Self = Self::Literal(Value::Boolean(false), Type::Boolean);

@@ -62,6 +62,11 @@ impl Type {
         }
     }
 
+    /// Whether two of its values can be equal and yet be told apart, as 0.0 and -0.0 can, or '1 day' and '24 hours'.
+    pub fn has_equal_spellings(self) -> bool {
+        matches!(self, Self::Real | Self::Double | Self::Interval)
+    }
+
     /// Whether a cast to `wider` changes neither a value nor its key hash, so that partitioning survives it.
     pub fn widens_to(self, wider: Self) -> bool {
         match (self, wider) {

@@ -1,5 +1,5 @@
 use arrow::array::{Array, ArrayRef, AsArray};
-use model::{ColumnStats, Type, Value, hash::key_hashes};
+use model::{ColumnStats, Value, hash::key_hashes};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{Range, distinct::Distinct, frequent::Frequent};
@@ -25,12 +25,13 @@ pub(crate) enum Grain {
     Fine,
 }
 
-impl Sketch {
-    pub fn new(ty: Type) -> Self {
-        debug_assert_ne!(ty, Type::Unknown);
+impl Default for Sketch {
+    fn default() -> Self {
         Self::with_grain(Grain::Coarse)
     }
+}
 
+impl Sketch {
     pub(crate) fn with_grain(grain: Grain) -> Self {
         let distinct = Distinct::new(if grain == Grain::Coarse { 256 } else { 2048 });
         Self { grain, rows: 0, nulls: 0, bytes: 0, range: None, distinct, frequent: Frequent::default() }
@@ -127,7 +128,7 @@ mod tests {
 
     /// What arrives from a node that held these keys, and its size.
     fn report(keys: Vec<Option<i64>>) -> (Sketch, usize) {
-        let mut sketch = Sketch::new(Type::BigInt);
+        let mut sketch = Sketch::default();
         keys.chunks(8192).for_each(|keys| sketch.add(&(Arc::new(Int64Array::from(keys.to_vec())) as ArrayRef)));
         let bytes = model::encode(&sketch);
         (model::decode(&bytes).unwrap(), bytes.len())
@@ -143,7 +144,7 @@ mod tests {
 
     #[test]
     fn a_key_with_three_percent_of_the_rows_is_found_across_400_nodes() {
-        let mut all = Sketch::new(Type::BigInt);
+        let mut all = Sketch::default();
         for node in 0..400 {
             let key = |row| match remix(row, node) % 100 {
                 0..3 => Some(-7),

@@ -47,9 +47,10 @@ impl Builder {
         if tree::is_volatile(&plan) {
             outer.push(self.number(left, WindowFunction::RowNumber, Vec::new(), Vec::new()));
         }
-        // 0.0 and -0.0 are equal, and so are '1 mon' and '30 days', yet the subquery can tell them apart.
-        let twins = outer.iter().filter(|column| matches!(column.ty, Type::Real | Type::Double | Type::Interval));
-        let spellings: Vec<_> = twins.map(|&column| Expr::call(Function::Cast, [column.into()], Type::Text)).collect();
+        // The subquery can tell 0.0 from -0.0, so the domain must too.
+        let spelled = outer.iter().filter(|column| column.ty.has_equal_spellings());
+        let spellings: Vec<_> =
+            spelled.map(|&column| Expr::call(Function::Cast, [column.into()], Type::Text)).collect();
         outer.extend(self.compute(left, spellings));
         self.make_rereadable(left)?;
         let known = self.never_null(left);

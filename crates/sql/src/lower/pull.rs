@@ -163,16 +163,8 @@ impl Builder {
 
 /// Reads `condition` as a comparison of something that ignores `inner` with something that ignores `outer`.
 pub fn sides(condition: &Expr, outer: &Columns, inner: &Columns) -> Option<(Comparison, Expr, Expr)> {
-    use Comparison::*;
     let Expr::Call { function: Function::Compare(comparison), args, .. } = condition else { return None };
-    let mirrored = match comparison {
-        Less => Greater,
-        LessOrEqual => GreaterOrEqual,
-        Greater => Less,
-        GreaterOrEqual => LessOrEqual,
-        Equal | NotEqual | NotDistinct => *comparison,
-    };
-    [(*comparison, &args[0], &args[1]), (mirrored, &args[1], &args[0])]
+    [(*comparison, &args[0], &args[1]), (comparison.mirrored(), &args[1], &args[0])]
         .into_iter()
         .find(|(_, outside, inside)| !tree::reads(outside, inner) && !tree::reads(inside, outer))
         .map(|(comparison, outside, inside)| (comparison, outside.clone(), inside.clone()))

@@ -8,7 +8,7 @@ use super::{
     Syntax,
     reader::{Name, Reader, read_all, switch},
 };
-use crate::{CopyFormat, CopyOptions, ForceQuote, Part};
+use crate::{CopyFormat, CopyOptions, ForceQuote, Part, quote};
 
 type Options = Vec<(String, Option<String>)>;
 
@@ -119,9 +119,8 @@ fn select(table: &Name, columns: Option<&[String]>) -> Result<Box<ast::Query>> {
     if let Some(name) = columns.into_iter().flatten().duplicates().next() {
         return Err(Error::new(SqlState::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once")));
     }
-    let quote = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
-    let list = columns.map_or("*".into(), |names| names.iter().map(quote).join(", "));
-    let table = table.database.iter().chain(&table.schema).chain([&table.name]).map(quote).join(".");
+    let list = columns.map_or("*".into(), |names| names.iter().map(|name| quote(name)).join(", "));
+    let table = table.database.iter().chain(&table.schema).chain([&table.name]).map(|part| quote(part)).join(".");
     read_all(&format!("SELECT {list} FROM {table}"), |reader| reader.query())
 }
 

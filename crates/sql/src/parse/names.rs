@@ -27,5 +27,5 @@ pub fn quote_name(name: &str) -> String {
     let keyword = ALL_KEYWORDS.binary_search(&name.to_uppercase().as_str()).map(|at| ALL_KEYWORDS_INDEX[at]);
     let is_reserved =
         keyword.is_ok_and(|it| RESERVED_FOR_TABLE_ALIAS.contains(&it) || RESERVED_FOR_COLUMN_ALIAS.contains(&it));
-    if is_plain && !is_reserved { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+    if is_plain && !is_reserved { name.into() } else { crate::quote(name) }
 }
