@@ -119,15 +119,32 @@ async fn each_technique_saves_bytes_and_changes_no_answer() {
     let (_cluster, client) = freight().await;
     let mut idle = vec![];
     for (technique, sql) in QUERIES {
-        let (answer, bytes) = ask(&client, &[], sql).await;
+        // A threshold would leave `late_columns` little to do. It has a test of its own.
+        let (answer, bytes) = ask(&client, &["without = thresholds"], sql).await;
         let plan = explain(&client, sql).await;
-        let without = ask(&client, &[&format!("without = {technique}")], sql).await;
+        let without = ask(&client, &[&format!("without = 'thresholds, {technique}'")], sql).await;
         let plain = ask(&client, &["without = 'all'"], sql).await;
         println!("{technique}: {bytes} bytes, {} without it, {} without any\n{plan}", without.1, plain.1);
         assert_eq!((&without.0, &plain.0), (&answer, &answer), "{sql}");
         idle.extend((without.1 < 1.1 * bytes).then_some(technique));
     }
     assert!(idle.is_empty(), "these save less than a tenth: {idle:?}");
+}
+
+#[tokio::test]
+async fn a_threshold_saves_bytes_and_is_given_up_if_the_joins_drop_its_rows() {
+    let (_cluster, client) = freight().await;
+    for (condition, finds_enough) in [("true", true), ("s.kilos - c.rating < 27000", false)] {
+        let sql = format!(
+            "SELECT s.shipment_id, c.name FROM shipments s JOIN shippers c ON c.shipper_id = s.broker_id
+             WHERE {condition} ORDER BY s.kilos DESC, s.shipment_id LIMIT 10"
+        );
+        let ((answer, bytes), plan) = (ask(&client, &[], &sql).await, explain(&client, &sql).await);
+        let without = ask(&client, &["without = thresholds"], &sql).await;
+        assert_eq!((answer.len(), &answer), (10, &without.0));
+        assert!(plan.contains("thresholds") && plan.contains("gave up") != finds_enough, "{plan}");
+        assert!(!finds_enough || bytes < without.1, "{bytes}, {}\n{plan}", without.1);
+    }
 }
 
 #[tokio::test]

@@ -29,6 +29,7 @@ impl Tally {
         let mut features = vec![];
         // The joins above the current line: how far each is indented, and its kind.
         let mut joins: Vec<(usize, &str)> = vec![];
+        let mut above = "";
         for line in lines {
             let (text, indent) = (line.trim_start(), line.len() - line.trim_start().len());
             joins.retain(|&(above, _)| above < indent);
@@ -40,6 +41,13 @@ impl Tally {
             if text.starts_with("Partial aggregate") && !joins.is_empty() {
                 features.push("Partial aggregate below a join".into());
             }
+            if above.starts_with("Partial aggregate") && text.starts_with("Shuffle") && !joins.is_empty() {
+                features.push("Partial aggregate between a shuffle and a join".into());
+            }
+            if above.contains("gave up") && text.starts_with("Top") {
+                features.push("Threshold that found too few".into());
+            }
+            above = text;
             if let Some((_, join)) = joins.last().filter(|_| text.contains("hot keys go to all")) {
                 features.push(format!("{join} that copies the partners of hot keys"));
             }

@@ -61,6 +61,11 @@ pub enum Origin {
     Shared(usize),
     /// One of `Search::twins`, on every node.
     Twin(usize),
+    /// A LIMIT of the rows that pass a threshold. It stands for the whole LIMIT only if it has found all of its `rows`.
+    Trial {
+        id: usize,
+        rows: u64,
+    },
     Relations {
         graph: usize,
         set: Set,
@@ -140,6 +145,17 @@ impl Candidate {
 
     pub fn is_exchange(&self) -> bool {
         matches!(self.step, Step::Exchange(..))
+    }
+
+    /// For an input of a join: the exchange that brings its rows, which may have been merged since.
+    pub fn arrival(&self) -> Option<&Self> {
+        let mut plan = self;
+        if self.technique == Some(Technique::EarlyAggregation) {
+            while let Step::Local(_) = plan.step {
+                plan = &plan.inputs[0];
+            }
+        }
+        plan.is_exchange().then_some(plan)
     }
 
     pub fn is_aggregate(&self) -> bool {

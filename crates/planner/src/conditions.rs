@@ -105,21 +105,11 @@ pub fn restriction(condition: &Expr) -> Option<Restriction<'_>> {
     let (subject, comparison, literals) = match (function, &args[..]) {
         (Function::In, [subject, list @ ..]) => (subject, Comparison::Equal, list),
         (Function::Compare(comparison), [subject, Expr::Literal(..)]) => (subject, *comparison, &args[1..]),
-        (Function::Compare(comparison), [Expr::Literal(..), subject]) => (subject, mirror(*comparison), &args[..1]),
+        (Function::Compare(comparison), [Expr::Literal(..), subject]) => (subject, comparison.mirrored(), &args[..1]),
         _ => return None,
     };
     let values = literals.iter().map(|literal| if let Expr::Literal(value, _) = literal { Some(value) } else { None });
     Some(Restriction { subject, comparison, values: values.collect::<Option<_>>()? })
-}
-
-fn mirror(comparison: Comparison) -> Comparison {
-    match comparison {
-        Comparison::Less => Comparison::Greater,
-        Comparison::LessOrEqual => Comparison::GreaterOrEqual,
-        Comparison::Greater => Comparison::Less,
-        Comparison::GreaterOrEqual => Comparison::LessOrEqual,
-        symmetric => symmetric,
-    }
 }
 
 impl Restriction<'_> {

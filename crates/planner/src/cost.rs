@@ -21,8 +21,14 @@ const BUSIEST_WEIGHT: f64 = 0.125;
 const FELT_BYTES: f64 = 512e3;
 const FELT_SHARE: f64 = 0.25;
 
+/// A gather of more than this takes as long as one link needs, however few nodes send it.
+const LONG_GATHER_BYTES: f64 = 128e6;
+
 /// Handling one row. It is set low, so that it decides only between plans that move about the same.
 const ROW: f64 = 0.02;
+
+/// Reading one value in a scan, as against handling a row in an operator.
+const SCANNED_VALUE: f64 = 0.25;
 
 /// Routing, sorting, encoding and decoding a row of a shuffle. It is the same for any number of receivers.
 const SHUFFLED_ROW: f64 = 10.0 * ROW;
@@ -44,6 +50,11 @@ const FRAME_ROWS: f64 = 65_536.0;
 
 pub fn work(rows: f64, nodes: f64) -> f64 {
     ROW * rows * (1.0 + BUSIEST_ROWS_WEIGHT / nodes)
+}
+
+/// Reading this many values, all rows and columns together.
+pub fn scan(values: f64, nodes: f64) -> f64 {
+    work(SCANNED_VALUE * values, nodes)
 }
 
 /// Keeping this many rows on each of `nodes` nodes, for a join, a grouping or a sort.
@@ -72,6 +83,13 @@ impl Traffic {
         let sorted_rows = rows.rows.min(merged_rows.max(FRAME_ROWS));
         let once = rows.rows * sorted_row_bytes(rows, rows.rows, sorted_rows) + PAIR_BYTES;
         Self::new(up + once * (receivers - 1.0).max(1.0), up + once, receivers, work(rows.rows * receivers, receivers))
+    }
+
+    /// A long one is priced as if all `owners` sent it. Otherwise a plan would do any work to end on fewer nodes.
+    pub fn gather(rows: &Estimate, senders: f64, owners: f64) -> Self {
+        let from = |senders| Self::shuffle(rows, senders, 1.0, senders, 0.0);
+        let own = from(senders);
+        if own.wire_bytes > LONG_GATHER_BYTES { Self { cost: from(owners).cost, ..own } } else { own }
     }
 
     /// `pairs` of nodes may have something to say to each other, and `skew` is the share of the commonest key.

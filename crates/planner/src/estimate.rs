@@ -9,7 +9,7 @@ use model::{
     plan::{JoinKey, Side},
 };
 
-use crate::{conditions::hashes_as, partitioning::column_of};
+use crate::{common::CommonValues, conditions::hashes_as, partitioning::column_of, span::Span};
 
 /// What a text is taken to weigh when nothing is known of it.
 const TEXT_BYTES: f64 = 32.0;
@@ -20,13 +20,10 @@ const TEXT_SHARE: f64 = 0.4;
 /// A column follows Zipf's law if its value of this rank is still far commoner than the average one.
 const ZIPF_RANK: usize = 4;
 
-/// The sum of `1 / r²` over all ranks.
-const ZIPF_SQUARES: f64 = 1.645;
-
 #[derive(Clone, Debug)]
 pub struct Estimate {
     pub rows: f64,
-    /// No guess: the result cannot have more rows. It is infinite where nothing bounds them.
+    /// No guess: unless the statistics are stale, the result cannot have more rows. It is infinite where nothing bounds them.
     pub most_rows: f64,
     /// The columns that are delivered, in order.
     pub columns: Arc<[ColumnEstimate]>,
@@ -54,6 +51,7 @@ pub struct ColumnEstimate {
     pub compressed_share: f64,
     /// The bits that tell a value from others in its range. Texts have no such range.
     pub range_bits: Option<f64>,
+    pub span: Span,
     /// Nothing above rests on statistics.
     pub guessed: bool,
 }
@@ -89,13 +87,14 @@ impl ColumnEstimate {
             width_bytes,
             compressed_share: TEXT_SHARE,
             range_bits,
+            span: Span::UNKNOWN,
             guessed: true,
         }
     }
 
     pub fn from_stats(column: Column, stats: &ColumnStats, rows: f64) -> Self {
         let guess = Self::guess(column, rows);
-        let span = match &stats.range {
+        let width = match &stats.range {
             Some((Value::Int(low), Value::Int(high))) => Some(*high as f64 - *low as f64),
             Some((Value::Numeric(low), Value::Numeric(high))) => Some(*high as f64 - *low as f64),
             _ => None,
@@ -112,7 +111,8 @@ impl ColumnEstimate {
                 .filter(|it| it.1 * distinct > 20.0)
                 .map_or(0.0, |it| it.1 * ZIPF_RANK as f64),
             width_bytes: stats.width_bytes,
-            range_bits: span.map(|span| (span + 1.0).log2()).or(guess.range_bits),
+            range_bits: width.map(|width| (width + 1.0).log2()).or(guess.range_bits),
+            span: stats.range.as_ref().map_or(Span::UNKNOWN, |(least, greatest)| Span::between(least, greatest)),
             guessed: false,
             ..guess
         }
@@ -141,17 +141,23 @@ pub struct Matching {
 
 impl Matching {
     /// Takes each side's keys as drawn, independently, from the smaller of two nested domains.
-    pub fn new(left: &Estimate, right: &Estimate, keys: &[JoinKey], residual_share: f64) -> Self {
+    pub fn new(
+        left: &Estimate,
+        right: &Estimate,
+        keys: &[JoinKey],
+        residual_share: f64,
+        common: &CommonValues,
+    ) -> Self {
         let (left, right) = &aligned(left, right, keys);
         let (lefts, rights): (Vec<_>, Vec<_>) = keys.iter().map(|key| (key.left, key.right)).unzip();
         let domain = left.combinations(&lefts, |it| it.domain).max(right.combinations(&rights, |it| it.domain));
         // Columns that are joined together go together, most often as a key of one of the tables.
         let sources = lefts.iter().map(|&it| left.of(it)).chain(rights.iter().map(|&it| right.of(it)));
         let domain = domain.min(sources.map(|it| it.source_rows).fold(1.0, f64::max));
-        // A value that is common on one side is most often the common one on the other, and meets itself many times.
+        // A value that is common on both sides meets itself many times.
         let meets = |key: &JoinKey| {
             let (a, b) = (left.of(key.left), right.of(key.right));
-            (a.hot_share * b.hot_share).max(a.zipf * b.zipf * ZIPF_SQUARES).max(1.0 / a.domain.max(b.domain))
+            common.meeting_share(&a, &b).max(1.0 / a.domain.max(b.domain))
         };
         let equal = keys.iter().map(meets).product::<f64>().max(1.0 / domain);
         let present = |side: &Estimate, columns: &[Column]| -> f64 {
@@ -217,7 +223,7 @@ impl Matching {
                 it.domain = a.domain.min(b.domain);
                 let hotter = if a.hot_share >= b.hot_share { a } else { b };
                 (it.hot_share, it.values_of) = (hotter.hot_share, hotter.values_of);
-                it.null_share = 0.0;
+                (it.null_share, it.span) = (0.0, a.span.within(b.span));
             }
         }
         columns
@@ -292,7 +298,9 @@ impl Estimate {
             (_, &[source]) if hashes_as(expr).is_some() || source.ty == column.ty => {
                 let source = self.of(source);
                 let values_of = if hashes_as(expr).is_some() { source.values_of } else { column.id };
-                return ColumnEstimate { column, values_of, ..source };
+                let span =
+                    if source.column.ty == column.ty || column.ty == Type::BigInt { source.span } else { guess.span };
+                return ColumnEstimate { column, values_of, span, ..source };
             }
             (Expr::Call { function: Function::Coalesce, .. }, _) => {
                 sources.iter().map(|&source| self.of(source).distinct).fold(1.0, f64::max)

@@ -9,7 +9,7 @@ use model::{
 
 use crate::{
     Context, Technique, Techniques,
-    candidate::{Candidate, Origin, Step},
+    candidate::{Candidate, Checkpoint, Origin, Step},
     hindsight,
     partitioning::{Partitioning, Place},
     stages::Round,
@@ -65,6 +65,9 @@ impl<'a> Explainer<'a> {
                 let measurement = round.measurements.iter().find(|it| it.id == pending.hold.id);
                 let (expected, found) = (count(pending.candidate.rows()), measurement.map(found).unwrap_or_default());
                 self.lines.push(format!("  Hold #{}: expected {expected} rows, {found}", pending.hold.id));
+                if let Origin::Trial { .. } = pending.checkpoint.origin {
+                    self.techniques = self.techniques.with(Technique::Thresholds);
+                }
                 self.tree(&pending.candidate, 2, self.holders(&pending.candidate), &mut actual);
             }
             for sample in &round.samples {
@@ -133,7 +136,8 @@ impl<'a> Explainer<'a> {
                 let [rows, keys] = [0, 1].map(|at| briefly(&tables(&candidate.inputs[at])));
                 return moves.push(format!("reduce {rows} by the keys of {keys}"));
             }
-            for input in candidate.inputs.iter().filter(|_| matches!(candidate.step, Step::Join(..))) {
+            let inputs = candidate.inputs.iter().filter(|_| matches!(candidate.step, Step::Join(..)));
+            for input in inputs.filter_map(|it| it.arrival()) {
                 moves.extend(match &input.step {
                     Step::Exchange(Route::Gather, ..) => Some(format!("gather {}", briefly(&tables(input)))),
                     Step::Exchange(Route::Broadcast, ..) => Some(format!("broadcast {}", briefly(&tables(input)))),
@@ -195,6 +199,9 @@ impl<'a> Explainer<'a> {
     /// One step, in a fragment that runs on `nodes` nodes.
     pub fn title(&self, plan: &Candidate, nodes: f64) -> String {
         match &plan.step {
+            Step::Checkpoint(Checkpoint { origin: Origin::Trial { rows, .. }, .. }) => {
+                format!("Try with a threshold, and start again without it unless that finds {rows} rows")
+            }
             Step::Checkpoint(_) => "Hold and measure, then plan the rest again".into(),
             Step::Source(operator, name) => self.source(operator, name),
             Step::Local(operator) => self.operator(operator),
@@ -284,7 +291,7 @@ impl<'a> Explainer<'a> {
         let routes = plan
             .inputs
             .iter()
-            .filter_map(|it| if let Step::Exchange(route, ..) = &it.step { Some(route) } else { None });
+            .filter_map(|it| if let Step::Exchange(route, ..) = &it.arrival()?.step { Some(route) } else { None });
         let strategy = match routes.collect_vec()[..] {
             [Route::Broadcast] => "broadcast",
             [Route::ToNode(_)] => "fetched",

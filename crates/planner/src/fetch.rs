@@ -42,7 +42,7 @@ impl Pair<'_> {
         }
         // Two exchanges in a row, and mostly a stage, add to the wait.
         let is_small = asker.rows() * asker.estimate.row_bytes() < SHUFFLE_STAGES * STAGE_BYTES * asker.nodes();
-        if is_small || search.knowledge.is_too_large(self.origin(other)) {
+        if is_small || search.knowledge.has_given_up(self.origin(other)) {
             return;
         }
         // It is read twice, and both readings must find each row on the same node.

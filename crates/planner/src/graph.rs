@@ -243,9 +243,9 @@ impl Lowering<'_> {
             self.dissolve(joins, &mut parts);
         }
 
-        self.graphs += 1;
+        self.numbered += 1;
         let mut graph = Graph {
-            id: self.graphs,
+            id: self.numbered,
             relations: vec![],
             classes: vec![],
             predicates: vec![],

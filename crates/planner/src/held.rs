@@ -11,12 +11,12 @@ use model::{
 use crate::{
     Context, Technique,
     candidate::{Candidate, Checkpoint, Origin, Sides, Step},
+    common::CommonValues,
     cost::encoded_row_bytes,
     estimate::{ColumnEstimate, Estimate},
     graph::{Set, includes},
     sample::Sampled,
     search::{Search, values},
-    skew::CommonValues,
 };
 
 /// A result this small comes back with its measurement, and goes out again within the plans.
@@ -38,11 +38,10 @@ const CONFIRMED: f64 = 1.3;
 /// The size on the wire is measured on frames of this many rows.
 const MEASURED_FRAME_ROWS: f64 = 512.0;
 
-#[derive(Default)]
 pub struct Knowledge {
     held: Vec<(Origin, Held)>,
-    /// Results that reached their cap, with the rows that were seen.
-    too_large: Vec<(Origin, f64)>,
+    /// Results that reached their cap, and trials that found too few, with the rows that were seen.
+    given_up: Vec<(Origin, f64)>,
     pub sampled: Vec<Sampled>,
     pub common: CommonValues,
     /// The joins of the last plan, if its stage found what it expected. Their order is not searched for again.
@@ -82,6 +81,10 @@ impl Pending {
 }
 
 impl Knowledge {
+    pub fn new(common: CommonValues) -> Self {
+        Self { held: vec![], given_up: vec![], sampled: vec![], common, order: vec![], holds: 0 }
+    }
+
     pub fn held(&self, origin: Origin) -> Option<&Held> {
         self.held.iter().rev().find(|it| it.0 == origin).map(|it| &it.1)
     }
@@ -116,17 +119,17 @@ impl Knowledge {
         self.held.iter().filter_map(id_if_superseded).collect()
     }
 
-    pub fn is_too_large(&self, origin: Origin) -> bool {
-        self.too_large.iter().any(|it| it.0 == origin)
+    pub fn has_given_up(&self, origin: Origin) -> bool {
+        self.given_up.iter().any(|it| it.0 == origin)
     }
 
     pub fn has_stages_left(&self) -> bool {
-        self.held.len() + self.too_large.len() < MAX_OPTIONAL_HOLDS
+        self.held.len() + self.given_up.len() < MAX_OPTIONAL_HOLDS
     }
 
     /// The rows to plan with. An estimate that a capped hold has refuted gives way to the worst case.
     pub fn corrected(&self, origin: Origin, estimate: &Estimate) -> f64 {
-        match self.too_large.iter().find(|it| it.0 == origin) {
+        match self.given_up.iter().find(|it| it.0 == origin) {
             // A sample has put it right since.
             Some(&(_, seen)) if estimate.rows > seen * CONFIRMED => estimate.rows,
             Some(&(_, seen)) if estimate.most_rows.is_finite() => estimate.most_rows.max(seen),
@@ -164,7 +167,7 @@ impl Knowledge {
     fn hold(&mut self, checkpoint: Checkpoint, input: &Candidate, context: &Context) -> Hold {
         // Giving up must waste no bytes on the wire, and must not happen twice.
         let may_give_up = !matches!(checkpoint.origin, Origin::Shared(_))
-            && !self.is_too_large(checkpoint.origin)
+            && !self.has_given_up(checkpoint.origin)
             && !input.any(&Candidate::is_exchange);
         let expected_bytes = input.rows() * input.estimate.row_bytes() / input.nodes();
         let cap_bytes = (context.memory_bytes / 2).max((expected_bytes * CAP_FACTOR) as u64);
@@ -179,17 +182,17 @@ impl Knowledge {
         }
     }
 
-    pub fn learn(&mut self, pending: &Pending, measurement: &Measurement, name: &str, nodes: usize) {
+    pub fn learn(&mut self, pending: &Pending, measurement: &Measurement, name: &str) {
         let Pending { checkpoint, candidate, hold } = pending;
         let rows = measurement.rows as f64;
         // A summarized or reduced result tells of the whole in proportion.
         let full_rows = checkpoint.full_rows * rows / candidate.rows().max(f64::MIN_POSITIVE);
         let full_rows = if full_rows.is_finite() { full_rows.max(rows) } else { rows };
         for (&column, stats) in hold.sketched.iter().zip(&measurement.sketched) {
-            self.common.note(column, stats, nodes);
+            self.common.note(column, stats);
         }
         if !measurement.complete {
-            return self.too_large.push((checkpoint.origin, full_rows));
+            return self.given_up.push((checkpoint.origin, full_rows));
         }
         let columns = candidate.estimate.delivered();
         let mut leaf = match &measurement.inline {

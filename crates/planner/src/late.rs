@@ -3,9 +3,11 @@
 use expression::is_volatile;
 use itertools::Itertools;
 use model::{
-    Comparison, Expr, SortKey,
+    Column, Comparison, Expr, SortKey,
     logical::{JoinKind, Logical, Names},
 };
+
+use crate::source::Source;
 
 /// Beyond this many rows, finding them twice is unlikely to pay for planning the joins three times.
 const MAX_ROWS: u64 = 100_000;
@@ -25,11 +27,13 @@ pub fn keys_first(input: &Logical, order: &[SortKey], count: u64, names: &mut Na
             let first =
                 Logical::Limit { input: Box::new(input.clone()), order: order.to_vec(), offset: 0, count: Some(count) };
             let found = keys.iter().map(|&key| names.column(format!("top {}", names.of(key)), key.ty)).collect_vec();
-            let on = keys
-                .iter()
-                .zip(&found)
-                .map(|(&key, &found)| Expr::from(key).compare(Comparison::NotDistinct, found.into()));
-            let on = Expr::all(on);
+            // Only a plain equality lets the join tell the scan which rows it wants.
+            let same = |(&key, &found): (&Column, &Column)| {
+                let is_plain = Source::of(input, key).is_some_and(|it| !it.may_be_null);
+                Expr::from(key)
+                    .compare(if is_plain { Comparison::Equal } else { Comparison::NotDistinct }, found.into())
+            };
+            let on = Expr::all(keys.iter().zip(&found).map(same));
             // A union of one input hides the copy's columns, which have the ids of the original's.
             let right = Box::new(Logical::Union { inputs: vec![(first, keys)], columns: found });
             Some(Logical::Join { kind: JoinKind::Semi, left: Box::new(input.clone()), right, on })

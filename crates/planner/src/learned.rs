@@ -83,7 +83,7 @@ impl Search<'_> {
         let stage = STAGE_BYTES * self.owners.len() as f64;
         let is_worth =
             subquery.set.is_power_of_two() && node.is_grouped() && whole.cost * (1.0 - share) > SHUFFLE_STAGES * stage;
-        let is_new = || self.knowledge.held(origin).is_none() && !self.knowledge.is_too_large(origin);
+        let is_new = || self.knowledge.held(origin).is_none() && !self.knowledge.has_given_up(origin);
         let is_allowed =
             self.context.settings.is_free() && self.uses(Technique::PassedKeys) && self.passes.get() < MAX_PASSES;
         if !(is_worth && share < WORTH_SHARE && is_allowed && is_new()) || plan.partitioning.is_replicated() {
@@ -112,7 +112,7 @@ impl Search<'_> {
     /// The forms of an aggregation's input: as it is, and without the groups that some held result has no use for.
     pub fn with_passed_keys(&self, input: &Arc<Candidate>, learned: &Learned) -> Vec<Arc<Candidate>> {
         let reduced = |(held, keys): &(Arc<Candidate>, Vec<JoinKey>)| {
-            let share = Matching::new(&input.estimate, &held.estimate, keys, 1.0).left;
+            let share = Matching::new(&input.estimate, &held.estimate, keys, 1.0, &self.knowledge.common).left;
             (share < WORTH_SHARE && input.nodes() > 1.0).then_some(())?;
             let held = Arc::new(Candidate { summarized: None, ..Candidate::clone(held) });
             let mut result = input.estimate.filtered(share);

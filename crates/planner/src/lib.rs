@@ -12,7 +12,9 @@
 //!    (`held`) or tries large scans on a few shards (`sample`), and the next search starts from what they showed.
 //! 3. `validate` proves the stage right, without trusting any of the above.
 
+mod aggregate;
 mod candidate;
+mod common;
 mod conditions;
 mod cost;
 mod estimate;
@@ -25,6 +27,7 @@ mod hindsight;
 mod joins;
 mod late;
 mod learned;
+mod limit;
 mod local_copies;
 mod movement;
 mod normalize;
@@ -39,11 +42,14 @@ mod search;
 mod selectivity;
 mod shrink;
 mod skew;
+mod source;
+mod span;
 mod stages;
 mod strategy;
 mod technique;
 #[cfg(test)]
 mod tests;
+mod threshold;
 mod tree;
 mod validate;
 

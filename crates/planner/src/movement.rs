@@ -40,7 +40,7 @@ impl Search<'_> {
         if input.partitioning.is_replicated() || input.partitioning.only_node() == Some(node) {
             return input.placed(single);
         }
-        let traffic = Traffic::shuffle(&input.estimate, input.nodes(), 1.0, input.nodes(), 0.0);
+        let traffic = Traffic::gather(&input.estimate, input.nodes(), self.owners.len() as f64);
         exchange(input, Route::Gather, single, traffic)
     }
 

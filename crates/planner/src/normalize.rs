@@ -55,7 +55,7 @@ fn map(input: Logical, exprs: Vec<(Column, Expr)>) -> Logical {
 }
 
 /// The rows of `node` for which all `conditions` hold, with each applied as early as is legal.
-fn push(node: Logical, mut conditions: Vec<Expr>) -> Logical {
+pub fn push(node: Logical, mut conditions: Vec<Expr>) -> Logical {
     if conditions.is_empty() {
         return node;
     }
@@ -104,8 +104,9 @@ fn push(node: Logical, mut conditions: Vec<Expr>) -> Logical {
 
 /// 0.0 and -0.0 form one group, and so do '1 day' and '24 hours', yet a condition can tell them apart.
 pub fn drops_whole_groups(condition: &Expr, keys: &[Column]) -> bool {
-    let has_twins = |column: &Column| matches!(column.ty, Type::Real | Type::Double | Type::Interval);
-    is_movable(condition) && reads_only(condition, keys) && !condition.columns().iter().any(has_twins)
+    is_movable(condition)
+        && reads_only(condition, keys)
+        && !condition.columns().iter().any(|it| it.ty.has_equal_spellings())
 }
 
 /// Applies `conditions` after any that `input` already ends with.

@@ -39,7 +39,7 @@ impl Pair<'_> {
         }
         let choices = &self.group(other).choices;
         let source = choices.cheapest(false).unwrap_or(choices.best());
-        if source.partitioning.is_replicated() || search.knowledge.is_too_large(self.origin(other)) {
+        if source.partitioning.is_replicated() || search.knowledge.has_given_up(self.origin(other)) {
             return None;
         }
         // The other side is read twice, and its keys may be broadcast: two reasons to hold it first.

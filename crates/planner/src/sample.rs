@@ -68,7 +68,9 @@ impl Knowledge {
         let dear_bytes = stages * STAGE_BYTES * context.assignment.owners().len() as f64;
         let (mut scans, mut keys) = (vec![], vec![]);
         plan.walk(&mut |join| {
-            for input in join.inputs.iter().filter(|_| matches!(join.step, Step::Join(..))) {
+            for input in
+                join.inputs.iter().filter(|_| matches!(join.step, Step::Join(..))).filter_map(|it| it.arrival())
+            {
                 let Step::Exchange(route, _, bytes) = &input.step else { continue };
                 if *bytes > dear_bytes {
                     streamed_scans(join, &mut scans);
@@ -83,7 +85,8 @@ impl Knowledge {
         let mut samples = vec![];
         for (plan, scan) in scans.into_iter().unique_by(|it| it.1.columns.first()) {
             let own = keys.iter().copied().filter(|&key| plan.estimate.has(key)).unique().collect_vec();
-            let is_news = scan.filter != Expr::TRUE || own.iter().any(|&key| !self.common.knows(plan, key));
+            let is_news =
+                scan.filter != Expr::TRUE || own.iter().any(|&key| self.common.of(&plan.estimate.of(key)).is_none());
             if is_news && !self.sampled.iter().any(|it| it.scan.columns == scan.columns) {
                 let (id, cap_bytes) = (self.next_id(), Some(context.memory_bytes / CAP_DIVISOR));
                 samples.push(Sample {
@@ -97,11 +100,11 @@ impl Knowledge {
         samples
     }
 
-    pub fn learn_sample(&mut self, sample: &Sample, measurement: &Measurement, nodes: usize) {
+    pub fn learn_sample(&mut self, sample: &Sample, measurement: &Measurement) {
         let scan = scan_below(&sample.candidate).expect("only scans are sampled").clone();
         let mut shares = vec![];
         for (&key, stats) in sample.hold.sketched.iter().zip(&measurement.sketched) {
-            self.common.note(key, stats, nodes);
+            self.common.note(key, stats);
             shares.push((key, stats.frequent.first().map_or(0.0, |it| it.1), stats.null_share));
         }
         self.sampled.push(Sampled { scan, rows: sample.refuted_by(measurement), shares });

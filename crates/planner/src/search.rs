@@ -1,13 +1,14 @@
-//! Finds the cheapest plans of each operator from those of its inputs. Joins are in `joins` and `strategy`.
+//! Finds the cheapest plans of each operator from those of its inputs. Those with many plans have files of
+//! their own: `joins`, `aggregate` and `limit`.
 
 use std::{cell::Cell, sync::Arc};
 
 use expression::is_volatile;
 use itertools::Itertools;
 use model::{
-    Aggregate, AggregateCall, Column, Distribution, Expr, NodeId, SortKey, Table, Type, Value,
+    Column, Distribution, Expr, NodeId, SortKey, Table, Value,
     logical::Window,
-    plan::{self, Aggregation, Operator},
+    plan::{self, Operator},
 };
 
 use crate::{
@@ -20,7 +21,7 @@ use crate::{
     once::Twin,
     partitioning::{Partitioning, Place},
     prune, selectivity,
-    tree::{Grouping, Kind, Node, Scan},
+    tree::{Kind, Node, Scan},
 };
 
 /// The rows of a COPY are not known until they have come. They are priced as a load worth spreading.
@@ -28,9 +29,6 @@ const INPUT_ROWS: f64 = 1e8;
 
 /// Rows that meet by several keys are also tried partitioned by each of this many alone, which a join above may want.
 pub const MAX_SINGLE_KEYS: usize = 4;
-
-/// Below this many rows for each node, an estimate is the product of too many small shares to be relied on.
-const SURE_ROWS: f64 = 4096.0;
 
 pub struct Search<'a> {
     pub context: &'a Context,
@@ -97,14 +95,7 @@ impl Search<'_> {
             Kind::Window(input, window) => {
                 self.plan(input, nothing).iter().flat_map(|input| self.window(input, window, columns)).collect()
             }
-            Kind::Limit { inputs, order, offset, count } => {
-                let plans = |(at, input): (usize, &Node)| {
-                    let limited = |input| self.limit(input, order, *offset, *count, columns);
-                    let named = |it: Arc<Candidate>| if at > 0 { it.using(Technique::LateColumns) } else { it };
-                    self.plan(input, nothing).iter().map(limited).map(named).collect_vec()
-                };
-                inputs.iter().enumerate().flat_map(plans).collect()
-            }
+            Kind::Limit(limit) => self.limit_or_trial(limit, columns),
             Kind::Union(inputs) if let [(input, own)] = &inputs[..] => {
                 let renames = columns.iter().zip(own).map(|(&column, &own)| (column, own.into())).collect_vec();
                 each(input, &learned.below(&renames), &|input| input.project(columns, renames.clone()))
@@ -146,7 +137,20 @@ impl Search<'_> {
         }
         let Table { name, .. } = &*scan.table;
         let name = if scan.alias == *name { name.clone() } else { format!("{name} {}", scan.alias) };
-        Candidate::source(Operator::Scan(read), &name, self.knowledge.with_sampled_keys(estimate), partitioning)
+        let values = self.scanned_values(&read, &estimate);
+        let plan =
+            Candidate::source(Operator::Scan(read), &name, self.knowledge.with_sampled_keys(estimate), partitioning);
+        // A replicated table is small, and every plan reads it alike.
+        let cost = if plan.partitioning.is_replicated() { 0.0 } else { cost::scan(values, plan.nodes()) };
+        Candidate { cost, ..plan }
+    }
+
+    /// The filter's columns are read for all rows, and the others only for those that pass.
+    fn scanned_values(&self, scan: &plan::Scan, passed: &Estimate) -> f64 {
+        let shards = self.context.assignment.shards().len();
+        let share = scan.shards.as_ref().map_or(shards, Vec::len) as f64 / shards as f64;
+        let rows = self.context.stats.get(&scan.table).map_or(passed.rows, |it| it.rows as f64 * share);
+        rows * scan.filter.columns().len() as f64 + passed.rows * passed.columns.len() as f64
     }
 
     fn read_shared(&self, index: usize, sources: &[Column], columns: &[Column]) -> Candidate {
@@ -183,93 +187,6 @@ impl Search<'_> {
         }
     }
 
-    fn aggregate(
-        &self,
-        input: &Arc<Candidate>,
-        grouping: &Grouping,
-        columns: &[Column],
-        learned: &Learned,
-    ) -> Vec<Arc<Candidate>> {
-        let (keys, merges) = (&grouping.keys, grouping.merges());
-        let calls = if input.summarized.is_some() { merges.as_ref().expect("it was split") } else { &grouping.calls };
-        let reads =
-            calls.iter().flat_map(|call| call.args.iter().copied().chain(call.order.iter().map(|it| it.column)));
-        let reads = keys.iter().copied().chain(reads).unique().collect_vec();
-        let input = input.project(&reads, grouping.exprs_for(&reads));
-        let inputs = self.with_passed_keys(&input, learned).into_iter();
-        inputs.flat_map(|input| self.phases(input, keys, calls, merges.as_deref(), columns)).collect()
-    }
-
-    /// In one phase where each group is on one node already. Otherwise the rows move, or their partial results.
-    fn phases(
-        &self,
-        input: Arc<Candidate>,
-        keys: &[Column],
-        calls: &[AggregateCall],
-        merges: Option<&[AggregateCall]>,
-        columns: &[Column],
-    ) -> Vec<Arc<Candidate>> {
-        let groups = if keys.is_empty() { 1.0 } else { input.estimate.groups(keys) };
-        let finish = |input: &Arc<Candidate>, calls: &[AggregateCall]| {
-            let mut result = self.grouped(input, keys, calls.to_vec(), false, columns, groups);
-            result.estimate.most_rows = if keys.is_empty() { 1.0 } else { result.estimate.most_rows };
-            Arc::new(Candidate { summarized: None, ..result })
-        };
-        if input.partitioning.groups_by(keys) || input.partitioning.is_replicated() && is_repeatable(keys, calls) {
-            return vec![finish(&input, calls)];
-        }
-        if input.partitioning.nodes().len() <= 1 {
-            return vec![finish(&self.collect(&input), calls)];
-        }
-        // Partial results cost little when they do not shrink, and save everything when an estimate was too low.
-        // So the rows themselves move only if many were expected, and statistics say that they hardly repeat.
-        let is_founded =
-            input.rows() > SURE_ROWS * input.nodes() && keys.iter().all(|&key| !input.estimate.of(key).guessed);
-        let mut plans = vec![];
-        if merges.is_none() || is_founded {
-            plans.extend(self.regroup(&input, keys).iter().map(|moved| finish(moved, calls)));
-        }
-        if let Some(merges) = merges {
-            let partial = Arc::new(self.partially_grouped(&input, keys, calls.to_vec()));
-            plans.extend(self.regroup(&partial, keys).iter().map(|moved| finish(moved, merges)));
-        }
-        plans
-    }
-
-    pub fn partially_grouped(&self, input: &Arc<Candidate>, keys: &[Column], calls: Vec<AggregateCall>) -> Candidate {
-        let nodes = if input.partitioning.groups_by(keys) { 1.0 } else { input.nodes() };
-        let columns = keys.iter().copied().chain(calls.iter().map(|call| call.output)).collect_vec();
-        self.grouped(input, keys, calls, true, &columns, input.estimate.partial_groups(keys, nodes))
-    }
-
-    pub fn grouped(
-        &self,
-        input: &Arc<Candidate>,
-        keys: &[Column],
-        calls: Vec<AggregateCall>,
-        partial: bool,
-        columns: &[Column],
-        rows: f64,
-    ) -> Candidate {
-        let estimate = input.estimate.grouped(&calls, columns, rows);
-        let keeping = cost::table(rows / input.nodes(), estimate.row_bytes(), input.nodes(), self.memory_bytes());
-        let result = input.then(Operator::Aggregate(Aggregation { keys: keys.to_vec(), calls, partial }), estimate);
-        Candidate { cost: result.cost + keeping, ..result }
-    }
-
-    /// The ways to bring rows that agree in `keys` together.
-    fn regroup(&self, input: &Arc<Candidate>, keys: &[Column]) -> Vec<Arc<Candidate>> {
-        if keys.is_empty() {
-            return vec![self.collect(input)];
-        }
-        let places = self.destinations(&[(input, keys)]);
-        let mut plans = places.iter().map(|place| self.shuffle(input, keys, place)).collect_vec();
-        if (2..=MAX_SINGLE_KEYS).contains(&keys.len()) {
-            plans.extend(keys.iter().map(|&key| self.shuffle(input, &[key], &Place::Owners(self.owners.clone()))));
-        }
-        plans
-    }
-
     fn window(&self, input: &Arc<Candidate>, window: &Window, columns: &[Column]) -> Vec<Arc<Candidate>> {
         let inputs = match input.partitioning.nodes().len() {
             _ if input.partitioning.groups_by(&window.partition) => vec![input.clone()],
@@ -284,37 +201,6 @@ impl Search<'_> {
             Arc::new(Candidate { cost: result.cost + keeping, ..result })
         };
         inputs.iter().map(finish).collect()
-    }
-
-    /// Each node keeps its own first rows, and one node chooses among those.
-    fn limit(
-        &self,
-        input: &Arc<Candidate>,
-        order: &[SortKey],
-        offset: u64,
-        count: Option<u64>,
-        columns: &[Column],
-    ) -> Arc<Candidate> {
-        let at_most = |input: &Candidate, rows: f64, columns: &[Column]| {
-            let Estimate { rows: before, most_rows, columns } = input.estimate.project(columns, &[]);
-            Estimate { rows: before.min(rows), most_rows: most_rows.min(rows), columns }
-        };
-        let (first, all) = (count.map(|count| count.saturating_add(offset)), input.estimate.delivered());
-        let rows = |count: Option<u64>| count.map_or(f64::INFINITY, |count| count as f64);
-        let sort = Operator::Sort { order: order.to_vec(), count: first };
-        let mut input = input.clone();
-        if first.is_some() && input.nodes() > 1.0 {
-            let trim = if order.is_empty() { Operator::Limit { offset: 0, count: first } } else { sort.clone() };
-            input = Arc::new(input.then(trim, at_most(&input, rows(first) * input.nodes(), &all)));
-        }
-        input = self.collect(&input);
-        if !order.is_empty() {
-            input = Arc::new(input.then(sort, at_most(&input, rows(first), if offset == 0 { columns } else { &all })));
-        }
-        if order.is_empty() || offset > 0 {
-            input = Arc::new(input.then(Operator::Limit { offset, count }, at_most(&input, rows(count), columns)));
-        }
-        input
     }
 
     /// Inputs that rest on the owners stay there, and the others join them.
@@ -404,11 +290,4 @@ fn narrowed(held: &Operator, positions: Vec<usize>) -> Operator {
         }
         other => unreachable!("{other:?} is no held result"),
     }
-}
-
-/// Whether all nodes get the same bits from the same rows, in whatever order they meet them.
-pub fn is_repeatable(keys: &[Column], calls: &[AggregateCall]) -> bool {
-    let is_exact = |column: &Column| !matches!(column.ty, Type::Real | Type::Double | Type::Interval);
-    let is_orderless = |call: &AggregateCall| !matches!(call.function, Aggregate::StringAgg | Aggregate::MergeMoments);
-    keys.iter().all(is_exact) && calls.iter().all(|call| is_orderless(call) && call.args.iter().all(is_exact))
 }

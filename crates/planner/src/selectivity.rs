@@ -10,6 +10,7 @@ use model::{Column, ColumnStats, Comparison, Expr, Function, TableStats, Value, 
 use crate::{
     conditions::{Restriction, equality, hashes_as, restriction},
     estimate::{ColumnEstimate, Estimate},
+    span::Span,
 };
 
 /// A table of which not even the row count is known: large enough that nothing is staked on its being small.
@@ -36,12 +37,26 @@ pub fn scan(stats: Option<&TableStats>, columns: &[(usize, Column)], filter: &[E
     }
     let rules = Rules { input: &table, stats_of: &stats_of };
     let by_rules = rules.all(filter);
-    let share = match stats.and_then(|stats| hits(stats.sample.as_ref()?, columns, filter)) {
-        Some((hits, tried)) if hits >= TRUSTED_HITS || tried >= rows => hits / tried,
-        Some((hits, tried)) => by_rules.clamp(hits / 2.0 / tried, (hits + 1.0) / tried),
-        None => by_rules,
+    let Some((sample, passed)) = stats.and_then(|stats| try_on_sample(stats, columns, filter)) else {
+        return rules.apply(filter, (by_rules * scale).min(1.0));
     };
-    rules.apply(filter, (share * scale).min(1.0))
+    let (hits, tried) = (passed.len() as f64, sample.num_rows() as f64);
+    let share = match hits >= TRUSTED_HITS || tried >= rows {
+        true => hits / tried,
+        false => by_rules.clamp(hits / 2.0 / tried, (hits + 1.0) / tried),
+    };
+    let mut result = rules.apply(filter, (share * scale).min(1.0));
+    // It also sees that recent orders have high ids.
+    for (it, values) in Arc::make_mut(&mut result.columns).iter_mut().zip(sample.columns()) {
+        if it.range_bits.is_some() && hits >= TRUSTED_HITS {
+            let values = passed.iter().filter(|&&row| values.is_valid(row)).map(|&row| Value::from_array(values, row));
+            let values = values.collect_vec();
+            if let Some((least, greatest)) = values.iter().minmax().into_option().filter(|it| it.0 != it.1) {
+                it.span = it.span.within(Span::between(least, greatest).widened(values.len() as f64));
+            }
+        }
+    }
+    result
 }
 
 pub fn filter(input: &Estimate, conditions: &[Expr]) -> Estimate {
@@ -53,14 +68,19 @@ pub fn share(input: &Estimate, conditions: &[Expr]) -> f64 {
     Rules { input, stats_of: &|_| None }.all(conditions)
 }
 
-/// The rows of the sample that pass, and the rows that it has.
-fn hits(sample: &RecordBatch, columns: &[(usize, Column)], filter: &[Expr]) -> Option<(f64, f64)> {
+/// These columns of the table's sample, and those of its rows that pass.
+pub fn try_on_sample(
+    stats: &TableStats,
+    columns: &[(usize, Column)],
+    filter: &[Expr],
+) -> Option<(RecordBatch, Vec<usize>)> {
+    let sample = stats.sample.as_ref().filter(|sample| sample.num_rows() > 0)?;
     let arrays = columns.iter().map(|&(position, _)| sample.columns().get(position).cloned()).collect::<Option<_>>()?;
     let columns = columns.iter().map(|&(_, column)| column).collect_vec();
     let options = RecordBatchOptions::new().with_row_count(Some(sample.num_rows()));
     let batch = RecordBatch::try_new_with_options(schema_of(columns.iter().map(|it| it.ty)), arrays, &options).ok()?;
     let passed = Compiled::new(&Expr::all(filter.to_vec()), &columns).ok()?.select(&batch).ok()?;
-    (!passed.is_empty()).then(|| (passed.true_count() as f64, passed.len() as f64))
+    Some((batch, passed.iter().positions(|passes| passes == Some(true)).collect()))
 }
 
 struct Rules<'a> {

@@ -12,18 +12,21 @@ use model::{
 
 use crate::{
     Technique,
+    aggregate::is_repeatable,
     candidate::{Candidate, Origin, Step},
     conditions::is_not_null,
     cost::{self, STAGE_BYTES, Traffic},
     graph::includes,
     held::INLINE_ROWS,
     partitioning::{column_of, may_reduce, opposite},
-    search::is_repeatable,
     strategy::Pair,
 };
 
 /// A step that would leave more than this share of the rows is not worth weighing.
 pub const WORTH_SHARE: f64 = 0.9;
+
+/// Rows that have moved already are merged only if that leaves no more than this share: it saves work, but no bytes.
+const MERGED_SHARE: f64 = 0.5;
 
 /// A column is skewed if one value has more than this share of the rows.
 const SKEWED_SHARE: f64 = 0.01;
@@ -185,6 +188,14 @@ impl Pair<'_> {
         Some(Arc::new(Candidate { summarized: Some(share), ..partial }))
     }
 
+    /// A shuffle brings the rows of a key together from all nodes. Merged there, they meet their partner once, and its
+    /// columns are copied and grouped by once.
+    pub fn summarized_on_arrival(&self, side: Side, arrived: &Arc<Candidate>) -> Option<Arc<Candidate>> {
+        (arrived.is_exchange() && self.search.uses(Technique::EarlyAggregation)).then_some(())?;
+        let merged = self.summarized(side, arrived).filter(|it| it.rows() < arrived.rows() * MERGED_SHARE)?;
+        Some(merged.using(Technique::EarlyAggregation))
+    }
+
     /// A side that is about to be sent to `receivers` nodes each, measured first unless the worst that can happen
     /// costs less than measuring.
     pub fn measured(&self, side: Side, mover: &Mover, receivers: f64) -> Arc<Candidate> {
@@ -202,7 +213,7 @@ impl Pair<'_> {
         let (settings, knowledge) = (&self.search.context.settings, self.search.knowledge);
         let is_allowed = settings.is_free() && knowledge.has_stages_left();
         let measure = |side: Side, it: &Mover, other: &Mover| {
-            let is_new = knowledge.held(self.origin(side)).is_none() && !knowledge.is_too_large(self.origin(side));
+            let is_new = knowledge.held(self.origin(side)).is_none() && !knowledge.has_given_up(self.origin(side));
             match is_allowed && is_new && self.is_worth_measuring(it, other, ours.wire_bytes) {
                 true => self.held(side, it, 0.0),
                 false => it.candidate.clone(),

@@ -3,12 +3,12 @@
 //! A NULL key matches nothing, so it may be anywhere. A hot key's partners on the other side are copied to every node,
 //! which is a broadcast join for those keys alone. Its result is partitioned by nothing.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use expression::is_volatile;
 use itertools::Itertools;
 use model::{
-    Column, ColumnId, ColumnStats, Value,
+    Column, Value,
     hash::key_hashes,
     logical::JoinKind,
     plan::{Exceptions, Hot, Join, Side},
@@ -17,6 +17,7 @@ use model::{
 use crate::{
     Technique,
     candidate::{Candidate, Choices},
+    common::CommonValues,
     cost::{self, PAIR_BYTES},
     partitioning::{Place, column_of, may_reduce, may_replicate, opposite},
     strategy::Pair,
@@ -31,33 +32,18 @@ const UNBEARABLE_LOAD: f64 = 0.8;
 /// Each takes eight bytes in the plan, twice.
 const MAX_HOT_KEYS: usize = 32;
 
-/// The commonest values of columns, each with its share of the rows: from statistics, and better, from this query's
-/// own samples and held results.
-#[derive(Default)]
-pub struct CommonValues(HashMap<ColumnId, (Column, Vec<(Value, f64)>)>);
-
 impl CommonValues {
-    pub fn note(&mut self, column: Column, stats: &ColumnStats, nodes: usize) {
-        let common = stats.frequent.iter().take_while(|it| it.1 * nodes as f64 > HOT_LOAD).take(MAX_HOT_KEYS);
-        self.0.insert(column.id, (column, common.cloned().collect()));
-    }
-
-    /// Whether anything is known of the values of this column of `plan`.
-    pub fn knows(&self, plan: &Candidate, column: Column) -> bool {
-        self.0.contains_key(&plan.estimate.of(column).values_of)
-    }
-
     /// The hashes of the keys that have more than `least` of the rows, with their shares, commonest first.
     fn hot(&self, plan: &Candidate, key: &[Column], least: f64, nulls_match: bool) -> Vec<(u64, f64)> {
         let values = |&column: &Column| {
             let it = plan.estimate.of(column);
-            let (source, common) = self.0.get(&it.values_of).filter(|_| it.hot_share.max(it.null_share) > least)?;
-            let all = common.iter().map(move |(value, share)| (value, share.min(it.hot_share)));
+            let common = self.of(&it).filter(|_| it.hot_share.max(it.null_share) > least)?;
+            let all = common.values.iter().map(move |(value, share)| (value, share.min(it.hot_share)));
             let all = all.chain(nulls_match.then_some((&Value::Null, it.null_share)));
             // A key of several columns is taken to be hot where the commonest values of all of them meet.
             let tried = if key.len() == 1 { MAX_HOT_KEYS } else { 1 };
             Some(
-                all.filter(|it| it.1 > least).take(tried).map(|(value, share)| (source.ty, value, share)).collect_vec(),
+                all.filter(|it| it.1 > least).take(tried).map(|(value, share)| (common.ty, value, share)).collect_vec(),
             )
         };
         let Some(parts) = key.iter().map(values).collect::<Option<Vec<_>>>() else { return vec![] };
@@ -89,6 +75,11 @@ impl Pair<'_> {
                 false => self.shuffled(side, it, place, Hot::None, 0.0),
             });
             self.offer(choices, side, &ours, &theirs);
+            for (side, arrived, other) in [(side, &ours, &theirs), (opposite(side), &theirs, &ours)] {
+                if let Some(merged) = self.summarized_on_arrival(side, arrived) {
+                    self.offer(choices, side, &merged, other);
+                }
+            }
         }
     }
 
@@ -160,7 +151,7 @@ impl Pair<'_> {
     pub fn may_pile_up_nulls(&self, plan: &Candidate, column: Column) -> bool {
         let it = plan.estimate.of(column);
         let is_common = it.null_share > (HOT_LOAD / self.search.owners.len() as f64).min(0.01);
-        (is_common || it.guessed && !self.search.knowledge.common.knows(plan, column))
+        (is_common || it.guessed && self.search.knowledge.common.of(&it).is_none())
             && self.search.uses(Technique::NullKeys)
     }
 }

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::{
-    Assignment, Column, ExchangeId, Expr, HeldId, NodeId, Result, SortKey, Type,
+    Assignment, Column, ExchangeId, Expr, HeldId, NodeId, Result, SortKey, Table, Type,
     logical::{Logical, Names, Query},
     plan::{Exchange, Job, Join, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
 
 use crate::{
     Context, Forecast, Goal, Outline, Technique, Techniques,
-    candidate::{Candidate, Choices, Step},
+    candidate::{Candidate, Choices, Origin, Step},
+    common::CommonValues,
     conditions::any,
     explain::{self, Explainer},
     held::{Knowledge, Pending},
@@ -74,12 +75,14 @@ impl Planner {
             stats.columns.iter_mut().for_each(|column| column.distinct *= scale);
         }
         let Query { shared, root, output, order, mut names } = query;
+        let validator = Validator::new(&context, &goal, shared.iter().chain([&root]).flat_map(tables));
         let mut lowering = Lowering {
             names: &mut names,
             stats: &context.stats,
             settings: context.settings,
             shared: Default::default(),
-            graphs: 0,
+            numbered: 0,
+            may_try: context.settings.is_free() && context.settings.uses(Technique::Thresholds),
         };
         let wanted: Vec<_> = output.iter().copied().chain(order.iter().map(|key| key.column)).collect();
         let root = lowering.lower(normalize(root), &wanted);
@@ -96,12 +99,11 @@ impl Planner {
         let mut shared: Vec<_> = shared.into_iter().enumerate().rev().map(lower).collect();
         shared.reverse();
         let scans = shared.iter().flatten().chain([&root]).flat_map(Node::scans).collect_vec();
-        let validator = Validator::new(&context, &goal, scans.iter().map(|scan| &scan.table));
-        let mut knowledge = Knowledge::default();
+        let mut knowledge = Knowledge::new(CommonValues::new(scale));
         for scan in &scans {
             for &(position, column) in &scan.columns {
                 if let Some(stats) = context.stats.get(&scan.table.id).and_then(|it| it.columns.get(position)) {
-                    knowledge.common.note(column, stats, context.assignment.owners().len());
+                    knowledge.common.note(column, stats);
                 }
             }
         }
@@ -172,16 +174,18 @@ impl Planner {
     /// Reports on the stage last given out, with one measurement for each of its held results.
     pub fn ran(&mut self, mut measurements: Vec<Measurement>, profile: Profile) {
         let scaled = |count: u64| (count as f64 * self.context.settings.size_scale) as u64;
+        let round = self.rounds.last_mut().expect("a stage has been given out");
         for it in &mut measurements {
+            // This is the one place where a measurement decides an answer.
+            let origin = round.holds.iter().find(|pending| pending.hold.id == it.id).map(|it| it.checkpoint.origin);
+            it.complete &= !matches!(origin, Some(Origin::Trial { rows, .. }) if it.rows < rows);
             (it.rows, it.wire_bytes) = (scaled(it.rows), scaled(it.wire_bytes));
         }
-        let round = self.rounds.last_mut().expect("a stage has been given out");
         let of = |id| measurements.iter().find(|it| it.id == id).expect("every hold is measured");
-        let nodes = self.context.assignment.owners().len();
         for pending in &round.holds {
-            self.knowledge.learn(pending, of(pending.hold.id), &explain::tables(&pending.candidate), nodes);
+            self.knowledge.learn(pending, of(pending.hold.id), &explain::tables(&pending.candidate));
         }
-        round.samples.iter().for_each(|sample| self.knowledge.learn_sample(sample, of(sample.hold.id), nodes));
+        round.samples.iter().for_each(|sample| self.knowledge.learn_sample(sample, of(sample.hold.id)));
         self.knowledge.order.clear();
         if round.holds.iter().all(|it| it.is_confirmed_by(of(it.hold.id)))
             && round.samples.iter().all(|it| it.refuted_by(of(it.hold.id)).is_none())
@@ -296,6 +300,13 @@ impl Planner {
             [] => Nodes::Listed(vec![self.context.coordinator]),
             nodes => listed(nodes, &self.context.assignment),
         }
+    }
+}
+
+fn tables(logical: &Logical) -> Vec<&Arc<Table>> {
+    match logical {
+        Logical::Scan { table, .. } => vec![table],
+        _ => logical.inputs().into_iter().flat_map(tables).collect(),
     }
 }
 

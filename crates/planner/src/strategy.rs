@@ -23,6 +23,7 @@ use crate::{
     selectivity,
     shrink::Mover,
     skew::Shuffled,
+    span,
 };
 
 /// A bitmap that is sparser than this is larger than a hash table, and is not made.
@@ -54,7 +55,7 @@ impl<'a> Pair<'a> {
             let columns = a.columns.iter().chain(b.columns.iter()).copied().collect();
             selectivity::share(&Estimate { rows: a.rows.max(b.rows), most_rows: f64::INFINITY, columns }, conditions)
         };
-        let matching = Matching::new(&a, &b, &edge.keys, share(&edge.residual));
+        let matching = Matching::new(&a, &b, &edge.keys, share(&edge.residual), &search.knowledge.common);
         let after_share = share(&edge.after).max(0.01);
         let rows = rows.unwrap_or_else(|| {
             let rows = (matching.rows(edge.kind, a.rows, b.rows) * after_share).max(1.0);
@@ -139,7 +140,11 @@ impl<'a> Pair<'a> {
         let [key, own_key] =
             [side, opposite(side)].map(|side| keys.iter().map(|key| column_of(key, side)).collect_vec());
         for mover in partners(movers, stays, |mover| mover.shuffle_price(self.search.owners.len() as f64)) {
-            let (moves, stays) = self.before_shuffle(side, mover, &Mover::plain(stays));
+            // If the rows that come are sure to be the fewer, no measurement could make the others move instead.
+            let (moves, stays) = match mover.candidate.estimate.most_rows <= stays.rows() {
+                true => (self.before_shuffle(side, mover, &Mover::plain(stays)).0, stays.clone()),
+                false => self.before_shuffle(side, mover, &Mover::plain(stays)),
+            };
             let moves = Shuffled { plan: &moves, key: &key, in_place: false };
             self.meet(choices, side, moves, Shuffled { plan: &stays, key: &own_key, in_place: true }, &place);
         }
@@ -197,6 +202,10 @@ impl<'a> Pair<'a> {
         let columns = self.columns[usize::from(summarized.is_some())].get_or_init(|| self.delivered(left, right));
         let most_rows = match self.join.kind {
             JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) => left.estimate.most_rows,
+            JoinKind::Inner | JoinKind::Left if is_lookup(right, &self.key_columns(Side::Right)) => {
+                left.estimate.most_rows
+            }
+            JoinKind::Inner if is_lookup(left, &self.key_columns(Side::Left)) => right.estimate.most_rows,
             _ => (left.estimate.most_rows + 1.0) * (right.estimate.most_rows + 1.0),
         };
         let mut rows = self.rows * summarized.unwrap_or(1.0);
@@ -228,6 +237,17 @@ impl<'a> Pair<'a> {
         let all = self.matching.columns(self.join.kind, &self.join.keys, &a, &b).into_iter();
         all.filter(|it| self.graph.keeps(set, summarized, it.column) || read_after.contains(&it.column)).collect()
     }
+}
+
+/// Whether `plan` reads a replicated table whose statistics show no value twice in a part of `key`. A join with it adds
+/// no rows, and so is no reason to measure.
+fn is_lookup(plan: &Candidate, key: &[Column]) -> bool {
+    let is_unique = |it: ColumnEstimate| {
+        !it.guessed && it.domain >= it.source_rows && it.null_share == 0.0 && it.hot_share * it.source_rows < 2.0
+    };
+    matches!(&plan.step, Step::Source(source, _) if matches!(**source, Operator::Scan(_)))
+        && plan.partitioning.is_replicated()
+        && key.iter().any(|&column| is_unique(plan.estimate.of(column)))
 }
 
 /// The forms of a side that are cheapest to send to a plan of the other side.
@@ -285,11 +305,11 @@ impl Search<'_> {
             false => table(right),
         };
         let probing = |side: &Candidate| cost::work(on_each(side) * nodes, nodes);
-        let (build, probe, building) = match (table(left), for_right) {
-            (building, other) if building + probing(right) < other + probing(left) => (Side::Left, right, building),
-            (_, building) => (Side::Right, left, building),
-        };
-        let probes = on_each(probe) * nodes;
+        let [on_left, on_right] = [table(left) + probing(right), for_right + probing(left)];
+        // What a side lets a scan skip decides only this, and not the price, so that it is never bought with bytes.
+        let saved = |side, build, probe| span::saved(join, side, build, probe);
+        let is_left = on_left - saved(Side::Left, left, right) < on_right - saved(Side::Right, right, left);
+        let build = if is_left { Side::Left } else { Side::Right };
         let tried = if join.keys.is_empty() { left.rows() * right.rows() } else { estimate.rows };
         // A replicated table is read, and what is made of it is computed, on every node.
         let total = |side: &Candidate| match side.step {
@@ -301,7 +321,7 @@ impl Search<'_> {
             inputs: vec![left.clone(), right.clone()],
             partitioning: partitioning.map(|column| estimate.has(column).then_some(column)),
             estimate,
-            cost: total(left) + total(right) + building + cost::work(probes + tried, nodes),
+            cost: total(left) + total(right) + on_left.min(on_right) + cost::work(tried, nodes),
             summarized: left.summarized.or(right.summarized),
             technique: None,
         })

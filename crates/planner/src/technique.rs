@@ -20,9 +20,10 @@ pub enum Technique {
     Relays,
     Sampling,
     LocalCopies,
+    Thresholds,
 }
 
-const NAMES: [(Technique, &str); 14] = [
+const NAMES: [(Technique, &str); 15] = [
     (Technique::Reduction, "reduction"),
     (Technique::KeyBuckets, "key_buckets"),
     (Technique::EarlyAggregation, "early_aggregation"),
@@ -37,6 +38,7 @@ const NAMES: [(Technique, &str); 14] = [
     (Technique::Relays, "relays"),
     (Technique::Sampling, "sampling"),
     (Technique::LocalCopies, "local_copies"),
+    (Technique::Thresholds, "thresholds"),
 ];
 
 /// A set of techniques. As text, it is their names with commas between them, or `none`, or `all`.

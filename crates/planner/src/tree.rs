@@ -14,7 +14,9 @@ use crate::{
     conditions::{is_movable, is_not_null, is_worth_substituting, substitute},
     estimate::Estimate,
     graph::Graph,
-    late, selectivity,
+    late,
+    normalize::push,
+    selectivity,
 };
 
 pub struct Node {
@@ -36,13 +38,7 @@ pub enum Kind {
     Joins(Graph),
     Aggregate(Box<Node>, Arc<Grouping>),
     Window(Box<Node>, Window),
-    Limit {
-        /// Ways to compute its input, any one of which will do.
-        inputs: Vec<Node>,
-        order: Vec<SortKey>,
-        offset: u64,
-        count: Option<u64>,
-    },
+    Limit(Limit),
     /// Each input comes with the columns that become the delivered ones.
     Union(Vec<(Node, Vec<Column>)>),
 }
@@ -57,6 +53,7 @@ impl Node {
         }
     }
 
+    /// Without those of trials, which stand for the same items of the query again.
     pub fn scans(&self) -> Vec<&Scan> {
         match &self.kind {
             Kind::Scan(scan) => vec![scan],
@@ -64,11 +61,21 @@ impl Node {
             Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, _) => {
                 input.scans()
             }
-            Kind::Limit { inputs, .. } => inputs.iter().flat_map(Node::scans).collect(),
+            Kind::Limit(limit) => limit.inputs.iter().flat_map(Node::scans).collect(),
             Kind::Joins(graph) => graph.relations.iter().flat_map(|relation| relation.node.scans()).collect(),
             Kind::Union(inputs) => inputs.iter().flat_map(|(input, _)| input.scans()).collect(),
         }
     }
+}
+
+pub struct Limit {
+    /// Ways to compute its input, any one of which will do.
+    pub inputs: Vec<Node>,
+    /// The same for those rows of its input that pass a threshold, with a number that no other trial has.
+    pub trial: Option<(usize, Vec<Node>)>,
+    pub order: Vec<SortKey>,
+    pub offset: u64,
+    pub count: Option<u64>,
 }
 
 pub struct Scan {
@@ -122,7 +129,10 @@ pub struct Lowering<'a> {
     pub settings: Settings,
     /// For each shared result that has a reader.
     pub shared: HashMap<usize, Readers>,
-    pub graphs: usize,
+    /// How many graphs and trials have been given a number.
+    pub numbered: usize,
+    /// A trial doubles what is below it, so there is none below another.
+    pub may_try: bool,
 }
 
 /// What is wanted of a shared result, in terms of its own columns.
@@ -179,14 +189,8 @@ impl Lowering<'_> {
                 Kind::Window(Box::new(self.lower(*input, &and(window_reads(&window)))), window)
             }
             Logical::Limit { input, order, offset, count } => {
-                let wanted = and(order.iter().map(|key| key.column).collect());
-                // The copy that `late` makes reads nothing but its keys, and so is not copied in its turn.
-                let is_wide = columns.iter().any(|column| order.iter().all(|key| key.column != *column));
-                let late = count
-                    .filter(|_| is_wide && self.settings.uses(Technique::LateColumns))
-                    .and_then(|count| late::keys_first(&input, &order, count.saturating_add(offset), self.names));
-                let inputs = [*input].into_iter().chain(late).map(|input| self.lower(input, &wanted)).collect();
-                Kind::Limit { inputs, order, offset, count }
+                let limit = Limit { inputs: vec![], trial: None, order, offset, count };
+                Kind::Limit(self.limit(*input, limit, &columns))
             }
             Logical::Union { inputs, columns: all } => {
                 let lower = |(input, own): (Logical, Vec<Column>)| {
@@ -198,6 +202,29 @@ impl Lowering<'_> {
             }
         };
         Node { kind, columns }
+    }
+
+    /// Gives `limit` its inputs.
+    fn limit(&mut self, input: Logical, mut limit: Limit, columns: &[Column]) -> Limit {
+        let (order, first) = (&limit.order, limit.count.map(|count| count.saturating_add(limit.offset)));
+        let wanted = columns.iter().copied().chain(order.iter().map(|key| key.column)).collect_vec();
+        // The copy that `late` makes reads nothing but its keys, and so is not copied in its turn.
+        let is_wide = columns.iter().any(|column| order.iter().all(|key| key.column != *column));
+        let ways = |this: &mut Self, input: Logical| {
+            let late = first
+                .filter(|_| is_wide && this.settings.uses(Technique::LateColumns))
+                .and_then(|first| late::keys_first(&input, order, first, this.names));
+            [input].into_iter().chain(late).map(|input| this.lower(input, &wanted)).collect()
+        };
+        let may_try = self.may_try;
+        let threshold = order.first().zip(first).filter(|_| may_try);
+        if let Some(threshold) = threshold.and_then(|(&key, first)| self.threshold(&input, key, first)) {
+            (self.numbered, self.may_try) = (self.numbered + 1, false);
+            limit.trial = Some((self.numbered, ways(self, push(input.clone(), vec![threshold]))));
+        }
+        limit.inputs = ways(self, input);
+        self.may_try = may_try;
+        limit
     }
 
     /// A condition that can fail, or is volatile, gets an operator of its own, so that it sees only the rows that

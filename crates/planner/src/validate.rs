@@ -17,7 +17,7 @@ use model::{
 };
 
 use crate::{
-    Context, Goal, conditions::hashes_as, partitioning::column_of, prune, search::is_repeatable, tree::window_reads,
+    Context, Goal, aggregate::is_repeatable, conditions::hashes_as, partitioning::column_of, prune, tree::window_reads,
 };
 
 pub struct Validator {

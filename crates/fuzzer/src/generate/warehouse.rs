@@ -21,7 +21,7 @@ impl Generator<'_> {
         };
         let number =
             |of: &Relation| self.column(&of.columns, |it: &Column| it.kind == Kind::Int).map(|it| it.sql.clone());
-        Some(match self.dice.below(3) {
+        Some(match self.dice.below(4) {
             // One table in two roles.
             0 => {
                 let at = self.dice.below(first.columns.len());
@@ -39,11 +39,21 @@ impl Generator<'_> {
                 let reads = all.map(|(at, _)| format!("(c{at} IS NULL) = (c{at} IS NOT NULL)")).join(" OR ");
                 let (order, count) = (number(self.dice.pick(&[&fact, &first]))?, self.dice.pick(&[1, 5, 40]));
                 let top = format!(
-                    "SELECT {order} AS k, {list} FROM {} {} ORDER BY 1 LIMIT {count}",
+                    "SELECT {order} AS k, {list} FROM {} {} ORDER BY 1{} LIMIT {count}",
                     fact.sql,
-                    lookup(&first)?
+                    lookup(&first)?,
+                    self.direction()
                 );
                 format!("SELECT k, {reads} FROM ({top}) top")
+            }
+            // Totals of the large table, by columns of the other.
+            2 => {
+                let groups = self.dice.several(2, 50, || self.any_column(&first.columns).sql).join(", ");
+                let (own, join) = (number(&fact)?, lookup(&first)?);
+                format!(
+                    "SELECT {groups}, count(*), count({own}), min({own}) FROM {} {join} GROUP BY {groups}",
+                    fact.sql
+                )
             }
             // A few rows, each with an aggregate over the large table.
             _ => {

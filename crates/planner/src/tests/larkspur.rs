@@ -2,11 +2,13 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use arrow::array::RecordBatch;
 use expression::Environment;
 use itertools::Itertools;
 use model::{
-    ColumnStats, TableId, TableStats, Type, Value,
+    ColumnStats, TableColumn, TableId, TableStats, Type, Value,
     plan::{Hold, Measurement, Nodes, Operator, Profile, Route, Sink, Stage},
+    schema_of,
 };
 use sql::{MemorySchema, Parameters, Statement};
 
@@ -34,6 +36,25 @@ impl Warehouse {
             _ => 1.0,
         });
         Self { schema, context: context(nodes, stats, memory_bytes) }
+    }
+
+    /// At 69 GB, with a sample of orders in which ids rise with dates, and amounts with neither.
+    fn sampled() -> Self {
+        let mut warehouse = Self::new(400, 25.0, 1.0, 32 << 20);
+        let table = warehouse.schema.tables["orders"].clone();
+        let column = |column: &TableColumn| {
+            let value = |row: i64| match column.name.as_str() {
+                "order_id" => Value::Int(row * 60_000),
+                "order_date" => Value::Int(19_723 + row * 1096 / 1000),
+                "total_amount" => Value::Numeric((row * 617 % 1000 * 90).into()),
+                _ => Value::Null,
+            };
+            Value::to_array(column.ty, &(0..1000).map(value).collect_vec())
+        };
+        let schema = schema_of(table.columns.iter().map(|it| it.ty));
+        let sample = RecordBatch::try_new(schema, table.columns.iter().map(column).collect()).unwrap();
+        Arc::make_mut(warehouse.context.stats.get_mut(&table.id).unwrap()).sample = Some(sample);
+        warehouse
     }
 
     fn planner(&self, text: &str) -> Planner {
@@ -324,6 +345,43 @@ fn on_400_nodes_a_million_keys_travel_rather_than_the_largest_fact() {
     let warehouse = Warehouse::new(400, 25.0, 1.0, 32 << 20);
     let plan = warehouse.explain(&query(16));
     assert!(plan.contains("key_buckets"), "{plan}");
+}
+
+#[test]
+fn the_side_whose_keys_lie_close_together_is_built_on_though_it_is_the_larger() {
+    let text = "SELECT sum(l.unit_price) FROM orders o JOIN line_items l USING (order_id)
+                WHERE o.order_date >= DATE '2026-07-01' AND l.warehouse_id < 10";
+    assert!(Warehouse::new(400, 25.0, 1.0, 32 << 20).explain(text).contains("(colocated, builds second) on o."));
+    let plan = Warehouse::sampled().explain(text);
+    assert!(plan.contains("(colocated, builds first) on o."), "{plan}");
+}
+
+#[test]
+fn a_threshold_stands_only_if_it_leaves_all_rows_of_the_limit() {
+    let scans_after = |rows| {
+        let mut planner = Warehouse::sampled().planner("SELECT * FROM orders ORDER BY order_id DESC LIMIT 100");
+        let trial = planner.next_stage().unwrap().unwrap();
+        report(&mut planner, &trial, rows, true);
+        let mut filters = vec![];
+        planner.next_stage().unwrap().unwrap().jobs[0].plan.walk(&mut |plan| {
+            filters.extend(if let Operator::Scan(scan) = &plan.operator { Some(scan.filter.clone()) } else { None });
+        });
+        filters
+    };
+    assert_eq!((scans_after(100), scans_after(99)), (vec![], vec![model::Expr::TRUE]));
+}
+
+#[test]
+fn hot_keys_multiply_only_if_they_are_the_same_key() {
+    let rows_per_node = |hot_reviewer| {
+        let mut warehouse = Warehouse::new(1, 1.0, 1.0, 32 << 20);
+        let reviews = Arc::make_mut(warehouse.context.stats.get_mut(&warehouse.table("reviews")).unwrap());
+        reviews.columns[1].frequent = vec![(Value::Int(hot_reviewer), 0.1)];
+        let mut planner = warehouse.planner("SELECT 1 FROM orders JOIN reviews USING (customer_id)");
+        planner.next_stage().unwrap();
+        planner.rows_per_node()
+    };
+    assert!(rows_per_node(-1) > 1e9 && rows_per_node(7) < 1e8);
 }
 
 #[test]

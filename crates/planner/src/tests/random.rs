@@ -7,12 +7,14 @@ use std::{
     sync::Arc,
 };
 
+use arrow::array::RecordBatch;
 use itertools::Itertools;
 use model::{
     Aggregate, AggregateCall, Column, ColumnStats, Comparison, Distribution, Expr, Function, NodeId, SortKey, Table,
     TableColumn, TableId, TableStats, Type, Value,
     logical::{Bound, Frame, JoinKind, Logical, Names, Query, Window, WindowCall, WindowFunction},
     plan::{Hold, Measurement, Operator, Plan, Profile, Route, Sink},
+    schema_of,
 };
 use rand::prelude::*;
 
@@ -45,7 +47,7 @@ fn planned_queries_give_the_rows_of_the_query_as_written() {
 fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
     let mut rng = StdRng::seed_from_u64(seed);
     let tables: HashMap<_, _> = (0..TABLES).map(|id| (TableId(id), table(&mut rng, id))).collect();
-    let stats = (0..TABLES).filter_map(|id| Some((TableId(id), false_stats(&mut rng)?))).collect();
+    let stats = (0..TABLES).map(TableId).filter_map(|id| Some((id, false_stats(&mut rng, &tables[&id].0)?))).collect();
     let mut context = context(*[1, 2, 3, 5, 20].choose(&mut rng).unwrap(), stats, 1 << 26);
     if seed.is_multiple_of(5) {
         context.assignment = super::assignment(context.assignment.owners().len() as u32, 3);
@@ -93,7 +95,7 @@ fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
                 .collect_vec();
             let all = parts.iter().flat_map(|part| part.1.clone()).collect_vec();
             if let Sink::Hold(hold) = &job.sink {
-                let measurement = false_measurement(&mut rng, hold, all);
+                let measurement = false_measurement(&mut rng, hold, all, is_limited(&job.plan));
                 *seen.entry(if measurement.complete { "held" } else { "gave up" }.into()).or_default() += 1;
                 simulator.held.extend(
                     parts.into_iter().filter(|_| measurement.complete).map(|(node, rows)| ((hold.id, node), rows)),
@@ -162,7 +164,7 @@ fn magnitude(rng: &mut StdRng, most_digits: f64) -> f64 {
     10_f64.powf(rng.random_range(0.0..most_digits))
 }
 
-fn false_stats(rng: &mut StdRng) -> Option<Arc<TableStats>> {
+fn false_stats(rng: &mut StdRng, table: &Table) -> Option<Arc<TableStats>> {
     let rows = magnitude(rng, 9.0);
     let column = |_| {
         let null_share = if rng.random_bool(0.3) { 0.1 } else { 0.0 };
@@ -170,7 +172,11 @@ fn false_stats(rng: &mut StdRng) -> Option<Arc<TableStats>> {
         ColumnStats { distinct, null_share, frequent, width_bytes: 8.0, ..Default::default() }
     };
     let columns = (0..COLUMNS).map(column).collect();
-    rng.random_bool(0.9).then(|| Arc::new(TableStats { rows: rows as u64, columns, sample: None }))
+    let types = table.columns.iter().map(|it| it.ty);
+    let drawn = |ty| Value::to_array(ty, &(0..40).map(|_| value(rng)).collect_vec());
+    let sample = RecordBatch::try_new(schema_of(types.clone()), types.map(drawn).collect()).ok();
+    let sample = sample.filter(|_| rng.random());
+    rng.random_bool(0.9).then(|| Arc::new(TableStats { rows: rows as u64, columns, sample }))
 }
 
 fn false_frequent(rng: &mut StdRng) -> Vec<(Value, f64)> {
@@ -178,9 +184,14 @@ fn false_frequent(rng: &mut StdRng) -> Vec<(Value, f64)> {
     (0..count).map(|rank| (Value::Int(rng.random_range(0..5)), 0.4 / f64::from(rank + 1))).collect()
 }
 
-fn false_measurement(rng: &mut StdRng, hold: &Hold, rows: Vec<Row>) -> Measurement {
+/// It may be a trial, whose count decides the answer and so must be true.
+fn is_limited(plan: &Plan) -> bool {
+    matches!(plan.operator, Operator::Sort { .. } | Operator::Limit { .. })
+}
+
+fn false_measurement(rng: &mut StdRng, hold: &Hold, rows: Vec<Row>, must_count: bool) -> Measurement {
     let complete = hold.cap_bytes.is_none() || rng.random_bool(0.85);
-    let is_honest = complete && rng.random_bool(0.4);
+    let is_honest = complete && (must_count || rng.random_bool(0.4));
     let count = if is_honest { rows.len() as u64 } else { magnitude(rng, 8.0) as u64 };
     let sketch = |column: &Column| {
         let frequent = if column.ty == Type::Boolean { vec![] } else { false_frequent(rng) };
@@ -223,7 +234,8 @@ impl Generator<'_> {
             let key = *root.columns().choose(self.rng).unwrap();
             let copy = self.column(key.ty);
             let input = Box::new(Logical::Map { input: Box::new(root), exprs: vec![(copy, key.into())] });
-            let top = Logical::Limit { input, order: ascending(&[key]), offset: 1, count: Some(4) };
+            let order = vec![SortKey { column: key, descending: self.rng.random(), nulls_first: self.rng.random() }];
+            let top = Logical::Limit { input, order, offset: 1, count: Some(4) };
             root = Logical::Union { inputs: vec![(top, vec![copy])], columns: vec![self.column(key.ty)] };
         }
         let output = (0..self.rng.random_range(1..5)).map(|_| *root.columns().choose(self.rng).unwrap()).collect_vec();

@@ -1,6 +1,7 @@
 //! Runs a query as it is written, and a stage as its nodes would, both row by row in the plainest way.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
@@ -295,7 +296,14 @@ impl Rows {
     /// Only ascending, with NULLs first.
     pub fn sort(mut self, order: &[SortKey]) -> Self {
         let positions = order.iter().map(|key| self.position(key.column)).collect_vec();
-        self.rows.sort_by_cached_key(|row| positions.iter().map(|&at| row[at].clone()).collect_vec());
+        let compare = |key: &SortKey, a: &Value, b: &Value| {
+            let is_reversed = if *a == Value::Null || *b == Value::Null { !key.nulls_first } else { key.descending };
+            if is_reversed { b.cmp(a) } else { a.cmp(b) }
+        };
+        self.rows.sort_by(|a, b| {
+            let keys = order.iter().zip(&positions);
+            keys.fold(Ordering::Equal, |earlier, (key, &at)| earlier.then(compare(key, &a[at], &b[at])))
+        });
         self
     }
 
