@@ -14,6 +14,7 @@ mod options;
 mod runtimes;
 mod security;
 mod size;
+mod upkeep;
 
 use std::{any::Any, env, ffi::OsString, panic, path::PathBuf, process::ExitCode};
 

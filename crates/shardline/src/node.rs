@@ -2,18 +2,17 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr, ToSocketAddrs},
-    num::{NonZeroU64, NonZeroUsize},
+    num::NonZeroUsize,
     path::PathBuf,
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
-use serde::{Deserialize, Serialize};
-use server::{Config, Node, Policy, Start};
+use server::{Config, Node, Start};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{allocator, logging::Logging, machine, runtimes::Runtimes, security::Security, size::Size};
+use crate::{allocator, logging::Logging, machine, runtimes::Runtimes, security::Security, size::Size, upkeep::Upkeep};
 
 /// Below this, an idle node and its fixed buffers leave nothing for a query.
 pub const LEAST_MEMORY: Size = Size(64 << 20);
@@ -72,63 +71,6 @@ pub struct Arguments {
     /// Statements that take this long are logged
     #[arg(long, value_name = "MILLISECONDS", default_value_t = 10_000)]
     slow_after: u64,
-}
-
-/// How copies and the disk are looked after. The launcher hands these on to its nodes.
-#[derive(Args, Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Upkeep {
-    /// A node that is down for this long has its copies made again elsewhere [default: 300]
-    #[arg(long, value_name = "SECONDS")]
-    lost_after: Option<NonZeroU64>,
-    /// What a node may move, split or scrub in a second [default: 64MiB]
-    #[arg(long, value_name = "SIZE")]
-    move_rate: Option<Size>,
-    /// The longest rest between two checks of all of a node's files [default: 86400]
-    #[arg(long, value_name = "SECONDS")]
-    scrub_every: Option<NonZeroU64>,
-    /// The most disk space that queries may spill to [default: half of what is free at the start]
-    #[arg(long, value_name = "SIZE")]
-    spill: Option<Size>,
-    /// How long running work may go on after SIGTERM [default: 15]
-    #[arg(long, value_name = "SECONDS")]
-    grace: Option<u32>,
-}
-
-impl Upkeep {
-    pub fn or(self, other: Self) -> Self {
-        Self {
-            lost_after: self.lost_after.or(other.lost_after),
-            move_rate: self.move_rate.or(other.move_rate),
-            scrub_every: self.scrub_every.or(other.scrub_every),
-            spill: self.spill.or(other.spill),
-            grace: self.grace.or(other.grace),
-        }
-    }
-
-    pub fn arguments(self) -> impl Iterator<Item = String> {
-        let arguments = [
-            self.lost_after.map(|seconds| format!("--lost-after={seconds}")),
-            self.move_rate.map(|size| format!("--move-rate={size}")),
-            self.scrub_every.map(|seconds| format!("--scrub-every={seconds}")),
-            self.spill.map(|size| format!("--spill={size}")),
-            self.grace.map(|seconds| format!("--grace={seconds}")),
-        ];
-        arguments.into_iter().flatten()
-    }
-
-    /// Well within the 30 seconds after which Kubernetes kills a process.
-    pub fn grace(self) -> Duration {
-        Duration::from_secs(self.grace.unwrap_or(15).into())
-    }
-
-    /// Five minutes outlast a reboot, and the rate is half of a gigabit link.
-    fn policy(self) -> Policy {
-        Policy {
-            lost_after: Duration::from_secs(self.lost_after.map_or(300, u64::from)),
-            bytes_per_second: self.move_rate.map_or(64 << 20, |size| size.0 as u64),
-            scrub_every: Duration::from_secs(self.scrub_every.map_or(86_400, u64::from)),
-        }
-    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::ports;
 use crate::{
     machine,
-    node::Upkeep,
     security::{self, Encryption, FIRST_ADMIN},
     size::Size,
+    upkeep::Upkeep,
 };
 
 /// The default budget stays between these. The lower one is what a node is designed to work well in.

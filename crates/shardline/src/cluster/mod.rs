@@ -21,9 +21,10 @@ use process::Started;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    node::{Upkeep, budget},
+    node::budget,
     security::{Admin, Encryption, FIRST_ADMIN},
     size::Size,
+    upkeep::Upkeep,
 };
 
 const USUAL_PORT: u16 = 5433;
