@@ -1,7 +1,7 @@
 # Cheaper joins and aggregations
 
 **Problem.** On 400 nodes the mix keeps the processors so busy that short queries wait. Operators and expressions were 48% of the profile on 16 nodes with
-the same rows a node. The aim was to halve that. **We got about a third, which is 9 to 22% of all CPU.**
+the same rows a node. The aim was to halve that. **We saved 9 to 22% of all CPU, which is roughly a fifth to a third of their part.**
 
 A node's order ids are one in 16 on 16 nodes and one in 400 on 400, so the two used different join tables. To see the second, we loaded 4 nodes with ids
 that sparse, and replicated the dimensions that 400 nodes broadcast. Times are CPU milliseconds of all nodes: the lower quartile of 4 to 9 runs, taken in turns
