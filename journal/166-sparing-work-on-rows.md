@@ -28,8 +28,8 @@ where the same plan differs by a tenth.
   for 260,000 customers. Each of them was given a name and an email, and grouped by both. They are now merged where they arrive, if that halves them.
 - **No measuring of a lookup.** A table joined to a replicated one on a column whose statistics show no value twice cannot grow. Query 02 loses a stage.
 
-With all of them, and the same bytes: query 04 went from 284 to 174, query 09 from 780 to 639, and query 02 from 69 to 60. TPC-H 0.5 on 8 nodes moves
-what it did. None of this was timed on 400 nodes for this entry.
+With them, and no more bytes: query 04 went from 284 to 174, query 09 from 780 to 639, and query 02 from 69 to 60. TPC-H 0.5 on 8 nodes moves
+what it did, but for query 18 (entry 167). None of this was timed on 400 nodes for this entry.
 
 ## Wrong guesses
 - We expected the most from aggregating below a join, since query 01 is the dearest of the mix. Three line items an order do not pay for a hash table

@@ -26,8 +26,10 @@ The trial is a held result like any other, and falling short is one more way to 
 It adds stages: query 13 has five instead of three. And the fourth row moves more, since the prices trade a byte for fifty rows of work.
 
 ## How much to risk
-At first a trial had to halve the price, and a lone scan never did, because both plans gather the same rows. Allowing a fifth let in TPC-H 18,
-whose HAVING leaves too few rows for its LIMIT; it then moved 13 KB for 11. A lone scan that fails has moved next to nothing, so it is
-now tried whenever it is cheaper, and anything else only at half the price.
+At first every trial had to halve the price, and a lone scan never did, because both plans gather the same rows. A lone scan that fails has moved next to
+nothing, so it is now tried whenever it is cheaper, and anything else only at half the price.
+
+That does not keep out every failure. TPC-H 18 at scale 0.5 has a HAVING that leaves too few rows for its LIMIT, which no estimate sees. In single runs on 8 nodes
+it moves 13 to 29 KB for 11, and takes about a quarter more CPU. No other query of TPC-H changed.
 
 A query is admitted on its first plan. If its trial fails, it keeps the place that the trial earned.
