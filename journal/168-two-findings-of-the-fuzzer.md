@@ -18,4 +18,4 @@ Of the plans for 69 TB only query 22 changed: it no longer shuffles its answer o
 In `SELECT (WITH q AS (SELECT r.a AS c) SELECT sum((SELECT c FROM q))) FROM t r`, the sum belongs to the subquery, because its text mentions no
 column of `r`. The binder asked which columns the bound argument *reads*, by when `q` had been written out in place, and gave it to the outer query.
 The first fix refused such queries. Now the binder lists the columns that the text mentions as it goes, which is PostgreSQL's own rule, and needs no special case.
-One form is still refused: an outer query's aggregate over a WITH query that reads the columns of a subquery in between.
+One form is still refused: an outer query's aggregate over a WITH query that reads the columns of a subquery in between. PostgreSQL 15 refuses that too, and more.
