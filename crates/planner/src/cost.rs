@@ -36,6 +36,11 @@ const SHUFFLED_ROW: f64 = 10.0 * ROW;
 /// The busiest node's rows count as those of this many others.
 const BUSIEST_ROWS_WEIGHT: f64 = 8.0;
 
+/// One core decodes and joins or groups this many rows in about ten milliseconds. If a shuffle gives a receiver more, and
+/// more than a sender had, the other nodes stand idle meanwhile. To spare them that we pay this many bytes a row.
+const FELT_ROWS: f64 = 65_536.0;
+const FELT_ROW: f64 = 1.0;
+
 /// Putting a row into a hash table, as against looking one up.
 const BUILD_ROWS: f64 = 3.0;
 
@@ -98,7 +103,8 @@ impl Traffic {
         let bytes = rows.rows * encoded_row_bytes(rows, rows.rows / pairs) + pairs * PAIR_BYTES;
         let wire_bytes = bytes * (1.0 - 1.0 / senders.max(receivers).max(2.0));
         let busiest = (1.0 / receivers + skew).max(1.0 / senders).min(1.0);
-        let work = SHUFFLED_ROW * rows.rows + work(rows.rows, 1.0 / busiest);
+        let crowding = FELT_ROW * (rows.rows / receivers - FELT_ROWS.max(rows.rows / senders)).max(0.0);
+        let work = SHUFFLED_ROW * rows.rows + work(rows.rows, 1.0 / busiest) + crowding;
         Self::new(wire_bytes, wire_bytes * busiest, senders.max(receivers), work)
     }
 
