@@ -17,7 +17,7 @@ took 76 core-seconds and query 3 took 24. Those are the planner's to fix.
 So the last two are within the noise of that machine, and a quiet one should judge them. What is left is flat: no function has more than 13%.
 
 **Not built.** Bitmap filters from a join into its scan. A row group decodes whole if one row survives, and decoding integers is a tenth
-of the selective queries 4 and 6, so there seemed little to save. This was reasoned from the profile.
+of the selective queries 4 and 6, so there seemed little to save. This was reasoned from the profile. They were built later (journal 033).
 
 **Loads.** A COPY's buffer gives each of 400 nodes a few rows at a time, and the profile showed the write paying by the batch (sorts in
 the statistics, allocations). The write now gathers whole batches first. The effect was not measured alone.

@@ -36,7 +36,7 @@ Segments themselves stay on disk. The table's keeper of statistics reached 53 Mi
 refuses a kept cluster that has an empty table.
 
 **Still open.** A load over 16 connections leaves 16 segments in each shard, which is just what starts a compaction, so the table is
-written twice.
+written twice. The second writing now waits for the load to end (journal 032).
 
 ## The leader still passed its budget
 The full load (400 nodes of 128 MiB on one machine, 16 COPYs at once) was run twice more, watched node by node. Both failed with 53200 after about 200 seconds.

@@ -177,14 +177,15 @@ async fn a_build_side_that_is_far_larger_than_expected_is_not_broadcast() {
 
 /// The most rows that a node received from the largest shuffle, as a multiple of the mean.
 fn imbalance(plan: &str) -> f64 {
-    let number_after = |line: &str, label: &str| {
-        let text = line.rsplit_once(label)?.1.split([' ', ',']).next()?;
-        Some(text.trim_end_matches('K').parse::<f64>().ok()? * if text.ends_with('K') { 1e3 } else { 1.0 })
-    };
     let shuffles = plan.lines().filter(|line| line.trim_start().starts_with("Shuffle"));
     let counts = shuffles.filter_map(|line| number_after(line, "actual ").zip(number_after(line, ": ")));
     let (all, most) = counts.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_else(|| panic!("no shuffle in\n{plan}"));
     most * NODES as f64 / all
+}
+
+fn number_after(line: &str, label: &str) -> Option<f64> {
+    let text = line.rsplit_once(label)?.1.split([' ', ',']).next()?;
+    Some(text.trim_end_matches('K').parse::<f64>().ok()? * if text.ends_with('K') { 1e3 } else { 1.0 })
 }
 
 #[tokio::test]
@@ -212,4 +213,17 @@ async fn neither_a_hot_key_nor_null_piles_up_on_one_node() {
         let piled = explain(&client, &sql).await;
         assert!(imbalance(&plan) < 1.3 && imbalance(&piled) > 2.5, "{plan}\n{piled}");
     }
+}
+
+#[tokio::test]
+async fn a_scan_under_a_selective_join_delivers_little_more_than_the_rows_that_match() {
+    let cluster = Cluster::start(2).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE many AS SELECT g AS id FROM generate_series(1, 200000) g").await;
+    client.run("CREATE TABLE few AS SELECT g * 200 AS id FROM generate_series(1, 1000) g").await;
+    let join = "SELECT count(*) FROM many JOIN few USING (id)";
+    assert_eq!(client.row(join).await, "1000");
+    let plan = client.rows(&format!("EXPLAIN ANALYZE {join}")).await;
+    let scan = plan.iter().find(|line| line.contains("Scan many")).unwrap();
+    assert!(number_after(scan, "actual ").unwrap() < 30_000.0, "{plan:#?}");
 }
