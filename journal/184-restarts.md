@@ -11,7 +11,7 @@ with gaps of up to 1, 20, 300 or 1,500 ms between the nodes. A seed has eight re
 |---|---|---|
 | Two empty disks among the voters | 11 of the first 32, as far as we looked into them | A wiped node serves only once its old vote is gone. If there are two all the same, the rest go on once all of them have testified, if they meet every majority. |
 | A drained leader has the longest log | 2 of about 330 | Only voters' logs set a floor. |
-| The only voter that may stand is a term behind (entry 132), with its fix taken out | 4 of about 340 | Those seeds pass with the fix. |
+| The only voter that may stand is a term behind (entry 132), with its fix taken out | 6 of 512 | Those seeds pass with the fix. |
 
 **Two empty disks.** A wiped node joins under a new id, and served at once if five others voted. Its old id was still one of the five. Whoever then
 wiped the next node and restarted the rest had two empty voters, which never counted as witnesses, while each of the other three needed three.
@@ -22,7 +22,7 @@ Two of three still stop the catalog, since the third may lack a commit.
 testifies, so all voters take its log as their floor. None of them may stand, and neither may it. A floor is safe because the witnesses
 meet every majority of the *voters*, so the log of any other node adds nothing. We had asked "all who might know", as the safer side.
 
-With all three mended, 330 fresh seeds passed, and 100 more that begin with two or three nodes and shrink to two.
+With all three mended, 2,448 fresh seeds passed, and no restart took more than 16 s. So did 100 that begin with two or three nodes.
 
 ## Was it the one?
 We cannot prove it, since the disks of those two runs are gone. But their records rule out the two new deadlocks as far as they go: the last
