@@ -26,6 +26,10 @@ use crate::{
 /// A node that needs more than this share of a side's keys does better with a broadcast.
 const MAX_NEEDED_SHARE: f64 = 0.25;
 
+/// Fetching handles each asking row several times over, and waits for two exchanges. Keys that weigh more than this
+/// share of their rows save too little for that (journal/147).
+const MAX_KEYS_SHARE: f64 = 0.5;
+
 impl Pair<'_> {
     /// Adds the joins in which the nodes of the other side fetch from `side`.
     pub fn fetch(&self, choices: &mut Choices, side: Side) {
@@ -35,9 +39,7 @@ impl Pair<'_> {
         let Some(home) = self.group(side).choices.iter().find(is_home) else { return };
         let asked = asker.estimate.partial_groups(&keys, asker.nodes());
         let needed = asked / asker.nodes() / home.estimate.groups(&self.key_columns(side));
-        // Unless they repeat, the keys alone are a part of the asking side, and the answers come on top.
-        let is_lighter = asker.estimate.columns.len() > keys.len() || asked < asker.rows();
-        if asker.nodes() < 2.0 || needed > MAX_NEEDED_SHARE || !is_lighter {
+        if asker.nodes() < 2.0 || needed > MAX_NEEDED_SHARE {
             return;
         }
         // Two exchanges in a row, and mostly a stage, add to the wait.
@@ -76,6 +78,10 @@ impl Pair<'_> {
         let again = stamped(&Arc::new(Candidate { cost: 0.0, summarized: None, ..Candidate::clone(asker) }), stamp);
         // A key that was asked for twice would be answered twice, so a partial distinct will not do.
         let asks = Arc::new(search.grouped(&again, &columns, vec![], false, &columns, asked));
+        let sent = |it: &Estimate| it.rows * cost::encoded_row_bytes(it, it.rows / asker.nodes() / home.nodes());
+        if sent(&asks.estimate) > MAX_KEYS_SHARE * sent(&asker.estimate) {
+            return None;
+        }
         let key = home.partitioning.meeting_key(&self.join.keys, side)?;
         let asks = search.shuffle(&asks, &key, &home.partitioning.place);
 
