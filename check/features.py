@@ -173,6 +173,7 @@ class AllClients(Clients):
             try:
                 if what not in sessions:
                     sessions[what] = (node, address), connect(address, 10, user, password)
+                    event["admitted"] = now()
                 execute(sessions[what][1], {"sql": sql})
             except psycopg.Error as error:
                 event.update(error=str(error)[:400], sqlstate=error.sqlstate)

@@ -98,16 +98,26 @@ class Verdicts(unittest.TestCase):
             self.expect(None, access(what, **refused))
             self.expect("rights outlived", access(what), fault("cut", "n1"))
         self.expect("rights not granted", access("new password", **refused))
-        self.expect(None, access("new password", **refused), fault("cut", "n1"))
-        change = operation("user", 0, [], node="n2")
-        self.expect(None, change, access("new password", **refused), fault("split", "n2", "n3"))
-        self.expect("rights not granted", change, access("new password", **refused), fault("split", "n3", "n4"))
-        self.expect("rights not granted", change, access("new password", **refused), fault("cut", "n2"))
-        self.expect("rights not granted", change, access("new password", **refused), fault("cut_some_links", "n2"))
-        self.expect(None, change, access("new password", **refused), fault("all_copies_down", "n2", "n3"))
-        for kind in ("split", "all_copies_down"):
-            for acknowledged_outside in ({"broken": 1.5}, {"undone": 0.5}):  # As it must be if n2 lost power.
-                self.expect("rights not granted", change, access("new password", **refused), fault(kind, "n2", "n3") | acknowledged_outside)
+        for kind in ("cut", "split", "cut_some_links", "all_copies_down"):
+            for node in ("n1", "n2"):
+                self.expect("rights not granted", access("new password", **refused), fault(kind, node))
+        self.expect(None, access("new password", error="the catalog cannot be reached"), fault("cut", "n1"))
+        self.expect("rights not granted", failed(operation("user", 1, []), "28P01"), fault("empty_disk", "n1"))
+        for what in ("old password", "dropped, new login"):
+            self.expect("rights outlived", access(what, admitted=1.5, **refused))
+            self.expect(None, access(what, admitted=1.5, **refused), fault("cut", "n1"))
+            self.expect(None, access(what, admitted=8, **refused))
+
+    def test_a_login_is_answered_unless_its_node_stands_still(self):
+        late = event("access", what="new user", error="connection timeout expired")
+        self.expect(None, late, fault("pause", "n1"))
+        self.expect("late login", late, fault("cut", "n1"))
+        self.expect("late login", late, fault("pause", "n2"))
+
+    def test_a_write_that_a_stopping_node_refused_is_never_seen(self):
+        history = fault("terminate", "n1"), read(2, *loaded())
+        self.expect(None, load(0, outcome="unknown"), *history)
+        self.expect("wrong rows", load(0, outcome="unknown") | {"sqlstate": "57P01"}, *history)
 
     def test_a_canceled_query_ends(self):
         canceled = event("canceled", acknowledged=1, has_ended=True, sqlstate="57014")

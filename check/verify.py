@@ -94,6 +94,9 @@ def verify(events):
         context = f" [{at - latest['start']:+.1f} s from {latest['kind']} of {','.join(latest['nodes'])}]" if latest else ""
         findings[promise].append(f"{at:.3f} {event.get('kind', '')} on {event.get('node')}: {detail}{context}")
 
+    for operation in operations:
+        if operation.get("sqlstate") == "57P01":  # A stopping node that cannot tell an outcome only closes the connection.
+            operation["outcome"] = "failed"
     verify_features.gather_cursors(operations)
     snapshots.check(operations, broken)
     check_counters(operations, broken)

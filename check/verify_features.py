@@ -7,6 +7,9 @@ COMMANDS = ("load command", "backup")
 KINDS = {*READS, *COMMANDS, "binary copy", "savepoints", "flight ingest", "flight transaction", "large", "ledger write"}
 KINDS |= {"alter", "user", "cancel"}
 FORBIDDEN = ("old password", "demoted", "dropped", "dropped, new login")
+FORBIDDEN_LOGINS = ("old password", "dropped, new login")
+CUTS = ("cut", "cut_inbound", "cut_outbound", "cut_some_links", "split")
+LOGIN_WAIT_S = 7
 STOPPED_WITHIN_S = 15 + 4  # The grace, and what is promised after it.
 CANCELED_WITHIN_S = 30
 
@@ -60,29 +63,37 @@ def check_statements(operations, broken):
                 broken("late error", operation, operation["error"])
 
 
-def may_be_cut_off(attempt, changes, faults):
-    """A fault hit its node, or parted that from the majority, whose side is that of the node which acknowledged the change."""
-    since_change = {"start": attempt["changed"], "end": attempt["end"]}
-    during = [fault for fault in faults if overlap(since_change, fault)]
-    own = [change for change in changes if attempt["changed"] <= change["start"] <= attempt["start"]]
-    # A node that has lost power acknowledges nothing from `broken` to `undone`, so only the cut form of all_copies_down counts.
-    is_parted = any(
-        fault["kind"] in ("split", "all_copies_down") and change["node"] in fault["nodes"] and fault["broken"] <= change["end"] <= fault["undone"]
-        for fault in during
-        for change in own
-    )
-    return is_parted or any(attempt["node"] in fault["nodes"] for fault in during)
+def is_refused(event):
+    return "password authentication failed" in event.get("error", "") or event.get("sqlstate") in ("28P01", "28000", "42501")
 
 
-def check_access(attempts, changes, faults, broken):
+def may_get_no_answer(attempt, faults, drains):
+    """Only a node that cannot ask the catalog's leader may admit a client by an old password."""
+    since_change = {"start": attempt["changed"], "end": attempt["admitted"]}
+    is_drained = attempt["admitted"] >= drains.get(attempt["node"], float("inf"))
+    has_waited = attempt["admitted"] - attempt["start"] >= LOGIN_WAIT_S
+    return is_drained or has_waited or any(overlap(since_change, fault) for fault in faults)
+
+
+def check_access(attempts, operations, faults, drains, broken):
     for attempt in attempts:
         if attempt["what"] in FORBIDDEN:
             if "error" not in attempt:
                 broken("rights outlived", attempt, f"{attempt['what']}: {attempt['user']} ran {attempt['sql']}")
-        # A node that is cut off goes by the passwords that it last knew.
-        elif "password authentication failed" in attempt.get("error", "") or attempt.get("sqlstate") in ("28P01", "28000", "42501"):
-            if not may_be_cut_off(attempt, changes, faults):
-                broken("rights not granted", attempt, f"{attempt['what']}: {attempt['error']}")
+            elif attempt["what"] in FORBIDDEN_LOGINS and "admitted" in attempt and not may_get_no_answer(attempt, faults, drains):
+                broken("rights outlived", attempt, f"{attempt['what']}: {attempt['user']} was admitted")
+    # No fault excuses these: a node that cannot tell must say 58000. The operations are the admin's.
+    for event in [attempt for attempt in attempts if attempt["what"] not in FORBIDDEN] + operations:
+        if is_refused(event):
+            broken("rights not granted", event, f"{event.get('what', 'the admin')}: {event['error']}")
+
+
+def check_logins(events, faults, drains, broken):
+    """A client gives a login 10 seconds. A node that runs must answer by then, even if it is cut off."""
+    for event in events:
+        if "connection timeout expired" in event.get("error", "") and event["end"] < drains.get(event["node"], float("inf")):
+            if all(fault["kind"] in CUTS for fault in faults if event["node"] in fault["nodes"] and overlap(event, fault)):
+                broken("late login", event, event["error"])
 
 
 def check_cancels(cancels, faults, broken):
@@ -109,7 +120,8 @@ def check_stops(stops, operations, faults, drains, broken, figures):
 def check(of, operations, drains, broken, figures):
     faults = of("fault")
     check_statements(operations, broken)
-    check_access(of("access"), [o for o in operations if o["kind"] == "user"], faults, broken)
+    check_access(of("access"), operations, faults, drains, broken)
+    check_logins(of("access") + operations, faults, drains, broken)
     check_cancels(of("canceled"), faults, broken)
     check_stops(of("stop"), operations, faults, drains, broken, figures)
     for wire in of("wire"):
