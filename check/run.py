@@ -217,4 +217,6 @@ if __name__ == "__main__":
     args.record.mkdir(parents=True)
     shell("mount -t tmpfs shm /dev/shm")  # libfaketime leaves files there when its process is killed.
     run(args)
-    sys.exit(verify.main([args.record]))
+    if is_broken := verify.main([args.record]):
+        shell(f"tar -cf {args.record}/disks.tar /run/disks/*/data || true")  # The disks end with the run.
+    sys.exit(is_broken)
