@@ -3,7 +3,7 @@
 The planner counts in bytes, and prices work on rows so low that it only breaks ties. Twice that bought a few bytes with a long wait.
 
 ## Fetching with most of a row
-A better estimate of joins ([entry 167](README.md)) made query 08 fetch on 400 nodes, where it had shuffled. Each node asked for the customer and day of all its orders.
+A better estimate of joins ([entry 168](168-two-findings-of-the-fuzzer.md)) made query 08 fetch on 400 nodes, where it had shuffled. Each node asked for the customer and day of all its orders.
 
 | query 08, 400 nodes, 69 GB, a busy machine | MB | wait, s | core-seconds | the busiest node receives |
 |---|---|---|---|---|

@@ -3,10 +3,14 @@
 use std::{
     fs,
     path::Path,
+    pin::pin,
     process::Command,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    time::Duration,
 };
 
+use bytes::Bytes;
+use futures::SinkExt;
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 
 use crate::{
@@ -69,6 +73,27 @@ async fn only_the_statement_that_meets_a_paused_node_runs_twice() {
     let attempts = "SELECT sum(attempts) FROM shardline.queries WHERE query LIKE 'SELECT count(*) AS paused%'";
     assert!(["3", "4"].contains(&&*client.row(attempts).await));
     cluster.signal(4, SIGCONT);
+}
+
+#[tokio::test]
+async fn a_long_statement_outlives_two_failures_that_are_far_apart() {
+    let cluster = Cluster::start(5).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE slowly (n bigint)").await;
+    let mut sink = pin!(client.copy_in::<_, Bytes>("COPY slowly FROM STDIN").await.unwrap());
+    let rows = Bytes::from((0..20_000).map(|n| format!("{n}\n")).collect::<String>());
+    for second in 0..24 {
+        sink.send(rows.clone()).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        match second {
+            1 => cluster.kill([4]).await,
+            2 => cluster.launcher("restart --node n4").await,
+            22 => cluster.kill([5]).await,
+            _ => {}
+        }
+    }
+    assert_eq!(sink.finish().await.unwrap(), 24 * 20_000);
+    assert_eq!(client.row("SELECT count(*), count(DISTINCT n) FROM slowly").await, "480000|20000");
 }
 
 #[tokio::test]

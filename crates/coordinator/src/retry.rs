@@ -39,10 +39,11 @@ impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
         let mut retries = Retries::new(self);
         loop {
+            let began = Instant::now();
             match self.try_once(&work, &retries).await {
                 Ok(Some(finished)) => return Ok(finished),
                 Ok(None) => self.turn.give_way(),
-                Err(error) if work.can_start_again() => retries.prepare(error).await?,
+                Err(error) if work.can_start_again() => retries.prepare(error, began).await?,
                 Err(error) => return Err(error),
             }
         }
@@ -144,8 +145,12 @@ impl Retries {
     }
 
     /// Gives the error back, unless another attempt may do better.
-    async fn prepare(&mut self, error: Error) -> Result<()> {
+    async fn prepare(&mut self, error: Error, attempt_began: Instant) -> Result<()> {
         let Some(culprit) = error.culprit else { return Err(error) };
+        // A long statement had got over its last failure, and this is a new one. Each node can be that only once.
+        if self.no_copy.is_none() && attempt_began.elapsed() >= PATIENCE && !self.failed.contains(&culprit) {
+            self.first_failure = None;
+        }
         tracing::warn!(query = %self.query, %error, "an attempt failed");
         // A disk that has no room for a segment that it lacks would fail any statement, however small.
         if error.state == SqlState::DISK_FULL && !error.is_bad_copy {
