@@ -293,7 +293,6 @@ impl Rows {
         })
     }
 
-    /// Only ascending, with NULLs first.
     pub fn sort(mut self, order: &[SortKey]) -> Self {
         let positions = order.iter().map(|key| self.position(key.column)).collect_vec();
         let compare = |key: &SortKey, a: &Value, b: &Value| {
