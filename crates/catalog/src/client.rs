@@ -35,10 +35,10 @@ pub struct Client {
     me: NodeId,
     transport: Transport,
     directory: Arc<Directory>,
-    /// Who answered last: as the leader, and as any voter.
+    /// Who answered last: as the leader, and in place of our own voter.
     leader: Mutex<Option<NodeId>>,
     source: Mutex<Option<NodeId>>,
-    /// When a voter first sent a read elsewhere.
+    /// When a read first went elsewhere.
     detour_began: Mutex<Option<Instant>>,
     /// Who last failed to answer. Finding out that a node is paused takes seconds, so it is asked last.
     silent: Mutex<Option<NodeId>>,
@@ -74,9 +74,6 @@ impl Client {
                     Some(Answer::Done(bytes)) => model::decode(&bytes),
                     Some(Answer::Refused(error)) => Err(error),
                     Some(Answer::AskAnother { leader }) => {
-                        if any_voter {
-                            self.detour_began.lock().get_or_insert_with(Instant::now);
-                        }
                         untried.extend(leader);
                         continue;
                     }
@@ -86,7 +83,13 @@ impl Client {
                         continue;
                     }
                 };
-                *answered.lock() = Some(voter);
+                // A first choice is not remembered as a source: while the cluster starts, it is the founder for everybody.
+                if !any_voter || tried.len() > 1 {
+                    *answered.lock() = Some(voter);
+                }
+                if any_voter && tried.len() > 1 {
+                    self.detour_began.lock().get_or_insert_with(Instant::now);
+                }
                 self.silent.lock().take_if(|silent| *silent == voter);
                 return result;
             }
@@ -155,13 +158,13 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_node_goes_back_to_its_own_voter_after_it_was_sent_to_the_leader() {
+    async fn a_node_reads_from_the_leader_only_while_it_must() {
         let [leader, own, me] = [1, 2, 4].map(|id| {
             let transport = Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
             transport.identify(1, NodeId(id));
             transport
         });
-        let is_behind = Arc::new(AtomicBool::new(true));
+        let is_behind = Arc::new(AtomicBool::new(false));
         let behind = is_behind.clone();
         leader.serve_calls(Service::Catalog, |_, _: Request| async { Ok(Answer::done(&"leader")) });
         own.serve_calls(Service::Catalog, move |_, _: Request| {
@@ -169,8 +172,13 @@ mod tests {
             std::future::ready(Ok(if behind.load(Relaxed) { elsewhere } else { Answer::done(&"own") }))
         });
         let voters = [&leader, &own].map(|voter| (voter.me(), voter.local_address()));
-        let client = Client::new(me.me(), me.clone(), Arc::new(Directory::new(me, &voters)));
+        let directory = Arc::new(Directory::new(me.clone(), &voters[..1]));
+        let client = Client::new(me.me(), me, directory.clone());
         let source = async || client.ask::<String>(Request::Deletions { after: Version(0), through: Version(0) }).await;
+        assert_eq!(source().await.unwrap(), "leader");
+        directory.hear_of_voters(&voters);
+        assert_eq!(source().await.unwrap(), "own", "the founder was the only voter at first");
+        is_behind.store(true, Relaxed);
         assert_eq!(source().await.unwrap(), "leader");
         is_behind.store(false, Relaxed);
         sleep(DETOUR).await;

@@ -12,12 +12,20 @@ use crate::{Member, Segment, User};
 /// node's version, and a move costs the other nodes one entry, not a shard map.
 ///
 /// Only statistics have no history. They are large and decide no answer, so every version sees the newest.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Debug, Default)]
 pub struct Records {
     entries: BTreeMap<(Key, Version), Option<Record>>,
     /// The entries are complete from `horizon` through `version`.
     pub version: Version,
     pub horizon: Version,
+    /// No entry about nodes and shards is later. They are nearly all of the entries, and a write changes none of them.
+    cluster_changed: Version,
+}
+
+impl PartialEq for Records {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.entries, self.version, self.horizon) == (&other.entries, other.version, other.horizon)
+    }
 }
 
 /// From this version on, the key has this record, or none.
@@ -99,9 +107,11 @@ impl Size {
 }
 
 impl Key {
+    const FIRST_NOT_OF_CLUSTER: Self = Self::User(String::new());
+
     /// Whether it is about nodes and shards, as opposed to tables and views.
     pub fn is_of_cluster(&self) -> bool {
-        matches!(self, Self::Layout | Self::Voters | Self::Member(_) | Self::Shard(_))
+        *self < Self::FIRST_NOT_OF_CLUSTER
     }
 
     fn has_history(&self) -> bool {
@@ -111,7 +121,14 @@ impl Key {
 
 impl Records {
     pub fn extend(&mut self, entries: impl IntoIterator<Item = Entry>) {
-        self.entries.extend(entries);
+        entries.into_iter().for_each(|entry| self.insert(entry));
+    }
+
+    fn insert(&mut self, ((key, version), record): Entry) {
+        if key.is_of_cluster() {
+            self.cluster_changed = self.cluster_changed.max(version);
+        }
+        self.entries.insert((key, version), record);
     }
 
     /// Adds the key's newest entry, and returns those that it makes needless.
@@ -121,7 +138,7 @@ impl Records {
             let earlier = (key.clone(), Version(0))..(key.clone(), version);
             replaced.extend(self.entries.extract_if(earlier, |_, _| true).map(|(entry, _)| entry));
         }
-        self.entries.insert((key, version), record);
+        self.insert(((key, version), record));
         replaced
     }
 
@@ -152,14 +169,21 @@ impl Records {
     }
 
     pub fn after(&self, version: Version) -> impl Iterator<Item = Entry> {
-        let later = self.entries.iter().filter(move |((_, made), _)| *made > version);
+        let first = if self.cluster_is_as_at(version) { Key::FIRST_NOT_OF_CLUSTER } else { Key::Layout };
+        let later = self.entries.range((first, Version(0))..).filter(move |((_, made), _)| *made > version);
         later.map(|(key, record)| (key.clone(), record.clone()))
+    }
+
+    /// Whether the members, voters and shards have not changed since `version`.
+    pub fn cluster_is_as_at(&self, version: Version) -> bool {
+        self.cluster_changed <= version
     }
 
     /// Whether two versions have the same members, voters and shards.
     pub fn same_cluster(&self, one: Version, other: Version) -> bool {
         let mut cluster = self.entries.keys().filter(|(key, _)| key.is_of_cluster());
-        cluster.all(|(_, made)| *made <= one.min(other) || *made > one.max(other))
+        self.cluster_is_as_at(one.min(other))
+            || cluster.all(|(_, made)| *made <= one.min(other) || *made > one.max(other))
     }
 
     /// The node's copies in any version from the horizon on. Some come more than once.
@@ -169,6 +193,14 @@ impl Records {
                 placed.all_copies().find(|copy| copy.node == node).map(|copy| (placed.shard.id, copy.generation))
             }
             _ => None,
+        })
+    }
+
+    /// Whether `copies_on` would name the shard.
+    pub fn has_copy(&self, node: NodeId, shard: ShardId) -> bool {
+        let mut history = self.entries.range((Key::Shard(shard), Version(0))..=(Key::Shard(shard), Version(u64::MAX)));
+        history.any(|(_, record)| {
+            matches!(record, Some(Record::Shard(placed)) if placed.all_copies().any(|copy| copy.node == node))
         })
     }
 

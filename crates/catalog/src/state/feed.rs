@@ -35,9 +35,17 @@ impl State {
     pub fn update(&self, rows: &impl ReadRows, node: NodeId, position: &Position) -> io::Result<Update> {
         let records = &self.records;
         let afresh = position.version < records.horizon;
-        let shards = records.copies_on(node).map(|(shard, _)| ManifestId::Shard(shard));
+        // Every node asks after every write, so the usual answer must not take a look at every shard.
+        let mut followed: BTreeSet<_> = if !afresh && records.cluster_is_as_at(position.version) {
+            let is_still_there =
+                |it: &ManifestId| matches!(*it, ManifestId::Shard(shard) if records.has_copy(node, shard));
+            position.manifests.iter().copied().filter(is_still_there).collect()
+        } else {
+            records.copies_on(node).map(|(shard, _)| ManifestId::Shard(shard)).collect()
+        };
+        followed.insert(ManifestId::Replicated);
         let mut manifests = Vec::new();
-        for manifest in shards.chain([ManifestId::Replicated]).collect::<BTreeSet<_>>() {
+        for manifest in followed {
             let listings = match !afresh && position.manifests.contains(&manifest) {
                 true => manifests::changed_after(rows, manifest, position.version)?,
                 false => manifests::whole(rows, manifest)?,
