@@ -5,9 +5,14 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use futures::{FutureExt, StreamExt};
+use futures::{
+    FutureExt, StreamExt,
+    stream::{self, BoxStream},
+};
 use memory::Account;
-use model::{Assignment, AttemptId, Batches, Column, Error, ExchangeId, NodeId, Result, SqlState, plan::Exchange};
+use model::{
+    Assignment, AttemptId, Batches, Column, Error, ExchangeId, NodeId, Result, SqlState, Type, plan::Exchange,
+};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -54,15 +59,25 @@ impl Attempt {
     /// stream: that is what lets the senders finish, and what passes a broadcast on to other nodes.
     pub fn receive(&self, exchange: &Exchange, columns: &[Column]) -> Batches {
         let types: Vec<_> = columns.iter().map(|column| column.ty).collect();
+        self.reader(exchange, types.clone()).batches(types).boxed()
+    }
+
+    /// Instead of `receive`, for a consumer that will decode the frames later.
+    pub fn receive_payloads(&self, exchange: &Exchange, types: Vec<Type>) -> BoxStream<'static, Result<Payload>> {
+        let next = async |mut reader: Reader| Ok(reader.next().await?.map(|payload| (payload, reader)));
+        stream::try_unfold(self.reader(exchange, types), next).boxed()
+    }
+
+    fn reader(&self, exchange: &Exchange, types: Vec<Type>) -> Reader {
         let reader = |reader| Reader::new(self.traffic.clone(), StreamId { exchange: exchange.id, reader });
         match Tree::of(self.traffic.id, exchange, &self.assignment) {
             Some(tree) => {
                 self.traffic.depend_on(tree.sources(self.traffic.me));
-                self.traffic.spawn(relay::run(tree, reader(ReaderKind::Relay), types.clone(), self.account.clone()));
+                self.traffic.spawn(relay::run(tree, reader(ReaderKind::Relay), types, self.account.clone()));
             }
             None => self.traffic.depend_on(exchange.senders.resolve(&self.assignment).iter().copied()),
         }
-        reader(ReaderKind::Consumer).batches(types).boxed()
+        reader(ReaderKind::Consumer)
     }
 
     pub fn copies(&self, exchange: &Exchange, columns: &[Column]) -> Result<Copies> {

@@ -23,6 +23,7 @@ mod tests;
 
 pub use attempt::Attempt;
 pub use codec::{decode, encode, estimate_bytes};
+pub use message::Payload;
 pub use node::Exchanges;
 pub use rule::Copies;
 pub use sent::RowCounts;

@@ -5,7 +5,7 @@ use std::{
 };
 
 use catalog::Snapshot;
-use memory::{Account, Spooled};
+use memory::Account;
 use model::{
     Batches, Error, HeldId, NodeId, Result,
     plan::{Measurement, Nodes, Operator, OperatorProfile, Profile, Sink, Stage},
@@ -14,7 +14,7 @@ use shards::Written;
 use statistics::Collector;
 
 use crate::{
-    Executor, Progress, Terms,
+    Answer, Executor, Progress, Terms,
     branch::Branch,
     local_copies,
     message::{Orders, Up},
@@ -41,7 +41,7 @@ pub struct Finished {
     pub wire_bytes: u64,
     /// The nodes that the others had to wait for.
     pub late: BTreeSet<NodeId>,
-    pub answer: Option<Arc<Spooled>>,
+    pub answer: Option<Answer>,
     pub written: Written,
     pub statistics: Option<Collector>,
 }

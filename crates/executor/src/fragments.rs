@@ -2,12 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{RecordBatch, UInt32Array},
-    compute::take_record_batch,
-};
 use futures::{TryStreamExt, stream::BoxStream};
-use memory::{Reservation, Spool};
+use memory::Reservation;
 use model::{
     Batches, Column, Error, Result, SqlState,
     plan::{Nodes, Sink, Stage},
@@ -17,6 +13,7 @@ use tokio::task::JoinSet;
 use tracing::Instrument;
 
 use crate::{
+    answer::{Answer, Arriving},
     hold::hold,
     local_copies,
     message::{Orders, Up},
@@ -24,9 +21,6 @@ use crate::{
     pipeline::Pipelines,
     report::Report,
 };
-
-/// A client that stops reading leaves one piece of its answer in memory, and there may be hundreds of such clients.
-const ANSWER_PIECE_BYTES: usize = 16 << 10;
 
 /// What an operator takes before it has a row: its plan, streams, tasks and queues. All of a stage's start at once,
 /// too fast for the backstop, so a stage with very many reserves for them first.
@@ -44,8 +38,10 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
     let memory = reserve_for(participant, &orders.stage)?;
     let mut pipelines = Pipelines::new(participant, orders);
     let (mut tasks, workers) = (JoinSet::new(), participant.node.workers.of(participant.terms.class));
-    for job in &orders.stage.jobs {
-        if participant.is_among(&job.nodes) {
+    for job in orders.stage.jobs.iter().filter(|job| participant.is_among(&job.nodes)) {
+        if let Sink::Answer = job.sink {
+            tasks.spawn_on(keep_answer(participant.clone(), pipelines.answer(&job.plan)?).in_current_span(), workers);
+        } else {
             let rows = operators::merge(pipelines.fragment(&job.plan)?);
             let finish = finish_job(participant.clone(), job.sink.clone(), job.plan.columns.clone(), rows);
             tasks.spawn_on(finish.in_current_span(), workers);
@@ -106,6 +102,12 @@ fn reserve_for(participant: &Participant, stage: &Stage) -> Result<Option<Reserv
     Ok(Some(memory))
 }
 
+async fn keep_answer(participant: Arc<Participant>, arriving: Arriving) -> Result<Up> {
+    let answer = Answer::keep(arriving, &participant.account, &participant.node.whole_frames).await?;
+    *participant.answer.lock() = Some(answer);
+    Ok(Up::Done(Box::default()))
+}
+
 async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Column>, mut rows: Batches) -> Result<Up> {
     let account = &participant.account;
     let mut report = Report::default();
@@ -118,13 +120,7 @@ async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Colu
             }
             report.holds.insert(spec.id, part);
         }
-        Sink::Answer => {
-            let mut spool = Spool::new(account);
-            while let Some(batch) = rows.try_next().await? {
-                small_pieces(batch).try_for_each(|piece| spool.push(piece?))?;
-            }
-            *participant.answer.lock() = Some(spool.finish());
-        }
+        Sink::Answer => return Err(Error::internal("an answer was taken for another job")),
         Sink::Write => {
             let (table, intent) =
                 participant.terms.write.as_ref().ok_or_else(|| Error::internal("a write has no intent"))?;
@@ -144,14 +140,4 @@ async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Colu
         }
     }
     Ok(Up::Done(Box::new(report)))
-}
-
-/// Copies, because a slice would keep the whole batch alive.
-fn small_pieces(batch: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
-    let rows = batch.num_rows();
-    let step = (ANSWER_PIECE_BYTES * rows / memory::batch_bytes(&batch).max(1)).max(1);
-    (0..rows).step_by(step).map(move |start| {
-        let picks = UInt32Array::from_iter_values(start as u32..rows.min(start + step) as u32);
-        Ok(if batch.num_columns() == 0 { batch.slice(start, picks.len()) } else { take_record_batch(&batch, &picks)? })
-    })
 }

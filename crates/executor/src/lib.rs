@@ -2,6 +2,7 @@
 //!
 //! It never knows how a plan was chosen.
 
+mod answer;
 mod attempt;
 mod branch;
 mod child;
@@ -22,10 +23,11 @@ use std::{
     sync::{Arc, Weak},
 };
 
+pub use answer::Answer;
 pub use attempt::{Attempt, Finished};
 use catalog::Catalog;
 use exchange::Exchanges;
-use memory::Governor;
+use memory::{Account, Governor};
 pub use message::Terms;
 use model::AttemptId;
 use parking_lot::Mutex;
@@ -46,6 +48,8 @@ struct Node {
     exchanges: Exchanges,
     governor: Arc<Governor>,
     workers: Workers,
+    /// For what all answers have decoded ahead of their clients.
+    whole_frames: Account,
     /// How many streams of one operator run side by side.
     lanes: usize,
     participants: Mutex<HashMap<AttemptId, Weak<Participant>>>,
@@ -64,6 +68,7 @@ impl Executor {
     ) -> Self {
         let node = Arc::new(Node {
             transport,
+            whole_frames: governor.account(),
             catalog,
             shards,
             exchanges,

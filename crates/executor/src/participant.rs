@@ -8,7 +8,7 @@ use model::{
 };
 use parking_lot::Mutex;
 
-use crate::{Node, Progress, Terms};
+use crate::{Answer, Node, Progress, Terms};
 
 /// What one node keeps for an attempt from one stage to the next. Dropping it frees all of it.
 pub struct Participant {
@@ -22,7 +22,7 @@ pub struct Participant {
     pub held: Mutex<HashMap<HeldId, Arc<Spooled>>>,
     /// Only on the coordinator: the rows from the client, and those for it.
     pub input: Mutex<Option<Batches>>,
-    pub answer: Mutex<Option<Arc<Spooled>>>,
+    pub answer: Mutex<Option<Answer>>,
 }
 
 impl Participant {

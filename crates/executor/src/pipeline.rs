@@ -12,7 +12,8 @@ use arrow::{
     array::{ArrayRef, RecordBatch},
     datatypes::{Field, Schema},
 };
-use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use exchange::Payload;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use model::{
     Batches, Column, Error, Expr, HeldId, NodeId, Result, ShardId, Value,
     logical::JoinKind,
@@ -21,7 +22,14 @@ use model::{
 use operators::ProbeFilter;
 use parking_lot::Mutex;
 
-use crate::{message::Orders, padding, participant::Participant, progress::Started, report::Coverage};
+use crate::{
+    answer::{Arriving, Layout},
+    message::Orders,
+    padding,
+    participant::Participant,
+    progress::Started,
+    report::Coverage,
+};
 
 /// Turns fragments into streams. Nothing runs until a stream is polled.
 pub struct Pipelines<'a> {
@@ -53,6 +61,27 @@ impl<'a> Pipelines<'a> {
     pub fn fragment(&mut self, plan: &Plan) -> Result<Vec<Batches>> {
         self.coverage.fragments += 1;
         self.lanes(plan, &[])
+    }
+
+    /// The same for the fragment that gives the answer. If it only gathers rows and chooses columns, it decodes none.
+    pub fn answer(&mut self, plan: &Plan) -> Result<Arriving> {
+        let types = |plan: &Plan| plan.columns.iter().map(|column| column.ty).collect::<Vec<_>>();
+        let mut source = plan;
+        while matches!(&source.operator, Operator::Map(computed) if computed.is_empty()) {
+            source = &source.inputs[0];
+        }
+        let position = |column| source.columns.iter().position(|other| other == column);
+        if let Operator::Exchange(exchange) = &source.operator
+            && let Some(positions) = plan.columns.iter().map(position).collect()
+            && !exchange.exceptions.holders_read
+            && self.meters.is_empty()
+        {
+            self.coverage.fragments += 1;
+            let payloads = self.participant.exchanges.receive_payloads(exchange, types(source));
+            return Ok(Arriving { payloads, layout: Layout { types: types(source), positions } });
+        }
+        let payloads = operators::merge(self.fragment(plan)?).map_ok(Payload::Rows).boxed();
+        Ok(Arriving { payloads, layout: Layout { types: types(plan), positions: (0..plan.columns.len()).collect() } })
     }
 
     /// The rows of a plan with one scan, which reads these shards. The caller answers for their coverage.

@@ -5,6 +5,8 @@ use std::fmt;
 use arrow::datatypes::i256;
 use model::{Error, Numeric, Result, SqlState, Type};
 
+use crate::formats::digits::write_padded;
+
 pub const MAX_DIGITS: u8 = 38;
 
 /// Every number of this many digits fits in 64 bits.
@@ -216,21 +218,23 @@ impl Decimal {
     }
 
     pub fn write(self, out: &mut Vec<u8>) {
-        let mut buffer = itoa::Buffer::new();
-        let digits = match u64::try_from(self.digits.unsigned_abs()) {
-            Ok(narrow) => buffer.format(narrow),
-            Err(_) => buffer.format(self.digits.unsigned_abs()),
-        };
-        let scale = usize::from(self.scale);
-        let (whole, fraction) = digits.as_bytes().split_at(digits.len().saturating_sub(scale));
+        /// As many digits as always fit 64 bits.
+        const NARROW_DIGITS: u8 = 19;
+        let (magnitude, scale) = (self.digits.unsigned_abs(), usize::from(self.scale));
         if self.digits < 0 {
             out.push(b'-');
         }
-        out.extend_from_slice(if whole.is_empty() { b"0" } else { whole });
+        let Some(narrow) = u64::try_from(magnitude).ok().filter(|_| self.scale <= NARROW_DIGITS) else {
+            out.extend_from_slice(format!("{magnitude:0width$}", width = scale + 1).as_bytes());
+            return if scale > 0 {
+                out.insert(out.len() - scale, b'.')
+            };
+        };
+        let one = pow10(self.scale) as u64;
+        write_padded(narrow / one, 1, out);
         if scale > 0 {
             out.push(b'.');
-            out.resize(out.len() + scale - fraction.len(), b'0');
-            out.extend_from_slice(fraction);
+            write_padded(narrow % one, scale, out);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod builder;
 mod bytes;
+pub(crate) mod digits;
 mod foreign;
 mod interval;
 mod number;

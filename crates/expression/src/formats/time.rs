@@ -3,7 +3,10 @@
 use chrono::Datelike;
 use model::{Error, Result, SqlState, Type};
 
-use super::{invalid, put};
+use super::{
+    digits::{two_digits, write_padded},
+    invalid, put,
+};
 use crate::{
     TimeZone,
     calendar::{self, DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, MONTHS, Offset, SECOND_MICROS, WEEKDAYS},
@@ -196,30 +199,19 @@ pub fn write_timestamp(timestamp: i64, zone: Option<TimeZone>, out: &mut Vec<u8>
 /// Returns the era, which goes after all else.
 fn write_day(days: i32, out: &mut Vec<u8>) -> &'static [u8] {
     let date = calendar::date(days);
-    write_padded(calendar::named_year(date.year()).abs().into(), 4, out);
-    for part in [date.month(), date.day()] {
-        out.push(b'-');
-        write_padded(part.into(), 2, out);
-    }
+    write_padded(calendar::named_year(date.year()).unsigned_abs().into(), 4, out);
+    let (month, day) = (two_digits(date.month()), two_digits(date.day()));
+    out.extend_from_slice(&[b'-', month[0], month[1], b'-', day[0], day[1]]);
     if date.year() > 0 { b"" } else { b" BC" }
 }
 
 pub fn write_clock(micros: i64, out: &mut Vec<u8>) {
-    write_padded(micros / HOUR_MICROS, 2, out);
-    for part in [micros / MINUTE_MICROS % 60, micros / SECOND_MICROS % 60] {
-        out.push(b':');
-        write_padded(part, 2, out);
-    }
+    write_padded((micros / HOUR_MICROS) as u64, 2, out);
+    let [minute, second] = [MINUTE_MICROS, SECOND_MICROS].map(|unit| two_digits((micros / unit % 60) as u32));
+    out.extend_from_slice(&[b':', minute[0], minute[1], b':', second[0], second[1]]);
     if micros % SECOND_MICROS != 0 {
         out.push(b'.');
-        write_padded(micros % SECOND_MICROS, 6, out);
+        write_padded((micros % SECOND_MICROS) as u64, 6, out);
         while out.pop_if(|digit| *digit == b'0').is_some() {}
     }
-}
-
-fn write_padded(number: i64, width: usize, out: &mut Vec<u8>) {
-    let mut buffer = itoa::Buffer::new();
-    let digits = buffer.format(number);
-    out.resize(out.len() + width.saturating_sub(digits.len()), b'0');
-    out.extend_from_slice(digits.as_bytes());
 }

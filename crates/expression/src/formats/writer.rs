@@ -3,7 +3,7 @@
 use arrow::{array::*, buffer::NullBuffer};
 use model::{Numeric, Type};
 
-use super::{DAYS_FROM_1970_TO_2000, bytes, interval::write_interval, number, time};
+use super::{DAYS_FROM_1970_TO_2000, bytes, digits::write_integer, interval::write_interval, number, time};
 use crate::{
     TimeZone,
     calendar::{self, Interval},
@@ -54,16 +54,17 @@ impl ColumnWriter {
         Self { values, nulls: array.nulls().cloned() }
     }
 
+    #[inline]
     pub fn is_null(&self, row: usize) -> bool {
         self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
     }
 
+    #[inline]
     pub fn write_text(&self, row: usize, out: &mut Vec<u8>) {
-        let mut integer = |value: i64| out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
         match &self.values {
-            Values::SmallInt(column) => integer(column.value(row).into()),
-            Values::Integer(column) => integer(column.value(row).into()),
-            Values::BigInt(column) => integer(column.value(row)),
+            Values::SmallInt(column) => write_integer(column.value(row).into(), out),
+            Values::Integer(column) => write_integer(column.value(row).into(), out),
+            Values::BigInt(column) => write_integer(column.value(row), out),
             Values::Boolean(column) => out.push(if column.value(row) { b't' } else { b'f' }),
             Values::Numeric(column, numeric) => shown(column.value(row), *numeric).write(out),
             Values::Real(column) => number::write_float(column.value(row), 1e6, out),

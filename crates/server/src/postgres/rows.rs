@@ -86,6 +86,7 @@ impl Cursor {
     }
 }
 
+#[inline]
 pub fn set_length(out: &mut [u8], at: usize, counted_from: usize) {
     let length = (out.len() - counted_from) as u32;
     out[at..at + 4].copy_from_slice(&length.to_be_bytes());
