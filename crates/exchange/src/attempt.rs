@@ -5,13 +5,14 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use arrow::datatypes::SchemaRef;
 use futures::{
     FutureExt, StreamExt,
     stream::{self, BoxStream},
 };
 use memory::Account;
 use model::{
-    Assignment, AttemptId, Batches, Column, Error, ExchangeId, NodeId, Result, SqlState, Type, plan::Exchange,
+    Assignment, AttemptId, Batches, Column, Error, ExchangeId, NodeId, Result, SqlState, plan::Exchange, schema_of,
 };
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::oneshot;
@@ -58,22 +59,21 @@ impl Attempt {
     /// The rows for this node. Every receiver must call it once, even if it will not read them, and then drop the
     /// stream: that is what lets the senders finish, and what passes a broadcast on to other nodes.
     pub fn receive(&self, exchange: &Exchange, columns: &[Column]) -> Batches {
-        let types: Vec<_> = columns.iter().map(|column| column.ty).collect();
-        self.reader(exchange, types.clone()).batches(types).boxed()
+        self.reader(exchange, columns).batches(schema(columns)).boxed()
     }
 
     /// Instead of `receive`, for a consumer that will decode the frames later.
-    pub fn receive_payloads(&self, exchange: &Exchange, types: Vec<Type>) -> BoxStream<'static, Result<Payload>> {
+    pub fn receive_payloads(&self, exchange: &Exchange, columns: &[Column]) -> BoxStream<'static, Result<Payload>> {
         let next = async |mut reader: Reader| Ok(reader.next().await?.map(|payload| (payload, reader)));
-        stream::try_unfold(self.reader(exchange, types), next).boxed()
+        stream::try_unfold(self.reader(exchange, columns), next).boxed()
     }
 
-    fn reader(&self, exchange: &Exchange, types: Vec<Type>) -> Reader {
+    fn reader(&self, exchange: &Exchange, columns: &[Column]) -> Reader {
         let reader = |reader| Reader::new(self.traffic.clone(), StreamId { exchange: exchange.id, reader });
         match Tree::of(self.traffic.id, exchange, &self.assignment) {
             Some(tree) => {
                 self.traffic.depend_on(tree.sources(self.traffic.me));
-                self.traffic.spawn(relay::run(tree, reader(ReaderKind::Relay), types, self.account.clone()));
+                self.traffic.spawn(relay::run(tree, reader(ReaderKind::Relay), schema(columns), self.account.clone()));
             }
             None => self.traffic.depend_on(exchange.senders.resolve(&self.assignment).iter().copied()),
         }
@@ -101,6 +101,10 @@ impl Attempt {
     pub async fn failed(&self) -> Error {
         self.traffic.failed().await
     }
+}
+
+fn schema(columns: &[Column]) -> SchemaRef {
+    schema_of(columns.iter().map(|column| column.ty))
 }
 
 impl Drop for Attempt {

@@ -2,10 +2,10 @@
 
 use std::{cmp::Ordering, collections::VecDeque, sync::Arc, time::Duration};
 
-use arrow::{array::RecordBatch, compute::concat_batches};
+use arrow::{array::RecordBatch, compute::concat_batches, datatypes::SchemaRef};
 use futures::{Stream, stream};
 use memory::Reservation;
-use model::{BATCH_BYTES, BATCH_ROWS, Error, NodeId, Result, SqlState, Type};
+use model::{BATCH_BYTES, BATCH_ROWS, Error, NodeId, Result, SqlState};
 use tokio::{
     sync::Notify,
     time::{Instant, timeout},
@@ -152,8 +152,8 @@ impl Reader {
         (payload, expected_rows)
     }
 
-    pub fn batches(self, types: Vec<Type>) -> impl Stream<Item = Result<RecordBatch>> {
-        let batcher = Batcher { reader: self, types, rest: None };
+    pub fn batches(self, schema: SchemaRef) -> impl Stream<Item = Result<RecordBatch>> {
+        let batcher = Batcher { reader: self, schema, rest: None };
         stream::try_unfold(batcher, async |mut batcher| Ok(batcher.next().await?.map(|batch| (batch, batcher))))
     }
 }
@@ -167,7 +167,7 @@ impl Drop for Reader {
 /// Joins small frames and cuts large ones, so that the consumer gets batches of the usual size.
 struct Batcher {
     reader: Reader,
-    types: Vec<Type>,
+    schema: SchemaRef,
     /// What is left of a large frame.
     rest: Option<RecordBatch>,
 }
@@ -193,7 +193,7 @@ impl Batcher {
         let batch = match self.rest.take() {
             Some(rest) => rest,
             None => match self.reader.next().await? {
-                Some(Payload::Frame(frame)) => codec::decode(&frame, &self.types)?,
+                Some(Payload::Frame(frame)) => codec::decode(&frame, &self.schema)?,
                 Some(Payload::Rows(batch)) => batch,
                 None => return Ok(None),
             },

@@ -25,12 +25,6 @@ impl RowCounts {
         other.each.iter().for_each(|(&receiver, &rows)| self.add(receiver, rows));
     }
 
-    /// Only the counts that `receivers` need, for their branch of a tree.
-    pub fn among(&self, receivers: impl IntoIterator<Item = NodeId>) -> Self {
-        let each = receivers.into_iter().filter_map(|receiver| Some((receiver, *self.each.get(&receiver)?))).collect();
-        Self { everyone: self.everyone, each }
-    }
-
     pub(crate) fn for_everyone(rows: u64) -> Self {
         Self { everyone: rows, each: BTreeMap::new() }
     }

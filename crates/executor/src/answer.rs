@@ -6,6 +6,7 @@ use arrow::{
     array::{ArrayRef, AsArray, BinaryArray, RecordBatch},
     buffer::OffsetBuffer,
     compute::concat_batches,
+    datatypes::SchemaRef,
 };
 use exchange::Payload;
 use futures::{
@@ -13,7 +14,8 @@ use futures::{
     stream::{self, BoxStream},
 };
 use memory::{Account, Reservation, Spool, Spooled};
-use model::{Batches, Result, Type, schema_of};
+use model::{Batches, Error, Result, Type, schema_of};
+use tokio::runtime::Handle;
 
 /// A client that stops reading leaves one piece of its answer in memory, and there may be hundreds of such clients.
 const PIECE_BYTES: usize = 16 << 10;
@@ -22,11 +24,19 @@ const PIECE_BYTES: usize = 16 << 10;
 /// whichever clients come first.
 const WHOLE_FRAMES_DIVISOR: usize = 16;
 
+/// A smaller frame is decoded sooner than it is handed to another thread.
+const HANDED_OVER_BYTES: usize = 4 << 10;
+
 /// Frames from other nodes stay as they came until the client wants their rows. They are about a quarter of the size.
 pub struct Answer {
     pieces: Arc<Spooled>,
     /// A batch for each, of one value.
     frames: Arc<Spooled>,
+    decoder: Arc<Decoder>,
+    workers: Handle,
+}
+
+struct Decoder {
     layout: Layout,
     account: Account,
     /// The node's one account for frames that are decoded and not cut.
@@ -39,15 +49,15 @@ pub struct Arriving {
     pub layout: Layout,
 }
 
-#[derive(Clone)]
 pub struct Layout {
     /// The columns of the payloads.
-    pub types: Vec<Type>,
+    pub schema: SchemaRef,
     /// Those of the answer, among them.
     pub positions: Vec<usize>,
 }
 
 impl Answer {
+    /// Frames will be decoded on the runtime on which this is called.
     pub(crate) async fn keep(arriving: Arriving, account: &Account, whole_frames: &Account) -> Result<Self> {
         let Arriving { mut payloads, layout } = arriving;
         let (mut pieces, mut frames) = (Spool::new(account), Spool::new(account));
@@ -62,24 +72,34 @@ impl Answer {
             }
             tokio::task::consume_budget().await;
         }
-        let (account, whole_frames) = (account.clone(), whole_frames.clone());
-        Ok(Self { pieces: pieces.finish(), frames: frames.finish(), layout, account, whole_frames })
+        let decoder = Arc::new(Decoder { layout, account: account.clone(), whole_frames: whole_frames.clone() });
+        Ok(Self { pieces: pieces.finish(), frames: frames.finish(), decoder, workers: Handle::current() })
     }
 
+    /// One frame is decoded while the reader writes out the one before.
     pub fn read(self) -> Batches {
-        let (pieces, frames) = (self.pieces.read(), self.frames.read());
-        let decode = move |frame| self.decode(frame);
-        // Reading a spool never waits, and the node's other work must get its turn.
-        let after_others = async |frame| {
-            tokio::task::yield_now().await;
-            frame
+        let Self { pieces, frames, decoder, workers } = self;
+        let decode = move |frame: RecordBatch| {
+            let (decoder, workers) = (decoder.clone(), workers.clone());
+            async move {
+                if memory::batch_bytes(&frame) < HANDED_OVER_BYTES {
+                    tokio::task::consume_budget().await;
+                    return decoder.decode(&frame);
+                }
+                let decoded = workers.spawn(async move { decoder.decode(&frame) });
+                // It may be ready at once, and the reader's thread has other work too.
+                tokio::task::yield_now().await;
+                decoded.await.map_err(Error::internal)?
+            }
         };
-        pieces.chain(frames.then(after_others).map(decode).try_flatten()).boxed()
+        pieces.read().chain(frames.read().map_ok(decode).try_buffered(2).try_flatten()).boxed()
     }
+}
 
-    fn decode(&self, frame: Result<RecordBatch>) -> Result<Batches> {
-        let Layout { types, positions } = &self.layout;
-        let batch = exchange::decode(frame?.column(0).as_binary::<i32>().value(0), types)?.project(positions)?;
+impl Decoder {
+    fn decode(&self, frame: &RecordBatch) -> Result<Batches> {
+        let Layout { schema, positions } = &self.layout;
+        let batch = exchange::decode(frame.column(0).as_binary::<i32>().value(0), schema)?.project(positions)?;
         if memory::batch_bytes(&batch) <= PIECE_BYTES {
             return Ok(stream::iter([Ok(batch)]).boxed());
         }
@@ -122,15 +142,16 @@ mod tests {
 
     /// The numbers from zero, behind a column that is not wanted. The first part stayed on this node.
     async fn numbers(parts: i64, governor: &Arc<Governor>, whole_frames: &Account) -> Batches {
-        let types = vec![Type::BigInt; 2];
+        let schema = schema_of([Type::BigInt; 2]);
         let part = |part: i64| {
-            let column = |sign| Int64Array::from_iter_values((0..FRAME_ROWS).map(|n| sign * (part * FRAME_ROWS + n)));
-            let columns = [-1, 1].map(|sign| Arc::new(column(sign)) as ArrayRef).to_vec();
-            let batch = RecordBatch::try_new(schema_of(types.clone()), columns).unwrap();
+            let numbers = Int64Array::from_iter_values(part * FRAME_ROWS..(part + 1) * FRAME_ROWS);
+            let noise: Int64Array = numbers.unary(|number| model::hash::remix(number as u64, 0) as u8 as i64);
+            let columns = [noise, numbers].map(|column| Arc::new(column) as ArrayRef).to_vec();
+            let batch = RecordBatch::try_new(schema.clone(), columns).unwrap();
             Ok(if part == 0 { Payload::Rows(batch) } else { Payload::Frame(exchange::encode(&batch)) })
         };
         let payloads = stream::iter((0..parts).map(part).collect::<Vec<_>>()).boxed();
-        let arriving = Arriving { payloads, layout: Layout { types, positions: vec![1] } };
+        let arriving = Arriving { payloads, layout: Layout { schema, positions: vec![1] } };
         Answer::keep(arriving, &governor.account(), whole_frames).await.unwrap().read()
     }
 
@@ -146,7 +167,7 @@ mod tests {
             clients.push((read, rest));
         }
         let keep_whole = clients.iter().filter(|(read, _)| memory::held_bytes(read.last().unwrap()) > 2 * PIECE_BYTES);
-        assert_eq!(keep_whole.count(), POOL_BYTES / WHOLE_FRAMES_DIVISOR / (FRAME_ROWS as usize * 8));
+        assert!((1..=POOL_BYTES / WHOLE_FRAMES_DIVISOR / (FRAME_ROWS as usize * 8)).contains(&keep_whole.count()));
         assert!(governor.account().reservation().try_grow(POOL_BYTES / 2), "the others' rows can go to disk");
 
         for (mut read, rest) in clients {

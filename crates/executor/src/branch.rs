@@ -10,7 +10,7 @@ use model::{
     Error, ExchangeId, NodeId, Result, SqlState,
     plan::{Exchange, Nodes},
 };
-use transport::{Receiver, Sender, Service, tree};
+use transport::{Receiver, Sender, Service};
 
 use crate::{
     fragments,
@@ -18,6 +18,7 @@ use crate::{
     message::{Down, Orders, Up},
     participant::Participant,
     report::Report,
+    tree,
 };
 
 /// One node's place in a stage's tree. It runs the node's fragments, and speaks for them and for all nodes below.
@@ -75,7 +76,7 @@ impl Branch {
             report: Report::default(),
             arrivals: ends_everywhere.then(|| Arrivals::since(started)),
         };
-        for (child, below) in tree::split(below) {
+        for (child, below) in tree::split(below, tree::is_light(&orders.stage, packed.len())) {
             let (mut sender, receiver) = branch.participant.node.transport.open(child, Service::Query).split();
             let start = model::encode(&Down::Start { orders: packed.clone(), below: below.to_vec() });
             branch.report.control_bytes += start.len() as u64;

@@ -16,6 +16,7 @@ mod participant;
 mod pipeline;
 mod progress;
 mod report;
+mod tree;
 mod workers;
 
 use std::{

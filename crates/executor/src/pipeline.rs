@@ -65,7 +65,7 @@ impl<'a> Pipelines<'a> {
 
     /// The same for the fragment that gives the answer. If it only gathers rows and chooses columns, it decodes none.
     pub fn answer(&mut self, plan: &Plan) -> Result<Arriving> {
-        let types = |plan: &Plan| plan.columns.iter().map(|column| column.ty).collect::<Vec<_>>();
+        let schema = |plan: &Plan| model::schema_of(plan.columns.iter().map(|column| column.ty));
         let mut source = plan;
         while matches!(&source.operator, Operator::Map(computed) if computed.is_empty()) {
             source = &source.inputs[0];
@@ -77,11 +77,11 @@ impl<'a> Pipelines<'a> {
             && self.meters.is_empty()
         {
             self.coverage.fragments += 1;
-            let payloads = self.participant.exchanges.receive_payloads(exchange, types(source));
-            return Ok(Arriving { payloads, layout: Layout { types: types(source), positions } });
+            let payloads = self.participant.exchanges.receive_payloads(exchange, &source.columns);
+            return Ok(Arriving { payloads, layout: Layout { schema: schema(source), positions } });
         }
         let payloads = operators::merge(self.fragment(plan)?).map_ok(Payload::Rows).boxed();
-        Ok(Arriving { payloads, layout: Layout { types: types(plan), positions: (0..plan.columns.len()).collect() } })
+        Ok(Arriving { payloads, layout: Layout { schema: schema(plan), positions: (0..plan.columns.len()).collect() } })
     }
 
     /// The rows of a plan with one scan, which reads these shards. The caller answers for their coverage.

@@ -1,4 +1,4 @@
-//! How nodes reach each other: channels, calls and posts over TCP, and the trees that messages fan out along.
+//! How nodes reach each other: channels, calls and posts over TCP.
 //!
 //! A pair of nodes shares one connection, opened on demand, and has a second one for Raft. If both dial at the same
 //! moment they keep both connections, because agreeing on one would cost a round trip. All sockets are served by one
@@ -24,7 +24,6 @@ mod stall;
 #[cfg(test)]
 mod tests;
 mod tls;
-pub mod tree;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use doubt::Doubts;

@@ -18,7 +18,7 @@ use arrow::{
     datatypes::*,
 };
 use bytes::Bytes;
-use model::{Error, Result, SqlState, Type, schema_of};
+use model::{Error, Result, SqlState};
 
 use bits::{Input, write_varint};
 pub use order::best as best_order;
@@ -52,15 +52,16 @@ pub fn estimate_bytes(batch: &RecordBatch) -> usize {
     bytes * batch.num_rows() / sample.num_rows().max(1)
 }
 
-pub fn decode(frame: &[u8], types: &[Type]) -> Result<RecordBatch> {
+pub fn decode(frame: &[u8], schema: &SchemaRef) -> Result<RecordBatch> {
     let mut input = Input(frame);
     let rows = input.count(MAX_ROWS)?;
-    let columns = types.iter().map(|ty| read_column(&mut input, ty.arrow(), rows)).collect::<Result<_>>()?;
+    let columns = schema.fields().iter().map(|field| read_column(&mut input, field.data_type().clone(), rows));
+    let columns = columns.collect::<Result<_>>()?;
     if !input.0.is_empty() {
         return Err(garbled("it has bytes left over"));
     }
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    Ok(RecordBatch::try_new_with_options(schema_of(types.iter().copied()), columns, &options)?)
+    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
 }
 
 pub fn rows(frame: &[u8]) -> Result<usize> {

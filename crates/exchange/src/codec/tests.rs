@@ -1,4 +1,4 @@
-use model::{Float, Value, hash::remix};
+use model::{Float, Type, Value, hash::remix, schema_of};
 use proptest::{collection::vec, prelude::*, sample::select};
 
 use super::*;
@@ -87,8 +87,8 @@ proptest! {
 
     #[test]
     fn every_type_comes_back_bit_for_bit((types, batch) in batches()) {
-        prop_assert_eq!(&decode(&encode(&batch), &types).unwrap(), &batch);
-        let reordered = decode(&encode_in_any_order(&batch).unwrap(), &types).unwrap();
+        prop_assert_eq!(&decode(&encode(&batch), &schema_of(types.iter().copied())).unwrap(), &batch);
+        let reordered = decode(&encode_in_any_order(&batch).unwrap(), &schema_of(types.iter().copied())).unwrap();
         prop_assert_eq!(sorted_rows(&reordered), sorted_rows(&batch));
     }
 
@@ -96,9 +96,9 @@ proptest! {
     fn a_cut_frame_is_an_error_and_a_garbled_one_never_panics((types, batch) in batches(), at: usize, byte: u8) {
         let mut frame = encode(&batch).to_vec();
         let at = at % frame.len();
-        prop_assert!(decode(&frame[..at], &types).is_err());
+        prop_assert!(decode(&frame[..at], &schema_of(types.iter().copied())).is_err());
         frame[at] = byte;
-        let _ = decode(&frame, &types);
+        let _ = decode(&frame, &schema_of(types.iter().copied()));
     }
 }
 

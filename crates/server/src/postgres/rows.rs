@@ -79,7 +79,7 @@ impl Cursor {
             }
             set_length(out, row_start, row_start);
             if wire.is_full() {
-                wire.flush().await?;
+                wire.flush_part().await?;
             }
         }
         Ok(())

@@ -55,6 +55,16 @@ impl Socket {
         }
     }
 
+    /// While more is to come, the kernel gathers our small writes into full packets. Ending that sends what it has.
+    pub fn set_more_follows(&self, more_follows: bool) {
+        let tcp = match self {
+            Self::Plain(tcp) => tcp,
+            Self::Tls(tls) => tls.get_ref().0,
+            Self::Gone => return,
+        };
+        tcp.writer().as_ref().set_nodelay(!more_follows).ok();
+    }
+
     pub async fn read_buf(&mut self, input: &mut BytesMut) -> io::Result<usize> {
         match self {
             Self::Plain(tcp) => tcp.read_buf(input).await,

@@ -58,6 +58,8 @@ pub struct Wire {
     /// Whole messages that are yet to be sent.
     pub output: Vec<u8>,
     flushed_bytes: usize,
+    /// The last flush was in the middle of an answer.
+    more_follows: bool,
     /// What is still to come of a CopyData message.
     copy_bytes_left: usize,
     /// The type of the last message, even if it was refused.
@@ -76,6 +78,7 @@ impl Wire {
             input: BytesMut::new(),
             output: Vec::new(),
             flushed_bytes: 0,
+            more_follows: false,
             copy_bytes_left: 0,
             last_type: 0,
             broken: false,
@@ -279,6 +282,18 @@ impl Wire {
 
     /// If it is dropped halfway, the next flush goes on where it stopped.
     pub async fn flush(&mut self) -> Result<()> {
+        self.write_out(false).await
+    }
+
+    /// The same in the middle of an answer, which `flush` must end.
+    pub async fn flush_part(&mut self) -> Result<()> {
+        self.write_out(true).await
+    }
+
+    async fn write_out(&mut self, more_follows: bool) -> Result<()> {
+        if std::mem::replace(&mut self.more_follows, more_follows) != more_follows {
+            self.socket.set_more_follows(more_follows);
+        }
         while self.flushed_bytes < self.output.len() {
             let write = self.socket.write(&self.output[self.flushed_bytes..]);
             let written = match self.output.len() > LARGE_OUTPUT_BYTES {

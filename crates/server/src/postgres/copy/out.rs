@@ -33,7 +33,7 @@ pub async fn send(
                 false => encoder.line(&writers, row, out),
             });
             if wire.is_full() {
-                wire.flush().await?;
+                wire.flush_part().await?;
             }
         }
         rows += batch.num_rows() as u64;
