@@ -17,7 +17,6 @@ use model::{
 };
 
 use crate::{
-    attempt::Traffic,
     codec,
     inbox::Reader,
     message::{Payload, ReaderKind, StreamId},
@@ -27,12 +26,6 @@ use crate::{
 
 /// No link carries a broadcast more often than this. Four reaches 1,365 nodes in five hops.
 const FAN_OUT: usize = 4;
-
-/// A broadcast that is one small frame waits for hops and not for links. It takes the first of these fan-outs with which
-/// no link carries more than `WIDE_BYTES`. More shapes would need more connections.
-const WIDE_FAN_OUTS: [usize; 2] = [64, 16];
-static WIDE_BYTES: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| std::env::var("WIDE_KIB").map_or(64, |it| it.parse().unwrap()) << 10);
 
 /// Broadcasts take turns among this many trees. One would always load the same links, and a new one for every
 /// broadcast would always have to open new connections.
@@ -46,7 +39,7 @@ const SORTING_BYTES: usize = 12;
 
 pub struct Tree {
     senders: Vec<NodeId>,
-    /// The root first. The children of the node at `i` start at `i * fan_out + 1`.
+    /// The root first. The children of the node at `i` start at `i * FAN_OUT + 1`.
     receivers: Vec<NodeId>,
 }
 
@@ -69,25 +62,17 @@ impl Tree {
         self.receivers[0]
     }
 
-    /// The nodes that may send to `node`.
+    /// The nodes that send to `node`.
     pub fn sources(&self, node: NodeId) -> Vec<NodeId> {
         match self.position(node) {
-            Some(position) if position > 0 => {
-                let fan_outs = self.wide_fan_outs().chain([FAN_OUT]);
-                fan_outs.map(|fan_out| self.receivers[(position - 1) / fan_out]).collect()
-            }
+            Some(position) if position > 0 => vec![self.receivers[(position - 1) / FAN_OUT]],
             _ => self.senders.clone(),
         }
     }
 
-    /// Only a root that merges has to wait for the end anyway, and so knows in time that a frame is the only one.
-    fn wide_fan_outs(&self) -> impl Iterator<Item = usize> {
-        WIDE_FAN_OUTS.into_iter().filter(|_| self.senders.len() > 1)
-    }
-
-    fn children(&self, node: NodeId, fan_out: usize) -> impl Iterator<Item = NodeId> {
-        let first = self.position(node).map_or(usize::MAX, |position| position * fan_out + 1);
-        self.receivers.iter().skip(first).take(fan_out).copied()
+    fn children(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let first = self.position(node).map_or(usize::MAX, |position| position * FAN_OUT + 1);
+        self.receivers.iter().skip(first).take(FAN_OUT).copied()
     }
 
     fn position(&self, node: NodeId) -> Option<usize> {
@@ -97,69 +82,27 @@ impl Tree {
 
 /// Passes the rows on to this node's children and its own consumer. It does not depend on that consumer reading them.
 pub async fn run(tree: Tree, mut reader: Reader, schema: SchemaRef, account: Account) -> Result<()> {
-    let merges = reader.traffic.me == tree.root() && tree.senders.len() > 1;
+    let me = reader.traffic.me;
+    let consumer = (me, StreamId { reader: ReaderKind::Consumer, ..reader.stream });
+    let receivers: Vec<_> = tree.children(me).map(|child| (child, reader.stream)).chain([consumer]).collect();
+    let everyone = 0..receivers.len();
+    let outbox = Outbox::new(&reader.traffic, &account, receivers, 1);
+    let merges = me == tree.root() && tree.senders.len() > 1;
+
     let mut small = Merger { batches: Vec::new(), bytes: 0, reservation: account.reservation() };
-    let mut onward = Onward::new(tree, &reader, account);
-    while onward.outbox.is_wanted()
+    while outbox.is_wanted()
         && let Some(payload) = reader.next().await?
     {
         match payload {
             Payload::Frame(frame) if merges && frame.len() < LARGE_FRAME_BYTES => {
                 if !small.add(codec::decode(&frame, &schema)?) {
-                    small.flush(&mut onward).await?;
+                    small.flush(&outbox, everyone.clone()).await?;
                 }
             }
-            payload => onward.push(payload).await?,
+            payload => outbox.push(payload, everyone.clone()).await?,
         }
     }
-    small.flush(&mut onward).await?;
-    onward.finish().await
-}
-
-/// Where frames go from this node. All nodes see the same frames, so all choose the same shape of tree unasked.
-struct Onward {
-    tree: Tree,
-    traffic: Arc<Traffic>,
-    stream: StreamId,
-    account: Account,
-    /// For the children in the narrow tree, and then our own consumer.
-    outbox: Arc<Outbox>,
-    children: Range<usize>,
-    is_first: bool,
-    /// A small first frame, which the children get once we know whether it is the only one, with its fan-out if so.
-    alone: Option<(Payload, usize)>,
-}
-
-impl Onward {
-    fn new(tree: Tree, reader: &Reader, account: Account) -> Self {
-        let (traffic, stream) = (reader.traffic.clone(), reader.stream);
-        let mut receivers: Vec<_> = tree.children(traffic.me, FAN_OUT).map(|child| (child, stream)).collect();
-        let children = 0..receivers.len();
-        receivers.push((traffic.me, StreamId { reader: ReaderKind::Consumer, ..stream }));
-        let outbox = Outbox::new(&traffic, &account, receivers, 1);
-        Self { tree, traffic, stream, account, outbox, children, is_first: true, alone: None }
-    }
-
-    async fn push(&mut self, payload: Payload) -> Result<()> {
-        let consumer = self.children.end;
-        let fits = |fan_out: &usize| payload.cost_bytes() * (*fan_out).min(self.tree.receivers.len()) <= *WIDE_BYTES;
-        let wide = self.tree.wide_fan_outs().find(fits);
-        if let (true, Some(fan_out)) = (std::mem::take(&mut self.is_first), wide) {
-            self.alone = Some((payload.clone(), fan_out));
-            return self.outbox.push(payload, [consumer]).await;
-        }
-        if let Some((first, _)) = self.alone.take() {
-            self.outbox.push(first, self.children.clone()).await?;
-        }
-        self.outbox.push(payload, 0..consumer + 1).await
-    }
-
-    async fn finish(self) -> Result<()> {
-        let Some((payload, fan_out)) = self.alone else { return Ok(()) };
-        let children: Vec<_> = self.tree.children(self.traffic.me, fan_out).map(|child| (child, self.stream)).collect();
-        let all = 0..children.len();
-        Outbox::new(&self.traffic, &self.account, children, 1).push(payload, all).await
-    }
+    small.flush(&outbox, everyone).await
 }
 
 /// The root's rows. As many as memory allows are sorted together before they are cut into frames: eight frames that
@@ -185,7 +128,7 @@ impl Merger {
         has_room
     }
 
-    async fn flush(&mut self, onward: &mut Onward) -> Result<()> {
+    async fn flush(&mut self, outbox: &Arc<Outbox>, to: Range<usize>) -> Result<()> {
         let Some(first) = self.batches.first() else { return Ok(()) };
         let all = concat_batches(first.schema_ref(), &self.batches)?;
         (self.batches, self.bytes) = (Vec::new(), 0);
@@ -199,7 +142,7 @@ impl Merger {
                 Some(order) => codec::encode(&take_record_batch(&all, &order.slice(start, rows))?),
                 None => codec::encode(&all.slice(start, rows)),
             };
-            onward.push(Payload::Frame(frame)).await?;
+            outbox.push(Payload::Frame(frame), to.clone()).await?;
             tokio::task::yield_now().await;
         }
         self.reservation.resize(0);

@@ -176,37 +176,6 @@ async fn a_broadcast_reaches_everyone_with_or_without_a_tree() {
     }
 }
 
-/// Only the root passes anything on here, which is enough if the broadcast is small.
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_small_broadcast_takes_one_hop() {
-    let nodes = cluster(23);
-    let (attempts, exchange) = (attempts(&nodes), among_all(3, Route::Broadcast));
-    let reads = [0, 22].map(|at| keys(attempts[at].receive(&exchange, &COLUMNS)));
-    send_all(&attempts, &exchange, 3).await.unwrap();
-    assert!(join_all(reads).await.into_iter().all(|keys| is_all(&keys.unwrap(), 69)));
-}
-
-/// A root whose rows fill its buffer sends frames that are tiny when encoded, and no node may take one for the whole.
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_broadcast_of_several_small_frames_reaches_everyone_once() {
-    const EACH: i64 = 30_000;
-    let nodes = cluster(23);
-    let (attempts, exchange) = (attempts(&nodes), among_all(0, Route::Broadcast));
-    let count = |attempt: &Attempt| {
-        attempt.receive(&exchange, &[KEY]).try_fold(0, async |rows, batch| Ok(rows + batch.num_rows() as i64))
-    };
-    let sends = async {
-        for (attempt, node) in attempts.iter().zip(0..) {
-            let keys = rows(node * EACH..(node + 1) * EACH).map(|batch| Ok(batch?.project(&[0])?));
-            attempt.send(&exchange, &[KEY], vec![keys.boxed()]).await.unwrap();
-        }
-        attempts.iter().for_each(|attempt| attempt.expect(exchange.id, 23 * EACH as u64));
-    };
-    let (counts, ()) = tokio::join!(join_all(attempts.iter().map(count)), sends);
-    assert!(counts.into_iter().all(|rows| rows.unwrap() == 23 * EACH));
-    assert!(attempts[22].received_bytes(exchange.id) < 1000);
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_relay_passes_rows_on_though_its_own_consumer_is_gone_or_idle() {
     let nodes = cluster(7);

@@ -76,7 +76,7 @@ impl Branch {
             report: Report::default(),
             arrivals: ends_everywhere.then(|| Arrivals::since(started)),
         };
-        for (child, below) in tree::split(below, tree::is_light(&orders.stage, packed.len())) {
+        for (child, below) in tree::split(below) {
             let (mut sender, receiver) = branch.participant.node.transport.open(child, Service::Query).split();
             let start = model::encode(&Down::Start { orders: packed.clone(), below: below.to_vec() });
             branch.report.control_bytes += start.len() as u64;
