@@ -109,14 +109,18 @@ async fn knock(transport: &Transport, address: SocketAddr, knock: &Knock) -> Res
 }
 
 impl Node {
-    /// Tells the catalog that this node is back, and returns a version that includes every commit before that.
-    pub async fn report(&self, identity: &Identity, seeds: &[SocketAddr]) -> Result<Version> {
+    /// Tells the catalog that this node is back, and waits until its feed includes every commit before that.
+    ///
+    /// It greets the others all that time: a first pull from a voter with an old disk may name only voters that are gone.
+    pub async fn report(&self, identity: &Identity, seeds: &[SocketAddr]) -> Result<()> {
         let profile = self.profile.clone();
         let report = async {
             if identity.founding {
                 self.insist(Command::Join { token: identity.token, profile: profile.clone() }).await?;
             }
-            self.insist(Command::Return { node: self.id, profile }).await.map(Version)
+            let version = Version(self.insist(Command::Return { node: self.id, profile }).await?);
+            while self.follower.reach(version).await.is_err() {}
+            Ok(())
         };
         let keep_greeting = async {
             let mut pause = FIRST_PAUSE;
@@ -133,7 +137,7 @@ impl Node {
             }
         };
         tokio::select! {
-            version = report => version,
+            reported = report => reported,
             refusal = keep_greeting => Err(refusal),
         }
     }

@@ -94,8 +94,7 @@ impl Node {
                 never = this.follower.run(&this.client, &this.directory) => match never {},
             }
         });
-        let version = node.report(&identity, start.seeds()).await?;
-        while node.follower.reach(version).await.is_err() {}
+        node.report(&identity, start.seeds()).await?;
         node.directory.distrust_hearsay();
         node.directory.follow(&node.follower.latest());
         if std::mem::take(&mut identity.founding) {
