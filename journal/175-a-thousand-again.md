@@ -23,4 +23,4 @@ for 390 of their 440 s, and heavy queries wait behind them. Voters also grow for
 
 ## A bug that the change brought out
 With the new timing, seed 8 of the simulated restarts had a node that never came up. We read the log so: its first pull was answered by a former voter with an old disk, it took that answer's list of voters for the present one, and none of
-those was left. It had stopped greeting the others by then. Now it greets them until it has caught up, and the seed passes.
+those was left. It had stopped greeting the others by then. Now it greets them until it has caught up. The seed passes, but it takes another course now, so that proves little: no test forces this case.
