@@ -15,7 +15,7 @@ Query 18, which reads one shard, took 13 ms at both sizes.
 | query 08's shuffle: the whole query | 106 ms | 309 ms |
 | query 22, with eight times the rows for one client | 176 ms | 983 ms |
 
-The broadcast crosses the stage's tree twice for its row count, and then takes three hops of its own. So we built flatter trees, in commit `LOSER`:
+The broadcast crosses the stage's tree twice for its row count, and then takes three hops of its own. So we built flatter trees, in commit `81e7c74`:
 
 - **A flat stage.** If orders and reports are small, the coordinator speaks to up to 64 nodes itself.
 - **A wide broadcast.** One that turns out to be a single small frame goes to 16 or 64 nodes in a hop. Every node sees the same frames, so all choose the same shape unasked.
