@@ -18,7 +18,7 @@ The coordinator's CPU for 1,304,173 rows on 16 nodes of 128 MiB, four runs each,
 | before | 590 to 810 | 290 to 330 |
 | after | 470 to 560 | 100 to 140 |
 
-On 64 machines with nodes of 1 GiB, where nothing had spilled, changes 1 to 3 took the coordinator from 278 to 246 ms of CPU a query, and from 118 to 37 MiB. The wait of a client on another machine fell from
+On 64 machines with nodes of 1 GiB, where nothing had spilled, changes 1 to 3, without the other thread, took the coordinator from 278 to 246 ms of CPU a query, and from 118 to 37 MiB. The wait of a client on another machine fell from
 0.98 to 0.82 s with all four, but that was on other machines and with other changes too.
 
 ## Wrong guesses

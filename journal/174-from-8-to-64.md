@@ -39,7 +39,7 @@ spend on 64 packets, each of which these machines pass through a tunnel on their
 query 21's took 1.0 bytes a row on 8 machines, and 2.6 on 64. The planner saves bytes by choosing few receivers, which then have eight times the rows.
 
 ## Encryption between nodes
-The 22 queries five times, on 63 of those machines (one had not got its files), with a secret. One run each, just after a restart.
+The 22 queries five times, at `30eae7f`, on 63 machines (one had not got its files), with a secret. One run each, just after a restart.
 
 | | geometric mean wait | CPU of three nodes |
 |---|---|---|
