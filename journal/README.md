@@ -22,6 +22,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 **Storage and statistics**
 - [030](030-segment-format.md) Parquet files, read by our own page decoder
 - [031](031-fresh-statistics.md) Statistics that keep themselves fresh, through one keeper a table
+- [032](032-merges-that-undid-pruning.md) Compaction undid the pruning, and only at full size
+- [033](033-cheaper-scans.md) Cheaper scans, and why they stay Parquet
 
 **SQL and its meaning**
 - [040](040-expression-kernels.md) Expressions run on Arrow's kernels and our own, without DataFusion's
@@ -39,6 +41,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [070](070-hash-join.md) The hash join
 - [071](071-aggregation-sort-windows.md) Aggregation, sort and windows without DataFusion
 - [072](072-sharing-memory.md) Sharing one pool among queries and operators
+- [073](073-cheaper-joins.md) Cheaper joins and aggregations
 
 **The front door**
 - [080](080-front-door.md) The front door: pgwire's messages, our own conversation
@@ -75,6 +78,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [143](143-the-full-load.md) The load that took the voters over their budget
 - [144](144-the-leader-of-a-thousand.md) Statistics have no history
 - [145](145-precedence.md) Who goes first on a node
+- [146](146-threads-that-give-way.md) Threads that give way
+- [147](147-bytes-against-waits.md) Two places where fewer bytes cost too much time
 
 **The independent check**
 - [150](150-independent-check.md) An independent check of the promises
@@ -86,6 +91,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [163](163-local-copies.md) Not sending a node the rows that it has a copy of
 - [164](164-plans-for-400-nodes.md) The dearest queries on 400 nodes
 - [165](165-hot-keys-in-outer-joins.md) Hot keys under outer joins, and rows that become hot
+- [166](166-sparing-work-on-rows.md) Plans that spare work on rows
+- [167](167-thresholds.md) A top-N that guesses where it ends
+- [168](168-two-findings-of-the-fuzzer.md) Whose hot key, and whose aggregate
 
 **Real machines**
 - [170](170-crowded-links.md) A crowded link is not a dead node
@@ -96,9 +104,12 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [180](180-failed-means-never.md) "Failed" must mean never applied
 - [181](181-two-holders-one-machine.md) Two holders on one machine
 - [182](182-where-features-meet.md) Where features meet
+- [183](183-late-and-wrong-errors.md) Errors that were wrong, or late
+- [184](184-restarts.md) Three ways not to come back
 
 **Clients, and changing tables**
 - [200](200-the-catalog-for-tools.md) pg_catalog: DataFusion in a process of its own
+- [230](230-whose-meaning-in-the-catalog.md) Whose meaning a query on the catalog has
 - [201](201-idle-memory.md) Linking at a fixed address
 - [202](202-cursors-and-savepoints.md) Cursors and savepoints cost almost nothing here
 - [205](205-changing-a-table.md) Changing a table while it is read and written
