@@ -99,6 +99,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [170](170-crowded-links.md) A crowded link is not a dead node
 - [171](171-one-slow-link.md) One slow link
 - [172](172-bytes-in-flight.md) How much may be on its way
+- [173](173-large-answers.md) A large answer on its coordinator
+- [174](174-from-8-to-64.md) Where the wait goes from 8 to 64 machines
+- [175](175-a-thousand-again.md) The load on 1,000 nodes, again
 
 **Found in review**
 - [180](180-failed-means-never.md) "Failed" must mean never applied
