@@ -102,6 +102,7 @@ class Verdicts(unittest.TestCase):
             for node in ("n1", "n2"):
                 self.expect("rights not granted", access("new password", **refused), fault(kind, node))
         self.expect(None, access("new password", error="the catalog cannot be reached"), fault("cut", "n1"))
+        self.expect("rights not granted", access("new password", error="the catalog cannot be reached"))
         self.expect("rights not granted", failed(operation("user", 1, []), "28P01"), fault("empty_disk", "n1"))
         for what in ("old password", "dropped, new login"):
             self.expect("rights outlived", access(what, admitted=1.5, **refused))

@@ -82,6 +82,9 @@ def check_access(attempts, operations, faults, drains, broken):
                 broken("rights outlived", attempt, f"{attempt['what']}: {attempt['user']} ran {attempt['sql']}")
             elif attempt["what"] in FORBIDDEN_LOGINS and "admitted" in attempt and not may_get_no_answer(attempt, faults, drains):
                 broken("rights outlived", attempt, f"{attempt['what']}: {attempt['user']} was admitted")
+        elif "error" in attempt and not is_refused(attempt) and attempt["end"] < drains.get(attempt["node"], float("inf")):
+            if not any(overlap(attempt, fault) for fault in faults):
+                broken("rights not granted", attempt, f"{attempt['what']}, with no fault: {attempt['error']}")
     # No fault excuses these: a node that cannot tell must say 58000. The operations are the admin's.
     for event in [attempt for attempt in attempts if attempt["what"] not in FORBIDDEN] + operations:
         if is_refused(event):
