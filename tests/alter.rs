@@ -201,22 +201,26 @@ async fn no_confirmed_row_is_lost_while_the_key_keeps_changing() {
 }
 
 #[tokio::test]
+async fn a_death_at_the_start_of_a_change_leaves_the_old_table_or_the_new() {
+    die_during_changes(true, &[(3, "BY (k)", "BY (id)"), (1, "BY (k)", "BY (k)")]).await;
+}
+
+#[tokio::test]
 async fn a_death_in_the_middle_of_a_change_leaves_the_old_table_or_the_new() {
+    let deaths = [(3, "BY (k)", "BY (id)"), (1, "BY (k, id)", "BY (k, id)"), (5, "BY (k)", "BY (k)")];
+    die_during_changes(false, &deaths).await;
+}
+
+/// Each death has its victim, the key that is asked for, and the key that is left. Node 1 leads the catalog at first.
+/// Only the coordinator's own death undoes the change. Another node is paused meanwhile, from before the change or from
+/// its middle.
+async fn die_during_changes(pauses_first: bool, deaths: &[(usize, &str, &str)]) {
     let cluster = Cluster::start(5).await;
     let watcher = cluster.connect(2).await;
     fill(&watcher, 1_000_000, 1).await;
     let totals = watcher.row(TOTALS).await;
     let distribution = "SELECT distribution FROM shardline.tables WHERE name = 't'";
-    // Node 1 leads the catalog at first. Only the coordinator's own death undoes the change. Another node is paused
-    // meanwhile, from before the change or from its middle.
-    let deaths = [
-        (3, true, "BY (k)", "BY (id)"),
-        (1, true, "BY (k)", "BY (k)"),
-        (3, false, "BY (id)", "BY (k)"),
-        (1, false, "BY (k, id)", "BY (k, id)"),
-        (5, false, "BY (k)", "BY (k)"),
-    ];
-    for (turn, (victim, pauses_first, key, left)) in deaths.into_iter().enumerate() {
+    for (turn, &(victim, key, left)) in deaths.iter().enumerate() {
         let (client, change) = (cluster.connect(3).await, format!("ALTER /* {turn} */ TABLE t SET DISTRIBUTED {key}"));
         client.run("BEGIN; SELECT 1").await;
         // However slow this test is, the change cannot end before the death.

@@ -39,6 +39,7 @@ async fn a_greedy_query_fails_alone_and_the_clerk_stays_within_its_memory() {
         ),
     ];
     let asking = async {
+        assert_eq!(client.state("SELECT length(repeat(nspname, 100000000)) FROM pg_namespace").await, "54000");
         for query in &greedy {
             assert_eq!(client.state(query).await, "53200", "{query}");
             assert_eq!(client.row(TABLES).await, "0");
