@@ -202,19 +202,26 @@ async fn no_confirmed_row_is_lost_while_the_key_keeps_changing() {
 
 #[tokio::test]
 async fn a_death_at_the_start_of_a_change_leaves_the_old_table_or_the_new() {
-    die_during_changes(true, &[(3, "BY (k)", "BY (id)"), (1, "BY (k)", "BY (k)")]).await;
+    die_during_changes(Pause::BeforeTheChange, &[(3, "BY (k)", "BY (id)"), (1, "BY (k)", "BY (k)")]).await;
 }
 
 #[tokio::test]
 async fn a_death_in_the_middle_of_a_change_leaves_the_old_table_or_the_new() {
     let deaths = [(3, "BY (k)", "BY (id)"), (1, "BY (k, id)", "BY (k, id)"), (5, "BY (k)", "BY (k)")];
-    die_during_changes(false, &deaths).await;
+    tokio::join!(die_during_changes(Pause::WithTheDeath, &deaths), die_during_changes(Pause::UntilNoticed, &deaths));
+}
+
+/// When a node other than the victim is paused. The last two are while rows are being copied.
+#[derive(Clone, Copy, PartialEq)]
+enum Pause {
+    BeforeTheChange,
+    WithTheDeath,
+    UntilNoticed,
 }
 
 /// Each death has its victim, the key that is asked for, and the key that is left. Node 1 leads the catalog at first.
-/// Only the coordinator's own death undoes the change. Another node is paused meanwhile, from before the change or from
-/// its middle.
-async fn die_during_changes(pauses_first: bool, deaths: &[(usize, &str, &str)]) {
+/// Only the coordinator's own death undoes the change.
+async fn die_during_changes(pause: Pause, deaths: &[(usize, &str, &str)]) {
     let cluster = Cluster::start(5).await;
     let watcher = cluster.connect(2).await;
     fill(&watcher, 1_000_000, 1).await;
@@ -226,7 +233,7 @@ async fn die_during_changes(pauses_first: bool, deaths: &[(usize, &str, &str)]) 
         // However slow this test is, the change cannot end before the death.
         cluster.close_gate("write");
         let paused = if victim == 5 { 4 } else { 5 };
-        if pauses_first {
+        if pause == Pause::BeforeTheChange {
             cluster.signal(paused, Signal::SIGSTOP);
         }
         let kill = async {
@@ -234,12 +241,14 @@ async fn die_during_changes(pauses_first: bool, deaths: &[(usize, &str, &str)]) 
                 let found = format!("SELECT count(*) FROM shardline.queries WHERE query = '{change}' AND {what}");
                 watcher.row(&found).await == "1"
             };
-            if !pauses_first {
+            if pause != Pause::BeforeTheChange {
                 eventually("rows are being copied", async || is("progress > 0").await).await;
                 cluster.signal(paused, Signal::SIGSTOP);
             }
-            // The view waits for the paused node until it counts as silent.
-            eventually("the change is running", async || is("state = 'running'").await).await;
+            if pause != Pause::WithTheDeath {
+                // The view waits for the paused node until it counts as silent.
+                eventually("the change is running", async || is("state = 'running'").await).await;
+            }
             cluster.kill([victim]).await;
             cluster.signal(paused, Signal::SIGCONT);
             cluster.open_gate("write");

@@ -39,11 +39,14 @@ impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
         let mut retries = Retries::new(self);
         loop {
-            let began = Instant::now();
+            let (began, held_up) = (Instant::now(), self.scope.tracker.held_up());
             match self.try_once(&work, &retries).await {
                 Ok(Some(finished)) => return Ok(finished),
                 Ok(None) => self.turn.give_way(),
-                Err(error) if work.can_start_again() => retries.prepare(error, began).await?,
+                Err(error) if work.can_start_again() => {
+                    let queued = self.scope.tracker.held_up().saturating_sub(held_up);
+                    retries.prepare(error, began.elapsed().saturating_sub(queued)).await?;
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -144,11 +147,11 @@ impl Retries {
         PATIENCE.saturating_sub(held_up).max(LEAST_PATIENCE)
     }
 
-    /// Gives the error back, unless another attempt may do better.
-    async fn prepare(&mut self, error: Error, attempt_began: Instant) -> Result<()> {
+    /// Gives the error back, unless another attempt may do better. `ran_for` leaves out the wait for a turn.
+    async fn prepare(&mut self, error: Error, ran_for: Duration) -> Result<()> {
         let Some(culprit) = error.culprit else { return Err(error) };
         // A long statement had got over its last failure, and this is a new one. Each node can be that only once.
-        if self.no_copy.is_none() && attempt_began.elapsed() >= PATIENCE && !self.failed.contains(&culprit) {
+        if self.no_copy.is_none() && ran_for >= PATIENCE && !self.failed.contains(&culprit) {
             self.first_failure = None;
         }
         tracing::warn!(query = %self.query, %error, "an attempt failed");
