@@ -14,6 +14,10 @@ const LOAN_TICKS: usize = 2;
 /// A holder that can give way may be asked to from this tick on.
 const OVERSTAY_TICKS: usize = 4;
 
+/// Or from this one, while statements end all the time. In a crowd every short statement is slow, and to start them
+/// all again would only add to the crowd.
+const CROWDED_OVERSTAY_TICKS: usize = 30;
+
 /// Who may run, and who is next. Each class has its own slots, and is served in the order of arrival.
 ///
 /// A statement holds one slot or waits for one, never both, and a slot is good on every node. So nobody waits for
@@ -34,6 +38,8 @@ struct Line {
     giving_slots: usize,
     holders: Vec<Ticket>,
     waiting: VecDeque<Ticket>,
+    /// How many ticks ago a holder last ended by itself.
+    still_ticks: usize,
 }
 
 /// It ends when the receiver of `word` is dropped.
@@ -93,14 +99,18 @@ impl Queue {
             *ticks < LOAN_TICKS
         });
         self.advance();
-        self.short.tick(self.short.slots / 2);
-        self.heavy.tick(self.heavy.giving_slots / 2);
+        self.short.tick(self.short.slots / 2, true);
+        self.heavy.tick(self.heavy.giving_slots / 2, false);
     }
 }
 
 impl Line {
     fn advance(&mut self, lent: usize) {
-        self.holders.retain(|ticket| !ticket.word.is_closed());
+        for ended in self.holders.extract_if(.., |ticket| ticket.word.is_closed()) {
+            if ended.gives_way && *ended.word.borrow() == Word::Granted {
+                self.still_ticks = 0;
+            }
+        }
         self.waiting.retain(|ticket| !ticket.word.is_closed());
         while self.holders.len() + lent < self.slots {
             let is_full = self.holders.iter().filter(|ticket| ticket.gives_way).count() >= self.giving_slots;
@@ -113,9 +123,12 @@ impl Line {
 
     /// While others that give way wait, `spared` of those that overstay keep their slots. The latest give way, as they
     /// lose the least.
-    fn tick(&mut self, spared: usize) {
+    fn tick(&mut self, spared: usize, may_be_crowded: bool) {
         self.holders.iter_mut().for_each(|ticket| ticket.held_ticks += 1);
-        let overstaying = self.holders.iter().filter(|ticket| ticket.gives_way && ticket.held_ticks >= OVERSTAY_TICKS);
+        self.still_ticks += 1;
+        let is_moving = may_be_crowded && self.still_ticks < OVERSTAY_TICKS;
+        let limit = if is_moving { CROWDED_OVERSTAY_TICKS } else { OVERSTAY_TICKS };
+        let overstaying = self.holders.iter().filter(|ticket| ticket.gives_way && ticket.held_ticks >= limit);
         for ticket in overstaying.skip(spared).take(self.waiting.iter().filter(|ticket| ticket.gives_way).count()) {
             ticket.word.send_replace(Word::GiveWay);
         }
@@ -172,6 +185,20 @@ mod tests {
         let _waiting = claim(&mut queue, Class::Short, 3);
         queue.tick();
         assert_eq!(words(&slow), [Granted, Granted, GiveWay, GiveWay]);
+    }
+
+    #[test]
+    fn slow_short_statements_keep_their_slots_while_the_line_moves() {
+        let mut queue = queue();
+        let (slow, mut passing) = (claim(&mut queue, Class::Short, 3), claim(&mut queue, Class::Short, 4));
+        (0..3).for_each(|_| {
+            (0..3).for_each(|_| queue.tick());
+            passing.remove(0);
+            passing.extend(claim(&mut queue, Class::Short, 1));
+        });
+        assert_eq!(words(&slow), [Granted; 3]);
+        (0..OVERSTAY_TICKS).for_each(|_| queue.tick());
+        assert_eq!(words(&slow), [Granted, Granted, GiveWay]);
     }
 
     #[test]
