@@ -270,6 +270,30 @@ async fn ten_thousand_queries(way: Joins) {
 }
 
 #[tokio::test]
+async fn an_open_snapshot_does_not_make_nodes_remember_every_segment_since() {
+    let cluster = Cluster::start_with(3, SMALLEST).await;
+    let (client, reader) = (numbers(&cluster, 1000).await, cluster.connect(2).await);
+    // A listing has each column's range.
+    let columns = list(20, ", ", |at| format!("md5(i::text) AS c{at}"));
+    client.run(&format!("CREATE TABLE w AS SELECT i, {columns} FROM t DISTRIBUTED BY (i)")).await;
+    let totals = "SELECT count(*), sum(i), max(c7) FROM w";
+    reader.run("BEGIN").await;
+    let first = reader.row(totals).await;
+    let churn = async |rounds| {
+        for _ in 0..rounds {
+            client.run(&format!("TRUNCATE w; INSERT INTO w SELECT i, {columns} FROM t WHERE i <= 100")).await;
+        }
+        cluster.nodes().iter().map(anonymous_bytes).min().unwrap()
+    };
+    let (before, after) = (churn(500).await, churn(1000).await);
+    assert!(after < before + 8 * MIB, "{before} bytes became {after}");
+    cluster.kill([3]).await;
+    cluster.launcher("up").await;
+    assert!(anonymous_bytes(&cluster.node(3)) < 32 * MIB);
+    assert_eq!(reader.row(totals).await, first);
+}
+
+#[tokio::test]
 async fn too_small_a_budget_is_refused_with_the_minimum() {
     let output = shardline().args(["node", "--data", "unused", "--init", "--memory", "32MiB"]).output().await.unwrap();
     assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("at least 64MiB"));

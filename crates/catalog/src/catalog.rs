@@ -144,7 +144,7 @@ impl Catalog {
     }
 
     /// In the order of their ids. For a replicated table it is all of them, whatever `shard` is. Only a shard that has
-    /// no copy on this node costs a call.
+    /// no copy on this node costs a call, or a snapshot since which hundreds of the shard's segments have been replaced.
     pub async fn segments(&self, snapshot: &Snapshot, table: TableId, shard: ShardId) -> Result<Vec<Segment>> {
         let version = snapshot.version();
         let manifest = snapshot.manifest(table, shard)?;

@@ -8,7 +8,7 @@ use model::{Error, NodeId, Result, ShardId, TableId, Version};
 use crate::{
     Segment, SegmentId, Snapshot,
     records::Records,
-    segment::{Listing, ManifestId},
+    segment::{Listing, ManifestId, Stub, removed_kept_whole},
     state::{
         Intents,
         feed::{Position, Update, too_old},
@@ -47,12 +47,21 @@ impl Replica {
         }
         self.records.version = update.version;
         let mut followed = std::mem::take(&mut self.manifests);
+        let kept_whole = removed_kept_whole(update.manifests.len());
         for (id, listings) in update.manifests {
             let mut manifest = followed.remove(&id).unwrap_or_default();
+            let removes = listings.iter().any(|listing| listing.removed.is_some());
             for listing in listings {
                 manifest.entry(listing.segment.table).or_default().insert(listing);
             }
+            if removes {
+                cut_down(&mut manifest, kept_whole);
+            }
             self.manifests.insert(id, manifest);
+        }
+        for (id, stubs) in update.stubs {
+            let manifest = self.manifests.entry(id).or_default();
+            stubs.into_iter().for_each(|stub| manifest.entry(stub.table).or_default().insert_stub(stub));
         }
         self.forget_below(update.horizon);
     }
@@ -65,7 +74,7 @@ impl Replica {
         self.snapshots.retain(|snapshot| snapshot.version() >= horizon);
         for manifest in self.manifests.values_mut() {
             manifest.values_mut().for_each(|table| table.forget_below(horizon));
-            manifest.retain(|_, table| table.all().next().is_some());
+            manifest.retain(|_, table| table.files().next().is_some());
         }
     }
 
@@ -92,11 +101,11 @@ impl Replica {
         self.at(self.version()).expect("the horizon never passes the latest version")
     }
 
-    /// None if this node does not follow the manifest.
+    /// None if this node does not follow the manifest, or has only stubs of some that the version may see.
     pub fn segments(&self, version: Version, manifest: ManifestId, table: TableId) -> Result<Option<Vec<Segment>>> {
         self.covers(version)?;
         let followed = self.manifests.get(&manifest);
-        Ok(followed.map(|manifest| manifest.get(&table).map_or_else(Vec::new, |listings| listings.seen_at(version))))
+        Ok(followed.and_then(|manifest| manifest.get(&table).map_or(Some(Vec::new()), |it| it.seen_at(version))))
     }
 
     /// The shard's segments at the latest version, if this node follows it.
@@ -110,13 +119,26 @@ impl Replica {
     /// `intents` must be as they were at this replica's version or earlier.
     pub fn needed(&self, node: NodeId, intents: Intents) -> Needed {
         let tables = self.manifests.values().flat_map(BTreeMap::values);
-        let listed = tables.flat_map(Listings::all).map(|listing| (listing.segment.id, listing.segment.shard));
+        let listed = tables.flat_map(Listings::files);
         Needed {
             version: self.version(),
             intents,
             copies: self.records.copies_on(node).collect(),
             listed: listed.collect(),
         }
+    }
+}
+
+/// Turns the listings that were removed first into stubs, until no more than `kept_whole` are left.
+fn cut_down(manifest: &mut BTreeMap<TableId, Listings>, kept_whole: usize) {
+    let mut whole: usize = manifest.values().flat_map(|table| table.removed.values()).map(BTreeMap::len).sum();
+    let first_removal = |table: &Listings| table.removed.keys().next().copied().unwrap_or(Version(u64::MAX));
+    while whole > kept_whole
+        && let Some(table) = manifest.values_mut().min_by_key(|table| first_removal(table))
+        && let Some((_, listings)) = table.removed.pop_first()
+    {
+        whole -= listings.len();
+        listings.values().filter_map(Listing::stub).for_each(|stub| table.insert_stub(stub));
     }
 }
 
@@ -127,6 +149,8 @@ struct Listings {
     present: BTreeMap<SegmentId, Listing>,
     /// By the version that removed them.
     removed: BTreeMap<Version, BTreeMap<SegmentId, Listing>>,
+    /// Likewise.
+    stubs: BTreeMap<Version, Vec<(SegmentId, ShardId)>>,
 }
 
 impl Listings {
@@ -139,21 +163,31 @@ impl Listings {
         };
     }
 
+    fn insert_stub(&mut self, stub: Stub) {
+        self.present.remove(&stub.id);
+        self.stubs.entry(stub.removed).or_default().push((stub.id, stub.shard));
+    }
+
     fn forget_below(&mut self, horizon: Version) {
         self.removed.retain(|&version, _| version > horizon);
+        self.stubs.retain(|&version, _| version > horizon);
     }
 
     /// In the order of their ids.
-    fn seen_at(&self, version: Version) -> Vec<Segment> {
+    fn seen_at(&self, version: Version) -> Option<Vec<Segment>> {
+        if self.stubs.last_key_value().is_some_and(|(&removed, _)| removed > version) {
+            return None;
+        }
         let removed_later = self.removed.range(Version(version.0 + 1)..).flat_map(|(_, listings)| listings.values());
         let seen = self.present.values().chain(removed_later).filter(|listing| listing.is_seen_at(version));
         let mut segments: Vec<_> = seen.map(|listing| listing.segment.clone()).collect();
         segments.sort_by_key(|segment| segment.id);
-        segments
+        Some(segments)
     }
 
-    fn all(&self) -> impl Iterator<Item = &Listing> {
-        self.present.values().chain(self.removed.values().flat_map(BTreeMap::values))
+    fn files(&self) -> impl Iterator<Item = (SegmentId, ShardId)> {
+        let whole = self.present.values().chain(self.removed.values().flat_map(BTreeMap::values));
+        whole.map(|listing| (listing.segment.id, listing.segment.shard)).chain(self.stubs.values().flatten().copied())
     }
 }
 

@@ -71,6 +71,11 @@ pub struct Listing {
 }
 
 impl Listing {
+    pub fn stub(&self) -> Option<Stub> {
+        let Segment { id, table, shard, .. } = self.segment;
+        Some(Stub { id, table, shard, removed: self.removed? })
+    }
+
     pub fn is_seen_at(&self, version: Version) -> bool {
         self.added <= version && self.outlives(version)
     }
@@ -79,6 +84,22 @@ impl Listing {
     pub fn outlives(&self, version: Version) -> bool {
         self.removed.is_none_or(|removed| removed > version)
     }
+}
+
+/// What is left of a removed listing on a node: enough to keep its file. A snapshot that sees it asks a voter for the rest.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Stub {
+    pub id: SegmentId,
+    pub table: TableId,
+    pub shard: ShardId,
+    pub removed: Version,
+}
+
+/// How many removed listings of each manifest a node keeps whole, if it follows so many manifests. An open snapshot, or
+/// one election after another, can hold the horizon for long, and each listing takes a kilobyte or two.
+pub fn removed_kept_whole(manifests: usize) -> usize {
+    const IN_ALL: usize = 4096;
+    IN_ALL / manifests
 }
 
 /// The unit in which nodes follow segments.

@@ -1,6 +1,6 @@
 //! What a voter tells a node that follows the catalog.
 
-use std::{collections::BTreeSet, io};
+use std::{cmp::Reverse, collections::BTreeSet, io};
 
 use model::{Error, NodeId, Result, SqlState, TableId, Version};
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,7 @@ use super::{State, manifests, rows::ReadRows};
 use crate::{
     Segment,
     records::Entry,
-    segment::{Listing, ManifestId},
+    segment::{Listing, ManifestId, Stub, removed_kept_whole},
 };
 
 /// How far a node has come. It asks with this, so voters keep nothing for it and any of them can answer.
@@ -29,6 +29,8 @@ pub struct Update {
     pub entries: Vec<Entry>,
     /// Every manifest that the node should follow, with the listings that it lacks.
     pub manifests: Vec<(ManifestId, Vec<Listing>)>,
+    /// Instead of listings that were removed, if those are very many.
+    pub stubs: Vec<(ManifestId, Vec<Stub>)>,
 }
 
 impl State {
@@ -44,19 +46,26 @@ impl State {
             records.copies_on(node).map(|(shard, _)| ManifestId::Shard(shard)).collect()
         };
         followed.insert(ManifestId::Replicated);
-        let mut manifests = Vec::new();
+        let (mut manifests, mut stubs, kept_whole) = (Vec::new(), Vec::new(), removed_kept_whole(followed.len()));
         for manifest in followed {
             let listings = match !afresh && position.manifests.contains(&manifest) {
                 true => manifests::changed_after(rows, manifest, position.version)?,
                 false => manifests::whole(rows, manifest)?,
             };
+            let (mut listings, mut removed): (Vec<_>, Vec<_>) =
+                listings.into_iter().partition(|it| it.removed.is_none());
+            removed.sort_by_key(|listing| Reverse(listing.removed));
+            if removed.len() > kept_whole {
+                stubs.push((manifest, removed.drain(kept_whole..).filter_map(|listing| listing.stub()).collect()));
+            }
+            listings.extend(removed);
             manifests.push((manifest, listings));
         }
         let entries = records.after(if afresh { Version(0) } else { position.version }).collect();
-        Ok(Update { version: records.version, horizon: records.horizon, afresh, entries, manifests })
+        Ok(Update { version: records.version, horizon: records.horizon, afresh, entries, manifests, stubs })
     }
 
-    /// For a node that does not follow the manifest. The state must have reached `version`.
+    /// For a node that does not follow the manifest, or has only stubs. The state must have reached `version`.
     pub fn segments(
         &self,
         rows: &impl ReadRows,

@@ -353,6 +353,44 @@ fn a_node_of_400_is_sent_only_its_part_of_a_load_and_a_join() {
 }
 
 #[test]
+fn of_very_many_removed_listings_a_node_keeps_enough_to_keep_their_files_and_to_know_that_it_must_ask() {
+    let mut bench = Bench::new(3);
+    let (node, manifest) = (NodeId(1), ManifestId::Shard(bench.shard().id));
+    let (mut eager, mut paused, mut fresh) = (Replica::default(), Replica::default(), Replica::default());
+    let mut loaded = Vec::new();
+    for round in 0..1000 {
+        loaded.push((bench.load(ORDERS), bench.state.records.version));
+        if round == 0 {
+            bench.pull(node, &mut paused);
+        }
+        bench.write(|_| vec![Change::Truncate(ORDERS)]).unwrap();
+        bench.pull(node, &mut eager);
+    }
+    let generation = bench.shard().copies.iter().find(|copy| copy.node == node).unwrap().generation;
+    let kept = |bench: &Bench, replica: &Replica| {
+        let needed = replica.needed(node, bench.state.intents().clone());
+        loaded.iter().filter(|(segment, _)| needed.segment(generation, segment.id)).count()
+    };
+    for replica in [&mut eager, &mut paused, &mut fresh] {
+        bench.pull(node, replica);
+        let known = |(segment, version): &&(Segment, Version)| {
+            let listed = replica.segments(*version, manifest, ORDERS).unwrap();
+            listed.inspect(|listed| assert_eq!(listed[..], *std::slice::from_ref(segment))).is_some()
+        };
+        assert!((100..400).contains(&loaded.iter().filter(known).count()));
+        assert_eq!(replica.segments(replica.version(), manifest, ORDERS).unwrap(), Some(Vec::new()));
+        assert_eq!(kept(&bench, replica), 1000);
+    }
+    for (horizon, left) in [(loaded[300].1, 700), (bench.state.records.version, 0)] {
+        bench.apply(Command::Collect(horizon)).unwrap();
+        for replica in [&mut eager, &mut paused, &mut fresh] {
+            bench.pull(node, replica);
+            assert_eq!(kept(&bench, replica), left);
+        }
+    }
+}
+
+#[test]
 fn only_the_newest_statistics_are_kept_and_sent_and_every_version_sees_them() {
     let (mut bench, mut eager, mut late) = (Bench::new(3), Replica::default(), Replica::default());
     let first = bench.state.records.version;
