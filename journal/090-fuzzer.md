@@ -131,3 +131,18 @@ Plans counted for each technique at `94e5cd3`: `null_keys` 4,492, `early_aggrega
 From seeds 2175650992, 1239989846, 699561541, 3805708589 and 3238964167. No wrong answer, and all 14 techniques were reached, the rarest in 30 plans.
 **Open:** query 22 of seed 3238964217 timed out on 6 nodes, with `size_scale` at 1000. It joins five tables of at most 1,400 rows on one key, and ends in
 `FETCH FIRST 8 ROWS WITH TIES`. The cause was not looked for.
+
+## 112,000 more, at `d2d7488`
+**No wrong answer of ours, no internal error and no timeout.** The share refused was 0.00% in each run, and 198 differences were excused.
+
+| First seeds | Queries | Options | Plans that spilled |
+|---|---|---|---|
+| 3701349171, 1186335, 3983199366, 1703854558 | 100,000 | | 0 of 12,163 |
+| 3064873075 | 6,000 | `--set shardline.query_memory=1kB` | 641 of 708 |
+| 2579362128 | 6,000 | the same, and `--memory 128MiB` | 652 of 738 |
+
+The one report, query 181 of seed 1703854676, is PostgreSQL 15's mistake with `ROLLUP` over two aliases of one column: it prints `c0` as NULL and `c0 > 'b2'` as
+false in one row. With `OFFSET 0` in the subquery it agrees with us.
+
+All 15 techniques were reached: `null_keys` in 4,960 plans, `early_aggregation` 1,196, `local_copies` 1,147, `hot_keys` 1,053, `sampling` 751, `few_receivers` 566, `relays` 506,
+`reduction` 290, `shared_filters` 195, `thresholds` 123, `passed_keys` 123, `key_buckets` 83, `late_columns` 80, `fetching` 28, `broadcast_once` 28.
