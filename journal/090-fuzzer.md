@@ -146,3 +146,7 @@ false in one row. With `OFFSET 0` in the subquery it agrees with us.
 
 All 15 techniques were reached: `null_keys` in 4,960 plans, `early_aggregation` 1,196, `local_copies` 1,147, `hot_keys` 1,053, `sampling` 751, `few_receivers` 566, `relays` 506,
 `reduction` 290, `shared_filters` 195, `thresholds` 123, `passed_keys` 123, `key_buckets` 83, `late_columns` 80, `fetching` 28, `broadcast_once` 28.
+
+## 112,001 more, at `ee6de77`
+The same six runs, from seeds 1641819539, 436489516, 2791409508, 3218832177, 2400975838 and 1024124299. **No report at all,** and 0.00% refused. In the last two, 1,276 of 1,430 plans
+spilled. All 15 techniques were reached, the rarest in 33 plans.
