@@ -150,3 +150,7 @@ All 15 techniques were reached: `null_keys` in 4,960 plans, `early_aggregation` 
 ## 112,001 more, at `ee6de77`
 The same six runs, from seeds 1641819539, 436489516, 2791409508, 3218832177, 2400975838 and 1024124299. **No report at all,** and 0.00% refused. In the last two, 1,276 of 1,430 plans
 spilled. All 15 techniques were reached, the rarest in 33 plans.
+
+## 112,003 more, at `d65c3eb`
+From seeds 3081666224, 593324182, 2298920492, 724434892, 3650172034 and 3902920400. **No wrong answer of ours, no internal error, no timeout,** and 0.00% refused. In the last two, 1,283 of
+1,453 plans spilled. All 15 techniques were reached, the rarest in 17 plans. Query 128 of seed 2298920570 is the same mistake of PostgreSQL's: it prints one column as both NULL and 18.
