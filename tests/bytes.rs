@@ -134,10 +134,11 @@ async fn each_technique_saves_bytes_and_changes_no_answer() {
 #[tokio::test]
 async fn a_threshold_saves_bytes_and_is_given_up_if_the_joins_drop_its_rows() {
     let (_cluster, client) = freight().await;
-    for (condition, finds_enough) in [("true", true), ("s.kilos - c.rating < 27000", false)] {
+    // Every day has thousands of rows, so no threshold that the random sample may give is too strict.
+    for (condition, finds_enough) in [("true", true), ("s.day - c.rating < 320", false)] {
         let sql = format!(
             "SELECT s.shipment_id, c.name FROM shipments s JOIN shippers c ON c.shipper_id = s.broker_id
-             WHERE {condition} ORDER BY s.kilos DESC, s.shipment_id LIMIT 10"
+             WHERE {condition} ORDER BY s.day DESC, s.shipment_id LIMIT 10"
         );
         let ((answer, bytes), plan) = (ask(&client, &[], &sql).await, explain(&client, &sql).await);
         let without = ask(&client, &["without = thresholds"], &sql).await;

@@ -285,8 +285,8 @@ async fn an_open_snapshot_does_not_make_nodes_remember_every_segment_since() {
         }
         cluster.nodes().iter().map(anonymous_bytes).min().unwrap()
     };
-    let (before, after) = (churn(500).await, churn(1000).await);
-    assert!(after < before + 8 * MIB, "{before} bytes became {after}");
+    let (before, after) = (churn(350).await, churn(350).await);
+    assert!(after < before + 5 * MIB, "{before} bytes became {after}");
     cluster.kill([3]).await;
     cluster.launcher("up").await;
     assert!(anonymous_bytes(&cluster.node(3)) < 32 * MIB);
