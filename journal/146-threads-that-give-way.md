@@ -48,3 +48,7 @@ measured CPU, 20,000 arrivals at 6,000 an hour), and it lost to the estimate tha
 ## Found on the way: one hiccup made a node slow
 In a burst, all running queries complain of the same delay, and three complaints were enough to rest a node ([entry 141](141-slow-nodes.md)). On the busy machine 38 sound nodes were rested in 90 s.
 Now a node must have held up three queries that ran one after the other, and the same run rested none.
+
+## And a crowd made short queries heavy
+At 20,000 an hour, the slowest 1% of short queries waited 156 s, as long as heavy ones. Sixteen that share the cores each run for more than four seconds, so they were taken for heavy ones in disguise,
+started again, and sent to the back of the heavy line. Now they have thirty seconds for as long as other short statements keep ending. [The benchmarks](../docs/benchmarks.md) have both runs.

@@ -33,3 +33,7 @@ That does not keep out every failure. TPC-H 18 at scale 0.5 has a HAVING that le
 it moves 13 to 29 KB for 11, and takes about a quarter more CPU. No other query of TPC-H changed.
 
 A query is admitted on its first plan. If its trial fails, it keeps the place that the trial earned.
+
+## Two weaknesses that showed later
+- With `estimate_scale` at 0.0025 or 400 the trial is not taken, so query 13 moves what it did before there were thresholds. That is 6.7 to 7.6 times its new figure, where our aim for bad estimates is 3.
+- For a LIMIT of a few rows the threshold is the sample's very first value, which is too strict about one time in twenty. The query then runs as written.

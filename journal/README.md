@@ -109,6 +109,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [182](182-where-features-meet.md) Where features meet
 - [183](183-late-and-wrong-errors.md) Errors that were wrong, or late
 - [184](184-restarts.md) Three ways not to come back
+- [185](185-segments-removed-long-ago.md) Segments that were removed long ago
 
 **Clients, and changing tables**
 - [200](200-the-catalog-for-tools.md) pg_catalog: DataFusion in a process of its own
