@@ -135,3 +135,44 @@ That commit fixes an election that could not be won, goes on without a full disk
 The one report is the refused user of seed 8142. No cluster was stuck, but **that does not show that the cause is gone:** before the fix it took 2 of the first 74 restarts
 of all nodes, and none of the next 81. No command was under way when power was lost, so six were then started by hand, and all ended with an error within five seconds of the loss.
 Nothing was changed for the error after 32.8 s. It did not recur.
+
+## Tightened, and repeated on d2d7488, ee6de77 and d65c3eb
+Again by someone who had not read the code. The documents now promise more about logins, so no fault excuses calling a right password wrong any more. An old password may be
+admitted only during a fault or a drain, a node that is only cut off must answer a login, and a write that ends with 57P01 must never be seen. The new rule finds 5 and 1 refusals
+in the old records of seeds 8142 and 8132, and none in the runs below. The clients' work, the faults and the limits are as they were.
+
+**No row was wrong, no write lost, and every cluster came back. Each commit had one report.**
+
+| Clusters on one machine each, 600 s | d2d7488 | ee6de77 | d65c3eb |
+|---|---|---|---|
+| old seeds 8122, 8131, 8142, 8152, 8172, and 11 fresh ones | 6131 .. 6203 | 5131 .. 5203 | 4131 .. 4203; 8131 twice more, once for 800 s |
+| faults; restarts of all nodes among them | 1,449; 231 | 1,345; 224 | 1,622; 254 |
+| operations | 603,129 | 464,629 | 586,352 |
+| queries to healthy nodes while one fails; failed | 149,425; 0 | 110,332; 0 | 142,389; 0 |
+| operations on other nodes during a SIGTERM; failed unexpectedly | 51,951; 0 | 38,400; **1** | 49,443; 0 |
+| large commits under way as the leader failed, all whole | 176 | 175 | 189 |
+| peak memory, of 128 MiB | **155.7 MiB** | 119.5 MiB | 102.6 MiB |
+| errors later than 30 s | 0 | 0 | **1** |
+
+Seeds that end in 2 and 3 ran as above, those in 3 with full disks too. Those that end in 4 had only cuts, pauses, old disks and `all_copies_down`, for the logins.
+
+| Commit, seed | What happened | Since |
+|---|---|---|
+| d2d7488, 8131 | **A node passed its budget.** Twelve minutes in, the catalog's leader went from a peak of 108 to 155.7 MiB just as three nodes came back from a loss of power. No large query ran. It ended with 48,941 data files, for small tables. | d65c3eb keeps only stubs of segments that were removed long ago. Three runs of the seed peaked at 96.5, 101.5 and 102.6 MiB. |
+| ee6de77, 8131 | Memory reached 119.5 MiB. During another node's SIGTERM, the query that was to be canceled failed with 53200, and so `CANCEL QUERY` did not find it. | Probably the same cause, which that commit still had. |
+| d65c3eb, 4194 | **A `COMMIT` got its 40003 after 36.9 s,** and not within 30. It was sent as three of five voters went away for 40 s. After 27 s its node logged that it could not catch up with the catalog, and the error came 10 s later. | **Open.** |
+
+| 11 machines, seeds 15, 16 and 17 | d2d7488 | ee6de77 | d65c3eb |
+|---|---|---|---|
+| faults, with 6 real losses of power on one machine and 5 on all | 27 | 27 | 28 |
+| operations | 67,983 | 51,869 | 40,954 |
+| queries to healthy nodes while one fails; failed | 3,830; 0 | 3,428; 0 | 3,233; 0 |
+| peak memory, of 128 MiB | 95.3 MiB | 97.2 MiB | 96.3 MiB |
+| Larkspur's queries: right; explicit errors; wrong | 1,377; 159; 0 | 1,154; 190; 0 | 1,342; 98; 0 |
+
+No promise was broken there. Larkspur (1 GB, 12,000 queries an hour, checked against DuckDB) ran on a second cluster on nine of the same machines, so the cuts and losses of power hit it too.
+Its errors were 58000 or a closed connection, which `shardline bench` does not open again.
+
+Two clients did not notice that their server had lost power, since their sockets' first keepalive was due after two hours. One was `shardline bench`, on ee6de77. The other was the check's own
+Flight SQL driver, on ee6de77 and d65c3eb. That held up the client which also makes binary copies, savepoints and `shardline load`s, from about the 300th and the 105th second of 600.
+The dead sockets were closed by hand after the load had ended, and the final operations then ran as usual.
