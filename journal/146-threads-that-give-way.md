@@ -22,7 +22,7 @@ on a machine that other work kept about a seventh busy. Alone, the four short qu
 We took the gentlest setting that gave the whole gain. Loads, moves, splits and compaction run on the heavy threads too.
 
 **Sessions.** The launcher gave each node a session of its own, to part it from the terminal. Linux shares the cores equally among sessions, and niceness counts only within
-one. Now each node has only a process group. That matters where nodes share a machine; with one node on a machine, the fourth row is the same as the fifth.
+one. Now each node has only a process group. That matters where nodes share a machine; with one node on a machine, it should make no difference (only reasoned).
 
 **What it costs.** In one session the same burst takes about a fifth more CPU, so heavy queries wait that much longer. There are three times as many switches between threads,
 and the profile shows every function slower alike, so we blame the caches. Medium and heavy queries had that much room under their aims. And any busy program
@@ -47,7 +47,7 @@ measured CPU, 20,000 arrivals at 6,000 an hour), and it lost to the estimate tha
 
 ## Found on the way: one hiccup made a node slow
 In a burst, all running queries complain of the same delay, and three complaints were enough to rest a node ([entry 141](141-slow-nodes.md)). On the busy machine 38 sound nodes were rested in 90 s.
-Now a node must have held up three queries that ran one after the other, and the same run rested none.
+Now a node must have held up three queries that ran one after the other, and the same run rested none. That is no full cure: two later runs with an overload rested 30 and 12.
 
 ## And a crowd made short queries heavy
 At 20,000 an hour, the slowest 1% of short queries waited 156 s, as long as heavy ones. Sixteen that share the cores each run for more than four seconds, so they were taken for heavy ones in disguise,
