@@ -19,13 +19,10 @@ use crate::{
 
 /// The pause between tries doubles, so that hundreds of waiting nodes do not swamp the one that they wait for.
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = timeouts::GREETING_EVERY;
 
 /// A node that is up answers a greeting at once, from memory.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Longer than an election, so that voters who can do without a wiped one show it.
-const MAJORITY_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The catalog gives ids from one, and its founder is the first to ask.
 const FOUNDER: NodeId = NodeId(1);
@@ -181,7 +178,7 @@ impl Node {
         let voters = self.directory.voter_addresses(false).into_iter();
         let voter = voters.filter_map(|(voter, listed)| (listed == address).then_some(voter)).max()?;
         let renewal = Request::Renew { oldest_pin: None, intents: Vec::new() };
-        timeout(MAJORITY_TIMEOUT, self.client.ask::<()>(renewal)).await.is_err().then_some(voter)
+        timeout(timeouts::MAJORITY_SHOWS_WITHIN, self.client.ask::<()>(renewal)).await.is_err().then_some(voter)
     }
 
     /// The later member that answers at a voter's address. That voter's disk is taken for lost.

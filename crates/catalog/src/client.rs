@@ -13,18 +13,10 @@ use crate::{
     protocol::{Answer, Request},
 };
 
-/// How long a request looks for a voter that can answer it: several elections, yet short enough to tell the user.
-pub const PATIENCE: Duration = Duration::from_secs(if cfg!(test) { 12 } else { 20 });
-
-/// A leader that has lost its majority takes a proposal and never answers.
-pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(8);
+pub const PATIENCE: Duration = if cfg!(test) { Duration::from_secs(12) } else { timeouts::STALL_LIMIT };
 
 /// What a voter gets that is known to be silent. The others go on naming it as their leader until they have a new one.
 const DOUBTED_TIMEOUT: Duration = Duration::from_millis(200);
-
-/// The pause after every voter was tried starts short, for a change that is nearly done, and doubles.
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 /// A node whose voter was behind or busy reads from another for this long. If it stayed, all nodes would end up with the
 /// leader, which is never behind. Coming back to a voter that is still cut off costs a second.
@@ -61,7 +53,7 @@ impl Client {
         if self.detour_began.lock().take_if(|began| began.elapsed() >= DETOUR).is_some() {
             *self.source.lock() = None;
         }
-        let mut pause = FIRST_PAUSE;
+        let mut pause = timeouts::CATALOG_RETRY_FIRST;
         loop {
             let mut untried = self.candidates(*answered.lock(), any_voter);
             let mut tried = Vec::new();
@@ -94,7 +86,7 @@ impl Client {
                 return result;
             }
             sleep(pause).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            pause = timeouts::CATALOG_RETRY_LONGEST.min(pause * 2);
         }
     }
 
@@ -108,7 +100,7 @@ impl Client {
         tokio::select! {
             biased;
             answer = self.send(voter, request) => answer.ok().flatten(),
-            _ = timeout(ATTEMPT_TIMEOUT, doubted) => None,
+            _ = timeout(timeouts::VOTER_ANSWER, doubted) => None,
         }
     }
 

@@ -9,10 +9,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{
-    client::ATTEMPT_TIMEOUT,
-    protocol::{Answer, Request},
-};
+use crate::protocol::{Answer, Request};
 
 /// Answers up to this size need no room, which spares the feed of small writes the counting.
 const SMALL_ANSWER_BYTES: usize = 16 << 10;
@@ -81,7 +78,7 @@ impl Desk {
             }
         };
         // By then the caller has sent the request again, and this copy of it must not stay as well.
-        let served = timeout(ATTEMPT_TIMEOUT, served).await.ok().flatten();
+        let served = timeout(timeouts::VOTER_ANSWER, served).await.ok().flatten();
         served.unwrap_or_else(|| model::encode(&Result::<_>::Ok(Answer::AskAnother { leader: None })))
     }
 

@@ -25,12 +25,6 @@ use crate::{
     voter::Seat,
 };
 
-/// A sixth of a lease, so that several renewals may be lost.
-const RENEW_EVERY: Duration = Duration::from_secs(5);
-
-/// Each node calls the next this often. That is all that an idle node which does not vote ever sends.
-const NEIGHBOUR_EVERY: Duration = Duration::from_secs(2);
-
 /// A node that cannot reach a leader in this time is probably the one that is cut off, and should accuse nobody later.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -190,7 +184,7 @@ impl Node {
 
     async fn renew_leases(&self) -> Infallible {
         loop {
-            sleep(RENEW_EVERY).await;
+            sleep(timeouts::RENEW_LEASE_EVERY).await;
             let renewal = self.holdings.lock().renewal();
             if let Some(renewal) = renewal
                 && let Err(error) = self.client.ask::<()>(renewal).await
@@ -204,7 +198,7 @@ impl Node {
     /// announcement made up for, while no node's idle traffic grows with the cluster.
     async fn watch_neighbour(&self) -> Infallible {
         loop {
-            sleep(NEIGHBOUR_EVERY).await;
+            sleep(timeouts::RING_PROBE_EVERY).await;
             let snapshot = self.follower.latest();
             let (before, after) =
                 snapshot.members().split_at(snapshot.members().partition_point(|member| member.id < self.id));

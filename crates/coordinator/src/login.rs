@@ -11,10 +11,6 @@ use tokio::{
 
 use crate::{Coordinator, Session, password};
 
-/// Without word from the leader in this time, a login goes by the users that this node last heard of. It is more than
-/// the failure of another node can cost, and less than the 10 seconds after which many drivers give up.
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(7);
-
 /// For `CUT_OFF_LASTS` after a login has waited in vain, others wait only this long.
 const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(1);
 const CUT_OFF_LASTS: Duration = Duration::from_secs(10);
@@ -105,7 +101,7 @@ impl Coordinator {
             Some(())
         };
         let is_cut_off = cut_off.lock().is_some_and(|since| since.elapsed() < CUT_OFF_LASTS);
-        let wait = if is_cut_off { CUT_OFF_TIMEOUT } else { REFRESH_TIMEOUT };
+        let wait = if is_cut_off { CUT_OFF_TIMEOUT } else { timeouts::LOGIN_REFRESH };
         let is_fresh = timeout_at(arrived + wait, refresh).await.ok().flatten().is_some();
         *cut_off.lock() = (!is_fresh).then(Instant::now);
         is_fresh

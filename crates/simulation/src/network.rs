@@ -17,9 +17,6 @@ use transport::Delivery;
 /// How long TCP takes to send a lost packet again.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
 
-/// What the transport sets on its sockets.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(15);
-
 const CROWDED_LOSS_SHARE: f64 = 0.75;
 
 pub struct Network {
@@ -136,7 +133,7 @@ impl Network {
         let (since, packet) = self.ends[end].unsent.pop_front()?;
         let arrives = there && (back || matches!(packet, Packet::Bytes(_) | Packet::Close));
         if !arrives {
-            if self.now - since >= UNACKNOWLEDGED_TIMEOUT {
+            if self.now - since >= timeouts::UNACKNOWLEDGED_LIMIT {
                 self.ends[end].unsent.clear();
                 self.ends[end].is_open = false;
                 return self.fail(end, io::ErrorKind::TimedOut);

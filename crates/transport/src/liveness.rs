@@ -6,15 +6,12 @@
 //! A silent connection is not yet a silent peer. On a crowded link TCP loses packets and backs off for seconds, and a
 //! ping waits behind them. So we also ask on a new connection, which has nothing in front of it.
 
-use std::time::Duration;
-
-pub const TICK: Duration = Duration::from_millis(500);
+use timeouts::{CONNECTION_TICK, PING_AFTER, SILENCE_LIMIT, ticks};
 
 /// A waiting connection costs one ping and one pong in this many ticks, and a busy one costs none.
-const PING_AFTER_TICKS: u8 = 3;
+const PING_AFTER_TICKS: u8 = ticks(PING_AFTER, CONNECTION_TICK) as u8;
 
-/// Leaves the peer two seconds to answer the ping.
-const GIVE_UP_AFTER_TICKS: u8 = 7;
+const GIVE_UP_AFTER_TICKS: u8 = ticks(SILENCE_LIMIT, CONNECTION_TICK) as u8;
 
 /// A connection that stays silent though its peer has answered this many probes is broken in some way of its own.
 const MAX_EXCUSES: u8 = 12;

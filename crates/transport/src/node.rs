@@ -19,7 +19,6 @@ use crate::{
     Channel, Doubts, Link, PostHandler, Secret, Service, Stalls, UNIDENTIFIED,
     connection::Connection,
     frame::{Frame, Hello, Kind},
-    liveness::TICK,
     socket,
 };
 
@@ -310,7 +309,7 @@ impl Drop for Node {
 
 /// One timer for all connections.
 async fn tick(node: Weak<Node>) {
-    let mut ticks = tokio::time::interval(TICK);
+    let mut ticks = tokio::time::interval(timeouts::CONNECTION_TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for turn in 0_u64.. {
         ticks.tick().await;

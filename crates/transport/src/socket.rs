@@ -5,7 +5,6 @@ use std::{
     io::{self, ErrorKind},
     net::SocketAddr,
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use socket2::{Domain, SockRef, Socket, Type};
@@ -30,16 +29,9 @@ const LISTEN_BACKLOG: i32 = 4096;
 /// Sockets that have not yet proven who they are. Strangers cannot take more of our files than this.
 const MAX_GREETINGS: usize = 2048;
 
-/// Long, because a dialer that is merely stalled is better waited for than hung up on.
-const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
-
 /// Data that the kernel may hold unsent for a socket. The rest waits with us, where control frames can pass it.
 #[cfg(target_os = "linux")]
 const KERNEL_UNSENT_BYTES: u32 = 32 << 10;
-
-/// The kernel ends a connection whose bytes go unacknowledged for this long. That finds a cut that only posts
-/// cross, without a single ping. It is long because a crowded link, too, leaves bytes unacknowledged for seconds.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(15);
 
 const READ_BYTES: usize = 128 << 10;
 
@@ -60,7 +52,7 @@ pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 
 pub async fn accept_all(listener: std::net::TcpListener, node: Weak<Node>) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
-    let lobby = Lobby::new(MAX_GREETINGS, HELLO_TIMEOUT);
+    let lobby = Lobby::new(MAX_GREETINGS, timeouts::HANDSHAKE);
     loop {
         let (stream, from) = crate::accept(&listener).await;
         let (node, place) = (node.clone(), lobby.enter(from).await);
@@ -96,7 +88,7 @@ pub async fn dial(address: SocketAddr, hello: Hello, connection: Arc<Connection>
         // Or the port that the kernel picks for us could keep a node on this machine from listening on it.
         socket.set_reuseaddr(true)?;
         tune(SockRef::from(&socket))?;
-        let stream = timeout(UNACKNOWLEDGED_TIMEOUT, socket.connect(address)).await??;
+        let stream = timeout(timeouts::UNACKNOWLEDGED_LIMIT, socket.connect(address)).await??;
         let proven = match secret {
             Some(secret) => Box::pin(while_wanted(&connection, secret.dial(stream, address, hello))).await?,
             None => {
@@ -125,7 +117,7 @@ async fn while_wanted(
     tokio::select! {
         biased;
         proven = handshake => proven,
-        _ = timeout(UNACKNOWLEDGED_TIMEOUT, given_up) => Err(io::Error::other("it has not proven who it is")),
+        _ = timeout(timeouts::UNACKNOWLEDGED_LIMIT, given_up) => Err(io::Error::other("it has not proven who it is")),
     }
 }
 
@@ -133,7 +125,7 @@ fn tune(socket: SockRef) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     #[cfg(target_os = "linux")]
     {
-        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+        socket.set_tcp_user_timeout(Some(timeouts::UNACKNOWLEDGED_LIMIT))?;
         // These two only save bytes and time, so a kernel without them will do. With acknowledgments held back, the
         // last packet of TCP's own handshake carries our first frames.
         let _ = socket.set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES);

@@ -1,6 +1,6 @@
 //! Every path that is served.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::{
     Json, Router,
@@ -16,9 +16,6 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use crate::{Console, Serving, metrics, views};
-
-/// Outlasts an election, during which a load balancer should not give up on all nodes at once.
-const READY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The page loads nothing from elsewhere, runs no script that is not one of our files, and cannot be framed.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -84,7 +81,7 @@ async fn ready(State(console): Shared) -> Answer {
     if console.stopping.is_cancelled() {
         return Err(unavailable("this node is stopping"));
     }
-    match timeout(READY_TIMEOUT, catalog.pin()).await {
+    match timeout(timeouts::READINESS_CHECK, catalog.pin()).await {
         Ok(Ok(_)) => Ok("ready\n".into_response()),
         _ => Err(unavailable("this node cannot reach a majority of the catalog's voters")),
     }

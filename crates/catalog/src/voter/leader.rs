@@ -21,10 +21,7 @@ use crate::{
     state::Command,
 };
 
-const TICK: Duration = Duration::from_secs(1);
-
-/// A leader that no majority has answered for this long takes itself for cut off.
-const MAJORITY_LOST_AFTER: Duration = Duration::from_secs(5);
+const TICK: Duration = timeouts::LEADER_TICK;
 
 /// A leader that no majority has answered for this long may be the one that cannot hear, and keeps its doubts to itself.
 /// It is several heartbeats, and less than it takes to find a node silent.
@@ -46,11 +43,7 @@ const CONCURRENT_CALLS: usize = 128;
 /// A node that is slower than this to take an announcement holds up the next one no longer.
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A voter that has been down this long loses its vote to another node. A restart takes far less.
-const REPLACE_VOTER_AFTER: Duration = Duration::from_secs(if cfg!(test) { 5 } else { 60 });
-
-/// How long one change of voters may take before it is planned anew.
-const APPOINT_TIMEOUT: Duration = Duration::from_secs(10);
+const REPLACE_VOTER_AFTER: Duration = if cfg!(test) { Duration::from_secs(5) } else { timeouts::REPLACE_VOTER_AFTER };
 
 /// A node's word that it is starting or stopping holds this long. By then it serves, or has been found down.
 const NOTICE_LASTS: Duration = Duration::from_secs(10);
@@ -212,7 +205,7 @@ impl Voter {
             let applied = self.machine.applied().borrow().clone();
             let lapsed = self.office.lock().leases.tick(applied.version, &applied.intents.open);
             // Without a majority nobody can renew, so the leases start over.
-            if self.has_heard_no_majority_for(MAJORITY_LOST_AFTER) {
+            if self.has_heard_no_majority_for(timeouts::MAJORITY_LOST_AFTER) {
                 self.office.lock().leases = Leases::default();
             } else if !lapsed.intents.is_empty() {
                 self.propose(Command::Abort(lapsed.intents)).await;
@@ -304,7 +297,7 @@ impl Voter {
             // Until the feed has come this far, the members that it lists may be long out of date.
             if node.follower.version() >= self.machine.applied().borrow().version {
                 let snapshot = node.follower.latest();
-                if let Ok(Err(error)) = timeout(APPOINT_TIMEOUT, self.appoint_voters(&snapshot)).await {
+                if let Ok(Err(error)) = timeout(timeouts::VOTER_CHANGE, self.appoint_voters(&snapshot)).await {
                     tracing::debug!("the voters could not be changed just now: {error}");
                 }
                 let removals = removals(&snapshot);

@@ -4,8 +4,7 @@ use model::Version;
 
 use crate::IntentId;
 
-/// A lease lasts this many of the leader's ticks, of a second each. It outlasts an election and several lost renewals.
-pub const LEASE_TICKS: usize = 30;
+const LEASE_TICKS: usize = timeouts::ticks(timeouts::LEASE, timeouts::LEADER_TICK);
 
 /// Who still needs old versions and open intents. Only the leader knows, and a new leader starts by waiting one lease.
 ///

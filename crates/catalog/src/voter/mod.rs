@@ -12,7 +12,7 @@ mod network;
 mod queue;
 mod seat;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use model::{NodeId, Version};
 use openraft::{EmptyNode, ReadPolicy, SnapshotPolicy, type_config::alias};
@@ -38,15 +38,11 @@ type Progress = alias::SnapshotMetaOf<Types>;
 /// The log is cut back to this many entries whenever it has grown by as many. A voter further behind is sent the state.
 const KEPT_LOG_ENTRIES: u64 = if cfg!(test) { 32 } else { 1024 };
 
-/// A voter hears of a commit a moment after the leader. One that takes longer is cut off, and the asker tries another.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
-
 fn raft_config() -> openraft::Config {
     openraft::Config {
-        // Heartbeats are most of an idle leader's traffic. A lost leader is replaced about three seconds later.
-        heartbeat_interval: 500,
-        election_timeout_min: 1100,
-        election_timeout_max: 1600,
+        heartbeat_interval: timeouts::RAFT_HEARTBEAT.as_millis() as u64,
+        election_timeout_min: timeouts::ELECTION_TIMEOUT_MIN.as_millis() as u64,
+        election_timeout_max: timeouts::ELECTION_TIMEOUT_MAX.as_millis() as u64,
         enable_pre_vote: Some(true),
         // Elections start once the log has reached the floor, and that goes for a former leader too.
         enable_elect: false,
@@ -164,7 +160,7 @@ impl Voter {
 
     pub async fn reach(&self, version: Version) -> Option<()> {
         let mut applied = self.machine.applied();
-        tokio::time::timeout(CATCH_UP_TIMEOUT, applied.wait_for(|applied| applied.version >= version))
+        tokio::time::timeout(timeouts::VOTER_CATCH_UP, applied.wait_for(|applied| applied.version >= version))
             .await
             .ok()?
             .ok()

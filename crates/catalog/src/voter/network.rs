@@ -3,7 +3,6 @@ use std::{
     io::{self, BufReader, Read, Seek, Write},
     path::Path,
     sync::Arc,
-    time::Duration,
 };
 
 use model::{Error, NodeId, Result};
@@ -28,9 +27,6 @@ use super::{
     machine::{Image, Piece},
 };
 use crate::state::rows::decode;
-
-/// The transport notices a dead peer. This is for a living one whose disk hangs.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What voters say to each other. Each is answered by a `Result`.
 #[derive(Serialize, Deserialize)]
@@ -96,7 +92,7 @@ impl Peer {
     pub async fn call<T: DeserializeOwned>(&mut self, message: Message) -> Result<T> {
         let mut channel = self.channel.take().unwrap_or_else(|| self.network.transport.open(self.node, Service::Raft));
         channel.send(model::encode(&message)).await?;
-        let answer = tokio::time::timeout(ANSWER_TIMEOUT, receive::<Result<T>>(&mut channel)).await;
+        let answer = tokio::time::timeout(timeouts::RAFT_ANSWER, receive::<Result<T>>(&mut channel)).await;
         let answer = answer.map_err(|_| Error::unreachable(self.node, "no answer"))??;
         self.channel = Some(channel);
         answer

@@ -36,19 +36,8 @@ const FILE: &str = "voter.redb";
 /// only other copy of an entry still on its way to a majority makes the floor safer.
 const TESTIMONY_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A disk that says "you are the only voter" may be from before the others joined, and names nobody to ask. But if there
-/// are others, a leader calls or a restarted member greets at least once a second.
-const LONE_VOTER_LISTENS_FOR: Duration = Duration::from_millis(1500);
-
 /// The pause between rounds of asking, and between looks at the running Raft.
 const PAUSE: Duration = Duration::from_millis(250);
-
-/// Raft stops on a node that the catalog does not list as a voter, once no leader has called on it for this long.
-const RETIRE_AFTER: Duration = Duration::from_secs(30);
-
-/// After this long without a leader the floor is learned again: its entry may never have been committed, and have
-/// been lost with its only holder.
-const RELEARN_AFTER: Duration = Duration::from_secs(4);
 
 /// The pause before a voter whose disk failed tries again.
 const RECOVER_AFTER: Duration = Duration::from_secs(5);
@@ -124,12 +113,12 @@ impl Seat {
         let network = Network { transport: node.transport.clone(), floor: Arc::default() };
         if !founding {
             if own.voters.voter_ids().eq([node.id]) {
-                sleep(LONE_VOTER_LISTENS_FOR).await;
+                sleep(timeouts::LONE_VOTER_LISTENS_FOR).await;
             }
             let mut logged = Instant::now();
             let floor = loop {
                 let (own, others) = self.hear_witnesses(node, &network).await?;
-                if logged.elapsed() > RELEARN_AFTER {
+                if logged.elapsed() > timeouts::RELEARN_VOTE_FENCE_AFTER {
                     logged = Instant::now();
                     tracing::info!(%own, others = summary(&others), "this voter waits for more witnesses");
                 }
@@ -181,10 +170,13 @@ impl Seat {
 
             let called = self.called.borrow().map_or(started, |(_, when)| when);
             let listed = node.follower.latest();
-            if !listed.voters().is_empty() && !listed.voters().contains(&node.id) && called.elapsed() > RETIRE_AFTER {
+            if !listed.voters().is_empty()
+                && !listed.voters().contains(&node.id)
+                && called.elapsed() > timeouts::RETIRE_VOTER_AFTER
+            {
                 return Ok(());
             }
-            if !voter.is_leader() && called.max(learned).elapsed() > RELEARN_AFTER {
+            if !voter.is_leader() && called.max(learned).elapsed() > timeouts::RELEARN_VOTE_FENCE_AFTER {
                 // Only the word of others may lower it.
                 let (own, others) = self.hear_witnesses(node, network).await?;
                 if let Some(floor) = Floor::learn(node.id, &own, &others).filter(|floor| floor.vote.is_some()) {
