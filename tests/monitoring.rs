@@ -9,7 +9,7 @@ use tokio::{
 use crate::harness::{Cluster, eventually, patiently, shardline};
 
 /// The status, or 0 if there was no answer, and the body.
-async fn ask(address: &str, request: &str, headers: &str) -> (u16, String) {
+pub async fn ask(address: &str, request: &str, headers: &str) -> (u16, String) {
     let mut answer = String::new();
     if let Ok(mut socket) = TcpStream::connect(address).await {
         socket.write_all(format!("{request} HTTP/1.1\r\n{headers}\r\n").as_bytes()).await.ok();
@@ -19,7 +19,7 @@ async fn ask(address: &str, request: &str, headers: &str) -> (u16, String) {
     (status, answer.split_once("\r\n\r\n").unwrap_or_default().1.into())
 }
 
-async fn status(address: &str, request: &str) -> u16 {
+pub async fn status(address: &str, request: &str) -> u16 {
     ask(address, request, "").await.0
 }
 

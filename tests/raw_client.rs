@@ -10,11 +10,12 @@ use crate::harness::{Cluster, patiently};
 
 pub const STARTUP: &[u8] = b"\0\0\0\x18\0\x03\0\0user\0shardline\0\0";
 
-pub struct RawClient(pub TcpStream);
+/// With the key by which its statements are canceled.
+pub struct RawClient(pub TcpStream, Vec<u8>);
 
 impl RawClient {
     pub async fn connect(cluster: &Cluster) -> Self {
-        let mut client = Self(TcpStream::connect(cluster.node(1).sql).await.unwrap());
+        let mut client = Self(TcpStream::connect(cluster.node(1).sql).await.unwrap(), Vec::new());
         let mut scram = ScramSha256::new(cluster.password().as_bytes(), ChannelBinding::unsupported());
         client.0.write_all(&[STARTUP, &framed(&scram_first(scram.message()))].concat()).await.unwrap();
         client.reply().await.unwrap();
@@ -23,10 +24,20 @@ impl RawClient {
         client
     }
 
+    /// Returns once the node has dealt with the request.
+    pub async fn cancel(&self) {
+        let mut other = TcpStream::connect(self.0.peer_addr().unwrap()).await.unwrap();
+        other.write_all(&[b"\0\0\0\x10\x04\xd2\x16\x2e", &self.1[..]].concat()).await.unwrap();
+        patiently(other.read_u8()).await.unwrap_err();
+    }
+
     async fn reply(&mut self) -> Option<(u8, Vec<u8>)> {
         let kind = patiently(self.0.read_u8()).await.ok()?;
         let mut body = vec![0; self.0.read_u32().await.unwrap() as usize - 4];
         self.0.read_exact(&mut body).await.unwrap();
+        if kind == b'K' {
+            self.1 = body.clone();
+        }
         Some((kind, body))
     }
 
@@ -140,7 +151,7 @@ async fn garbage_costs_only_its_own_connection() {
     for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"\0\0\0\0", b"\0\0\0\x08\0\0\0\0", b"\xff\xff\xff\xff"] {
         let mut socket = TcpStream::connect(cluster.node(1).sql).await.unwrap();
         socket.write_all(garbage).await.unwrap();
-        assert_eq!(RawClient(socket).ask(&[]).await, "E:08P01");
+        assert_eq!(RawClient(socket, Vec::new()).ask(&[]).await, "E:08P01");
     }
     let cut_short: &[u8] = b"B\0\0\0\0\0\x01\x7f\xff\xff\xff";
     assert_eq!(RawClient::connect(&cluster).await.ask(&[cut_short]).await, "E:08P01");

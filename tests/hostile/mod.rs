@@ -2,6 +2,7 @@
 
 mod clients;
 mod peers;
+mod threads;
 
 use std::fs;
 

@@ -157,7 +157,6 @@ impl History {
 
     /// With `only_of`, the statements of other users are refused.
     pub fn cancel(&self, id: QueryId, only_of: Option<&str>) -> Result<()> {
-        // While the lock is held the statement cannot end, so the session's next one cannot be hit instead.
         match self.running.lock().get(&id) {
             Some(running) if only_of.is_some_and(|user| user != running.entry.user) => {
                 Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied to cancel another user's query"))

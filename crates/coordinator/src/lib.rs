@@ -6,6 +6,7 @@ mod activity;
 mod admission;
 mod advice;
 mod browsing;
+mod canceller;
 mod copy;
 mod cursors;
 mod definitions;
@@ -35,6 +36,7 @@ mod vitals;
 
 use std::sync::Arc;
 
+pub use canceller::{Canceller, SessionThreads};
 use catalog::Catalog;
 pub use copy::CopyIn;
 use executor::Executor;
@@ -47,7 +49,7 @@ pub use model::Right;
 use model::{Batches, Type};
 pub use password::new_verifier;
 pub use room::Room;
-pub use session::{Canceller, Session, TransactionStatus};
+pub use session::{Session, TransactionStatus};
 use shards::Shards;
 pub use tally::{BUCKET_SECONDS, Counts, Tally};
 use transport::Transport;

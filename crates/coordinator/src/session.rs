@@ -5,10 +5,10 @@ use expression::Environment;
 use futures::FutureExt;
 use model::{Error, Result, Right, SqlState, Type, Value};
 use sql::{Isolation, Parameters, Parsed, SessionCommand, TransactionModes};
-use tokio::{sync::Notify, time::Instant};
+use tokio::time::Instant;
 
 use crate::{
-    Coordinator, CopyIn, Description, Login, Outcome,
+    Canceller, Coordinator, CopyIn, Description, Login, Outcome,
     cursors::Cursors,
     savepoints::{Savepoint, Savepoints},
     settings::Settings,
@@ -49,41 +49,6 @@ pub enum TransactionStatus {
     Idle,
     Open,
     Failed,
-}
-
-/// Stops the statement that a session is running, if there is one.
-#[derive(Clone, Default)]
-pub struct Canceller(Arc<Notify>);
-
-impl Canceller {
-    pub fn cancel(&self) {
-        self.0.notify_waiters();
-    }
-
-    /// Runs `work` until it ends, the client cancels it or the deadline passes.
-    pub async fn guard<T>(&self, deadline: Option<Instant>, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let reason = tokio::select! {
-            biased;
-            () = self.0.notified() => "user request",
-            () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => "statement timeout",
-            result = work => return result,
-        };
-        Err(canceled(reason))
-    }
-
-    /// As `guard`, for work that never waits: it asks the returned function now and then.
-    pub(crate) fn watch(&self, deadline: Option<Instant>) -> impl FnMut() -> Result<()> + use<> {
-        let mut request = Box::pin(self.0.clone().notified_owned());
-        move || match request.as_mut().enable() {
-            true => Err(canceled("user request")),
-            false if deadline.is_some_and(|at| at <= Instant::now()) => Err(canceled("statement timeout")),
-            false => Ok(()),
-        }
-    }
-}
-
-fn canceled(reason: &str) -> Error {
-    Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {reason}"))
 }
 
 impl Session {
@@ -129,6 +94,11 @@ impl Session {
 
     pub fn canceller(&self) -> Canceller {
         self.canceller.clone()
+    }
+
+    /// It applies to the statements that follow.
+    pub fn set_canceller(&mut self, canceller: Canceller) {
+        self.canceller = canceller;
     }
 
     pub fn environment(&self) -> Environment {
@@ -432,7 +402,7 @@ impl Session {
             shown: self.settings.clone(),
             cursors: self.cursors.list(),
             memory_kib: self.settings.query_memory_kib,
-            canceller: self.canceller(),
+            canceller: self.canceller.child(),
             is_hidden: self.is_hidden,
             tracker: Default::default(),
             deadline: self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),

@@ -1,12 +1,11 @@
 //! One HTTP/2 connection, and a task for each of its calls.
 
-use std::{future::poll_fn, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{future::poll_fn, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::FutureExt;
 use h2::{RecvStream, server::SendResponse};
 use http::{Request, header::AUTHORIZATION};
-use model::{Error, Result};
+use model::Result;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -100,10 +99,13 @@ async fn call(
     let work = async {
         let client = door.clients.find(&door, &attached, head.headers.get(AUTHORIZATION)).await?;
         let place = door.limits.for_call().await?;
-        let call = Call { door: &door, client: &client };
-        // Boxed, so that a call that waits for its place holds no room for a running statement.
-        let reply = AssertUnwindSafe(Box::pin(service::reply(call, head.uri.path(), &mut incoming))).catch_unwind();
-        Ok((reply.await.map_err(|_| Error::internal("a Flight call panicked"))??, place))
+        let (threads, door, method) = (&door.session_threads, door.clone(), head.uri);
+        let reply = threads.run(|canceller| async move {
+            let call = Call { door: &door, client: &client, canceller: &canceller };
+            // Boxed, so that a call that waits for its place holds no room for a running statement.
+            Ok((Box::pin(service::reply(call, method.path(), &mut incoming)).await?, place))
+        });
+        reply.await
     };
     let outcome = tokio::select! {
         biased;
@@ -112,9 +114,16 @@ async fn call(
     };
     let token = outcome.as_ref().ok().and_then(|(reply, _)| reply.token.as_deref());
     let Ok(mut outgoing) = Outgoing::start(response, token) else { return };
-    let sent = match outcome {
-        Ok((reply, _place)) => reply.send(&mut outgoing, &door.limits).await,
-        Err(error) => Err(error),
+    let has_rows = outcome.as_ref().is_ok_and(|(reply, _)| reply.has_rows());
+    let threads = door.session_threads.clone();
+    let send = async move {
+        let sent = match outcome {
+            Ok((reply, _place)) => reply.send(&mut outgoing, &door.limits).await,
+            Err(error) => Err(error),
+        };
+        outgoing.finish(sent.map_err(|error| door.coordinator.with_node_names(&error)));
+        Ok(())
     };
-    outgoing.finish(sent.map_err(|error| door.coordinator.with_node_names(&error)));
+    // After a panic the call has no trailers, which the client takes for an error.
+    if has_rows { threads.run(|_| send).await } else { send.await }.ok();
 }

@@ -19,7 +19,7 @@ mod upload;
 use std::{sync::Arc, time::Duration};
 
 use clients::Clients;
-use coordinator::Coordinator;
+use coordinator::{Coordinator, SessionThreads};
 use limits::Limits;
 use memory::Governor;
 use model::Result;
@@ -36,6 +36,7 @@ pub struct FlightDoor {
     coordinator: Arc<Coordinator>,
     limits: Limits,
     clients: Clients,
+    session_threads: SessionThreads,
     tls: Option<TlsAcceptor>,
     stopping: CancellationToken,
 }
@@ -45,6 +46,7 @@ impl FlightDoor {
     pub fn new(
         coordinator: Arc<Coordinator>,
         governor: &Arc<Governor>,
+        session_threads: SessionThreads,
         tls: Option<Arc<ServerConfig>>,
         stopping: CancellationToken,
     ) -> Self {
@@ -53,6 +55,7 @@ impl FlightDoor {
             coordinator,
             clients: Clients::new(limits.connection_count),
             limits,
+            session_threads,
             tls: tls.map(TlsAcceptor::from),
             stopping,
         }
@@ -63,6 +66,7 @@ impl FlightDoor {
         self.limits.has_calls() || self.clients.hold_work()
     }
 
+    /// HTTP/2 and logins are served on the runtime on which this runs, and each call on the session threads.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
         let lobby = Lobby::new(self.limits.connection_count / CONNECTIONS_PER_STRANGER, LOG_IN_WITHIN);
         loop {

@@ -11,7 +11,7 @@ use arrow_flight::{
     },
 };
 use bytes::Bytes;
-use coordinator::TransactionStatus;
+use coordinator::{Canceller, TransactionStatus};
 use memory::Reservation;
 use model::{Error, Result, SqlState};
 use prost::Message;
@@ -43,12 +43,15 @@ const SESSION_CLOSED: &[u8] = &[8, 1];
 pub struct Call<'a> {
     pub door: &'a FlightDoor,
     pub client: &'a Arc<Client>,
+    /// Canceled when the client resets the call, or leaves.
+    pub canceller: &'a Canceller,
 }
 
 impl<'a> Call<'a> {
     /// A node that is stopping only lets open transactions go on.
     pub async fn turn(self, transaction: Option<&[u8]>) -> Result<Turn<'a>> {
-        let turn = self.client.turn(transaction).await?;
+        let mut turn = self.client.turn(transaction).await?;
+        turn.set_canceller(self.canceller.clone());
         if self.door.stopping.is_cancelled() && turn.transaction_status() == TransactionStatus::Idle {
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, "this node is stopping")
                 .with_hint("Connect to another node: any of them runs any query."));
@@ -67,6 +70,10 @@ pub struct Reply {
 impl Reply {
     fn of(message: &impl Message) -> Self {
         Self { message: Some(frame(message)), ..Self::default() }
+    }
+
+    pub fn has_rows(&self) -> bool {
+        self.answer.is_some()
     }
 
     pub async fn send(self, outgoing: &mut Outgoing, limits: &Limits) -> Result<()> {

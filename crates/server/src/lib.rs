@@ -13,7 +13,7 @@ pub use catalog::Start;
 pub use executor::Workers;
 pub use memory::Backstop;
 pub use model::Error;
-pub use node::{Config, Node, assemble};
+pub use node::{ClientThreads, Config, Node, assemble};
 pub use shards::Policy;
 pub use tls::Tls;
 pub use transport::Secret;

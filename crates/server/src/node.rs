@@ -10,15 +10,18 @@ use std::{
 };
 
 use catalog::{Catalog, SlotLimits, Start};
-use coordinator::Coordinator;
+use coordinator::{Coordinator, SessionThreads};
 use exchange::Exchanges;
 use executor::{Executor, Workers};
 use flight::FlightDoor;
-use futures::future::OptionFuture;
 use memory::{Backstop, Governor};
 use model::{Error, Result, SqlState};
 use shards::{Policy, Shards};
-use tokio::net::TcpSocket;
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    runtime::Handle,
+    task::JoinSet,
+};
 use tokio_util::task::AbortOnDropHandle;
 use transport::{Secret, Transport};
 use web::Console;
@@ -56,6 +59,7 @@ pub struct Node {
     door: Arc<FrontDoor>,
     console: Arc<Console>,
     stop: Stop,
+    listener_threads: Handle,
     sql_socket: TcpSocket,
     _http: Option<AbortOnDropHandle<Infallible>>,
     flight: Arc<FlightDoor>,
@@ -91,9 +95,17 @@ pub struct Config {
     pub secret: Option<Arc<Secret>>,
 }
 
+/// The threads that serve clients. They are not those on which the node is started, which keep it in the cluster.
+pub struct ClientThreads {
+    /// These accept connections, log clients in, answer health checks and notice cancel requests. No step of theirs is long.
+    pub listener: Handle,
+    /// These do whatever a client that has logged in asks for, up to the stages that the `Workers` run.
+    pub session: Handle,
+}
+
 impl Node {
     /// Waits for as long as a majority of the catalog's voters is down.
-    pub async fn start(config: Config) -> Result<Self> {
+    pub async fn start(config: Config, client_threads: ClientThreads) -> Result<Self> {
         let Config { ref name, ref data_dir, address, sql_address, memory_bytes, threads, .. } = config;
         if address.ip().is_unspecified() || address.port() == 0 {
             let message = format!("other nodes cannot reach this one at {address}");
@@ -106,22 +118,38 @@ impl Node {
         let (sql_socket, flight_socket) = (claim(sql_address)?, config.flight_address.map(claim).transpose()?);
 
         let (tls, stop) = (config.tls.clone(), Stop::default());
-        let console = Console::new(name.clone(), stop.begun.clone());
-        let http = config.http_address.map(|address| serve_http(address, &console, tls.as_ref())).transpose()?;
+        let (listener_threads, session_threads) = (client_threads.listener, SessionThreads(client_threads.session));
+        let console = Console::new(name.clone(), session_threads.clone(), stop.begun.clone());
+        let http = config.http_address.map(|address| serve_http(address, &console, tls.as_ref(), &listener_threads));
+        let http = http.transpose()?;
         let transport = Transport::bind(address, config.secret.clone())?;
         let (coordinator, governor) = assemble(config, transport).await?;
         if coordinator.lets_nobody_in() {
             tracing::info!("nobody can log in until `shardline admin` has made the first user");
         }
         let flight_tls = tls.as_ref().map(|tls| tls.config(&["h2"]));
-        let flight = Arc::new(FlightDoor::new(coordinator.clone(), &governor, flight_tls, stop.begun.clone()));
-        let door = Arc::new(FrontDoor::new(coordinator.clone(), governor.clone(), threads, tls, stop.clone()));
+        let flight = Arc::new(FlightDoor::new(
+            coordinator.clone(),
+            &governor,
+            session_threads.clone(),
+            flight_tls,
+            stop.begun.clone(),
+        ));
+        let door = Arc::new(FrontDoor::new(
+            coordinator.clone(),
+            governor.clone(),
+            threads,
+            session_threads,
+            tls,
+            stop.clone(),
+        ));
         Ok(Self {
             coordinator,
             governor,
             door,
             console,
             stop,
+            listener_threads,
             sql_socket,
             flight,
             flight_socket,
@@ -138,15 +166,17 @@ impl Node {
     ///
     /// Once `asked_to_stop`, running work has `grace` to end. When this returns, the process must end too.
     pub async fn serve(self, asked_to_stop: impl Future, grace: Duration) -> Result<()> {
-        let listener = self.sql_socket.listen(SQL_BACKLOG)?;
+        let threads = &self.listener_threads;
+        let listener = listen(self.sql_socket, SQL_BACKLOG, threads)?;
         self.console.open(self.coordinator.clone(), self.governor.account());
-        let flight_listener = self.flight_socket.map(|socket| socket.listen(SQL_BACKLOG)).transpose()?;
-        let flight = OptionFuture::from(flight_listener.map(|listener| self.flight.clone().serve(listener)));
+        let flight_listener = self.flight_socket.map(|socket| listen(socket, SQL_BACKLOG, threads)).transpose()?;
         tracing::info!(sql = %listener.local_addr()?, "serving");
+        let mut accepting = JoinSet::new();
+        accepting.spawn_on(self.door.clone().serve(listener), threads);
+        flight_listener.map(|listener| accepting.spawn_on(self.flight.clone().serve(listener), threads));
         tokio::select! {
-            Err(error) = self.door.clone().serve(listener) => return Err(error),
-            Some(Err(error)) = flight => return Err(error),
-            _ = asked_to_stop => {}
+            Some(ended) = accepting.join_next() => return ended.map_err(Error::internal)?,
+            _ = asked_to_stop => accepting.shutdown().await,
         }
         self.stop.carry_out(&self.coordinator, &self.door, &self.flight, grace).await;
         Ok(())
@@ -197,10 +227,21 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
     Ok((coordinator, governor))
 }
 
-fn serve_http(address: SocketAddr, console: &Arc<Console>, tls: Option<&Tls>) -> Result<AbortOnDropHandle<Infallible>> {
-    let listener = bind(address).and_then(|socket| socket.listen(HTTP_BACKLOG));
+fn serve_http(
+    address: SocketAddr,
+    console: &Arc<Console>,
+    tls: Option<&Tls>,
+    threads: &Handle,
+) -> Result<AbortOnDropHandle<Infallible>> {
+    let listener = bind(address).and_then(|socket| listen(socket, HTTP_BACKLOG, threads));
     let listener = listener.map_err(|error| failed(format!("cannot listen on {address}"), error))?;
-    Ok(AbortOnDropHandle::new(tokio::spawn(console.clone().serve(listener, tls.map(|tls| tls.config(&["http/1.1"]))))))
+    Ok(AbortOnDropHandle::new(threads.spawn(console.clone().serve(listener, tls.map(|tls| tls.config(&["http/1.1"]))))))
+}
+
+/// These threads will learn what happens on the socket, and on every connection that it accepts.
+fn listen(socket: TcpSocket, backlog: u32, threads: &Handle) -> io::Result<TcpListener> {
+    let _entered = threads.enter();
+    socket.listen(backlog)
 }
 
 fn slot_limits(pool_bytes: usize, threads: usize) -> SlotLimits {

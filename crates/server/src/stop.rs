@@ -23,7 +23,7 @@ const LAST_WORDS: Duration = Duration::from_secs(2);
 pub struct Stop {
     /// No new client is let in, and no new transaction starts.
     pub begun: CancellationToken,
-    /// Nor does any go on.
+    /// Nor does any go on. This cancels the statements of PostgreSQL clients.
     pub grace_over: CancellationToken,
 }
 
@@ -39,7 +39,6 @@ impl Stop {
                 tracing::warn!("the grace is over, and work is still running");
             }
             self.grace_over.cancel();
-            door.cancel_all();
             let told = async {
                 while door.has_clients() {
                     sleep(POLL).await;

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
-use server::{Config, Node, Start};
+use server::{ClientThreads, Config, Node, Start};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{allocator, logging::Logging, machine, runtimes::Runtimes, security::Security, size::Size, upkeep::Upkeep};
@@ -100,14 +100,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
         secret: arguments.security.secret(listening.into_iter().flatten())?,
     };
     let slow_after = Duration::from_millis(arguments.slow_after);
-    runtimes.run(serve_until_stopped(config, slow_after, arguments.upkeep.grace()))
+    let client_threads = runtimes.for_clients();
+    runtimes.run(serve_until_stopped(config, client_threads, slow_after, arguments.upkeep.grace()))
 }
 
-async fn serve_until_stopped(config: Config, slow_after: Duration, grace: Duration) -> Result<()> {
+async fn serve_until_stopped(
+    config: Config,
+    client_threads: ClientThreads,
+    slow_after: Duration,
+    grace: Duration,
+) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let serve = async {
         let node = tokio::select! {
-            node = Node::start(config) => node?,
+            node = Node::start(config, client_threads) => node?,
             _ = terminate.recv() => return Ok(()),
         };
         node.log_statements_slower_than(slow_after);

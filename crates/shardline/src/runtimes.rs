@@ -1,11 +1,14 @@
-//! A node's threads, in three groups, between which the kernel chooses.
+//! A node's threads, in five groups, between which the kernel chooses.
 //!
 //! A query passes dozens of messages up and down its trees, and each step is as slow as the slowest of all nodes. So
 //! the threads that handle messages do not also work on rows, and heavy work gives way to everything else (journal/146).
+//!
+//! A client can keep the threads that work for it busy for as long as it likes. So those are not the threads that keep the
+//! node in the cluster, nor those that must hear the request to stop that work (journal/325).
 
 use std::{io, time::Duration};
 
-use server::Workers;
+use server::{ClientThreads, Workers};
 use tokio::runtime::{Builder, Runtime};
 
 /// Added to the process's own niceness, this leaves heavy work a tenth of a core that a short statement wants too.
@@ -21,9 +24,16 @@ const BLOCKING_THREAD_IDLE: Duration = Duration::from_secs(5);
 /// Binding and planning recurse through a query. Only the part of a stack that is used takes memory.
 const STACK_BYTES: usize = 16 << 20;
 
+/// A listener's only bulk work is moving Flight's bytes, which costs a fraction of encoding them.
+const THREADS_PER_LISTENER: usize = 4;
+
 pub struct Runtimes {
-    /// Clients, planning, the catalog and the stages' trees.
+    /// The stages' trees, other nodes' calls, and signals.
     control: Runtime,
+    /// Clients' sockets, logins, cancel requests and health checks.
+    listener: Runtime,
+    /// Parsing, binding, planning, and clients' rows in and out.
+    session: Runtime,
     short: Runtime,
     /// Also loads, moves and compaction.
     heavy: Runtime,
@@ -44,6 +54,8 @@ impl Runtimes {
         };
         Ok(Self {
             control: builder("control").enable_io().build()?,
+            listener: builder("listener").worker_threads(threads.div_ceil(THREADS_PER_LISTENER)).enable_io().build()?,
+            session: builder("session").enable_io().build()?,
             short: builder("short").build()?,
             heavy: builder("heavy").on_thread_start(nicer_by(HEAVY_NICENESS)).build()?,
         })
@@ -53,10 +65,16 @@ impl Runtimes {
         Workers { short: self.short.handle().clone(), heavy: self.heavy.handle().clone() }
     }
 
+    pub fn for_clients(&self) -> ClientThreads {
+        ClientThreads { listener: self.listener.handle().clone(), session: self.session.handle().clone() }
+    }
+
     pub fn run<T>(self, node: impl Future<Output = T>) -> T {
         let outcome = self.control.block_on(node);
         // Whatever was acknowledged is on disk already, so there is nothing to wait for.
-        [self.control, self.short, self.heavy].into_iter().for_each(Runtime::shutdown_background);
+        [self.listener, self.session, self.control, self.short, self.heavy]
+            .into_iter()
+            .for_each(Runtime::shutdown_background);
         outcome
     }
 }

@@ -13,7 +13,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use coordinator::Coordinator;
+use coordinator::{Coordinator, SessionThreads};
 use memory::Account;
 use model::{Error, Result, SqlState};
 use tokio::net::TcpListener;
@@ -24,18 +24,19 @@ use tokio_util::sync::CancellationToken;
 pub struct Console {
     name: String,
     serving: OnceLock<Serving>,
+    session_threads: SessionThreads,
     stopping: CancellationToken,
     tokens: access::Tokens,
 }
 
 struct Serving {
     coordinator: Arc<Coordinator>,
-    reader: views::Reader,
+    reader: Arc<views::Reader>,
 }
 
 impl Console {
-    pub fn new(name: String, stopping: CancellationToken) -> Arc<Self> {
-        Arc::new(Self { name, serving: OnceLock::new(), stopping, tokens: access::Tokens::default() })
+    pub fn new(name: String, session_threads: SessionThreads, stopping: CancellationToken) -> Arc<Self> {
+        Arc::new(Self { name, serving: OnceLock::new(), session_threads, stopping, tokens: access::Tokens::default() })
     }
 
     pub async fn serve(self: Arc<Self>, listener: TcpListener, tls: Option<Arc<ServerConfig>>) -> Infallible {
@@ -44,7 +45,7 @@ impl Console {
 
     /// The node has caught up, and lets clients in.
     pub fn open(&self, coordinator: Arc<Coordinator>, account: Account) {
-        self.serving.get_or_init(|| Serving { coordinator, reader: views::Reader::new(account) });
+        self.serving.get_or_init(|| Serving { coordinator, reader: Arc::new(views::Reader::new(account)) });
     }
 
     fn serving(&self) -> Result<&Serving> {

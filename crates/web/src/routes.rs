@@ -107,21 +107,22 @@ async fn me(State(console): Shared, headers: HeaderMap) -> Answer {
 
 async fn view(State(console): Shared, Path(name): Path<String>, headers: HeaderMap) -> Answer {
     let Some(statement) = views::view(&name) else { return Ok(StatusCode::NOT_FOUND.into_response()) };
-    run(&console, &headers, &statement).await
+    run(&console, &headers, statement).await
 }
 
 async fn query(State(console): Shared, Path(id): Path<i64>, headers: HeaderMap) -> Answer {
-    run(&console, &headers, &views::query(id)).await
+    run(&console, &headers, views::query(id)).await
 }
 
 async fn cancel(State(console): Shared, Path(id): Path<i64>, headers: HeaderMap) -> Answer {
-    run(&console, &headers, &format!("CANCEL QUERY {id}")).await
+    run(&console, &headers, format!("CANCEL QUERY {id}")).await
 }
 
-async fn run(console: &Console, headers: &HeaderMap, statement: &str) -> Answer {
+async fn run(console: &Console, headers: &HeaderMap, statement: String) -> Answer {
     let Serving { coordinator, reader } = console.serving()?;
     let session = console.tokens.session(coordinator, headers)?.hidden();
-    let json = reader.read(session, statement).await.map_err(|error| coordinator.with_node_names(&error))?;
+    let json = reader.clone().read(session, statement, &console.session_threads).await;
+    let json = json.map_err(|error| coordinator.with_node_names(&error))?;
     Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
 }
 

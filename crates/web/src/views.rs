@@ -1,6 +1,6 @@
 //! What the page is told. Each answer is a fixed statement on the `shardline` views, run with the user's own rights.
 
-use std::{fmt::Write, time::Duration};
+use std::{fmt::Write, sync::Arc, time::Duration};
 
 use arrow::{
     array::RecordBatch,
@@ -8,7 +8,7 @@ use arrow::{
     util::display::{ArrayFormatter, FormatOptions},
 };
 use bytes::Bytes;
-use coordinator::{Outcome, Session};
+use coordinator::{Outcome, Session, SessionThreads};
 use futures::TryStreamExt;
 use memory::{Account, Reservation};
 use model::{Error, Result, SqlState, Type};
@@ -71,18 +71,24 @@ impl Reader {
     }
 
     /// The statement's rows as a JSON array of objects.
-    pub async fn read(&self, mut session: Session, statement: &str) -> Result<Bytes> {
-        let work = async {
+    pub async fn read(
+        self: Arc<Self>,
+        mut session: Session,
+        statement: String,
+        threads: &SessionThreads,
+    ) -> Result<Bytes> {
+        let work = threads.run(|canceller| async move {
+            session.set_canceller(canceller);
             let _turn = self.turns.acquire().await;
             let mut json = Json { text: "[".into(), memory: self.account.reservation() };
-            if let Outcome::Rows { columns, mut batches } = session.execute(&sql::parse(statement)?[0], &[]).await? {
+            if let Outcome::Rows { columns, mut batches } = session.execute(&sql::parse(&statement)?[0], &[]).await? {
                 while let Some(batch) = batches.try_next().await? {
                     json.add(&columns, &batch)?;
                 }
             }
             json.text.push(']');
             Ok(Bytes::from_owner(json))
-        };
+        });
         tokio::time::timeout(PATIENCE, work).await.map_err(|_| {
             let message =
                 "No answer in ten seconds. Most of the catalog's voters may be down, or out of this node's reach.";

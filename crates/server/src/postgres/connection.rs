@@ -1,4 +1,4 @@
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use coordinator::{Outcome, Session, TransactionStatus};
 use memory::{Account, Reservation};
@@ -13,6 +13,7 @@ use sql::{Parsed, SessionCommand};
 use super::{
     Admission, copy,
     extended::Prepared,
+    interrupts::Interrupts,
     rows::{Cursor, Formats},
     types,
     wire::Wire,
@@ -71,7 +72,11 @@ impl Connection {
         }
     }
 
-    pub async fn converse(mut self) {
+    pub(super) fn interrupts(&self) -> Arc<Interrupts> {
+        self.admission.interrupts.clone()
+    }
+
+    pub async fn converse(mut self: Box<Self>) {
         if let Err(error) = self.answer_until_terminated().await {
             self.wire.close(&error).await;
         }
@@ -84,11 +89,12 @@ impl Connection {
             let stopped = if std::mem::take(&mut self.idle) { &stop.begun } else { &stop.grace_over };
             // A driver would take an error before its Sync was answered for that of the COMMIT.
             let has_committed = self.completed.as_deref() == Some("COMMIT");
-            let request = tokio::select! {
+            let (request, canceller) = tokio::select! {
                 biased;
                 () = stopped.cancelled(), if !has_committed => return Err(stopping()),
-                request = self.wire.receive() => request,
+                next = self.admission.interrupts.next(self.wire.receive()) => next,
             };
+            self.session.set_canceller(canceller);
             let outcome = match request {
                 Ok(Request::Terminate(_)) => return Ok(()),
                 Ok(Request::Sync(_)) => self.commit_and_ready().await,
@@ -151,6 +157,7 @@ impl Connection {
 
     async fn ready(&mut self) -> Result<()> {
         self.skipping = false;
+        self.admission.interrupts.end_request();
         for (name, reported) in REPORTED.into_iter().zip(&mut self.reported) {
             if let Ok(value) = self.session.show(name)
                 && reported.as_deref() != Some(value)

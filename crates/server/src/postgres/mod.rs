@@ -4,6 +4,7 @@
 mod connection;
 mod copy;
 mod extended;
+mod interrupts;
 mod rows;
 mod scram;
 mod shape;
@@ -19,7 +20,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use coordinator::{Canceller, Coordinator, Login, Session};
+use coordinator::{Coordinator, Login, Session, SessionThreads};
+use interrupts::Interrupts;
 use memory::Governor;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
@@ -53,7 +55,8 @@ pub struct FrontDoor {
     coordinator: Arc<Coordinator>,
     governor: Arc<Governor>,
     threads: usize,
-    sessions: Mutex<HashMap<CancelKey, (Canceller, Login)>>,
+    session_threads: SessionThreads,
+    sessions: Mutex<HashMap<CancelKey, (Arc<Interrupts>, Login)>>,
     tls: Option<DoorTls>,
     stop: Stop,
     refusal_logged: Mutex<Option<Instant>>,
@@ -72,22 +75,36 @@ impl FrontDoor {
         coordinator: Arc<Coordinator>,
         governor: Arc<Governor>,
         threads: usize,
+        session_threads: SessionThreads,
         tls: Option<Tls>,
         stop: Stop,
     ) -> Self {
         let tls = tls.map(|tls| DoorTls { acceptor: tls.config(&["postgresql"]).into(), end_point: tls.end_point });
-        Self { coordinator, governor, threads, sessions: Mutex::default(), tls, stop, refusal_logged: Mutex::default() }
+        Self {
+            coordinator,
+            governor,
+            threads,
+            session_threads,
+            sessions: Mutex::default(),
+            tls,
+            stop,
+            refusal_logged: Mutex::default(),
+        }
     }
 
+    /// Clients log in on the runtime on which this runs, which then watches them while their sessions run elsewhere.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
         let lobby = Lobby::new(self.session_limit(), STARTUP_WAIT);
         loop {
             let (socket, from) = transport::accept(&listener).await;
             let (door, place) = (self.clone(), lobby.enter(from).await);
             tokio::spawn(async move {
-                let greeting = Box::pin(startup::greet(door, socket, from));
-                if let Some(connection) = place.hold_for(greeting).await.flatten() {
-                    connection.converse().await;
+                let greeting = Box::pin(startup::greet(door.clone(), socket, from));
+                let Some(connection) = place.hold_for(greeting).await.flatten().map(Box::new) else { return };
+                let interrupts = connection.interrupts();
+                tokio::select! {
+                    _ = door.session_threads.0.spawn(connection.converse()) => {}
+                    () = interrupts.watch_for_hangup() => {}
                 }
             });
         }
@@ -97,17 +114,13 @@ impl FrontDoor {
         !self.sessions.lock().is_empty()
     }
 
-    pub fn cancel_all(&self) {
-        self.sessions.lock().values().for_each(|(canceller, _)| canceller.cancel());
-    }
-
     fn session_limit(&self) -> usize {
         self.governor.pool_bytes()
             / SESSIONS_POOL_DIVISOR
             / if self.tls.is_some() { TLS_SESSION_BYTES } else { SESSION_BYTES }
     }
 
-    fn admit(self: Arc<Self>, session: &Session) -> Result<Admission> {
+    fn admit(self: Arc<Self>, session: &Session, interrupts: Arc<Interrupts>) -> Result<Admission> {
         let login = session.login();
         let key = (rand::random_range(1..i32::MAX), rand::random());
         let mut sessions = self.sessions.lock();
@@ -118,9 +131,9 @@ impl FrontDoor {
             return Err(Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients on this node")
                 .with_hint("Connect to another node: any of them runs any query."));
         }
-        sessions.insert(key, (session.canceller(), login));
+        sessions.insert(key, (interrupts.clone(), login));
         drop(sessions);
-        Ok(Admission { door: self, key })
+        Ok(Admission { door: self, key, interrupts })
     }
 
     fn note_refusal(&self, error: &Error, from: IpAddr) {
@@ -133,8 +146,8 @@ impl FrontDoor {
     }
 
     fn cancel(&self, key: CancelKey) {
-        if let Some((canceller, _)) = self.sessions.lock().get(&key) {
-            canceller.cancel();
+        if let Some((interrupts, _)) = self.sessions.lock().get(&key) {
+            interrupts.cancel_request();
         }
     }
 }
@@ -143,6 +156,7 @@ impl FrontDoor {
 struct Admission {
     door: Arc<FrontDoor>,
     key: CancelKey,
+    interrupts: Arc<Interrupts>,
 }
 
 impl Drop for Admission {

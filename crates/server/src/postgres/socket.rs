@@ -1,14 +1,20 @@
 //! A client's connection, with or without TLS.
 
-use std::io;
+use std::{
+    io,
+    mem::MaybeUninit,
+    net::Shutdown,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
 
 use bytes::BytesMut;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, Join, Take},
-    net::{
-        TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join, ReadBuf, Take},
+    net::TcpStream,
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
@@ -18,7 +24,10 @@ const OPENING_BYTES: u64 = 16 << 10;
 /// One record. The rest of an answer waits with us.
 const TLS_UNSENT_BYTES: usize = 16 << 10;
 
-type Tcp = Join<Take<OwnedReadHalf>, OwnedWriteHalf>;
+/// A client whose machine has died would otherwise keep its place, its transaction and its statement for ever.
+const PROBE_AFTER: Duration = Duration::from_secs(60);
+
+type Tcp = Join<Take<Stream>, Stream>;
 
 pub enum Socket {
     Plain(Tcp),
@@ -28,11 +37,8 @@ pub enum Socket {
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream) -> Self {
-        // Output is already gathered into whole answers.
-        stream.set_nodelay(true).ok();
-        let (reader, writer) = stream.into_split();
-        Self::Plain(tokio::io::join(reader.take(OPENING_BYTES), writer))
+    pub fn new(stream: Stream) -> Self {
+        Self::Plain(tokio::io::join(stream.clone().take(OPENING_BYTES), stream))
     }
 
     pub async fn start_tls(&mut self, acceptor: &TlsAcceptor) -> io::Result<()> {
@@ -62,7 +68,7 @@ impl Socket {
             Self::Tls(tls) => tls.get_ref().0,
             Self::Gone => return,
         };
-        tcp.writer().as_ref().set_nodelay(!more_follows).ok();
+        tcp.writer().0.set_nodelay(!more_follows).ok();
     }
 
     pub async fn read_buf(&mut self, input: &mut BytesMut) -> io::Result<usize> {
@@ -86,6 +92,65 @@ impl Socket {
             Self::Tls(tls) => tls.flush().await,
             Self::Plain(_) | Self::Gone => Ok(()),
         }
+    }
+}
+
+/// A TCP connection that a session reads and writes while the listener watches it.
+#[derive(Clone)]
+pub struct Stream(Arc<TcpStream>);
+
+impl Stream {
+    pub fn new(tcp: TcpStream) -> Self {
+        // Output is already gathered into whole answers.
+        tcp.set_nodelay(true).ok();
+        SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER)).ok();
+        Self(Arc::new(tcp))
+    }
+
+    pub fn has_unread_bytes(&self) -> bool {
+        SockRef::from(&*self.0).peek(&mut [MaybeUninit::uninit()]).is_ok_and(|bytes| bytes > 0)
+    }
+
+    /// Completes when the client has closed its end, even if what it sent before is unread. Only Linux tells.
+    pub async fn hung_up(&self) {
+        // The socket is not registered for urgent data, so of this interest only the end of the stream remains.
+        #[cfg(target_os = "linux")]
+        if self.0.ready(tokio::io::Interest::PRIORITY).await.is_ok_and(|ready| ready.is_read_closed()) {
+            return;
+        }
+        std::future::pending().await
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.0.poll_read_ready(context))?;
+            match self.0.try_read_buf(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                read => return Poll::Ready(read.map(drop)),
+            }
+        }
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(self.0.poll_write_ready(context))?;
+            match self.0.try_write(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                written => return Poll::Ready(written),
+            }
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(SockRef::from(&*self.0).shutdown(Shutdown::Write))
     }
 }
 

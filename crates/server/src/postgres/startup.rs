@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, sync::Arc};
 
-use coordinator::Session;
+use coordinator::{Canceller, Session};
 use model::{Error, Result, SqlState};
 use pgwire::messages::{
     PgWireFrontendMessage as Request, SslNegotiationMetaMessage as Negotiation,
@@ -11,7 +11,7 @@ use pgwire::messages::{
 };
 use tokio::net::TcpStream;
 
-use super::{Admission, FrontDoor, connection::Connection, scram, wire::Wire};
+use super::{Admission, FrontDoor, connection::Connection, interrupts::Interrupts, scram, socket::Stream, wire::Wire};
 
 /// A client may ask for GSSAPI and then for TLS before it gets to the point.
 const OPENING_MESSAGES: usize = 3;
@@ -21,8 +21,10 @@ const PROTOCOL_3_0: i32 = 3 << 16;
 /// None if the client was refused, or only came to cancel another connection's statement.
 pub async fn greet(door: Arc<FrontDoor>, socket: TcpStream, from: IpAddr) -> Option<Connection> {
     let account = door.governor.account();
-    let mut wire = Wire::new(socket, &account, door.governor.pool_bytes());
-    match negotiate(door, &mut wire, from).await {
+    let stream = Stream::new(socket);
+    let mut wire = Wire::new(stream.clone(), &account, door.governor.pool_bytes());
+    let interrupts = Arc::new(Interrupts::new(stream, Canceller::under(&door.stop.grace_over)));
+    match negotiate(door, &mut wire, interrupts, from).await {
         Ok(opened) => opened.map(|(session, admission)| Connection::new(wire, session, admission, account)),
         Err(error) => {
             wire.close(&error).await;
@@ -31,7 +33,12 @@ pub async fn greet(door: Arc<FrontDoor>, socket: TcpStream, from: IpAddr) -> Opt
     }
 }
 
-async fn negotiate(door: Arc<FrontDoor>, wire: &mut Wire, from: IpAddr) -> Result<Option<(Session, Admission)>> {
+async fn negotiate(
+    door: Arc<FrontDoor>,
+    wire: &mut Wire,
+    interrupts: Arc<Interrupts>,
+    from: IpAddr,
+) -> Result<Option<(Session, Admission)>> {
     for _ in 0..OPENING_MESSAGES {
         match wire.receive_opening().await? {
             Request::SslNegotiation(Negotiation::PostgresSsl(_))
@@ -51,7 +58,7 @@ async fn negotiate(door: Arc<FrontDoor>, wire: &mut Wire, from: IpAddr) -> Resul
                 }
                 return Ok(None);
             }
-            Request::Startup(startup) => return open_session(door, wire, &startup, from).await.map(Some),
+            Request::Startup(startup) => return open_session(door, wire, interrupts, &startup, from).await.map(Some),
             _ => break,
         }
     }
@@ -61,6 +68,7 @@ async fn negotiate(door: Arc<FrontDoor>, wire: &mut Wire, from: IpAddr) -> Resul
 async fn open_session(
     door: Arc<FrontDoor>,
     wire: &mut Wire,
+    interrupts: Arc<Interrupts>,
     startup: &Startup,
     from: IpAddr,
 ) -> Result<(Session, Admission)> {
@@ -92,7 +100,7 @@ async fn open_session(
         session.set(&name, &value)?;
     }
 
-    let admission = door.admit(&session)?;
+    let admission = door.admit(&session, interrupts)?;
     session.backend_pid = admission.key.0;
     wire.socket.end_opening();
     wire.send(Authentication::Ok)?;

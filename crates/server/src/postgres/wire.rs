@@ -11,10 +11,12 @@ use pgwire::messages::{
     simplequery::MESSAGE_TYPE_BYTE_QUERY,
     startup::MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY,
 };
-use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
-use super::{shape, socket::Socket};
+use super::{
+    shape,
+    socket::{Socket, Stream},
+};
 
 /// The type byte and the length.
 const HEADER_BYTES: usize = 5;
@@ -72,9 +74,9 @@ pub struct Wire {
 }
 
 impl Wire {
-    pub fn new(socket: TcpStream, account: &Account, pool_bytes: usize) -> Self {
+    pub fn new(stream: Stream, account: &Account, pool_bytes: usize) -> Self {
         Self {
-            socket: Socket::new(socket),
+            socket: Socket::new(stream),
             input: BytesMut::new(),
             output: Vec::new(),
             flushed_bytes: 0,

@@ -1,0 +1,78 @@
+//! Stopping a statement from another thread, whether it is waiting or computing.
+
+use model::{Error, Result, SqlState};
+use tokio::{runtime::Handle, time::Instant};
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+/// Once it is canceled it stays so, and stops statements that have yet to start too. So each covers one thing: a
+/// connection, a request on that connection, or a statement of that request. Each is a `child` of the one before.
+#[derive(Clone, Default)]
+pub struct Canceller(CancellationToken);
+
+impl Canceller {
+    /// One that is canceled with `token`.
+    pub fn under(token: &CancellationToken) -> Self {
+        Self(token.child_token())
+    }
+
+    /// One that is canceled with this one, and can also be canceled alone.
+    pub fn child(&self) -> Self {
+        Self::under(&self.0)
+    }
+
+    pub fn cancel(&self) {
+        self.0.cancel();
+    }
+
+    /// Runs `work` until it ends, it is canceled or the deadline passes.
+    pub async fn guard<T>(&self, deadline: Option<Instant>, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let reason = tokio::select! {
+            biased;
+            () = self.0.cancelled() => BY_REQUEST,
+            () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => BY_TIMEOUT,
+            result = work => return result,
+        };
+        Err(canceled(reason))
+    }
+
+    /// As `guard`, for work that never waits and asks now and then. It reads the clock, since no timer fires while all
+    /// threads are busy.
+    pub fn check(&self, deadline: Option<Instant>) -> Result<()> {
+        match self.0.is_cancelled() {
+            true => Err(canceled(BY_REQUEST)),
+            false if deadline.is_some_and(|at| at <= Instant::now()) => Err(canceled(BY_TIMEOUT)),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn watch(&self, deadline: Option<Instant>) -> impl FnMut() -> Result<()> + Send + use<> {
+        let canceller = self.clone();
+        move || canceller.check(deadline)
+    }
+}
+
+const BY_REQUEST: &str = "user request";
+const BY_TIMEOUT: &str = "statement timeout";
+
+fn canceled(reason: &str) -> Error {
+    Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {reason}"))
+}
+
+/// The threads for all work whose size a client decides: parsing, binding, planning, decoding and encoding rows.
+///
+/// A listener does none of that. It hands each request over, and so stays free to notice that the client has left.
+#[derive(Clone)]
+pub struct SessionThreads(pub Handle);
+
+impl SessionThreads {
+    /// Dropping the future drops `work` where it waits, and cancels its `Canceller`, which stops it where it computes.
+    pub async fn run<T, Work>(&self, work: impl FnOnce(Canceller) -> Work) -> Result<T>
+    where
+        T: Send + 'static,
+        Work: Future<Output = Result<T>> + Send + 'static,
+    {
+        let canceller = Canceller::default();
+        let _cancels = canceller.0.clone().drop_guard();
+        AbortOnDropHandle::new(self.0.spawn(work(canceller))).await.map_err(Error::internal)?
+    }
+}

@@ -1,0 +1,69 @@
+//! How the listener's threads stop a connection's statement, even while every session thread is busy.
+
+use std::{future::poll_fn, pin::pin};
+
+use coordinator::Canceller;
+use parking_lot::Mutex;
+
+use super::socket::Stream;
+
+pub struct Interrupts {
+    stream: Stream,
+    /// For all that the connection will ever run.
+    connection: Canceller,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// For what the client has sent since it was last told that we are ready.
+    request: Canceller,
+    /// All that has been read is dealt with, and the session waits for more.
+    is_waiting: bool,
+}
+
+impl Interrupts {
+    pub fn new(stream: Stream, connection: Canceller) -> Self {
+        Self { stream, state: Mutex::new(State { request: connection.child(), is_waiting: false }), connection }
+    }
+
+    /// A cancel request does nothing to an idle session. But it does apply to a statement that is still in the socket,
+    /// because no session thread has been free to read it.
+    pub fn cancel_request(&self) {
+        let state = self.state.lock();
+        if !state.is_waiting || self.stream.has_unread_bytes() {
+            state.request.cancel();
+        }
+    }
+
+    /// Cancels everything once the client has closed its end.
+    pub async fn watch_for_hangup(&self) {
+        self.stream.hung_up().await;
+        self.connection.cancel();
+    }
+
+    /// Forgets the cancel requests so far. One that comes late for this request must not hit the next.
+    pub fn end_request(&self) {
+        *self.state.lock() = State { request: self.connection.child(), is_waiting: true };
+    }
+
+    /// Waits for the client's next message, and gives the canceller for what it asks.
+    pub async fn next<T>(&self, receive: impl Future<Output = T>) -> (T, Canceller) {
+        let mut receive = pin!(receive);
+        poll_fn(|context| {
+            self.state.lock().is_waiting = false;
+            let received = receive.as_mut().poll(context);
+            let mut state = self.state.lock();
+            state.is_waiting = received.is_pending();
+            if state.is_waiting && !self.has_pending_cancel(&state) {
+                state.request = self.connection.child();
+            }
+            received.map(|message| (message, state.request.clone()))
+        })
+        .await
+    }
+
+    /// Whether a cancel request has come for a message that has yet to be read.
+    fn has_pending_cancel(&self, state: &State) -> bool {
+        state.request.check(None).is_err() && self.stream.has_unread_bytes()
+    }
+}

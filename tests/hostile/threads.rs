@@ -1,0 +1,79 @@
+//! A statement that never lets go of its node's only session thread. No time is measured: a node that did not hear the
+//! request to stop it would let it end with an answer.
+
+use nix::sys::signal::Signal::SIGTERM;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_postgres::NoTls;
+
+use crate::{
+    harness::{Client, Cluster, eventually, patiently, refusal},
+    memory::{list, numbers},
+    monitoring::status,
+    raw_client::{RawClient, framed},
+};
+
+/// Constants that take most of a minute to fold, in one synchronous call.
+fn endless() -> String {
+    let sum = |outer| list(50, " + ", |inner| format!("length(md5(repeat('x', {})))", 2_000_000 - 50 * outer - inner));
+    format!("SELECT {}", list(60, ", ", sum))
+}
+
+async fn start() -> (Cluster, Client) {
+    let cluster = Cluster::start_with(3, "--memory 256MiB --threads 1 --grace 1").await;
+    numbers(&cluster, 1000).await;
+    let observer = cluster.connect(2).await;
+    (cluster, observer)
+}
+
+/// The states of the endless statements, as another node hears of them.
+async fn states(observer: &Client) -> Vec<String> {
+    observer.rows("SELECT state FROM shardline.queries WHERE query LIKE 'SELECT length%' ORDER BY started_at").await
+}
+
+async fn until_running(observer: &Client) {
+    eventually("it runs", async || states(observer).await.contains(&"running".into())).await;
+}
+
+#[tokio::test]
+async fn the_node_goes_on_serving_the_cluster_and_hears_cancel_requests() {
+    let (cluster, observer) = start().await;
+    let (first, mut second, sql) = (cluster.connect(1).await, RawClient::connect(&cluster).await, endless());
+    let others = async {
+        until_running(&observer).await;
+        assert_eq!(observer.row("SELECT count(*) FROM t a JOIN t b ON a.s = b.s").await, "1000");
+        assert_eq!(observer.row("SELECT max(attempts) FROM shardline.queries").await, "1");
+        assert_ne!(status(&cluster.node(1).http, "GET /ready").await, 0);
+        // No thread is free to read this one before it is canceled.
+        second.0.write_all(&framed(b"QSELECT 1\0")).await.unwrap();
+        second.cancel().await;
+        first.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    assert_eq!(refusal(tokio::join!(patiently(first.simple_query(&sql)), others).0).code().code(), "57014");
+    assert_eq!(second.ask(&[]).await, "E:57014 Z:I");
+
+    // A request that finds the session idle is forgotten.
+    second.cancel().await;
+    assert_eq!(second.ask(&[b"QSELECT 1\0"]).await, "T D:1 C:SELECT 1 Z:I");
+
+    first.run("SET statement_timeout = 200").await;
+    assert_eq!(first.state(&sql).await, "57014");
+}
+
+#[tokio::test]
+async fn the_node_notices_that_the_client_has_left_and_that_it_is_to_stop() {
+    let (cluster, observer) = start().await;
+    let query = framed(format!("Q{}\0", endless()).as_bytes());
+    let mut client = RawClient::connect(&cluster).await.0;
+    client.write_all(&query).await.unwrap();
+    until_running(&observer).await;
+    drop(client);
+    eventually("it ends", async || states(&observer).await != ["running"]).await;
+    assert_ne!(states(&observer).await, ["done"]);
+
+    let mut client = RawClient::connect(&cluster).await.0;
+    client.write_all(&query).await.unwrap();
+    until_running(&observer).await;
+    cluster.signal(1, SIGTERM);
+    assert_ne!(patiently(client.read_u8()).await.ok(), Some(b'T'));
+    assert!(std::fs::read_to_string(cluster.node(1).log).unwrap().contains("the grace is over"));
+}
