@@ -1,7 +1,10 @@
 # Stopping a node so that nobody notices
 
 **Problem.** SIGTERM used to end the process at once. That is safe, but it is a crash: if the node led the catalog, every statement in the
-cluster waited for an election, and all running work was done again. An upgrade stops every node in turn.
+cluster waited for an election, and all running work was done again. A new option or certificate stops every node in turn.
+
+This entry first named upgrades as the reason. That was unsafe: nothing kept two builds from misreading each other, and a mixed cluster gave wrong answers.
+An upgrade may go node by node only between builds with the same formats. See [335](335-format-versions.md).
 
 ## How the others learn of it
 These were reasoned about; only the last was built.

@@ -133,3 +133,6 @@ One entry for each key decision: the problem, the options with their numbers, th
 **Files and backups**
 - [225](225-one-connection-for-a-load.md) A load converts on many threads, and sends on one connection
 - [226](226-a-backup-is-a-client.md) A backup is made by a client
+
+**Builds, formats and other people's files**
+- [335](335-format-versions.md) Format versions that nobody has to remember

@@ -36,3 +36,4 @@ mod stopping;
 mod transactions;
 mod types;
 mod users;
+mod versions;

@@ -13,7 +13,7 @@ use super::{Target, crowd, dice, garbage, mutate, say};
 use crate::harness::{Cluster, patiently};
 
 /// From a node that has no id, to whoever listens.
-const HELLO: &[u8] = b"\xd5\x01\0\0\0\0\0\0\0\0\xff\xff\xff\xff\xff\xff\xff\xff\0";
+const HELLO: &[u8] = &hello(transport::WIRE.version);
 const NONCE: &[u8] = b"sixteen  letters";
 
 const OPEN: u64 = 0;
@@ -25,19 +25,28 @@ const PING: u64 = 11;
 /// Raft, the catalog, joining and heartbeats are left out: there, garbage that happens to parse is a member's order.
 const SERVICES: [u8; 4] = [3, 4, 6, 7];
 
+const fn hello(version: u16) -> [u8; 19] {
+    let [low, high] = version.to_le_bytes();
+    [0xd5, low, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, high << 1]
+}
+
 fn opening(wishes_tls: bool) -> Vec<u8> {
     [&[0xd6 | u8::from(wishes_tls)], NONCE, HELLO].concat()
 }
 
 async fn proven(cluster: &Cluster, wishes_tls: bool) -> TcpStream {
+    proven_after(cluster, &opening(wishes_tls)).await
+}
+
+async fn proven_after(cluster: &Cluster, opening: &[u8]) -> TcpStream {
     let (address, mut answer) = (cluster.node(1).listen, [0; 33]);
     let mut stream = TcpStream::connect(&address).await.unwrap();
     stream.set_nodelay(true).unwrap();
-    stream.write_all(&opening(wishes_tls)).await.unwrap();
+    stream.write_all(opening).await.unwrap();
     patiently(stream.read_exact(&mut answer)).await.unwrap();
     let sign = |key: &[u8], text: &[u8]| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), text);
     let key = sign(fs::read(cluster.dir().join("secret")).unwrap().trim_ascii(), b"shardline tags");
-    let said = [b"dialer", &opening(wishes_tls)[..], &answer[..17], address.replace(':', " ").as_bytes()].concat();
+    let said = [b"dialer", opening, &answer[..17], address.replace(':', " ").as_bytes()].concat();
     stream.write_all(&sign(key.as_ref(), &said).as_ref()[..16]).await.unwrap();
     stream
 }
@@ -127,4 +136,19 @@ async fn a_member_that_has_gone_mad_harms_no_other() {
     let (mut stream, pings) = (proven(cluster, false).await, frame(PING, 0, &[]).repeat(1 << 20));
     patiently(async { while stream.write_all(&pings).await.is_ok() {} }).await;
     target.assert_unharmed().await;
+}
+
+#[tokio::test]
+async fn a_member_of_another_version_is_told_ours_and_nothing_else() {
+    let (cluster, ours) = (Cluster::start(1).await, transport::WIRE.version);
+    for version in [ours + 256, ours + 1, ours - 1] {
+        let mut stream = proven_after(&cluster, &[&[0xd6], NONCE, &hello(version)].concat()).await;
+        stream.write_all(&frame(PING, 0, &[])).await.unwrap();
+        stream.shutdown().await.unwrap();
+        let mut answer = Vec::new();
+        patiently(stream.read_to_end(&mut answer)).await.unwrap();
+        assert_eq!(answer, frame(15, 0, &ours.to_be_bytes()));
+    }
+    let complaint = format!("version {} of the wire format, and this one speaks version {ours}", ours + 256);
+    assert!(fs::read_to_string(cluster.node(1).log).unwrap().contains(&complaint));
 }

@@ -5,10 +5,17 @@ use std::{
     path::Path,
 };
 
-use model::{Error, NodeId, Result, SqlState};
+use model::{
+    Error, NodeId, Result, SqlState,
+    format::{CATALOG, Format, SEGMENT},
+};
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "identity";
+
+/// The file starts with the versions of all that is in the node's directory. It is read before anything else there is
+/// opened, so a build refuses a directory that it does not understand before it can take any of it for damage.
+const FORMATS: [Format; 2] = [CATALOG, SEGMENT];
 
 /// All that a node which does not vote keeps of the catalog on its disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,17 +42,27 @@ impl Identity {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             bytes => bytes?,
         };
-        match bytes.split_last_chunk() {
-            Some((body, checksum)) if crc32fast::hash(body) == u32::from_le_bytes(*checksum) => {
-                Ok(Some(model::decode(body)?))
+        let checked = bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body) == u32::from_le_bytes(**sum));
+        let mut rest = checked.map_or(&bytes[..], |(body, _)| body);
+        let what = format!("the directory with {}{}", path.display(), checked.map_or(" is damaged, or", |_| ""));
+        for format in FORMATS {
+            // Another version may have another checksum too, so a header counts even if the checksum is wrong.
+            let header = format.split_header(rest);
+            if header.is_some() || checked.is_some() {
+                format.check(header.map(|(version, _)| version), &what)?;
             }
+            rest = header.map_or(rest, |(_, rest)| rest);
+        }
+        match checked {
+            Some(_) => Ok(Some(model::decode(rest)?)),
             _ => Err(Error::new(SqlState::DATA_CORRUPTED, format!("{} is damaged", path.display()))
                 .with_hint("Start the node with an empty directory, and it will join as a new node.")),
         }
     }
 
     pub fn save(&self, dir: &Path) -> io::Result<()> {
-        let (path, body) = (dir.join(FILE), model::encode(self));
+        let (path, headers) = (dir.join(FILE), FORMATS.map(Format::header).concat());
+        let body = [headers.as_bytes(), &model::encode(self)].concat();
         let fresh = path.with_extension("new");
         let mut file = File::create(&fresh)?;
         file.write_all(&[&body[..], &crc32fast::hash(&body).to_le_bytes()].concat())?;

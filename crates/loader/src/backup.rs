@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
-use model::FullName;
+use model::{FullName, format::Format};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -17,13 +17,12 @@ use crate::{
 
 pub const MANIFEST: &str = "manifest.json";
 
-/// It goes up when an older program could misread a backup.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: Format = Format::new("backup", include_str!("../../../compatibility/backup.versions"));
 
 /// A folder without one is no backup.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
-    pub format: u32,
+    pub format: u16,
     pub taken_at: String,
     /// Statements, each list in an order that works.
     pub schemas: Vec<String>,
@@ -79,7 +78,7 @@ impl Backup {
         let all_rows = connection.value("SELECT coalesce(sum(rows), 0) FROM shardline.tables").await?.parse()?;
         let progress = row_bar(String::new(), Some(all_rows));
         let (schemas, tables, views) = Default::default();
-        let mut manifest = Manifest { format: FORMAT, taken_at, schemas, tables, views };
+        let mut manifest = Manifest { format: FORMAT.version, taken_at, schemas, tables, views };
         for [kind, schema, name, statement] in definitions {
             match kind.as_str() {
                 "schema" => manifest.schemas.push(statement),

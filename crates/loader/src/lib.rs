@@ -17,7 +17,7 @@ mod store;
 
 use std::time::Duration;
 
-pub use backup::Backup;
+pub use backup::{Backup, FORMAT as BACKUP_FORMAT};
 pub use export::Export;
 use indicatif::{ProgressBar, ProgressStyle};
 pub use load::Load;

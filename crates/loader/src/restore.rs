@@ -55,9 +55,10 @@ async fn manifest(root: &Location) -> Result<Manifest> {
     let unread = || format!("cannot read {}", file.location);
     let json: serde_json::Value = serde_json::from_slice(&file.range(0..file.bytes).await?).with_context(unread)?;
     ensure!(
-        json["format"] == FORMAT,
-        "{root} is a backup of format {}, and this version reads {FORMAT}",
-        json["format"]
+        json["format"] == FORMAT.version,
+        "{root} is a backup of format {}, and this version reads {}",
+        json["format"],
+        FORMAT.version
     );
     serde_json::from_value(json).with_context(unread)
 }

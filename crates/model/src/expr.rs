@@ -45,8 +45,20 @@ pub enum Function {
     Negate,
     /// The first argument, or an error if the second, a count of rows, is above one.
     OnlyRow,
-    /// Any other function, by its place in the `expression` crate's list.
-    Builtin(u16),
+    /// Any other function. The `expression` crate has them all.
+    Builtin(FunctionId),
+}
+
+/// A hash of a function's name and the types of its parameters. So it means the same in every build that has the
+/// function, whatever other functions that has, and nothing in one that lacks it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FunctionId([u8; 3]);
+
+impl FunctionId {
+    pub fn of(signature: &str) -> Self {
+        let [first, second, third, ..] = xxhash_rust::xxh3::xxh3_64(signature.as_bytes()).to_le_bytes();
+        Self([first, second, third])
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 
 mod error;
 mod expr;
+pub mod format;
 pub mod hash;
 mod ids;
 pub mod interrupt;
@@ -18,7 +19,7 @@ mod types;
 mod value;
 
 pub use error::{Error, Result, SqlState};
-pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, SortKey};
+pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, FunctionId, SortKey};
 pub use ids::{AttemptId, ExchangeId, HeldId, NodeId, QueryId, ShardId, TableId, Version};
 pub use right::Right;
 pub use row_id::{RowId, RowIds, SegmentKind};

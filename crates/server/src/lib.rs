@@ -16,4 +16,4 @@ pub use model::Error;
 pub use node::{ClientThreads, Config, Node, assemble};
 pub use shards::Policy;
 pub use tls::Tls;
-pub use transport::Secret;
+pub use transport::{Secret, WIRE};

@@ -19,6 +19,7 @@ mod upkeep;
 use std::{any::Any, env, ffi::OsString, panic, path::PathBuf, process::ExitCode};
 
 use clap::{Args, Parser, Subcommand};
+use model::format::{CATALOG, SEGMENT};
 
 /// A distributed SQL engine that joins sharded tables while moving as few bytes as it can.
 #[derive(Parser)]
@@ -53,6 +54,8 @@ enum Command {
     Bench(bench::Arguments),
     /// Ask random queries of random tables, under every strategy, and check the answers against PostgreSQL
     Fuzz(fuzz::Arguments),
+    /// Print the versions of the formats that this build reads and writes, to plan an upgrade
+    Formats,
     /// What a node starts to answer queries on pg_catalog
     #[command(name = introspection::SUBCOMMAND, hide = true)]
     Clerk { memory_bytes: u64 },
@@ -95,6 +98,11 @@ fn run() -> ExitCode {
         Command::Secret { file } => security::new_secret(&file),
         Command::Admin(arguments) => arguments.run(),
         Command::Cluster(command) => cluster::run(command),
+        Command::Formats => {
+            let formats = [server::WIRE, CATALOG, SEGMENT, cluster::FORMAT, loader::BACKUP_FORMAT];
+            formats.iter().for_each(|format| println!("{} {}", format.name, format.version));
+            Ok(())
+        }
     });
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

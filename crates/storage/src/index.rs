@@ -5,7 +5,8 @@
 
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
-use model::{Result, Value};
+use bytes::Bytes;
+use model::{Result, Value, format::SEGMENT};
 use serde::{Deserialize, Serialize};
 use statistics::Range;
 
@@ -83,6 +84,18 @@ pub(crate) struct Extent {
     pub offset: u64,
     pub bytes: u32,
     pub checksum: u32,
+}
+
+impl Summary {
+    /// The segment's version comes first. The summary vouches for the file, so the version is that of the file too.
+    pub fn encode(&self) -> Bytes {
+        model::encode(&(u64::from(SEGMENT.version), self))
+    }
+
+    pub fn decode(bytes: &[u8], path: &Path) -> Result<Self> {
+        SEGMENT.check(Some(model::decode(bytes)?), path.display())?;
+        Ok(model::decode::<(u64, Self)>(bytes)?.1)
+    }
 }
 
 impl Index {

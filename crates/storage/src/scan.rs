@@ -142,7 +142,7 @@ impl Scanner {
                 vectors.push((position, file));
                 continue;
             }
-            let summary: Summary = model::decode(&file.summary)?;
+            let summary = Summary::decode(&file.summary, &file.path)?;
             let summarized = &summary.columns[..file.own_columns(summary.columns.len())];
             if request.may_match(|column| summarized.get(column).unwrap_or(&Bounds::UNKNOWN)) {
                 let (index, live) = (summary.index, Default::default());

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use model::{BATCH_ROWS, Error, Result, Table};
+use model::{BATCH_ROWS, Error, Result, Table, format::SEGMENT};
 use parquet::{
     basic::{Compression, Encoding as ParquetEncoding},
     column::{
@@ -11,7 +11,7 @@ use parquet::{
     },
     errors::ParquetError,
     file::{
-        metadata::ColumnChunkMetaData,
+        metadata::{ColumnChunkMetaData, KeyValue},
         properties::{WriterProperties, WriterVersion},
         writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite},
     },
@@ -134,7 +134,7 @@ impl SegmentWriter {
         for group in self.index.groups {
             columns.iter_mut().zip(group.chunks).for_each(|(bounds, chunk)| bounds.widen(chunk.bounds));
         }
-        let summary = model::encode(&Summary { index, groups, columns });
+        let summary = Summary { index, groups, columns }.encode();
         Ok(FinishedSegment { file: file.into_inner().map_err(from_parquet)?, rows: self.rows, summary })
     }
 
@@ -165,7 +165,9 @@ impl SegmentWriter {
 fn start_file(disk: &Disk, table: &Table) -> Result<SerializedFileWriter<NewFile>, ParquetError> {
     let fields = table.columns.iter().map(|column| parquet_type(&column.name, column.ty).map(Arc::new));
     let schema = ParquetType::group_type_builder("segment").with_fields(fields.collect::<Result<_, _>>()?).build()?;
-    let properties = WriterProperties::builder().set_writer_version(WriterVersion::PARQUET_2_0).build();
+    let version = KeyValue::new("shardline.format".into(), SEGMENT.version.to_string());
+    let properties = WriterProperties::builder().set_writer_version(WriterVersion::PARQUET_2_0);
+    let properties = properties.set_key_value_metadata(Some(vec![version])).build();
     let file = disk.create().map_err(|error| ParquetError::External(error.into()))?;
     SerializedFileWriter::new(file, Arc::new(schema), Arc::new(properties))
 }

@@ -143,7 +143,7 @@ impl Stored {
 
     /// Damages every page but those of one row group.
     fn damage_all_groups_but(&self, spared: usize) {
-        let summary: Summary = decode(&self.summary).unwrap();
+        let summary = Summary::decode(&self.summary, &self.path).unwrap();
         let index: Index = decode(&self.sound[summary.index.offset as usize..]).unwrap();
         let mut bytes = self.sound.to_vec();
         for (_, group) in index.groups.iter().enumerate().filter(|&(at, _)| at != spared) {
@@ -361,4 +361,17 @@ fn a_file_without_a_name_does_not_outlive_its_writer_or_a_crash() {
     assert_eq!((partial_files(), disk.list().unwrap()), (1, vec![]));
     Disk::open(dir.path().into()).unwrap();
     assert_eq!(partial_files(), 0);
+}
+
+#[tokio::test]
+async fn a_segment_says_its_version_and_another_version_is_refused_without_repair() {
+    let mut stored = Stored::new(&[Type::BigInt], 100, |_, row| Value::Int(row as i64)).await;
+    let reader = ParquetRecordBatchReaderBuilder::try_new(stored.sound.clone()).unwrap();
+    let label = &reader.metadata().file_metadata().key_value_metadata().unwrap()[0];
+    assert_eq!((&label.key[..], &label.value), ("shardline.format", &Some(format::SEGMENT.version.to_string())));
+
+    stored.summary = encode(&(9999_u64, "whatever a later build keeps here"));
+    let error = stored.scan(Expr::TRUE, &[0], 1).await.unwrap_err();
+    assert!(error.message.contains("version 9999 of the segment format"), "{error}");
+    assert_eq!((error.state, stored.repairs.load(Relaxed)), (SqlState::NOT_IN_PREREQUISITE_STATE, 0));
 }

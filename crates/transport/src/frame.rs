@@ -16,6 +16,7 @@ pub struct Frame {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
+#[repr(u8)]
 pub enum Kind {
     /// The payload is the service.
     Open,
@@ -46,6 +47,7 @@ const KINDS: [Kind; 13] = {
     [Open, Refuse, Part, Message, LastMessage, Finish, Stop, Window, PostPart, Post, Note, Ping, Pong]
 };
 const KIND_BITS: u32 = 4;
+const _: () = assert!(KINDS.len() < 1 << KIND_BITS, "the last kind is kept for refusing another version");
 
 /// How the peer broke the protocol.
 pub type Violation = &'static str;
@@ -101,8 +103,12 @@ fn read_varint(input: &mut &[u8]) -> Result<Option<u64>, Violation> {
 }
 
 /// Who dials whom. It shares a packet with the first frames and gets no answer: a node that is not meant hangs up.
+///
+/// Its layout never changes, since builds of all versions must be able to read it: see `version`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Hello {
+    /// Of the wire format. It has 15 bits: the second byte, and the last byte's upper seven.
+    pub version: u16,
     /// The cluster's id, folded. It means nothing if `from` is unidentified.
     pub cluster: u64,
     pub from: NodeId,
@@ -110,25 +116,36 @@ pub struct Hello {
     pub urgent: bool,
 }
 
-/// Our mark, and the version of this protocol.
-const MAGIC: [u8; 2] = [0xd5, 1];
+const MARK: u8 = 0xd5;
 
 impl Hello {
     pub const BYTES: usize = 19;
 
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.put_slice(&MAGIC);
+        let [low, high] = self.version.to_le_bytes();
+        out.put_slice(&[MARK, low]);
         out.put_u64(self.cluster);
         out.put_u32(self.from.0);
         out.put_u32(self.to.0);
-        out.put_u8(self.urgent.into());
+        out.put_u8(high << 1 | u8::from(self.urgent));
     }
 
     pub fn read(bytes: &[u8; Self::BYTES]) -> Option<Self> {
-        let mut rest = bytes.strip_prefix(&MAGIC)?;
+        let mut rest = bytes.strip_prefix(&[MARK])?;
+        let low = rest.get_u8();
         let (cluster, from, to) = (rest.get_u64(), NodeId(rest.get_u32()), NodeId(rest.get_u32()));
-        Some(Self { cluster, from, to, urgent: rest.get_u8() != 0 })
+        let last = rest.get_u8();
+        Some(Self { version: u16::from_le_bytes([low, last >> 1]), cluster, from, to, urgent: last & 1 != 0 })
     }
+}
+
+/// A hello and a frame of each kind, for the test that notices when the wire format changes.
+#[doc(hidden)]
+pub fn sample_frames() -> Vec<u8> {
+    let mut bytes = MAX_PAYLOAD_BYTES.to_be_bytes().to_vec();
+    Hello { version: 300, cluster: 1, from: NodeId(2), to: NodeId(3), urgent: true }.write(&mut bytes);
+    KINDS.into_iter().for_each(|kind| Frame::new(kind, 1000, vec![7; 200].into()).write(&mut bytes));
+    bytes
 }
 
 #[cfg(test)]

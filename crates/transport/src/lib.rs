@@ -24,9 +24,11 @@ mod stall;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod version;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use doubt::Doubts;
+pub use frame::sample_frames;
 pub use lobby::{Lobby, Place, accept};
 pub use node::Transport;
 pub use pipe::Pipe;
@@ -34,6 +36,7 @@ pub use post::{Link, MAX_POST_BYTES, PostHandler, Watch};
 pub use proof::Secret;
 pub use stall::{Carrier, Delivery, Stalls};
 pub use tls::crypto_provider;
+pub use version::WIRE;
 
 use model::NodeId;
 
@@ -42,6 +45,7 @@ pub const UNIDENTIFIED: NodeId = NodeId(u32::MAX);
 
 /// Who answers a channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[repr(u8)]
 pub enum Service {
     /// Has its own connection, so that no data is ever queued in front of it.
     Raft,

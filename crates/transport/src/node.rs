@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Channel, Doubts, Link, PostHandler, Secret, Service, Stalls, UNIDENTIFIED,
+    Channel, Doubts, Link, PostHandler, Secret, Service, Stalls, UNIDENTIFIED, WIRE,
     connection::Connection,
     frame::{Frame, Hello, Kind},
     socket,
@@ -253,7 +253,7 @@ impl Node {
         };
         // A call to an address names no node, so that a node of another cluster can answer that it is one.
         let from = if connection.peer == UNIDENTIFIED { UNIDENTIFIED } else { state.me };
-        let hello = Hello { cluster: state.cluster, from, to, urgent: connection.urgent };
+        let hello = Hello { version: WIRE.version, cluster: state.cluster, from, to, urgent: connection.urgent };
         state.all.push(connection.clone());
         (self.dialer)(&self.io, address, hello, connection.clone());
         true

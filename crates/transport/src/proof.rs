@@ -72,7 +72,10 @@ impl Secret {
         hello.write(&mut said);
         stream.write_all(&said).await?;
         let answer: [u8; 1 + NONCE_BYTES + TAG_BYTES] = read(&mut stream).await.map_err(|error| {
-            io::Error::new(error.kind(), format!("it hung up, perhaps because it was given no secret ({error})"))
+            io::Error::new(
+                error.kind(),
+                format!("it hung up, perhaps because it was given no secret or is of an early build ({error})"),
+            )
         })?;
         let (answer, theirs) = answer.split_at(1 + NONCE_BYTES);
         said.extend([answer, &place(address)].concat());
@@ -96,7 +99,7 @@ impl Secret {
         let (their_nonce, hello): ([u8; NONCE_BYTES], _) = (read(&mut stream).await?, read(&mut stream).await?);
         let answer = [&[u8::from(self.wishes_tls)][..], &nonce()?].concat();
         let mut said = [&[mark][..], &their_nonce, &hello, &answer, &place(stream.local_addr()?)].concat();
-        let hello = Hello::read(&hello).ok_or_else(|| io::Error::other("it is of another version"))?;
+        let hello = Hello::read(&hello).ok_or_else(|| io::Error::other("it is no node"))?;
         stream.write_all(&[&answer[..], &self.tag(ACCEPTOR, &said)].concat()).await?;
         self.check(DIALER, &said, &read::<TAG_BYTES>(&mut stream).await?)?;
         if !self.wishes_tls && mark == MARK {

@@ -21,7 +21,8 @@ use crate::{
     frame::{Frame, Hello, Kind},
 };
 
-const HELLO: Hello = Hello { cluster: 0, from: UNIDENTIFIED, to: UNIDENTIFIED, urgent: false };
+const HELLO: Hello =
+    Hello { version: crate::WIRE.version, cluster: 0, from: UNIDENTIFIED, to: UNIDENTIFIED, urgent: false };
 
 /// A node that echoes calls, and counts them.
 struct Echo {

@@ -15,12 +15,13 @@ use tokio::{
 };
 
 use crate::{
-    Lobby, Secret,
+    Lobby, Secret, WIRE,
     connection::{Connection, Output},
     frame::Hello,
     node::Node,
     proof::Proven,
     tls::{RECORD_BYTES, Seal},
+    version::OtherVersion,
 };
 
 /// Every node of a large cluster may dial in the same millisecond, and a dropped attempt waits a second.
@@ -79,6 +80,10 @@ async fn greet(mut stream: TcpStream, node: Weak<Node>) -> Option<(Arc<Connectio
             (Hello::read(&hello)?, Proven { stream, seal: None, unsent: Vec::new() })
         }
     };
+    if hello.version != WIRE.version {
+        OtherVersion(hello.version).refuse(proven).await.ok();
+        return None;
+    }
     Some((node.upgrade()?.admit(hello)?, proven))
 }
 
@@ -100,6 +105,9 @@ pub async fn dial(address: SocketAddr, hello: Hello, connection: Arc<Connection>
         pump(proven, &connection, hello.to == crate::UNIDENTIFIED).await
     };
     let Err(error) = dialing.await;
+    if let Some(version) = error.get_ref().and_then(|error| error.downcast_ref::<OtherVersion>()) {
+        version.log(address);
+    }
     connection.break_off(error);
 }
 
@@ -200,7 +208,11 @@ fn take_in(
         let count = read(&mut buffer[partial.len()..])?;
         if count > 0 {
             buffer[..partial.len()].copy_from_slice(partial);
-            *partial = connection.receive(&buffer[..partial.len() + count]).map_err(io::Error::other)?.to_vec();
+            let input = &buffer[..partial.len() + count];
+            let explain = |violation| {
+                OtherVersion::in_refusal(input).map_or_else(|| io::Error::other(violation), io::Error::other)
+            };
+            *partial = connection.receive(input).map_err(explain)?.to_vec();
         }
         Ok(())
     })

@@ -14,6 +14,7 @@ pub struct FrozenRows(pub redb::ReadOnlyTable<Raw, Raw>);
 
 /// The first byte of a key. The numbers that follow it are given with each.
 #[derive(Clone, Copy)]
+#[repr(u8)]
 pub enum Space {
     /// How far Raft's log has been applied.
     Applied = 0,

@@ -1,4 +1,4 @@
-//! The list of functions. A plan names one by its place in the list.
+//! The list of functions. A plan names one by a hash of its signature, so their order means nothing.
 //!
 //! Most are one line: `total!` or `fallible!` with names, the kinds of the arguments and of the result, and what to
 //! do for one row. A row with a NULL argument gives NULL.
@@ -13,8 +13,10 @@ mod polymorphic;
 mod text;
 mod time;
 
+use std::{collections::HashMap, sync::LazyLock};
+
 use arrow::array::ArrayRef;
-use model::{Expr, Function, Result, Type};
+use model::{Error, Expr, Function, FunctionId, Result, SqlState, Type};
 
 pub use self::polymorphic::key_bucket;
 use crate::run::Call;
@@ -43,6 +45,15 @@ pub struct Builtin {
 impl Builtin {
     pub fn name(&self) -> &'static str {
         self.names.split(' ').next().unwrap_or_default()
+    }
+
+    /// Such as `lpad(text, integer)`.
+    fn signature(&self) -> String {
+        format!("{}({})", self.name(), self.params.iter().map(Type::to_string).collect::<Vec<_>>().join(", "))
+    }
+
+    pub fn id(&self) -> FunctionId {
+        FunctionId::of(&self.signature())
     }
 
     pub fn takes_zone(&self) -> bool {
@@ -75,24 +86,46 @@ impl Builtin {
     }
 }
 
-/// The high byte of an id says which list, and the low byte where in it.
-pub fn get(id: u16) -> &'static Builtin {
-    &LISTS[usize::from(id >> 8)][usize::from(id & 255)]
+static BY_ID: LazyLock<HashMap<FunctionId, &Builtin>> = LazyLock::new(|| {
+    let mut by_id = HashMap::new();
+    for builtin in LISTS.into_iter().flatten() {
+        if let Some(other) = by_id.insert(builtin.id(), builtin) {
+            panic!("{} and {} have the same id: give one another first name", builtin.signature(), other.signature());
+        }
+    }
+    by_id
+});
+
+/// Stands for a function in a plan from a build that has more of them.
+static UNKNOWN: Builtin = Builtin::new("unknown", &[], |_| {
+    Err(Error::new(SqlState::UNDEFINED_FUNCTION, "the query calls a function that a node's build lacks")
+        .with_hint("Run the same build on all nodes."))
+})
+.failing(|_| true)
+.seeing_nulls()
+.volatile();
+
+pub fn get(id: FunctionId) -> &'static Builtin {
+    BY_ID.get(&id).copied().unwrap_or(&UNKNOWN)
 }
 
-fn named_in(list: usize, name: &str) -> impl Iterator<Item = (u16, &'static Builtin)> {
-    let named = move |(_, builtin): &(u16, &Builtin)| builtin.names.split(' ').any(|known| known == name);
-    ((list as u16) << 8..).zip(LISTS[list]).filter(named)
+/// Of every function that a plan can name.
+pub fn function_signatures() -> impl Iterator<Item = String> {
+    BY_ID.values().map(|builtin| builtin.signature())
 }
 
-pub fn overloads(name: &str) -> impl Iterator<Item = (u16, &'static Builtin)> {
+fn named_in(list: usize, name: &str) -> impl Iterator<Item = &'static Builtin> {
+    LISTS[list].iter().filter(move |builtin| builtin.names.split(' ').any(|known| known == name))
+}
+
+pub fn overloads(name: &str) -> impl Iterator<Item = &'static Builtin> {
     (0..LISTS.len() - 1).flat_map(|list| named_in(list, name))
 }
 
 /// A call of a function whose arguments the caller has typed itself.
 pub fn special(name: &str, args: Vec<Expr>, ty: Type) -> Expr {
-    let (id, _) = named_in(LISTS.len() - 1, name).next().expect("typing asks only for functions that exist");
-    Expr::call(Function::Builtin(id), args, ty)
+    let builtin = named_in(LISTS.len() - 1, name).next().expect("typing asks only for functions that exist");
+    Expr::call(Function::Builtin(builtin.id()), args, ty)
 }
 
 pub fn is_operator(name: &str) -> bool {
@@ -130,3 +163,21 @@ macro_rules! total {
 }
 
 use {fallible, total};
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::evaluate_constant;
+
+    fn call(signature: &str) -> Result<model::Value> {
+        let text = Expr::Literal(model::Value::Text("Ab".into()), Type::Text);
+        evaluate_constant(&Expr::call(Function::Builtin(FunctionId::of(signature)), [text], Type::Text))
+    }
+
+    #[test]
+    fn a_function_is_found_by_its_signature_alone_and_an_unknown_one_is_an_error() {
+        assert_eq!(call("upper(text)"), Ok(model::Value::Text("AB".into())));
+        assert_eq!(call("lower(text)"), Ok(model::Value::Text("ab".into())));
+        assert_eq!(call("of_a_later_build(text)").unwrap_err().state, SqlState::UNDEFINED_FUNCTION);
+    }
+}

@@ -21,12 +21,12 @@ const INTERNAL_ENDS: &str =
 pub fn resolve(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
     let types: Vec<_> = args.iter().map(Expr::ty).collect();
     let mut candidates: Vec<_> = builtins::overloads(name)
-        .filter_map(|(id, builtin)| Some((fitness(name, builtin.visible_params(), &types)?, id, builtin)))
+        .filter_map(|builtin| Some((fitness(name, builtin.visible_params(), &types)?, builtin)))
         .collect();
     candidates.sort_by_key(|&(fitness, ..)| fitness);
     match candidates[..] {
         [.., (second, ..), (best, ..)] if second == best => Err(ambiguous(name, &types)),
-        [.., (_, id, builtin)] => bind(id, builtin, args, environment),
+        [.., (_, builtin)] => bind(builtin, args, environment),
         [] if is_lacking(name) => Err(Error::unsupported(signature(name, &types))),
         [] if name == "~~" && types.contains(&Type::Bytea) => Err(Error::unsupported("LIKE on bytea")),
         [] => Err(undefined(name, &types)),
@@ -70,7 +70,7 @@ fn fitness(name: &str, params: &[Type], args: &[Type]) -> Option<[usize; 5]> {
     ])
 }
 
-fn bind(id: u16, builtin: &Builtin, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
+fn bind(builtin: &Builtin, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
     let pass = |(arg, &param): (Expr, &Type)| match param {
         Type::Numeric(_) => numeric::own(arg, environment),
         Type::Text if is_text(arg.ty()) => Ok(arg),
@@ -81,5 +81,5 @@ fn bind(id: u16, builtin: &Builtin, args: Vec<Expr>, environment: &Environment) 
         args.push(text(environment.time_zone));
     }
     let ty = (builtin.returns)(&args);
-    Ok(Expr::call(Function::Builtin(id), args, ty))
+    Ok(Expr::call(Function::Builtin(builtin.id()), args, ty))
 }

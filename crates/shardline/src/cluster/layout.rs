@@ -7,15 +7,19 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use model::format::Format;
 use serde::{Deserialize, Serialize};
 
 use super::ports;
 use crate::{
     machine,
+    node::explained,
     security::{self, Encryption, FIRST_ADMIN},
     size::Size,
     upkeep::Upkeep,
 };
+
+pub const FORMAT: Format = Format::new("launcher", include_str!("../../../../compatibility/launcher.versions"));
 
 /// The default budget stays between these. The lower one is what a node is designed to work well in.
 const DEFAULT_MEMORY_MIB: (usize, usize) = (128, 8192);
@@ -26,16 +30,14 @@ const PASSWORD_FILE: &str = "pgpass";
 /// What `cluster.json` holds. Scripts rely on each node's `name`, `pid`, `dsn` and `data`.
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
+    format: u16,
     pub nodes: Vec<Member>,
     #[serde(rename = "memory_bytes")]
     pub memory: Size,
     pub threads: usize,
-    #[serde(default)]
     pub upkeep: Upkeep,
-    #[serde(default)]
     pub encryption: Encryption,
     /// Of the admin that the launcher made. It is in every `dsn` too.
-    #[serde(default)]
     pub password: String,
     /// If given, the nodes take turns in this many failure domains. Otherwise they are all in the machine's.
     pub domains: Option<NonZeroUsize>,
@@ -72,6 +74,7 @@ impl Layout {
     pub fn new(nodes: usize, port: u16) -> Self {
         let share_mib = (machine::memory().0 / 2 / nodes) >> 20;
         Self {
+            format: FORMAT.version,
             nodes: Vec::new(),
             memory: Size(share_mib.clamp(DEFAULT_MEMORY_MIB.0, DEFAULT_MEMORY_MIB.1) << 20),
             threads: machine::cores().div_ceil(nodes),
@@ -166,10 +169,13 @@ impl Directory {
 
     pub fn read(&self) -> Result<Option<Layout>> {
         let file = self.path.join("cluster.json");
-        let mut layout: Layout = match fs::read(&file) {
+        let damaged = || format!("{} is damaged", file.display());
+        let json: serde_json::Value = match fs::read(&file) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            text => serde_json::from_slice(&text?).with_context(|| format!("{} is damaged", file.display()))?,
+            text => serde_json::from_slice(&text?).with_context(damaged)?,
         };
+        FORMAT.check(json["format"].as_u64(), file.display()).map_err(explained)?;
+        let mut layout: Layout = serde_json::from_value(json).with_context(damaged)?;
         // The directory may have been moved or copied, and a copy must not run on the original's data.
         for node in &mut layout.nodes {
             (node.data, node.log) = (self.path.join(&node.name), self.path.join(format!("{}.log", node.name)));

@@ -16,7 +16,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use futures::FutureExt;
 use layout::Directory;
-pub use layout::Layout;
+pub use layout::{FORMAT, Layout};
 use process::Started;
 use tokio::signal::unix::{SignalKind, signal};
 

@@ -1,0 +1,150 @@
+//! Encodings that are written by hand have no declaration to read. Each is described by what it makes of fixed rows.
+
+use std::{io::Read, sync::Arc};
+
+use arrow::array::RecordBatch;
+use futures::{StreamExt, TryStreamExt, stream};
+use model::{
+    Aggregate, AggregateCall, Column, ColumnId, Distribution, Float, FullName, Table, TableColumn, TableId, Type,
+    Value,
+    hash::{key_hashes, range_of, remix},
+    plan::{Aggregation, Operator, Plan},
+    schema_of,
+};
+use statistics::Collector;
+use storage::{Disk, SegmentWriter};
+
+use crate::digest;
+
+/// Each type that has an Arrow form of its own. `value` does not compile until a new type has been considered.
+const TYPES: [Type; 15] = [
+    Type::Boolean,
+    Type::SmallInt,
+    Type::Integer,
+    Type::BigInt,
+    Type::numeric(12, 2),
+    Type::numeric(38, 4),
+    Type::Real,
+    Type::Double,
+    Type::Text,
+    Type::Bytea,
+    Type::Date,
+    Type::Timestamp,
+    Type::TimestampTz,
+    Type::Interval,
+    Type::Uuid,
+];
+
+/// Encoders choose their method by the data. These reach each: constant, random, skewed, stepped, rising and extreme.
+const SHAPES: [fn(u64, i64) -> i64; 7] = [
+    |_, _| 42,
+    |random, _| random as i64,
+    |random, _| (random >> (random % 64)) as i64,
+    |random, _| random.trailing_zeros().into(),
+    |random, _| (random % 50) as i64 * 1000 - 7,
+    |random, row| row * 9 + (random % 9) as i64,
+    |random, _| [i64::MIN, i64::MAX, 0, -1][random as usize % 4],
+];
+
+fn value(ty: Type, number: i64) -> Value {
+    match ty {
+        Type::Boolean => Value::Boolean(number % 7 == 3),
+        Type::SmallInt => Value::Int((number as i16).into()),
+        Type::Integer | Type::Date => Value::Int((number as i32).into()),
+        Type::BigInt | Type::Timestamp | Type::TimestampTz => Value::Int(number),
+        Type::Numeric(numeric) => Value::Numeric(i128::from(number).pow(2) % 10_i128.pow(numeric.precision.into())),
+        Type::Real | Type::Double => Value::Float(Float(number as f64 / 4.0)),
+        Type::Text | Type::Varchar(_) | Type::Unknown => Value::Text(format!("é{number}").repeat(number as usize % 3)),
+        Type::Bytea => Value::Bytes(number.to_le_bytes()[..number as usize % 9].into()),
+        Type::Uuid => Value::Bytes([number.to_le_bytes(), number.to_be_bytes()].concat()),
+        Type::Interval => Value::Interval { months: number as i32, days: (number >> 8) as i32, nanos: number },
+    }
+}
+
+/// Short and long batches with no, few and many NULLs. Each has a column of each shape.
+fn batches(ty: Type) -> impl Iterator<Item = RecordBatch> {
+    [(1, 0), (30, 50), (3000, 0), (3000, 2), (3000, 98)].into_iter().map(move |(rows, null_percent)| {
+        let column = |shape: fn(u64, i64) -> i64| {
+            let is_null = |row| remix(row, 1) % 100 < null_percent;
+            let at = |row| if is_null(row) { Value::Null } else { value(ty, shape(remix(row, 2), row as i64)) };
+            Value::to_array(ty, &Vec::from_iter((0..rows).map(at)))
+        };
+        RecordBatch::try_new(schema_of([ty; SHAPES.len()]), SHAPES.map(column).into()).unwrap()
+    })
+}
+
+/// A line for each type, so that a diff shows which of them changed.
+fn by_type(name: &str, encode: impl Fn(Type, &RecordBatch) -> Vec<u8>) -> String {
+    let line = |ty: Type| {
+        let bytes: Vec<_> = batches(ty).flat_map(|batch| encode(ty, &batch)).collect();
+        format!("{name} of {}: {} bytes, digest {}\n", ty.arrow(), bytes.len(), digest(&bytes))
+    };
+    TYPES.map(line).concat()
+}
+
+pub fn key_hash() -> String {
+    by_type("key hashes", |_, batch| {
+        let hashes = key_hashes(batch.columns(), batch.num_rows()).into_iter();
+        hashes.flat_map(|hash| [hash, remix(hash, 7), range_of(hash, 1000) as u64]).flat_map(u64::to_be_bytes).collect()
+    })
+}
+
+pub fn statistics() -> String {
+    by_type("statistics", |ty, batch| {
+        let mut collector = Collector::new([ty; SHAPES.len()], 1);
+        collector.add(batch);
+        model::encode(&collector).into()
+    })
+}
+
+/// Parquet's footer is left out. Only other programs read it, and it names the version of the library.
+pub fn segments() -> String {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = Disk::open(dir.path().join("segments")).unwrap();
+    by_type("segments", |ty, batch| {
+        let column = |at| TableColumn { name: format!("c{at}"), ty, not_null: false };
+        let columns = (0..SHAPES.len()).map(column).collect();
+        let table = Table::new(TableId(1), FullName::public("t"), columns, Distribution::Replicated);
+        let (mut writer, mut file) = (SegmentWriter::new(disk.clone(), Arc::new(table)), Vec::new());
+        writer.push(batch).unwrap();
+        let segment = writer.finish().unwrap();
+        segment.file.reader().unwrap().read_to_end(&mut file).unwrap();
+        let footer_bytes = 8 + u32::from_le_bytes(*file[file.len() - 8..].first_chunk().unwrap()) as usize;
+        // The summary starts with the version, which would make each new version look like a further change.
+        let version_bytes = model::encode(&model::format::SEGMENT.version).len();
+        [&file[..file.len() - footer_bytes], &segment.summary[version_bytes..]].concat()
+    })
+}
+
+pub fn exchanges() -> String {
+    by_type("exchanged rows", |_, batch| exchange::encode(batch).into())
+}
+
+/// Of the partial aggregates, only the moments of a variance are not ordinary values.
+#[tokio::main(flavor = "current_thread")]
+pub async fn partial_aggregates() -> String {
+    let [value, moments] = [(1, Type::Double), (2, Type::Bytea)].map(|(id, ty)| Column { id: ColumnId(id), ty });
+    let call = AggregateCall { function: Aggregate::Moments, args: vec![value], order: Vec::new(), output: moments };
+    let input = Plan { operator: Operator::Input, inputs: Vec::new(), columns: vec![value] };
+    let operator = Operator::Aggregate(Aggregation { keys: Vec::new(), calls: vec![call], partial: true });
+    let plan = Plan { operator, inputs: vec![input], columns: vec![moments] };
+
+    let dir = tempfile::tempdir().unwrap();
+    let account = memory::Governor::new(64 << 20, dir.path().join("spill")).unwrap().account();
+    let values = Value::to_array(Type::Double, &[1.0, 2.0, 6.0].map(|number| Value::Float(Float(number))));
+    let rows = stream::iter([Ok(RecordBatch::try_new(schema_of([Type::Double]), vec![values]).unwrap())]).boxed();
+    let mut lanes = operators::run(&plan, vec![vec![rows]], &operators::Context { account, lanes: 1 }).unwrap();
+    let batch = lanes[0].try_next().await.unwrap().unwrap();
+    format!("moments of 1, 2 and 6: {:?}\n", Value::from_array(batch.column(0), 0))
+}
+
+pub fn frames() -> String {
+    format!("frames: digest {}\n", digest(&transport::sample_frames()))
+}
+
+pub fn functions() -> String {
+    let line = |signature: String| format!("function {signature}: {:?}\n", model::FunctionId::of(&signature));
+    let mut lines: Vec<_> = expression::function_signatures().map(line).collect();
+    lines.sort();
+    lines.concat()
+}
