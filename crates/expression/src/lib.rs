@@ -25,7 +25,7 @@ mod run;
 mod tests;
 mod typing;
 
-pub use builtins::{function_signatures, key_bucket};
+pub use builtins::{function_signatures, key_bucket, signatures};
 pub use display::display;
 pub use environment::{Environment, TimeZone};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};

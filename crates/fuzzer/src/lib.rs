@@ -5,10 +5,13 @@
 //! A seed decides a `world` of tables and the queries that `generate` writes for it. Every query has exactly one right
 //! answer, so `answer` compares without any tolerance. `run` asks each query under several plans, and `shrink` turns
 //! a failure into a small sqllogictest file.
+//!
+//! `hostile` is a second fuzzer, which checks what statements cost a node and not what they answer.
 
 mod answer;
 mod dice;
 mod generate;
+pub mod hostile;
 mod postgres;
 mod run;
 mod shrink;

@@ -3,12 +3,13 @@
 use std::{fs, num::NonZeroUsize, path::PathBuf, time::Instant};
 
 use anyhow::{Context, Result, ensure};
-use clap::Args;
+use clap::{Args, Subcommand};
 use futures::future::{join_all, try_join_all};
 use fuzzer::{Campaign, PrivatePostgres, QUERIES_PER_SEED};
 
 use crate::{
     cluster::{self, Layout, Up},
+    hostile,
     node::budget,
     size::Size,
 };
@@ -17,7 +18,11 @@ use crate::{
 const MAX_REFUSED_SHARE: f64 = 0.02;
 
 #[derive(Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Arguments {
+    #[command(subcommand)]
+    mode: Option<Mode>,
+
     #[arg(long, default_value_t = 10_000)]
     queries: u64,
     /// The first seed. Each seed has its own tables and some hundred queries [default: a fresh one]
@@ -51,8 +56,17 @@ pub struct Arguments {
     set: Vec<String>,
 }
 
+#[derive(Subcommand)]
+enum Mode {
+    /// Send functions, statements and messages of extreme sizes, and check that nodes keep their budget and stop when told
+    Hostile(hostile::Arguments),
+}
+
 #[tokio::main]
 pub async fn run(arguments: Arguments) -> Result<()> {
+    if let Some(Mode::Hostile(arguments)) = arguments.mode {
+        return hostile::run(arguments).await;
+    }
     let private = arguments.postgres.is_none().then(PrivatePostgres::start).transpose()?;
     let campaign = Campaign {
         postgres: private.as_ref().map(PrivatePostgres::dsn).or(arguments.postgres.clone()).unwrap_or_default(),

@@ -7,6 +7,7 @@ mod bench;
 mod cluster;
 mod demo;
 mod fuzz;
+mod hostile;
 mod logging;
 mod machine;
 mod node;

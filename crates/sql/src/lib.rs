@@ -14,7 +14,7 @@ mod statement;
 #[cfg(test)]
 mod tests;
 
-pub use bind::{bind, column_name, definition};
+pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
 pub use parse::{Parsed, identifier, memory_needed, names_in_list, parse, quote_name, sql_type};

@@ -128,6 +128,11 @@ pub fn special(name: &str, args: Vec<Expr>, ty: Type) -> Expr {
     Expr::call(Function::Builtin(builtin.id()), args, ty)
 }
 
+/// Every function and operator, by its first name. One that takes arguments of any type lists no parameters.
+pub fn signatures() -> impl Iterator<Item = (&'static str, &'static [Type])> {
+    LISTS.into_iter().flatten().map(|builtin| (builtin.name(), builtin.visible_params()))
+}
+
 pub fn is_operator(name: &str) -> bool {
     name.starts_with(|c: char| c.is_ascii_punctuation() && c != '_')
 }

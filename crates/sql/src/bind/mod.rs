@@ -29,12 +29,14 @@ mod writes;
 
 use std::{collections::HashMap, sync::Arc};
 
+pub use aggregate::NAMES as AGGREGATES;
 pub use definition::definition;
 use expression::Environment;
 use model::{
     Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SortKey, SqlState, View, ViewSource, logical::Logical,
 };
 pub use naming::column_name;
+pub use window::NAMES as WINDOW_FUNCTIONS;
 
 use crate::{
     Bound, Parameters, Parsed, Schema,
