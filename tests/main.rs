@@ -17,6 +17,7 @@ mod files;
 mod gauge;
 mod harness;
 mod hostile;
+mod large_catalog;
 mod launcher;
 mod memory;
 mod monitoring;

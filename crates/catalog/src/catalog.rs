@@ -1,7 +1,7 @@
 use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use model::{Error, NodeId, Result, ShardId, SqlState, TableId, Version};
+use model::{Error, NodeId, Result, ShardId, SqlState, Table, TableId, Version};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use transport::Transport;
@@ -12,7 +12,12 @@ use crate::{
     protocol::{Pinned, Request, Writes},
     segment::ManifestId,
     slot::{Class, Loan, Slot, SlotLimits},
-    state::{Command, parts},
+    state::{
+        Command,
+        objects::{self, ObjectKey},
+        parts,
+        rows::Rows,
+    },
 };
 
 /// A node's handle on the catalog. A call that needs the voters fails after 20 seconds without a majority of them.
@@ -144,10 +149,9 @@ impl Catalog {
     }
 
     /// In the order of their ids. For a replicated table it is all of them, whatever `shard` is. Only a shard that has
-    /// no copy on this node costs a call, or a snapshot since which hundreds of the shard's segments have been replaced.
-    pub async fn segments(&self, snapshot: &Snapshot, table: TableId, shard: ShardId) -> Result<Vec<Segment>> {
-        let version = snapshot.version();
-        let manifest = snapshot.manifest(table, shard)?;
+    /// no copy on this node costs a call. `table` must be one of the snapshot's.
+    pub async fn segments(&self, snapshot: &Snapshot, table: &Table, shard: ShardId) -> Result<Vec<Segment>> {
+        let (version, manifest, table) = (snapshot.version(), ManifestId::of(table, shard), table.id);
         if manifest != ManifestId::Replicated && snapshot.shard(shard).is_none() {
             return Err(Error::internal(format!("version {version} has no shard {shard}")));
         }
@@ -156,12 +160,29 @@ impl Catalog {
             self.node.follower.reach(version).await?;
             let followed = self.node.follower.replica.lock().segments(version, manifest, table)?;
             segments = match followed {
-                Some(segments) => segments,
+                Some(read) => read(),
                 None => self.node.client.ask(Request::Segments { version, manifest, table }).await?,
             };
         }
         snapshot.amend(table, manifest, &mut segments);
         Ok(segments)
+    }
+
+    /// Makes `snapshot.stats(table)` give what is published. That costs a call only on a node that has started, or fallen
+    /// far behind, while the catalog had more statistics than the feed carries at once; and then only the first time.
+    pub async fn fetch_statistics(&self, snapshot: &Snapshot, table: TableId) -> Result<()> {
+        let Some(store) = snapshot.lacking_stats(table).cloned() else { return Ok(()) };
+        let Some(published) = snapshot.stats_version(table) else { return Ok(()) };
+        let Some(statistics) = self.node.client.ask(Request::Statistics { version: published, table }).await? else {
+            return Ok(());
+        };
+        let keep = move |rows: &mut Rows| match objects::entry(rows, &ObjectKey::Statistics(table), published)? {
+            // Otherwise the feed has brought later ones meanwhile.
+            Some((_, made, _)) if made == published => objects::put_statistics(rows, table, &statistics),
+            _ => Ok(()),
+        };
+        store.write_aside(keep).await;
+        Ok(())
     }
 
     /// The deletion vectors that transactions committed after one version, at least up to another. Their files stay for
@@ -216,9 +237,19 @@ impl Catalog {
         self.at(Version(self.propose(Command::Move(steps)).await?)).await
     }
 
-    /// The latest segments of a shard that has a copy on this node, of all tables, for which `is_wanted` holds.
-    pub fn kept_segments(&self, shard: ShardId, is_wanted: impl Fn(&Segment) -> bool) -> Vec<Segment> {
-        self.node.follower.replica.lock().present(shard).filter(|segment| is_wanted(segment)).cloned().collect()
+    /// The latest segments of a shard that has a copy on this node, of all tables. They are read as they are taken.
+    pub fn kept_segments(&self, shard: ShardId) -> impl Iterator<Item = Segment> + use<> {
+        self.node.follower.replica.lock().present(shard)
+    }
+
+    /// Those of `kept_segments` that this node is not known to hold. The others cost no time.
+    pub fn unheld_segments(&self, shard: ShardId) -> impl Iterator<Item = Segment> + use<> {
+        self.node.follower.replica.lock().unheld(shard)
+    }
+
+    /// Those that have segments now, which may be later than `latest`.
+    pub fn replicated_tables(&self) -> impl Iterator<Item = TableId> + use<> {
+        self.node.follower.replica.lock().replicated_tables()
     }
 
     /// Of all copies that are new or lack segments, and all shards that are being split.
@@ -232,7 +263,7 @@ impl Catalog {
         self.node.follower.reach(version).await?;
         let mut replica = self.node.follower.replica.lock();
         replica.forget_below(horizon);
-        Ok(replica.needed(self.node.id, intents))
+        Ok(replica.needed(intents))
     }
 
     /// Nodes that have kept some node waiting in the last seconds. A pin's `down` may not list them yet.

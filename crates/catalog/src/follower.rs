@@ -2,7 +2,10 @@ use std::{convert::Infallible, sync::Arc};
 
 use model::{Result, Version};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Snapshot,
@@ -21,8 +24,8 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new() -> Self {
-        Self { replica: Mutex::default(), heard_of: watch::Sender::default(), reached: watch::Sender::default() }
+    pub fn new(replica: Replica) -> Self {
+        Self { replica: Mutex::new(replica), heard_of: watch::Sender::default(), reached: watch::Sender::default() }
     }
 
     /// The only task that pulls, so every update answers the replica's present position.
@@ -34,15 +37,37 @@ impl Follower {
                 let _ = heard_of.changed().await;
                 continue;
             }
-            let position = self.replica.lock().position();
-            match client.ask::<Update>(Request::Pull { position, through }).await {
-                Ok(update) => {
-                    self.replica.lock().apply(update);
+            match self.pull(client, through).await {
+                Ok(()) => {
                     let latest = self.latest();
                     directory.follow(&latest);
                     self.reached.send_replace(latest.version());
                 }
                 Err(error) => tracing::warn!("this node cannot catch up with catalog version {through}: {error}"),
+            }
+        }
+    }
+
+    /// Gets one update, in as many pieces as it takes. After an error, the next call goes on where this one stopped.
+    async fn pull(&self, client: &Client, through: Version) -> Result<()> {
+        let mut renewed = Instant::now();
+        loop {
+            let position = self.replica.lock().position();
+            let through = position.cursor.as_ref().map_or(through, |cursor| cursor.voter_version);
+            // Without a lease, an update that takes longer than the horizon lags would start over for ever.
+            if let Some(cursor) = position.cursor.as_ref().filter(|_| renewed.elapsed() >= timeouts::RENEW_LEASE_EVERY)
+            {
+                let renewal = Request::Renew { oldest_pin: Some(cursor.oldest_needed()), intents: Vec::new() };
+                let _ = timeout(timeouts::RENEW_LEASE_EVERY, client.ask::<()>(renewal)).await;
+                renewed = Instant::now();
+            }
+            let mut update: Update = client.ask(Request::Pull { position, through }).await?;
+            let is_last = update.cursor.is_none();
+            let (store, write) = self.replica.lock().begin(&mut update);
+            store.write_aside(write).await;
+            self.replica.lock().finish(update);
+            if is_last {
+                return Ok(());
             }
         }
     }

@@ -4,7 +4,8 @@
 //!
 //! Up to five nodes vote in a Raft group (`voter`), which runs the state machine (`state`). Every node, voters too,
 //! keeps a `replica` of the part that it needs, which its `follower` pulls from a voter, and reaches the leader through
-//! its `client`. `node` puts these together, and `Catalog` is the handle on it.
+//! its `client`. Both keep what grows with the tables on disk, in the same layout (`state::rows`).
+//! `node` puts these together, and `Catalog` is the handle on it.
 
 mod admission;
 mod catalog;

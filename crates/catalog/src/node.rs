@@ -22,6 +22,7 @@ use crate::{
     identity::Identity,
     member::Profile,
     protocol::{Answer, Request},
+    replica::Replica,
     voter::Seat,
 };
 
@@ -68,7 +69,7 @@ impl Node {
             client: Client::new(badge.node, transport.clone(), directory.clone()),
             transport,
             directory,
-            follower: Follower::new(),
+            follower: Follower::new(Replica::new(badge.node, dir.clone())),
             seat: Seat::new(dir.clone()),
             desk: Desk::new(),
             holdings: Mutex::default(),

@@ -53,6 +53,8 @@ pub enum Request {
     TimeLink(NodeId),
     /// To any node, for bytes that mean nothing.
     Ballast,
+    /// To any voter that has reached the version, for the table's newest statistics.
+    Statistics { version: Version, table: TableId },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,7 +87,9 @@ impl Request {
     pub fn needed_version(&self) -> Option<Version> {
         match *self {
             Self::Pull { through, .. } | Self::Deletions { through, .. } => Some(through),
-            Self::Segments { version, .. } | Self::Progress(version) => Some(version),
+            Self::Segments { version, .. } | Self::Statistics { version, .. } | Self::Progress(version) => {
+                Some(version)
+            }
             _ => None,
         }
     }
@@ -109,6 +113,7 @@ impl Request {
             | Self::Ballast
             | Self::Pull { .. }
             | Self::Segments { .. }
+            | Self::Statistics { .. }
             | Self::Progress(_)
             | Self::Deletions { .. } => Service::Catalog,
         }

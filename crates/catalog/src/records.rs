@@ -1,17 +1,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
-use model::{FullName, NodeId, SegmentKind, Shard, ShardCopy, ShardId, Table, TableId, Version, View};
+use model::{NodeId, SegmentKind, Shard, ShardCopy, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Member, Segment, User};
 
-/// All that every node knows, which is everything but manifests, at every version from the horizon on.
+/// What every node keeps in memory of the catalog: the nodes, shards and users, at every version from the horizon on.
 ///
 /// Nothing is changed in place: a change is an entry under a later version. So the feed is just the entries after a
 /// node's version, and a move costs the other nodes one entry, not a shard map.
-///
-/// Only statistics have no history. They are large and decide no answer, so every version sees the newest.
 #[derive(Debug, Default)]
 pub struct Records {
     entries: BTreeMap<(Key, Version), Option<Record>>,
@@ -38,12 +35,6 @@ pub enum Key {
     Member(NodeId),
     Shard(ShardId),
     User(String),
-    Table(TableId),
-    Size(TableId),
-    Statistics(TableId),
-    View(FullName),
-    /// All but `public`.
-    Schema(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,11 +44,6 @@ pub enum Record {
     Member(Member),
     Shard(Placed),
     User(Arc<User>),
-    Table(Arc<Table>),
-    Size(Size),
-    Statistics(Bytes),
-    View(Arc<View>),
-    Schema,
 }
 
 /// Until the first write there are no shard records: the map follows from this and the active members. Sending a new
@@ -109,13 +95,9 @@ impl Size {
 impl Key {
     const FIRST_NOT_OF_CLUSTER: Self = Self::User(String::new());
 
-    /// Whether it is about nodes and shards, as opposed to tables and views.
+    /// Whether it is about nodes and shards, as opposed to users.
     pub fn is_of_cluster(&self) -> bool {
         *self < Self::FIRST_NOT_OF_CLUSTER
-    }
-
-    fn has_history(&self) -> bool {
-        !matches!(self, Self::Statistics(_))
     }
 }
 
@@ -124,22 +106,11 @@ impl Records {
         entries.into_iter().for_each(|entry| self.insert(entry));
     }
 
-    fn insert(&mut self, ((key, version), record): Entry) {
+    pub fn insert(&mut self, ((key, version), record): Entry) {
         if key.is_of_cluster() {
             self.cluster_changed = self.cluster_changed.max(version);
         }
         self.entries.insert((key, version), record);
-    }
-
-    /// Adds the key's newest entry, and returns those that it makes needless.
-    pub fn add(&mut self, ((key, version), record): Entry) -> Vec<(Key, Version)> {
-        let mut replaced = Vec::new();
-        if !key.has_history() {
-            let earlier = (key.clone(), Version(0))..(key.clone(), version);
-            replaced.extend(self.entries.extract_if(earlier, |_, _| true).map(|(entry, _)| entry));
-        }
-        self.insert(((key, version), record));
-        replaced
     }
 
     pub fn latest(&self, key: &Key) -> Option<&Record> {
@@ -147,22 +118,25 @@ impl Records {
         history.next_back()?.1.as_ref()
     }
 
-    /// The key's last record, even if it has been removed since the horizon.
-    pub fn last_known(&self, key: &Key) -> Option<&Record> {
-        let history = self.entries.range((key.clone(), Version(0))..=(key.clone(), Version(u64::MAX)));
-        history.rev().find_map(|(_, record)| record.as_ref())
+    /// The records that a version sees.
+    pub fn at(&self, version: Version) -> impl Iterator<Item = (&Key, &Record)> {
+        self.from(Key::Layout, version)
     }
 
-    /// The records that a version sees, each with the version that made it.
-    pub fn at(&self, version: Version) -> impl Iterator<Item = (&Key, Version, &Record)> {
-        let seen = self.entries.iter().filter(move |((key, made), _)| *made <= version || !key.has_history());
+    /// Those of `at` that are not about nodes and shards.
+    pub fn users_at(&self, version: Version) -> impl Iterator<Item = (&Key, &Record)> {
+        self.from(Key::FIRST_NOT_OF_CLUSTER, version)
+    }
+
+    fn from(&self, first: Key, version: Version) -> impl Iterator<Item = (&Key, &Record)> {
+        let seen = self.entries.range((first, Version(0))..).filter(move |((_, made), _)| *made <= version);
         let mut entries = seen.peekable();
         std::iter::from_fn(move || {
             loop {
-                let ((key, made), record) = entries.next()?;
+                let ((key, _), record) = entries.next()?;
                 let replaced = entries.peek().is_some_and(|((next, _), _)| next == key);
                 if let (Some(record), false) = (record, replaced) {
-                    return Some((key, *made, record));
+                    return Some((key, record));
                 }
             }
         })
@@ -194,6 +168,14 @@ impl Records {
             }
             _ => None,
         })
+    }
+
+    /// Ids only grow, so a shard with a higher one is of a later version.
+    pub fn last_shard(&self) -> Option<ShardId> {
+        match self.entries.range(..=(Key::Shard(ShardId(u32::MAX)), Version(u64::MAX))).next_back()? {
+            ((Key::Shard(id), _), _) => Some(*id),
+            _ => None,
+        }
     }
 
     /// Whether `copies_on` would name the shard.

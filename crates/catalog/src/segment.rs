@@ -52,6 +52,13 @@ pub struct SegmentId {
     pub number: u64,
 }
 
+impl SegmentId {
+    /// For a row's key.
+    pub(crate) fn numbers(self) -> [u64; 3] {
+        [self.intent.0, self.writer.0.into(), self.number]
+    }
+}
+
 /// Names one write, from before its first file until its commit or abort. Never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IntentId(pub u64);
@@ -71,11 +78,6 @@ pub struct Listing {
 }
 
 impl Listing {
-    pub fn stub(&self) -> Option<Stub> {
-        let Segment { id, table, shard, .. } = self.segment;
-        Some(Stub { id, table, shard, removed: self.removed? })
-    }
-
     pub fn is_seen_at(&self, version: Version) -> bool {
         self.added <= version && self.outlives(version)
     }
@@ -84,22 +86,6 @@ impl Listing {
     pub fn outlives(&self, version: Version) -> bool {
         self.removed.is_none_or(|removed| removed > version)
     }
-}
-
-/// What is left of a removed listing on a node: enough to keep its file. A snapshot that sees it asks a voter for the rest.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Stub {
-    pub id: SegmentId,
-    pub table: TableId,
-    pub shard: ShardId,
-    pub removed: Version,
-}
-
-/// How many removed listings of each manifest a node keeps whole, if it follows so many manifests. An open snapshot, or
-/// one election after another, can hold the horizon for long, and each listing takes a kilobyte or two.
-pub fn removed_kept_whole(manifests: usize) -> usize {
-    const IN_ALL: usize = 4096;
-    IN_ALL / manifests
 }
 
 /// The unit in which nodes follow segments.
@@ -112,6 +98,19 @@ pub enum ManifestId {
 }
 
 impl ManifestId {
+    /// Those that may list segments of the shard.
+    pub fn holding(shard: ShardId) -> [Self; 2] {
+        [Self::Shard(shard), Self::Replicated]
+    }
+
+    /// For a row's key.
+    pub fn number(self) -> u64 {
+        match self {
+            Self::Replicated => u64::MAX,
+            Self::Shard(shard) => shard.0.into(),
+        }
+    }
+
     pub fn of(table: &Table, shard: ShardId) -> Self {
         match table.distribution {
             Distribution::Hashed(_) => Self::Shard(shard),

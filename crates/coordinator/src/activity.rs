@@ -132,7 +132,7 @@ impl Visible<'_> {
             [
                 text(&table.schema),
                 text(&table.name),
-                text(distribution(table)),
+                text(distribution(&table)),
                 int(snapshot.rows(table.id)),
                 int(size.deleted_rows),
                 int(size.segments),

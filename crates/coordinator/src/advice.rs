@@ -124,7 +124,7 @@ impl Adviser<'_> {
             let distribution = key.cloned().map_or(Distribution::Replicated, Distribution::Hashed);
             let is_sound = key.map_or_else(|| self.is_small(id, habits), |key| self.is_even(id, key));
             (is_sound && distribution != table.distribution)
-                .then(|| Arc::new(Table { distribution, ..Table::clone(table) }))
+                .then(|| Arc::new(Table { distribution, ..Table::clone(&table) }))
         };
         changes.into_iter().filter_map(changed).take(MAX_CHANGES).collect()
     }
@@ -164,6 +164,7 @@ impl Adviser<'_> {
     /// With the tables that it reads. None if it no longer binds, as after a rename or a drop.
     async fn forecast(&self, habit: &Habit, snapshot: &Snapshot) -> Result<Option<(Forecast, Vec<TableId>)>> {
         tokio::task::yield_now().await;
+        self.scope.node.shards.fetch_statistics(snapshot, habit.tables.clone()).await;
         match self.scope.watched(|| self.plan(habit, snapshot)) {
             Err(error) if [SqlState::QUERY_CANCELED, SqlState::OUT_OF_MEMORY].contains(&error.state) => Err(error),
             planned => Ok(planned.ok()),

@@ -1,9 +1,7 @@
 //! Statements on `pg_catalog` and `information_schema`, which the clerk answers from what we tell it of the snapshot.
 
-use std::collections::HashMap;
-
 use introspection::{Answer, Inventory, Kind, Relation, Role};
-use model::{Error, FullName, Result, Right, SYSTEM_SCHEMAS, ViewSource};
+use model::{Error, FullName, Result, Right, SYSTEM_SCHEMAS, SqlState, ViewSource};
 use sql::{Parameters, Parsed};
 
 use crate::{part, statement::Scope, system, transaction::View};
@@ -30,10 +28,10 @@ pub async fn answer(
     if parsed.part().is_some() {
         return Err(part::refusal());
     }
-    Box::pin(scope.node.clerk.ask(parsed.text(), parameters, || inventory(scope, view))).await
+    Box::pin(scope.node.clerk.ask(parsed.text(), parameters, |limit_bytes| inventory(scope, view, limit_bytes))).await
 }
 
-fn inventory(scope: &Scope, view: &View) -> Inventory {
+fn inventory(scope: &Scope, view: &View, limit_bytes: usize) -> Result<Inventory> {
     let (snapshot, environment) = (&view.snapshot, &scope.environment);
     let tables = snapshot.tables().map(|table| Relation {
         schema: table.schema.clone(),
@@ -46,8 +44,7 @@ fn inventory(scope: &Scope, view: &View) -> Inventory {
             bytes: snapshot.size(table.id).bytes,
         },
     });
-    let by_origin: HashMap<_, _> = snapshot.tables().map(|table| (table.origin, table)).collect();
-    let present_name = |source: &ViewSource| match source.table.and_then(|origin| by_origin.get(&origin)) {
+    let present_name = |source: &ViewSource| match source.table.and_then(|origin| snapshot.table_by_origin(origin)) {
         Some(table) => [table.schema.clone(), table.name.clone()],
         None => [source.name.schema.clone(), source.name.name.clone()],
     };
@@ -56,19 +53,30 @@ fn inventory(scope: &Scope, view: &View) -> Inventory {
         name: defined.name.name.clone(),
         columns: defined.columns.clone(),
         kind: Kind::View {
-            text: system::definition(scope, view, defined),
+            text: system::definition(scope, view, &defined),
             reads: defined.sources.iter().map(present_name).collect(),
         },
     });
+    let (mut relations, mut bytes) = (Vec::new(), 0);
+    for relation in tables.chain(views) {
+        bytes += size_of::<Relation>() + size_of_val(&relation.columns[..]) + model::encoded_len(&relation);
+        if bytes > limit_bytes {
+            let message = "the catalog is too large for this node to answer queries on it";
+            return Err(Error::new(SqlState::OUT_OF_MEMORY, message)
+                .with_detail(format!("With this node's memory, the definitions may take {limit_bytes} bytes."))
+                .with_hint("shardline.tables lists the tables. For more, give the node more memory."));
+        }
+        relations.push(relation);
+    }
     let role = |name: &str, right| Role { name: name.into(), right };
     let mut roles: Vec<_> = snapshot.users().map(|user| role(&user.name, user.right)).collect();
     // A cluster without users lets anybody do anything.
     if roles.is_empty() {
         roles.push(role(&environment.user, Right::Admin));
     }
-    let schemas: Vec<_> = snapshot.schemas().map(str::to_owned).collect();
+    let schemas: Vec<_> = snapshot.schemas().collect();
     let is_schema = |name: &&String| schemas.contains(name) || SYSTEM_SCHEMAS.contains(&name.as_str());
-    Inventory {
+    Ok(Inventory {
         user: environment.user.clone(),
         database: environment.database.clone(),
         now: environment.now,
@@ -78,7 +86,7 @@ fn inventory(scope: &Scope, view: &View) -> Inventory {
         cursors: scope.cursors.clone(),
         search_path: environment.search_path.iter().filter(is_schema).cloned().collect(),
         roles,
-        relations: tables.chain(views).collect(),
+        relations,
         schemas,
-    }
+    })
 }

@@ -77,12 +77,14 @@ impl Run {
         if self.part.is_some() {
             part::check(&query)?;
         }
+        self.fetch_statistics(&query).await;
         let answer = self.persist(Work::Query(query, Goal::Answer)).await?.answer;
         Ok(answer.ok_or_else(|| Error::internal("the last stage gave no answer"))?.read())
     }
 
     /// Makes the rows durable. Nobody sees them before the transaction commits.
     pub async fn write(&mut self, query: Query, table: Arc<Table>, input: Option<Batches>) -> Result<Written> {
+        self.fetch_statistics(&query).await;
         let work = match input {
             Some(input) => Work::Load(query, Goal::Write(table), Replay::new(input, &self.account)),
             None => Work::Query(query, Goal::Write(table)),
@@ -90,7 +92,8 @@ impl Run {
         Ok(self.persist(work).await?.written)
     }
 
-    pub fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
+    pub async fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
+        self.fetch_statistics(&query).await;
         let assignment = Assignment::new(self.view.snapshot.shard_map(), self.view.down())?;
         self.explanation =
             self.scope.watched(|| Ok(self.explained(&self.planner(query, goal, Arc::new(assignment))?)))?;
@@ -157,6 +160,10 @@ impl Run {
                 }
             }
         }
+    }
+
+    async fn fetch_statistics(&mut self, query: &Query) {
+        self.scope.node.shards.fetch_statistics(&self.view.snapshot, tables_read(query)).await
     }
 
     /// With the first stage.

@@ -52,7 +52,7 @@ pub fn rows_in(catalog: &Catalog, shards: &[ShardId]) -> BTreeMap<TableId, Rows>
     let mut tables = BTreeMap::<TableId, Rows>::new();
     for &shard in shards {
         let mut own = BTreeMap::<TableId, i64>::new();
-        for segment in catalog.kept_segments(shard, |_| true) {
+        for segment in catalog.kept_segments(shard) {
             *own.entry(segment.table).or_default() += segment.net_rows();
         }
         for (table, count) in own {

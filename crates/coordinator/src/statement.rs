@@ -130,6 +130,7 @@ pub async fn execute(
     })
     .instrument(span);
     let outcome = if needs_shards { unless_queued_in_vain(scope, work).await } else { work.await };
+    let outcome = outcome.and_then(|outcome| transaction.reserve_for_changes(&scope.node).map(|()| outcome));
     record.end(outcome.as_ref().err());
     if let (Ok(_), Parameters::Values(values), true) = (&outcome, parameters, is_habit) {
         scope.node.history.habits.note(scope, parsed.text(), values, run.tables, run.totals.wire_bytes);
@@ -142,7 +143,7 @@ async fn explain(run: &mut Run, transaction: &mut Transaction, statement: Statem
         run.explain = true;
         perform(run, transaction, statement).await?;
     } else {
-        run.plan_only(query_of(statement)?)?;
+        run.plan_only(query_of(statement)?).await?;
     }
     text_rows(&[PLAN_COLUMN], run.explanation.drain(..).map(|line| vec![line]))
 }
@@ -231,11 +232,10 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             Ok(Outcome::done("DRAIN NODE"))
         }
         Statement::CancelQuery(id) => cancel(run, id).await.map(|()| Outcome::done("CANCEL QUERY")),
-        Statement::Analyze { mut tables } => {
-            if tables.is_empty() {
-                tables.extend(run.view.snapshot.tables().cloned());
-            }
-            for table in tables {
+        Statement::Analyze { tables } => {
+            let snapshot = run.view.snapshot.clone();
+            let all = tables.is_empty().then(|| snapshot.tables());
+            for table in tables.into_iter().chain(all.into_iter().flatten()) {
                 run.analyze(&table).await?;
             }
             Ok(Outcome::done("ANALYZE"))

@@ -6,7 +6,7 @@ use std::{
 };
 
 use catalog::{MemberState, Progress, Slot, Snapshot, Task};
-use model::{FullName, NodeId, Result, Table, TableColumn, TableId, Type, Value};
+use model::{FullName, NodeId, Result, Table, TableColumn, TableId, Type, Value, interrupt};
 use parking_lot::Mutex;
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
 
@@ -101,12 +101,24 @@ impl Schema for UserTables<'_> {
         self.0.has_schema(name)
     }
 
-    fn tables(&self) -> Box<dyn Iterator<Item = &Arc<Table>> + '_> {
+    fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
         Box::new(self.0.tables())
     }
 
-    fn views(&self) -> Box<dyn Iterator<Item = &Arc<model::View>> + '_> {
+    fn views(&self) -> Box<dyn Iterator<Item = Arc<model::View>> + '_> {
         Box::new(self.0.views())
+    }
+
+    fn table(&self, name: &FullName) -> Option<Arc<Table>> {
+        self.0.table(name)
+    }
+
+    fn table_by_origin(&self, origin: TableId) -> Option<Arc<Table>> {
+        self.0.table_by_origin(origin)
+    }
+
+    fn view(&self, name: &FullName) -> Option<Arc<model::View>> {
+        self.0.view(name)
     }
 
     fn system_table(&self, _: &FullName) -> Option<SystemTable> {
@@ -119,12 +131,24 @@ impl Schema for Visible<'_> {
         self.view.snapshot.has_schema(name)
     }
 
-    fn tables(&self) -> Box<dyn Iterator<Item = &Arc<Table>> + '_> {
+    fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
         Box::new(self.view.snapshot.tables())
     }
 
-    fn views(&self) -> Box<dyn Iterator<Item = &Arc<model::View>> + '_> {
+    fn views(&self) -> Box<dyn Iterator<Item = Arc<model::View>> + '_> {
         Box::new(self.view.snapshot.views())
+    }
+
+    fn table(&self, name: &FullName) -> Option<Arc<Table>> {
+        self.view.snapshot.table(name)
+    }
+
+    fn table_by_origin(&self, origin: TableId) -> Option<Arc<Table>> {
+        self.view.snapshot.table_by_origin(origin)
+    }
+
+    fn view(&self, name: &FullName) -> Option<Arc<model::View>> {
+        self.view.snapshot.view(name)
     }
 
     fn system_table(&self, name: &FullName) -> Option<SystemTable> {
@@ -266,9 +290,10 @@ impl Visible<'_> {
     }
 }
 
+/// The rows count toward what binding may take, since some views have one for each table.
 pub fn table<const N: usize>(columns: [(&str, Type); N], rows: impl Iterator<Item = [Value; N]>) -> SystemTable {
     let columns = columns.map(|(name, ty)| TableColumn { name: name.into(), ty, not_null: false });
-    SystemTable { columns: columns.into(), rows: rows.map(Vec::from).collect() }
+    SystemTable { columns: columns.into(), rows: rows.inspect(|_| interrupt::poll()).map(Vec::from).collect() }
 }
 
 pub fn text(value: impl ToString) -> Value {

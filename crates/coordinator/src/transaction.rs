@@ -10,7 +10,10 @@ use crate::{Coordinator, Login, statement::Scope};
 /// What a segment takes beside its summary, with the copies that statements and the commit make of it.
 const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
 
-/// The share of the pool that the segments of all open transactions may take.
+/// A changed definition is kept by the transaction, and copied by each statement and by the commit.
+const DEFINITION_COPIES: usize = 3;
+
+/// The share of the pool that the segments and definitions of all open transactions may take.
 const SEGMENTS_ONE_IN: usize = 2;
 
 /// One snapshot, and the changes that will be committed together. Dropping it undoes them.
@@ -25,6 +28,7 @@ pub struct Transaction {
     /// Rows for tables as they are after `changes`.
     writes: Vec<(Arc<Table>, Written)>,
     memory: Option<Reservation>,
+    changes_memory: Option<Reservation>,
     numbered_rows: u64,
     /// The most that its statements have needed.
     right: Option<Right>,
@@ -142,6 +146,28 @@ impl Transaction {
         Ok(rows)
     }
 
+    /// The definitions that it has made or dropped stay in memory until the commit, as its segments do.
+    pub fn reserve_for_changes(&mut self, node: &Coordinator) -> Result<()> {
+        let bytes = |change: &Change| {
+            let columns = match change {
+                Change::CreateTable(table) => &table.columns[..],
+                Change::Expect(table) | Change::AlterTable(table) | Change::ReplaceTable { new: table, .. } => {
+                    &table.columns
+                }
+                Change::CreateView { view, .. } | Change::ExpectView(view) => &view.columns,
+                _ => &[],
+            };
+            DEFINITION_COPIES * (size_of_val(columns) + model::encoded_len(change))
+        };
+        match self.changes.iter().map(bytes).sum() {
+            0 => Ok(()),
+            bytes => {
+                let memory = self.changes_memory.get_or_insert_with(|| node.uncommitted.reservation());
+                resize(memory, bytes, "changed too many tables and views", "Commit more often.")
+            }
+        }
+    }
+
     pub fn mark(&self) -> Mark {
         Mark { read_only: self.read_only, changes: self.changes.len(), writes: self.writes.clone() }
     }
@@ -165,13 +191,14 @@ impl Transaction {
 /// The coordinator keeps the description of every segment until the commit, and cannot spill them.
 pub fn reserve_for<'a>(memory: &mut Reservation, segments: impl IntoIterator<Item = &'a Segment>) -> Result<()> {
     let bytes = segments.into_iter().map(|segment| SEGMENT_BYTES + segment.summary.len()).sum();
+    resize(memory, bytes, "written too many files", "Commit more often, or load through several nodes.")
+}
+
+fn resize(memory: &mut Reservation, bytes: usize, excess: &str, hint: &str) -> Result<()> {
     let of_others = memory.account().used_bytes() - memory.bytes();
     if of_others + bytes > memory.account().governor().pool_bytes() / SEGMENTS_ONE_IN {
-        let error = Error::new(
-            SqlState::OUT_OF_MEMORY,
-            "this node's open transactions have written too many files for its memory",
-        );
-        return Err(error.with_hint("Commit more often, or load through several nodes."));
+        let message = format!("this node's open transactions have {excess} for its memory");
+        return Err(Error::new(SqlState::OUT_OF_MEMORY, message).with_hint(hint));
     }
     memory.resize(bytes);
     Ok(())

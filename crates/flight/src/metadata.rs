@@ -3,22 +3,22 @@
 use std::{collections::HashMap, sync::Arc};
 
 use arrow::{
-    array::RecordBatch,
+    array::{AsArray, RecordBatch},
     datatypes::{DataType, Field, Schema},
 };
 use arrow_flight::{
     error::FlightError,
     sql::{
-        Command, SqlInfo, SqlSupportedCaseSensitivity, SqlSupportedTransaction,
+        Command, CommandGetTables, SqlInfo, SqlSupportedCaseSensitivity, SqlSupportedTransaction,
         metadata::{SqlInfoData, SqlInfoDataBuilder},
     },
 };
 use catalog::Snapshot;
 use coordinator::DATABASE;
 use interchange::columns;
-use model::{Error, Result, TableColumn};
+use model::{Error, FullName, Result, TableColumn};
 
-use crate::service::Call;
+use crate::{answer::schema_bytes, service::Call};
 
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";
@@ -39,20 +39,10 @@ impl Call<'_> {
             }
             Command::CommandGetDbSchemas(request) => {
                 let mut builder = request.into_builder();
-                self.snapshot().await?.schemas().for_each(|name| builder.append(DATABASE, name));
+                self.snapshot().await?.schemas().for_each(|name| builder.append(DATABASE, &name));
                 builder.build()
             }
-            Command::CommandGetTables(request) => {
-                let snapshot = self.snapshot().await?;
-                let tables = snapshot.tables().map(|table| (&table.schema, &table.name, TABLE, &table.columns));
-                let views = snapshot.views().map(|view| (&view.name.schema, &view.name.name, VIEW, &view.columns));
-                let mut builder = request.into_builder();
-                let listed = tables.chain(views).try_for_each(|(schema, name, kind, columns)| {
-                    let fields = Schema::new(columns.iter().cloned().map(described).collect::<Vec<_>>());
-                    builder.append(DATABASE, schema, name, kind, &fields)
-                });
-                listed.and_then(|()| builder.build())
-            }
+            Command::CommandGetTables(request) => return self.tables(request).await,
             // No table has keys, but tools that browse tables ask.
             Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
             Command::CommandGetImportedKeys(_)
@@ -61,6 +51,31 @@ impl Call<'_> {
             other => return Err(Error::unsupported(format!("the command {}", other.type_url()))),
         };
         built.map_err(Error::internal)
+    }
+
+    /// The builder filters only at the end. So it is given the names alone first, and then the columns of those that pass.
+    async fn tables(self, request: CommandGetTables) -> Result<RecordBatch> {
+        let (limits, snapshot) = (&self.door.limits, self.snapshot().await?);
+        let tables = snapshot.tables().map(|table| (table.full_name(), TABLE));
+        let mut builder = CommandGetTables { include_schema: false, ..request.clone() }.into_builder();
+        for (name, kind) in tables.chain(snapshot.views().map(|view| (view.name.clone(), VIEW))) {
+            builder.append(DATABASE, name.schema, name.name, kind, &Schema::empty()).map_err(Error::internal)?;
+        }
+        let names = builder.build().map_err(Error::internal)?;
+        if !request.include_schema {
+            return Ok(names);
+        }
+        let (mut builder, mut memory) = (request.into_builder(), Vec::new());
+        let [schemas, names, kinds] = [1, 2, 3].map(|column| names.column(column).as_string::<i32>().iter().flatten());
+        for ((schema, name), kind) in schemas.zip(names).zip(kinds) {
+            let full = FullName::new(schema, name);
+            let of_view = || snapshot.view(&full).map(|view| view.columns.clone());
+            let columns = snapshot.table(&full).map(|table| table.columns.clone()).or_else(of_view).unwrap_or_default();
+            let fields = Schema::new(columns.into_iter().map(described).collect::<Vec<_>>());
+            memory.push(limits.keep(schema_bytes(&fields)?.len(), "the columns of so many tables")?);
+            builder.append(DATABASE, schema, name, kind, &fields).map_err(Error::internal)?;
+        }
+        builder.build().map_err(Error::internal)
     }
 
     async fn snapshot(self) -> Result<Arc<Snapshot>> {

@@ -68,19 +68,21 @@ impl Clerk {
     }
 
     /// Dropping the call stops the work. `inventory` is called only in the statement's turn, so that those who wait
-    /// hold none.
+    /// hold none. It is told how many bytes the inventory may take.
     pub async fn ask(
         &self,
         text: &str,
         parameters: sql::Parameters<'_>,
-        inventory: impl FnOnce() -> Inventory,
+        inventory: impl FnOnce(usize) -> Result<Inventory>,
     ) -> Result<Answer> {
         let mut turn = timeout(PATIENCE, self.process.lock()).await.map_err(|_| busy())?;
         let parameters = match parameters {
             sql::Parameters::Declared(types) => Parameters::Declared(types.to_vec()),
             sql::Parameters::Values(values) => Parameters::Values(values.to_vec()),
         };
-        let question = framed(&Question { text: text.into(), parameters, inventory: inventory() })?;
+        // The clerk holds it twice, as a message and decoded, so a larger one would be of no use.
+        let inventory = inventory(self.allowance_bytes() / 2)?;
+        let question = framed(&Question { text: text.into(), parameters, inventory })?;
         let running =
             turn.take().and_then(|mut process| matches!(process.child.try_wait(), Ok(None)).then_some(process));
         let mut process = match running {
@@ -93,8 +95,12 @@ impl Clerk {
         answer
     }
 
+    fn allowance_bytes(&self) -> usize {
+        (self.governor.pool_bytes() / 100 * POOL_PERCENT).clamp(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1)
+    }
+
     async fn start(&self) -> Result<Process> {
-        let bytes = (self.governor.pool_bytes() / 100 * POOL_PERCENT).clamp(ALLOWANCE_BYTES.0, ALLOWANCE_BYTES.1);
+        let bytes = self.allowance_bytes();
         if bytes > self.governor.pool_bytes() {
             return Err(Error::new(
                 SqlState::OUT_OF_MEMORY,

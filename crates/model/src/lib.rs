@@ -43,6 +43,12 @@ pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> bytes::Bytes {
     postcard::to_stdvec(value).expect("our types always serialize").into()
 }
 
+/// The length of what `encode` gives.
+pub fn encoded_len<T: serde::Serialize + ?Sized>(value: &T) -> usize {
+    let counter = postcard::ser_flavors::Size::default();
+    postcard::serialize_with_flavor(value, counter).expect("our types always serialize")
+}
+
 pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes)
         .map_err(|error| Error::new(SqlState::PROTOCOL_VIOLATION, format!("bad message: {error}")))

@@ -52,8 +52,8 @@ impl Job {
     }
 }
 
-/// The version of a table's segments at which a shard was found to need nothing.
-type Tidy = HashMap<(TableId, ShardId), Version>;
+/// For each table, a version of its segments, and the shards that were then found to need nothing.
+type Tidy = HashMap<TableId, (Version, Vec<ShardId>)>;
 
 impl Shards {
     pub(crate) async fn compact_shards(&self, pace: Pace) -> Infallible {
@@ -65,10 +65,20 @@ impl Shards {
             if idle_at.replace(tables.version()) == Some(tables.version()) {
                 continue;
             }
-            tidy.retain(|&(table, _), version| tables.segments_version(table) == *version);
-            for table in tables.tables() {
-                let had_work = self.compact(table.id, &mut tidy, pace).await.unwrap_or_else(|error| {
-                    tracing::debug!(%error, table = table.name, "a compaction is put off");
+            let copies = self.own_copies(&tables).into_iter().map(|(shard, _)| shard);
+            let shards: Vec<_> =
+                copies.filter(|shard| self.may_compact(&tables, shard)).map(|shard| shard.id).collect();
+            let mut earlier = std::mem::take(&mut tidy);
+            for table in tables.loaded_tables() {
+                let version = tables.segments_version(table);
+                let unchanged = earlier.remove(&table).filter(|(then, _)| *then == version);
+                let (_, tidy) = tidy.entry(table).or_insert(unchanged.unwrap_or((version, Vec::new())));
+                if shards.iter().all(|shard| tidy.contains(shard)) {
+                    tokio::task::consume_budget().await;
+                    continue;
+                }
+                let had_work = self.compact(table, tidy, pace).await.unwrap_or_else(|error| {
+                    tracing::debug!(%error, %table, "a compaction is put off");
                     true
                 });
                 idle_at.take_if(|_| had_work);
@@ -77,16 +87,16 @@ impl Shards {
     }
 
     /// One commit, with a job for each of this node's shards that needs one. Returns whether any does.
-    async fn compact(&self, table: TableId, tidy: &mut Tidy, pace: Pace) -> Result<bool> {
+    async fn compact(&self, table: TableId, tidy: &mut Vec<ShardId>, pace: Pace) -> Result<bool> {
         let (catalog, latest) = (&self.0.catalog, self.0.catalog.latest());
         // The definition must be as new as the segments, which may have a column that was added a moment ago.
-        let Some(table) = latest.table_by_id(table) else { return Ok(false) };
+        let Some(table) = &latest.table_by_id(table) else { return Ok(false) };
         let mut jobs = Vec::new();
         for shard in self.own_copies(&latest).into_iter().map(|(shard, _)| shard) {
-            if self.may_compact(&latest, table, shard) && !tidy.contains_key(&(table.id, shard.id)) {
+            if self.may_compact(&latest, shard) && !tidy.contains(&shard.id) {
                 match self.find_job(&latest, table, shard.id).await? {
                     Some(job) => jobs.push((shard, job)),
-                    None => drop(tidy.insert((table.id, shard.id), latest.segments_version(table.id))),
+                    None => tidy.push(shard.id),
                 }
             }
         }
@@ -124,14 +134,16 @@ impl Shards {
 
     /// It is the job of the copy that queries read. A shard that is being copied or cut is left alone, or that work
     /// would have to be done again.
-    fn may_compact(&self, snapshot: &Snapshot, table: &Table, shard: &Shard) -> bool {
-        let has_table = table.distribution != Distribution::Replicated || snapshot.home_shard(table.id).id == shard.id;
+    fn may_compact(&self, snapshot: &Snapshot, shard: &Shard) -> bool {
         let is_still = snapshot.incoming(shard.id).is_empty() && snapshot.cuts(shard.id).is_empty();
-        has_table && is_still && shard.copies[0].node == self.0.me
+        is_still && shard.copies[0].node == self.0.me
     }
 
     async fn find_job(&self, snapshot: &Snapshot, table: &Table, shard: ShardId) -> Result<Option<Job>> {
-        let mut listed = self.0.catalog.segments(snapshot, table.id, shard).await?;
+        if table.distribution == Distribution::Replicated && snapshot.home_shard(table.id).id != shard {
+            return Ok(None);
+        }
+        let mut listed = self.0.catalog.segments(snapshot, table, shard).await?;
         listed.sort_by_key(|segment| segment.ids.first);
         let (mut vectors, all): (Vec<_>, Vec<_>) =
             listed.into_iter().partition(|segment| segment.kind == SegmentKind::Deletions);

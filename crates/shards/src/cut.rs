@@ -53,7 +53,7 @@ impl Shards {
 
     async fn split(&self, shard: &Shard, cuts: &[u64], pace: Pace) -> Result<()> {
         let catalog = &self.0.catalog;
-        for batch in batches(catalog.kept_segments(shard.id, |segment| segment.straddles(cuts))) {
+        for batch in batches(catalog.kept_segments(shard.id).filter(|segment| segment.straddles(cuts))) {
             self.replace_by_pieces(batch, cuts, pace).await?;
         }
         gate::pass("split").await;
@@ -76,13 +76,13 @@ impl Shards {
             removals.push(Change::RemoveSegments { table: table.id, shard: segment.shard, ids: vec![segment.id] });
             let (holders, mut segments) = (segment.holders.clone(), Vec::new());
             let is_safe = |piece: &Segment| holders.iter().all(|holder| piece.holders.contains(holder));
-            for piece in self.cut(table, segment, cuts, intent.id()).await? {
+            for piece in self.cut(&table, segment, cuts, intent.id()).await? {
                 segments.push(if is_safe(&piece) { piece } else { self.top_up(piece, pin.snapshot(), true).await });
             }
             if !segments.iter().all(is_safe) {
                 return wait();
             }
-            writes.push((table.clone(), Written { segments, ..Written::default() }));
+            writes.push((table, Written { segments, ..Written::default() }));
         }
         gate::pass("replace").await;
         self.commit(&intent, pin.snapshot().version(), writes, removals).await.map(drop)

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::{Shards, gate, place::FileId, throttle::Pace};
 
-/// A look goes through all of the node's manifests, so a stream of commits must not cause one each.
+/// A look goes through the whole shard map, so a stream of commits must not cause one each.
 const REST: Duration = Duration::from_millis(200);
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -45,7 +45,7 @@ impl Shards {
     async fn fill(&self, shard: ShardId, copy: ShardCopy, pace: Pace) -> Result<()> {
         let catalog = &self.0.catalog;
         let mut outcome = Ok(());
-        for batch in batches(catalog.kept_segments(shard, |segment| !segment.holders.contains(&copy))) {
+        for batch in batches(catalog.unheld_segments(shard)) {
             gate::pass("fetch").await;
             let fetch = |segment: Segment| async move {
                 self.repair(FileId::in_copy(&segment, copy), &segment, pace).await.map(|()| (segment.table, segment.id))
@@ -98,17 +98,17 @@ impl Shards {
     }
 }
 
-pub(crate) fn batches(segments: Vec<Segment>) -> Vec<Vec<Segment>> {
-    let (mut batches, mut bytes): (Vec<Vec<_>>, _) = (Vec::new(), 0);
-    for segment in segments {
-        bytes += segment.bytes;
-        match batches.last_mut() {
-            Some(last) if last.len() < BATCH_SEGMENTS && bytes <= BATCH_BYTES => last.push(segment),
-            _ => {
-                bytes = segment.bytes;
-                batches.push(vec![segment]);
-            }
+pub(crate) fn batches(segments: impl Iterator<Item = Segment>) -> impl Iterator<Item = Vec<Segment>> {
+    let mut segments = segments.peekable();
+    std::iter::from_fn(move || {
+        let first = segments.next()?;
+        let (mut bytes, mut batch) = (first.bytes, vec![first]);
+        while batch.len() < BATCH_SEGMENTS
+            && let Some(next) = segments.next_if(|next| bytes + next.bytes <= BATCH_BYTES)
+        {
+            bytes += next.bytes;
+            batch.push(next);
         }
-    }
-    batches
+        Some(batch)
+    })
 }

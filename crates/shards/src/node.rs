@@ -100,7 +100,7 @@ impl Shards {
 
         let mut listed = Vec::new();
         for shard in shards {
-            let mut segments = self.0.catalog.segments(snapshot, scan.table, shard).await?;
+            let mut segments = self.0.catalog.segments(snapshot, &table, shard).await?;
             segments.sort_by_key(|segment| segment.ids.first);
             for segment in segments {
                 listed.push((FileId::on(self.0.me, &segment, snapshot), segment));

@@ -59,7 +59,7 @@ impl Shards {
     async fn check_files(&self, depth: Depth) -> Result<()> {
         let (catalog, latest) = (&self.0.catalog, self.0.catalog.latest());
         for (shard, copy) in self.own_copies(&latest) {
-            for batch in batches(catalog.kept_segments(shard.id, |segment| segment.holders.contains(&copy))) {
+            for batch in batches(catalog.kept_segments(shard.id).filter(|segment| segment.holders.contains(&copy))) {
                 let mut segments = Vec::new();
                 for segment in batch {
                     if !self.passes(FileId::in_copy(&segment, copy), &segment, depth).await {

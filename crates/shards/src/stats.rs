@@ -34,6 +34,9 @@ const GATHERED_TABLES: usize = 16;
 /// How long a commit that changed a table materially waits, so that the next query is planned with its rows.
 const PUBLISH_WAIT: Duration = Duration::from_secs(2);
 
+/// How long a query waits for statistics that its node lacks. It is long, since a plan without them may cost far more.
+const FETCH_WAIT: Duration = Duration::from_secs(10);
+
 /// Reports on their way to keepers. Any more are dropped.
 const REPORTS: usize = 64;
 
@@ -64,23 +67,37 @@ impl Statistics {
 }
 
 impl Shards {
+    /// Gets those of the tables' statistics that this node lacks, for `table_stats`. If that fails, plans use guesses.
+    pub async fn fetch_statistics(&self, snapshot: &Snapshot, tables: Vec<TableId>) {
+        let fetch = async {
+            for table in tables {
+                self.0.catalog.fetch_statistics(snapshot, table).await?;
+            }
+            Result::<_>::Ok(())
+        };
+        if !matches!(timeout(FETCH_WAIT, Box::pin(fetch)).await, Ok(Ok(()))) {
+            tracing::warn!("a query is planned without some statistics, which could not be fetched");
+        }
+    }
+
     /// The row count is exact at the snapshot's version. The rest is as last published, and takes no network.
     pub fn table_stats(&self, snapshot: &Snapshot, table: TableId) -> Arc<TableStats> {
         let rows = snapshot.rows(table);
-        let published = snapshot.stats_version(table).zip(snapshot.stats(table)).and_then(|(version, bytes)| {
+        let published = snapshot.stats_version(table).and_then(|version| {
             let types = column_types(snapshot, table);
             let finish = |mut rows: Collector| {
                 rows.fit(&types);
                 rows.finish()
             };
             let decode = || {
+                let bytes = snapshot.stats(table).ok_or(())?;
                 // An empty stand-in is cached in their place, so that this is said once for each version.
                 let stats = model::decode::<Collector>(&bytes).map(finish).unwrap_or_else(|error| {
                     tracing::error!(%error, %table, "statistics cannot be read: plans use guesses until the next ANALYZE");
                     TableStats::default()
                 });
                 let bytes = memory_bytes(&stats);
-                Result::<_>::Ok((Arc::new(stats), bytes))
+                Ok::<_, ()>((Arc::new(stats), bytes))
             };
             self.0.statistics.decoded.get_or_make((table, version, types.clone()), decode).ok()
         });
@@ -175,6 +192,7 @@ impl Shards {
     }
 
     async fn add_to_published(&self, latest: &Snapshot, table: TableId, mut rows: Collector) -> Result<()> {
+        self.0.catalog.fetch_statistics(latest, table).await?;
         if let Some(published) = latest.stats(table) {
             let (mut published, types) = (model::decode::<Collector>(&published)?, column_types(latest, table));
             // An ANALYZE may have seen a column that its transaction never committed.
@@ -186,7 +204,7 @@ impl Shards {
 }
 
 fn column_types(snapshot: &Snapshot, table: TableId) -> Vec<Type> {
-    snapshot.table_by_id(table).into_iter().flat_map(|table| &table.columns).map(|column| column.ty).collect()
+    snapshot.table_by_id(table).iter().flat_map(|table| &table.columns).map(|column| column.ty).collect()
 }
 
 /// Supposes that the rows that came or went are like the rest: a key stays a key, and other columns gain no values.

@@ -132,7 +132,7 @@ impl Cluster {
     }
 
     fn files(&self) -> usize {
-        self.nodes.iter().map(|shards| shards.0.disk.list().unwrap().len()).sum()
+        self.nodes.iter().map(|shards| shards.0.disk.files().unwrap().count()).sum()
     }
 
     async fn sweep(&self) {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use model::{Distribution, Error, Result, TableId, Version};
+use model::{Error, Result, TableId, Version};
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
 use crate::{
@@ -102,20 +102,26 @@ impl Shards {
     /// Deletes the files of aborted writes, and those that no snapshot can see.
     pub(crate) async fn sweep(&self) -> Result<()> {
         let disk = self.0.disk.clone();
-        let names = tokio::task::spawn_blocking(move || disk.list()).await.map_err(Error::internal)??;
-        let mut files: Vec<_> = names.iter().filter_map(|(folder, name)| FileId::parse(folder, name)).collect();
-        if files.is_empty() {
+        let is_empty = move || Result::<_>::Ok(disk.files()?.next().is_none());
+        if tokio::task::spawn_blocking(is_empty).await.map_err(Error::internal)?? {
             return Ok(());
         }
-        // Asked only now, so that the answer knows the intent of every file that was listed.
-        let needed = self.0.catalog.needed().await?;
-        files.retain(|file| match file.place {
+        // A file that is written after this has an intent or a generation that the answer does not know, and so stays.
+        let (needed, disk) = (self.0.catalog.needed().await?, self.0.disk.clone());
+        let is_needless = move |file: &FileId| match file.place {
             Place::Copy { generation } => !needed.segment(generation, file.segment),
             Place::Cache => !needed.replicated_segment(file.segment),
-        });
-        let disk = self.0.disk.clone();
-        let delete = move || files.into_iter().try_for_each(|file| std::fs::remove_file(file.path(&disk)));
-        Ok(tokio::task::spawn_blocking(delete).await.map_err(Error::internal)??)
+        };
+        let delete = move || {
+            for found in disk.files()? {
+                let (folder, name) = found?;
+                if let Some(file) = FileId::parse(&folder, &name).filter(&is_needless) {
+                    std::fs::remove_file(file.path(&disk))?;
+                }
+            }
+            Ok(())
+        };
+        tokio::task::spawn_blocking(delete).await.map_err(Error::internal)?
     }
 
     /// `filled` has the version of each table's segments that is known to be here.
@@ -123,12 +129,13 @@ impl Shards {
         let latest = self.0.catalog.latest();
         filled.retain(|&table, version| latest.segments_version(table) == *version);
         let mut outcome = Ok(());
-        for table in latest.tables().filter(|table| table.distribution == Distribution::Replicated) {
-            if filled.contains_key(&table.id) || latest.rows(table.id) == 0 {
+        for table in self.0.catalog.replicated_tables() {
+            if filled.contains_key(&table) || latest.rows(table) == 0 {
                 continue;
             }
+            let Some(table) = latest.table_by_id(table) else { continue };
             let fill = async {
-                for segment in self.0.catalog.segments(&latest, table.id, latest.home_shard(table.id).id).await? {
+                for segment in self.0.catalog.segments(&latest, &table, latest.home_shard(table.id).id).await? {
                     let file = FileId::on(self.0.me, &segment, &latest);
                     if !file.path(&self.0.disk).exists() {
                         self.repair(file, &segment, Pace::Full).await?;

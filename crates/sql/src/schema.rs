@@ -10,9 +10,22 @@ pub trait Schema {
     /// `public`, or one that a user has created.
     fn has_schema(&self, name: &str) -> bool;
 
-    fn tables(&self) -> Box<dyn Iterator<Item = &Arc<Table>> + '_>;
+    /// There may be more than fit in memory together.
+    fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_>;
 
-    fn views(&self) -> Box<dyn Iterator<Item = &Arc<View>> + '_>;
+    fn views(&self) -> Box<dyn Iterator<Item = Arc<View>> + '_>;
+
+    fn table(&self, name: &FullName) -> Option<Arc<Table>> {
+        self.tables().find(|table| table.is_called(name))
+    }
+
+    fn table_by_origin(&self, origin: TableId) -> Option<Arc<Table>> {
+        self.tables().find(|table| table.origin == origin)
+    }
+
+    fn view(&self, name: &FullName) -> Option<Arc<View>> {
+        self.views().find(|view| view.name == *name)
+    }
 
     /// Its schema is one of `SYSTEM_SCHEMAS`.
     fn system_table(&self, name: &FullName) -> Option<SystemTable>;
@@ -54,12 +67,12 @@ impl Schema for MemorySchema {
         name == PUBLIC
     }
 
-    fn tables(&self) -> Box<dyn Iterator<Item = &Arc<Table>> + '_> {
-        Box::new(self.tables.values())
+    fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
+        Box::new(self.tables.values().cloned())
     }
 
-    fn views(&self) -> Box<dyn Iterator<Item = &Arc<View>> + '_> {
-        Box::new(self.views.values())
+    fn views(&self) -> Box<dyn Iterator<Item = Arc<View>> + '_> {
+        Box::new(self.views.values().cloned())
     }
 
     fn system_table(&self, _: &FullName) -> Option<SystemTable> {

@@ -9,6 +9,7 @@ use std::{
     },
 };
 
+use itertools::Itertools;
 use model::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -83,19 +84,16 @@ impl Disk {
         Ok(tokio::task::spawn_blocking(probe).await.map_err(Error::internal)??)
     }
 
-    /// The folder and name of every whole file.
-    pub fn list(&self) -> Result<Vec<(String, String)>> {
+    /// The folder and name of every whole file. They are read as they are taken, since there may be very many.
+    pub fn files(&self) -> Result<impl Iterator<Item = io::Result<(String, String)>>> {
         let name = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
-        let mut files = Vec::new();
-        for folder in fs::read_dir(&self.dir)? {
+        let open = move |folder: io::Result<fs::DirEntry>| {
             let folder = folder?;
-            if folder.file_name() != PARTIAL_FOLDER && folder.file_type()?.is_dir() {
-                for file in fs::read_dir(folder.path())? {
-                    files.push((name(&folder), name(&file?)));
-                }
-            }
-        }
-        Ok(files)
+            let has_whole_files = folder.file_name() != PARTIAL_FOLDER && folder.file_type()?.is_dir();
+            let files = has_whole_files.then(|| fs::read_dir(folder.path())).transpose()?.into_iter().flatten();
+            io::Result::Ok(files.map_ok(move |file| (name(&folder), name(&file))))
+        };
+        Ok(fs::read_dir(&self.dir)?.map(open).flatten_ok().map(|file| file?))
     }
 }
 

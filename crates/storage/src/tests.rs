@@ -358,7 +358,7 @@ fn a_file_without_a_name_does_not_outlive_its_writer_or_a_crash() {
     let partial_files = || fs::read_dir(dir.path().join("partial")).unwrap().count();
     drop(disk.create().unwrap());
     std::mem::forget(disk.create().unwrap());
-    assert_eq!((partial_files(), disk.list().unwrap()), (1, vec![]));
+    assert_eq!((partial_files(), disk.files().unwrap().count()), (1, 0));
     Disk::open(dir.path().into()).unwrap();
     assert_eq!(partial_files(), 0);
 }

@@ -1,8 +1,8 @@
 mod uncommitted;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
-    fmt,
+    collections::{BTreeMap, HashMap},
+    fmt, io,
     sync::{Arc, OnceLock},
 };
 
@@ -15,18 +15,25 @@ use self::uncommitted::Uncommitted;
 use crate::{
     Member, User,
     records::{Key, Layout, Record, Records, Size},
+    replica::{Reader, Store, or_stop},
+    state::{
+        objects::{self, Kind, Object, ObjectKey, Objects, Overlay},
+        rows::FrozenRows,
+    },
     user::Users,
 };
 
 /// The catalog at one version, but for the manifests. It never changes.
+///
+/// It holds no table or view itself. Each is read from the node's store when it is asked for, so a snapshot costs the
+/// same however large the catalog is, and whoever walks all tables or views should not keep them all.
 #[derive(Clone, Default)]
 pub struct Snapshot {
     version: Version,
-    tables: BTreeMap<TableId, Arc<Table>>,
-    sizes: BTreeMap<TableId, (Version, Size)>,
-    statistics: BTreeMap<TableId, (Version, Bytes)>,
-    views: BTreeMap<FullName, Arc<View>>,
-    schemas: BTreeSet<String>,
+    /// None in a voter's own snapshots, which are only for its nodes and shards.
+    reader: Option<Arc<Reader>>,
+    /// What its transaction has changed.
+    overlay: Overlay,
     cluster: Arc<Cluster>,
     users: Arc<Users>,
     uncommitted: BTreeMap<TableId, Uncommitted>,
@@ -54,19 +61,9 @@ impl Snapshot {
             None => Arc::new(Cluster::new(records, version)),
         };
         let mut snapshot = Self { version, cluster, ..Self::default() };
-        for (key, made, record) in records.at(version).filter(|(key, ..)| !key.is_of_cluster()) {
-            match (key, record.clone()) {
-                (Key::Table(id), Record::Table(table)) => drop(snapshot.tables.insert(*id, table)),
-                (Key::Size(id), Record::Size(size)) => drop(snapshot.sizes.insert(*id, (made, size))),
-                (Key::Statistics(id), Record::Statistics(bytes)) => {
-                    drop(snapshot.statistics.insert(*id, (made, bytes)))
-                }
-                (Key::User(name), Record::User(user)) => {
-                    drop(Arc::make_mut(&mut snapshot.users).insert(name.clone(), user))
-                }
-                (Key::View(name), Record::View(view)) => drop(snapshot.views.insert(name.clone(), view)),
-                (Key::Schema(name), _) => drop(snapshot.schemas.insert(name.clone())),
-                _ => {}
+        for (key, record) in records.users_at(version) {
+            if let (Key::User(name), Record::User(user)) = (key, record) {
+                Arc::make_mut(&mut snapshot.users).insert(name.clone(), user.clone());
             }
         }
         // Users seldom change, and a node keeps many snapshots.
@@ -76,37 +73,75 @@ impl Snapshot {
         snapshot
     }
 
+    pub(crate) fn with_objects(self, reader: Reader) -> Self {
+        Self { reader: Some(Arc::new(reader)), ..self }
+    }
+
+    fn read_rows<T: Default>(&self, read: impl FnOnce(&FrozenRows) -> io::Result<T>) -> T {
+        self.reader.as_ref().map_or_else(T::default, |reader| or_stop(read(&reader.store().rows())))
+    }
+
+    fn read<T: Default>(&self, read: impl FnOnce(Objects<FrozenRows>) -> io::Result<T>) -> T {
+        self.read_rows(|rows| read(self.overlay.over(rows, self.version)))
+    }
+
+    fn all(&self, kind: Kind) -> impl Iterator<Item = (ObjectKey, Object)> {
+        let first = self.read(|objects| objects.next(kind, None));
+        std::iter::successors(first, move |(last, _)| self.read(|objects| objects.next(kind, Some(last))))
+    }
+
+    /// The version that made the object, whatever the transaction has done to it.
+    fn made(&self, key: &ObjectKey) -> Option<Version> {
+        let (_, made, object) = self.read_rows(|rows| objects::entry(rows, key, self.version))?;
+        object.map(|_| made)
+    }
+
     pub fn version(&self) -> Version {
         self.version
     }
 
     /// `public`, and those that users have created.
-    pub fn schemas(&self) -> impl Iterator<Item = &str> {
-        [PUBLIC].into_iter().chain(self.schemas.iter().map(String::as_str))
+    pub fn schemas(&self) -> impl Iterator<Item = String> {
+        let name = |(key, _)| if let ObjectKey::Schema(name) = key { Some(name) } else { None };
+        [PUBLIC.into()].into_iter().chain(self.all(Kind::Schema).filter_map(name))
     }
 
     pub fn has_schema(&self, name: &str) -> bool {
-        name == PUBLIC || self.schemas.contains(name)
+        self.read(|objects| objects.has_schema(name))
     }
 
-    pub fn table(&self, name: &FullName) -> Option<&Arc<Table>> {
-        self.tables().find(|table| table.is_called(name))
+    pub fn table(&self, name: &FullName) -> Option<Arc<Table>> {
+        self.table_by_id(self.read(|objects| objects.table_id(&ObjectKey::TableName(name.clone())))?)
     }
 
-    pub fn table_by_id(&self, id: TableId) -> Option<&Arc<Table>> {
-        self.tables.get(&id)
+    pub fn table_by_id(&self, id: TableId) -> Option<Arc<Table>> {
+        self.read(|objects| objects.table(id))
     }
 
-    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.tables.values()
+    pub fn table_by_origin(&self, origin: TableId) -> Option<Arc<Table>> {
+        self.table_by_id(self.read(|objects| objects.table_id(&ObjectKey::TableOrigin(origin)))?)
     }
 
-    pub fn view(&self, name: &FullName) -> Option<&Arc<View>> {
-        self.views.get(name)
+    /// In the order of their ids.
+    pub fn tables(&self) -> impl Iterator<Item = Arc<Table>> {
+        self.all(Kind::Table).filter_map(|(_, object)| object.into_table())
     }
 
-    pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
-        self.views.values()
+    /// The tables that have segments. It reads no definitions.
+    pub fn loaded_tables(&self) -> impl Iterator<Item = TableId> {
+        self.all(Kind::Size).filter_map(|found| match found {
+            (ObjectKey::Size(table), Object::Size(size)) if size.segments > 0 => Some(table),
+            _ => None,
+        })
+    }
+
+    pub fn view(&self, name: &FullName) -> Option<Arc<View>> {
+        self.read(|objects| objects.view(name))
+    }
+
+    /// In the order of their names.
+    pub fn views(&self) -> impl Iterator<Item = Arc<View>> {
+        self.all(Kind::View).filter_map(|(_, object)| object.into_view())
     }
 
     pub fn user(&self, name: &str) -> Option<&Arc<User>> {
@@ -119,31 +154,41 @@ impl Snapshot {
 
     /// Exact, like `bytes`: both are sums over the table's segments.
     pub fn rows(&self, table: TableId) -> u64 {
-        self.sizes.get(&table).map_or(0, |(_, size)| size.stored_rows.saturating_sub(size.deleted_rows))
+        let size = self.size(table);
+        size.stored_rows.saturating_sub(size.deleted_rows)
     }
 
     pub fn size(&self, table: TableId) -> Size {
-        self.sizes.get(&table).map(|&(_, size)| size).unwrap_or_default()
+        self.read(|objects| objects.size(table)).unwrap_or_default()
     }
 
     /// The size of the table's segments, one copy of each.
     pub fn bytes(&self, table: TableId) -> u64 {
-        self.sizes.get(&table).map_or(0, |(_, size)| size.bytes)
+        self.size(table).bytes
     }
 
     /// The last version that added or removed segments of the table, or zero.
     pub fn segments_version(&self, table: TableId) -> Version {
-        self.sizes.get(&table).map_or(Version(0), |(made, _)| *made)
+        self.made(&ObjectKey::Size(table)).unwrap_or_default()
     }
 
-    /// The newest that this node had when it made the snapshot. They may be of a later version.
+    /// The newest that this node has, which may be of a later version. Call `Catalog::fetch_statistics` first.
     pub fn stats(&self, table: TableId) -> Option<Bytes> {
-        self.statistics.get(&table).map(|(_, bytes)| bytes.clone())
+        self.stats_version(table)?;
+        self.read_rows(|rows| objects::statistics(rows, table))
     }
 
-    /// The version that published `stats(table)`, to cache their decoded form by.
+    /// The version that published the table's newest statistics, to cache their decoded form by.
     pub fn stats_version(&self, table: TableId) -> Option<Version> {
-        self.statistics.get(&table).map(|(made, _)| *made)
+        let key = ObjectKey::Statistics(table);
+        self.made(&key).filter(|_| !self.overlay.has(&key))
+    }
+
+    /// The store that lacks the table's statistics, although some are published.
+    pub(crate) fn lacking_stats(&self, table: TableId) -> Option<&Arc<Store>> {
+        self.stats_version(table)?;
+        let reader = self.reader.as_ref().filter(|_| !self.read_rows(|rows| objects::has_statistics(rows, table)))?;
+        Some(reader.store())
     }
 
     pub fn shard_map(&self) -> &Arc<ShardMap> {
@@ -210,7 +255,7 @@ impl Cluster {
     fn new(records: &Records, version: Version) -> Self {
         let mut cluster = Self::default();
         let mut shards = Vec::new();
-        for (_, _, record) in records.at(version) {
+        for (_, record) in records.at(version) {
             match record {
                 Record::Layout(layout) => cluster.layout = *layout,
                 Record::Voters(voters) => cluster.voters = voters.clone(),

@@ -3,13 +3,14 @@ use std::{
     sync::Arc,
 };
 
-use model::{FullName, Result, ShardId, Table, TableId};
+use model::{FullName, Result, Table, TableId};
 
 use super::Snapshot;
 use crate::{
     Change, Segment, SegmentId,
     change::{name_taken, no_such_schema, no_such_view, schema_taken, table_dropped},
     segment::ManifestId,
+    state::objects::{Object, ObjectKey},
 };
 
 /// What an open transaction has done to one table's segments.
@@ -38,46 +39,51 @@ impl Snapshot {
     fn overlay(&mut self, change: &Change) -> Result<()> {
         match change {
             Change::CreateSchema(name) if self.has_schema(name) => return Err(schema_taken(name)),
-            Change::CreateSchema(name) => drop(self.schemas.insert(name.clone())),
-            Change::DropSchema(name) => drop(self.schemas.take(name).ok_or_else(|| no_such_schema(name))?),
+            Change::CreateSchema(name) => self.overlay.put(ObjectKey::Schema(name.clone()), Object::Schema),
+            Change::DropSchema(name) if !self.has_schema(name) => return Err(no_such_schema(name)),
+            Change::DropSchema(name) => self.overlay.remove(ObjectKey::Schema(name.clone())),
             Change::CreateTable(table) => {
-                self.put_table(Arc::new(table.clone()))?;
+                self.claim_name(&table.full_name(), false)?;
+                self.overlay.create_table(Arc::new(table.clone()));
                 self.clear(table.id)?;
             }
             Change::Expect(_) | Change::ExpectView(_) => {}
             Change::AlterTable(table) => {
-                self.tables.remove(&table.id).ok_or_else(table_dropped)?;
-                self.put_table(table.clone())?;
+                let old = self.table_by_id(table.id).ok_or_else(table_dropped)?;
+                if !old.is_called(&table.full_name()) {
+                    self.claim_name(&table.full_name(), false)?;
+                }
+                self.overlay.alter_table(&old, table.clone());
             }
             Change::ReplaceTable { old, new, .. } => {
                 self.overlay(&Change::DropTable(*old))?;
                 self.overlay(&Change::CreateTable(Table::clone(new)))?;
             }
             Change::DropTable(table) => {
-                self.clear(*table)?;
-                self.tables.remove(table);
+                let table = self.clear(*table)?;
+                self.overlay.drop_table(&table);
             }
-            Change::Truncate(table) => self.clear(*table)?,
+            Change::Truncate(table) => drop(self.clear(*table)?),
             Change::CreateView { view, replace } => {
                 self.claim_name(&view.name, *replace)?;
-                self.views.insert(view.name.clone(), view.clone());
+                self.overlay.put(ObjectKey::View(view.name.clone()), Object::View(view.clone()));
             }
-            Change::DropView(name) => drop(self.views.remove(name).ok_or_else(|| no_such_view(name))?),
+            Change::DropView(name) if self.view(name).is_none() => return Err(no_such_view(name)),
+            Change::DropView(name) => self.overlay.remove(ObjectKey::View(name.clone())),
             Change::AddSegments(segments) | Change::DeleteRows { vectors: segments, .. } => {
-                for segment in segments {
-                    let manifest = self.manifest(segment.table, segment.shard)?;
-                    self.sizes.entry(segment.table).or_default().1.count(segment, 1);
-                    self.uncommitted
-                        .entry(segment.table)
-                        .or_default()
-                        .added
-                        .entry(manifest)
-                        .or_default()
-                        .push(segment.clone());
+                for segments in segments.chunk_by(|one, next| one.table == next.table) {
+                    let table = self.table_by_id(segments[0].table).ok_or_else(table_dropped)?;
+                    let mut size = self.size(table.id);
+                    let added = &mut self.uncommitted.entry(table.id).or_default().added;
+                    for segment in segments {
+                        size.count(segment, 1);
+                        added.entry(ManifestId::of(&table, segment.shard)).or_default().push(segment.clone());
+                    }
+                    self.overlay.put(ObjectKey::Size(table.id), Object::Size(size));
                 }
             }
-            Change::RemoveSegments { table, shard, ids } => {
-                self.manifest(*table, *shard)?;
+            Change::RemoveSegments { table, ids, .. } => {
+                self.table_by_id(*table).ok_or_else(table_dropped)?;
                 self.uncommitted.entry(*table).or_default().removed.extend(ids);
             }
             Change::SetStatistics { .. } => {}
@@ -89,35 +95,26 @@ impl Snapshot {
         Ok(())
     }
 
-    fn put_table(&mut self, table: Arc<Table>) -> Result<()> {
-        self.claim_name(&table.full_name(), false)?;
-        self.tables.insert(table.id, table);
-        Ok(())
-    }
-
     fn claim_name(&self, name: &FullName, replace_view: bool) -> Result<()> {
         if !self.has_schema(&name.schema) {
             return Err(no_such_schema(&name.schema));
         }
-        let is_taken = self.table(name).is_some() || self.view(name).is_some() && !replace_view;
+        let is_taken = self.read(|objects| objects.is_taken(name, replace_view));
         if is_taken { Err(name_taken(name)) } else { Ok(()) }
     }
 
-    fn clear(&mut self, table: TableId) -> Result<()> {
-        self.table_by_id(table).ok_or_else(table_dropped)?;
-        self.sizes.remove(&table);
-        self.statistics.remove(&table);
-        self.uncommitted.insert(table, Uncommitted { is_cleared: true, ..Uncommitted::default() });
-        Ok(())
-    }
-
-    pub(crate) fn manifest(&self, table: TableId, shard: ShardId) -> Result<ManifestId> {
-        Ok(ManifestId::of(self.table_by_id(table).ok_or_else(table_dropped)?, shard))
+    fn clear(&mut self, id: TableId) -> Result<Arc<Table>> {
+        let table = self.table_by_id(id).ok_or_else(table_dropped)?;
+        self.overlay.remove(ObjectKey::Size(id));
+        self.overlay.remove(ObjectKey::Statistics(id));
+        self.uncommitted.insert(id, Uncommitted { is_cleared: true, ..Uncommitted::default() });
+        Ok(table)
     }
 
     /// False if it is plain without looking at a manifest that no committed segment of the table counts.
     pub(crate) fn has_committed_segments(&self, table: TableId) -> bool {
-        self.sizes.contains_key(&table) && !self.uncommitted.get(&table).is_some_and(|changed| changed.is_cleared)
+        self.made(&ObjectKey::Size(table)).is_some()
+            && !self.uncommitted.get(&table).is_some_and(|changed| changed.is_cleared)
     }
 
     /// Turns a manifest's committed segments into those that this snapshot sees.

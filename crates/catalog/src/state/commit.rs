@@ -1,21 +1,22 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use model::{Error, FullName, PUBLIC, Result, ShardCopy, ShardId, SqlState, Table, TableId, Version, ViewSource};
+use model::{Error, Result, ShardCopy, ShardId, SqlState, Table, TableId, Version};
 use placement::COPIES;
 
 use super::{
-    Fault, Outcome, State,
+    Fault, Outcome, State, definitions,
     draft::Draft,
     feed::too_old,
     manifests::{self, Edit},
+    objects::{self, NEWEST, Object, ObjectKey, Objects},
     parts::{self, Changes},
     removals::{self, Removal},
     rows::{ReadRows, Rows, Space},
 };
 use crate::{
     Change, IntentId, Segment, SegmentId,
-    change::{concurrent_update, name_taken, no_such_schema, no_such_view, schema_taken, table_dropped},
-    records::{Key, Record, Records, Size},
+    change::{concurrent_update, no_such_view, table_dropped},
+    records::{Records, Size},
     segment::ManifestId,
 };
 
@@ -42,8 +43,13 @@ impl State {
             return Ok(rows.read::<Outcome>(&Space::Outcome.key([intent.0]))?.unwrap_or_else(forgotten)?);
         }
         let mut check = Commit::new(&self.records, intent);
-        let outcome = match Fault::sort(check.add_all(rows, changes, |_, _| Ok(())))? {
-            Ok(()) => {
+        let checked = check.add_all(rows, changes, |_, _| Ok(())).and_then(|()| {
+            definitions::check_views(rows, &check.draft.objects)?;
+            Ok(self.ledger.usage.after(rows, &check.draft.objects)??)
+        });
+        let outcome = match Fault::sort(checked)? {
+            Ok(usage) => {
+                self.ledger.usage = usage;
                 let mut commit = Commit { is_upkeep: check.is_upkeep, ..Commit::new(&self.records, intent) };
                 drop(check);
                 let (version, listings) = (commit.version(), &mut self.ledger.listings);
@@ -88,12 +94,14 @@ struct Commit<'a> {
     cleared: BTreeSet<TableId>,
     /// A compaction or a cut, which leaves the rows as they are.
     is_upkeep: bool,
+    /// The table of the last segment, so that thousands of segments do not each read its definition.
+    last_table: Option<Arc<Table>>,
 }
 
 impl<'base> Commit<'base> {
     fn new(base: &'base Records, intent: IntentId) -> Self {
         let (draft, named, cleared) = Default::default();
-        Self { base, intent, draft, named, cleared, is_upkeep: false }
+        Self { base, intent, draft, named, cleared, is_upkeep: false, last_table: None }
     }
 
     /// Hands the edits of manifests to `write`, and keeps the rest in the draft.
@@ -103,68 +111,66 @@ impl<'base> Commit<'base> {
         changes: &Changes,
         mut write: impl FnMut(&mut Rows, Edit) -> io::Result<()>,
     ) -> Result<(), Fault> {
-        let mut checks_views = false;
         for index in 0..=changes.earlier_parts {
             for change in changes.part(rows, self.intent, index)? {
-                checks_views |=
-                    matches!(change, Change::DropTable(_) | Change::DropView(_) | Change::CreateView { .. });
                 self.is_upkeep |= matches!(change, Change::RemoveSegments { .. });
                 self.add(rows, change)?;
             }
             self.draft.edits.drain(..).try_for_each(|edit| write(rows, edit))?;
         }
-        Ok(if checks_views { self.check_views() } else { Ok(()) }?)
+        Ok(())
     }
 
     fn add(&mut self, rows: &Rows, change: Change) -> Result<(), Fault> {
+        self.last_table = None;
         match change {
-            Change::CreateSchema(name) if self.has_schema(&name) => return Err(schema_taken(&name).into()),
-            Change::CreateSchema(name) => self.draft.put(Key::Schema(name), Record::Schema),
-            Change::DropSchema(name) => self.drop_schema(name)?,
-            Change::CreateTable(table) => self.create_table(Arc::new(table))?,
-            Change::Expect(table) if *self.table(table.id)? != table => return Err(altered(&table).into()),
+            Change::CreateSchema(name) => definitions::create_schema(rows, &mut self.draft.objects, name)?,
+            Change::DropSchema(name) => definitions::drop_schema(rows, &mut self.draft.objects, name)?,
+            Change::CreateTable(table) => definitions::create_table(rows, &mut self.draft.objects, Arc::new(table))?,
+            Change::Expect(table) if self.table(rows, table.id)? != table => return Err(altered(&table).into()),
             Change::Expect(_) => {}
             Change::ExpectView(view) => {
-                if !matches!(self.draft.get(self.base, &Key::View(view.name.clone())), Some(Record::View(now)) if *now == view)
-                {
+                if self.objects(rows).view(&view.name)?.is_none_or(|now| now != view) {
                     return Err(conflict(&format!("view \"{}\" was changed by another statement", view.name)).into());
                 }
             }
             Change::AlterTable(table) => {
-                if !self.table(table.id)?.is_called(&table.full_name()) {
-                    self.claim_name(&table.full_name(), false)?;
+                let old = self.table(rows, table.id)?;
+                if !old.is_called(&table.full_name()) {
+                    definitions::claim_name(&self.objects(rows), &table.full_name(), false)?;
                 }
-                self.draft.put(Key::Table(table.id), Record::Table(table));
+                self.draft.objects.alter_table(&old, table);
             }
             Change::ReplaceTable { old, new, read } => {
-                if matches!(self.base.latest(&Key::Size(old)), Some(Record::Size(size)) if size.written > read) {
+                let committed = objects::entry(rows, &ObjectKey::Size(old), NEWEST)?;
+                if matches!(committed, Some((.., Some(Object::Size(size)))) if size.written > read) {
                     let message = format!("table \"{}\" was written to while it was redistributed", new.full_name());
                     return Err(conflict(&message).into());
                 }
-                self.drop_table(old)?;
-                self.create_table(new)?;
+                self.drop_table(rows, old)?;
+                definitions::create_table(rows, &mut self.draft.objects, new)?;
             }
-            Change::DropTable(table) => self.drop_table(table)?,
-            Change::Truncate(table) => self.clear(table)?,
+            Change::DropTable(table) => self.drop_table(rows, table)?,
+            Change::Truncate(table) => self.clear(&*self.table(rows, table)?),
             Change::CreateView { view, replace } => {
-                self.claim_name(&view.name, replace)?;
-                self.draft.put(Key::View(view.name.clone()), Record::View(view));
+                definitions::claim_name(&self.objects(rows), &view.name, replace)?;
+                self.draft.objects.put(ObjectKey::View(view.name.clone()), Object::View(view));
             }
             Change::DropView(name) => {
-                if self.draft.get(self.base, &Key::View(name.clone())).is_none() {
+                if self.objects(rows).view(&name)?.is_none() {
                     return Err(no_such_view(&name).into());
                 }
-                self.draft.remove(self.base, Key::View(name));
+                self.draft.objects.remove(ObjectKey::View(name));
             }
-            Change::AddSegments(segments) => segments.into_iter().try_for_each(|segment| self.add_segment(segment))?,
+            Change::AddSegments(segments) => segments.into_iter().try_for_each(|it| self.add_segment(rows, it))?,
             Change::User(change) => self.draft.change_user(self.base, &change)?,
             Change::DeleteRows { vectors, checked } => self.delete_rows(rows, vectors, checked)?,
             Change::RemoveSegments { table, shard, ids } => {
                 ids.into_iter().try_for_each(|id| self.remove_segment(rows, table, shard, id))?
             }
             Change::SetStatistics { table, statistics } => {
-                if self.table(table).is_ok() {
-                    self.draft.put(Key::Statistics(table), Record::Statistics(statistics));
+                if self.objects(rows).table(table)?.is_some() {
+                    self.draft.objects.put(ObjectKey::Statistics(table), Object::Statistics(statistics));
                 }
             }
         }
@@ -176,85 +182,56 @@ impl<'base> Commit<'base> {
         Version(self.base.version.0 + 1)
     }
 
-    fn has_schema(&self, name: &str) -> bool {
-        name == PUBLIC || self.draft.get(self.base, &Key::Schema(name.into())).is_some()
+    fn objects<'a, 'rows>(&'a self, rows: &'a Rows<'rows>) -> Objects<'a, Rows<'rows>> {
+        self.draft.objects.over(rows, NEWEST)
     }
 
-    fn drop_schema(&mut self, name: String) -> Result<()> {
-        if !self.has_schema(&name) {
-            return Err(no_such_schema(&name));
-        }
-        let has_view = self.draft.views(self.base).any(|view| view.name.schema == name);
-        if has_view || self.draft.tables(self.base).any(|table| table.schema == name) {
-            return Err(conflict(&format!("another statement has put something in schema \"{name}\"")));
-        }
-        self.draft.remove(self.base, Key::Schema(name));
+    fn drop_table(&mut self, rows: &Rows, id: TableId) -> Result<(), Fault> {
+        let table = self.table(rows, id)?;
+        self.clear(&table);
+        self.draft.objects.drop_table(&table);
         Ok(())
     }
 
-    fn create_table(&mut self, table: Arc<Table>) -> Result<()> {
-        self.claim_name(&table.full_name(), false)?;
-        if self.draft.table(self.base, table.id).is_some() {
-            return Err(Error::internal(format!("table id {} is taken", table.id)));
+    fn table(&self, rows: &Rows, id: TableId) -> Result<Arc<Table>, Fault> {
+        let objects = self.objects(rows);
+        if let Some(table) = objects.table(id)? {
+            return Ok(table);
         }
-        self.draft.put(Key::Table(table.id), Record::Table(table));
-        Ok(())
-    }
-
-    fn drop_table(&mut self, id: TableId) -> Result<()> {
-        self.clear(id)?;
-        self.draft.remove(self.base, Key::Size(id));
-        self.draft.remove(self.base, Key::Table(id));
-        Ok(())
-    }
-
-    fn claim_name(&self, name: &FullName, replace_view: bool) -> Result<()> {
-        if !self.has_schema(&name.schema) {
-            return Err(no_such_schema(&name.schema));
-        }
-        let is_view = self.draft.view(self.base, name.clone()).is_some();
-        if is_view && !replace_view || self.draft.tables(self.base).any(|table| table.is_called(name)) {
-            return Err(name_taken(name));
-        }
-        Ok(())
-    }
-
-    /// The writer has checked this on its snapshot, so only a race makes it fail.
-    fn check_views(&self) -> Result<()> {
-        let origins: BTreeSet<_> = self.draft.tables(self.base).map(|table| table.origin).collect();
-        let exists = |source: &ViewSource| match source.table {
-            Some(origin) => origins.contains(&origin),
-            None => source.name.is_system() || self.draft.view(self.base, source.name.clone()).is_some(),
-        };
-        match self.draft.views(self.base).find(|view| !view.sources.iter().all(exists)) {
-            Some(view) => Err(conflict(&format!("view \"{}\" would be left without what it reads", view.name))),
-            None => Ok(()),
-        }
-    }
-
-    fn table(&self, id: TableId) -> Result<&Arc<Table>> {
-        let lives_on = |old: &Table| self.draft.tables(self.base).any(|table| table.origin == old.origin);
-        self.draft.table(self.base, id).ok_or_else(|| match self.base.last_known(&Key::Table(id)) {
-            Some(Record::Table(old)) if lives_on(old) => altered(old),
-            _ => table_dropped(),
+        Err(match objects::last_known(rows, id)? {
+            Some(old) if objects.table_id(&ObjectKey::TableOrigin(old.origin))?.is_some() => altered(&old).into(),
+            _ => table_dropped().into(),
         })
     }
 
-    fn clear(&mut self, id: TableId) -> Result<()> {
-        let table = self.table(id)?;
+    fn manifest(&mut self, rows: &Rows, table: TableId, shard: ShardId) -> Result<ManifestId, Fault> {
+        let table =
+            self.last_table.take().filter(|last| last.id == table).map_or_else(|| self.table(rows, table), Ok)?;
+        Ok(ManifestId::of(self.last_table.insert(table), shard))
+    }
+
+    fn clear(&mut self, table: &Table) {
         let mut manifests: Vec<_> =
             self.draft.shards(self.base).map(|placed| ManifestId::of(table, placed.shard.id)).collect();
         manifests.dedup();
+        let (id, emptied) = (table.id, Size { written: self.version(), ..Size::default() });
         self.draft.edits.push(Edit::Clear(manifests, id));
-        self.draft.put(Key::Size(id), Record::Size(Size { written: self.version(), ..Size::default() }));
-        self.draft.remove(self.base, Key::Statistics(id));
+        self.draft.objects.put(ObjectKey::Size(id), Object::Size(emptied));
+        self.draft.objects.remove(ObjectKey::Statistics(id));
         self.draft.removals.push(Removal::All(id));
         self.cleared.insert(id);
+    }
+
+    fn add_segment(&mut self, rows: &Rows, mut segment: Segment) -> Result<(), Fault> {
+        let manifest = self.manifest(rows, segment.table, segment.shard)?;
+        self.check_segment(&mut segment)?;
+        self.count(rows, &segment, 1)?;
+        self.draft.edits.push(Edit::Add(manifest, segment));
         Ok(())
     }
 
-    fn add_segment(&mut self, mut segment: Segment) -> Result<()> {
-        let manifest = ManifestId::of(self.table(segment.table)?, segment.shard);
+    /// Leaves it only the holders that are still copies of its shard.
+    fn check_segment(&mut self, segment: &mut Segment) -> Result<()> {
         // Only an open intent keeps a file from being collected, so a commit may name no files but its own.
         if segment.id.intent != self.intent || !self.named.insert((segment.table, segment.id)) {
             return Err(Error::internal(format!("write {} may not add segment {:?}", self.intent, segment.id)));
@@ -283,8 +260,6 @@ impl<'base> Commit<'base> {
                 format!("too few copies of shard {} hold the new rows", segment.shard),
             ));
         }
-        self.count(&segment, 1);
-        self.draft.edits.push(Edit::Add(manifest, segment));
         Ok(())
     }
 
@@ -298,9 +273,10 @@ impl<'base> Commit<'base> {
         if checked < self.base.horizon {
             return Err(too_old(checked).into());
         }
-        vectors.iter().try_for_each(|vector| self.add_segment(vector.clone()))?;
+        vectors.iter().try_for_each(|vector| self.add_segment(rows, vector.clone()))?;
         let mut is_open = false;
         for removal in removals::after(rows, checked)? {
+            let removal = removal?;
             // In a table that the writer has emptied, it can have deleted only its own rows.
             for ours in vectors.iter().filter(|vector| !self.cleared.contains(&vector.table)) {
                 let is_sure = match &removal {
@@ -324,27 +300,28 @@ impl<'base> Commit<'base> {
     }
 
     fn remove_segment(&mut self, rows: &Rows, table: TableId, shard: ShardId, id: SegmentId) -> Result<(), Fault> {
-        let manifest = ManifestId::of(self.table(table)?, shard);
+        let manifest = self.manifest(rows, table, shard)?;
         let untouched = !self.cleared.contains(&table) && self.named.insert((table, id));
         let listing =
             manifests::find(rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
         let listing = listing.ok_or_else(concurrent_update)?;
-        self.count(&listing.segment, -1);
+        self.count(rows, &listing.segment, -1)?;
         self.draft.edits.push(Edit::Remove(manifest, listing));
         Ok(())
     }
 
-    fn count(&mut self, segment: &Segment, sign: i64) {
-        let mut size = self.draft.size(self.base, segment.table).copied().unwrap_or_default();
+    fn count(&mut self, rows: &Rows, segment: &Segment, sign: i64) -> io::Result<()> {
+        let mut size = self.objects(rows).size(segment.table)?.unwrap_or_default();
         size.count(segment, sign);
         if !self.is_upkeep {
             size.written = self.version();
         }
-        self.draft.put(Key::Size(segment.table), Record::Size(size));
+        self.draft.objects.put(ObjectKey::Size(segment.table), Object::Size(size));
+        Ok(())
     }
 }
 
-fn conflict(message: &str) -> Error {
+pub(super) fn conflict(message: &str) -> Error {
     Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Nothing was written. Try again.")
 }
 

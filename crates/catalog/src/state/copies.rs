@@ -1,5 +1,6 @@
 use std::{collections::BTreeMap, io};
 
+use itertools::Itertools;
 use model::{Error, Result, Shard, ShardCopy, ShardId, SqlState, TableId};
 use placement::COPIES;
 
@@ -28,7 +29,8 @@ impl State {
         steps.into_iter().try_for_each(|step| moving.take(step))?;
         let Moving { mut draft, rewritten, next_shard, .. } = moving;
         self.ledger.next_shard = next_shard;
-        draft.edits.extend(rewritten.into_values().map(|(manifest, listing)| Edit::Rewrite(manifest, listing)));
+        // They come first, or they would bring back a holder that a later step has released.
+        draft.edits.splice(..0, rewritten.into_values().map(|(manifest, listing)| Edit::Rewrite(manifest, listing)));
         Ok(self.publish(rows, draft)?)
     }
 }
@@ -85,16 +87,18 @@ impl Moving<'_, '_> {
         &mut self,
         shard: ShardId,
         copy: ShardCopy,
-        mut segments: Vec<(TableId, SegmentId)>,
+        segments: Vec<(TableId, SegmentId)>,
         holds: bool,
     ) -> Result<(), Fault> {
         if self.shard(shard)?.all_copies().all(|&other| other != copy) {
             return Err(no_such_copy(shard, copy).into());
         }
-        segments.sort_unstable();
-        for (manifest, listing) in self.listings(shard)? {
-            if segments.binary_search(&(listing.segment.table, listing.segment.id)).is_ok() {
-                self.rewrite(manifest, listing, copy, holds);
+        for (table, id) in segments {
+            for manifest in ManifestId::holding(shard) {
+                let found = manifests::find(self.rows, manifest, table, id)?;
+                if let Some(listing) = found.filter(|it| it.segment.shard == shard && it.removed.is_none()) {
+                    self.rewrite(manifest, self.as_rewritten(listing), copy, holds);
+                }
             }
         }
         Ok(())
@@ -106,7 +110,7 @@ impl Moving<'_, '_> {
             return Ok(());
         }
         let place = placed.incoming.iter().position(|&other| other == copy).ok_or_else(|| no_such_copy(shard, copy))?;
-        if self.listings(shard)?.iter().any(|(_, listing)| !listing.segment.holders.contains(&copy)) {
+        if self.any_segment(shard, |segment| !segment.holders.contains(&copy))? {
             let message = format!("the copy of shard {shard} on node {} lacks segments", copy.node);
             return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
         }
@@ -120,7 +124,6 @@ impl Moving<'_, '_> {
         let was_complete = placed.shard.copies.contains(&copy);
         placed.shard.copies.retain(|&other| other != copy);
         placed.incoming.retain(|&other| other != copy);
-        let listings = self.listings(shard)?;
         if was_complete {
             let those = |state| self.draft.members(&self.state.records).filter(move |member| member.state == state);
             let active: Vec<_> = those(MemberState::Active).map(|member| member.id).collect();
@@ -129,12 +132,14 @@ impl Moving<'_, '_> {
             let staying: Vec<_> = placed.shard.copies.iter().filter(|other| active.contains(&other.node)).collect();
             let enough =
                 |holders: &[ShardCopy]| staying.iter().filter(|other| holders.contains(other)).count() >= wanted;
-            if !enough(&placed.shard.copies) || !listings.iter().all(|(_, listing)| enough(&listing.segment.holders)) {
+            if !enough(&placed.shard.copies) || self.any_segment(shard, |segment| !enough(&segment.holders))? {
                 let message = format!("shard {shard} cannot spare its copy on node {}", copy.node);
                 return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
             }
         }
-        listings.into_iter().for_each(|(manifest, listing)| self.rewrite(manifest, listing, copy, false));
+        if self.any_segment(shard, |segment| segment.holders.contains(&copy))? {
+            self.draft.edits.push(Edit::Release(shard, copy));
+        }
         self.put(placed);
         Ok(())
     }
@@ -152,11 +157,11 @@ impl Moving<'_, '_> {
     }
 
     fn split(&mut self, shard: ShardId) -> Result<(), Fault> {
-        let (parent, listings) = (self.shard(shard)?, self.listings(shard)?);
-        if listings.iter().any(|(_, listing)| listing.segment.straddles(&parent.cuts)) {
+        let parent = self.shard(shard)?;
+        if self.any_segment(shard, |segment| segment.straddles(&parent.cuts))? {
             return Err(Error::new(SqlState::STALE_HOLDERS, format!("shard {shard} has segments left to cut")).into());
         }
-        let first = self.next_shard.0;
+        let first = self.next_shard;
         let lasts = parent.cuts.iter().map(|cut| cut - 1).chain([parent.last]);
         for (&start, last) in [parent.shard.start].iter().chain(&parent.cuts).zip(lasts) {
             let child = Shard { id: self.next_shard, start, copies: parent.shard.copies.clone() };
@@ -164,35 +169,19 @@ impl Moving<'_, '_> {
             self.put(Placed { shard: child, last, incoming: parent.incoming.clone(), cuts: Vec::new() });
         }
         self.draft.remove(&self.state.records, Key::Shard(shard));
-        for (manifest, listing) in listings {
-            let child = ShardId(first + parent.cuts.partition_point(|&cut| cut <= listing.segment.hashes.0) as u32);
-            let segment = Segment { shard: child, ..listing.segment.clone() };
-            match manifest {
-                ManifestId::Replicated => {
-                    self.draft.edits.push(Edit::Rewrite(manifest, Listing { segment, ..listing }))
-                }
-                ManifestId::Shard(_) => {
-                    self.draft
-                        .edits
-                        .extend([Edit::Remove(manifest, listing), Edit::Add(ManifestId::Shard(child), segment)]);
-                }
-            }
-        }
+        self.draft.edits.push(Edit::Split { shard, cuts: parent.cuts, first });
         Ok(())
     }
 
-    /// The shard's present segments, of hashed and of replicated tables.
-    fn listings(&self, shard: ShardId) -> io::Result<Vec<(ManifestId, Listing)>> {
-        let mut listings = Vec::new();
-        for manifest in [ManifestId::Shard(shard), ManifestId::Replicated] {
-            for listing in manifests::whole(self.rows, manifest)? {
-                if listing.segment.shard == shard && listing.removed.is_none() {
-                    let rewritten = self.rewritten.get(&(shard, listing.segment.table, listing.segment.id));
-                    listings.push(rewritten.cloned().unwrap_or((manifest, listing)));
-                }
-            }
-        }
-        Ok(listings)
+    /// Among the shard's present segments, of hashed and of replicated tables.
+    fn any_segment(&self, shard: ShardId, test: impl Fn(&Segment) -> bool) -> io::Result<bool> {
+        let listings = manifests::present(self.rows, shard)?;
+        listings.process_results(|mut listings| listings.any(|(_, listing)| test(&self.as_rewritten(listing).segment)))
+    }
+
+    fn as_rewritten(&self, listing: Listing) -> Listing {
+        let Segment { shard, table, id, .. } = listing.segment;
+        self.rewritten.get(&(shard, table, id)).map_or(listing, |(_, rewritten)| rewritten.clone())
     }
 
     fn rewrite(&mut self, manifest: ManifestId, mut listing: Listing, copy: ShardCopy, holds: bool) {

@@ -1,17 +1,18 @@
 use std::{collections::BTreeMap, sync::Arc};
 
-use model::{FullName, NodeId, ShardId, Table, TableId, View};
+use model::{NodeId, ShardId};
 
-use super::{manifests::Edit, removals::Removal};
+use super::{manifests::Edit, objects::Overlay, removals::Removal};
 use crate::{
     Member, User,
-    records::{Key, Layout, Placed, Record, Records, Size},
+    records::{Key, Layout, Placed, Record, Records},
 };
 
 /// The next version while it is being checked. Reading through it shows the latest records with its changes.
 #[derive(Default)]
 pub struct Draft {
     records: BTreeMap<Key, Option<Record>>,
+    pub objects: Overlay,
     pub edits: Vec<Edit>,
     pub removals: Vec<Removal>,
 }
@@ -34,7 +35,7 @@ impl Draft {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty() && self.edits.is_empty()
+        self.records.is_empty() && self.objects.is_empty() && self.edits.is_empty()
     }
 
     pub fn into_parts(self) -> (BTreeMap<Key, Option<Record>>, Vec<Edit>) {
@@ -73,8 +74,5 @@ getters! {
     Voters(Vec<NodeId>): voters();
     Member(Member): member(id: NodeId), members;
     Shard(Placed): shard(id: ShardId), shards;
-    Table(Arc<Table>): table(id: TableId), tables;
     User(Arc<User>): user(name: String), users;
-    View(Arc<View>): view(id: FullName), views;
-    Size(Size): size(id: TableId);
 }

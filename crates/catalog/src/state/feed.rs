@@ -1,44 +1,153 @@
 //! What a voter tells a node that follows the catalog.
+//!
+//! An update that is too large for one message comes in pieces. The voter keeps nothing between them: each piece says
+//! where the next begins, and any voter can go on from there. That works although the state moves on meanwhile, because
+//! everything in it carries the version that made it, and a piece leaves out what is later than the update's version.
 
-use std::{cmp::Reverse, collections::BTreeSet, io};
+use std::{collections::BTreeSet, io};
 
 use model::{Error, NodeId, Result, SqlState, TableId, Version};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{State, manifests, rows::ReadRows};
+use super::{
+    State,
+    manifests::{self, Touch},
+    objects::{self, Object, ObjectEntry, ObjectKey},
+    rows::{ReadRows, Space},
+};
 use crate::{
     Segment,
     records::Entry,
-    segment::{Listing, ManifestId, Stub, removed_kept_whole},
+    segment::{Listing, ManifestId},
 };
+
+/// A piece ends with the first item that takes it past this size.
+pub const PIECE_BYTES: usize = if cfg!(test) { 1 << 10 } else { 256 << 10 };
+
+/// An update carries about this much of statistics, which is all of a few dozen tables'. They are most of a large
+/// catalog, so a node that starts is not sent the rest. It asks for those when it first plans a query on their table.
+const STATISTICS_BYTES: usize = if cfg!(test) { 256 << 10 } else { 8 << 20 };
 
 /// How far a node has come. It asks with this, so voters keep nothing for it and any of them can answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Position {
     pub version: Version,
     pub manifests: Vec<ManifestId>,
+    /// If it is in the middle of an update.
+    pub cursor: Option<Cursor>,
 }
 
-/// Everything that takes a node from its position to `version`.
-#[derive(Debug, Serialize, Deserialize)]
+/// What takes a node from its position to `version`, or a piece of that.
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Update {
     pub version: Version,
     pub horizon: Version,
-    /// The node was behind the horizon, so this replaces all that it has.
+    /// The node was behind the horizon, so this piece and those that follow replace all that it has.
     pub afresh: bool,
+    /// All are in the first piece.
     pub entries: Vec<Entry>,
-    /// Every manifest that the node should follow, with the listings that it lacks.
+    pub objects: Vec<ObjectEntry>,
+    /// Every manifest that the node should follow, with listings that it lacks.
     pub manifests: Vec<(ManifestId, Vec<Listing>)>,
-    /// Instead of listings that were removed, if those are very many.
-    pub stubs: Vec<(ManifestId, Vec<Stub>)>,
+    /// None in the last piece.
+    pub cursor: Option<Cursor>,
+}
+
+/// Where the next piece of an update begins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cursor {
+    version: Version,
+    /// The update brings the changes after this version, or with none, everything.
+    since: Option<Version>,
+    followed: Vec<ManifestId>,
+    /// An index into `sources`, and the first row of that source that has not been sent.
+    source: usize,
+    row: Vec<u8>,
+    statistics_bytes: usize,
+    /// The version of the voter that made the last piece. One that is behind it could miss a listing that was removed
+    /// in between, and so has moved from one source to another.
+    pub voter_version: Version,
+}
+
+/// A range of rows that an update is read from.
+#[derive(Clone, Copy)]
+enum Source {
+    AllObjects,
+    ObjectsAfter(Version),
+    /// Each has the manifest's place among those followed.
+    AllListings(usize, Space),
+    ListingsAfter(usize, Version),
+}
+
+impl Cursor {
+    /// The update has to start over if the horizon passes this.
+    pub fn oldest_needed(&self) -> Version {
+        self.since.unwrap_or(self.version)
+    }
+
+    fn sources(&self, position: &Position) -> Vec<Source> {
+        let mut sources = vec![self.since.map_or(Source::AllObjects, Source::ObjectsAfter)];
+        for (place, manifest) in self.followed.iter().enumerate() {
+            match self.since.filter(|_| position.manifests.contains(manifest)) {
+                Some(since) => sources.push(Source::ListingsAfter(place, since)),
+                // In this order, a listing that is removed between two pieces is met at least once.
+                None => {
+                    sources.extend([Space::Listing, Space::RemovedListing].map(|it| Source::AllListings(place, it)))
+                }
+            }
+        }
+        sources
+    }
 }
 
 impl State {
-    pub fn update(&self, rows: &impl ReadRows, node: NodeId, position: &Position) -> io::Result<Update> {
+    /// The state must have reached the `voter_version` of the position's cursor.
+    pub fn update(
+        &self,
+        rows: &impl ReadRows,
+        node: NodeId,
+        position: &Position,
+        piece_bytes: usize,
+    ) -> io::Result<Update> {
         let records = &self.records;
-        let afresh = position.version < records.horizon;
+        let mut update = Update { horizon: records.horizon, ..Update::default() };
+        let cursor = position.cursor.clone().filter(|cursor| cursor.oldest_needed() >= records.horizon);
+        let cursor = cursor.unwrap_or_else(|| {
+            // What the node has of an update that it cannot finish must go too.
+            update.afresh = position.version < records.horizon || position.cursor.is_some();
+            let since = (!update.afresh).then_some(position.version);
+            update.entries = records.after(since.unwrap_or_default()).collect();
+            Cursor {
+                version: records.version,
+                since,
+                followed: self.followed(node, position, since),
+                source: 0,
+                row: Vec::new(),
+                statistics_bytes: 0,
+                voter_version: records.version,
+            }
+        });
+        update.version = cursor.version;
+        update.manifests = cursor.followed.iter().map(|&manifest| (manifest, Vec::new())).collect();
+        let mut piece = Piece {
+            rows,
+            update,
+            cursor: Cursor { voter_version: records.version, ..cursor },
+            room_bytes: piece_bytes,
+        };
+        for source in piece.cursor.sources(position).into_iter().skip(piece.cursor.source) {
+            if !piece.read(source)? {
+                return Ok(Update { cursor: Some(piece.cursor), ..piece.update });
+            }
+            (piece.cursor.source, piece.cursor.row) = (piece.cursor.source + 1, Vec::new());
+        }
+        Ok(piece.update)
+    }
+
+    fn followed(&self, node: NodeId, position: &Position, since: Option<Version>) -> Vec<ManifestId> {
+        let records = &self.records;
         // Every node asks after every write, so the usual answer must not take a look at every shard.
-        let mut followed: BTreeSet<_> = if !afresh && records.cluster_is_as_at(position.version) {
+        let mut followed: BTreeSet<_> = if since.is_some_and(|since| records.cluster_is_as_at(since)) {
             let is_still_there =
                 |it: &ManifestId| matches!(*it, ManifestId::Shard(shard) if records.has_copy(node, shard));
             position.manifests.iter().copied().filter(is_still_there).collect()
@@ -46,26 +155,10 @@ impl State {
             records.copies_on(node).map(|(shard, _)| ManifestId::Shard(shard)).collect()
         };
         followed.insert(ManifestId::Replicated);
-        let (mut manifests, mut stubs, kept_whole) = (Vec::new(), Vec::new(), removed_kept_whole(followed.len()));
-        for manifest in followed {
-            let listings = match !afresh && position.manifests.contains(&manifest) {
-                true => manifests::changed_after(rows, manifest, position.version)?,
-                false => manifests::whole(rows, manifest)?,
-            };
-            let (mut listings, mut removed): (Vec<_>, Vec<_>) =
-                listings.into_iter().partition(|it| it.removed.is_none());
-            removed.sort_by_key(|listing| Reverse(listing.removed));
-            if removed.len() > kept_whole {
-                stubs.push((manifest, removed.drain(kept_whole..).filter_map(|listing| listing.stub()).collect()));
-            }
-            listings.extend(removed);
-            manifests.push((manifest, listings));
-        }
-        let entries = records.after(if afresh { Version(0) } else { position.version }).collect();
-        Ok(Update { version: records.version, horizon: records.horizon, afresh, entries, manifests, stubs })
+        followed.into_iter().collect()
     }
 
-    /// For a node that does not follow the manifest, or has only stubs. The state must have reached `version`.
+    /// For a node that does not follow the manifest. The state must have reached `version`.
     pub fn segments(
         &self,
         rows: &impl ReadRows,
@@ -76,8 +169,89 @@ impl State {
         if version < self.records.horizon {
             return Ok(Err(too_old(version)));
         }
-        let listings = manifests::of_table(rows, manifest, table)?.into_iter();
-        Ok(Ok(listings.filter(|listing| listing.is_seen_at(version)).map(|listing| listing.segment).collect()))
+        manifests::seen_at(rows, manifest, table, version).map(Ok)
+    }
+}
+
+/// A piece that is being filled.
+struct Piece<'a, R> {
+    rows: &'a R,
+    update: Update,
+    cursor: Cursor,
+    room_bytes: usize,
+}
+
+impl<R: ReadRows> Piece<'_, R> {
+    /// Returns false if the piece was full before the source's end.
+    fn read(&mut self, source: Source) -> io::Result<bool> {
+        let (rows, through) = (self.rows, self.cursor.version);
+        match source {
+            Source::AllObjects => {
+                let range = (Space::Object.key([]), Space::Object.key([u64::MAX]));
+                self.read_range(range, |piece, entry| piece.add_object(entry))
+            }
+            Source::ObjectsAfter(since) => {
+                let range = [since, through].map(|version| Space::ObjectChange.key([version.0 + 1]));
+                self.read_range(range.into(), |piece, (key, version): (ObjectKey, Version)| {
+                    objects::entry(rows, &key, version)?.map_or(Ok(()), |entry| piece.add_object(entry))
+                })
+            }
+            Source::AllListings(place, space) => {
+                let range = space.range(self.cursor.followed[place].number());
+                self.read_range(range, |piece, listing| {
+                    piece.add_listing(place, Some(listing));
+                    Ok(())
+                })
+            }
+            Source::ListingsAfter(place, since) => {
+                let manifest = self.cursor.followed[place];
+                let range = [since, through].map(|version| Space::Touch.key([manifest.number(), version.0 + 1]));
+                self.read_range(range.into(), |piece, touch: Touch| {
+                    manifests::find(rows, manifest, touch.table, touch.id).map(|found| piece.add_listing(place, found))
+                })
+            }
+        }
+    }
+
+    fn read_range<T: DeserializeOwned>(
+        &mut self,
+        (start, end): (Vec<u8>, Vec<u8>),
+        mut add: impl FnMut(&mut Self, T) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let (rows, start) = (self.rows, start.max(self.cursor.row.clone()));
+        for row in rows.scan_between(&start, &end)? {
+            let (key, value) = row?;
+            if self.room_bytes == 0 {
+                self.cursor.row = key;
+                return Ok(false);
+            }
+            add(self, value)?;
+        }
+        Ok(true)
+    }
+
+    fn add_object(&mut self, mut entry: ObjectEntry) -> io::Result<()> {
+        if entry.1 > self.cursor.version {
+            return Ok(());
+        }
+        if let (ObjectKey::Statistics(table), _, Some(Object::Statistics(bytes))) = &mut entry
+            && self.cursor.statistics_bytes < STATISTICS_BYTES
+        {
+            *bytes = objects::statistics(self.rows, *table)?.unwrap_or_default();
+            self.cursor.statistics_bytes += bytes.len();
+        }
+        self.room_bytes = self.room_bytes.saturating_sub(model::encoded_len(&entry));
+        self.update.objects.push(entry);
+        Ok(())
+    }
+
+    fn add_listing(&mut self, place: usize, listing: Option<Listing>) {
+        let through = self.cursor.version;
+        if let Some(listing) = listing.filter(|listing| listing.added <= through) {
+            self.room_bytes = self.room_bytes.saturating_sub(model::encoded_len(&listing));
+            let removed = listing.removed.filter(|&removed| removed <= through);
+            self.update.manifests[place].1.push(Listing { removed, ..listing });
+        }
     }
 }
 

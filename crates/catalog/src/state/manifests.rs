@@ -1,8 +1,13 @@
-//! Listings on a voter's disk. There are too many for its memory, so nothing here reads more than one manifest at a time.
+//! Listings of segments, among the rows of a voter or a follower. There are too many for memory, so nothing here holds
+//! more at a time than one table has in one shard.
+//!
+//! While an old snapshot is open nearly all listings may be of segments that compaction has replaced. So those are kept
+//! apart, where reading a later version does not meet them.
 
 use std::io;
 
-use model::{TableId, Version};
+use itertools::Itertools;
+use model::{ShardCopy, ShardId, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::rows::{ReadRows, Rows, Space};
@@ -10,9 +15,6 @@ use crate::{
     Segment, SegmentId,
     segment::{Listing, ManifestId},
 };
-
-/// Collecting reads this many touches at a time, to bound its memory after a large table was dropped.
-const COLLECT_BATCH_TOUCHES: usize = 4096;
 
 /// A change to manifests that has been checked and cannot be refused.
 pub enum Edit {
@@ -22,99 +24,190 @@ pub enum Edit {
     Clear(Vec<ManifestId>, TableId),
     /// Records new holders.
     Rewrite(ManifestId, Listing),
+    /// The copy holds none of the shard's segments any more.
+    Release(ShardId, ShardCopy),
+    /// Hands the shard's segments to its children, which are numbered from `first`.
+    Split {
+        shard: ShardId,
+        cuts: Vec<u64>,
+        first: ShardId,
+    },
 }
 
+/// This version changed this listing.
 #[derive(Serialize, Deserialize)]
-struct Touch {
-    manifest: ManifestId,
-    version: Version,
-    table: TableId,
-    id: SegmentId,
+pub struct Touch {
+    pub manifest: ManifestId,
+    pub version: Version,
+    pub table: TableId,
+    pub id: SegmentId,
 }
 
 /// Returns how many listings it added.
 pub fn edit(rows: &mut Rows, edit: Edit, version: Version) -> io::Result<u64> {
     let removed = |listing| Listing { removed: Some(version), ..listing };
+    let write = |rows: &mut Rows, manifest, listing: Listing| {
+        touch(rows, manifest, &listing, version)?;
+        put(rows, manifest, &listing)
+    };
+    let mut added = 0;
+    let mut add = |rows: &mut Rows, manifest, segment| {
+        added += 1;
+        write(rows, manifest, Listing { segment, added: version, removed: None })
+    };
     match edit {
-        Edit::Add(manifest, segment) => {
-            write(rows, manifest, &Listing { segment, added: version, removed: None }, version)?;
-            return Ok(1);
-        }
-        Edit::Remove(manifest, listing) => write(rows, manifest, &removed(listing), version)?,
-        Edit::Rewrite(manifest, listing) => write(rows, manifest, &listing, version)?,
+        Edit::Add(manifest, segment) => add(rows, manifest, segment)?,
+        Edit::Remove(manifest, listing) => write(rows, manifest, removed(listing))?,
+        Edit::Rewrite(manifest, listing) => write(rows, manifest, listing)?,
         Edit::Clear(manifests, table) => {
             for manifest in manifests {
-                for listing in of_table(rows, manifest, table)?.into_iter().filter(|listing| listing.removed.is_none())
-                {
-                    write(rows, manifest, &removed(listing), version)?;
-                }
+                let [start, end] =
+                    [0, 1].map(|next| Space::Listing.key([manifest.number(), u64::from(table.0) + next]));
+                rows.visit_mut(&start, &end, |rows, listing| write(rows, manifest, removed(listing)))?;
             }
         }
+        Edit::Release(shard, copy) => visit_shard(rows, shard, |rows, manifest, mut listing| {
+            let Some(place) = listing.segment.holders.iter().position(|&holder| holder == copy) else { return Ok(()) };
+            listing.segment.holders.remove(place);
+            write(rows, manifest, listing)
+        })?,
+        Edit::Split { shard, cuts, first } => visit_shard(rows, shard, |rows, manifest, listing| {
+            let child = ShardId(first.0 + cuts.partition_point(|&cut| cut <= listing.segment.hashes.0) as u32);
+            let segment = Segment { shard: child, ..listing.segment.clone() };
+            if manifest == ManifestId::Replicated {
+                return write(rows, manifest, Listing { segment, ..listing });
+            }
+            write(rows, manifest, removed(listing))?;
+            add(rows, ManifestId::Shard(child), segment)
+        })?,
     }
-    Ok(0)
+    Ok(added)
 }
 
-fn write(rows: &mut Rows, manifest: ManifestId, listing: &Listing, version: Version) -> io::Result<()> {
+fn visit_shard(
+    rows: &mut Rows,
+    shard: ShardId,
+    mut visit: impl FnMut(&mut Rows, ManifestId, Listing) -> io::Result<()>,
+) -> io::Result<()> {
+    ManifestId::holding(shard).into_iter().try_for_each(|manifest| {
+        let (start, end) = Space::Listing.range(manifest.number());
+        rows.visit_mut(&start, &end, |rows, listing: Listing| match listing.segment.shard == shard {
+            true => visit(rows, manifest, listing),
+            false => Ok(()),
+        })
+    })
+}
+
+pub fn put(rows: &mut Rows, manifest: ManifestId, listing: &Listing) -> io::Result<()> {
+    let Segment { table, id, .. } = listing.segment;
+    let Some(removed) = listing.removed else { return rows.write(&key(Space::Listing, manifest, table, id), listing) };
+    rows.erase(&key(Space::Listing, manifest, table, id))?;
+    rows.write(&removal_key(manifest, table, removed, id), &id)?;
+    rows.write(&key(Space::RemovedListing, manifest, table, id), listing)
+}
+
+/// The feed finds the listing by this, and so does `forget_below`.
+pub fn touch(rows: &mut Rows, manifest: ManifestId, listing: &Listing, version: Version) -> io::Result<()> {
     let touch = Touch { manifest, version, table: listing.segment.table, id: listing.segment.id };
-    rows.write(&touch.key(), &touch)?;
-    rows.write(&listing_key(manifest, touch.table, touch.id), listing)
+    rows.write(&touch.key(), &touch)
 }
 
+/// Removed or not.
 pub fn find(rows: &impl ReadRows, manifest: ManifestId, table: TableId, id: SegmentId) -> io::Result<Option<Listing>> {
-    rows.read(&listing_key(manifest, table, id))
-}
-
-pub fn of_table(rows: &impl ReadRows, manifest: ManifestId, table: TableId) -> io::Result<Vec<Listing>> {
-    rows.read_all(&Space::Listing.key([number(manifest), table.0.into()]))
-}
-
-pub fn whole(rows: &impl ReadRows, manifest: ManifestId) -> io::Result<Vec<Listing>> {
-    rows.read_all(&Space::Listing.key([number(manifest)]))
-}
-
-/// `version` must not be below the horizon.
-pub fn changed_after(rows: &impl ReadRows, manifest: ManifestId, version: Version) -> io::Result<Vec<Listing>> {
-    let (prefix, start) = (Space::Touch.key([number(manifest)]), Space::Touch.key([number(manifest), version.0 + 1]));
-    let touches = rows.read_from::<Touch>(&prefix, &start, usize::MAX)?;
-    touches.iter().filter_map(|touch| find(rows, manifest, touch.table, touch.id).transpose()).collect()
-}
-
-/// Returns how many listings it erased.
-pub fn forget_below(rows: &mut Rows, horizon: Version) -> io::Result<u64> {
-    let prefix = Space::Touch.key([]);
-    let mut start = prefix.clone();
-    let mut erased = 0;
-    loop {
-        let touches = rows.read_from::<Touch>(&prefix, &start, COLLECT_BATCH_TOUCHES)?;
-        let Some(last) = touches.last() else { return Ok(erased) };
-        start = [last.key(), vec![0]].concat();
-        for touch in touches.iter().filter(|touch| touch.version <= horizon) {
-            rows.erase(&touch.key())?;
-            if find(rows, touch.manifest, touch.table, touch.id)?.is_some_and(|listing| !listing.outlives(horizon)) {
-                rows.erase(&listing_key(touch.manifest, touch.table, touch.id))?;
-                erased += 1;
-            }
-        }
+    match rows.read(&key(Space::Listing, manifest, table, id))? {
+        None => rows.read(&key(Space::RemovedListing, manifest, table, id)),
+        present => Ok(present),
     }
+}
+
+/// In the order of their ids.
+pub fn seen_at(
+    rows: &impl ReadRows,
+    manifest: ManifestId,
+    table: TableId,
+    version: Version,
+) -> io::Result<Vec<Segment>> {
+    let numbers = [manifest.number(), table.0.into()];
+    let present = rows.scan::<Listing>(Space::Listing.key(numbers), &Space::Listing.key(numbers))?;
+    let later = Space::ListingRemoval.key(numbers.into_iter().chain([version.0 + 1]));
+    let removed_later = rows.scan(Space::ListingRemoval.key(numbers), &later)?.map(|row| {
+        let listing = rows.read::<Listing>(&key(Space::RemovedListing, manifest, table, row?.1))?;
+        listing.ok_or_else(|| io::Error::other("a removed listing is missing"))
+    });
+    let listings = present.map_ok(|(_, listing)| listing).chain(removed_later);
+    let seen = listings.filter_map_ok(|listing| listing.is_seen_at(version).then_some(listing.segment));
+    let mut segments: Vec<_> = seen.try_collect()?;
+    segments.sort_by_key(|segment| segment.id);
+    Ok(segments)
+}
+
+/// The shard's listings that have not been removed, of hashed and of replicated tables.
+pub fn present(
+    rows: &impl ReadRows,
+    shard: ShardId,
+) -> io::Result<impl Iterator<Item = io::Result<(ManifestId, Listing)>>> {
+    let [hashed, replicated] = ManifestId::holding(shard).map(|manifest| {
+        let prefix = Space::Listing.key([manifest.number()]);
+        let listings = rows.scan::<Listing>(prefix.clone(), &prefix)?;
+        io::Result::Ok(listings.map_ok(move |(_, listing)| (manifest, listing)))
+    });
+    Ok(hashed?.chain(replicated?).filter_ok(move |(_, listing)| listing.segment.shard == shard))
+}
+
+/// Erases the listings that only versions below `horizon` saw, and tells `erased` of each.
+pub fn forget_below(
+    rows: &mut Rows,
+    horizon: Version,
+    mut erased: impl FnMut(&mut Rows, ManifestId, &Listing) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut start = Space::Touch.key([]);
+    loop {
+        let Some(first) = rows.scan::<Touch>(Space::Touch.key([]), &start)?.next() else { return Ok(()) };
+        let manifest = first?.1.manifest;
+        let end = Space::Touch.key([manifest.number(), horizon.0 + 1]);
+        rows.visit_mut(&Space::Touch.key([manifest.number()]), &end, |rows, touch: Touch| {
+            rows.erase(&touch.key())?;
+            let row = key(Space::RemovedListing, manifest, touch.table, touch.id);
+            match rows.read::<Listing>(&row)? {
+                Some(listing) if listing.removed == Some(touch.version) => {
+                    rows.erase(&row)?;
+                    rows.erase(&removal_key(manifest, touch.table, touch.version, touch.id))?;
+                    erased(rows, manifest, &listing)
+                }
+                _ => Ok(()),
+            }
+        })?;
+        start = Space::Touch.range(manifest.number()).1;
+    }
+}
+
+/// Erases the whole manifest, and tells `erased` of each listing.
+pub fn forget(
+    rows: &mut Rows,
+    manifest: ManifestId,
+    mut erased: impl FnMut(&mut Rows, ManifestId, &Listing) -> io::Result<()>,
+) -> io::Result<()> {
+    for space in [Space::Listing, Space::RemovedListing] {
+        let (start, end) = space.range(manifest.number());
+        rows.visit_mut(&start, &end, |rows, listing| erased(rows, manifest, &listing))?;
+    }
+    [Space::Listing, Space::RemovedListing, Space::ListingRemoval, Space::Touch].into_iter().try_for_each(|space| {
+        let (start, end) = space.range(manifest.number());
+        rows.erase_between(&start, &end)
+    })
 }
 
 impl Touch {
     fn key(&self) -> Vec<u8> {
-        Space::Touch.key([number(self.manifest), self.version.0].into_iter().chain(numbers(self.table, self.id)))
+        let numbers = [self.manifest.number(), self.version.0, self.table.0.into()];
+        Space::Touch.key(numbers.into_iter().chain(self.id.numbers()))
     }
 }
 
-fn listing_key(manifest: ManifestId, table: TableId, id: SegmentId) -> Vec<u8> {
-    Space::Listing.key([number(manifest)].into_iter().chain(numbers(table, id)))
+fn key(space: Space, manifest: ManifestId, table: TableId, id: SegmentId) -> Vec<u8> {
+    space.key([manifest.number(), table.0.into()].into_iter().chain(id.numbers()))
 }
 
-fn number(manifest: ManifestId) -> u64 {
-    match manifest {
-        ManifestId::Replicated => u64::MAX,
-        ManifestId::Shard(shard) => shard.0.into(),
-    }
-}
-
-fn numbers(table: TableId, id: SegmentId) -> [u64; 4] {
-    [table.0.into(), id.intent.0, id.writer.0.into(), id.number]
+fn removal_key(manifest: ManifestId, table: TableId, removed: Version, id: SegmentId) -> Vec<u8> {
+    Space::ListingRemoval.key([manifest.number(), table.0.into(), removed.0].into_iter().chain(id.numbers()))
 }

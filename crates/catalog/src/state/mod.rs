@@ -4,12 +4,15 @@
 
 mod commit;
 mod copies;
+mod definitions;
 mod draft;
 pub mod feed;
-mod manifests;
+pub mod manifests;
 mod members;
+pub mod objects;
 pub mod parts;
 pub mod progress;
+mod quota;
 mod removals;
 pub mod rows;
 #[cfg(test)]
@@ -24,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use self::{
     draft::Draft,
     parts::{Changes, Part},
+    quota::Usage,
     rows::{ReadRows, Rows, Space},
 };
 use crate::{
@@ -32,7 +36,7 @@ use crate::{
     records::{Entry, Key, Record, Records},
 };
 
-/// The part of the state that a voter keeps in memory. All of it, and the manifests, are also among its `Rows`.
+/// The part of the state that a voter keeps in memory. All of it, the objects and the manifests are also among its `Rows`.
 #[derive(Debug, Default, PartialEq)]
 pub struct State {
     pub records: Records,
@@ -48,6 +52,7 @@ struct Ledger {
     intents: Intents,
     /// How many segments any version from the horizon on can see.
     listings: u64,
+    usage: Usage,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -106,7 +111,9 @@ impl State {
         if let Some((ledger, version, horizon)) = rows.read(&Space::Ledger.key([]))? {
             (state.ledger, state.records.version, state.records.horizon) = (ledger, version, horizon);
         }
-        state.records.extend(rows.read_all::<Entry>(&Space::Record.key([]))?);
+        for row in rows.scan(Space::Record.key([]), &Space::Record.key([]))? {
+            state.records.insert(row?.1);
+        }
         Ok(state)
     }
 
@@ -156,6 +163,9 @@ impl State {
         }
         let version = self.next_version();
         removals::record(rows, version, &draft.removals)?;
+        for (key, object) in draft.objects.changes() {
+            objects::write(rows, (key.clone(), version, object.clone()))?;
+        }
         let (records, edits) = draft.into_parts();
         for edit in edits {
             self.ledger.listings += manifests::edit(rows, edit, version)?;
@@ -163,7 +173,7 @@ impl State {
         for (key, record) in records {
             let entry: Entry = ((key, version), record);
             rows.write(&record_key(&entry.0), &entry)?;
-            self.records.add(entry).iter().try_for_each(|replaced| rows.erase(&record_key(replaced)))?;
+            self.records.insert(entry);
         }
         self.records.version = version;
         Ok(())
@@ -173,7 +183,11 @@ impl State {
         for entry in self.records.forget_below(horizon.min(self.records.version)) {
             rows.erase(&record_key(&entry))?;
         }
-        self.ledger.listings -= manifests::forget_below(rows, self.records.horizon)?;
+        objects::forget_below(rows, self.records.horizon)?;
+        manifests::forget_below(rows, self.records.horizon, |_, _, _| {
+            self.ledger.listings -= 1;
+            Ok(())
+        })?;
         removals::forget_below(rows, self.records.horizon)?;
         self.end_drains(rows)
     }

@@ -16,6 +16,9 @@ use crate::{Change, IntentId, Segment};
 /// Of a wide table they take 200 KB, which crosses a slow link to four voters within a heartbeat's time.
 const PART_SEGMENTS: usize = if cfg!(test) { 8 } else { 256 };
 
+/// A definition or a table's statistics take the room of one segment for each this many bytes.
+const SEGMENT_BYTES: usize = 800;
+
 /// All of one commit's changes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Changes {
@@ -67,7 +70,10 @@ fn divide(change: Change) -> Vec<(Change, usize)> {
         Change::DeleteRows { vectors, checked } => {
             in_chunks(vectors, &|vectors| Change::DeleteRows { vectors, checked })
         }
-        other => vec![(other, 1)],
+        other => {
+            let size = model::encoded_len(&other).div_ceil(SEGMENT_BYTES);
+            vec![(other, size)]
+        }
     }
 }
 

@@ -4,7 +4,6 @@ use model::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::{State, draft::Draft, manifests, rows::ReadRows};
-use crate::{Segment, segment::ManifestId};
 
 /// How far some work on a shard has come.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,28 +25,29 @@ pub enum Task {
 
 impl State {
     pub fn progress(&self, rows: &impl ReadRows) -> io::Result<Vec<Progress>> {
-        let (latest, replicated) = (Draft::default(), manifests::whole(rows, ManifestId::Replicated)?);
-        let mut all = Vec::new();
+        let (latest, mut all) = (Draft::default(), Vec::new());
         for placed in latest.shards(&self.records) {
             let shard = placed.shard.id;
-            let hashed = manifests::whole(rows, ManifestId::Shard(shard))?;
-            let present = hashed.iter().chain(&replicated).filter(|listing| listing.removed.is_none());
-            let segments = present.map(|listing| &listing.segment).filter(|segment| segment.shard == shard);
-            let progress = |task, is_done: &dyn Fn(&&Segment) -> bool| Progress {
-                shard,
-                task,
-                done_bytes: segments.clone().filter(is_done).map(|segment| segment.bytes).sum(),
-                bytes: segments.clone().map(|segment| segment.bytes).sum(),
-            };
-            for copy in &placed.incoming {
-                all.push(progress(Task::Copy(copy.node), &|segment| segment.holders.contains(copy)));
+            let copies: Vec<_> = placed.incoming.iter().chain(&placed.shard.copies).collect();
+            let (mut bytes, mut cut_bytes, mut held_bytes) = (0, 0, vec![0; copies.len()]);
+            for listing in manifests::present(rows, shard)? {
+                let segment = listing?.1.segment;
+                bytes += segment.bytes;
+                cut_bytes += if segment.straddles(&placed.cuts) { 0 } else { segment.bytes };
+                for (copy, held_bytes) in copies.iter().zip(&mut held_bytes) {
+                    *held_bytes += if segment.holders.contains(copy) { segment.bytes } else { 0 };
+                }
             }
-            for copy in &placed.shard.copies {
-                let repair = progress(Task::Repair(copy.node), &|segment| segment.holders.contains(copy));
-                all.extend((repair.done_bytes < repair.bytes).then_some(repair));
+            let progress = |task, done_bytes| Progress { shard, task, done_bytes, bytes };
+            for (copy, held_bytes) in copies.into_iter().zip(held_bytes) {
+                if placed.incoming.contains(copy) {
+                    all.push(progress(Task::Copy(copy.node), held_bytes));
+                } else if held_bytes < bytes {
+                    all.push(progress(Task::Repair(copy.node), held_bytes));
+                }
             }
             if !placed.cuts.is_empty() {
-                all.push(progress(Task::Split, &|segment| !segment.straddles(&placed.cuts)));
+                all.push(progress(Task::Split, cut_bytes));
             }
         }
         Ok(all)

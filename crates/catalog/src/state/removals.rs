@@ -4,6 +4,7 @@
 
 use std::io;
 
+use itertools::Itertools;
 use model::{Result, TableId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +14,6 @@ use super::{
     rows::{ReadRows, Rows, Space},
 };
 use crate::Segment;
-
-/// Collecting reads this many versions at a time, to bound its memory.
-const COLLECT_BATCH_VERSIONS: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub enum Removal {
@@ -30,22 +28,14 @@ pub fn record(rows: &mut Rows, version: Version, removals: &[Removal]) -> io::Re
 }
 
 pub fn forget_below(rows: &mut Rows, horizon: Version) -> io::Result<()> {
-    let prefix = Space::Removal.key([]);
-    loop {
-        let mut oldest = rows.read_from::<(Version, Vec<Removal>)>(&prefix, &prefix, COLLECT_BATCH_VERSIONS)?;
-        oldest.retain(|(version, _)| *version <= horizon);
-        if oldest.is_empty() {
-            return Ok(());
-        }
-        oldest.iter().try_for_each(|(version, _)| rows.erase(&Space::Removal.key([version.0])))?;
-    }
+    rows.erase_between(&Space::Removal.key([]), &Space::Removal.key([horizon.0 + 1]))
 }
 
 /// `version` must not be below the horizon.
-pub fn after(rows: &impl ReadRows, version: Version) -> io::Result<Vec<Removal>> {
+pub fn after(rows: &impl ReadRows, version: Version) -> io::Result<impl Iterator<Item = io::Result<Removal>>> {
     let start = Space::Removal.key([version.0 + 1]);
-    let versions = rows.read_from::<(Version, Vec<Removal>)>(&Space::Removal.key([]), &start, usize::MAX)?;
-    Ok(versions.into_iter().flat_map(|(_, removals)| removals).collect())
+    let versions = rows.scan::<(Version, Vec<Removal>)>(Space::Removal.key([]), &start)?;
+    Ok(versions.map_ok(|(_, (_, removals))| removals).flatten_ok())
 }
 
 impl State {
@@ -55,6 +45,6 @@ impl State {
             return Ok(Err(too_old(version)));
         }
         let vector = |removal| if let Removal::Rows(vector) = removal { Some(vector) } else { None };
-        Ok(Ok(after(rows, version)?.into_iter().filter_map(vector).collect()))
+        Ok(Ok(after(rows, version)?.filter_map_ok(vector).try_collect()?))
     }
 }

@@ -1,4 +1,4 @@
-use std::io;
+use std::{io, marker::PhantomData};
 
 use redb::{ReadableTable, TableDefinition};
 use serde::{Serialize, de::DeserializeOwned};
@@ -7,6 +7,9 @@ type Raw = &'static [u8];
 
 /// The whole state is one ordered table of bytes, so that sending it to another voter needs no knowledge of it.
 pub const ROWS: TableDefinition<Raw, Raw> = TableDefinition::new("state");
+
+/// The rows that `visit_mut` holds in memory at a time.
+const VISITED_AT_ONCE: usize = 128;
 
 pub struct Rows<'transaction>(pub redb::Table<'transaction, Raw, Raw>);
 
@@ -20,7 +23,7 @@ pub enum Space {
     Applied = 0,
     Ledger = 1,
     Record = 2,
-    /// Manifest, table, segment.
+    /// Manifest, table, segment: a listing that has not been removed.
     Listing = 3,
     /// Manifest, version, table, segment: this version changed this listing. Kept above the horizon, for the feed.
     Touch = 4,
@@ -32,12 +35,43 @@ pub enum Space {
     Removal = 7,
     /// Intent, draw, index.
     Part = 8,
+    /// As `Listing`.
+    RemovedListing = 9,
+    /// Manifest, table, version, segment: this version removed this listing.
+    ListingRemoval = 10,
+    /// An object's key, and the version with its bits inverted.
+    Object = 11,
+    /// Version, an object's key: this version changed this object. Kept above the horizon, for the feed.
+    ObjectChange = 12,
+    /// Table.
+    Statistics = 13,
+    /// Segment, manifest. Only followers have it.
+    File = 14,
+    /// Shard, table, segment: this node is not among the segment's holders. Only followers have it.
+    Unheld = 15,
 }
 
 impl Space {
     pub fn key(self, numbers: impl IntoIterator<Item = u64>) -> Vec<u8> {
         [self as u8].into_iter().chain(numbers.into_iter().flat_map(u64::to_be_bytes)).collect()
     }
+
+    /// The start and the end of the keys whose first number is this.
+    pub fn range(self, number: u64) -> (Vec<u8>, Vec<u8>) {
+        (self.key([number]), end_of(self.key([number])))
+    }
+}
+
+/// The least key that follows this one.
+pub fn successor(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
+}
+
+/// The least key that follows all keys with this prefix.
+fn end_of(mut prefix: Vec<u8>) -> Vec<u8> {
+    while prefix.pop_if(|last| *last == u8::MAX).is_some() {}
+    *prefix.last_mut().expect("no space has the number 255") += 1;
+    prefix
 }
 
 pub trait ReadRows {
@@ -47,21 +81,28 @@ pub trait ReadRows {
         self.table().get(key).map_err(io::Error::other)?.map(|value| decode(value.value())).transpose()
     }
 
-    fn read_all<T: DeserializeOwned>(&self, prefix: &[u8]) -> io::Result<Vec<T>> {
-        self.read_from(prefix, prefix, usize::MAX)
+    fn contains(&self, key: &[u8]) -> io::Result<bool> {
+        Ok(self.table().get(key).map_err(io::Error::other)?.is_some())
     }
 
-    /// The values of at most `limit` keys with this prefix, from `start` on.
-    fn read_from<T: DeserializeOwned>(&self, prefix: &[u8], start: &[u8], limit: usize) -> io::Result<Vec<T>> {
-        let mut values = Vec::new();
-        for row in self.table().range(start..).map_err(io::Error::other)?.take(limit) {
-            let (key, value) = row.map_err(io::Error::other)?;
-            if !key.value().starts_with(prefix) {
-                break;
-            }
-            values.push(decode(value.value())?);
-        }
-        Ok(values)
+    /// The keys with this prefix from `start` on, and their values.
+    fn scan<T: DeserializeOwned>(&self, prefix: Vec<u8>, start: &[u8]) -> io::Result<Scan<'_, T>> {
+        self.scan_between(start, &end_of(prefix))
+    }
+
+    fn scan_between<T: DeserializeOwned>(&self, start: &[u8], end: &[u8]) -> io::Result<Scan<'_, T>> {
+        Ok(Scan(self.table().range(start.min(end)..end).map_err(io::Error::other)?, PhantomData))
+    }
+}
+
+pub struct Scan<'a, T>(redb::Range<'a, Raw, Raw>, PhantomData<T>);
+
+impl<T: DeserializeOwned> Iterator for Scan<'_, T> {
+    type Item = io::Result<(Vec<u8>, T)>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let row = self.0.next()?.map_err(io::Error::other);
+        Some(row.and_then(|(key, value)| Ok((key.value().to_vec(), decode(value.value())?))))
     }
 }
 
@@ -88,6 +129,23 @@ impl Rows<'_> {
 
     pub fn erase_between(&mut self, start: &[u8], end: &[u8]) -> io::Result<()> {
         self.0.retain_in(start..end, |_, _| false).map_err(io::Error::other)
+    }
+
+    /// Calls `visit` with the value of each key from `start` to before `end`. It may change any rows but later ones among
+    /// these.
+    pub fn visit_mut<T: DeserializeOwned>(
+        &mut self,
+        start: &[u8],
+        end: &[u8],
+        mut visit: impl FnMut(&mut Self, T) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut start = start.to_vec();
+        loop {
+            let batch = self.scan_between(&start, end)?.take(VISITED_AT_ONCE).collect::<io::Result<Vec<_>>>()?;
+            let Some((last, _)) = batch.last() else { return Ok(()) };
+            start = successor(last);
+            batch.into_iter().try_for_each(|(_, value)| visit(self, value))?;
+        }
     }
 }
 

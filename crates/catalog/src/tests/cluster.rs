@@ -163,7 +163,7 @@ impl Cluster {
         let pin = self.node(node).pin().await?;
         let mut rows = 0;
         for shard in &pin.snapshot().shard_map().shards {
-            rows += self.node(node).segments(pin.snapshot(), table.id, shard.id).await?.len();
+            rows += self.node(node).segments(pin.snapshot(), table, shard.id).await?.len();
         }
         assert_eq!(rows as u64, pin.snapshot().rows(table.id));
         Ok(rows)

@@ -67,7 +67,7 @@ async fn the_feed_comes_unasked_and_then_serves_without_the_voters() {
             .filter(|shard| shard.copies.iter().any(|copy| copy.node == catalog.me()));
         assert_eq!(own.clone().count(), 12);
         for shard in own {
-            assert_eq!(catalog.segments(&snapshot, table.id, shard.id).await.unwrap().len(), loads);
+            assert_eq!(catalog.segments(&snapshot, &table, shard.id).await.unwrap().len(), loads);
         }
     }
     assert_eq!(catalog.at(Version(second.0 + 1)).await.unwrap_err().state, SqlState::NODE_UNAVAILABLE);
@@ -109,7 +109,7 @@ async fn files_are_needed_while_a_write_or_a_snapshot_can_use_them() {
     assert!(is_needed(committed.id).await);
     catalog.propose(Command::Collect(truncated)).await.unwrap();
     assert!(!is_needed(committed.id).await);
-    assert_eq!(catalog.segments(&old, table.id, shard.id).await.unwrap_err().state, SqlState::SNAPSHOT_TOO_OLD);
+    assert_eq!(catalog.segments(&old, &table, shard.id).await.unwrap_err().state, SqlState::SNAPSHOT_TOO_OLD);
 }
 
 #[tokio::test]
@@ -127,7 +127,7 @@ async fn held_pins_and_intents_outlive_their_lease_and_lost_ones_do_not() {
         !cluster.node(2).needed().await.unwrap().replicated_segment(file) && cluster.node(2).at(unpinned).await.is_err()
     };
     eventually(lapsed).await;
-    assert_eq!(cluster.node(2).segments(pin.snapshot(), table.id, shard.id).await.unwrap().len(), 2);
+    assert_eq!(cluster.node(2).segments(pin.snapshot(), &table, shard.id).await.unwrap().len(), 2);
     cluster.node(1).commit(&intent, Vec::new()).await.unwrap();
 }
 
@@ -173,17 +173,17 @@ async fn a_transaction_sees_its_own_changes_and_nobody_else_does() {
     let (base, shard) = (pin.snapshot(), &pin.snapshot().shard_map().shards[0]);
     let fresh = table(catalog.reserve_table_id().await.unwrap(), "fresh");
     let add = |table| Change::AddSegments(vec![segment(intent.id(), table, shard)]);
-    let seen = async |changes: &[Change], table| {
+    let seen = async |changes: &[Change], table: &model::Table| {
         let snapshot = base.with_uncommitted(changes).unwrap();
-        (catalog.segments(&snapshot, table, shard.id).await.unwrap().len(), snapshot.rows(table))
+        (catalog.segments(&snapshot, table, shard.id).await.unwrap().len(), snapshot.rows(table.id))
     };
-    assert_eq!(seen(&[add(orders.id)], orders.id).await, (2, 5));
-    assert_eq!(seen(&[Change::Truncate(orders.id), add(orders.id)], orders.id).await, (1, 1));
-    assert_eq!(seen(&[add(orders.id), Change::Truncate(orders.id)], orders.id).await, (0, 0));
-    assert_eq!(seen(&[Change::CreateTable(fresh.clone()), add(fresh.id)], fresh.id).await, (1, 1));
-    let ids = vec![catalog.segments(base, orders.id, shard.id).await.unwrap()[0].id];
-    assert_eq!(seen(&[Change::RemoveSegments { table: orders.id, shard: shard.id, ids }], orders.id).await.0, 0);
-    assert_eq!(seen(&[], orders.id).await, (1, 4));
+    assert_eq!(seen(&[add(orders.id)], &orders).await, (2, 5));
+    assert_eq!(seen(&[Change::Truncate(orders.id), add(orders.id)], &orders).await, (1, 1));
+    assert_eq!(seen(&[add(orders.id), Change::Truncate(orders.id)], &orders).await, (0, 0));
+    assert_eq!(seen(&[Change::CreateTable(fresh.clone()), add(fresh.id)], &fresh).await, (1, 1));
+    let ids = vec![catalog.segments(base, &orders, shard.id).await.unwrap()[0].id];
+    assert_eq!(seen(&[Change::RemoveSegments { table: orders.id, shard: shard.id, ids }], &orders).await.0, 0);
+    assert_eq!(seen(&[], &orders).await, (1, 4));
     let taken = base.with_uncommitted(&[Change::CreateTable(table(fresh.id, "orders"))]);
     assert_eq!(taken.unwrap_err().state, SqlState::DUPLICATE_TABLE);
 }

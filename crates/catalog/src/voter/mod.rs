@@ -23,7 +23,7 @@ use tokio::time::Instant;
 use self::{floor::Floor, leader::Office, machine::Machine};
 use crate::{
     protocol::{Answer, Pinned, Request, Writes},
-    state::{Command, Outcome},
+    state::{Command, Outcome, feed::PIECE_BYTES, objects},
 };
 
 openraft::declare_raft_types!(pub Types: D = Command, R = Outcome, NodeId = NodeId, Node = EmptyNode);
@@ -82,13 +82,18 @@ impl Voter {
         Some(match request {
             Request::Pull { position, through } => {
                 self.reach(through).await?;
-                Answer::done(&self.machine.read(move |state, rows| state.update(rows, from, &position)).await.ok()?)
+                let piece = self.machine.read(move |state, rows| state.update(rows, from, &position, PIECE_BYTES));
+                Answer::done(&piece.await.ok()?)
             }
             Request::Segments { version, manifest, table } => {
                 self.reach(version).await?;
                 Answer::of(
                     self.machine.read(move |state, rows| state.segments(rows, version, manifest, table)).await.ok()?,
                 )
+            }
+            Request::Statistics { version, table } => {
+                self.reach(version).await?;
+                Answer::done(&self.machine.read(move |_, rows| objects::statistics(rows, table)).await.ok()?)
             }
             Request::Progress(version) => {
                 self.reach(version).await?;

@@ -50,7 +50,7 @@ impl Binder<'_> {
             _ => return Err(Error::unsupported(format!("changing more than the name of the view \"{}\"", old.name))),
         };
         // Views find a table again by its id, but another view only by its name.
-        let reads_it = |view: &&Arc<View>| view.sources.iter().any(|it| it.table.is_none() && it.name == old.name);
+        let reads_it = |view: &Arc<View>| view.sources.iter().any(|it| it.table.is_none() && it.name == old.name);
         if let Some(reader) = self.schema.views().find(reads_it) {
             return Err(Error::unsupported("renaming a view that another view reads")
                 .with_detail(format!("{} depends on it.", reader.name)));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::{Error, FullName, PUBLIC, Result, SqlState, Table, View, ViewSource};
+use model::{Error, FullName, PUBLIC, Result, SqlState, Table, View, ViewSource, interrupt};
 
 use super::{
     Binder, fail,
@@ -49,9 +49,10 @@ impl Binder<'_> {
                 Err(error) => return Err(error),
             }
         }
-        let tables = self.schema.tables().filter(|table| schemas.contains(&table.schema)).cloned().collect_vec();
-        let views = self.schema.views().map(|view| &view.name);
-        let mut views = views.filter(|view| schemas.contains(&view.schema)).cloned().collect_vec();
+        let tables = self.schema.tables().filter(|table| schemas.contains(&table.schema));
+        let tables = tables.inspect(|_| interrupt::poll()).collect_vec();
+        let views = self.schema.views().map(|view| view.name.clone());
+        let mut views = views.filter(|view| schemas.contains(&view.schema)).collect_vec();
         if let (Some(name), false) = (tables.first().map(|it| it.full_name()).or(views.first().cloned()), cascade) {
             return Err(depended_on("schema", &name.schema, &name));
         }
@@ -66,7 +67,7 @@ impl Binder<'_> {
                 Some(origin) => tables.iter().any(|table| table.origin == origin),
                 None => views.contains(&source.name),
             };
-            let depends = |view: &&Arc<View>| !views.contains(&view.name) && view.sources.iter().any(goes);
+            let depends = |view: &Arc<View>| !views.contains(&view.name) && view.sources.iter().any(goes);
             let more = self.schema.views().filter(depends).map(|view| view.name.clone()).collect_vec();
             if more.is_empty() {
                 return;

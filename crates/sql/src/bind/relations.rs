@@ -54,8 +54,7 @@ impl Binder<'_> {
         if name.is_system() {
             return self.schema.system_table(name).map(Named::System);
         }
-        let table = self.schema.tables().find(|table| table.is_called(name)).cloned().map(Named::Table);
-        table.or_else(|| self.schema.views().find(|view| view.name == *name).cloned().map(Named::View))
+        self.schema.table(name).map(Named::Table).or_else(|| self.schema.view(name).map(Named::View))
     }
 
     /// For an item of FROM: what it is, and how this text knows it.
@@ -96,7 +95,7 @@ impl Binder<'_> {
 
     pub fn bound_to(&self, source: &ViewSource) -> Option<Named> {
         match source.table {
-            Some(origin) => self.schema.tables().find(|table| table.origin == origin).cloned().map(Named::Table),
+            Some(origin) => self.schema.table_by_origin(origin).map(Named::Table),
             None => self.find(&source.name),
         }
     }

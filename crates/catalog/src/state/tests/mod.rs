@@ -1,8 +1,11 @@
 //! The state machine alone, on a disk in memory.
 
+mod feed;
 mod parts;
 mod random;
 mod splits;
+
+use std::sync::Arc;
 
 use model::{Distribution, NodeId, Result, Shard, ShardCopy, ShardId, SqlState, Table, TableId, Version};
 use redb::{Database, WriteTransaction, backends::InMemoryBackend};
@@ -10,6 +13,7 @@ use redb::{Database, WriteTransaction, backends::InMemoryBackend};
 use super::{
     Command, Outcome, State,
     commit::REMEMBERED_OUTCOMES,
+    feed::{PIECE_BYTES, Update},
     manifests,
     rows::{ROWS, Rows},
 };
@@ -26,6 +30,7 @@ const REGIONS: TableId = TableId(2);
 
 struct Bench {
     state: State,
+    piece_bytes: usize,
     transaction: WriteTransaction,
     _database: Database,
 }
@@ -34,8 +39,12 @@ impl Bench {
     /// A cluster with a hashed and a replicated table, both empty.
     fn new(nodes: u16) -> Self {
         let database = Database::builder().create_with_backend(InMemoryBackend::new()).unwrap();
-        let mut bench =
-            Self { state: State::default(), transaction: database.begin_write().unwrap(), _database: database };
+        let mut bench = Self {
+            state: State::default(),
+            piece_bytes: PIECE_BYTES,
+            transaction: database.begin_write().unwrap(),
+            _database: database,
+        };
         (1..=nodes).for_each(|node| drop(bench.join(node.into(), node)));
         let regions = Table { distribution: Distribution::Replicated, ..table(REGIONS, "regions") };
         bench.write(|_| vec![Change::CreateTable(table(ORDERS, "orders")), Change::CreateTable(regions)]).unwrap();
@@ -96,6 +105,13 @@ impl Bench {
         Snapshot::new(&self.state.records, self.state.records.version, None)
     }
 
+    /// What a node that starts now sees.
+    fn followed(&self) -> Arc<Snapshot> {
+        let mut replica = replica(NodeId(1));
+        self.pull(NodeId(1), &mut replica);
+        replica.latest()
+    }
+
     fn shard(&self) -> Shard {
         self.snapshot().shard_map().shards[0].clone()
     }
@@ -104,19 +120,42 @@ impl Bench {
         self.state.segments(&self.rows(), version, manifest, table).unwrap()
     }
 
-    fn pull(&self, node: NodeId, replica: &mut Replica) {
-        replica.apply(self.state.update(&self.rows(), node, &replica.position()).unwrap());
+    /// Returns the bytes of all pieces.
+    fn pull(&self, node: NodeId, replica: &mut Replica) -> usize {
+        let mut bytes = self.pull_piece(node, replica);
+        while replica.position().cursor.is_some() {
+            bytes += self.pull_piece(node, replica);
+        }
+        bytes
+    }
+
+    fn pull_piece(&self, node: NodeId, replica: &mut Replica) -> usize {
+        let message =
+            model::encode(&self.state.update(&self.rows(), node, &replica.position(), self.piece_bytes).unwrap());
+        let mut update: Update = model::decode(&message).unwrap();
+        let (store, write) = replica.begin(&mut update);
+        store.write(write);
+        replica.finish(update);
+        message.len()
     }
 
     fn needs(&self, copy: ShardCopy, id: SegmentId) -> bool {
-        let mut replica = Replica::default();
+        let mut replica = replica(copy.node);
         self.pull(copy.node, &mut replica);
-        replica.needed(copy.node, self.state.intents().clone()).segment(copy.generation, id)
+        replica.needed(self.state.intents().clone()).segment(copy.generation, id)
     }
 
     fn collect(&mut self) {
         self.apply(Command::Collect(self.state.records.version)).unwrap();
     }
+}
+
+fn replica(node: NodeId) -> Replica {
+    Replica::new(node, std::env::temp_dir())
+}
+
+fn listed(replica: &Replica, version: Version, manifest: ManifestId, table: TableId) -> Vec<Segment> {
+    replica.segments(version, manifest, table).unwrap().expect("it follows its own shards")()
 }
 
 fn profile(port: u16) -> Profile {
@@ -195,7 +234,7 @@ fn a_commit_spans_tables_and_applies_its_parts_in_order() {
     let mut changes = vec![Change::DropTable(ORDERS), Change::CreateTable(table(TableId(3), "orders"))];
     changes.push(Change::AddSegments(vec![segment(intent, TableId(3), &shard), segment(intent, REGIONS, &shard)]));
     let version = Version(bench.commit(intent, changes).unwrap());
-    assert_eq!([1, 2, 3].map(|table| bench.snapshot().rows(TableId(table))), [0, 1, 1]);
+    assert_eq!([1, 2, 3].map(|table| bench.followed().rows(TableId(table))), [0, 1, 1]);
     let orders = |version| bench.segments(version, ManifestId::Shard(shard.id), ORDERS).unwrap().len();
     assert_eq!((orders(Version(version.0 - 1)), orders(version)), (1, 0));
 }
@@ -225,7 +264,7 @@ fn of_two_writes_that_replace_a_segment_the_second_fails() {
     };
     bench.write(replace).unwrap();
     assert_eq!(refusal(bench.write(replace)), SqlState::SERIALIZATION_FAILURE);
-    assert_eq!(bench.snapshot().rows(ORDERS), 1);
+    assert_eq!(bench.followed().rows(ORDERS), 1);
 }
 
 #[test]
@@ -326,19 +365,22 @@ fn a_member_is_removed_only_when_drained_of_copies_and_its_vote() {
     assert!(bench.step(Step::Remove(NodeId(2))).is_err());
     bench.apply(Command::SetVoters(vec![NodeId(1)])).unwrap();
     bench.step(Step::Remove(NodeId(2))).unwrap();
-    assert_eq!(manifests::whole(&bench.rows(), ManifestId::Shard(loaded.shard)).unwrap()[0].segment.holders.len(), 1);
+    assert_eq!(
+        manifests::find(&bench.rows(), ManifestId::Shard(loaded.shard), ORDERS, loaded.id)
+            .unwrap()
+            .unwrap()
+            .segment
+            .holders
+            .len(),
+        1
+    );
 }
 
 #[test]
 fn a_node_of_400_is_sent_only_its_part_of_a_load_and_a_join() {
     let mut bench = Bench::new(399);
-    let (node, mut replica) = (NodeId(7), Replica::default());
-    let mut pull_bytes = |bench: &Bench| {
-        let update = bench.state.update(&bench.rows(), node, &replica.position()).unwrap();
-        let bytes = model::encode(&update).len();
-        replica.apply(update);
-        bytes
-    };
+    let mut replica = replica(NodeId(7));
+    let mut pull_bytes = |bench: &Bench| bench.pull(NodeId(7), &mut replica);
     bench.join(400, 400).unwrap();
     pull_bytes(&bench);
     bench.join(401, 401).unwrap();
@@ -350,69 +392,4 @@ fn a_node_of_400_is_sent_only_its_part_of_a_load_and_a_join() {
     // Twelve listings, each with its ranges of hashes and of row ids.
     let bytes = pull_bytes(&bench);
     assert!(bytes < 700, "{bytes}");
-}
-
-#[test]
-fn of_very_many_removed_listings_a_node_keeps_enough_to_keep_their_files_and_to_know_that_it_must_ask() {
-    let mut bench = Bench::new(3);
-    let (node, manifest) = (NodeId(1), ManifestId::Shard(bench.shard().id));
-    let (mut eager, mut paused, mut fresh) = (Replica::default(), Replica::default(), Replica::default());
-    let mut loaded = Vec::new();
-    for round in 0..1000 {
-        loaded.push((bench.load(ORDERS), bench.state.records.version));
-        if round == 0 {
-            bench.pull(node, &mut paused);
-        }
-        bench.write(|_| vec![Change::Truncate(ORDERS)]).unwrap();
-        bench.pull(node, &mut eager);
-    }
-    let generation = bench.shard().copies.iter().find(|copy| copy.node == node).unwrap().generation;
-    let kept = |bench: &Bench, replica: &Replica| {
-        let needed = replica.needed(node, bench.state.intents().clone());
-        loaded.iter().filter(|(segment, _)| needed.segment(generation, segment.id)).count()
-    };
-    for replica in [&mut eager, &mut paused, &mut fresh] {
-        bench.pull(node, replica);
-        let known = |(segment, version): &&(Segment, Version)| {
-            let listed = replica.segments(*version, manifest, ORDERS).unwrap();
-            listed.inspect(|listed| assert_eq!(listed[..], *std::slice::from_ref(segment))).is_some()
-        };
-        assert!((100..400).contains(&loaded.iter().filter(known).count()));
-        assert_eq!(replica.segments(replica.version(), manifest, ORDERS).unwrap(), Some(Vec::new()));
-        assert_eq!(kept(&bench, replica), 1000);
-    }
-    for (horizon, left) in [(loaded[300].1, 700), (bench.state.records.version, 0)] {
-        bench.apply(Command::Collect(horizon)).unwrap();
-        for replica in [&mut eager, &mut paused, &mut fresh] {
-            bench.pull(node, replica);
-            assert_eq!(kept(&bench, replica), left);
-        }
-    }
-}
-
-#[test]
-fn only_the_newest_statistics_are_kept_and_sent_and_every_version_sees_them() {
-    let (mut bench, mut eager, mut late) = (Bench::new(3), Replica::default(), Replica::default());
-    let first = bench.state.records.version;
-    bench.pull(NodeId(2), &mut late);
-    let statistics = |round: u8| bytes::Bytes::from(vec![round; 100_000]);
-    for round in 0..50 {
-        bench.write(|_| vec![Change::SetStatistics { table: ORDERS, statistics: statistics(round) }]).unwrap();
-        bench.pull(NodeId(1), &mut eager);
-    }
-    let update = bench.state.update(&bench.rows(), NodeId(2), &late.position()).unwrap();
-    assert!(model::encode(&update).len() < 101_000);
-    late.apply(update);
-    for replica in [&mut eager, &mut late] {
-        for version in first.0..=replica.version().0 {
-            assert!(replica.at(Version(version)).unwrap().stats(ORDERS) == Some(statistics(49)));
-        }
-    }
-    assert!(State::load(&bench.rows()).unwrap() == bench.state);
-
-    bench.write(|_| vec![Change::Truncate(ORDERS)]).unwrap();
-    bench.pull(NodeId(1), &mut eager);
-    assert!(eager.latest().stats(ORDERS).is_none());
-    bench.collect();
-    assert!(State::load(&bench.rows()).unwrap().records.latest(&crate::records::Key::Statistics(ORDERS)).is_none());
 }

@@ -12,7 +12,7 @@ impl Bench {
     }
 
     fn kept_parts(&self) -> usize {
-        self.rows().read_all::<Vec<Change>>(&Space::Part.key([])).unwrap().len()
+        self.rows().scan::<()>(Space::Part.key([]), &Space::Part.key([])).unwrap().count()
     }
 
     fn orders(&self) -> usize {

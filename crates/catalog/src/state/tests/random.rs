@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
+use crate::state::Intents;
 
 const NODES: u16 = 6;
 
@@ -22,21 +23,27 @@ struct Run {
     /// The files that each copy has been told about and has not deleted.
     files: BTreeSet<(NodeId, u64, ShardId, SegmentId)>,
     moves: usize,
+    /// For each replica, as they were when it was last up to date.
+    intents: Vec<Intents>,
+    /// How often a replica was left in the middle of an update.
+    interrupted: usize,
 }
 
 #[test]
 fn every_replica_shows_every_version_as_it_was_and_no_needed_file_is_deleted() {
-    let mut moves = 0;
+    let (mut moves, mut interrupted) = (0, 0);
     for seed in 0..40 {
         let mut run = Run {
-            bench: Bench::new(NODES),
+            bench: Bench { piece_bytes: 100, ..Bench::new(NODES) },
             random: StdRng::seed_from_u64(seed),
             staged: Vec::new(),
             contents: Contents::new(),
             history: BTreeMap::new(),
-            replicas: (0..NODES).map(|_| Replica::default()).collect(),
+            replicas: (1..=NODES).map(|node| replica(NodeId(node.into()))).collect(),
             files: BTreeSet::new(),
             moves: 0,
+            intents: vec![Intents::default(); NODES.into()],
+            interrupted: 0,
         };
         println!("seed {seed}");
         for _ in 0..600 {
@@ -50,8 +57,10 @@ fn every_replica_shows_every_version_as_it_was_and_no_needed_file_is_deleted() {
         run.bench.collect();
         assert_eq!(run.bench.state.ledger.listings, run.contents.len() as u64);
         moves += run.moves;
+        interrupted += run.interrupted;
     }
     assert!(moves > 100, "only {moves} complete copies were dropped");
+    assert!(interrupted > 1000, "only {interrupted} updates were interrupted");
 }
 
 impl Run {
@@ -115,11 +124,23 @@ impl Run {
     fn pull_and_sweep(&mut self) {
         let position = self.random.random_range(0..self.replicas.len());
         let (node, replica) = (NodeId(position as u32 + 1), &mut self.replicas[position]);
-        self.bench.pull(node, replica);
-        let horizon = self.bench.state.records.horizon;
-        for (&version, (contents, shards)) in self.history.iter().rev().take(12) {
+        // The state moves on between the pieces of an update, and the replica is read in the middle of one.
+        let is_whole = self.random.random_bool(0.3);
+        if is_whole {
+            // The first may only finish an earlier update.
+            self.bench.pull(node, replica);
+            self.bench.pull(node, replica);
+        }
+        self.bench.pull_piece(node, replica);
+        self.interrupted += usize::from(replica.position().cursor.is_some());
+        let (horizon, is_current) =
+            (self.bench.state.records.horizon, replica.version() == self.bench.state.records.version);
+        if is_current && replica.position().cursor.is_none() {
+            self.intents[position] = self.bench.state.intents().clone();
+        }
+        for (&version, (contents, shards)) in self.history.range(..=replica.version()).rev().take(12) {
             if version < horizon {
-                assert_eq!(refusal(replica.at(version)), SqlState::SNAPSHOT_TOO_OLD);
+                assert!(!is_whole || refusal(replica.at(version)) == SqlState::SNAPSHOT_TOO_OLD);
                 continue;
             }
             let snapshot = replica.at(version).unwrap();
@@ -129,8 +150,8 @@ impl Run {
             for (table, manifest) in
                 own.map(|shard| (ORDERS, ManifestId::Shard(shard.id))).chain([(REGIONS, ManifestId::Replicated)])
             {
-                let listed = replica.segments(version, manifest, table).unwrap().expect("it follows its own shards");
-                assert_eq!(listed, self.bench.segments(version, manifest, table).unwrap());
+                let listed = listed(replica, version, manifest, table);
+                assert!(!is_whole || listed == self.bench.segments(version, manifest, table).unwrap());
                 let expected = contents.iter().filter(|segment| {
                     segment.0 == table && [ManifestId::Replicated, ManifestId::Shard(segment.1)].contains(&manifest)
                 });
@@ -141,7 +162,14 @@ impl Run {
             }
         }
         assert!(replica.at(Version(replica.version().0 + 1)).is_err());
-        let needed = replica.needed(node, self.bench.state.intents().clone());
+        for shard in self.bench.snapshot().shard_map().shards.iter().take(2) {
+            let is_unheld = |segment: &Segment| segment.holders.iter().all(|holder| holder.node != node);
+            let ids = |segments: &mut dyn Iterator<Item = Segment>| BTreeSet::from_iter(segments.map(|it| it.id));
+            if is_whole && shard.copies.iter().any(|copy| copy.node == node) {
+                assert_eq!(ids(&mut replica.unheld(shard.id)), ids(&mut replica.present(shard.id).filter(is_unheld)));
+            }
+        }
+        let needed = replica.needed(self.intents[position].clone());
         self.files.retain(|&(holder, generation, _, id)| holder != node || needed.segment(generation, id));
     }
 

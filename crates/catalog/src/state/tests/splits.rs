@@ -32,7 +32,7 @@ fn a_shard_splits_only_when_no_segment_straddles_a_cut_and_every_version_keeps_i
         let listed = bench.segments(after, ManifestId::Shard(child.id), ORDERS).unwrap();
         assert_eq!(listed, [Segment { shard: child.id, ..piece.clone() }]);
     }
-    assert_eq!(bench.snapshot().rows(ORDERS), 2);
+    assert_eq!(bench.followed().rows(ORDERS), 2);
     assert_eq!(refusal(bench.commit(late.id.intent, add(&late))), SqlState::STALE_HOLDERS);
     let astray = Segment { shard: children[0].id, ..spanning(bench.begin(), 0, (0, cut)) };
     assert!(bench.commit(astray.id.intent, add(&astray)).is_err());

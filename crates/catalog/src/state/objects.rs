@@ -1,0 +1,289 @@
+//! Schemas, tables and views, with their sizes and statistics, at every version from the GC watermark on.
+//!
+//! There may be too many for memory, so voters and followers alike keep them among their `Rows`, and read one at a time.
+//! Nothing is changed in place: a change is an entry under a later version. A key's entries are stored newest first, so
+//! one seek finds the one that a version sees, however long the key's history is.
+//!
+//! Only statistics have no history. They are large and decide no answer, so every version sees the newest.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use bytes::Bytes;
+use model::{FullName, PUBLIC, Table, TableId, Version, View};
+use serde::{Deserialize, Serialize};
+
+use super::rows::{ReadRows, Rows, Space, successor};
+use crate::Size;
+
+/// Reading at this version gives the newest entry of each key.
+pub const NEWEST: Version = Version(u64::MAX);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ObjectKey {
+    Table(TableId),
+    Size(TableId),
+    Statistics(TableId),
+    View(FullName),
+    /// All but `public`.
+    Schema(String),
+    /// An index: the id of the table with this name.
+    TableName(FullName),
+    /// An index: the id of the table with this origin.
+    TableOrigin(TableId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Object {
+    Table(Arc<Table>),
+    Size(Size),
+    /// The bytes are stored apart, so that looking up their version does not read them. They are empty when read from
+    /// the rows, and when the feed has left them out.
+    Statistics(Bytes),
+    View(Arc<View>),
+    Schema,
+    Id(TableId),
+}
+
+/// From this version on, the key has this object, or none.
+pub type ObjectEntry = (ObjectKey, Version, Option<Object>);
+
+/// The first byte of an encoded key.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Kind {
+    Table = 0,
+    Size = 1,
+    Statistics = 2,
+    View = 3,
+    Schema = 4,
+    TableName = 5,
+    TableOrigin = 6,
+}
+
+impl ObjectKey {
+    /// Sorts as the ids and names do, and is the prefix of no other key's.
+    fn encoded(&self) -> Vec<u8> {
+        let with_id = |kind: Kind, id: &TableId| [&[kind as u8][..], &id.0.to_be_bytes()].concat();
+        // UTF-8 has no byte 255, so adding one to each leaves zero free to end a name.
+        let with_names = |kind: Kind, names: &[&String]| {
+            let names = names.iter().flat_map(|name| name.bytes().map(|byte| byte + 1).chain([0]));
+            [kind as u8].into_iter().chain(names).collect()
+        };
+        match self {
+            Self::Table(id) => with_id(Kind::Table, id),
+            Self::Size(id) => with_id(Kind::Size, id),
+            Self::Statistics(id) => with_id(Kind::Statistics, id),
+            Self::View(name) => with_names(Kind::View, &[&name.schema, &name.name]),
+            Self::Schema(name) => with_names(Kind::Schema, &[name]),
+            Self::TableName(name) => with_names(Kind::TableName, &[&name.schema, &name.name]),
+            Self::TableOrigin(id) => with_id(Kind::TableOrigin, id),
+        }
+    }
+
+    /// The prefix of all of its entries' rows.
+    fn history(&self) -> Vec<u8> {
+        [Space::Object.key([]), self.encoded()].concat()
+    }
+
+    fn row(&self, version: Version) -> Vec<u8> {
+        [&self.history()[..], &(!version.0).to_be_bytes()].concat()
+    }
+
+    fn change_row(&self, version: Version) -> Vec<u8> {
+        [Space::ObjectChange.key([version.0]), self.encoded()].concat()
+    }
+}
+
+/// Adds an entry. Entries may be added in any order, but for statistics, which replace all earlier ones.
+pub fn write(rows: &mut Rows, (key, version, mut object): ObjectEntry) -> io::Result<()> {
+    if let ObjectKey::Statistics(table) = key {
+        if let Some((_, replaced, _)) = entry(rows, &key, NEWEST)? {
+            rows.erase(&key.row(replaced))?;
+            rows.erase(&key.change_row(replaced))?;
+        }
+        match &mut object {
+            Some(Object::Statistics(bytes)) if !bytes.is_empty() => {
+                put_statistics(rows, table, &std::mem::take(bytes))?
+            }
+            _ => rows.erase(&Space::Statistics.key([table.0.into()]))?,
+        }
+    }
+    rows.write(&key.change_row(version), &(&key, version))?;
+    rows.write(&key.row(version), &(&key, version, object))
+}
+
+pub fn put_statistics(rows: &mut Rows, table: TableId, statistics: &Bytes) -> io::Result<()> {
+    rows.write(&Space::Statistics.key([table.0.into()]), statistics)
+}
+
+pub fn statistics(rows: &impl ReadRows, table: TableId) -> io::Result<Option<Bytes>> {
+    rows.read(&Space::Statistics.key([table.0.into()]))
+}
+
+pub fn has_statistics(rows: &impl ReadRows, table: TableId) -> io::Result<bool> {
+    rows.contains(&Space::Statistics.key([table.0.into()]))
+}
+
+/// The entry that the version sees.
+pub fn entry(rows: &impl ReadRows, key: &ObjectKey, version: Version) -> io::Result<Option<ObjectEntry>> {
+    let version = if matches!(key, ObjectKey::Statistics(_)) { NEWEST } else { version };
+    Ok(rows.scan(key.history(), &key.row(version))?.next().transpose()?.map(|(_, entry)| entry))
+}
+
+/// The table's last definition, even if it has been dropped since the GC watermark.
+pub fn last_known(rows: &impl ReadRows, id: TableId) -> io::Result<Option<Arc<Table>>> {
+    let history = ObjectKey::Table(id).history();
+    for row in rows.scan::<ObjectEntry>(history.clone(), &history)? {
+        if let (_, (.., Some(Object::Table(table)))) = row? {
+            return Ok(Some(table));
+        }
+    }
+    Ok(None)
+}
+
+/// Erases the entries that only versions below `horizon` saw.
+pub fn forget_below(rows: &mut Rows, horizon: Version) -> io::Result<()> {
+    let (prefix, end) = (Space::ObjectChange.key([]), Space::ObjectChange.key([horizon.0 + 1]));
+    rows.visit_mut(&prefix, &end, |rows, (key, version): (ObjectKey, Version)| {
+        let is_gone = matches!(rows.read::<ObjectEntry>(&key.row(version))?, Some((.., None)));
+        let first = if is_gone { key.row(version) } else { successor(&key.row(version)) };
+        rows.erase_between(&first, &successor(&key.row(Version(0))))?;
+        rows.erase(&key.change_row(version))
+    })
+}
+
+/// Changes that are not among the rows: those of a commit that is being checked, or of an open transaction.
+#[derive(Clone, Default)]
+pub struct Overlay(BTreeMap<Vec<u8>, (ObjectKey, Option<Object>)>);
+
+impl Overlay {
+    pub fn put(&mut self, key: ObjectKey, object: Object) {
+        self.0.insert(key.encoded(), (key, Some(object)));
+    }
+
+    pub fn remove(&mut self, key: ObjectKey) {
+        self.0.insert(key.encoded(), (key, None));
+    }
+
+    pub fn create_table(&mut self, table: Arc<Table>) {
+        self.put(ObjectKey::TableName(table.full_name()), Object::Id(table.id));
+        self.put(ObjectKey::TableOrigin(table.origin), Object::Id(table.id));
+        self.put(ObjectKey::Table(table.id), Object::Table(table));
+    }
+
+    pub fn alter_table(&mut self, old: &Table, new: Arc<Table>) {
+        self.remove(ObjectKey::TableName(old.full_name()));
+        self.create_table(new);
+    }
+
+    pub fn drop_table(&mut self, table: &Table) {
+        self.remove(ObjectKey::TableName(table.full_name()));
+        self.remove(ObjectKey::TableOrigin(table.origin));
+        self.remove(ObjectKey::Table(table.id));
+        self.remove(ObjectKey::Size(table.id));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn changes(&self) -> impl Iterator<Item = &(ObjectKey, Option<Object>)> {
+        self.0.values()
+    }
+
+    pub fn has(&self, key: &ObjectKey) -> bool {
+        !self.is_empty() && self.0.contains_key(&key.encoded())
+    }
+
+    /// What the version sees, with these changes on top.
+    pub fn over<'a, R>(&'a self, rows: &'a R, version: Version) -> Objects<'a, R> {
+        Objects { rows, version, overlay: self }
+    }
+}
+
+pub struct Objects<'a, R> {
+    rows: &'a R,
+    version: Version,
+    overlay: &'a Overlay,
+}
+
+impl<R: ReadRows> Objects<'_, R> {
+    pub fn get(&self, key: &ObjectKey) -> io::Result<Option<Object>> {
+        match self.overlay.0.get(&key.encoded()) {
+            Some((_, object)) => Ok(object.clone()),
+            None => Ok(entry(self.rows, key, self.version)?.and_then(|(.., object)| object)),
+        }
+    }
+
+    pub fn table(&self, id: TableId) -> io::Result<Option<Arc<Table>>> {
+        Ok(self.get(&ObjectKey::Table(id))?.and_then(Object::into_table))
+    }
+
+    /// Looks a table up in one of the indexes.
+    pub fn table_id(&self, index: &ObjectKey) -> io::Result<Option<TableId>> {
+        Ok(if let Some(Object::Id(id)) = self.get(index)? { Some(id) } else { None })
+    }
+
+    pub fn view(&self, name: &FullName) -> io::Result<Option<Arc<View>>> {
+        Ok(self.get(&ObjectKey::View(name.clone()))?.and_then(Object::into_view))
+    }
+
+    pub fn size(&self, id: TableId) -> io::Result<Option<Size>> {
+        Ok(if let Some(Object::Size(size)) = self.get(&ObjectKey::Size(id))? { Some(size) } else { None })
+    }
+
+    pub fn has_schema(&self, name: &str) -> io::Result<bool> {
+        Ok(name == PUBLIC || self.get(&ObjectKey::Schema(name.into()))?.is_some())
+    }
+
+    /// Whether a table, or a view that is not to be replaced, has the name.
+    pub fn is_taken(&self, name: &FullName, replace_view: bool) -> io::Result<bool> {
+        Ok(self.get(&ObjectKey::TableName(name.clone()))?.is_some() || !replace_view && self.view(name)?.is_some())
+    }
+
+    /// The first object of the kind whose key follows `after`.
+    pub fn next(&self, kind: Kind, after: Option<&ObjectKey>) -> io::Result<Option<(ObjectKey, Object)>> {
+        let start = after.map_or_else(|| vec![kind as u8], past);
+        let stored = self.next_stored(kind, &start)?;
+        let end = stored.as_ref().map_or_else(|| vec![kind as u8 + 1], |(key, _)| key.encoded());
+        let added = |(key, object): &(ObjectKey, Option<Object>)| Some((key.clone(), object.clone()?));
+        Ok(self.overlay.0.range(start..end).find_map(|(_, change)| added(change)).or(stored))
+    }
+
+    /// Passes over the keys that the overlay has.
+    fn next_stored(&self, kind: Kind, start: &[u8]) -> io::Result<Option<(ObjectKey, Object)>> {
+        let space = Space::Object.key([]);
+        let (prefix, mut start) = ([&space[..], &[kind as u8]].concat(), [&space, start].concat());
+        while let Some(row) = self.rows.scan::<ObjectEntry>(prefix.clone(), &start)?.next() {
+            start = match row?.1 {
+                (key, made, _) if made > self.version => key.row(self.version),
+                (key, _, Some(object)) if !self.overlay.has(&key) => return Ok(Some((key, object))),
+                (key, ..) => [&space[..], &past(&key)].concat(),
+            };
+        }
+        Ok(None)
+    }
+
+    pub fn all(&self, kind: Kind) -> impl Iterator<Item = io::Result<(ObjectKey, Object)>> {
+        let mut last = None;
+        std::iter::from_fn(move || {
+            let next = self.next(kind, last.as_ref()).transpose()?;
+            Some(next.inspect(|(key, _)| last = Some(key.clone())))
+        })
+    }
+}
+
+/// Follows the key and all of its entries' rows, and precedes the next key.
+fn past(key: &ObjectKey) -> Vec<u8> {
+    [&key.encoded()[..], &[u8::MAX; size_of::<u64>() + 1]].concat()
+}
+
+impl Object {
+    pub fn into_table(self) -> Option<Arc<Table>> {
+        if let Self::Table(table) = self { Some(table) } else { None }
+    }
+
+    pub fn into_view(self) -> Option<Arc<View>> {
+        if let Self::View(view) = self { Some(view) } else { None }
+    }
+}
