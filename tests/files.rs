@@ -2,6 +2,11 @@
 
 use std::{fmt::Write, fs};
 
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpListener,
+};
+
 use crate::harness::{Cluster, shardline};
 
 pub const EVERY_TYPE: &str = r#"
@@ -161,4 +166,71 @@ async fn a_table_that_no_node_could_spool_is_exported_in_parts() {
         assert_eq!(client.state(&format!("COPY {source} TO STDOUT (PART '1/2')")).await, "0A000");
     }
     assert_eq!(client.state("COPY t TO STDOUT (PART '3/2')").await, "22023");
+}
+
+#[tokio::test]
+async fn a_table_with_a_log_is_refused_whole_in_part_and_among_others() {
+    let cluster = Cluster::start(1).await;
+    let logs = [
+        ("Delta Lake", "_delta_log/00000000000000000000.json"),
+        ("Iceberg", "metadata/00000-4f2a.metadata.json"),
+        ("Hudi", ".hoodie/hoodie.properties"),
+    ];
+    put(&cluster, "lake/sales/data/day/a.csv", "id\n1\n");
+    put(&cluster, "lake/plain/a.csv", "id\n1\n");
+    put(&cluster, "lake/metadata/a.csv", "id\n2\n");
+    std::os::unix::fs::symlink("lake/sales/data", cluster.dir().join("link")).unwrap();
+    for (format, log) in logs {
+        let log = format!("lake/sales/{log}");
+        put(&cluster, &log, "");
+        for source in ["lake", "lake/sales", "lake/sales/data/day", "lake/sales/data/day/a.csv", "link"] {
+            let complaint = tool(&cluster, &["load", "t", "lake/plain", source, "--create"]).await.unwrap_err();
+            assert!(complaint.contains("lake/sales is a") && complaint.contains(format), "{complaint}");
+        }
+        tool(&cluster, &["load", "t", "lake/plain", "--create", "--dry-run"]).await.unwrap();
+        fs::remove_file(cluster.dir().join(log)).unwrap();
+    }
+    assert!(tool(&cluster, &["load", "t", "lake", "--create"]).await.unwrap().contains("Loaded 3 rows"));
+}
+
+#[tokio::test]
+async fn a_new_table_whose_key_does_not_spread_its_rows_gets_a_warning() {
+    let cluster = Cluster::start(3).await;
+    let line = |id| format!("north,{},{id}\n", if id % 2 == 0 { 0 } else { id });
+    put(&cluster, "a.csv", "Region,customer,id\n".to_owned() + &(0..5000).map(line).collect::<String>());
+    let cases = [
+        ("first --create", Some("5,000 of the 5,000 rows")),
+        ("half --create --distributed-by customer", Some("2,500 of the 5,000 rows")),
+        ("even --create --distributed-by region,id", None),
+        ("everywhere --create --replicated", None),
+    ];
+    for (arguments, warning) in cases {
+        let mut load = shardline();
+        load.args(["load", "--dsn", &cluster.node(1).dsn]).args(arguments.split(' ')).arg(cluster.dir().join("a.csv"));
+        let output = load.output().await.unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && warning.map_or(said.is_empty(), |text| said.contains(text)), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_lack_of_rights_excuses_not_looking_for_a_log() {
+    for (status, expected) in [("403 Forbidden", "warning: you may not list s3://lake"), ("400 Bad", "cannot tell")] {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut load = shardline();
+        load.args(["load", "t", "s3://lake/a.csv"]).env("AWS_SKIP_SIGNATURE", "true");
+        load.env("AWS_ENDPOINT_URL", format!("http://{}", server.local_addr().unwrap()));
+        let refuse_all = async {
+            while let Ok((mut stream, _)) = server.accept().await {
+                stream.read_buf(&mut Vec::with_capacity(1 << 16)).await.ok();
+                let answer = format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+                stream.write_all(answer.as_bytes()).await.ok();
+            }
+        };
+        let said = tokio::select! {
+            output = load.output() => String::from_utf8(output.unwrap().stderr).unwrap(),
+            () = refuse_all => unreachable!(),
+        };
+        assert!(said.contains(expected), "{said}");
+    }
 }

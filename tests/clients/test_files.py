@@ -4,11 +4,14 @@ import datetime as dt
 import gzip
 import os
 import pty
+import shlex
 import subprocess
+import sys
 import uuid
 from decimal import Decimal
 
 import boto3
+import deltalake
 import duckdb
 import psycopg
 import pyarrow as pa
@@ -16,6 +19,7 @@ import pyarrow.parquet as pq
 import pytest
 from conftest import BINARY
 from moto.server import ThreadedMotoServer
+from pyiceberg.catalog import load_catalog
 
 
 def shardline(cluster, *arguments, fails=False, **variables):
@@ -125,6 +129,48 @@ def test_all_four_commands_use_s3(start_cluster, s3):
     assert "no files" in shardline(old, "load", "t", "s3://lake/absent", fails=True, **aws)
     client.delete_object(Bucket="lake", Key="backup/0001-t/part-00001.parquet")
     assert "is missing" in shardline(new, "restore", "s3://lake/backup", "--check", fails=True, **aws)
+
+
+def load_as_advised(cluster, table, complaint, folder, **variables):
+    """Runs the command with which a refusal ends, and loads what it wrote."""
+    command = shlex.split(complaint.strip().splitlines()[-1])
+    subprocess.run([sys.executable, *command[1:]], cwd=folder, env={**os.environ, **variables}, check=True)
+    shardline(cluster, "load", table, folder / "rows", "--create")
+    return rows(cluster, f"SELECT id, name FROM {table} ORDER BY id")
+
+
+def test_a_delta_table_is_refused_with_advice_that_works(cluster, s3, tmp_path):
+    (client, aws), path = s3, tmp_path / "delta"
+    deltalake.write_deltalake(path, pa.table({"id": [1, 2, 3], "name": ["a", "b", "c"]}))
+    deltalake.DeltaTable(path).update(predicate="id = 1", new_values={"name": "new"})
+    deltalake.DeltaTable(path).delete("id = 2")
+    complaint = shardline(cluster, "load", "delta", path, "--create", fails=True)
+    assert load_as_advised(cluster, "delta", complaint, tmp_path) == [(1, "new"), (3, "c")]
+
+    for file in filter(os.path.isfile, path.rglob("*")):
+        client.upload_file(str(file), "lake", f"tables/delta/{file.relative_to(path)}")
+    for source in "tables", "tables/delta", f"tables/delta/{next(path.glob('*.parquet')).name}":
+        complaint = shardline(cluster, "load", "far", f"s3://lake/{source}", "--create", fails=True, **aws)
+        assert "s3://lake/tables/delta is a Delta Lake table" in complaint
+    (tmp_path / "far").mkdir()
+    variables = {**aws, "AWS_ALLOW_HTTP": "true", "AWS_REGION": "us-east-1"}
+    assert load_as_advised(cluster, "far", complaint, tmp_path / "far", **variables) == [(1, "new"), (3, "c")]
+
+
+def test_an_iceberg_table_is_refused_with_advice_that_works(cluster, tmp_path):
+    uri, batch = f"sqlite:///{tmp_path}/catalog.db", pa.table({"id": [1, 2, 3], "name": ["a", "b", "c"]})
+    catalog = load_catalog("lake", uri=uri, warehouse=f"file://{tmp_path}/lake")
+    catalog.create_namespace("shop")
+    table = catalog.create_table("shop.sales", batch.schema)
+    table.append(batch)
+    table.delete("id = 2")
+    path = table.location().removeprefix("file://")
+    for source in tmp_path / "lake", path, f"{path}/data":
+        complaint = shardline(cluster, "load", "iceberg", source, "--create", fails=True)
+        assert f"{path} is an Iceberg table" in complaint
+    complaint = complaint.replace("CATALOG", "lake").replace("SCHEMA.TABLE", "shop.sales")
+    loaded = load_as_advised(cluster, "iceberg", complaint, tmp_path, PYICEBERG_CATALOG__LAKE__URI=uri)
+    assert loaded == [(1, "a"), (3, "c")]
 
 
 def test_passwords_rights_and_certificates_are_checked(start_cluster, tmp_path):

@@ -13,7 +13,9 @@ mod parquet;
 mod restore;
 mod rows;
 mod send;
+mod skew;
 mod store;
+mod table_formats;
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! `shardline load`.
 
-use std::{sync::Arc, time::Instant};
+use std::{collections::HashSet, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -17,7 +17,9 @@ use crate::{
     infer::{Guess, guesses},
     parquet::ParquetFile,
     send::{FOOTERS_AHEAD, Sender, check_folders},
+    skew,
     store::{File, Format, Location},
+    table_formats,
 };
 
 /// Each holds some megabytes, and has its chunks judged on all threads.
@@ -72,10 +74,23 @@ impl Load {
         let connection = self.address.connect().await?;
         let rows = self.write(&connection, files, bytes).await.context("nothing was loaded")?;
         connection.commit().await?;
-        let (rows, bytes, seconds) = (HumanCount(rows), HumanBytes(bytes), started.elapsed().as_secs_f64());
+        let (loaded, bytes, seconds) = (HumanCount(rows), HumanBytes(bytes), started.elapsed().as_secs_f64());
         let files = if count == 1 { "file" } else { "files" };
-        println!("Loaded {rows} rows into {} from {count} {files} of {bytes}, in {seconds:.1} s", self.table);
+        println!("Loaded {loaded} rows into {} from {count} {files} of {bytes}, in {seconds:.1} s", self.table);
+        // The rows are saved, so a failure to look at them is no failure of the load.
+        if let Ok(Some(warning)) = self.skew_warning(&connection, rows).await {
+            eprintln!("warning: {warning}");
+        }
         Ok(())
+    }
+
+    async fn skew_warning(&self, connection: &Connection, rows: u64) -> Result<Option<String>> {
+        if !self.create || self.replicated {
+            return Ok(None);
+        }
+        let table = connection.relation(&self.table).await?.context("the table is gone")?;
+        let key = self.distributed_by.clone().unwrap_or_else(|| sql::quote(&table.columns[0].name));
+        skew::warning(connection, &table.name, &key, rows).await
     }
 
     async fn write(&self, connection: &Connection, files: Vec<(File, Format)>, bytes: u64) -> Result<u64> {
@@ -104,9 +119,11 @@ impl Load {
     }
 
     async fn files(&self) -> Result<Vec<(File, Format)>> {
-        let mut all = Vec::new();
+        let (mut all, mut checked) = (Vec::new(), HashSet::new());
         for source in &self.sources {
-            let files = Location::parse(source)?.files().await?;
+            let location = Location::parse(source)?;
+            table_formats::check_ancestors(&location, &mut checked).await?;
+            let files = location.files().await?;
             ensure!(!files.is_empty(), "there are no files at {source}");
             for file in files {
                 let Some(format) = self.format.or_else(|| Format::of(&file.location.to_string())) else {

@@ -18,6 +18,8 @@ use object_store::{
 use tokio::{io::AsyncWriteExt, runtime::Handle};
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::table_formats;
+
 /// A request to S3 takes tens of milliseconds to begin, so each is large, and a few are under way at once.
 const REQUEST_BYTES: u64 = 4 << 20;
 const REQUESTS: usize = 4;
@@ -87,6 +89,25 @@ impl Location {
         })
     }
 
+    /// None for the root of a file system or a bucket.
+    pub fn parent(&self) -> Option<Self> {
+        let address = self.address();
+        let local = self.local.as_ref().and_then(|local| Some(local.parent()?.to_owned()));
+        let path = Path::parse(self.path.as_ref().rsplit_once('/').map_or("", |(parent, _)| parent)).ok()?;
+        let shown = address.rsplit_once('/').filter(|_| path != self.path)?.0.into();
+        Some(Self { store: self.store.clone(), path, local, shown })
+    }
+
+    /// It does not depend on the working directory.
+    pub fn address(&self) -> String {
+        self.local.as_ref().map_or_else(|| self.shown.clone(), |local| local.display().to_string())
+    }
+
+    /// Of the files in the folder and below it, in any order.
+    pub fn file_names(&self) -> BoxStream<'static, object_store::Result<String>> {
+        self.store.list(Some(&self.path)).map_ok(|meta| meta.location.filename().unwrap_or_default().into()).boxed()
+    }
+
     pub async fn file(&self) -> Result<Option<File>> {
         if self.path.as_ref().is_empty() {
             return Ok(None);
@@ -103,7 +124,7 @@ impl Location {
     }
 
     /// The file itself, or those in the folder and below it in the order of their names. Names that start with `_` or
-    /// `.` are by custom not data.
+    /// `.` are by custom not data. A folder with a table of Delta Lake or the like in it is refused.
     pub async fn files(&self) -> Result<Vec<File>> {
         if let Some(file) = self.file().await? {
             return Ok(vec![file]);
@@ -113,6 +134,7 @@ impl Location {
             (listed.with_context(|| format!("cannot list {self}"))?, Vec::new());
         for meta in &listed {
             let below = meta.location.as_ref()[self.path.as_ref().len()..].trim_start_matches('/').to_owned();
+            table_formats::check_listed(self, &below)?;
             // S3's consoles make an empty object to stand for a folder.
             let is_folder = meta.size == 0 && Format::of(&below).is_none();
             if !is_folder && !below.split('/').any(|part| part.starts_with(['_', '.'])) {

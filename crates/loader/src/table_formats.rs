@@ -1,0 +1,148 @@
+//! Tables of Delta Lake, Iceberg and Hudi, which look like folders of Parquet files and must not be loaded as such.
+//!
+//! Their logs say which files count. The folder also holds the files that updates and deletes have replaced, so loading
+//! all of them would bring back old rows without any error.
+
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, bail};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::store::Location;
+
+/// A folder of this name may be something else, and large. Every commit of a table leaves a file that we recognise.
+const FILES_EXAMINED: usize = 1000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum TableFormat {
+    Delta,
+    Iceberg,
+    Hudi,
+}
+
+impl TableFormat {
+    const ALL: [Self; 3] = [Self::Delta, Self::Iceberg, Self::Hudi];
+
+    /// The folder, directly in the table's own, that holds its log.
+    fn log_folder(self) -> &'static str {
+        match self {
+            Self::Delta => "_delta_log",
+            Self::Iceberg => "metadata",
+            Self::Hudi => ".hoodie",
+        }
+    }
+
+    /// Whether a file of this name in such a folder shows that it is a log. Anybody may call a folder `metadata`.
+    fn is_log_file(self, name: &str) -> bool {
+        let is_numbered = name.trim_start_matches('v').starts_with(|first: char| first.is_ascii_digit());
+        self != Self::Iceberg
+            || is_numbered && name.trim_end_matches(".gz").ends_with(".metadata.json")
+            || name.starts_with("snap-") && name.ends_with(".avro")
+    }
+
+    fn refuse(self, table: &Location) -> Result<()> {
+        let with_python = |package: &str, rows: String| {
+            let write = format!("d.write_dataset({rows}, 'rows', format='parquet')");
+            format!(
+                "\n  pip install {package} pyarrow\n  python3 -c \"import {package}, pyarrow.dataset as d; {write}\""
+            )
+        };
+        let (name, how) = match self {
+            Self::Delta => {
+                let rows = format!("deltalake.DeltaTable('{}').to_pyarrow_dataset()", table.address());
+                ("a Delta Lake", with_python("deltalake", rows))
+            }
+            Self::Iceberg => {
+                let rows = "pyiceberg.catalog.load_catalog('CATALOG').load_table('SCHEMA.TABLE').scan().to_arrow_batch_reader()";
+                (
+                    "an Iceberg",
+                    with_python("pyiceberg", rows.into()).replace("import pyiceberg", "import pyiceberg.catalog"),
+                )
+            }
+            Self::Hudi => ("a Hudi", " Spark, for example, can read the table and write it.".into()),
+        };
+        bail!(
+            "{table} is {name} table. Its files also hold rows that have been updated or deleted, so they cannot be \
+             loaded as they are.\nWrite its current rows to a folder of plain Parquet files, and load that.{how}"
+        )
+    }
+}
+
+/// Refuses `folder` if its file at the path `below` belongs to the log of a table within it.
+pub fn check_listed(folder: &Location, below: &str) -> Result<()> {
+    match table_of(below) {
+        Some(("", format)) => format.refuse(folder),
+        Some((table, format)) => format.refuse(&folder.join(table)?),
+        None => Ok(()),
+    }
+}
+
+/// The table to whose log a path belongs. Those in hidden folders do not count, since their files are not loaded.
+fn table_of(path: &str) -> Option<(&str, TableFormat)> {
+    let (name, mut start) = (path.rsplit('/').next()?, 0);
+    for folder in path[..path.len() - name.len()].split_terminator('/') {
+        let is_log = |format: &TableFormat| format.log_folder() == folder && format.is_log_file(name);
+        if let Some(format) = TableFormat::ALL.into_iter().find(is_log) {
+            return Some((path[..start].trim_end_matches('/'), format));
+        } else if folder.starts_with(['_', '.']) {
+            break;
+        }
+        start += folder.len() + 1;
+    }
+    None
+}
+
+/// Refuses a file or a folder that is a part of a table, such as a partition, or what a shell made of `table/*.parquet`.
+/// `checked` has the folders that are known to be no table, so that many files of one folder cost no more than one.
+pub async fn check_ancestors(source: &Location, checked: &mut HashSet<String>) -> Result<()> {
+    for folder in std::iter::successors(source.parent(), Location::parent) {
+        if !checked.insert(folder.address()) {
+            break;
+        }
+        let mut is_hidden = false;
+        for format in TableFormat::ALL {
+            let names = folder.join(format.log_folder())?.file_names().take(FILES_EXAMINED);
+            match names.try_any(|name| std::future::ready(format.is_log_file(&name))).await {
+                Ok(true) => return format.refuse(&folder),
+                Ok(false) => {}
+                // Rights to a bucket are often given for one folder only.
+                Err(error) if is_forbidden(&error) => is_hidden = true,
+                Err(error) => return Err(error).with_context(|| format!("cannot tell whether {folder} is a table")),
+            }
+        }
+        if is_hidden {
+            eprintln!("warning: you may not list {folder}. It is taken to be no Delta, Iceberg or Hudi table.");
+        }
+    }
+    Ok(())
+}
+
+/// The library gives all errors of a listing one kind, so only their text tells.
+fn is_forbidden(error: &object_store::Error) -> bool {
+    let text = error.to_string();
+    text.contains("403 Forbidden") || text.contains("Permission denied")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{TableFormat::*, *};
+
+    #[test]
+    fn a_log_is_told_from_other_files() {
+        let cases = [
+            ("_delta_log/00000000000000000000.json", Some(("", Delta))),
+            ("lake/sales/_delta_log/_commits/1.json", Some(("lake/sales", Delta))),
+            ("sales/metadata/00001-4f2a.metadata.json", Some(("sales", Iceberg))),
+            ("metadata/v2.gz.metadata.json", Some(("", Iceberg))),
+            ("metadata/snap-77-0-4f2a.avro", Some(("", Iceberg))),
+            ("sales/.hoodie/hoodie.properties", Some(("sales", Hudi))),
+            ("metadata/columns.csv", None),
+            ("metadata/sales.metadata.json", None),
+            ("_trash/sales/_delta_log/0.json", None),
+            ("_delta_log", None),
+        ];
+        for (path, expected) in cases {
+            assert_eq!(table_of(path), expected, "{path}");
+        }
+    }
+}
