@@ -1,11 +1,11 @@
 //! The commands that scripts rely on.
 
-use std::{fs, net::TcpListener};
+use std::{fs, net::TcpListener, time::Duration};
 
 use nix::sys::signal::Signal;
 use tokio::{net::TcpStream, process::Command};
 
-use crate::harness::{Client, Cluster, patiently, shardline};
+use crate::harness::{Client, Cluster, eventually, patiently, shardline};
 
 const TABLE: &str = "CREATE TABLE t AS SELECT g AS id FROM generate_series(1, 1000) g DISTRIBUTED BY (id)";
 
@@ -43,6 +43,37 @@ async fn a_first_node_with_an_empty_disk_rejoins_instead_of_founding() {
     fs::remove_dir_all(cluster.node(1).data).unwrap();
     cluster.launcher("restart --node n1").await;
     assert_eq!(cluster.connect(1).await.row("SELECT count(*) FROM t").await, "1000");
+}
+
+#[tokio::test]
+async fn up_starts_the_nodes_that_are_still_dying() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.connect(3).await;
+    client.run(TABLE).await;
+    // A killed process keeps its lock and its sockets until the kernel has freed its memory. Here that takes a second.
+    cluster.kill([2]).await;
+    let lock = fs::File::open(cluster.dir().join("locks/n2")).unwrap();
+    lock.lock().unwrap();
+    let remains = (lock, TcpListener::bind(cluster.node(2).http).unwrap());
+    // This one lives on until its client's transaction ends.
+    client.run("BEGIN; SELECT count(*) FROM t").await;
+    cluster.signal(3, Signal::SIGTERM);
+    eventually("n3 stops listening", async || TcpStream::connect(cluster.node(3).sql).await.is_err()).await;
+
+    let die = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        drop((remains.1, remains.0, client));
+    };
+    tokio::join!(cluster.launcher("up"), die);
+    for node in 1..=3 {
+        assert_eq!(cluster.connect(node).await.row("SELECT count(*) FROM t").await, "1000");
+    }
+
+    (1..=3).for_each(|node| cluster.signal(node, Signal::SIGKILL));
+    cluster.launcher("up").await;
+    for node in 1..=3 {
+        assert_eq!(cluster.connect(node).await.row("SELECT count(*) FROM t").await, "1000");
+    }
 }
 
 #[tokio::test]

@@ -35,7 +35,7 @@ pub fn all(console: Arc<Console>) -> Router {
     Router::new()
         .route("/", get(|| asset(Path("index.html".into()))))
         .route("/{file}", get(asset))
-        .route("/health", get("alive\n"))
+        .route("/health", get(health))
         .route("/ready", get(ready))
         .route("/metrics", get(scrape))
         .route("/api/login", post(log_in))
@@ -73,6 +73,11 @@ async fn asset(Path(file): Path<String>) -> Response {
         _ => "text/javascript; charset=utf-8",
     };
     ([(header::CONTENT_TYPE, kind)], *text).into_response()
+}
+
+/// A node that is stopping still answers with 200, so that no supervisor cuts its grace short.
+async fn health(State(console): Shared) -> &'static str {
+    if console.stopping.is_cancelled() { "stopping\n" } else { "alive\n" }
 }
 
 /// Ready means that a statement would get its snapshot here.

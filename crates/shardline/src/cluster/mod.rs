@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use layout::Directory;
 pub use layout::{FORMAT, Layout};
 use process::Started;
@@ -147,7 +147,9 @@ pub async fn up(arguments: Up) -> Result<Layout> {
     }
     layout.grow_to(arguments.nodes.map_or(0, usize::from), &directory)?;
 
-    let stopped: Vec<_> = (0..layout.nodes.len()).filter(|&at| !process::runs(&directory, &layout.nodes[at])).collect();
+    let patience = layout.upkeep.grace() + process::STOP_WAIT;
+    let stay = join_all(layout.nodes.iter().map(|node| process::stays(&directory, node, patience))).await;
+    let stopped: Vec<_> = (0..layout.nodes.len()).filter(|&at| !stay[at]).collect();
     launch(&directory, &mut layout, stopped).await?;
     Ok(layout)
 }

@@ -20,6 +20,11 @@ use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
 
 use super::layout::{Directory, Layout, Member};
 
@@ -27,9 +32,12 @@ use super::layout::{Directory, Layout, Member};
 const SEEDS: usize = 6;
 
 /// How long nodes get to end after each signal.
-const STOP_WAIT: Duration = Duration::from_secs(20);
+pub const STOP_WAIT: Duration = Duration::from_secs(20);
 
 const STOP_POLL: Duration = Duration::from_millis(10);
+
+/// Seldom enough for a thousand nodes that are all starting.
+const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Enough of a log to show why a node ended.
 const LOG_TAIL_LINES: usize = 20;
@@ -98,6 +106,27 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
 
 pub fn runs(directory: &Directory, node: &Member) -> bool {
     File::open(lock_path(directory, node)).is_ok_and(|lock| matches!(lock.try_lock(), Err(TryLockError::WouldBlock)))
+}
+
+/// Whether the node runs and is not on its way out. One that was just killed or told to stop keeps its lock and its
+/// ports for a while, so only its own word counts. One that neither answers nor ends, such as a paused one, stays.
+pub async fn stays(directory: &Directory, node: &Member, patience: Duration) -> bool {
+    let deadline = Instant::now() + patience;
+    while runs(directory, node) {
+        let Some(left) = deadline.checked_duration_since(Instant::now()) else { return true };
+        if matches!(timeout(left, is_alive(node)).await, Ok(Ok(true))) {
+            return true;
+        }
+        tokio::time::sleep(ASK_EVERY).await;
+    }
+    false
+}
+
+async fn is_alive(node: &Member) -> std::io::Result<bool> {
+    let (mut stream, mut answer) = (TcpStream::connect(node.http).await?, String::new());
+    stream.write_all(b"GET /health HTTP/1.0\r\n\r\n").await?;
+    stream.read_to_string(&mut answer).await?;
+    Ok(!answer.is_empty() && !answer.ends_with("stopping\n"))
 }
 
 /// Stops them without waiting for their work. Returns, once all have ended, how many were running.
