@@ -50,6 +50,24 @@ async fn a_full_disk_fails_what_must_write_and_harms_nothing_else() {
 }
 
 #[tokio::test]
+async fn the_spill_quota_follows_the_free_space() {
+    let cluster = start(1).await;
+    numbers(&cluster, 100_000).await;
+    let marker = cluster.node(1).data.join("no-space");
+    fs::write(&marker, "").unwrap();
+    cluster.launcher("restart --node n1").await;
+    let client = cluster.connect(1).await;
+    client.run("SET shardline.query_memory = '1MB'").await;
+    let groups = "SELECT count(*) FROM (SELECT DISTINCT repeat(s, 10) FROM t) s";
+    for _ in 0..2 {
+        assert_eq!(client.state(groups).await, "53100");
+        fs::remove_file(&marker).unwrap();
+        assert_eq!(client.row(groups).await, "100000");
+        fs::write(&marker, "").unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_query_spills_on_other_copies_when_one_disk_is_full() {
     let cluster = start(3).await;
     let client = numbers(&cluster, 100_000).await;

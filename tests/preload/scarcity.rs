@@ -1,11 +1,12 @@
 //! Preloaded into a node, it takes away disk and memory.
 //!
-//! Every write fails with ENOSPC below a directory that has a file named `disk-full`. While there is a file named
+//! Every write fails with ENOSPC below a directory that has a file named `disk-full`. Below one with a file named
+//! `no-space`, the disk says that it has no free blocks. While there is a file named
 //! `ballast.PID` among the gates, the process holds as many MiB as it says, of which the governor knows nothing.
 
 use std::{
     env,
-    ffi::{c_char, c_int, c_void},
+    ffi::{CStr, c_char, c_int, c_void},
     fs,
     path::PathBuf,
     process, thread,
@@ -23,7 +24,7 @@ unsafe extern "C" {
     fn dlsym(handle: *mut c_void, name: *const c_char) -> Write;
 }
 
-fn unless_full(descriptor: c_int, name: &std::ffi::CStr, write: impl FnOnce(Write) -> isize) -> isize {
+fn unless_full(descriptor: c_int, name: &CStr, write: impl FnOnce(Write) -> isize) -> isize {
     let path = fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
     if path.is_absolute() && path.ancestors().any(|dir| dir.join("disk-full").exists()) {
         unsafe { *__errno_location() = ENOSPC };
@@ -40,6 +41,18 @@ pub extern "C" fn write(descriptor: c_int, bytes: *const c_void, length: usize) 
 #[unsafe(no_mangle)]
 pub extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
     unless_full(descriptor, c"pwrite64", |write| write(descriptor, bytes, length, offset))
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn statvfs(path: *const c_char, figures: *mut u64) -> c_int {
+    const AVAILABLE_BLOCKS: usize = 4;
+    let real: extern "C" fn(*const c_char, *mut u64) -> c_int =
+        unsafe { std::mem::transmute(dlsym(RTLD_NEXT, c"statvfs".as_ptr())) };
+    let (outcome, path) = (real(path, figures), PathBuf::from(unsafe { CStr::from_ptr(path) }.to_str().unwrap()));
+    if path.ancestors().any(|dir| dir.join("no-space").exists()) {
+        unsafe { *figures.add(AVAILABLE_BLOCKS) = 0 };
+    }
+    outcome
 }
 
 #[used]

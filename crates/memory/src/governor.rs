@@ -143,6 +143,11 @@ impl Governor {
         self.disk.quota_bytes.store(bytes, Relaxed);
     }
 
+    /// Limits all spill files together to half of the space that the disk would have free without them, as that changes.
+    pub fn limit_spill_by_free_space(&self) {
+        self.disk.follows_free_space.store(true, Relaxed);
+    }
+
     /// The size of all spill files that are open.
     pub fn spill_bytes(&self) -> u64 {
         self.disk.used_bytes.load(Relaxed)

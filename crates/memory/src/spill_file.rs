@@ -4,7 +4,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -31,17 +31,35 @@ pub struct Extent {
 pub(crate) struct Disk {
     dir: PathBuf,
     pub quota_bytes: AtomicU64,
+    pub follows_free_space: AtomicBool,
     pub used_bytes: AtomicU64,
 }
 
 impl Disk {
     pub fn new(dir: PathBuf) -> Self {
-        Self { dir, quota_bytes: AtomicU64::new(u64::MAX), used_bytes: AtomicU64::new(0) }
+        Self { dir, quota_bytes: u64::MAX.into(), follows_free_space: false.into(), used_bytes: 0.into() }
+    }
+
+    /// It takes a system call, so it is done only for each new file, and before a write is refused.
+    fn refresh_quota(&self) -> Result<()> {
+        if self.follows_free_space.load(Relaxed) {
+            let disk = nix::sys::statvfs::statvfs(&self.dir).map_err(std::io::Error::from)?;
+            let free_bytes = disk.blocks_available() as u64 * disk.fragment_size() as u64;
+            self.quota_bytes.store((free_bytes + self.used_bytes.load(Relaxed)) / 2, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Counts the bytes as used, if the quota allows.
+    fn try_use(&self, bytes: u64) -> bool {
+        let grown = |used: u64| Some(used + bytes).filter(|&used| used <= self.quota_bytes.load(Relaxed));
+        self.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_ok()
     }
 }
 
 impl SpillFile {
     pub(crate) fn new(disk: Arc<Disk>, account_spilled_bytes: Arc<AtomicU64>) -> Result<Self> {
+        disk.refresh_quota()?;
         Ok(Self { file: tempfile::tempfile_in(&disk.dir)?, bytes: 0, disk, account_spilled_bytes })
     }
 
@@ -51,9 +69,12 @@ impl SpillFile {
 
     pub fn append(&mut self, piece: &[u8]) -> Result<Extent> {
         let extent = Extent { offset: self.bytes, bytes: piece.len() as u64 };
-        let quota_bytes = self.disk.quota_bytes.load(Relaxed);
-        let grown = |used: u64| Some(used + extent.bytes).filter(|&used| used <= quota_bytes);
-        if self.disk.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_err() {
+        let fits = self.disk.try_use(extent.bytes) || {
+            self.disk.refresh_quota()?;
+            self.disk.try_use(extent.bytes)
+        };
+        if !fits {
+            let quota_bytes = self.disk.quota_bytes.load(Relaxed);
             return Err(Error::new(
                 SqlState::DISK_FULL,
                 format!("spill files exceed the quota of {quota_bytes} bytes"),

@@ -202,7 +202,10 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
     } = config;
     let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
     backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop));
-    governor.set_spill_quota(spill_bytes.unwrap_or(free_bytes(&data_dir)? / 2));
+    match spill_bytes {
+        Some(bytes) => governor.set_spill_quota(bytes),
+        None => governor.limit_spill_by_free_space(),
+    }
     transport.limit_messages(memory_bytes / MESSAGES_BUDGET_DIVISOR);
     expression::set_value_limit(memory_bytes / VALUES_PER_BUDGET);
     let slots = slot_limits(governor.pool_bytes(), threads);
@@ -247,11 +250,6 @@ fn listen(socket: TcpSocket, backlog: u32, threads: &Handle) -> io::Result<TcpLi
 fn slot_limits(pool_bytes: usize, threads: usize) -> SlotLimits {
     let heavy = (pool_bytes / threads / HEAVY_SLOT_BYTES).clamp(HEAVY_SLOTS.0, HEAVY_SLOTS.1);
     SlotLimits { short: SHORT_SLOTS_PER_HEAVY * heavy, heavy }
-}
-
-fn free_bytes(dir: &Path) -> Result<u64> {
-    let disk = nix::sys::statvfs::statvfs(dir).map_err(io::Error::from)?;
-    Ok(disk.blocks_available() as u64 * disk.fragment_size() as u64)
 }
 
 /// Two processes on one directory would vote twice as one node. The lock ends with the process, however it ends.

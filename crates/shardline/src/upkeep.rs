@@ -18,7 +18,7 @@ pub struct Upkeep {
     /// The longest rest between two checks of all of a node's files [default: 86400]
     #[arg(long, value_name = "SECONDS")]
     scrub_every: Option<NonZeroU64>,
-    /// The most disk space that queries may spill to [default: half of what is free at the start]
+    /// The most disk space that queries may spill to [default: half of what is free]
     #[arg(long, value_name = "SIZE")]
     pub spill: Option<Size>,
     /// How long running work may go on after SIGTERM [default: 15]
