@@ -136,3 +136,4 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 **Builds, formats and other people's files**
 - [335](335-format-versions.md) Format versions that nobody has to remember
+- [336](336-tables-that-look-like-folders.md) Tables that look like folders
