@@ -98,6 +98,28 @@ async fn truncate_and_drop_come_before_or_after_a_writer_and_bring_no_row_back()
 }
 
 #[tokio::test]
+async fn the_second_of_two_drops_that_overlap_is_a_conflict_and_can_be_run_again() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
+    // What commits first, and what commits second.
+    for (early, late) in [
+        ("DROP TABLE s.a CASCADE", "DROP TABLE s.b CASCADE"),
+        ("DROP VIEW s.v", "DROP VIEW IF EXISTS s.v"),
+        ("DROP TABLE s.c", "DROP TABLE IF EXISTS s.c"),
+        ("DROP TABLE s.c", "DROP SCHEMA s CASCADE"),
+        ("DROP SCHEMA e", "DROP SCHEMA IF EXISTS e"),
+    ] {
+        first.run("DROP SCHEMA IF EXISTS s, e CASCADE; CREATE SCHEMA s; CREATE SCHEMA e").await;
+        first.run("CREATE TABLE s.a (x integer); CREATE TABLE s.b (y integer); CREATE TABLE s.c (z integer)").await;
+        first.run("CREATE VIEW s.v AS SELECT * FROM s.a, s.b").await;
+        second.run(&format!("BEGIN; {late}")).await;
+        first.run(early).await;
+        assert_eq!(second.state("COMMIT").await, "40001", "{late}, after {early}");
+        second.run(late).await;
+    }
+}
+
+#[tokio::test]
 async fn concurrent_transfers_neither_make_nor_lose_money() {
     const ACCOUNTS: usize = 12;
     const TRANSFERS_EACH: usize = 40;

@@ -57,6 +57,9 @@ pub enum Change {
     User(UserChange),
     /// As `Expect`, for a view.
     ExpectView(Arc<View>),
+    /// As `Expect`, before a drop. That the table is gone is a conflict too, since the same statement may succeed when
+    /// it is run again: it may say IF EXISTS, or have found the table by CASCADE.
+    ExpectToDrop(Arc<Table>),
 }
 
 /// One step in moving or repairing copies.

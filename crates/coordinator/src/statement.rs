@@ -200,7 +200,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         Statement::CreateSchema { name, .. } => change_all(vec![Change::CreateSchema(name)], "CREATE SCHEMA"),
         // A table that has been renamed meanwhile is no longer the one that the client means to empty.
         Statement::Drop { tag, views, tables, schemas } => {
-            let tables = tables.into_iter().flat_map(|it| [Change::Expect(it.clone()), Change::DropTable(it.id)]);
+            let tables = tables.into_iter().flat_map(|it| [Change::ExpectToDrop(it.clone()), Change::DropTable(it.id)]);
             let views = views.into_iter().map(Change::DropView);
             change_all(views.chain(tables).chain(schemas.into_iter().map(Change::DropSchema)).collect(), tag)
         }

@@ -66,7 +66,7 @@ impl View {
     pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
         let matters = |change: &&Change| match change {
             Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
-            Change::User(_) | Change::Expect(_) | Change::ExpectView(_) => false,
+            Change::User(_) | Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) => false,
             _ => !tables.is_empty(),
         };
         self.uncommitted.iter().filter(matters).cloned().collect()
@@ -151,9 +151,10 @@ impl Transaction {
         let bytes = |change: &Change| {
             let columns = match change {
                 Change::CreateTable(table) => &table.columns[..],
-                Change::Expect(table) | Change::AlterTable(table) | Change::ReplaceTable { new: table, .. } => {
-                    &table.columns
-                }
+                Change::Expect(table)
+                | Change::ExpectToDrop(table)
+                | Change::AlterTable(table)
+                | Change::ReplaceTable { new: table, .. } => &table.columns,
                 Change::CreateView { view, .. } | Change::ExpectView(view) => &view.columns,
                 _ => &[],
             };

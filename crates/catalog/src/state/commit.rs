@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Change, IntentId, Segment, SegmentId,
-    change::{concurrent_update, no_such_view, table_dropped},
+    change::{concurrent_update, table_dropped},
     records::{Records, Size},
     segment::ManifestId,
 };
@@ -129,6 +129,10 @@ impl<'base> Commit<'base> {
             Change::CreateTable(table) => definitions::create_table(rows, &mut self.draft.objects, Arc::new(table))?,
             Change::Expect(table) if self.table(rows, table.id)? != table => return Err(altered(&table).into()),
             Change::Expect(_) => {}
+            Change::ExpectToDrop(table) if self.objects(rows).table(table.id)?.is_none() => {
+                return Err(dropped_meanwhile("table", table.full_name()).into());
+            }
+            Change::ExpectToDrop(table) => self.add(rows, Change::Expect(table))?,
             Change::ExpectView(view) => {
                 if self.objects(rows).view(&view.name)?.is_none_or(|now| now != view) {
                     return Err(conflict(&format!("view \"{}\" was changed by another statement", view.name)).into());
@@ -158,7 +162,7 @@ impl<'base> Commit<'base> {
             }
             Change::DropView(name) => {
                 if self.objects(rows).view(&name)?.is_none() {
-                    return Err(no_such_view(&name).into());
+                    return Err(dropped_meanwhile("view", name).into());
                 }
                 self.draft.objects.remove(ObjectKey::View(name));
             }
@@ -323,6 +327,11 @@ impl<'base> Commit<'base> {
 
 pub(super) fn conflict(message: &str) -> Error {
     Error::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Nothing was written. Try again.")
+}
+
+/// The writer found it on its snapshot, or it would not have asked to drop it.
+pub(super) fn dropped_meanwhile(kind: &str, name: impl std::fmt::Display) -> Error {
+    conflict(&format!("{kind} \"{name}\" was dropped or replaced by another statement"))
 }
 
 fn altered(table: &Table) -> Error {

@@ -6,7 +6,7 @@ use model::{Error, FullName, Table, View};
 
 use super::{
     Fault,
-    commit::conflict,
+    commit::{conflict, dropped_meanwhile},
     objects::{Kind, NEWEST, Object, ObjectKey, Objects, Overlay},
     rows::Rows,
 };
@@ -23,7 +23,7 @@ pub(super) fn create_schema(rows: &Rows, draft: &mut Overlay, name: String) -> R
 pub(super) fn drop_schema(rows: &Rows, draft: &mut Overlay, name: String) -> Result<(), Fault> {
     let objects = draft.over(rows, NEWEST);
     if !objects.has_schema(&name)? {
-        return Err(no_such_schema(&name).into());
+        return Err(dropped_meanwhile("schema", name).into());
     }
     // The empty name sorts first in its schema.
     let least = FullName::new(&name, "");
