@@ -37,6 +37,7 @@ data written again. Where it is unclear whether a type is stored, it counts as s
 | **24 bits of a hash of its signature** | 3 | A collision stops the first query, and so every test. With 1,000 functions that happens to 3% of projects, once. With 16 bits, two hundred functions would collide one time in four. |
 
 A node that gets an id which it lacks fails the query with 42883. So even a build whose author never ran the test gives no wrong answer that way.
+With the outside test's function added above `lower` on one node of three, its query now gives `AB 30000` through either build, a call of the new function fails, and the test of formats fails.
 
 ## Refusing a node
 The hello keeps its 19 bytes, and the version takes its old byte and seven spare bits. So the proof of the secret works between any two builds,

@@ -14,8 +14,12 @@ Iceberg's log is in a folder called `metadata`, a name that anybody may use, so 
 The first version went on with a warning after any error in looking above the source, since rights to a bucket are often given for one prefix.
 Review pointed out that a timeout would then load the deleted rows. Now only a lack of rights is excused.
 
-The error ends with a command that writes the current rows as plain Parquet. The tests of clients cut it out of the error and run it, for Delta
-on a disk and in S3, and for Iceberg. Hudi was only tested with a folder made by hand, and gets no command.
+The error ends with a script that writes the current rows as plain Parquet. The tests of clients cut it out of the error and run it, for Delta
+on a disk and in S3, and for Iceberg. Hudi was only tested with a folder made by hand, and gets no script.
+
+The first script was one line, with `to_pyarrow_dataset` and `write_dataset`. A test then saw Python abort with "terminate called without an active
+exception". On a busy machine it did so in 8 of 150 runs, and the present script in none of 150. The cause is only inferred: Arrow's own threads read the files through Python objects, and may outlive the interpreter. The present script
+pulls each batch on the main thread, from a reader that does not call back into Python.
 
 ## A key with one value
 `load --create` takes the first column as the key, and one file's first column had a single value. Choosing a better column would need the

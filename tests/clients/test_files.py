@@ -4,7 +4,6 @@ import datetime as dt
 import gzip
 import os
 import pty
-import shlex
 import subprocess
 import sys
 import uuid
@@ -132,10 +131,10 @@ def test_all_four_commands_use_s3(start_cluster, s3):
 
 
 def load_as_advised(cluster, table, complaint, folder, **variables):
-    """Runs the command with which a refusal ends, and loads what it wrote."""
-    command = shlex.split(complaint.strip().splitlines()[-1])
-    subprocess.run([sys.executable, *command[1:]], cwd=folder, env={**os.environ, **variables}, check=True)
-    shardline(cluster, "load", table, folder / "rows", "--create")
+    """Runs the script with which a refusal ends, and loads what it wrote."""
+    script = complaint.split("<<'END'\n")[1].removesuffix("END\n")
+    subprocess.run([sys.executable, "-c", script], cwd=folder, env={**os.environ, **variables}, check=True)
+    shardline(cluster, "load", table, folder / "rows.parquet", "--create")
     return rows(cluster, f"SELECT id, name FROM {table} ORDER BY id")
 
 

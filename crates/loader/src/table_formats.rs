@@ -13,6 +13,14 @@ use crate::store::Location;
 /// A folder of this name may be something else, and large. Every commit of a table leaves a file that we recognise.
 const FILES_EXAMINED: usize = 1000;
 
+const READ_DELTA: &str = "\
+from deltalake import DeltaTable, QueryBuilder
+rows = QueryBuilder().register('t', DeltaTable('FOLDER')).execute('SELECT * FROM t')";
+
+const READ_ICEBERG: &str = "\
+from pyiceberg.catalog import load_catalog
+rows = load_catalog('CATALOG').load_table('SCHEMA.TABLE').scan().to_arrow_batch_reader()";
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum TableFormat {
     Delta,
@@ -41,31 +49,33 @@ impl TableFormat {
     }
 
     fn refuse(self, table: &Location) -> Result<()> {
-        let with_python = |package: &str, rows: String| {
-            let write = format!("d.write_dataset({rows}, 'rows', format='parquet')");
-            format!(
-                "\n  pip install {package} pyarrow\n  python3 -c \"import {package}, pyarrow.dataset as d; {write}\""
-            )
-        };
         let (name, how) = match self {
-            Self::Delta => {
-                let rows = format!("deltalake.DeltaTable('{}').to_pyarrow_dataset()", table.address());
-                ("a Delta Lake", with_python("deltalake", rows))
-            }
-            Self::Iceberg => {
-                let rows = "pyiceberg.catalog.load_catalog('CATALOG').load_table('SCHEMA.TABLE').scan().to_arrow_batch_reader()";
-                (
-                    "an Iceberg",
-                    with_python("pyiceberg", rows.into()).replace("import pyiceberg", "import pyiceberg.catalog"),
-                )
-            }
+            Self::Delta => ("a Delta Lake", python("deltalake", &READ_DELTA.replace("FOLDER", &table.address()))),
+            Self::Iceberg => ("an Iceberg", python("pyiceberg", READ_ICEBERG)),
             Self::Hudi => ("a Hudi", " Spark, for example, can read the table and write it.".into()),
         };
         bail!(
             "{table} is {name} table. Its files also hold rows that have been updated or deleted, so they cannot be \
-             loaded as they are.\nWrite its current rows to a folder of plain Parquet files, and load that.{how}"
+             loaded as they are.\nWrite its current rows as plain Parquet, and load that.{how}"
         )
     }
+}
+
+/// Commands for a shell that write to `rows.parquet` what `read` makes.
+fn python(package: &str, read: &str) -> String {
+    format!(
+        "
+
+pip install {package} pyarrow
+python3 - <<'END'
+import pyarrow, pyarrow.parquet
+{read}
+rows = pyarrow.RecordBatchReader.from_stream(rows)
+with pyarrow.parquet.ParquetWriter('rows.parquet', rows.schema) as file:
+    for batch in rows:
+        file.write(batch)
+END"
+    )
 }
 
 /// Refuses `folder` if its file at the path `below` belongs to the log of a table within it.
