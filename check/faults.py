@@ -112,6 +112,17 @@ def failing_disk(cluster, victim, rng):
     victim.remount()
 
 
+def hung_disk(cluster, victim, rng):
+    """Every write waits, and none fails. It lasts for long enough that the node must have said so."""
+    shell(f"fsfreeze --freeze {victim.disk}")
+    try:
+        yield [victim]
+        if victim.is_running() and "its disk hangs" not in (answer := victim.page("ready")):
+            cluster.record.add("incident", node=victim.name, at=now(), what=f"with its disk hung, /ready said {answer!r}")
+    finally:
+        shell(f"fsfreeze --unfreeze {victim.disk}")
+
+
 def full_disk(cluster, victim, rng):
     victim.may_exit = True
     with open(victim.disk / "filler", "wb") as filler:
@@ -243,5 +254,5 @@ AIMED = [(terminate, any_node), (terminate, leader), *((fault, committing_leader
 FAULTS = [
     kill, pause, cut, cut_inbound, cut_outbound, cut_some_links, split, power_loss, power_loss_everywhere, failing_disk,
     full_disk, empty_disk, old_disk, restart_all_with_old_disk, restart_all_with_empty_disk, damaged_files,
-    damaged_catalog, clock_jump, all_copies_down, all_copies_hidden,
+    damaged_catalog, clock_jump, all_copies_down, all_copies_hidden, hung_disk,
 ]  # fmt: skip

@@ -6,6 +6,7 @@ import os
 import struct
 import subprocess
 import threading
+import urllib.error
 import urllib.request
 
 from doors import FLIGHT_PORT
@@ -71,12 +72,18 @@ class Machine:
     def is_running(self):
         return self.process is not None and self.process.poll() is None
 
-    def leads(self):
+    def page(self, path):
+        """Its text, whatever its status, or else why there is none."""
         try:
-            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{self.ip}:8433/metrics", timeout=2) as page:
-                return b"\nshardline_catalog_leader 1" in page.read()
-        except OSError:
-            return False
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{self.ip}:8433/{path}", timeout=2) as page:
+                return page.read().decode()
+        except urllib.error.HTTPError as refusal:
+            return refusal.read().decode()
+        except OSError as error:
+            return str(error)
+
+    def leads(self):
+        return "\nshardline_catalog_leader 1" in self.page("metrics")
 
     def kill(self):
         process, self.process = self.process, None

@@ -17,7 +17,7 @@ import psycopg
 import verify
 import wire
 from clients import connect, execute
-from faults import AIMED, FAULTS, all_copies_down
+from faults import AIMED, FAULTS, all_copies_down, hung_disk
 from features import AllClients
 from machine import SECRET, Machine, make_network, shell
 from record import Record, now
@@ -26,6 +26,7 @@ RECOVERY_S = 120  # A node that does not answer this long after a fault has ende
 MOVES_BEGIN_S = 4  # Twice the documented wait after a join.
 HOLD_S = [0.3, 1, 1, 2, 2, 3, 5, 8]
 AIMED_EVERY = 3  # Of the other faults.
+HUNG_DISK_HOLD_S = 25  # The 10 seconds within which the node is to be avoided, and time for what waited to end.
 LONG_HOLD_S = 40  # Outlasts the 30 seconds within which an error is promised.
 
 
@@ -174,6 +175,7 @@ def run(args):
             step = random.Random(rng.random())
             is_long = step.random() < (0.5 if deck[-1] is all_copies_down else 0.02)
             hold_s = LONG_HOLD_S if is_long else step.choice(HOLD_S)
+            hold_s = max(hold_s, HUNG_DISK_HOLD_S) if deck[-1] is hung_disk else hold_s
             time.sleep(step.uniform(0.5, 2))
             cluster.rebalance(args.nodes, random.Random(step.random()))
             inflict(cluster, deck.pop(), hold_s, step)

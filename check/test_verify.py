@@ -118,6 +118,13 @@ class Verdicts(unittest.TestCase):
         self.expect("late error", {**lost, "sqlstate": "58000"}, fault("power_loss", "n1"))
         self.expect("late error", lost, {**fault("power_loss", "n1"), "broken": 30})
 
+    def test_nobody_waits_for_another_nodes_hung_disk(self):
+        hung, served = fault("hung_disk", "n2"), [read(20), load(22)]
+        self.expect(None, hung, *served, read(1, seconds=12))
+        self.expect("waited for a hung disk", hung, *served, operation("read", 1, [{"sql": "", "count": 0}], seconds=50))
+        self.expect(None, hung, *served, operation("read", 1, [{"sql": "", "count": 0}], seconds=50, node="n2"))
+        self.expect("waited for a hung disk", hung, read(20))
+
     def test_availability(self):
         failure = operation("read", 1, [], "failed")
         self.expect(None, fault("kill", "n2"), failure, *[read(1)] * 199)

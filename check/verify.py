@@ -9,6 +9,7 @@ import verify_features
 import workload
 
 ERROR_WITHIN_S = 30
+AVOIDED_WITHIN_S = 10
 LEAST_AVAILABILITY = 0.99
 KINDS = {"read", "wide", "bump", "load", "correction", "replicated", "insert", "insert select", "copy", "update", "delete"}
 EXAMPLES = 4  # Of each broken promise. One bug can break thousands of answers.
@@ -72,6 +73,19 @@ def check_waits(operations, faults, broken):
                 broken("late error", operation, f"none in {wait_s:.1f} s from a node that was cut off")
 
 
+def check_hung_disks(operations, faults, broken):
+    """What waited for the disk when its node was to be avoided must end without it, and later reads and writes must succeed."""
+    for fault in (fault for fault in faults if fault["kind"] == "hung_disk"):
+        avoided = fault["broken"] + AVOIDED_WITHIN_S
+        others = [o for o in operations if o["node"] not in fault["nodes"] and o["kind"] in KINDS - {"wide"}]
+        for operation in others:
+            if any(s["start"] < avoided and fault["undone"] < s["end"] for s in operation["statements"]):
+                broken("waited for a hung disk", operation, "a statement ended only when the disk worked again")
+        served = {o["kind"] for o in others if o["outcome"] == "ok" and avoided < o["start"] and o["end"] < fault["undone"]}
+        if "read" not in served or served == {"read"}:
+            broken("waited for a hung disk", {**fault, "node": fault["nodes"][0]}, f"only these kinds succeeded meanwhile: {sorted(served)}")
+
+
 def queries_to_healthy_nodes(operations, faults, drains, kinds=("read", "wide")):
     """Those sent to a node that no fault touched, while at most one other node was failing."""
     for operation in operations:
@@ -101,6 +115,7 @@ def verify(events):
     snapshots.check(operations, broken)
     check_counters(operations, broken)
     check_waits(operations, faults, broken)
+    check_hung_disks(operations, faults, broken)
     wide = [operation for operation in operations if operation["kind"] == "wide" and operation["outcome"] == "ok"]
     expected = workload.wide_answer() if wide else None
     for operation in wide:

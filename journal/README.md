@@ -70,6 +70,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [130](130-simulation.md) A simulation that no node knows about
 - [131](131-silent-nodes.md) Paying once for a silent node
 - [132](132-forgetful-voters.md) Voters that forgot: what is closed, and what cannot be
+- [310](310-one-judge-of-health.md) One judge of health, and progress as evidence
 
 **Four hundred nodes**
 - [140](140-cpu-at-400-nodes.md) Where the CPU goes on 400 nodes

@@ -36,5 +36,6 @@ mod sql_files;
 mod stopping;
 mod transactions;
 mod types;
+mod unwell;
 mod users;
 mod versions;

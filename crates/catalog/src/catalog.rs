@@ -1,13 +1,14 @@
 use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use health::{Evidence, Monitor};
 use model::{Error, NodeId, Result, ShardId, SqlState, Table, TableId, Version};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use transport::Transport;
+use transport::{Health, Transport};
 
 use crate::{
-    Change, Intent, IntentId, Member, MemberState, Needed, Pin, Progress, Segment, Snapshot, Step,
+    Change, Intent, IntentId, Needed, Pin, Progress, Segment, Snapshot, Step,
     node::Node,
     protocol::{Pinned, Request, Writes},
     segment::ManifestId,
@@ -102,7 +103,7 @@ impl Catalog {
 
     /// For work that one node should do at a time. Two may believe it for a while, so nothing's safety may rest on it.
     pub fn is_leader(&self) -> bool {
-        self.node.seat.voter().is_some_and(|voter| voter.is_leader())
+        self.node.seat.voter().is_some_and(|voter| voter.is_leader() && !voter.has_lost_majority())
     }
 
     /// One small round trip to the leader, which checks with a majority that it still leads, and writes nothing.
@@ -123,13 +124,8 @@ impl Catalog {
         Slot::wait_for(self.node.clone(), class, gives_way).await
     }
 
-    async fn pin_at(&self, Pinned { version, mut down, slow, .. }: Pinned) -> Result<Pin> {
-        let snapshot = self.at(version).await?;
-        let is_gone = |member: &&Member| matches!(member.state, MemberState::Lost | MemberState::Superseded);
-        down.extend(snapshot.members().iter().filter(is_gone).map(|member| member.id));
-        down.sort_unstable();
-        down.dedup();
-        Ok(Pin::new(self.node.clone(), snapshot, down, slow))
+    async fn pin_at(&self, Pinned { version, verdicts, .. }: Pinned) -> Result<Pin> {
+        Ok(Pin::new(self.node.clone(), self.at(version).await?, verdicts))
     }
 
     /// Exactly this version, or `SNAPSHOT_TOO_OLD`. It uses the network only if the feed has not come that far.
@@ -266,19 +262,24 @@ impl Catalog {
         Ok(replica.needed(intents))
     }
 
-    /// Nodes that have kept some node waiting in the last seconds. A pin's `down` may not list them yet.
-    pub fn doubted(&self) -> Vec<NodeId> {
-        self.node.transport.doubts().nodes()
+    /// What this node knows of its own health and its peers', which may be later than a pin's verdicts.
+    pub fn health(&self) -> &Health {
+        self.node.transport.health()
+    }
+
+    /// Nodes that are unwell, or have kept some node waiting in the last seconds. A pin's `down` may not list them yet.
+    pub fn suspected(&self) -> Vec<NodeId> {
+        self.health().read(Monitor::suspected)
     }
 
     /// Asks the leader to check on nodes that may not answer, so that later pins list those that do not as down.
     pub fn suspect(&self, nodes: Vec<NodeId>) {
-        self.node.tell(Request::Suspect(nodes));
+        self.node.tell(Request::Evidence(vec![Evidence::Failed(nodes)]));
     }
 
     /// Tells the leader that a query waited long for these nodes. If others say so too, later pins list them as slow.
     pub fn complain_of(&self, nodes: Vec<NodeId>, took: Duration) {
-        self.node.tell(Request::Late { nodes, took, members: self.latest().members().len() });
+        self.node.tell(Request::Evidence(vec![Evidence::Late { nodes, took }]));
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<u64> {

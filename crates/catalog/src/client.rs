@@ -93,7 +93,7 @@ impl Client {
     async fn call(&self, voter: NodeId, request: &Request) -> Option<Answer> {
         let doubted = async {
             sleep(DOUBTED_TIMEOUT).await;
-            while !self.transport.doubts().contains(voter) {
+            while !self.transport.health().is_suspected(voter) {
                 sleep(DOUBTED_TIMEOUT).await;
             }
         };
@@ -122,7 +122,7 @@ impl Client {
         voters.rotate_left(turn);
         let silent = *self.silent.lock();
         voters.sort_by_key(|&voter| {
-            (Some(voter) != silent && !self.transport.doubts().contains(voter), voter == self.me)
+            (Some(voter) != silent && !self.transport.health().is_suspected(voter), voter == self.me)
         });
         if !(any_voter && voters.contains(&self.me)) {
             voters.extend(answered);

@@ -4,15 +4,17 @@ use std::{
     sync::Arc,
 };
 
+use health::Verdict;
 use model::{NodeId, Version};
 
-use crate::{IntentId, Snapshot, node::Node, protocol::Request, state::Command};
+use crate::{IntentId, Member, MemberState, Snapshot, node::Node, protocol::Request, state::Command};
 
 /// A snapshot that includes every write acknowledged before it was asked for. Its files stay until this is dropped.
 pub struct Pin {
     snapshot: Arc<Snapshot>,
     down: Vec<NodeId>,
     slow: Vec<NodeId>,
+    verdicts: BTreeMap<NodeId, Verdict>,
     node: Arc<Node>,
 }
 
@@ -38,23 +40,33 @@ impl Holdings {
 }
 
 impl Pin {
-    pub(crate) fn new(node: Arc<Node>, snapshot: Arc<Snapshot>, down: Vec<NodeId>, slow: Vec<NodeId>) -> Self {
+    pub(crate) fn new(node: Arc<Node>, snapshot: Arc<Snapshot>, verdicts: BTreeMap<NodeId, Verdict>) -> Self {
         *node.holdings.lock().pins.entry(snapshot.version()).or_default() += 1;
-        Self { snapshot, down, slow, node }
+        let (mut down, slow): (Vec<_>, _) = verdicts.keys().partition(|node| verdicts[node].is_out_of_service());
+        let is_gone = |member: &&Member| matches!(member.state, MemberState::Lost | MemberState::Superseded);
+        down.extend(snapshot.members().iter().filter(is_gone).map(|member| member.id));
+        down.sort_unstable();
+        down.dedup();
+        Self { snapshot, down, slow, verdicts, node }
     }
 
     pub fn snapshot(&self) -> &Arc<Snapshot> {
         &self.snapshot
     }
 
-    /// The members that the leader could not reach, in order. It is a few seconds old, so it is only advice.
+    /// The members that are down, unwell or gone, in order. It is a few seconds old, so it is only advice.
     pub fn down(&self) -> &[NodeId] {
         &self.down
     }
 
-    /// The members that recent queries have waited for. This, too, is only advice.
+    /// The members that are quarantined, starting or stopping. This, too, is only advice.
     pub fn slow(&self) -> &[NodeId] {
         &self.slow
+    }
+
+    /// Why the node is listed as down or slow, unless it is merely gone.
+    pub fn verdict(&self, node: NodeId) -> Option<&Verdict> {
+        self.verdicts.get(&node)
     }
 }
 

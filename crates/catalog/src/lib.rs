@@ -18,7 +18,6 @@ mod holdings;
 mod identity;
 mod member;
 mod node;
-mod notice;
 mod protocol;
 mod records;
 mod replica;
@@ -30,6 +29,7 @@ mod state;
 mod tests;
 mod user;
 mod voter;
+mod watch;
 
 pub use admission::appoint;
 pub use catalog::{Catalog, Config, Start};

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use health::Monitor;
 use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -24,13 +24,8 @@ use crate::{
     protocol::{Answer, Request},
     replica::Replica,
     voter::Seat,
+    watch::BALLAST_BYTES,
 };
-
-/// A node that cannot reach a leader in this time is probably the one that is cut off, and should accuse nobody later.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Enough to tell a link of 20 Mbit/s from one of 200 behind a shaper that lets a burst pass.
-const BALLAST_BYTES: usize = 512 << 10;
 
 /// A node that should vote waits at most this long until it can, and then serves queries all the same.
 const SEATING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -101,8 +96,7 @@ impl Node {
             tokio::join!(
                 this.renew_leases(),
                 this.watch_neighbour(),
-                this.report_silence(),
-                this.report_stalls(),
+                this.send_evidence(),
                 this.save_voters(identity, dir)
             )
         }));
@@ -127,9 +121,9 @@ impl Node {
             async { drop(served.await) }
         });
         let node = Arc::downgrade(self);
-        self.transport.serve(Service::Slots, move |_, channel| {
+        self.transport.serve(Service::Slots, move |from, channel| {
             let served = while_open(node.clone(), async move |node| match node.seat.voter() {
-                Some(voter) => voter.serve_claim(channel).await,
+                Some(voter) => voter.serve_claim(&node, from, channel).await,
                 None => Ok(()),
             });
             async { drop(served.await) }
@@ -157,10 +151,11 @@ impl Node {
                 self.follower.announce(version);
                 Answer::done(&self.follower.version())
             }
-            (Request::Doubt { nodes, is_firm }, _) => {
-                nodes.into_iter().for_each(|node| self.transport.doubts().add(node, is_firm));
+            (Request::Bulletin(bulletin), _) => {
+                self.transport.health().update(|monitor| monitor.hear(self.id, bulletin));
                 Answer::done(&())
             }
+            (Request::Vitals, _) => Answer::done(&self.transport.health().read(Monitor::vitals)),
             (Request::TimeLink(from), _) => Answer::of(self.time_link(from).await),
             (Request::Ballast, _) => Answer::Done(vec![0; BALLAST_BYTES].into()),
             (request, Some(voter)) => voter.answer(from, request).await,
@@ -193,61 +188,6 @@ impl Node {
                 tracing::warn!("the leases of running statements could not be renewed: {error}");
             }
         }
-    }
-
-    /// The members form a ring in which each watches the next that answers. So a failure is noticed, and a missed
-    /// announcement made up for, while no node's idle traffic grows with the cluster.
-    async fn watch_neighbour(&self) -> Infallible {
-        loop {
-            sleep(timeouts::RING_PROBE_EVERY).await;
-            let snapshot = self.follower.latest();
-            let (before, after) =
-                snapshot.members().split_at(snapshot.members().partition_point(|member| member.id < self.id));
-            let others = after
-                .iter()
-                .chain(before)
-                .filter(|member| member.id != self.id && member.state != MemberState::Superseded);
-            let ring: Vec<_> = others.map(|member| member.id).collect();
-            let mut silent = Vec::new();
-            // A lost machine takes a whole stretch of the ring with it, so each round tries as many again.
-            while silent.len() < ring.len() {
-                let stretch = &ring[silent.len()..ring.len().min(2 * silent.len() + 1)];
-                let answers = join_all(stretch.iter().map(|&other| self.compare_with(other))).await;
-                silent
-                    .extend(stretch.iter().zip(&answers).filter(|(_, answered)| !**answered).map(|(other, _)| *other));
-                if answers.contains(&true) {
-                    break;
-                }
-            }
-            if !silent.is_empty() {
-                let _ = self.client.ask::<()>(Request::Suspect(silent)).await;
-            }
-        }
-    }
-
-    async fn report_silence(&self) -> Infallible {
-        loop {
-            let silent = self.transport.doubts().news().await;
-            let _ = timeout(REPORT_TIMEOUT, self.client.ask::<()>(Request::Silent(silent))).await;
-        }
-    }
-
-    async fn report_stalls(&self) -> Infallible {
-        loop {
-            let stalled = self.transport.stalls().news().await;
-            let _ = timeout(REPORT_TIMEOUT, self.client.ask::<()>(Request::Stalled(stalled))).await;
-        }
-    }
-
-    /// The better of two tries, since the first may have to connect.
-    async fn time_link(&self, from: NodeId) -> Result<Duration> {
-        let mut best = Duration::MAX;
-        for _ in 0..2 {
-            let started = tokio::time::Instant::now();
-            self.transport.call::<_, Answer>(from, Request::Ballast.service(), &Request::Ballast).await?;
-            best = best.min(started.elapsed());
-        }
-        Ok(best)
     }
 
     async fn save_voters(&self, mut identity: Identity, dir: PathBuf) -> Infallible {

@@ -1,8 +1,9 @@
 //! What nodes ask of the catalog.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use health::{Bulletin, Evidence, Verdict};
 use model::{Error, NodeId, Result, TableId, Version};
 use serde::{Deserialize, Serialize};
 use transport::Service;
@@ -25,14 +26,12 @@ pub enum Request {
     Renew { oldest_pin: Option<Version>, intents: Vec<IntentId> },
     /// To the leader, for `Writes`.
     Writes,
-    /// To the leader: these nodes did not answer.
-    Suspect(Vec<NodeId>),
-    /// To the leader: the sender has waited for these nodes in vain, and others need not.
-    Silent(Vec<NodeId>),
-    /// From the leader to every node, which passes that on. It `is_firm` if their link is bad, whether or not they answer.
-    Doubt { nodes: Vec<NodeId>, is_firm: bool },
-    /// To the leader: a query that took so long waited for these, out of so many members.
-    Late { nodes: Vec<NodeId>, took: Duration, members: usize },
+    /// To the leader, which judges the nodes' health.
+    Evidence(Vec<Evidence>),
+    /// From the leader to every node.
+    Bulletin(Bulletin),
+    /// To any node, for the readings of its probes.
+    Vitals,
     /// To any voter, for an `Update` that reaches at least `through`.
     Pull { position: Position, through: Version },
     /// To any voter.
@@ -43,12 +42,6 @@ pub enum Request {
     Deletions { after: Version, through: Version },
     /// To any node: the sender's version, for the receiver's. Whichever is behind then pulls.
     Compare(Version),
-    /// To the leader: the sender is about to stop, and statements should do without it if they can.
-    Stopping,
-    /// To the leader: the sender, which has just started, now takes part in statements.
-    Serving,
-    /// To the leader: the sender's packets to these nodes are being lost.
-    Stalled(Vec<NodeId>),
     /// To any node, for the time that it takes to fetch `Ballast` from this one.
     TimeLink(NodeId),
     /// To any node, for bytes that mean nothing.
@@ -70,8 +63,7 @@ pub enum Answer {
 #[derive(Serialize, Deserialize)]
 pub struct Pinned {
     pub version: Version,
-    pub down: Vec<NodeId>,
-    pub slow: Vec<NodeId>,
+    pub verdicts: BTreeMap<NodeId, Verdict>,
     pub slot_lent: bool,
 }
 
@@ -99,13 +91,9 @@ impl Request {
         match self {
             Self::Pin { .. }
             | Self::Renew { .. }
-            | Self::Suspect(_)
-            | Self::Silent(_)
-            | Self::Doubt { .. }
-            | Self::Late { .. }
-            | Self::Stopping
-            | Self::Serving
-            | Self::Stalled(_)
+            | Self::Evidence(_)
+            | Self::Bulletin(_)
+            | Self::Vitals
             | Self::TimeLink(_)
             | Self::Compare(_) => Service::Heartbeat,
             Self::Propose(_)

@@ -1,9 +1,17 @@
 //! Trying a statement again on other copies when a node fails, and knowing when to give up.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use catalog::{Catalog, Snapshot};
 use executor::Finished;
+use health::{Ailment, Monitor, Resource};
 use model::{Assignment, Error, NodeId, QueryId, Result, SqlState, TableId, logical::Query, plan::Stage};
 use planner::Goal;
 use tokio::time::Instant;
@@ -33,6 +41,9 @@ const DOUBTS_EVERY: Duration = Duration::from_millis(200);
 
 /// When one more disk than this is full, it is the statement that is too large, and fewer nodes would not help it.
 const FULL_DISKS_SPARED: usize = 2;
+
+/// A statement that has moved off unwell nodes this often waits for one whose threads are stuck.
+const MOVES_OFF_STUCK_THREADS: usize = 2;
 
 impl Run {
     /// Makes attempts until one succeeds, or no other can.
@@ -81,6 +92,8 @@ pub struct Retries {
     /// Those that have failed an attempt, or were silent when one failed.
     failed: BTreeSet<NodeId>,
     full_disks: usize,
+    /// Attempts that were dropped because a node was unwell.
+    moves: AtomicUsize,
     first_failure: Option<Instant>,
     /// Names a shard whose copies have all failed.
     no_copy: Option<Error>,
@@ -97,10 +110,11 @@ impl Retries {
             considered: Vec::new(),
             failed: BTreeSet::new(),
             full_disks: 0,
+            moves: AtomicUsize::new(0),
             first_failure: None,
             no_copy: None,
         };
-        let doubted = retries.catalog.doubted();
+        let doubted = retries.catalog.suspected();
         let neighbours: Vec<_> = doubted.iter().flat_map(|&node| retries.neighbours(node)).collect();
         [run.view.slow(), &neighbours, &doubted, run.view.down()].concat().into_iter().for_each(|it| retries.avoid(it));
         retries.make_do();
@@ -116,8 +130,9 @@ impl Retries {
         let doubt = async { self.new_doubt().await.filter(|_| work.can_start_again()) };
         tokio::select! {
             Some(node) = doubt => Error::unreachable(node, "it has stopped answering"),
+            error = self.stalled_node(work) => error,
+            error = self.own_disk_hangs() => error,
             Some(node) = self.hopeless() => Error::unreachable(node, "it still does not answer"),
-            else => std::future::pending().await,
         }
     }
 
@@ -126,7 +141,7 @@ impl Retries {
         let watch = async {
             loop {
                 tokio::time::sleep(DOUBTS_EVERY).await;
-                if let Some(node) = self.catalog.doubted().into_iter().find(|node| !self.considered.contains(node)) {
+                if let Some(node) = self.catalog.suspected().into_iter().find(|node| !self.considered.contains(node)) {
                     return node;
                 }
             }
@@ -134,12 +149,44 @@ impl Retries {
         tokio::time::timeout(YOUNG_FOR, watch).await.ok()
     }
 
+    /// A node that the attempt may depend on, and that makes no progress. Its connections stay alive, so nothing else
+    /// would end the attempt. But stuck threads may be the statement's own doing, and then moving it does not help.
+    async fn stalled_node(&self, work: &Work) -> Error {
+        let may_move = || work.can_start_again() && self.moves.load(Relaxed) < MOVES_OFF_STUCK_THREADS;
+        let matters = |node: &NodeId, ailment: &Ailment| match ailment {
+            _ if self.avoided.contains(node) => false,
+            Ailment::Stalled(Resource::Disk) => true,
+            Ailment::Stalled(Resource::Threads(_)) => *node != self.catalog.me() && may_move(),
+            Ailment::Failing(_) => false,
+        };
+        tokio::time::sleep(timeouts::UNWELL_WAIT).await;
+        let error = self.catalog.health().until_unwell(matters).await;
+        self.moves.fetch_add(1, Relaxed);
+        error
+    }
+
+    /// No attempt can avoid the coordinator's own disk, which takes the answer and a load's rows if they are large.
+    /// Its clients are better off with an error, and another node.
+    async fn own_disk_hangs(&self) -> Error {
+        let (me, health, hangs) = (self.catalog.me(), self.catalog.health(), Ailment::Stalled(Resource::Disk));
+        let is_hung = |monitor: &Monitor| monitor.unwell().get(&me) == Some(&hangs);
+        loop {
+            health.until(|monitor| is_hung(monitor).then_some(())).await;
+            let recovers = health.until(|monitor| monitor.symptom().is_none().then_some(()));
+            if tokio::time::timeout(timeouts::UNWELL_WAIT, recovers).await.is_err() {
+                let error = Error::new(SqlState::NODE_UNAVAILABLE, format!("this node is unwell: {hangs}"));
+                return error.with_hint("Connect to another node.");
+            }
+            tokio::time::sleep(timeouts::VITALS_EVERY).await;
+        }
+    }
+
     /// A node that is still silent when our patience is long over, if a shard had no copy left. An attempt can take many
     /// seconds to fail by itself, and the client is promised its error in time.
     async fn hopeless(&self) -> Option<NodeId> {
         tokio::time::sleep_until(self.first_failure.filter(|_| self.no_copy.is_some())? + self.patience() + GRACE)
             .await;
-        self.catalog.doubted().into_iter().find(|node| self.considered.contains(node))
+        self.catalog.suspected().into_iter().find(|node| self.considered.contains(node))
     }
 
     fn patience(&self) -> Duration {
@@ -175,7 +222,7 @@ impl Retries {
         }
         let pauses = failed_before || no_copy.is_some();
         // A write fails on two silent copies already, so the third may never be avoided together with them.
-        self.failed.extend(self.catalog.doubted().into_iter().chain([culprit]));
+        self.failed.extend(self.catalog.suspected().into_iter().chain([culprit]));
         let failed = Vec::from_iter(self.failed.iter().copied());
         let no_copy = no_copy.or_else(|| Assignment::new(self.snapshot.shard_map(), &failed).err());
         // A copy that answers, but has no sound file, is another matter than one that cannot be reached.

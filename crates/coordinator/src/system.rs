@@ -6,6 +6,7 @@ use std::{
 };
 
 use catalog::{MemberState, Progress, Slot, Snapshot, Task};
+use health::Verdict;
 use model::{FullName, NodeId, Result, Table, TableColumn, TableId, Type, Value, interrupt};
 use parking_lot::Mutex;
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
@@ -207,13 +208,16 @@ impl Visible<'_> {
             ("sql_address", Type::Text),
             ("is_voter", Type::Boolean),
             ("copies", Type::Integer),
+            ("reason", Type::Text),
         ];
         let rows = snapshot.members().iter().map(|member| {
             let copies = snapshot.shard_map().shards.iter().flat_map(|shard| &shard.copies);
+            let verdict = self.view.verdict(member.id);
             let state = match member.state {
                 MemberState::Superseded => "replaced",
                 MemberState::Lost => "lost",
                 MemberState::Drained => "drained",
+                _ if matches!(verdict, Some(Verdict::Unwell(_))) => "unwell",
                 _ if self.is_down(member.id) => "down",
                 MemberState::Draining => "draining",
                 MemberState::Active => "up",
@@ -227,6 +231,7 @@ impl Visible<'_> {
                 text(member.sql_address),
                 Value::Boolean(snapshot.voters().contains(&member.id)),
                 Value::Int(copies.filter(|copy| copy.node == member.id).count() as i64),
+                verdict.map_or(Value::Null, text),
             ]
         });
         table(columns, rows)

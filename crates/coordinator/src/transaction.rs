@@ -62,6 +62,10 @@ impl View {
         self.pin.slow()
     }
 
+    pub fn verdict(&self, node: NodeId) -> Option<&health::Verdict> {
+        self.pin.verdict(node)
+    }
+
     /// The transaction's changes that a node must know of to read these tables.
     pub fn uncommitted_in(&self, tables: &[TableId]) -> Vec<Change> {
         let matters = |change: &&Change| match change {

@@ -6,6 +6,7 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream, SelectAll},
 };
+use health::Arrivals;
 use model::{
     Error, ExchangeId, NodeId, Result, SqlState,
     plan::{Exchange, Nodes},
@@ -14,7 +15,6 @@ use transport::{Receiver, Sender, Service};
 
 use crate::{
     fragments,
-    lateness::Arrivals,
     message::{Down, Orders, Up},
     participant::Participant,
     report::Report,
@@ -37,6 +37,7 @@ pub struct Branch {
     /// Local fragments and children that are not yet done.
     unfinished: usize,
     report: Report,
+    started: Instant,
     /// When they were done, if the stage ends on all owners.
     arrivals: Option<Arrivals>,
 }
@@ -74,7 +75,8 @@ impl Branch {
             events: stream::select_all([failure.into_stream().boxed()]),
             unfinished: 0,
             report: Report::default(),
-            arrivals: ends_everywhere.then(|| Arrivals::since(started)),
+            started,
+            arrivals: ends_everywhere.then(Arrivals::default),
         };
         for (child, below) in tree::split(below) {
             let (mut sender, receiver) = branch.participant.node.transport.open(child, Service::Query).split();
@@ -85,7 +87,7 @@ impl Branch {
             branch.children.push((sender, first..first + 1 + below.len()));
             branch.events.push(hear(child, receiver).map(move |up| (child, up)).boxed());
         }
-        orders.stage.exchanges().into_iter().for_each(|(exchange, _)| branch.open_tally(exchange, started));
+        orders.stage.exchanges().into_iter().for_each(|(exchange, _)| branch.open_tally(exchange));
         let ours = fragments::run(&branch.participant, orders)?.map_err(move |error| own_up(me, error));
         branch.events.push(ours.map(move |up| (me, up)).boxed());
         branch.unfinished = branch.children.len() + 1;
@@ -101,19 +103,20 @@ impl Branch {
         loop {
             let (part, up) =
                 self.events.next().await.ok_or_else(|| Error::internal("a stage went on after it failed"))?;
+            let took = self.started.elapsed();
             match up? {
                 Up::Failed(error) => return Err(error),
                 Up::Sent(exchange, sent) => {
                     let tally = self.tally(exchange)?;
                     tally.sent.merge(&sent);
-                    tally.arrivals.iter_mut().for_each(|arrivals| arrivals.add(part));
+                    tally.arrivals.iter_mut().for_each(|arrivals| arrivals.add(part, took));
                     if count_down(&mut tally.unfinished)? {
                         return Ok(Up::Sent(exchange, std::mem::take(&mut tally.sent)));
                     }
                 }
                 Up::Done(report) => {
                     self.report.merge(*report);
-                    self.arrivals.iter_mut().for_each(|arrivals| arrivals.add(part));
+                    self.arrivals.iter_mut().for_each(|arrivals| arrivals.add(part, took));
                     if count_down(&mut self.unfinished)? {
                         self.name_the_late();
                         return Ok(Up::Done(Box::new(std::mem::take(&mut self.report))));
@@ -154,11 +157,11 @@ impl Branch {
         self.report.late.extend(late);
     }
 
-    fn open_tally(&mut self, exchange: &Exchange, started: Instant) {
+    fn open_tally(&mut self, exchange: &Exchange) {
         let senders = exchange.senders.resolve(&self.participant.assignment);
         let parts = self.children.iter().map(|(_, part)| part.clone()).chain(std::iter::once(0..1));
         let unfinished = parts.filter(|part| overlap(&self.nodes[part.clone()], senders)).count();
-        let arrivals = (exchange.senders == Nodes::Owners).then(|| Arrivals::since(started));
+        let arrivals = (exchange.senders == Nodes::Owners).then(Arrivals::default);
         let tally = Tally { receivers: exchange.receivers.clone(), unfinished, sent: RowCounts::default(), arrivals };
         self.exchanges.insert(exchange.id, tally);
     }

@@ -8,7 +8,6 @@ mod branch;
 mod child;
 mod fragments;
 mod hold;
-mod lateness;
 mod local_copies;
 mod message;
 mod padding;

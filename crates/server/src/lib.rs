@@ -5,6 +5,7 @@
 mod admin;
 mod node;
 mod postgres;
+mod probes;
 mod stop;
 mod tls;
 
@@ -14,6 +15,7 @@ pub use executor::Workers;
 pub use memory::Backstop;
 pub use model::Error;
 pub use node::{ClientThreads, Config, Node, assemble};
+pub use probes::Pool;
 pub use shards::Policy;
 pub use tls::Tls;
 pub use transport::{Secret, WIRE};

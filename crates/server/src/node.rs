@@ -26,7 +26,12 @@ use tokio_util::task::AbortOnDropHandle;
 use transport::{Secret, Transport};
 use web::Console;
 
-use crate::{Tls, postgres::FrontDoor, stop::Stop};
+use crate::{
+    Tls,
+    postgres::FrontDoor,
+    probes::{self, Pool},
+    stop::Stop,
+};
 
 /// The part of the budget that work may reserve. The rest is for what nobody counts: stacks, the catalog, batches
 /// in flight, and pages that the allocator has not yet given back.
@@ -86,6 +91,8 @@ pub struct Config {
     /// The quota for spill files, if it is not to be half of the free space.
     pub spill_bytes: Option<u64>,
     pub workers: Workers,
+    /// All of the node's pools of threads. If one is stuck, the node is unwell.
+    pub pools: Vec<Pool>,
     /// How many each of the workers' runtimes has, and the one on which the node is started.
     pub threads: usize,
     pub policy: Policy,
@@ -196,6 +203,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
         backstop,
         spill_bytes,
         workers,
+        pools,
         threads,
         policy,
         ..
@@ -214,6 +222,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
         catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, slots };
     let catalog = Catalog::open(catalog).await?;
     let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
+    probes::start(&transport, &shards, pools);
     shards.start_keeping(policy, &workers.heavy).await;
     let exchanges = Exchanges::new(transport.clone(), &governor);
     let executor = Executor::start(

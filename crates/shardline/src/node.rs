@@ -94,6 +94,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         backstop: allocator::backstop(memory_bytes),
         spill_bytes: arguments.upkeep.spill.map(|size| size.0 as u64),
         workers: runtimes.workers(),
+        pools: runtimes.pools(),
         threads,
         policy: arguments.upkeep.policy(),
         tls: arguments.security.tls()?,

@@ -8,7 +8,7 @@
 
 use std::{io, time::Duration};
 
-use server::{ClientThreads, Workers};
+use server::{ClientThreads, Pool, Workers};
 use tokio::runtime::{Builder, Runtime};
 
 /// Added to the process's own niceness, this leaves heavy work a tenth of a core that a short statement wants too.
@@ -67,6 +67,14 @@ impl Runtimes {
 
     pub fn for_clients(&self) -> ClientThreads {
         ClientThreads { listener: self.listener.handle().clone(), session: self.session.handle().clone() }
+    }
+
+    /// All of them, to be probed.
+    pub fn pools(&self) -> Vec<Pool> {
+        let Self { control, listener, session, short, heavy } = self;
+        let pools =
+            [("control", control), ("listener", listener), ("session", session), ("short", short), ("heavy", heavy)];
+        pools.map(|(name, runtime)| (name, runtime.handle().clone())).into()
     }
 
     pub fn run<T>(self, node: impl Future<Output = T>) -> T {

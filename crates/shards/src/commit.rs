@@ -7,14 +7,9 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use model::{Error, Result, SegmentKind, ShardCopy, SqlState, Table, TableId, Version};
-use tokio::time::timeout;
+use tokio::time::Instant;
 
-use crate::{
-    Shards, Written,
-    piece::starts,
-    transfer::Request,
-    write::{SUSPECT_WAIT, majority_of},
-};
+use crate::{Shards, Written, piece::starts, transfer::Request, write::majority_of};
 
 /// Each further try needs a shard to have moved again since the last one, or its copies to stay out of reach.
 const COMMIT_TRIES: usize = 8;
@@ -138,10 +133,11 @@ impl Shards {
         // Whether those that answered are enough is for the catalog to say.
         loop {
             let held = shard.copies.iter().filter(|copy| segment.holders.contains(copy)).count();
-            let only_suspects = lacking.iter().all(|copy| self.0.is_suspect(copy.node));
-            let next = match !insists && only_suspects && held >= majority_of(&shard.copies) {
-                true => timeout(SUSPECT_WAIT, answers.next()).await.unwrap_or(None),
-                false => answers.next().await,
+            let may_give_up = !insists && held >= majority_of(&shard.copies);
+            let next = tokio::select! {
+                biased;
+                next = answers.next() => next,
+                () = self.0.give_up_on(&lacking, Instant::now()), if may_give_up => None,
             };
             let Some((copy, answer)) = next else { return segment };
             lacking.retain(|&other| other != copy);

@@ -105,7 +105,7 @@ impl Shards {
         let cut = Cut { table: table.clone(), segment, starts, first_id };
         let ask = async |&holder: &ShardCopy| {
             let request = Request::Cut(Box::new(cut.clone()), holder);
-            self.0.observe(holder.node, self.0.transport.call(holder.node, Service::Shards, &request).await)
+            self.0.request(holder.node, self.0.transport.call(holder.node, Service::Shards, &request)).await
         };
         let answers: Vec<Result<Vec<Segment>>> = join_all(holders.iter().map(ask)).await;
         let Some(mut pieces) = answers.iter().flatten().next().cloned() else {

@@ -1,12 +1,15 @@
-use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc};
 
 use catalog::{Catalog, Segment, Snapshot};
 use futures::FutureExt;
+use health::Monitor;
 use memory::{Account, Governor};
-use model::{Batches, Distribution, Error, NodeId, Result, SegmentKind, ShardId, Table, plan::Scan};
-use parking_lot::Mutex;
+use model::{
+    Batches, Distribution, Error, NodeId, Result, SegmentKind, ShardCopy, ShardId, SqlState, Table, plan::Scan,
+};
 use storage::{Disk, Groups, Repair, ScanRequest, Scanner, SegmentFile};
-use tokio::time::Instant;
+use timeouts::{SUSPECT_WAIT, UNWELL_WAIT};
+use tokio::time::{Instant, sleep, sleep_until};
 use transport::{Service, Transport};
 
 use crate::{
@@ -21,9 +24,6 @@ use crate::{
 /// The share of the pool that keeps segments' indexes, and the share that keeps which of their rows are deleted. At
 /// 250 bytes for a column of 8,192 rows, little goes a long way.
 const INDEX_CACHE_ONE_IN: usize = 16;
-
-/// After this long, a node that failed us is waited for like any other.
-const SUSPECT_FOR: Duration = Duration::from_secs(20);
 
 /// The segments on this node's disk, and the way to those on others.
 #[derive(Clone)]
@@ -44,8 +44,6 @@ pub(crate) struct Node {
     pub writing: Arc<()>,
     pub account: Account,
     pub scanner: Scanner,
-    /// When each node last could not be reached.
-    suspects: Mutex<HashMap<NodeId, Instant>>,
 }
 
 impl Shards {
@@ -60,7 +58,6 @@ impl Shards {
             statistics: Statistics::new(governor.pool_bytes(), &account),
             fetching: Default::default(),
             scanner: Scanner::new(governor.pool_bytes() / INDEX_CACHE_ONE_IN, &account),
-            suspects: Mutex::default(),
             throttle: Throttle::default(),
             cutting: Default::default(),
             writing: Arc::default(),
@@ -112,7 +109,12 @@ impl Shards {
 
     /// A statement does without these nodes, so its writes should not wait long for them either.
     pub fn suspect(&self, nodes: &[NodeId]) {
-        self.0.suspects.lock().extend(nodes.iter().map(|&node| (node, Instant::now())));
+        self.0.transport.health().update_quietly(|monitor| monitor.shun(nodes));
+    }
+
+    /// Blocks until a write has reached the disk. A full disk passes: giving up its replicas would only fill the others.
+    pub fn disk_works(&self) -> bool {
+        self.0.disk.probe().map_or_else(|error| error.state != SqlState::IO_ERROR, |()| true)
     }
 
     /// All that these files hold, in order, as a segment of this kind would store it. A deletion vector is read as the table that it is.
@@ -156,25 +158,35 @@ impl Shards {
 
 impl Node {
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.transport.doubts().contains(node)
-            || self.suspects.lock().get(&node).is_some_and(|since| since.elapsed() < SUSPECT_FOR)
+        self.transport.health().read(|monitor| monitor.is_shunned(node))
     }
 
-    pub fn has_failed_since(&self, node: NodeId, moment: Instant) -> bool {
-        self.suspects.lock().get(&node).is_some_and(|failed| *failed > moment)
-    }
-
-    /// Takes note of whether `node` could be reached.
-    pub fn observe<T>(&self, node: NodeId, outcome: Result<T>) -> Result<T> {
+    /// Makes a request of `node`, and takes note of whether it could be reached. A node that is unwell may keep the
+    /// connection alive and never answer, so it gets only a short time, and hardly any once its disk has let a request down.
+    pub async fn request<T>(&self, node: NodeId, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let in_vain = async {
+            let is_hopeless = self.transport.health().read(|monitor| monitor.is_hopeless(node));
+            sleep(if is_hopeless { SUSPECT_WAIT } else { UNWELL_WAIT }).await;
+            self.transport.health().until_unwell(|unwell, _| *unwell == node).await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = request => outcome,
+            error = in_vain => Err(error),
+        };
+        let health = self.transport.health();
         match &outcome {
-            Err(error) if error.culprit == Some(node) => {
-                if !self.is_suspect(node) {
-                    self.catalog.suspect(vec![node]);
-                }
-                self.suspects.lock().insert(node, Instant::now());
-            }
-            _ => drop(self.suspects.lock().remove(&node)),
+            Err(error) if error.culprit == Some(node) => health.update(|monitor| monitor.request_failed(node)),
+            _ => health.update_quietly(|monitor| monitor.request_succeeded(node)),
         }
         outcome
+    }
+
+    /// For work that has its majority, and still waits for `others`. It ends once they are all suspects, which they
+    /// may become at any time, and have had a moment to show that they are back.
+    pub async fn give_up_on(&self, others: &[ShardCopy], majority_at: Instant) {
+        sleep_until(majority_at + SUSPECT_WAIT).await;
+        let are_shunned = |monitor: &Monitor| others.iter().all(|other| monitor.is_shunned(other.node)).then_some(());
+        self.transport.health().until(are_shunned).await;
     }
 }

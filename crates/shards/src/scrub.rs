@@ -3,15 +3,12 @@
 use std::{convert::Infallible, time::Duration};
 
 use catalog::{Segment, Step};
-use model::{Result, SqlState};
+use model::Result;
 use tokio::time::sleep;
 
 use crate::{Shards, filler::batches, place::FileId, throttle::Pace};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
-
-/// A disk must fail this many probes in a row, spread over the time after which a silent node is taken for lost.
-const PROBES: u32 = 4;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Depth {
@@ -34,25 +31,6 @@ impl Shards {
             tracing::debug!(%error, "the scrub starts over");
             sleep(RETRY_AFTER).await;
         }
-    }
-
-    /// A node whose disk has failed still answers, so nobody else would take it for lost.
-    pub(crate) async fn watch_disk(&self, lost_after: Duration) -> Infallible {
-        let mut failures = 0;
-        loop {
-            sleep(lost_after / (PROBES - 1)).await;
-            failures = if self.probe().await.is_ok() { 0 } else { failures + 1 };
-            let is_active = self.0.catalog.latest().member(self.0.me).is_some_and(|me| me.placeable().is_some());
-            if failures >= PROBES && is_active {
-                let outcome = self.0.catalog.take_steps(vec![Step::GiveUp(self.0.me)]).await;
-                tracing::error!(?outcome, "the disk keeps failing, so this node gives up its copies");
-            }
-        }
-    }
-
-    /// A full disk passes: giving up its copies would only fill the others.
-    pub(crate) async fn probe(&self) -> Result<()> {
-        self.0.disk.probe().await.or_else(|error| if error.state == SqlState::DISK_FULL { Ok(()) } else { Err(error) })
     }
 
     /// Only tells the catalog, so that nobody counts on a bad file while the filler fetches it again.

@@ -3,11 +3,11 @@
 use std::{fs::File, io::Write, os::unix::fs::FileExt};
 
 use catalog::Segment;
+use health::{Mark, Monitor};
 use model::{Error, NodeId, Result, ShardCopy, SqlState, TableId, Version, hash::range_of};
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::{Fingerprint, NewFile, open_file};
-use tokio::time::Instant;
 use transport::{Channel, Service};
 
 use crate::{
@@ -34,7 +34,7 @@ pub(crate) enum Request {
     TopUp(Segment, ShardCopy),
     /// The answer is a `Result<Vec<Segment>>`: the pieces, which are durable in the copy.
     Cut(Box<Cut>, ShardCopy),
-    /// Whether your disk works.
+    /// Whether your disk and your threads work.
     Probe,
     /// To the node that keeps a table's statistics: these rows were committed at this version.
     Loaded(TableId, Version, Box<Collector>),
@@ -59,7 +59,10 @@ impl Shards {
                 Request::TopUp(segment, copy) => {
                     self.repair(FileId::in_copy(&segment, copy), &segment, Pace::Full).await
                 }
-                Request::Probe => self.probe().await,
+                Request::Probe => {
+                    let symptom = self.0.transport.health().read(Monitor::symptom);
+                    symptom.map_or(Ok(()), |symptom| Err(Error::unreachable(self.0.me, symptom)))
+                }
                 Request::Cut(..) => unreachable!("it was answered above"),
                 Request::Loaded(table, version, rows) => self.keep_statistics(table, version, *rows).await,
             }
@@ -74,11 +77,15 @@ impl Shards {
     }
 
     pub(crate) async fn ask(&self, node: NodeId, request: &Request) -> Result<()> {
-        self.0.observe(node, self.0.transport.call(node, Service::Shards, request).await)
+        self.0.request(node, self.0.transport.call(node, Service::Shards, request)).await
     }
 
     /// Returns once the segment is durable in the copy.
     pub(crate) async fn store(&self, segment: &Segment, source: &File, copy: ShardCopy) -> Result<()> {
+        self.0.request(copy.node, self.send_to_store(segment, source, copy)).await
+    }
+
+    async fn send_to_store(&self, segment: &Segment, source: &File, copy: ShardCopy) -> Result<()> {
         let mut channel = self.0.transport.open(copy.node, Service::Shards);
         let sending = async {
             channel.send(model::encode(&Request::Store(FileId::in_copy(segment, copy), fingerprint(segment)))).await?;
@@ -87,16 +94,15 @@ impl Shards {
         let sent = sending.await;
         // A receiver that gave up, as on a full disk, has said why. Ending our side makes sure that it does not wait.
         let (_, mut answers) = channel.split();
-        let outcome = match answers.recv().await {
+        match answers.recv().await {
             Ok(Some(answer)) => model::decode(&answer)?,
             ended => sent.and(ended).and(Err(hung_up(copy.node))),
-        };
-        self.0.observe(copy.node, outcome)
+        }
     }
 
     /// Makes sure that the file is there and sound.
     pub(crate) async fn repair(&self, file: FileId, segment: &Segment, pace: Pace) -> Result<()> {
-        let asked = Instant::now();
+        let asked = self.0.transport.health().read(Monitor::mark);
         // A scan must not wait for its turn behind a throttled fetch.
         let _turn = match pace {
             Pace::Full => Some(self.0.fetching[range_of(segment.checksum, FETCHES)].lock().await),
@@ -119,7 +125,7 @@ impl Shards {
         found.is_ok_and(|found| found == Ok(fingerprint(segment)))
     }
 
-    async fn fetch(&self, file: FileId, segment: &Segment, pace: Pace, asked: Instant) -> Result<()> {
+    async fn fetch(&self, file: FileId, segment: &Segment, pace: Pace, asked: Mark) -> Result<()> {
         let mut sources = segment.holders.clone();
         // Nodes that fetch at the same time share out the holders.
         let first = (self.0.me.0 as usize).wrapping_add(segment.checksum as usize) % sources.len().max(1);
@@ -134,11 +140,11 @@ impl Shards {
         let mut failures = Vec::new();
         for source in sources {
             // Else every fetch in the queue would spend seconds on finding out what the one before it just did.
-            if self.0.has_failed_since(source.node, asked) {
+            if self.0.transport.health().read(|monitor| monitor.has_failed_since(source.node, asked)) {
                 failures.push((source.node, Error::unreachable(source.node, "it has just failed another request")));
                 continue;
             }
-            match self.0.observe(source.node, self.fetch_from(source, segment, pace).await) {
+            match self.0.request(source.node, self.fetch_from(source, segment, pace)).await {
                 Ok(fetched) => return self.name(fetched, file).await,
                 // It is our own disk, so no other source would help.
                 Err(error) if error.state == SqlState::DISK_FULL => {

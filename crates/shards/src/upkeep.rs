@@ -84,7 +84,6 @@ impl Shards {
     async fn watch_copies(self, policy: Policy) -> Infallible {
         tokio::select! {
             never = self.move_when_leading(policy.lost_after) => never,
-            never = self.watch_disk(policy.lost_after) => never,
             never = self.scrub(NAMES_EVERY, Depth::Names) => never,
         }
     }

@@ -1,4 +1,4 @@
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use catalog::{IntentId, Segment, Snapshot};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream::FuturesUnordered};
@@ -7,15 +7,10 @@ use model::{Batches, Error, Result, RowId, RowIds, SegmentKind, ShardCopy, Table
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::NewFile;
+use timeouts::STRAGGLER_WAIT;
 use tokio::time::{Instant, timeout_at};
 
 use crate::{Shards, gate, load::Load, place::FileId};
-
-/// How long a segment that a majority has waits for a copy that answers pings but does not finish, as on a hung disk.
-const STRAGGLER_WAIT: Duration = Duration::from_secs(30);
-
-/// How long it waits for copies that could not be reached a moment ago. One that is back has time to show it.
-pub const SUSPECT_WAIT: Duration = Duration::from_millis(100);
 
 /// What a write has made durable. It travels up the query's tree.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -89,16 +84,24 @@ impl Shards {
             }
             None => self.name(file, FileId::on(self.0.me, &segment, &snapshot)).await?,
         }
-        for &copy in waiting.iter().filter(|&&copy| Some(copy) != ours) {
-            stores.push(self.store(&segment, &source, copy).map(move |done| (copy, done)).boxed());
-        }
+        // Whatever is sent to a node that is unwell may pile up there, so it is asked only if there is no majority without it.
+        let is_unwell = |node| self.0.transport.health().read(|monitor| monitor.unwell().contains_key(&node));
+        let mut reserves: Vec<_> = waiting.extract_if(.., |copy| Some(*copy) != ours && is_unwell(copy.node)).collect();
+        let store = |copy| self.store(&segment, &source, copy).map(move |done| (copy, done)).boxed();
+        stores.extend(waiting.iter().copied().filter(|&copy| Some(copy) != ours).map(store));
 
         let (mut holders, mut failure, mut majority_at) = (Vec::new(), None, None);
         loop {
-            let only_suspects = waiting.iter().all(|copy| self.0.is_suspect(copy.node));
-            let patience = if only_suspects { SUSPECT_WAIT } else { STRAGGLER_WAIT };
+            if holders.iter().chain(&waiting).filter(|copy| copies.contains(copy)).count() < majority {
+                stores.extend(reserves.iter().copied().map(store));
+                waiting.append(&mut reserves);
+            }
             let next = match majority_at {
-                Some(at) => timeout_at(at + patience, stores.next()).await.unwrap_or(None),
+                Some(at) => tokio::select! {
+                    biased;
+                    next = stores.next() => next,
+                    _ = timeout_at(at + STRAGGLER_WAIT, self.0.give_up_on(&waiting, at)) => None,
+                },
                 None => stores.next().await,
             };
             let Some((copy, outcome)) = next else { break };

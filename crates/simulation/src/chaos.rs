@@ -51,6 +51,11 @@ fn random_faults() {
 }
 
 #[test]
+fn random_faults_and_hung_disks() {
+    Runner::new(0..16).expect_no_failure(|seed, root| run_with(seed, root, Chaos::strike_or_hang_a_disk));
+}
+
+#[test]
 fn a_seed_gives_the_same_run_every_time() {
     let runner = Runner::new(0..4);
     let (first, second) = (runner.run(run), runner.run(run));
@@ -69,6 +74,10 @@ fn disks_that_ignore_syncs_are_found_out() {
 }
 
 fn run(seed: u64, root: &Path) {
+    run_with(seed, root, Chaos::strike);
+}
+
+fn run_with(seed: u64, root: &Path, strike: fn(&mut Chaos)) {
     let mut cluster = Cluster::found(seed, root, [3, 3, 4, 5, 5, 6][seed as usize % 6]);
     let history = History::start(&mut cluster);
     let forgetful = *cluster.machines().choose(&mut cluster.random).unwrap();
@@ -83,7 +92,7 @@ fn run(seed: u64, root: &Path) {
             *[20, 500, 4000, 4000, 4000, 10_000, 10_000, 70_000].choose(&mut chaos.cluster.random).unwrap();
         let calm = Duration::from_millis(chaos.cluster.random.random_range(0..longest_ms));
         chaos.load_for(calm);
-        chaos.strike();
+        strike(&mut chaos);
     }
     chaos.load_for(Duration::from_secs(5));
     chaos.finish();
@@ -126,6 +135,15 @@ impl Chaos {
             let write = if self.cluster.random.random_bool(0.15) { History::rewrite } else { History::write };
             let send = if writes { write } else { History::read };
             self.unanswered.push((machine, writes, send(&mut self.history, &mut self.cluster, machine)));
+        }
+    }
+
+    fn strike_or_hang_a_disk(&mut self) {
+        let machine = *self.cluster.machines().choose(&mut self.cluster.random).unwrap();
+        match self.cluster.random.random_range(0..6) {
+            0 | 1 => self.cluster.set_disk_hung(machine, true),
+            2 => self.cluster.machines().into_iter().for_each(|machine| self.cluster.set_disk_hung(machine, false)),
+            _ => self.strike(),
         }
     }
 
@@ -210,6 +228,7 @@ impl Chaos {
         self.cluster.heal();
         for machine in self.cluster.machines() {
             self.cluster.set_paused(machine, false);
+            self.cluster.set_disk_hung(machine, false);
             self.cluster.start(machine);
         }
     }

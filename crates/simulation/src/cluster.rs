@@ -71,6 +71,7 @@ struct Node {
     is_paused: bool,
     due: Duration,
     disk_due: Option<Duration>,
+    is_disk_hung: bool,
 }
 
 /// When a statement ended, and its last rows. It stays empty if the node dies first.
@@ -159,6 +160,7 @@ impl Cluster {
             backstop: None,
             spill_bytes: Some(1 << 30),
             workers: process.runtime.block_on(async { server::Workers::current() }),
+            pools: Vec::new(),
             threads: 1,
             policy: POLICY,
             tls: None,
@@ -172,7 +174,15 @@ impl Cluster {
                 Err(error) => assert!(is_leaving && error.message.contains("was removed"), "n{machine}: {error}"),
             }
         });
-        let node = Node { process, transport, coordinator, is_paused: false, due: self.now(), disk_due: None };
+        let node = Node {
+            process,
+            transport,
+            coordinator,
+            is_paused: false,
+            due: self.now(),
+            disk_due: None,
+            is_disk_hung: false,
+        };
         self.machines[machine - 1].node = Some(node);
     }
 
@@ -203,6 +213,19 @@ impl Cluster {
             node.is_paused = is_paused;
             self.note(format_args!("n{machine} {}", if is_paused { "is paused" } else { "goes on" }));
         }
+    }
+
+    /// While it hangs, nothing that the node hands to its threads for the disk is done. A restart ends that too.
+    pub fn set_disk_hung(&mut self, machine: usize, is_hung: bool) {
+        if let Some(node) = self.machines[machine - 1].node.as_mut().filter(|node| node.is_disk_hung != is_hung) {
+            (node.is_disk_hung, node.disk_due) = (is_hung, None);
+            self.note(format_args!("n{machine}'s disk {}", if is_hung { "hangs" } else { "works again" }));
+        }
+    }
+
+    /// The node must be up.
+    pub fn suspected_by(&self, machine: usize) -> Vec<model::NodeId> {
+        self.machines[machine - 1].node.as_ref().unwrap().coordinator.get().unwrap().catalog().suspected()
     }
 
     /// Loses all that any of `senders` sends to any of `receivers`.
@@ -387,7 +410,7 @@ impl Cluster {
         let node = self.machines[machine - 1].node.as_mut().unwrap();
         node.process.run();
         node.due = now + TICK;
-        if node.process.has_disk_work() && node.disk_due.is_none() {
+        if node.process.has_disk_work() && node.disk_due.is_none() && !node.is_disk_hung {
             node.disk_due = Some(now + self.random.random_range(Duration::ZERO..self.longest_disk_wait));
         }
     }

@@ -17,6 +17,9 @@ use xxhash_rust::xxh3::Xxh3Default;
 /// Files are written here and then renamed, so a file under its real name is always whole.
 const PARTIAL_FOLDER: &str = "partial";
 
+/// Holds one byte, which nothing reads.
+const PROBE_FILE: &str = "probe";
+
 /// Enough to hide the cost of a system call.
 const READ_BYTES: usize = 64 << 10;
 
@@ -77,11 +80,10 @@ impl Disk {
         Ok(NewFile { file: File::create_new(&path)?, path, hasher: Box::default(), bytes: 0 })
     }
 
-    /// Writes and syncs a file, which is then deleted.
-    pub async fn probe(&self) -> Result<()> {
-        let mut new = self.create()?;
-        let probe = move || new.write_all(b"?").and_then(|()| new.file.sync_all());
-        Ok(tokio::task::spawn_blocking(probe).await.map_err(Error::internal)??)
+    /// Writes a byte and waits until it is on the disk. It overwrites the last one, so the file system's journal is spared.
+    pub fn probe(&self) -> Result<()> {
+        let file = File::options().create(true).truncate(false).write(true).open(self.dir.join(PROBE_FILE))?;
+        Ok((&file).write_all(b"?").and_then(|()| file.sync_data())?)
     }
 
     /// The folder and name of every whole file. They are read as they are taken, since there may be very many.

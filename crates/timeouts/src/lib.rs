@@ -14,6 +14,9 @@ pub const PROMISED_DELAY: Duration = seconds(5);
 /// A client hears within this time that its statement cannot be served.
 pub const PROMISED_ERROR: Duration = seconds(30);
 
+/// A node whose disk hangs, or whose threads are stuck, is avoided within this time.
+pub const PROMISED_AVOIDANCE: Duration = seconds(10);
+
 // Connections between nodes.
 
 /// Silence is counted in ticks of this length, so that a process that was paused itself blames nobody.
@@ -76,6 +79,104 @@ pub const GREETING_EVERY: Duration = seconds(1);
 /// An empty node takes the place of the voter that had its address only if no majority answers in this time.
 pub const MAJORITY_SHOWS_WITHIN: Duration = seconds(8);
 
+// A node's probes of its own disk and threads.
+
+/// The pause between two probes of one resource. For the disk, each is a write and a sync.
+pub const PROBE_EVERY: Duration = seconds(2);
+
+/// A probe that has seen no progress for this long is reported. A busy disk or thread takes far less.
+pub const PROBE_STALLED_AFTER: Duration = seconds(4);
+
+/// A node remembers its probes for this long. They are what a stalled peer is compared with, and it is well again only
+/// when all of them were prompt.
+pub const VITALS_WINDOW: Duration = seconds(10);
+
+/// A node reports this often while a probe is stalled, and until it is taken for well again.
+pub const VITALS_EVERY: Duration = seconds(1);
+
+/// For the vitals of the peers that a stalled node is compared with.
+pub const SURVEY_TIMEOUT: Duration = millis(500);
+
+// Verdicts on nodes.
+
+/// The leader counts in ticks of this length when it judges nodes.
+pub const JUDGE_TICK: Duration = millis(100);
+
+/// A node that cannot reach a leader in this time is probably the one that is cut off, and should accuse nobody later.
+pub const EVIDENCE_TIMEOUT: Duration = seconds(3);
+
+/// A leader that no majority has answered for this long may be the one that cannot hear, and judges nobody.
+pub const DEAF_AFTER: Duration = seconds(2);
+
+/// A node that is said to be silent gets this long to answer the leader. It adds to what a lost node costs a query.
+pub const HEARING: Duration = millis(300);
+
+/// The leader's pause between two calls to a node that is down.
+pub const CHECK_EVERY: Duration = seconds(1);
+
+/// A node that is slower than this to take the leader's bulletin holds up the next one no longer.
+pub const BULLETIN_TIMEOUT: Duration = seconds(1);
+
+/// While some node is unwell, the leader tells all nodes so this often.
+pub const BULLETIN_EVERY: Duration = seconds(3);
+
+/// A node is taken for unwell for this long after the last word of it.
+pub const BULLETIN_LASTS: Duration = seconds(10);
+
+/// How long a node is suspected after it was found silent. By then the leader has checked, and pins list it as down.
+pub const SUSPICION_LASTS: Duration = seconds(10);
+
+/// After this long, a node that failed a request is waited for like any other.
+pub const FAILURE_REMEMBERED: Duration = seconds(20);
+
+/// How long a write that has its majority waits for replicas that are suspected. One that is back has time to show it.
+pub const SUSPECT_WAIT: Duration = millis(100);
+
+/// How long it waits for a replica that has no verdict against it, and yet does not finish.
+pub const STRAGGLER_WAIT: Duration = seconds(30);
+
+/// Work that depends on a node which is unwell gets this long, since it may not need the part that is stuck.
+pub const UNWELL_WAIT: Duration = seconds(2);
+
+/// A leader that is unwell, or on a lossy link, tries this often to hand over to another voter.
+pub const HAND_OVER_TIMEOUT: Duration = seconds(3);
+
+/// A node's word that it is starting or stopping holds this long. By then it serves, or has been found down.
+pub const NOTICE_LASTS: Duration = seconds(10);
+
+/// A node repeats that it is stopping, since only the leader remembers it, and the leader may change.
+pub const NOTICE_EVERY: Duration = millis(250);
+
+/// Such a notice, or a handover before it, takes milliseconds. If it takes this long, there is no majority to hear it.
+pub const NOTICE_TIMEOUT: Duration = seconds(1);
+
+/// For a node's word that it now serves. If the leader never hears, it assumes the best after `NOTICE_LASTS`.
+pub const SERVING_NOTICE_TIMEOUT: Duration = seconds(4);
+
+// Quarantines of slow nodes and lossy links.
+
+/// A node is late for a stage only if it is at least this far behind the median.
+pub const LATE_MARGIN: Duration = millis(400);
+
+/// How often a node was late within this time is compared with how often its peers were.
+pub const LATENESS_WINDOW: Duration = seconds(30);
+
+/// A straggler's first quarantine.
+pub const STRAGGLER_QUARANTINE: Duration = seconds(60);
+
+/// A complaint of lost packets counts for a few of the nodes' ticks, each of which looks at only some connections.
+pub const PACKET_LOSS_WINDOW: Duration = seconds(2);
+
+/// A lossy link's first quarantine, and the time between its tests.
+pub const LINK_QUARANTINE: Duration = seconds(15);
+
+/// For one timed transfer of such a test, and the noise that it may add.
+pub const LINK_TEST_TIMEOUT: Duration = seconds(3);
+pub const LINK_PASS_MARGIN: Duration = millis(10);
+
+/// Quarantines double each time. A node or a link that has not needed one for this long starts afresh.
+pub const QUARANTINE_FORGOTTEN_AFTER: Duration = seconds(600);
+
 // Leases on snapshots and open writes.
 
 /// The leader counts leases in ticks of this length, so that neither its pause nor a jump of its clock ends one.
@@ -126,6 +227,19 @@ const _: () = {
     assert!(fits(&[ELECTION, SILENCE_LIMIT], MAJORITY_SHOWS_WITHIN));
     assert!(fits(&[PROMISED_DELAY], LOGIN_REFRESH) && fits(&[PROMISED_DELAY], READINESS_CHECK));
 
+    // From the hang to the bulletin, and then a handover if it was the leader. Or else an election, and then the rest.
+    let detection = [PROBE_EVERY, PROBE_STALLED_AFTER, CONNECTION_TICK];
+    assert!(fits(&[sum(&detection), SURVEY_TIMEOUT, BULLETIN_TIMEOUT, UNWELL_WAIT], PROMISED_AVOIDANCE));
+    assert!(fits(&[ELECTION], sum(&detection)) && fits(&[DEAF_AFTER], ELECTION));
+    // A leader that cannot hear knows it before it finds anybody silent.
+    assert!(fits(&[RAFT_HEARTBEAT; 3], DEAF_AFTER) && fits(&[DEAF_AFTER, HEARING], SILENCE_LIMIT));
+    assert!(fits(&[SILENCE_LIMIT, CONNECTION_TICK, HEARING, JUDGE_TICK, JUDGE_TICK], PROMISED_DELAY));
+    // A verdict outlasts an election between two bulletins, and a suspicion lasts until there is a verdict.
+    assert!(fits(&[BULLETIN_EVERY, ELECTION, BULLETIN_TIMEOUT], BULLETIN_LASTS));
+    assert!(fits(&[VITALS_EVERY, EVIDENCE_TIMEOUT, ELECTION], BULLETIN_LASTS));
+    assert!(fits(&[CHECK_EVERY, SILENCE_LIMIT, CONNECTION_TICK], SUSPICION_LASTS));
+    assert!(fits(&[PROBE_EVERY, PROBE_STALLED_AFTER], VITALS_WINDOW) && fits(&[ELECTION], SERVING_NOTICE_TIMEOUT));
+
     // A lease survives a renewal that is lost on a deposed leader, and another on a silent one.
     assert!(fits(&[RENEW_LEASE_EVERY, VOTER_ANSWER, SILENCE_LIMIT, ELECTION, RENEW_LEASE_EVERY], LEASE));
     // A leader that is cut off notices it before it would end anybody's lease.
@@ -144,12 +258,15 @@ pub const fn ticks(time: Duration, tick: Duration) -> usize {
 }
 
 /// Whether the steps, one after the other, take no longer than `limit`.
-const fn fits(mut steps: &[Duration], limit: Duration) -> bool {
-    let mut total_ms = 0;
-    while let [step, rest @ ..] = steps {
-        (total_ms, steps) = (total_ms + step.as_millis(), rest);
+const fn fits(steps: &[Duration], limit: Duration) -> bool {
+    sum(steps).as_millis() <= limit.as_millis()
+}
+
+const fn sum(steps: &[Duration]) -> Duration {
+    match steps {
+        [] => Duration::ZERO,
+        [first, rest @ ..] => first.saturating_add(sum(rest)),
     }
-    total_ms <= limit.as_millis()
 }
 
 const fn seconds(count: u64) -> Duration {

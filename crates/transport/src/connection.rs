@@ -162,7 +162,7 @@ impl Connection {
         // A node that cannot hear us still talks. Only an answer shows that it is of use.
         let is_our_channel = frame.channel % 2 == state.next_channel % 2;
         if frame.kind == Kind::Pong || is_our_channel && matches!(frame.kind, Kind::Message | Kind::LastMessage) {
-            node.doubts.heard_from(self.peer);
+            node.health.update_quietly(|monitor| monitor.heard_from(self.peer));
         }
         match frame.kind {
             _ if state.failure.is_some() => return Err("the connection is closed"),
@@ -251,13 +251,13 @@ impl Connection {
         node.dial_probe(&probe, self.peer);
     }
 
-    /// Fails, and casts doubt on the peer if it took waiting to find that out.
+    /// Fails, and casts suspicion on the peer if it took waiting to find that out.
     pub fn break_off(&self, why: io::Error) {
         // A node that cannot hear us may hang up before we do, with our ping unanswered.
         let was_silent = matches!(why.kind(), ErrorKind::TimedOut | ErrorKind::HostUnreachable)
             || self.state.lock().is_owed_a_pong();
         if let Some(node) = self.node.upgrade().filter(|_| was_silent && self.peer != UNIDENTIFIED) {
-            node.doubts.found_silent(self.peer);
+            node.health.update(|monitor| monitor.found_silent(self.peer));
         }
         self.fail(why);
     }

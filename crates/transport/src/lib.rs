@@ -7,10 +7,11 @@
 //! It never knows what a message means.
 
 mod call;
+mod carrier;
 mod channel;
 mod connection;
-mod doubt;
 mod frame;
+mod health;
 mod liveness;
 mod lobby;
 mod node;
@@ -20,25 +21,25 @@ mod proof;
 #[cfg(test)]
 mod proof_tests;
 mod socket;
-mod stall;
 #[cfg(test)]
 mod tests;
 mod tls;
 mod version;
 
+pub use carrier::{Carrier, Delivery};
 pub use channel::{Channel, Receiver, Sender};
-pub use doubt::Doubts;
 pub use frame::sample_frames;
 pub use lobby::{Lobby, Place, accept};
 pub use node::Transport;
 pub use pipe::Pipe;
 pub use post::{Link, MAX_POST_BYTES, PostHandler, Watch};
 pub use proof::Secret;
-pub use stall::{Carrier, Delivery, Stalls};
 pub use tls::crypto_provider;
 pub use version::WIRE;
 
 use model::NodeId;
+
+pub use self::health::Health;
 
 /// Stands for a node that has no id yet, or of which we know only the address.
 pub const UNIDENTIFIED: NodeId = NodeId(u32::MAX);

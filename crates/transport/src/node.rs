@@ -16,7 +16,8 @@ use tokio::{
 };
 
 use crate::{
-    Channel, Doubts, Link, PostHandler, Secret, Service, Stalls, UNIDENTIFIED, WIRE,
+    Channel, Health, Link, PostHandler, Secret, Service, UNIDENTIFIED, WIRE,
+    carrier::lossy_peers,
     connection::Connection,
     frame::{Frame, Hello, Kind},
     socket,
@@ -36,8 +37,7 @@ pub(crate) struct Node {
     pub unsent: Arc<Semaphore>,
     /// Room for the messages that have arrived in part.
     pub unfinished: Arc<Semaphore>,
-    pub doubts: Doubts,
-    stalls: Stalls,
+    pub health: Health,
     pub secret: Option<Arc<Secret>>,
     address: SocketAddr,
     io: Handle,
@@ -97,8 +97,7 @@ impl Transport {
         let node = Arc::new(Node {
             unsent: Arc::new(Semaphore::new(NODE_UNSENT_BYTES)),
             unfinished: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
-            doubts: Doubts::default(),
-            stalls: Stalls::default(),
+            health: Health::default(),
             secret,
             address,
             io,
@@ -153,12 +152,8 @@ impl Transport {
         self.0.state.lock().me
     }
 
-    pub fn doubts(&self) -> &Doubts {
-        &self.0.doubts
-    }
-
-    pub fn stalls(&self) -> &Stalls {
-        &self.0.stalls
+    pub fn health(&self) -> &Health {
+        &self.0.health
     }
 
     /// Where the next connection to `node` goes.
@@ -272,7 +267,7 @@ impl Node {
         if hello.to != UNIDENTIFIED && hello.from != UNIDENTIFIED {
             let chosen = state.chosen.entry((hello.from, hello.urgent)).or_insert_with(|| connection.clone()).clone();
             drop(state);
-            self.doubts.heard_from(hello.from);
+            self.health.update_quietly(|monitor| monitor.heard_from(hello.from));
             // The peer has lost the older connection, perhaps with its power. If so, a ping draws a reset at once.
             if chosen.created.elapsed() > CROSSING_TIME {
                 chosen.send_control(&mut chosen.state.lock(), Frame::empty(Kind::Ping, 0));
@@ -319,6 +314,7 @@ async fn tick(node: Weak<Node>) {
             (state.all.clone(), state.me)
         };
         all.iter().for_each(|connection| connection.tick());
-        node.stalls.look(&all, turn << 32 | u64::from(me.0));
+        let lossy = lossy_peers(&all, turn << 32 | u64::from(me.0));
+        node.health.update(|monitor| monitor.tick(me, lossy));
     }
 }

@@ -68,6 +68,7 @@ function card(node) {
   const facts = [plural(node.copies, "copy", "copies"), node.is_voter && "voter", spill].filter(Boolean);
   return h(`div.node.${level(node)}`, { title: `${node.address} in ${node.domain}` },
     h("div.line", h("b", node.node), badge(node.state)),
+    node.reason && h("div.line.small", node.reason),
     bar(share(node), level(node)),
     h("div.line.small", h("span", usage(node)), h("span", facts.join(" · "))));
 }

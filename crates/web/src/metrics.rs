@@ -5,6 +5,7 @@
 use std::{fmt, sync::Arc};
 
 use coordinator::{BUCKET_SECONDS, Coordinator};
+use health::{Ailment, Reading};
 use model::{Error, Result};
 use prometheus_client::{
     collector::Collector,
@@ -33,7 +34,8 @@ impl Collector for Figures {
         let node = self.0.serving().ok().map(|serving| &*serving.coordinator);
         let is_serving = node.is_some() && !self.0.stopping.is_cancelled();
         gauge(&mut out, "serving", "1 once the node has caught up, until it is asked to stop.", is_serving.into())?;
-        node.map_or(Ok(()), |node| statements(&mut out, node).and(memory(&mut out, node)).and(catalog(&mut out, node)))
+        let Some(node) = node else { return Ok(()) };
+        [statements, memory, catalog, health].iter().try_for_each(|figures| figures(&mut out, node))
     }
 }
 
@@ -87,6 +89,23 @@ fn catalog(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
         ("cluster_copies_incoming", "Copies that are being made.", incoming as u64),
     ];
     figures.into_iter().try_for_each(|(name, help, value)| gauge(out, name, help, value))
+}
+
+fn health(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
+    let (vitals, unwell) = node.catalog().health().read(|monitor| (monitor.vitals(), monitor.unwell().clone()));
+    let ours = unwell.get(&node.catalog().me()).map(Ailment::resource);
+    gauge(out, "cluster_nodes_unwell", "Nodes that answer, but make no progress.", unwell.len() as u64)?;
+    let help = "1 if statements avoid this node because of its disk, or of this pool of threads.";
+    let mut is_unwell = out.encode_descriptor("unwell", help, None, MetricType::Gauge)?;
+    for Reading { resource, .. } in &vitals {
+        let value = u64::from(ours == Some(resource));
+        is_unwell.encode_family(&[("resource", resource.to_string())])?.encode_gauge(&value)?;
+    }
+    let help = "For how long the disk, or this pool of threads, has made no progress.";
+    let mut stalled = out.encode_descriptor("stalled_seconds", help, None, MetricType::Gauge)?;
+    vitals.iter().try_for_each(|Reading { resource, waiting, .. }| {
+        stalled.encode_family(&[("resource", resource.to_string())])?.encode_gauge(&waiting.as_secs_f64())
+    })
 }
 
 fn gauge(out: &mut DescriptorEncoder, name: &str, help: &str, value: u64) -> fmt::Result {

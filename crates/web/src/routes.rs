@@ -80,13 +80,20 @@ async fn health(State(console): Shared) -> &'static str {
     if console.stopping.is_cancelled() { "stopping\n" } else { "alive\n" }
 }
 
-/// Ready means that a statement would get its snapshot here.
+/// Ready means that a statement would get its snapshot here, and that the node is not unwell.
 async fn ready(State(console): Shared) -> Answer {
     let catalog = console.serving()?.coordinator.catalog();
     if console.stopping.is_cancelled() {
         return Err(unavailable("this node is stopping"));
     }
-    match timeout(timeouts::READINESS_CHECK, catalog.pin()).await {
+    let pin = tokio::select! {
+        biased;
+        ailment = catalog.health().until(|monitor| monitor.unwell().get(&catalog.me()).cloned()) => {
+            return Err(unavailable(&format!("this node is unwell: {ailment}")));
+        }
+        pin = timeout(timeouts::READINESS_CHECK, catalog.pin()) => pin,
+    };
+    match pin {
         Ok(Ok(_)) => Ok("ready\n".into_response()),
         _ => Err(unavailable("this node cannot reach a majority of the catalog's voters")),
     }

@@ -5,30 +5,17 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
+use health::{Evidence, Judge, Verdict};
 use model::{Error, NodeId, Result};
 use openraft::{ChangeMembers, EmptyNode, ServerState, async_runtime::WatchReceiver};
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep, timeout},
-};
+use timeouts::DEAF_AFTER;
+use tokio::time::{sleep, timeout};
 use transport::Channel;
 
-use super::{Voter, laggards::Laggards, leases::Leases, links::Links, queue::Queue};
-use crate::{
-    Member, MemberState, Snapshot, Step,
-    node::Node,
-    protocol::{Answer, Request},
-    state::Command,
-};
+use super::{Voter, leases::Leases, queue::Queue};
+use crate::{Member, MemberState, Snapshot, Step, node::Node, slot::Word, state::Command};
 
 const TICK: Duration = timeouts::LEADER_TICK;
-
-/// A leader that no majority has answered for this long may be the one that cannot hear, and keeps its doubts to itself.
-/// It is several heartbeats, and less than it takes to find a node silent.
-const DEAF_AFTER: Duration = Duration::from_secs(2);
-
-/// A node that is said to be silent gets this long to answer the leader. It adds to what a lost node costs a query.
-const HEARING: Duration = Duration::from_millis(300);
 
 /// Raising the horizon is a write to the log, so it waits until this many ticks have passed since the last time.
 const COLLECT_EVERY_TICKS: usize = 10;
@@ -38,15 +25,12 @@ const COLLECT_EVERY_TICKS: usize = 10;
 const ANNOUNCE_REST: Duration = Duration::from_millis(1);
 
 /// Calls in flight at once when the leader turns to many nodes.
-const CONCURRENT_CALLS: usize = 128;
+pub const CONCURRENT_CALLS: usize = 128;
 
 /// A node that is slower than this to take an announcement holds up the next one no longer.
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 const REPLACE_VOTER_AFTER: Duration = if cfg!(test) { Duration::from_secs(5) } else { timeouts::REPLACE_VOTER_AFTER };
-
-/// A node's word that it is starting or stopping holds this long. By then it serves, or has been found down.
-const NOTICE_LASTS: Duration = Duration::from_secs(10);
 
 /// A voter that takes longer than this to answer is not made the leader.
 const HEIR_TIMEOUT: Duration = Duration::from_millis(300);
@@ -56,68 +40,7 @@ const HEIR_TIMEOUT: Duration = Duration::from_millis(300);
 pub struct Office {
     pub leases: Leases,
     pub queue: Queue,
-    pub laggards: Laggards,
-    pub links: Links,
-    /// To be checked on. A node that is heard from leaves this set, which voids a check that is under way.
-    suspects: BTreeSet<NodeId>,
-    down_since: BTreeMap<NodeId, Instant>,
-    /// Suspects that somebody has waited for in vain. Every node is told of each new one.
-    silent: watch::Sender<BTreeSet<NodeId>>,
-    /// When each last said that it is about to stop. It may still answer, so it is not down.
-    stopping: BTreeMap<NodeId, Instant>,
-    /// When each came back, of those that have yet to say that they serve.
-    starting: BTreeMap<NodeId, Instant>,
-}
-
-impl Office {
-    pub fn down(&self) -> Vec<NodeId> {
-        self.down_since.keys().copied().collect()
-    }
-
-    pub fn suspect(&mut self, nodes: Vec<NodeId>) {
-        self.suspects.extend(nodes);
-    }
-
-    pub fn found_silent(&mut self, nodes: Vec<NodeId>) {
-        for &node in &nodes {
-            self.silent.send_if_modified(|silent| silent.insert(node));
-        }
-        self.suspect(nodes);
-    }
-
-    pub fn stopping(&mut self) -> Vec<NodeId> {
-        self.stopping.retain(|_, said| said.elapsed() < NOTICE_LASTS);
-        self.stopping.keys().copied().collect()
-    }
-
-    pub fn starting(&mut self) -> Vec<NodeId> {
-        self.starting.retain(|_, said| said.elapsed() < NOTICE_LASTS);
-        self.starting.keys().copied().collect()
-    }
-
-    pub fn hear_of_serving(&mut self, node: NodeId) {
-        self.starting.remove(&node);
-    }
-
-    pub fn hear_of_stop(&mut self, node: NodeId) {
-        self.stopping.insert(node, Instant::now());
-    }
-
-    /// For a node that has started again.
-    pub fn welcome_back(&mut self, node: NodeId) {
-        self.stopping.remove(&node);
-        self.starting.insert(node, Instant::now());
-        self.heard_from(node);
-    }
-
-    fn heard_from(&mut self, node: NodeId) {
-        self.silent.send_if_modified(|silent| {
-            silent.remove(&node);
-            false
-        });
-        self.suspects.remove(&node);
-        self.down_since.remove(&node);
-    }
+    pub judge: Judge,
 }
 
 impl Voter {
@@ -150,18 +73,17 @@ impl Voter {
         tokio::select! {
             never = self.end_leases() => never,
             never = self.announce_versions(node) => never,
-            never = self.check_suspects(node) => never,
-            never = self.spread_doubts(node) => never,
-            never = self.judge_links(node) => never,
-            never = self.end_rests(node) => never,
+            never = self.judge_nodes(node) => never,
             never = self.keep_voters(node) => never,
         }
     }
 
-    /// Makes the voter that has the most of the log, of those that answer and stay, the leader.
+    /// Makes the voter that has the most of the log, of those that answer, are fit and stay, the leader.
     pub async fn hand_over(&self, node: &Node) {
-        let stopping = self.office.lock().stopping();
-        let others = self.raft.voter_ids().filter(|voter| *voter != node.id && !stopping.contains(voter));
+        let verdicts = self.office.lock().judge.verdicts();
+        let is_fit =
+            |voter: &NodeId| matches!(verdicts.get(voter), None | Some(Verdict::Straggler | Verdict::Starting));
+        let others = self.raft.voter_ids().filter(|voter| *voter != node.id && is_fit(voter));
         let ask = |voter| async move { timeout(HEIR_TIMEOUT, node.compare_with(voter)).await.ok()?.then_some(voter) };
         let answering = join_all(others.map(ask)).await.into_iter().flatten();
         let matched = self.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
@@ -175,16 +97,31 @@ impl Voter {
     }
 
     /// Lasts as long as the claim does, or this node's term.
-    pub async fn serve_claim(&self, channel: Channel) -> Result<()> {
+    pub async fn serve_claim(&self, node: &Node, from: NodeId, channel: Channel) -> Result<()> {
         let (mut sender, mut receiver) = channel.split();
         let Some(claim) = receiver.recv().await?.filter(|_| self.is_leader()) else { return Ok(()) };
         let mut word = self.office.lock().queue.claim(model::decode(&claim)?);
+        let mut granted = word.clone();
         let tell = async move {
-            while word.changed().await.is_ok() {
-                let message = model::encode(&*word.borrow_and_update());
-                sender.send(message).await?;
+            let pass_on = async {
+                while word.changed().await.is_ok() {
+                    let message = model::encode(&*word.borrow_and_update());
+                    sender.send(message).await?;
+                }
+                Ok(())
+            };
+            // The statement of a node that is unwell may never end. It may run on, but its slot goes to the next.
+            let is_forfeit = async {
+                let _ = granted.wait_for(|word| *word != Word::Wait).await;
+                node.transport.health().until_unwell(|unwell, _| *unwell == from).await
+            };
+            tokio::select! {
+                biased;
+                ended = pass_on => return ended,
+                _ = is_forfeit => drop((word, granted)),
             }
-            Ok(())
+            self.office.lock().queue.advance();
+            std::future::pending().await
         };
         let ended = tokio::select! {
             ended = tell => ended,
@@ -192,6 +129,15 @@ impl Voter {
         };
         self.office.lock().queue.advance();
         ended
+    }
+
+    /// Such a leader may be the one that cannot hear, or may have a successor. It neither takes evidence nor spreads it.
+    pub(super) fn may_be_cut_off(&self) -> bool {
+        self.has_heard_no_majority_for(DEAF_AFTER)
+    }
+
+    pub fn has_lost_majority(&self) -> bool {
+        self.has_heard_no_majority_for(timeouts::MAJORITY_LOST_AFTER)
     }
 
     fn has_heard_no_majority_for(&self, time: Duration) -> bool {
@@ -205,7 +151,7 @@ impl Voter {
             let applied = self.machine.applied().borrow().clone();
             let lapsed = self.office.lock().leases.tick(applied.version, &applied.intents.open);
             // Without a majority nobody can renew, so the leases start over.
-            if self.has_heard_no_majority_for(timeouts::MAJORITY_LOST_AFTER) {
+            if self.has_lost_majority() {
                 self.office.lock().leases = Leases::default();
             } else if !lapsed.intents.is_empty() {
                 self.propose(Command::Abort(lapsed.intents)).await;
@@ -214,7 +160,6 @@ impl Voter {
                 ticks = 0;
             }
             self.office.lock().queue.tick();
-            self.office.lock().laggards.tick();
             ticks += 1;
             sleep(TICK).await;
         }
@@ -227,66 +172,22 @@ impl Voter {
         loop {
             changes.mark_unchanged();
             let snapshot = node.follower.latest();
-            let down = self.office.lock().down();
+            let verdicts = self.office.lock().judge.verdicts();
             let listens = |member: &&Member| {
                 member.state != MemberState::Superseded
                     && !snapshot.voters().contains(&member.id)
-                    && !down.contains(&member.id)
+                    && verdicts.get(&member.id) != Some(&Verdict::Down)
             };
             let listeners: Vec<_> = snapshot.members().iter().filter(listens).map(|member| member.id).collect();
             let rest = ANNOUNCE_REST * listeners.len() as u32;
             let announce = |listener| async move {
                 if !timeout(ANNOUNCE_TIMEOUT, node.compare_with(listener)).await.unwrap_or(false) {
-                    self.office.lock().suspects.insert(listener);
+                    self.office.lock().judge.hear(node.id, Evidence::Failed(vec![listener]));
                 }
             };
             stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, announce).await;
             sleep(rest).await;
             let _ = changes.changed().await;
-        }
-    }
-
-    /// The leader's own check takes seconds more, during which every node would run into the same silence. But a node
-    /// with a bad link finds healthy ones silent, so the accused get a short hearing first.
-    async fn spread_doubts(&self, node: &Node) -> Infallible {
-        let mut silent = self.office.lock().silent.subscribe();
-        loop {
-            let accused = silent.borrow_and_update().clone();
-            let hear = |accused| async move {
-                if timeout(HEARING, node.compare_with(accused)).await == Ok(true) {
-                    self.office.lock().heard_from(accused);
-                }
-            };
-            stream::iter(accused.iter().copied()).for_each_concurrent(CONCURRENT_CALLS, hear).await;
-            let nodes = Vec::from_iter(accused.intersection(&silent.borrow()).copied());
-            if !nodes.is_empty() && !self.has_heard_no_majority_for(DEAF_AFTER) {
-                node.spread_doubt(nodes, false).await;
-            }
-            let _ = silent.changed().await;
-        }
-    }
-
-    /// A node is down when the leader, too, cannot reach it. It stays a suspect until it answers.
-    async fn check_suspects(&self, node: &Node) -> Infallible {
-        loop {
-            let snapshot = node.follower.latest();
-            let stopping = self.office.lock().stopping();
-            self.office.lock().suspect(stopping);
-            let suspects = self.office.lock().suspects.clone();
-            let check = |suspect| {
-                let is_member = snapshot.member(suspect).is_some();
-                async move {
-                    let is_down = is_member && !node.compare_with(suspect).await;
-                    let mut office = self.office.lock();
-                    if !is_down {
-                        office.heard_from(suspect);
-                    } else if office.suspects.contains(&suspect) {
-                        office.down_since.entry(suspect).or_insert_with(Instant::now);
-                    }
-                }
-            };
-            stream::iter(suspects).for_each_concurrent(CONCURRENT_CALLS, check).await;
-            sleep(TICK).await;
         }
     }
 
@@ -352,8 +253,8 @@ impl Voter {
     fn wanted_voters(&self, snapshot: &Snapshot, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let office = self.office.lock();
         let active: Vec<_> = snapshot.members().iter().filter_map(Member::placeable).collect();
-        let is_fit = |node: &NodeId| match office.down_since.get(node) {
-            Some(since) => current.contains(node) && since.elapsed() < REPLACE_VOTER_AFTER,
+        let is_fit = |node: &NodeId| match office.judge.out_of_service_for(*node) {
+            Some(time) => current.contains(node) && time < REPLACE_VOTER_AFTER,
             None => true,
         };
         let fit: Vec<_> = active.iter().copied().filter(|node| is_fit(&node.id)).collect();
@@ -374,19 +275,6 @@ impl Voter {
         if let Err(error) = self.raft.client_write(command).await {
             tracing::debug!("the catalog's upkeep must wait: {error}");
         }
-    }
-}
-
-impl Node {
-    pub(super) async fn spread_doubt(&self, nodes: Vec<NodeId>, is_firm: bool) {
-        let members: Vec<_> = self.follower.latest().members().iter().map(|member| member.id).collect();
-        let listeners: Vec<_> = members.into_iter().filter(|member| is_firm || !nodes.contains(member)).collect();
-        let request = &Request::Doubt { nodes, is_firm };
-        let tell = |listener| async move {
-            let told = self.transport.call::<_, Answer>(listener, request.service(), request);
-            let _ = timeout(ANNOUNCE_TIMEOUT, told).await;
-        };
-        stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, tell).await;
     }
 }
 

@@ -2,23 +2,22 @@
 
 mod disk;
 mod floor;
-mod laggards;
 mod leader;
 mod leases;
-mod links;
 mod log;
 mod machine;
 mod network;
 mod queue;
 mod seat;
+mod verdicts;
 
 use std::sync::Arc;
 
+use health::Evidence;
 use model::{NodeId, Version};
 use openraft::{EmptyNode, ReadPolicy, SnapshotPolicy, type_config::alias};
 use parking_lot::Mutex;
 pub use seat::Seat;
-use tokio::time::Instant;
 
 use self::{floor::Floor, leader::Office, machine::Machine};
 use crate::{
@@ -111,10 +110,9 @@ impl Voter {
                 let slot_lent = loans.is_some_and(|in_use| office.queue.lend(from, in_use));
                 // Logins and health checks pin too, and strangers must not be able to clear a slow node of its blame.
                 if loans.is_some() {
-                    office.laggards.count_statement();
+                    office.judge.count_statement();
                 }
-                let slow = [office.laggards.slow(), office.links.resting(), office.stopping(), office.starting()];
-                Answer::done(&Pinned { version, down: office.down(), slow: slow.concat(), slot_lent })
+                Answer::done(&Pinned { version, verdicts: office.judge.verdicts(), slot_lent })
             }
             Request::Writes => {
                 // Any applied state will do, however stale: an intent that is over stays over.
@@ -125,7 +123,7 @@ impl Voter {
                 let returning = if let Command::Return { node, .. } = command { Some(node) } else { None };
                 let outcome = self.raft.client_write(command).await.ok()?.data;
                 if let Some(node) = returning {
-                    self.office.lock().welcome_back(node);
+                    self.office.lock().judge.hear(node, Evidence::Starting);
                 }
                 Answer::of(outcome)
             }
@@ -135,31 +133,16 @@ impl Voter {
                 self.office.lock().leases.renew(oldest_pin, &intents);
                 Answer::done(&())
             }
-            Request::Suspect(nodes) => {
-                self.office.lock().suspect(nodes);
+            // A leader whose disk hangs cannot even record that it has been deposed. Its successor must hear this.
+            Request::Evidence(_) if self.may_be_cut_off() => return None,
+            Request::Evidence(evidence) => {
+                let judge = &mut self.office.lock().judge;
+                evidence.into_iter().for_each(|evidence| judge.hear(from, evidence));
                 Answer::done(&())
             }
-            Request::Late { nodes, took, members } => {
-                self.office.lock().laggards.complain(&nodes, took, members, Instant::now());
-                Answer::done(&())
+            Request::Compare(_) | Request::Bulletin(_) | Request::Vitals | Request::TimeLink(_) | Request::Ballast => {
+                return None;
             }
-            Request::Silent(nodes) => {
-                self.office.lock().found_silent(nodes);
-                Answer::done(&())
-            }
-            Request::Serving => {
-                self.office.lock().hear_of_serving(from);
-                Answer::done(&())
-            }
-            Request::Stopping => {
-                self.office.lock().hear_of_stop(from);
-                Answer::done(&())
-            }
-            Request::Stalled(nodes) => {
-                self.office.lock().links.complain(from, &nodes);
-                Answer::done(&())
-            }
-            Request::Compare(_) | Request::Doubt { .. } | Request::TimeLink(_) | Request::Ballast => return None,
         })
     }
 

@@ -7,8 +7,6 @@
 use std::sync::Arc;
 
 use model::NodeId;
-use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use crate::{UNIDENTIFIED, connection::Connection};
 
@@ -29,36 +27,13 @@ pub trait Carrier: Send + Sync {
     fn delivery(&self) -> Delivery;
 }
 
-#[derive(Default)]
-pub struct Stalls {
-    latest: Mutex<Vec<NodeId>>,
-    found: Notify,
-}
-
-impl Stalls {
-    /// Waits until a tick has found some peers stalled. It is for one caller.
-    pub async fn news(&self) -> Vec<NodeId> {
-        loop {
-            self.found.notified().await;
-            let peers = std::mem::take(&mut *self.latest.lock());
-            if !peers.is_empty() {
-                return peers;
-            }
-        }
-    }
-
-    /// Another `turn` takes another sample.
-    pub(crate) fn look(&self, connections: &[Arc<Connection>], turn: u64) {
-        let is_open = |it: &&Arc<Connection>| it.peer != UNIDENTIFIED && it.state.lock().may_be_undelivered;
-        let mut sample: Vec<_> = connections.iter().filter(is_open).collect();
-        sample.sort_by_cached_key(|connection| model::hash::remix(connection.peer.0.into(), turn));
-        sample.truncate(LOOKS_PER_TICK);
-        sample.retain(|connection| connection.delivery() == Delivery::Stalled);
-        *self.latest.lock() = sample.iter().map(|connection| connection.peer).collect();
-        if !sample.is_empty() {
-            self.found.notify_one();
-        }
-    }
+/// The peers to which packets are being lost, among a sample of these connections. Another `turn` takes another sample.
+pub(crate) fn lossy_peers(connections: &[Arc<Connection>], turn: u64) -> Vec<NodeId> {
+    let is_open = |it: &&Arc<Connection>| it.peer != UNIDENTIFIED && it.state.lock().may_be_undelivered;
+    let mut sample: Vec<_> = connections.iter().filter(is_open).collect();
+    sample.sort_by_cached_key(|connection| model::hash::remix(connection.peer.0.into(), turn));
+    sample.truncate(LOOKS_PER_TICK);
+    sample.into_iter().filter(|it| it.delivery() == Delivery::Stalled).map(|connection| connection.peer).collect()
 }
 
 impl Carrier for tokio::net::TcpStream {

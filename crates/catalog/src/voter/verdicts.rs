@@ -1,0 +1,109 @@
+//! The leader runs the cluster's [`Judge`]: it gives it ticks, makes the calls that it asks for, and sends out its
+//! bulletins. All of that happens on the transport's thread, and needs neither the disk nor Raft.
+
+use std::{convert::Infallible, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream, stream::FuturesUnordered};
+use health::{Action, Bulletin, Judge, LinkTimes, Verdict};
+use model::NodeId;
+use serde::de::DeserializeOwned;
+use timeouts::{BULLETIN_TIMEOUT, HAND_OVER_TIMEOUT, JUDGE_TICK, LINK_TEST_TIMEOUT, SURVEY_TIMEOUT};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+
+use super::{Voter, leader::CONCURRENT_CALLS};
+use crate::{
+    node::Node,
+    protocol::{Answer, Request},
+};
+
+impl Voter {
+    pub(super) async fn judge_nodes(&self, node: &Node) -> Infallible {
+        self.office.lock().judge = node.transport.health().read(|monitor| Judge::succeeding(monitor.unwell()));
+        tokio::select! {
+            never = self.tick_judge(node) => never,
+            never = self.send_bulletins(node) => never,
+            never = self.resign_when_unfit(node) => never,
+        }
+    }
+
+    async fn tick_judge(&self, node: &Node) -> Infallible {
+        let (mut ticks, mut actions) = (interval(JUDGE_TICK), FuturesUnordered::new());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = actions.next() => {}
+                _ = ticks.tick() => {
+                    let snapshot = node.follower.latest();
+                    let members = snapshot.members().iter().map(|it| health::Member { id: it.id, domain: &it.domain });
+                    let due = self.office.lock().judge.tick(&members.collect::<Vec<_>>());
+                    actions.extend(due.into_iter().map(|action| self.act(node, action)));
+                }
+            }
+        }
+    }
+
+    async fn act(&self, node: &Node, action: Action) {
+        match action {
+            Action::Check(suspect) => {
+                let has_answered = node.compare_with(suspect).await;
+                self.office.lock().judge.checked(suspect, has_answered);
+            }
+            Action::Survey(peers) => {
+                let ask = async |peer| Some((peer, call(node, peer, &Request::Vitals, SURVEY_TIMEOUT).await?));
+                let answers: Vec<_> = join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect();
+                self.office.lock().judge.surveyed(&answers);
+            }
+            Action::TimeLink(test) => {
+                let time = async |from, to| call(node, to, &Request::TimeLink(from), LINK_TEST_TIMEOUT).await;
+                let before = time(test.reference, test.witness).await;
+                let tested = [time(test.quarantined, test.witness).await, time(test.witness, test.quarantined).await];
+                let usual = [before, time(test.reference, test.witness).await];
+                self.office.lock().judge.timed(&test, LinkTimes { tested, usual });
+            }
+        }
+    }
+
+    /// One after the other, so that no node hears an earlier one after a later.
+    async fn send_bulletins(&self, node: &Node) -> Infallible {
+        loop {
+            sleep(JUDGE_TICK).await;
+            let Some(mut bulletin) = self.office.lock().judge.take_bulletin() else { continue };
+            if self.may_be_cut_off() {
+                continue;
+            }
+            // Everybody needs the leader, so it is replaced and not suspected. Its heir will come to the same verdict.
+            bulletin.lossy.retain(|other| *other != node.id);
+            self.spread(node, bulletin).await;
+        }
+    }
+
+    async fn spread(&self, node: &Node, bulletin: Bulletin) {
+        let verdicts = self.office.lock().judge.verdicts();
+        let listens = |id: &NodeId| verdicts.get(id) != Some(&Verdict::Down) && !bulletin.silent.contains(id);
+        let listeners: Vec<_> = node.follower.latest().members().iter().map(|it| it.id).filter(listens).collect();
+        let request = &Request::Bulletin(bulletin);
+        let tell = async |listener| _ = call::<()>(node, listener, request, BULLETIN_TIMEOUT).await;
+        stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, tell).await;
+    }
+
+    /// If Raft itself is waiting for the disk, this fails. But then its heartbeats stop too, and the others elect a leader.
+    async fn resign_when_unfit(&self, node: &Node) -> Infallible {
+        loop {
+            sleep(JUDGE_TICK).await;
+            let verdict = self.office.lock().judge.verdicts().remove(&node.id);
+            if let Some(Verdict::Unwell(_) | Verdict::LossyLink) = verdict {
+                // The bulletin goes first, since this term ends with the handover.
+                sleep(2 * JUDGE_TICK).await;
+                tokio::join!(timeout(HAND_OVER_TIMEOUT, self.hand_over(node)), sleep(HAND_OVER_TIMEOUT)).0.ok();
+            }
+        }
+    }
+}
+
+async fn call<T: DeserializeOwned>(node: &Node, to: NodeId, request: &Request, patience: Duration) -> Option<T> {
+    match timeout(patience, node.transport.call(to, request.service(), request)).await {
+        Ok(Ok(Answer::Done(answer))) => model::decode(&answer).ok(),
+        _ => None,
+    }
+}

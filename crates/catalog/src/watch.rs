@@ -1,0 +1,93 @@
+//! What every node does for the cluster's health: it watches its neighbour, sends its evidence to the leader, and says
+//! when it starts to take work and when it stops, so that no statement has to find that out.
+
+use std::{convert::Infallible, time::Duration};
+
+use futures::future::join_all;
+use health::{Evidence, Monitor};
+use model::{NodeId, Result};
+use timeouts::{EVIDENCE_TIMEOUT, NOTICE_EVERY, NOTICE_TIMEOUT, RING_PROBE_EVERY, SERVING_NOTICE_TIMEOUT};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    MemberState,
+    node::Node,
+    protocol::{Answer, Request},
+};
+
+/// Enough to tell a link of 20 Mbit/s from one of 200 behind a shaper that lets a burst pass.
+pub const BALLAST_BYTES: usize = 512 << 10;
+
+impl Node {
+    /// The members form a ring in which each watches the next that answers. So a failure is noticed, and a missed
+    /// announcement made up for, while no node's idle traffic grows with the cluster.
+    pub async fn watch_neighbour(&self) -> Infallible {
+        loop {
+            sleep(RING_PROBE_EVERY).await;
+            let snapshot = self.follower.latest();
+            let (before, after) =
+                snapshot.members().split_at(snapshot.members().partition_point(|member| member.id < self.id));
+            let others = after
+                .iter()
+                .chain(before)
+                .filter(|member| member.id != self.id && member.state != MemberState::Superseded);
+            let ring: Vec<_> = others.map(|member| member.id).collect();
+            let mut silent = Vec::new();
+            // A lost machine takes a whole stretch of the ring with it, so each round tries as many again.
+            while silent.len() < ring.len() {
+                let stretch = &ring[silent.len()..ring.len().min(2 * silent.len() + 1)];
+                let answers = join_all(stretch.iter().map(|&other| self.compare_with(other))).await;
+                silent
+                    .extend(stretch.iter().zip(&answers).filter(|(_, answered)| !**answered).map(|(other, _)| *other));
+                if answers.contains(&true) {
+                    break;
+                }
+            }
+            if !silent.is_empty() {
+                let _ = self.client.ask::<()>(Request::Evidence(vec![Evidence::Failed(silent)])).await;
+            }
+        }
+    }
+
+    pub async fn send_evidence(&self) -> Infallible {
+        let health = self.transport.health();
+        loop {
+            health.until(|monitor| monitor.has_evidence().then_some(())).await;
+            self.testify(health.update(Monitor::take_evidence), EVIDENCE_TIMEOUT).await;
+        }
+    }
+
+    async fn testify(&self, evidence: Vec<Evidence>, patience: Duration) {
+        let _ = timeout(patience, self.client.ask::<()>(Request::Evidence(evidence))).await;
+    }
+
+    pub async fn say_serving(&self) {
+        self.testify(vec![Evidence::Serving], SERVING_NOTICE_TIMEOUT).await;
+    }
+
+    /// Nothing's safety rests on this: if it fails, the stop costs what a crash does.
+    pub async fn give_notice(&self) {
+        if let Some(voter) = self.seat.voter().filter(|voter| voter.is_leader()) {
+            let _ = timeout(NOTICE_TIMEOUT, voter.hand_over(self)).await;
+        }
+        self.testify(vec![Evidence::Stopping], NOTICE_TIMEOUT).await;
+    }
+
+    pub async fn repeat_notice(&self) -> Infallible {
+        loop {
+            sleep(NOTICE_EVERY).await;
+            self.give_notice().await;
+        }
+    }
+
+    /// The better of two tries, since the first may have to connect.
+    pub async fn time_link(&self, from: NodeId) -> Result<Duration> {
+        let mut best = Duration::MAX;
+        for _ in 0..2 {
+            let started = Instant::now();
+            self.transport.call::<_, Answer>(from, Request::Ballast.service(), &Request::Ballast).await?;
+            best = best.min(started.elapsed());
+        }
+        Ok(best)
+    }
+}

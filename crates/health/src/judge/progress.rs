@@ -1,0 +1,104 @@
+//! Nodes that answer but make no progress, because their disk hangs or their threads are stuck.
+//!
+//! A node reports that of itself. When the whole cluster is overloaded every node does, and avoiding any would only load
+//! the others more. So the judge first asks a sample of peers how the same resource has fared there.
+
+use std::{collections::BTreeMap, mem::take, time::Duration};
+
+use model::NodeId;
+use timeouts::{BULLETIN_LASTS, VITALS_EVERY};
+
+use super::Member;
+use crate::{Ailment, Reading};
+
+/// Enough for a median, and the same for a cluster of any size.
+const SURVEYED_NODES: usize = 9;
+
+/// A probe must have waited this many times as long as the longest recent one of the median peer.
+const TIMES_THE_MEDIAN: u32 = 4;
+
+#[derive(Default)]
+pub struct Progress {
+    /// The latest vitals of nodes that have a symptom and no verdict.
+    pending: BTreeMap<NodeId, Vec<Reading>>,
+    unwell: BTreeMap<NodeId, Unwell>,
+    is_surveying: bool,
+    next_survey: Duration,
+}
+
+struct Unwell {
+    ailment: Ailment,
+    since: Duration,
+    last_heard: Duration,
+}
+
+impl Progress {
+    pub fn inheriting(unwell: &BTreeMap<NodeId, Ailment>) -> Self {
+        let (since, last_heard) = (Duration::ZERO, Duration::ZERO);
+        let unwell =
+            unwell.iter().map(|(node, ailment)| (*node, Unwell { ailment: ailment.clone(), since, last_heard }));
+        Self { unwell: unwell.collect(), ..Self::default() }
+    }
+
+    pub fn hear(&mut self, node: NodeId, readings: Vec<Reading>, now: Duration) {
+        let symptom = readings.iter().find_map(Reading::symptom);
+        match self.unwell.get_mut(&node) {
+            Some(_) if readings.iter().all(Reading::has_recovered) => {
+                tracing::info!(%node, "a node is well again");
+                self.unwell.remove(&node);
+            }
+            Some(unwell) => {
+                unwell.last_heard = now;
+                unwell.ailment = symptom.unwrap_or_else(|| unwell.ailment.clone());
+            }
+            None if symptom.is_some() => drop(self.pending.insert(node, readings)),
+            None => drop(self.pending.remove(&node)),
+        }
+    }
+
+    pub fn clear(&mut self, node: NodeId) {
+        self.pending.remove(&node);
+        self.unwell.remove(&node);
+    }
+
+    /// Gives the nodes to survey. `draw` gives those that are up, in random order.
+    pub fn tick<'a>(&mut self, draw: impl FnOnce() -> Vec<Member<'a>>, now: Duration) -> Option<Vec<NodeId>> {
+        // A node that has stopped reporting has restarted unnoticed, or is down.
+        self.unwell.retain(|_, unwell| now - unwell.last_heard < BULLETIN_LASTS);
+        if self.pending.is_empty() || self.is_surveying || now < self.next_survey {
+            return None;
+        }
+        self.is_surveying = true;
+        Some(draw().iter().take(SURVEYED_NODES).map(|member| member.id).collect())
+    }
+
+    pub fn surveyed(&mut self, answers: &[(NodeId, Vec<Reading>)], now: Duration) {
+        (self.is_surveying, self.next_survey) = (false, now + VITALS_EVERY / 2);
+        for (node, readings) in take(&mut self.pending) {
+            let peers = || answers.iter().filter(|(peer, _)| *peer != node).flat_map(|(_, readings)| readings);
+            let mut symptoms = readings.iter().filter_map(|reading| Some((reading, reading.symptom()?)));
+            if let Some((_, ailment)) = symptoms.find(|(reading, _)| stands_out(reading, peers())) {
+                tracing::warn!(%node, "statements will avoid a node that is unwell: {ailment}");
+                self.unwell.insert(node, Unwell { ailment, since: now, last_heard: now });
+            }
+        }
+    }
+
+    pub fn unwell(&self) -> impl Iterator<Item = (NodeId, &Ailment)> {
+        self.unwell.iter().map(|(node, unwell)| (*node, &unwell.ailment))
+    }
+
+    pub fn unwell_for(&self, node: NodeId, now: Duration) -> Option<Duration> {
+        Some(now - self.unwell.get(&node)?.since)
+    }
+}
+
+/// Of two middle peers the worse counts, so those that stand out are never the majority. With no peer, none does.
+fn stands_out<'a>(reading: &Reading, peers: impl Iterator<Item = &'a Reading>) -> bool {
+    let peers = peers.filter(|peer| peer.resource == reading.resource);
+    let mut peers: Vec<_> = peers.map(|peer| (peer.is_failing, peer.longest)).collect();
+    peers.sort_unstable();
+    peers.get(peers.len() / 2).is_some_and(|&(is_failing, longest)| {
+        !is_failing && (reading.is_failing || reading.waiting >= longest.saturating_mul(TIMES_THE_MEDIAN))
+    })
+}

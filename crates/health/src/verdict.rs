@@ -1,0 +1,78 @@
+use std::fmt;
+
+use model::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Resource;
+
+/// Why statements should do without a node. A node that is well has no verdict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The leader cannot reach it.
+    Down,
+    /// It answers, but makes no progress.
+    Unwell(Ailment),
+    /// It is quarantined with its whole failure domain, whose link loses packets.
+    LossyLink,
+    /// It is quarantined, because queries have waited for it and not for its peers.
+    Straggler,
+    Starting,
+    Stopping,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ailment {
+    /// A probe of this resource does not end.
+    Stalled(Resource),
+    /// A probe of this resource ends with an error.
+    Failing(Resource),
+}
+
+/// What the leader tells every node at once, because statements that are running may be waiting for these nodes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bulletin {
+    /// Nodes that have just kept somebody waiting in vain, and have not answered the leader either.
+    pub silent: Vec<NodeId>,
+    /// Nodes whose link has just been found to lose packets.
+    pub lossy: Vec<NodeId>,
+    /// All that are unwell now.
+    pub unwell: Vec<(NodeId, Ailment)>,
+}
+
+impl Verdict {
+    /// Whether work that is sent to the node would never end. Otherwise it would only end late.
+    pub fn is_out_of_service(&self) -> bool {
+        matches!(self, Self::Down | Self::Unwell(_))
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::Down => "the catalog's leader cannot reach it",
+            Self::Unwell(ailment) => return ailment.fmt(f),
+            Self::LossyLink => "it is quarantined, because its link loses packets",
+            Self::Straggler => "it is quarantined, because queries had to wait for it",
+            Self::Starting => "it is starting",
+            Self::Stopping => "it is stopping",
+        })
+    }
+}
+
+impl Ailment {
+    pub fn resource(&self) -> &Resource {
+        let (Self::Stalled(resource) | Self::Failing(resource)) = self;
+        resource
+    }
+}
+
+impl fmt::Display for Ailment {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Stalled(Resource::Disk) => write!(f, "its disk hangs"),
+            Self::Failing(Resource::Disk) => write!(f, "its disk gives errors"),
+            Self::Stalled(Resource::Threads(pool)) => write!(f, "its {pool} threads are stuck"),
+            Self::Failing(Resource::Threads(pool)) => write!(f, "its {pool} threads have ended"),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! A disk that neither works nor fails. Its node answers every ping, so only the probes of its progress find it out.
+
+use std::{path::Path, time::Duration};
+
+use model::{SqlState, Value};
+use rand::Rng;
+use timeouts::PROMISED_AVOIDANCE;
+
+use crate::{cluster::Cluster, history::History, runner::Runner};
+
+/// A statement that takes this long has waited for the disk.
+const PROMPT: Duration = Duration::from_secs(1);
+
+/// Node 1 leads the catalog, and every shard has rows.
+fn start(seed: u64, root: &Path, machines: usize) -> (Cluster, History) {
+    let mut cluster = Cluster::found(seed, root, machines);
+    let mut history = History::start(&mut cluster);
+    for _ in 0..12 {
+        let reply = history.write(&mut cluster, 1);
+        cluster.await_reply(&reply).unwrap();
+    }
+    let phase = cluster.random.random_range(Duration::from_secs(2)..Duration::from_secs(4));
+    cluster.run_for(phase);
+    (cluster, history)
+}
+
+/// The seeds go through the leader, another voter, and (of six) a node that may not vote.
+fn start_with_victim(seed: u64, root: &Path) -> (Cluster, History, usize) {
+    let (machines, victim) = [(3, 1), (6, 1), (3, 2), (6, 6)][seed as usize % 4];
+    let (cluster, history) = start(seed, root, machines);
+    (cluster, history, victim)
+}
+
+/// Each node that is not up, with its state and the reason.
+fn troubles(cluster: &mut Cluster, asked: usize) -> Vec<String> {
+    let text = "SELECT concat_ws(': ', node, state, reason) FROM shardline.nodes WHERE state <> 'up'";
+    let text_of = |mut row: Vec<Value>| if let Value::Text(text) = row.remove(0) { text } else { panic!() };
+    cluster.execute(asked, text).unwrap().into_iter().map(text_of).collect()
+}
+
+#[test]
+fn a_hung_disk_holds_no_statement_beyond_the_promise_and_its_node_returns_by_itself() {
+    Runner::new(0..8).expect_no_failure(|seed, root| {
+        let (mut cluster, mut history, victim) = start_with_victim(seed, root);
+        let (healthy, first) = (cluster.machines_but(&[victim]), history.operations.len());
+        let mut struck = Duration::ZERO;
+        for turn in 0..90 {
+            let send = if cluster.random.random_bool(0.3) { History::write } else { History::read };
+            send(&mut history, &mut cluster, healthy[turn % healthy.len()]);
+            if turn == 0 {
+                let head_start = cluster.random.random_range(Duration::ZERO..Duration::from_millis(20));
+                cluster.run_for(head_start);
+                cluster.set_disk_hung(victim, true);
+                struck = cluster.now();
+            }
+            if turn == 60 {
+                assert_eq!(troubles(&mut cluster, healthy[0]), [format!("n{victim}: unwell: its disk hangs")]);
+            }
+            // The later ones see the node given up for lost, and its replicas made again.
+            cluster.run_for(Duration::from_millis(if turn < 60 { 200 } else { 1100 }));
+        }
+        history.check();
+        let mut last_held_up = Duration::ZERO;
+        for operation in &history.operations[first..] {
+            let Some((ended, Ok(_))) = operation.reply.get() else {
+                panic!("{operation}: {:?}", operation.reply.get())
+            };
+            if *ended - operation.sent >= PROMPT {
+                last_held_up = last_held_up.max(*ended - struck);
+            }
+        }
+        assert!(last_held_up <= PROMISED_AVOIDANCE, "a statement was held up until {last_held_up:?} after the hang");
+
+        cluster.set_disk_hung(victim, false);
+        cluster.run_for(Duration::from_secs(20));
+        assert_eq!(troubles(&mut cluster, victim), [""; 0]);
+        for send in [History::write, History::read] {
+            let reply = send(&mut history, &mut cluster, victim);
+            cluster.await_reply(&reply).unwrap();
+        }
+        history.check();
+        cluster.note(format_args!("statements were held up until {last_held_up:.2?} after the hang"));
+    });
+}
+
+#[test]
+fn an_idle_cluster_finds_a_hung_disk_before_any_statement_does() {
+    Runner::new(0..8).expect_no_failure(|seed, root| {
+        let (mut cluster, mut history, victim) = start_with_victim(seed, root);
+        cluster.run_for(Duration::from_secs(60));
+        cluster.set_disk_hung(victim, true);
+        cluster.run_for(PROMISED_AVOIDANCE);
+        let (client, sent) = (cluster.machines_but(&[victim])[0], cluster.now());
+        let reply = history.write(&mut cluster, client);
+        cluster.await_reply(&reply).unwrap();
+        assert_eq!(troubles(&mut cluster, client), [format!("n{victim}: unwell: its disk hangs")]);
+        assert!(cluster.now() - sent < PROMPT, "it took {:?}", cluster.now() - sent);
+    });
+}
+
+#[test]
+fn when_all_disks_stall_no_node_is_blamed() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (mut cluster, _) = start(seed, root, [3, 6][seed as usize % 2]);
+        cluster.machines().into_iter().for_each(|machine| cluster.set_disk_hung(machine, true));
+        for _ in 0..15 {
+            cluster.run_for(Duration::from_secs(1));
+            assert!(cluster.machines().into_iter().all(|machine| cluster.suspected_by(machine).is_empty()));
+        }
+    });
+}
+
+/// Of five nodes, some shard has both. The voters keep their majority.
+#[test]
+fn a_write_is_not_acknowledged_while_two_of_its_three_replicas_hang() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let (mut cluster, _) = start(seed, root, 5);
+        let pair = "SELECT min(substr(node, 2)::int), max(substr(node, 2)::int) FROM shardline.shards \
+            WHERE node <> 'n1' GROUP BY shard ORDER BY shard LIMIT 1";
+        let number = |value| if let Value::Int(number) = value { number as usize } else { panic!() };
+        let hung: Vec<_> = cluster.execute(1, pair).unwrap().remove(0).into_iter().map(number).collect();
+        hung.iter().for_each(|&machine| cluster.set_disk_hung(machine, true));
+        cluster.run_for(PROMISED_AVOIDANCE * seed as u32);
+        let sent = cluster.now();
+        let error = cluster.execute(1, "INSERT INTO a SELECT -1, i FROM generate_series(1, 1000) i").unwrap_err();
+        assert_eq!(error.state, SqlState::NODE_UNAVAILABLE, "{error:?}");
+        assert!(cluster.now() - sent <= timeouts::PROMISED_ERROR, "the error took {:?}", cluster.now() - sent);
+        assert_eq!(cluster.execute(1, "SELECT count(*) FROM a WHERE w < 0").unwrap(), [[Value::Int(0)]]);
+    });
+}
+
+/// The coordinator writes a replicated table's segments itself, so no other attempt can do better.
+#[test]
+fn a_client_of_the_node_whose_disk_hangs_is_answered_in_time() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (mut cluster, _, victim) = start_with_victim(seed, root);
+        cluster.execute(1, "CREATE TABLE r (k bigint) DISTRIBUTED REPLICATED").unwrap();
+        cluster.set_disk_hung(victim, true);
+        let texts = ["INSERT INTO r VALUES (1)", "INSERT INTO a VALUES (-1, 1), (-1, 2)", "SELECT count(*) FROM a"];
+        let replies = texts.map(|text| cluster.submit(victim, text));
+        cluster.run_for(timeouts::PROMISED_ERROR);
+        for (text, reply) in texts.iter().zip(replies) {
+            let (_, outcome) = reply.get().unwrap_or_else(|| panic!("{text} still waits"));
+            cluster.note(format_args!("{text}: {outcome:?}"));
+            assert!(outcome.as_ref().err().is_none_or(|error| error.message.contains("its disk hangs")), "{outcome:?}");
+        }
+    });
+}

@@ -1,0 +1,52 @@
+//! Preloaded into a node, it makes calls on files wait, for as long as a directory above the file has a marker.
+//!
+//! With `disk-hangs`, every write and sync waits. With `NAME-stuck`, the threads of that name wait when they read a
+//! segment or append to one, which leaves the disk's probe alone.
+
+use std::{
+    ffi::{CStr, c_char, c_int, c_void},
+    fs, thread,
+    time::Duration,
+};
+
+const RTLD_NEXT: *mut c_void = -1isize as *mut c_void;
+
+/// Each function ignores the arguments that it does not have, which are passed in registers.
+type Call = extern "C" fn(c_int, *const c_void, usize, i64) -> isize;
+
+unsafe extern "C" {
+    fn dlsym(handle: *mut c_void, name: *const c_char) -> Call;
+    fn pthread_self() -> usize;
+    fn pthread_getname_np(thread: usize, name: *mut c_char, length: usize) -> c_int;
+}
+
+fn after_wait(descriptor: c_int, name: &CStr, writes: bool) -> Call {
+    let path = fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
+    let mut markers = Vec::from_iter(writes.then(|| "disk-hangs".to_owned()));
+    if !path.ends_with("probe") && [c"write", c"pread64"].contains(&name) {
+        let mut thread = [0; 16];
+        unsafe { pthread_getname_np(pthread_self(), thread.as_mut_ptr(), thread.len()) };
+        markers.push(format!("{}-stuck", unsafe { CStr::from_ptr(thread.as_ptr()) }.to_string_lossy()));
+    }
+    while path.is_absolute() && path.ancestors().any(|dir| markers.iter().any(|marker| dir.join(marker).exists())) {
+        thread::sleep(Duration::from_millis(20));
+    }
+    unsafe { dlsym(RTLD_NEXT, name.as_ptr()) }
+}
+
+macro_rules! calls {
+    ($($function:ident $name:literal $writes:literal;)*) => {$(
+        #[unsafe(no_mangle)]
+        pub extern "C" fn $function(descriptor: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
+            after_wait(descriptor, $name, $writes)(descriptor, bytes, length, offset)
+        }
+    )*};
+}
+
+calls! {
+    write c"write" true;
+    pwrite64 c"pwrite64" true;
+    fsync c"fsync" true;
+    fdatasync c"fdatasync" true;
+    pread64 c"pread64" false;
+}

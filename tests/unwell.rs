@@ -1,0 +1,54 @@
+//! Nodes that answer every ping, and get no work done. How long that may cost is for the simulation to say.
+#![cfg(target_os = "linux")]
+
+use std::fs;
+
+use futures::future::join_all;
+
+use crate::{
+    harness::{Cluster, eventually},
+    monitoring::ask,
+    shop::{Errors, Shop, balanced},
+};
+
+/// Clients of other nodes load and read all along, and get neither an error nor a wrong answer. `marker` stays until
+/// they have gone on, so whatever waited for the victim has been moved off it.
+async fn clients_go_on_without(victim: usize, marker: &str, reason: &str, resource: &str) {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/hangs.rs"));
+    cluster.launcher("up --port 0 --nodes 4 --memory 256MiB --threads 1").await;
+    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(3).await);
+    let (mut crowd, node) = (shop.crowd(&cluster, [3, 4], Errors::Forbidden).await, cluster.node(victim));
+    let troubles = async || client.rows("SELECT node, state, reason FROM shardline.nodes WHERE state <> 'up'").await;
+    let metrics = async || ask(&node.http, "GET /metrics", "").await.1;
+    let is_unwell = format!("shardline_unwell{{resource=\"{resource}\"}} 1\n");
+    assert!(victim != 1 || metrics().await.contains("shardline_catalog_leader 1\n"));
+
+    fs::write(node.data.join(marker), "").unwrap();
+    eventually("it is unwell", async || troubles().await == [format!("n{victim}|unwell|{reason}")]).await;
+    crowd.gets_on().await;
+    assert_eq!(ask(&node.http, "GET /ready", "").await, (503, format!("this node is unwell: {reason}\n")));
+    assert!(metrics().await.contains(&is_unwell));
+    eventually("it does not lead", async || metrics().await.contains("shardline_catalog_leader 0\n")).await;
+    crowd.gets_on().await;
+
+    fs::remove_file(node.data.join(marker)).unwrap();
+    eventually("it is ready", async || ask(&node.http, "GET /ready", "").await.0 == 200).await;
+    assert!(!metrics().await.contains(&is_unwell));
+    crowd.leave().await;
+    balanced(&client, 4).await;
+    shop.check(&cluster.connect(victim).await).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_disk_hangs_is_left_out_until_it_works_again() {
+    join_all([1, 2].map(|victim| clients_go_on_without(victim, "disk-hangs", "its disk hangs", "disk"))).await;
+}
+
+#[tokio::test]
+async fn a_node_with_a_stuck_pool_of_threads_is_left_out_until_it_works_again() {
+    let stuck = async |(victim, pool)| {
+        clients_go_on_without(victim, &format!("{pool}-stuck"), &format!("its {pool} threads are stuck"), pool).await
+    };
+    join_all([(1, "control"), (2, "short"), (2, "heavy")].map(stuck)).await;
+}
