@@ -49,6 +49,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 **Exact answers**
 - [090](090-fuzzer.md) A fuzzer whose queries have exactly one right answer
+- [330](330-order-of-a-subquery.md) The order of a subquery is carried as sort keys
+- [331](331-small-and-ill-conditioned-numerics.md) Numerics that are too small, and variances that are ill-conditioned
+- [332](332-probes.md) Probes: searching for wrong answers one expression at a time
 
 **Moving shards**
 - [100](100-moves.md) Who moves a shard

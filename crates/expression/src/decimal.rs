@@ -5,12 +5,22 @@ use std::fmt;
 use arrow::datatypes::i256;
 use model::{Error, Numeric, Result, SqlState, Type};
 
-use crate::formats::digits::write_padded;
+use crate::{
+    formats::digits::write_padded,
+    typing::numeric::{LEAST_FLOATING_SCALE, MOST_FLOATING_SCALE},
+};
 
 pub const MAX_DIGITS: u8 = 38;
 
 /// Every number of this many digits fits in 64 bits.
 pub const NARROW_DIGITS: u8 = 18;
+
+/// A scale of our own choosing must leave a rounded result this many significant digits, as many as a `real` has.
+/// PostgreSQL keeps 16 however small the result is. To ask for those would refuse ordinary ratios such as 1 / 3000.
+const LEAST_SIGNIFICANT_DIGITS: u8 = 6;
+
+/// Subtracting two rounded results that should be equal can leave this many of the last digits.
+const RESIDUE_DIGITS: u8 = 2;
 
 const POWERS: [i128; MAX_DIGITS as usize + 1] = {
     let mut powers = [1; MAX_DIGITS as usize + 1];
@@ -37,6 +47,25 @@ pub fn pow10(exponent: u8) -> i128 {
 #[inline]
 pub fn fits(digits: i128, precision: u8) -> bool {
     digits.unsigned_abs() < pow10(precision) as u128
+}
+
+/// Whether a result with these digits is an error unless it is exact.
+#[inline]
+pub fn is_faint(digits: i128, of: Numeric) -> bool {
+    of.floating && fits(digits, LEAST_SIGNIFICANT_DIGITS - 1)
+}
+
+/// Whether an operand may be nothing but an earlier rounding's error. Zero is then as good a result as any.
+pub fn is_residue(digits: i128, of: Numeric) -> bool {
+    of.floating && (LEAST_FLOATING_SCALE..=MOST_FLOATING_SCALE).contains(&of.scale) && fits(digits, RESIDUE_DIGITS)
+}
+
+pub fn underflow() -> Error {
+    Error::new(SqlState::NUMERIC_OUT_OF_RANGE, "numeric value out of range: underflow")
+        .with_detail(format!(
+            "The result is so small that fewer than {LEAST_SIGNIFICANT_DIGITS} of its digits would be kept."
+        ))
+        .with_hint("Round it, or compute in double precision.")
 }
 
 pub fn overflow() -> Error {
@@ -120,6 +149,11 @@ impl Decimal {
         if to.floating { self.exactly_as(to) } else { self.rounded_to(to) }
     }
 
+    /// Whether rounding it to a scale of our own choosing would leave too little of it.
+    pub fn fades_in(self, to: Numeric) -> bool {
+        self.at_scale(to.scale).is_some_and(|digits| is_faint(digits, to)) && self.exactly_as(to).is_none()
+    }
+
     pub fn trimmed(mut self) -> Self {
         while self.scale > 0 && self.digits % 10 == 0 {
             self = Self::new(self.digits / 10, self.scale - 1);
@@ -160,6 +194,14 @@ impl Decimal {
         }
     }
 
+    /// Whether it is exactly `a` times `b`.
+    pub fn is_product_of(self, a: Self, b: Self) -> bool {
+        let product = i256::from_i128(a.digits).wrapping_mul(i256::from_i128(b.digits));
+        let (scale, own) = (a.scale + b.scale, self.scale);
+        let raised = shifted_wide(1, own.saturating_sub(scale)).and_then(|factor| product.checked_mul(factor));
+        raised.is_some() && raised == shifted_wide(self.digits, scale.saturating_sub(own))
+    }
+
     /// The divisor is not zero.
     #[inline]
     pub fn over(self, divisor: Self, scale: u8) -> Option<i128> {
@@ -183,22 +225,6 @@ impl Decimal {
     /// The quotient with its fraction dropped.
     pub fn whole_quotient(self, divisor: Self) -> Option<i128> {
         shifted_wide(self.digits, divisor.scale)?.checked_div(shifted_wide(divisor.digits, self.scale)?)?.to_i128()
-    }
-
-    /// It is not negative, and `scale` is at least half its own.
-    pub fn square_root(self, scale: u8) -> Option<i128> {
-        if self.digits == 0 {
-            return Some(0);
-        }
-        let square = self.wide_at(2 * scale)?;
-        // A double gives 15 digits, and each of Newton's steps doubles them.
-        let mut root = i256::from_f64((self.to_float().sqrt() * pow10(scale) as f64).max(1.0))?;
-        for _ in 0..3 {
-            root = (root + square / root) >> 1_u8;
-        }
-        let above = root.checked_mul(root)? > square;
-        let floor = if above { root - i256::ONE } else { root };
-        (if square - floor * floor > floor { floor + i256::ONE } else { floor }).to_i128()
     }
 
     fn wide_at(self, scale: u8) -> Option<i256> {
@@ -250,5 +276,9 @@ impl fmt::Display for Decimal {
 /// A float's first `significant` digits, which is all that PostgreSQL trusts, rounded to fit `to`.
 pub fn from_float(value: f64, significant: usize, to: Numeric) -> Result<i128> {
     let text = format!("{value:.*e}", significant - 1);
-    crate::formats::Written::parse(text.as_bytes())?.assigned_to(Numeric { floating: false, ..to })
+    let written = crate::formats::Written::parse(text.as_bytes())?;
+    match written.assigned_to(Numeric { floating: false, ..to })? {
+        digits if is_faint(digits, to) && written.assigned_to(to).is_err() => Err(underflow()),
+        digits => Ok(digits),
+    }
 }

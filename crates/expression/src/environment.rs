@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use chrono::{Offset, TimeZone as _};
-use chrono_tz::{TZ_VARIANTS, Tz};
+use chrono::{Datelike, Offset, TimeZone as _};
+use chrono_tz::{OffsetName, TZ_VARIANTS, Tz, TzOffset};
 use model::{Error, Result, SqlState};
 
 use crate::calendar::{self, DAY_MICROS, SECOND_MICROS};
@@ -34,8 +34,12 @@ pub struct TimeZone(Rules);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rules {
-    Fixed { east_seconds: i32 },
+    Fixed {
+        east_seconds: i32,
+    },
     Named(Tz),
+    /// MSK, which is three hours east but was four from 2011 to 2014. Unlike Moscow itself, it has no summer time.
+    MoscowStandard,
 }
 
 impl Default for Rules {
@@ -48,7 +52,7 @@ impl Default for Rules {
 #[rustfmt::skip]
 const ABBREVIATIONS: &[(&str, i32)] = &[
     ("z", 0), ("utc", 0), ("gmt", 0), ("wet", 0), ("bst", 1), ("cet", 1), ("met", 1), ("cest", 2), ("eet", 2),
-    ("eest", 3), ("msk", 3), ("jst", 9), ("kst", 9), ("aest", 10), ("aedt", 11), ("edt", -4), ("est", -5),
+    ("eest", 3), ("jst", 9), ("kst", 9), ("aest", 10), ("aedt", 11), ("edt", -4), ("est", -5),
     ("cdt", -5), ("cst", -6), ("mdt", -6), ("mst", -7), ("pdt", -7), ("pst", -8), ("hst", -10),
 ];
 
@@ -70,8 +74,16 @@ impl TimeZone {
 
     /// Reads a zone inside a timestamp or after `AT TIME ZONE`.
     pub(crate) fn in_value(name: &str) -> Option<Self> {
+        if name.eq_ignore_ascii_case("msk") {
+            return Some(Self(Rules::MoscowStandard));
+        }
         let known = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name));
         known.map(|(_, hours)| Self::fixed(hours * 3600)).or_else(|| Self::named(name)).or_else(|| Self::posix(name))
+    }
+
+    /// The zone that an abbreviation takes its offsets from, if they have changed.
+    pub(crate) fn place(self) -> Self {
+        if self.0 == Rules::MoscowStandard { Self(Rules::Named(Tz::Europe__Moscow)) } else { self }
     }
 
     pub(crate) fn fixed(east_seconds: i32) -> Self {
@@ -98,7 +110,7 @@ impl TimeZone {
         };
         let mut seconds = 0;
         for (part, unit) in digits.splitn(3, ':').zip([3600, 60, 1]) {
-            seconds += i32::from(part.parse::<u8>().ok()?) * unit;
+            seconds += i32::from(part.parse::<u8>().ok().filter(|&number| number < 60 || unit == 3600)?) * unit;
         }
         (seconds <= MAX_OFFSET_SECONDS).then(|| Self::fixed(sign * seconds))
     }
@@ -108,7 +120,11 @@ impl TimeZone {
     pub(crate) fn east_seconds(self, instant: i64) -> i32 {
         match self.0 {
             Rules::Fixed { east_seconds } => east_seconds,
-            Rules::Named(zone) => zone.offset_from_utc_datetime(&calendar::civil(instant)).fix().local_minus_utc(),
+            Rules::Named(zone) => offset_in(zone, instant).fix().local_minus_utc(),
+            Rules::MoscowStandard => match offset_in(Tz::Europe__Moscow, instant) {
+                offset if offset.abbreviation() == Some("MSK") => offset.fix().local_minus_utc(),
+                _ => 3 * 3600,
+            },
         }
     }
 
@@ -122,15 +138,32 @@ impl TimeZone {
     #[inline]
     pub(crate) fn to_instant(self, local: i64) -> i64 {
         let with_offset_at = |instant| local.saturating_sub(i64::from(self.east_seconds(instant)) * SECOND_MICROS);
+        if self.0 == Rules::MoscowStandard {
+            return with_offset_at(self.place().to_instant(local));
+        }
         let later = with_offset_at(local.saturating_add(DAY_MICROS));
         if self.to_local(later) == local { later } else { with_offset_at(local.saturating_sub(DAY_MICROS)) }
     }
+}
+
+/// The tables of changes end with this year.
+const LAST_TABLED_YEAR: i32 = 2099;
+
+/// A year beyond the tables changes its clocks as the last year does that has the same calendar.
+fn offset_in(zone: Tz, instant: i64) -> TzOffset {
+    let time = calendar::civil(instant);
+    if time.year() <= LAST_TABLED_YEAR {
+        return zone.offset_from_utc_datetime(&time);
+    }
+    let mut same_dates = (0..=LAST_TABLED_YEAR).rev().filter_map(|year| time.with_year(year));
+    zone.offset_from_utc_datetime(&same_dates.find(|earlier| earlier.weekday() == time.weekday()).unwrap_or(time))
 }
 
 impl fmt::Display for TimeZone {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
             Rules::Named(zone) => f.write_str(zone.name()),
+            Rules::MoscowStandard => f.write_str("MSK"),
             Rules::Fixed { east_seconds: 0 } => f.write_str("UTC"),
             Rules::Fixed { east_seconds } => {
                 write!(f, "<{}>{}", calendar::Offset(east_seconds), calendar::Offset(-east_seconds))

@@ -18,7 +18,9 @@ mod environment;
 mod facts;
 mod fold;
 mod formats;
+mod fraction;
 mod limit;
+mod moments;
 pub mod oids;
 mod run;
 #[cfg(test)]
@@ -32,6 +34,7 @@ pub use facts::{can_fail, can_swell, is_strict, is_volatile};
 pub use fold::fold;
 pub use formats::{ColumnBuilder, ColumnWriter, admit, parse_binary, parse_text};
 pub use limit::{is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes, values_bytes, within_limit};
+pub use moments::{Moments, PowerSums};
 pub use run::{Compiled, canonical, evaluate_constant, take};
 pub use typing::{
     ANY_NUMERIC, Coercion, Spread, average, call, case, cast, coalesce, common_type, in_list, number_literal, spread,

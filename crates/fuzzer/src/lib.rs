@@ -4,7 +4,7 @@
 //!
 //! A seed decides a `world` of tables and the queries that `generate` writes for it. Every query has exactly one right
 //! answer, so `answer` compares without any tolerance. `run` asks each query under several plans, and `shrink` turns
-//! a failure into a small sqllogictest file.
+//! a failure into a small sqllogictest file. Beside those queries, `probe` tries single functions on awkward values.
 //!
 //! `hostile` is a second fuzzer, which checks what statements cost a node and not what they answer.
 
@@ -13,6 +13,7 @@ mod dice;
 mod generate;
 pub mod hostile;
 mod postgres;
+mod probe;
 mod run;
 mod shrink;
 mod tally;

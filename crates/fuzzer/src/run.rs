@@ -11,6 +11,7 @@ use crate::{
     answer::{self, Expected, Node, Refusal, Verdict, connect},
     dice::Dice,
     generate::{self, Query},
+    probe::Probe,
     shrink,
     tally::{Tally, count},
     world::World,
@@ -18,6 +19,9 @@ use crate::{
 
 /// Enough that loading the tables is a small part of the work.
 pub const QUERIES_PER_SEED: u64 = 400;
+
+/// A probe reads no table and runs once, so these cost little beside the queries.
+const PROBES_PER_SEED: u64 = 2000;
 
 /// One query in so many is also explained, to count what the plans contain.
 const EXPLAIN_EVERY: u64 = 8;
@@ -75,6 +79,7 @@ impl Campaign {
     }
 
     async fn run_seed(&self, seed: u64, tally: &Mutex<Tally>) -> Result<()> {
+        self.probe(seed, tally).await?;
         let (world, clients) = (World::new(seed), self.connect().await?);
         clients.load(&world, &(0..self.clusters.len()).collect_vec()).await?;
         for number in (0..QUERIES_PER_SEED).take_while(|_| !self.is_over(tally)) {
@@ -115,6 +120,34 @@ impl Campaign {
             println!("  shrunk to {}: {}", file.display(), case.query.sql);
         }
         clients.unload(&world, &(0..self.clusters.len()).collect_vec()).await
+    }
+
+    /// On connections of its own, since each probe sets the time zone.
+    async fn probe(&self, seed: u64, tally: &Mutex<Tally>) -> Result<()> {
+        let (postgres, node) = (connect(&self.postgres).await?, Node::connect(&self.clusters[0][0], "").await?);
+        postgres.batch_execute(ORACLE_SETTINGS).await?;
+        for number in (QUERIES_PER_SEED..QUERIES_PER_SEED + PROBES_PER_SEED).take_while(|_| !self.is_over(tally)) {
+            let (probe, client) = (Probe::new(&Dice::new(seed, number, HashSet::new())), node.client().await);
+            let (expected, actual) = tokio::join!(probe.ask(&postgres), probe.ask(&client));
+            match &expected {
+                Err(error) if ["lost", "hung"].contains(&error.state.as_str()) => return Err(failed(error.clone())),
+                Err(error) if error.state == "57014" => continue,
+                _ => update(tally, |it| it.probes += 1),
+            }
+            match probe.judge(&expected, &actual) {
+                Verdict::Same | Verdict::Excused(_) => {}
+                Verdict::Refused(state) => update(tally, |it| count(&mut it.unanswered_probes, state)),
+                Verdict::Failed(sort, details) => {
+                    update(tally, |it| it.failures += 1);
+                    let title = format!("Seed {seed}, probe {number}: {sort}: {details}");
+                    println!("FAILED. {title}\n  {}; {}", probe.setting, probe.sql);
+                    fs::create_dir_all(&self.out)?;
+                    let file = self.out.join(format!("fuzz-{seed}-{number}.slt"));
+                    fs::write(file, format!("# {title}\n\n{}", probe.to_slt(&expected)))?;
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn connect(&self) -> Result<Clients> {

@@ -11,6 +11,9 @@ pub struct Tally {
     pub runs: u64,
     pub with_rows: u64,
     pub failures: u64,
+    pub probes: u64,
+    /// The probes that only PostgreSQL answered, by Shardline's SQLSTATE.
+    pub unanswered_probes: BTreeMap<String, u64>,
     pub refused: BTreeMap<String, u64>,
     pub excused: BTreeMap<String, u64>,
     /// Why PostgreSQL gave no answer.
@@ -63,6 +66,10 @@ impl Tally {
     pub fn refused_share(&self) -> f64 {
         self.refused.values().sum::<u64>() as f64 / self.queries.max(1) as f64
     }
+
+    pub fn unanswered_probe_share(&self) -> f64 {
+        self.unanswered_probes.values().sum::<u64>() as f64 / self.probes.max(1) as f64
+    }
 }
 
 pub fn count(counts: &mut BTreeMap<String, u64>, what: impl Into<String>) {
@@ -77,13 +84,17 @@ impl fmt::Display for Tally {
             ("Skipped, because PostgreSQL said", &self.skipped),
             ("Excused", &self.excused),
             ("Refused", &self.refused),
+            ("Probes that only PostgreSQL answered, by SQLSTATE", &self.unanswered_probes),
         ];
         for (title, counts) in lists.into_iter().filter(|(_, counts)| !counts.is_empty()) {
             writeln!(f, "{title}:")?;
             counts.iter().try_for_each(|(what, count)| writeln!(f, "{count:>8}  {what}"))?;
         }
-        let Self { queries, with_rows, runs, failures, .. } = self;
+        let Self { queries, with_rows, runs, probes, failures, .. } = self;
         let refused = 100.0 * self.refused_share();
-        write!(f, "{queries} queries ({with_rows} with rows) in {runs} runs: {failures} failed, {refused:.2}% refused")
+        write!(
+            f,
+            "{queries} queries ({with_rows} with rows) in {runs} runs, and {probes} probes: {failures} failed, {refused:.2}% refused"
+        )
     }
 }

@@ -202,9 +202,11 @@ pub enum Aggregate {
     Sum,
     Min,
     Max,
-    /// Of doubles: their count, mean and sum of squared deviations, as three little-endian doubles in a bytea.
+    /// Of doubles: their count, mean and sum of squared deviations, in a bytea.
     Moments,
     MergeMoments,
+    /// Of integers or numerics: their count, sum and sum of squares, in a bytea. Given those, it adds them up.
+    PowerSums,
     /// Of a text and the separator that goes before it.
     StringAgg,
 }
@@ -215,7 +217,7 @@ impl Aggregate {
         match self {
             Self::Count | Self::SumCounts => Some(Self::SumCounts),
             Self::Moments | Self::MergeMoments => Some(Self::MergeMoments),
-            Self::Sum | Self::Min | Self::Max => Some(self),
+            Self::Sum | Self::PowerSums | Self::Min | Self::Max => Some(self),
             Self::StringAgg => None,
         }
     }

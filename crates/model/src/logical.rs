@@ -110,6 +110,8 @@ pub struct Series {
 pub struct Window {
     pub partition: Vec<Column>,
     pub order: Vec<SortKey>,
+    /// Rows are peers if they agree in this many of the keys of `order`. The others say which of two peers comes first.
+    pub peer_keys: usize,
     pub calls: Vec<WindowCall>,
 }
 

@@ -3,6 +3,7 @@
 use std::{cmp::Ordering, sync::Arc};
 
 use arrow::{array::*, datatypes::*};
+use expression::{Moments, PowerSums};
 use model::{Aggregate, Error, Float, Result, SqlState, Type, Value, hash::interval_nanos};
 
 use crate::cells::{CellStore, Cells, each_integer, is_integer, nulls_of};
@@ -71,6 +72,7 @@ pub fn choose<W: WithFold>(function: Aggregate, ty: Type, maker: W) -> W::Made {
         (Aggregate::Min, _) => extreme::<W, false>(ty, maker),
         (Aggregate::Max, _) => extreme::<W, true>(ty, maker),
         (Aggregate::Moments | Aggregate::MergeMoments, _) => maker.with::<Moments>(),
+        (Aggregate::PowerSums, _) => maker.with::<PowerSums>(),
         (Aggregate::StringAgg, _) => maker.with::<Concatenation>(),
     }
 }
@@ -215,45 +217,43 @@ impl Fold for IntervalSum {
     }
 }
 
-/// Merged by the formula of Chan, Golub and LeVeque, which loses no digits to a large mean.
-#[derive(Clone, Copy, Default)]
-struct Moments {
-    count: f64,
-    mean: f64,
-    squared_deviations: f64,
-}
-
 impl Fold for Moments {
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
-        let Some(states) = arg.as_binary_opt::<i32>() else {
-            return Float::each(arg, beside, |b, Float(mean)| {
-                visit(b, Self { count: 1.0, mean, squared_deviations: if mean.is_finite() { 0.0 } else { f64::NAN } });
-            });
-        };
-        for (b, state) in beside.zip(states) {
-            let parts = state.unwrap_or_default().as_chunks::<8>().0;
-            let part = |at: usize| parts.get(at).map_or(0.0, |&bytes| f64::from_le_bytes(bytes));
-            visit(b, Self { count: part(0), mean: part(1), squared_deviations: part(2) });
+        match arg.as_binary_opt::<i32>() {
+            Some(states) => beside.zip(states).for_each(|(b, it)| visit(b, Self::from_bytes(it.unwrap_or_default()))),
+            None => Float::each(arg, beside, |b, Float(value)| visit(b, Self::of(value))),
         }
     }
 
     fn merge(&mut self, later: &Self) {
-        if self.count == 0.0 {
-            *self = *later;
-        } else if later.count > 0.0 {
-            let (distance, later_part) = (later.mean - self.mean, later.count / (self.count + later.count));
-            self.squared_deviations += later.squared_deviations + distance * distance * self.count * later_part;
-            self.mean += distance * later_part;
-            self.count += later.count;
-        }
+        self.add(later);
     }
 
     fn finish(folds: &[Self], _: Type) -> Result<ArrayRef> {
-        if folds.iter().any(|fold| fold.squared_deviations.is_infinite()) {
-            return Err(out_of_range("value out of range: overflow"));
+        match folds.iter().any(Self::has_overflowed) {
+            true => Err(out_of_range("value out of range: overflow")),
+            false => Ok(Arc::new(folds.iter().map(|fold| fold.to_bytes()).collect::<BinaryArray>())),
         }
-        let bytes = |fold: &Self| [fold.count, fold.mean, fold.squared_deviations].map(f64::to_le_bytes).concat();
-        Ok(Arc::new(folds.iter().map(|fold| (fold.count > 0.0).then(|| bytes(fold))).collect::<BinaryArray>()))
+    }
+}
+
+impl Fold for PowerSums {
+    fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
+        match (arg.as_binary_opt::<i32>(), arg.data_type()) {
+            (Some(states), _) => {
+                beside.zip(states).for_each(|(b, it)| visit(b, Self::from_bytes(it.unwrap_or_default())))
+            }
+            (_, DataType::Decimal128(..)) => i128::each(arg, beside, |b, digits| visit(b, Self::of(digits))),
+            _ => each_integer(arg, beside, |b, value| visit(b, Self::of(value.into()))),
+        }
+    }
+
+    fn merge(&mut self, later: &Self) {
+        self.add(later);
+    }
+
+    fn finish(folds: &[Self], _: Type) -> Result<ArrayRef> {
+        Ok(Arc::new(folds.iter().map(|fold| fold.to_bytes()).collect::<BinaryArray>()))
     }
 }
 

@@ -17,6 +17,9 @@ use crate::{
 /// Refusing is honest, but a fuzzer that is mostly refused proves little.
 const MAX_REFUSED_SHARE: f64 = 0.02;
 
+/// Probes go beyond Shardline's ranges and its list of functions on purpose.
+const MAX_UNANSWERED_PROBE_SHARE: f64 = 0.1;
+
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Arguments {
@@ -121,5 +124,6 @@ async fn fuzz(campaign: Campaign) -> Result<()> {
     println!("{tally}, in {:.0} s", start.elapsed().as_secs_f64());
     ensure!(tally.failures == 0, "not every answer was right: see {}", campaign.out.display());
     ensure!(tally.refused_share() < MAX_REFUSED_SHARE, "too many queries were refused");
+    ensure!(tally.unanswered_probe_share() < MAX_UNANSWERED_PROBE_SHARE, "too many probes got an error");
     Ok(())
 }

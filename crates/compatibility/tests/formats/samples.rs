@@ -120,22 +120,29 @@ pub fn exchanges() -> String {
     by_type("exchanged rows", |_, batch| exchange::encode(batch).into())
 }
 
-/// Of the partial aggregates, only the moments of a variance are not ordinary values.
+/// Of the partial aggregates, only those of a variance are not ordinary values.
+pub fn partial_aggregates() -> String {
+    let floats = [1.0, 2.0, 6.0].map(|number| Value::Float(Float(number)));
+    let numerics = [1, -2 << 100, 6].map(Value::Numeric);
+    partial_aggregate(Aggregate::Moments, Type::Double, &floats)
+        + &partial_aggregate(Aggregate::PowerSums, Type::numeric(38, 2), &numerics)
+}
+
 #[tokio::main(flavor = "current_thread")]
-pub async fn partial_aggregates() -> String {
-    let [value, moments] = [(1, Type::Double), (2, Type::Bytea)].map(|(id, ty)| Column { id: ColumnId(id), ty });
-    let call = AggregateCall { function: Aggregate::Moments, args: vec![value], order: Vec::new(), output: moments };
+async fn partial_aggregate(function: Aggregate, ty: Type, values: &[Value]) -> String {
+    let [value, moments] = [(1, ty), (2, Type::Bytea)].map(|(id, ty)| Column { id: ColumnId(id), ty });
+    let call = AggregateCall { function, args: vec![value], order: Vec::new(), output: moments };
     let input = Plan { operator: Operator::Input, inputs: Vec::new(), columns: vec![value] };
     let operator = Operator::Aggregate(Aggregation { keys: Vec::new(), calls: vec![call], partial: true });
     let plan = Plan { operator, inputs: vec![input], columns: vec![moments] };
 
     let dir = tempfile::tempdir().unwrap();
     let account = memory::Governor::new(64 << 20, dir.path().join("spill")).unwrap().account();
-    let values = Value::to_array(Type::Double, &[1.0, 2.0, 6.0].map(|number| Value::Float(Float(number))));
-    let rows = stream::iter([Ok(RecordBatch::try_new(schema_of([Type::Double]), vec![values]).unwrap())]).boxed();
+    let values = Value::to_array(ty, values);
+    let rows = stream::iter([Ok(RecordBatch::try_new(schema_of([ty]), vec![values]).unwrap())]).boxed();
     let mut lanes = operators::run(&plan, vec![vec![rows]], &operators::Context { account, lanes: 1 }).unwrap();
     let batch = lanes[0].try_next().await.unwrap().unwrap();
-    format!("moments of 1, 2 and 6: {:?}\n", Value::from_array(batch.column(0), 0))
+    format!("{function:?} of three values: {:?}\n", Value::from_array(batch.column(0), 0))
 }
 
 pub fn frames() -> String {

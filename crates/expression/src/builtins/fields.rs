@@ -34,7 +34,7 @@ pub const ALL: &[Builtin] = &[
         .failing(can_fail),
     fallible!("date_trunc", (unit: UnitName, time: Instant, zone: Zone) -> Instant, truncated_instant(unit, time, zone)?)
         .failing(can_fail),
-    fallible!("date_trunc", (unit: UnitName, time: Instant, zone: ZoneName) -> Instant, truncated_instant(unit, time, named(zone)?)?),
+    fallible!("date_trunc", (unit: UnitName, time: Instant, zone: ZoneName) -> Instant, truncated_instant(unit, time, named(zone)?.place())?),
     fallible!("date_trunc", (unit: UnitName, span: Interval) -> Interval, with(length(unit), Type::Interval, |unit| truncated_interval(unit, span))?),
     fallible!("date_bin", (stride: Interval, time: Timestamp, origin: Timestamp) -> Timestamp, binned(stride, time, origin)?),
     fallible!("date_bin", (stride: Interval, time: Instant, origin: Instant) -> Instant, binned(stride, time, origin)?),

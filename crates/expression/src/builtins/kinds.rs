@@ -10,6 +10,7 @@ use crate::{
     ANY_NUMERIC, TimeZone,
     calendar::{self, Unit},
     decimal::{self, Decimal},
+    fraction::Fraction,
     run::Call,
 };
 
@@ -176,6 +177,13 @@ pushes! {
     Numeric: Decimal => |out, value| {
         let digits = decimal::shape(out.ty).and_then(|shape| value.rounded_to(shape));
         out.builder.append_value(digits.ok_or_else(decimal::overflow)?)
+    };
+    Numeric: Fraction => |out, value| {
+        out.builder.append_value(value.rounded_to(decimal::shape(out.ty).ok_or_else(decimal::overflow)?)?)
+    };
+    Numeric: Option<Fraction> => |out, value| match value {
+        Some(value) => out.push(value)?,
+        None => out.push_null(),
     };
     Text: &str, String => |out, value| {
         within_limit(out.builder.values_slice().len() + value.len())?;

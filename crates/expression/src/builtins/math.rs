@@ -7,6 +7,7 @@ use model::{Error, Expr, Result, SqlState, Type, Value};
 use super::{Builtin, fallible, kinds::*, total};
 use crate::{
     decimal::{self, Decimal, MAX_DIGITS},
+    fraction::Fraction,
     run::Fault,
     typing::numeric::{sized, whole},
 };
@@ -53,7 +54,7 @@ pub const ALL: &[Builtin] = &[
     fallible!("log log10", (x: Double) -> Double, positive(x)?.log10()),
     total!("pi", () -> Double, PI),
     fallible!("degrees", (x: Double) -> Double, in_range(x / (PI / 180.0), x.is_normal())?),
-    total!("radians", (x: Double) -> Double, x * (PI / 180.0)),
+    fallible!("radians", (x: Double) -> Double, in_range(x * (PI / 180.0), x.is_finite() && x != 0.0)?),
     fallible!("sin", (x: Double) -> Double, defined(x, f64::sin)?),
     fallible!("cos", (x: Double) -> Double, defined(x, f64::cos)?),
     fallible!("tan", (x: Double) -> Double, defined(x, f64::tan)?),
@@ -82,9 +83,9 @@ pub const ALL: &[Builtin] = &[
         .returning(|_| Type::numeric(MAX_DIGITS, 0)),
     fallible!("sqrt", (x: Numeric) -> Numeric, square_root(x)?).returning(root_type),
     fallible!("^ power pow", (x: Numeric, y: Numeric) -> Numeric, decimal_power(x, y)?),
-    fallible!("exp", (x: Numeric) -> Numeric, inexact(x.to_float().exp())?),
-    fallible!("ln", (x: Numeric) -> Numeric, inexact(positive(x.to_float())?.ln())?),
-    fallible!("log log10", (x: Numeric) -> Numeric, inexact(positive(x.to_float())?.log10())?),
+    fallible!("exp", (x: Numeric) -> Numeric, Fraction::exp(x)),
+    fallible!("ln", (x: Numeric) -> Numeric, Fraction::ln(positive_decimal(x)?)),
+    fallible!("log log10", (x: Numeric) -> Numeric, Fraction::log10(positive_decimal(x)?)),
     fallible!("log", (base: Numeric, x: Numeric) -> Numeric, logarithm(base, x)?),
     fallible!("width_bucket", (x: Numeric, low: Numeric, high: Numeric, count: Int) -> Int, bucket(x, low, high, count)?),
 ];
@@ -169,40 +170,37 @@ fn root_type(args: &[Expr]) -> Type {
     Type::Numeric(sized(whole(shape(&args[0])) / 2 + 1, root_scale(shape(&args[0]).scale), true))
 }
 
-fn square_root(x: Decimal) -> Result<Decimal> {
-    let scale = root_scale(x.scale);
-    if x.digits < 0 { Err(negative_root()) } else { Ok(Decimal::new(exact(x.square_root(scale))?, scale)) }
+fn square_root(x: Decimal) -> Result<Fraction> {
+    if x.digits < 0 { Err(negative_root()) } else { Ok(Fraction::from(x).sqrt()) }
 }
 
-/// A result that was computed in doubles, with the digits that can be trusted.
-fn inexact(value: f64) -> Result<Decimal> {
-    let value = exact(value.is_finite().then_some(value))?;
-    Ok(Decimal::new(decimal::from_float(value, f64::DIGITS as usize, INEXACT)?, INEXACT.scale))
+fn positive_decimal(x: Decimal) -> Result<Decimal> {
+    positive(x.digits as f64).map(|_| x)
 }
 
 /// A whole exponent gives the exact power where that fits in 38 digits.
-fn decimal_power(x: Decimal, y: Decimal) -> Result<Decimal> {
+fn decimal_power(x: Decimal, y: Decimal) -> Result<Fraction> {
     let (x, y) = (x.trimmed(), y.trimmed());
+    // Only its errors count, which depend on the signs and on whether the exponent is whole.
+    real_power(x.digits.signum() as f64, y.digits.signum() as f64 * if y.scale == 0 { 1.0 } else { 0.5 })?;
+    if x.digits == 0 {
+        return Ok(Decimal::new(y.digits == 0, 0).into());
+    }
     let whole_power = || {
-        let times = u32::try_from(y.digits.unsigned_abs()).ok().filter(|_| y.scale == 0 && x.digits != 0)?;
+        let times = u32::try_from(y.digits.unsigned_abs()).ok().filter(|_| y.scale == 0)?;
         let scale = u8::try_from(times.checked_mul(x.scale.into())?).ok().filter(|&scale| scale <= MAX_DIGITS)?;
-        let power = Decimal::new(x.digits.checked_pow(times)?, scale);
-        if y.digits >= 0 {
-            Some(power)
-        } else {
-            Some(Decimal::new(Decimal::new(1, 0).over(power, INEXACT.scale)?, INEXACT.scale))
-        }
+        let power = Fraction::from(Decimal::new(x.digits.checked_pow(times)?, scale));
+        Some(if y.digits >= 0 { power } else { power.reciprocal() })
     };
-    // A long exponent loses its last digit as a double, and with it the sign of the power.
-    let sign = if x.digits < 0 && y.digits % 2 != 0 { -1.0 } else { 1.0 };
-    whole_power().map_or_else(|| inexact(real_power(x.to_float(), y.to_float())?.copysign(sign)), Ok)
+    Ok(whole_power().unwrap_or_else(|| {
+        let size = Fraction::power(Decimal::new(x.digits.abs(), x.scale), y);
+        if x.digits < 0 && y.digits % 2 != 0 { size.negated() } else { size }
+    }))
 }
 
-fn logarithm(base: Decimal, x: Decimal) -> Result<Decimal> {
-    match (positive(base.to_float())?.ln(), positive(x.to_float())?.ln()) {
-        (0.0, _) => Err(Fault::DivisionByZero.error(Type::Double)),
-        (below, above) => inexact(above / below),
-    }
+fn logarithm(base: Decimal, x: Decimal) -> Result<Fraction> {
+    Fraction::log(positive_decimal(base)?, positive_decimal(x)?)
+        .ok_or_else(|| Fault::DivisionByZero.error(Type::Double))
 }
 
 fn bucket_error(message: &str) -> Error {
@@ -220,7 +218,11 @@ fn bucket_number(inside: Option<i128>, count: i32) -> Result<i32> {
 
 fn float_bucket(x: f64, low: f64, high: f64, count: i32) -> Result<i32> {
     let valid = !x.is_nan() && low.is_finite() && high.is_finite() && low != high;
-    bucket_number(valid.then(|| (f64::from(count) * (x - low) / (high - low)).floor() as i128), count)
+    let (scaled, width) = (f64::from(count) * (x - low), high - low);
+    if valid && (low.min(high)..low.max(high)).contains(&x) && !(scaled.is_finite() && width.is_finite()) {
+        return Err(Fault::Overflow.error(Type::Double));
+    }
+    bucket_number(valid.then(|| (scaled / width).floor() as i128), count)
 }
 
 fn bucket(x: Decimal, low: Decimal, high: Decimal, count: i32) -> Result<i32> {

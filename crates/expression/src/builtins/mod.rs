@@ -10,6 +10,7 @@ mod math;
 mod pattern;
 mod picture;
 mod polymorphic;
+mod read_time;
 mod text;
 mod time;
 
@@ -25,6 +26,8 @@ use crate::run::Call;
 pub const CAST_IN_ZONE: &str = "cast_in_zone";
 pub const SATURATE: &str = "saturate";
 pub const VARIANCE: &str = "variance_from_moments";
+pub const EXACT_VARIANCE: &str = "variance_from_power_sums";
+pub const EXACT_DEVIATION: &str = "stddev_from_power_sums";
 
 /// The last list holds the functions that take any type, and that `special` finds.
 const LISTS: [&[Builtin]; 8] =

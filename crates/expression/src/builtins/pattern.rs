@@ -27,7 +27,7 @@ pub const ALL: &[Builtin] = &[
     fallible!("~ regexp_like", (text: Text, pattern: Text) -> Bool, regex(pattern, "")?.is_match(text)).failing(regex_can_fail),
     fallible!("~*", (text: Text, pattern: Text) -> Bool, regex(pattern, "i")?.is_match(text)).failing(regex_can_fail),
     fallible!("regexp_like", (text: Text, pattern: Text, flags: Text) -> Bool, regex(pattern, flags)?.is_match(text)),
-    fallible!("regexp_count", (text: Text, pattern: Text) -> Int, regex(pattern, "")?.find_iter(text).count() as i32),
+    fallible!("regexp_count", (text: Text, pattern: Text) -> Int, count(text, &*regex(pattern, "")?)),
     fallible!("regexp_substr", (text: Text, pattern: Text) -> Text, regex(pattern, "")?.find(text).map(|found| found.as_str())),
     fallible!("regexp_substr", (text: Text, pattern: Text, from: Int, nth: Int) -> Text, nth_match(text, pattern, from, nth)?),
     fallible!("substring", (text: Text, pattern: Text) -> Text, first_group(text, pattern)?),
@@ -181,7 +181,26 @@ fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String> {
     let mut brackets: Option<usize> = None;
     while let Some(c) = rest.chars().next() {
         rest = &rest[c.len_utf8()..];
+        if brackets.is_none() {
+            check_quantifier(c, rest)?;
+        }
         match (c, brackets) {
+            // Unlike the library, PostgreSQL takes every digit that follows.
+            ('\\', _) if let Some(after) = rest.strip_prefix('x') => {
+                rest = after.trim_start_matches(|next: char| next.is_ascii_hexdigit());
+                out.extend(["\\x{", &after[..after.len() - rest.len()], "}"]);
+            }
+            ('[', None) if rest.starts_with("[:<:]]") || rest.starts_with("[:>:]]") => {
+                out.push_str(&translate_escape(if rest.starts_with("[:<") { 'm' } else { 'M' })?);
+                rest = &rest["[:<:]]".len()..];
+            }
+            ('[', Some(_)) if rest.starts_with(['.', '=']) => {
+                return Err(Error::unsupported("a collating element in a regular expression"));
+            }
+            // The library would subtract one set from another.
+            ('-', Some(_)) if rest.starts_with('-') => {
+                return Err(Error::unsupported("a range from or to a hyphen in a regular expression"));
+            }
             ('\\', _) => {
                 let escaped = rest.chars().next().ok_or_else(|| invalid_regex("invalid escape \\ sequence"))?;
                 rest = &rest[escaped.len_utf8()..];
@@ -214,6 +233,27 @@ fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String> {
     Ok(out)
 }
 
+/// Refuses what the library allows and PostgreSQL does not: a quantifier on a quantifier, and a count above 255.
+fn check_quantifier(c: char, after: &str) -> Result<()> {
+    let is_bound = |text: &str| text.starts_with(|first: char| first.is_ascii_digit());
+    let after = match c {
+        '*' | '+' | '?' => after,
+        '{' if is_bound(after) => {
+            let rest = after.trim_start_matches(|next: char| next.is_ascii_digit() || next == ',');
+            if after[..after.len() - rest.len()].split_terminator(',').any(|count| count.parse::<u8>().is_err()) {
+                return Err(invalid_regex("invalid repetition count(s)"));
+            }
+            rest.strip_prefix('}').ok_or_else(|| invalid_regex("braces {} not balanced"))?
+        }
+        _ => return Ok(()),
+    };
+    let after = after.strip_prefix('?').unwrap_or(after);
+    if after.starts_with(['*', '+', '?']) || after.strip_prefix('{').is_some_and(is_bound) {
+        return Err(invalid_regex("quantifier operand invalid"));
+    }
+    Ok(())
+}
+
 fn translate_escape(c: char) -> Result<String> {
     Ok(match c {
         'd' => "[0-9]".into(),
@@ -229,7 +269,7 @@ fn translate_escape(c: char) -> Result<String> {
         'b' => "\\x08".into(),
         'B' => "\\\\".into(),
         'Z' => "\\z".into(),
-        'A' | 'a' | 'f' | 'n' | 'r' | 't' | 'v' | 'u' | 'U' | 'x' => format!("\\{c}"),
+        'A' | 'a' | 'f' | 'n' | 'r' | 't' | 'v' | 'u' | 'U' => format!("\\{c}"),
         '0'..='9' | 'c' | 'e' => return Err(Error::unsupported(format!("\\{c} in a regular expression"))),
         _ if c.is_ascii_alphabetic() => return Err(invalid_regex("invalid escape \\ sequence")),
         _ => regex::escape(&c.to_string()),
@@ -242,12 +282,20 @@ fn first_group<'a>(text: &'a str, pattern: &str) -> Result<Option<&'a str>> {
     Ok(groups.and_then(|groups| groups.get(usize::from(groups.len() > 1))).map(|found| found.as_str()))
 }
 
+fn count(text: &str, regex: &Regex) -> i32 {
+    let next = |at: usize| text.get(at..).and_then(|_| regex.find_at(text, at));
+    std::iter::successors(next(0), |&found| next(after(text, found))).count() as i32
+}
+
 fn nth_match<'a>(text: &'a str, pattern: &str, from: i32, nth: i32) -> Result<Option<&'a str>> {
     if from < 1 || nth < 1 {
         return Err(invalid("the start and the number of a match must be positive"));
     }
     let regex = regex(pattern, "")?;
     let mut at = split(text, i64::from(from) - 1).0.len();
+    if at == text.len() && text.chars().count() + 1 < from as usize {
+        return Ok(None);
+    }
     for remaining in (0..nth).rev() {
         let Some(found) = text.get(at..).and_then(|_| regex.find_at(text, at)) else { break };
         if remaining == 0 {

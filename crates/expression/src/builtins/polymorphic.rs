@@ -13,14 +13,15 @@ use model::{
 };
 
 use super::{
-    Builtin, CAST_IN_ZONE, SATURATE,
-    kinds::{Bool, Bytea, Double, Input, Output, Push, Text, Zone, invalid, within_limit},
+    Builtin, CAST_IN_ZONE, SATURATE, fallible,
+    kinds::{Bool, Bytea, Double, Input, Int, Numeric, Output, Push, Text, Zone, invalid, within_limit},
     text::quote_literal,
     total,
 };
 use crate::{
-    ColumnWriter, TimeZone, calendar,
+    ColumnWriter, Moments, PowerSums, TimeZone, calendar,
     decimal::{self, Decimal, MAX_DIGITS},
+    fraction::Fraction,
     run::{self, Call},
     typing::is_text,
 };
@@ -37,7 +38,11 @@ pub const ALL: &[Builtin] = &[
     Builtin::new("format", &[], |call| printing(call, format)).seeing_nulls().failing(|_| true),
     Builtin::new(CAST_IN_ZONE, &[], cast_in_zone).failing(|args| is_text(args[0].ty())),
     Builtin::new(SATURATE, &[], saturate),
-    total!("variance_from_moments", (moments: Bytea, of_sample: Bool) -> Double, variance(moments, of_sample)),
+    total!("variance_from_moments", (moments: Bytea, of_sample: Bool) -> Double, Moments::from_bytes(moments).variance(of_sample)),
+    fallible!("variance_from_power_sums", (sums: Bytea, of_sample: Bool, scale: Int) -> Numeric,
+        exact_variance(sums, of_sample, scale)),
+    fallible!("stddev_from_power_sums", (sums: Bytea, of_sample: Bool, scale: Int) -> Numeric,
+        exact_variance(sums, of_sample, scale).map(Fraction::sqrt)),
     Builtin::new("key_bucket", &[], buckets).seeing_nulls(),
 ];
 
@@ -144,8 +149,6 @@ fn saturate(call: &Call) -> Result<ArrayRef> {
     Ok(Arc::new(raised.with_data_type(call.ty.arrow())))
 }
 
-fn variance(moments: &[u8], of_sample: bool) -> Option<f64> {
-    let &[count, _mean, squares] = moments.as_chunks().0 else { return None };
-    let degrees = f64::from_le_bytes(count) - f64::from(of_sample);
-    (degrees > 0.0).then(|| f64::from_le_bytes(squares) / degrees)
+fn exact_variance(sums: &[u8], of_sample: bool, scale: i32) -> Option<Fraction> {
+    PowerSums::from_bytes(sums).variance(of_sample, scale as u8)
 }

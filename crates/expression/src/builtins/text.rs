@@ -86,6 +86,8 @@ fn overlay(text: &str, new: &str, from: i32, count: i32) -> Result<String> {
     let start = i64::from(from) - 1;
     if from < 1 {
         Err(negative_length())
+    } else if from.checked_add(count).is_none() {
+        Err(crate::run::Fault::Overflow.error(Type::Integer))
     } else {
         Ok([split(text, start).0, new, split(text, start + i64::from(count)).1].concat())
     }

@@ -108,9 +108,15 @@ fn free_form(text: &str) -> Result<Moment, Flaw> {
             }
             micros = Some(time % (12 * HOUR_MICROS) + if word == "pm" { 12 * HOUR_MICROS } else { 0 });
         } else if date_parts().all(|part| is_number(part) || month_named(part).is_some()) {
-            for part in date_parts() {
+            let whole_date = ['-', '/', '.'].iter().any(|&mark| word.matches(mark).count() == 2);
+            if date_parts().count() > 1 && !whole_date {
+                return Err(Flaw::Syntax);
+            }
+            for (at, part) in date_parts().enumerate() {
+                // Of two numbers before a month's name, the first must be the year.
+                let is_late = at > 1 || matches!(numbers[..], [first, _] if str::len(first) <= 2);
                 match month_named(part) {
-                    Some(named) if month.replace(named).is_some() => return Err(Flaw::Syntax),
+                    Some(named) if is_late || month.replace(named).is_some() => return Err(Flaw::Syntax),
                     Some(_) => {}
                     None => numbers.push(part),
                 }
@@ -141,10 +147,12 @@ fn date_from(numbers: &[&str], month: Option<u32>, before_christ: bool) -> Resul
             let (year, rest) = all.split_at(all.len() - 4);
             (year, read(&rest[..2])?, &rest[2..])
         }
-        (&[year, month, day], None) if year.len() > 2 => (year, read(month)?, day),
-        (&[month, day, year], None) => (year, read(month)?, day),
-        (&[year, day], Some(month)) if year.len() > 2 => (year, month, day),
-        (&[day, year], Some(month)) => (year, month, day),
+        (&[year, month, day], None) if year.len() > 2 && month.len() <= 2 && day.len() <= 2 => {
+            (year, read(month)?, day)
+        }
+        (&[month, day, year], None) if month.len() <= 2 => (year, read(month)?, day),
+        (&[year, day], Some(month)) if year.len() > 2 && day.len() <= 2 => (year, month, day),
+        (&[day, year], Some(month)) if day.len() <= 2 => (year, month, day),
         _ => return Err(Flaw::Syntax),
     };
     let year = match i32::try_from(read(year)?).map_err(|_| Flaw::Range)? {

@@ -5,7 +5,7 @@ use model::{Error, Function, Numeric, Result, Type};
 
 use super::kernel::{Call, Fault, map, zip};
 use crate::{
-    decimal::{self, Decimal, NARROW_DIGITS, pow10},
+    decimal::{self, Decimal, NARROW_DIGITS, is_residue, pow10},
     typing::numeric::always_fits,
 };
 
@@ -101,17 +101,32 @@ fn checked_decimals(function: Function, call: &Call, left: Numeric, right: Numer
     let (l, r) = (|a: i128| Decimal::new(a, left.scale), |b: i128| Decimal::new(b, right.scale));
     let fit =
         move |digits: Option<i128>| digits.filter(|&digits| decimal::fits(digits, to.precision)).ok_or(Fault::Overflow);
+    // A result with few digits is rare, so only then is it asked whether rounding took any.
+    let unless_faded =
+        |digits: i128, was_rounded: &dyn Fn() -> bool| match decimal::is_faint(digits, to) && was_rounded() {
+            true => Err(Fault::Underflow),
+            false => Ok(digits),
+        };
+    let sum = |a: i128, b: i128| {
+        let fades = |digits, of: Numeric| !is_residue(digits, of) && Decimal::new(digits, of.scale).fades_in(to);
+        unless_faded(fit(l(a).plus(r(b), to.scale))?, &|| fades(a, left) || fades(b, right))
+    };
     match function {
-        Function::Add => zip::<Decimal128Type>(call, |a, b| fit(l(a).plus(r(b), to.scale))),
-        Function::Subtract => zip::<Decimal128Type>(call, |a, b| fit(l(a).plus(r(b.wrapping_neg()), to.scale))),
+        Function::Add => zip::<Decimal128Type>(call, sum),
+        Function::Subtract => zip::<Decimal128Type>(call, |a, b| sum(a, b.wrapping_neg())),
         Function::Multiply if left.scale + right.scale == to.scale => {
             zip::<Decimal128Type>(call, move |a, b| fit(decimal::checked_mul(a, b)))
         }
-        Function::Multiply => zip::<Decimal128Type>(call, |a, b| fit(l(a).times(r(b), to.scale))),
-        // A dividend that was itself rounded may be a mere residue, for which zero is as good an answer as any.
-        Function::Divide => zip::<Decimal128Type>(call, |a, b| match fit(l(a).over(r(divisor(b)?), to.scale))? {
-            0 if a != 0 && !left.floating => Err(Fault::Underflow),
-            quotient => Ok(quotient),
+        Function::Multiply => zip::<Decimal128Type>(call, |a, b| {
+            let product = fit(l(a).times(r(b), to.scale))?;
+            let is_noise = || is_residue(a, left) || is_residue(b, right);
+            unless_faded(product, &|| !is_noise() && !Decimal::new(product, to.scale).is_product_of(l(a), r(b)))
+        }),
+        Function::Divide => zip::<Decimal128Type>(call, |a, b| {
+            let quotient = fit(l(a).over(r(divisor(b)?), to.scale))?;
+            unless_faded(quotient, &|| {
+                !is_residue(a, left) && !l(a).is_product_of(Decimal::new(quotient, to.scale), r(b))
+            })
         }),
         _ => zip::<Decimal128Type>(call, |a, b| fit(l(a).remainder(r(divisor(b)?), to.scale))),
     }

@@ -104,9 +104,17 @@ fn from_numeric(array: &ArrayRef, from: Numeric, to: Type) -> Result<ArrayRef> {
         },
         Type::Numeric(numeric) => {
             // The last digits of a quotient were rounded already, so it may lose some.
-            let numeric = Numeric { floating: numeric.floating && !from.floating, ..numeric };
-            map::<Decimal128Type, Decimal128Type>(array, to, |digits| {
-                value(digits).assigned_to(numeric).ok_or(Fault::Overflow)
+            let rounding = Numeric { floating: numeric.floating && !from.floating, ..numeric };
+            map::<Decimal128Type, Decimal128Type>(array, to, |digits| match value(digits).assigned_to(rounding) {
+                None => Err(Fault::Overflow),
+                Some(kept)
+                    if decimal::is_faint(kept, numeric)
+                        && value(digits).fades_in(numeric)
+                        && !decimal::is_residue(digits, from) =>
+                {
+                    Err(Fault::Underflow)
+                }
+                Some(kept) => Ok(kept),
             })
         }
         _ => to_integer::<Decimal128Type>(array, to, |digits| value(digits).at_scale(0)?.try_into().ok()),

@@ -126,16 +126,18 @@ fn aggregates_are_finished_from_their_parts() {
     assert_eq!(text(average(sum, count(2))), Ok(Value::Text("9223372036854775806.5".into())));
     assert_eq!(text(average(count(0), count(0))), Ok(Value::Null));
 
-    let moments = |parts: [f64; 3]| Expr::Literal(Value::Bytes(parts.map(f64::to_le_bytes).concat()), Type::Bytea);
-    assert_eq!(
-        text(spread(Spread::DeviationOfSample, moments([3.0, 5.0, 8.0]), Type::Integer)),
-        Ok(Value::Text("2".into()))
-    );
-    assert_eq!(
-        text(spread(Spread::VarianceOfPopulation, moments([4.0, 5.0, 1.0]), Type::Real)),
-        Ok(Value::Text("0.25".into()))
-    );
-    assert_eq!(text(spread(Spread::VarianceOfSample, moments([1.0, 5.0, 0.0]), Type::Real)), Ok(Value::Null));
+    let sums = |values: &[i128]| {
+        let mut sums = PowerSums::default();
+        values.iter().for_each(|&value| sums.add(&PowerSums::from_bytes(&PowerSums::of(value).to_bytes().unwrap())));
+        Expr::Literal(Value::Bytes(sums.to_bytes().unwrap()), Type::Bytea)
+    };
+    let (least, widest) = (1 - 10_i128.pow(38), Type::numeric(38, 0));
+    let deviation = spread(Spread::DeviationOfSample, sums(&[least, least + 2, least + 4]), widest);
+    assert_eq!(text(deviation), Ok(Value::Text("2".into())));
+    let variance = spread(Spread::VarianceOfPopulation, sums(&[-128, 128, 0, -256]), Type::numeric(3, 1));
+    assert_eq!(text(variance), Ok(Value::Text("204.8".into())));
+    let one_float = Expr::Literal(Value::Bytes(Moments::of(5.0).to_bytes().unwrap()), Type::Bytea);
+    assert_eq!(text(spread(Spread::VarianceOfSample, one_float, Type::Real)), Ok(Value::Null));
 
     let only_row = |rows| evaluate_constant(&Expr::call(Function::OnlyRow, [Expr::TRUE, count(rows)], Type::Boolean));
     assert_eq!(

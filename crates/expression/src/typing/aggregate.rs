@@ -1,8 +1,8 @@
 //! The types of sums, and the last step of the aggregates that are made from simpler ones.
 
-use model::{Expr, Function, Numeric, Result, Type, Value};
+use model::{Expr, Numeric, Result, Type, Value};
 
-use super::{ANY_NUMERIC, call, numeric, undefined};
+use super::{call, numeric, undefined};
 use crate::{
     Environment, builtins,
     decimal::{self, MAX_DIGITS},
@@ -16,8 +16,8 @@ pub enum Spread {
     DeviationOfPopulation,
 }
 
-/// A variance is a square, and is computed in doubles: it needs more digits before the point, and has fewer after it.
-const VARIANCE: Type = Type::Numeric(Numeric { precision: MAX_DIGITS, scale: 14, floating: true });
+/// A variance is a square, so it needs more digits before the point than a quotient does. This leaves it 24.
+const LEAST_VARIANCE_SCALE: u8 = 14;
 
 /// The output type of `Aggregate::Sum` over a column of this type.
 pub fn sum_type(input: Type) -> Result<Type> {
@@ -38,18 +38,27 @@ pub fn average(sum: Expr, count: Expr) -> Result<Expr> {
     call("/", vec![sum, count], environment)
 }
 
-/// Finishes a variance or a standard deviation from `Aggregate::Moments`. `input` is the type of the user's argument.
-pub fn spread(kind: Spread, moments: Expr, input: Type) -> Result<Expr> {
-    let environment = &Environment::default();
+/// Finishes a variance or a standard deviation. `input` is the type of the user's argument. If that is a float, `state`
+/// comes from `Aggregate::Moments`, and else from `Aggregate::PowerSums`.
+pub fn spread(kind: Spread, state: Expr, input: Type) -> Result<Expr> {
     let of_sample = matches!(kind, Spread::VarianceOfSample | Spread::DeviationOfSample);
-    let args = vec![moments, Expr::Literal(Value::Boolean(of_sample), Type::Boolean)];
-    let variance = builtins::special(builtins::VARIANCE, args, Type::Double);
-    let (result, exact_type) = match kind {
-        Spread::VarianceOfSample | Spread::VarianceOfPopulation => (variance, VARIANCE),
-        _ => (call("sqrt", vec![variance], environment)?, ANY_NUMERIC),
+    let is_variance = matches!(kind, Spread::VarianceOfSample | Spread::VarianceOfPopulation);
+    let mut args = vec![state, Expr::Literal(Value::Boolean(of_sample), Type::Boolean)];
+    let Some(values) = decimal::shape(input) else {
+        let variance = builtins::special(builtins::VARIANCE, args, Type::Double);
+        return if is_variance { Ok(variance) } else { call("sqrt", vec![variance], &Environment::default()) };
     };
-    match decimal::shape(input) {
-        Some(_) => Ok(Expr::call(Function::Cast, [result], exact_type)),
-        None => Ok(result),
-    }
+    args.push(Expr::Literal(Value::Int(values.scale.into()), Type::Integer));
+    // Two values can lie twice as far apart as either lies from zero.
+    let whole_digits = numeric::whole(values) + 1;
+    let (name, result) = if is_variance {
+        let scale = MAX_DIGITS.saturating_sub(2 * whole_digits).max(LEAST_VARIANCE_SCALE);
+        (
+            builtins::EXACT_VARIANCE,
+            numeric::sized(2 * whole_digits, scale.min(numeric::MOST_FLOATING_SCALE + 2 * values.scale), true),
+        )
+    } else {
+        (builtins::EXACT_DEVIATION, numeric::quotient(whole_digits, [values; 2]))
+    };
+    Ok(builtins::special(name, args, Type::Numeric(result)))
 }

@@ -54,6 +54,7 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
         (expr, _) if from != Type::Unknown && (from == Type::TimestampTz || to == Type::TimestampTz) => {
             builtins::special(builtins::CAST_IN_ZONE, vec![expr, text(environment.time_zone)], to)
         }
+        (expr, ANY_NUMERIC) if explicit => numeric::rescued(Expr::call(Function::Cast, [expr], to)),
         (expr, _) => Expr::call(Function::Cast, [expr], to),
     };
     Ok(crate::fold::fold_call(converted))

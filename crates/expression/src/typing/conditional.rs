@@ -51,15 +51,17 @@ pub fn coalesce(args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
 /// Not a CASE, which would evaluate a volatile first argument twice.
 pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
     let own = args[0].ty();
-    let args = match operand_type(own, args[1].ty()) {
+    let common = operand_type(own, args[1].ty());
+    let args = match common {
         // The first argument is also the result, so it must keep its value.
         Some(Type::Numeric(_)) => unify(args, environment)?,
         _ => comparable("=", args.remove(0), args.remove(0), environment)?.into(),
     };
+    // The result has the type in which PostgreSQL's `=` takes its left side. Ours may compare in a narrower one.
     let compared = args[0].ty();
-    let ty = match (own, compared) {
-        (_, Type::Numeric(_)) => decimal::shape(own).map_or(compared, Type::Numeric),
-        (Type::Unknown | Type::SmallInt | Type::Integer | Type::BigInt | Type::Numeric(_), Type::Double) => compared,
+    let ty = match (own, common) {
+        (_, Some(Type::Numeric(_))) => decimal::shape(own).map_or(compared, Type::Numeric),
+        (Type::SmallInt | Type::Integer | Type::BigInt | Type::Numeric(_), Some(Type::Double)) => Type::Double,
         (Type::Unknown | Type::Varchar(_), _) if is_text(compared) => Type::Text,
         (Type::Unknown, _) => compared,
         _ => own,

@@ -10,15 +10,16 @@ use super::implicit;
 use crate::{
     Environment,
     decimal::{self, Decimal, MAX_DIGITS},
+    evaluate_constant,
     formats::Written,
-    parse_text,
+    is_volatile, parse_text,
 };
 
 /// It leaves 20 digits before the point: room for any bigint.
-const LEAST_FLOATING_SCALE: u8 = 18;
+pub const LEAST_FLOATING_SCALE: u8 = 18;
 
 /// What PostgreSQL gives a quotient below one.
-const MOST_FLOATING_SCALE: u8 = 20;
+pub const MOST_FLOATING_SCALE: u8 = 20;
 
 /// `numeric` with no precision. An explicit cast of an integer or a numeric to it keeps the value's own scale.
 pub const ANY_NUMERIC: Type =
@@ -126,5 +127,34 @@ pub fn arithmetic(function: Function, args: Vec<Expr>) -> Result<Expr> {
         }
         _ => sized(whole(a).min(whole(b)), a.scale.max(b.scale), floating),
     };
-    Ok(Expr::call(function, args, Type::Numeric(result)))
+    Ok(rescued(Expr::call(function, args, Type::Numeric(result))))
+}
+
+/// A constant is one value, so it can have the scale that PostgreSQL would give it. It gets that where it is too small
+/// for its type's, as `exp(-50.0)` is.
+pub fn rescued(call: Expr) -> Expr {
+    /// What PostgreSQL keeps of a rounded result.
+    const SIGNIFICANT_DIGITS: u8 = 16;
+    let Expr::Call { function, args, ty: Type::Numeric(Numeric { floating: true, .. }) } = &call else { return call };
+    if !call.columns().is_empty()
+        || is_volatile(&call)
+        || evaluate_constant(&call).err().is_none_or(|error| error.message != decimal::underflow().message)
+    {
+        return call;
+    }
+    let scale = match (function, &args[..]) {
+        // A product has no more digits than this.
+        (Function::Multiply, [a, b]) => [a, b].iter().flat_map(|it| decimal::shape(it.ty())).map(|it| it.scale).sum(),
+        _ => MAX_DIGITS,
+    }
+    .min(MAX_DIGITS);
+    let finest = match evaluate_constant(&Expr::call(*function, args.clone(), Type::Numeric(sized(0, scale, true)))) {
+        Ok(Value::Numeric(digits)) => Some(Decimal::new(digits, scale)),
+        _ => None,
+    };
+    let rounded = finest.and_then(|value| {
+        let surplus = (value.digits.unsigned_abs().checked_ilog10()? as u8 + 1).saturating_sub(SIGNIFICANT_DIGITS);
+        value.cut((value.scale - surplus).into(), true)
+    });
+    rounded.map_or(call, |value| literal(value.trimmed()))
 }

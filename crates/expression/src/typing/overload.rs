@@ -81,5 +81,5 @@ fn bind(builtin: &Builtin, args: Vec<Expr>, environment: &Environment) -> Result
         args.push(text(environment.time_zone));
     }
     let ty = (builtin.returns)(&args);
-    Ok(Expr::call(Function::Builtin(builtin.id()), args, ty))
+    Ok(numeric::rescued(Expr::call(Function::Builtin(builtin.id()), args, ty)))
 }

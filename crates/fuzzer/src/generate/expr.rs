@@ -40,9 +40,15 @@ fn templates(kind: Kind) -> &'static [&'static str] {
             "({int})::numeric(24,3)",
             "coalesce({numeric}, {int})",
         ],
-        Kind::Float => {
-            &["(-{float})", "({float} + 1)", "({int})::float8", "({numeric})::float8", "abs({float})", "({int})::real"]
-        }
+        Kind::Float => &[
+            "(-{float})",
+            "nullif({small}, {float})",
+            "({float} + 1)",
+            "({int})::float8",
+            "({numeric})::float8",
+            "abs({float})",
+            "({int})::real",
+        ],
         Kind::Text => &[
             "({text} || {text})",
             "upper({text})",
@@ -86,8 +92,8 @@ fn key_templates(kind: Kind) -> &'static [&'static str] {
     }
 }
 
-/// `#` is where `DISTINCT` may go, and `?` where `FILTER` and `OVER` go. The last of the variances' digits is computed
-/// in doubles, so they are moved off the points where rounding would tip.
+/// `#` is where `DISTINCT` may go, and `?` where `FILTER` and `OVER` go. Some variances are of values that are large
+/// beside their spread. That of floats is moved off the points where rounding would tip.
 pub const AGGREGATES: &[(u64, (Kind, &str))] = &[
     (20, (Kind::Int, "count(*)?")),
     (16, (Kind::Int, "count(#{any})?")),
@@ -96,8 +102,10 @@ pub const AGGREGATES: &[(u64, (Kind, &str))] = &[
     (8, (Kind::Numeric, "sum(#{numeric})?")),
     (6, (Kind::Numeric, "round(avg(#{small})?, 6)")),
     (3, (Kind::Numeric, "round(avg(#round({numeric} % 1000, 2))?, 6)")),
-    (1, (Kind::Numeric, "round(var_pop(#{small} % 30)? + 0.0000123, 2)")),
-    (1, (Kind::Numeric, "round(stddev_samp(#{small})? + 0.0000123, 2)")),
+    (1, (Kind::Numeric, "round(var_pop(#{small} % 30)?, 6)")),
+    (1, (Kind::Numeric, "round(stddev_samp(#1700000000000000000 + {small})?, 6)")),
+    (1, (Kind::Numeric, "round(var_samp(#-1e25 + {small} * 0.001)?, 9)")),
+    (1, (Kind::Numeric, "round((var_pop(#1e7::float8 + {small} % 30)?)::numeric + 0.000123, 1)")),
     (2, (Kind::Float, "sum(#{small}::float8 / 4)?")),
     (8, (Kind::Int, "min({int})?")),
     (6, (Kind::Int, "max({int})?")),

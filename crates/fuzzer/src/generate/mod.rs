@@ -5,6 +5,7 @@
 
 mod expr;
 mod from;
+mod order;
 mod select;
 mod subquery;
 mod warehouse;
@@ -82,7 +83,10 @@ pub fn query(dice: &Dice, relations: &[Relation]) -> Query {
         return Query { sql, ordered: false, may_fail: false };
     }
     let scope = Scope { rows: 1.0, depth: dice.weighted(&[(25, 0), (45, 1), (22, 2), (8, 3)]), ..Scope::default() };
-    let (relation, ordered) = generator.query(&scope, None, true);
+    let (relation, ordered) = match dice.chance(6) {
+        true => generator.over_sorted_subquery(&scope),
+        false => generator.query(&scope, None, true),
+    };
     Query { sql: relation.sql, ordered, may_fail: generator.may_fail.get() }
 }
 

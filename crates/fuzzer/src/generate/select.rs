@@ -14,6 +14,7 @@ enum Shape {
     DistinctOn,
     Set,
     CountOfSome,
+    RepeatedKey,
 }
 
 impl Generator<'_> {
@@ -49,6 +50,7 @@ impl Generator<'_> {
             (3, DistinctOn),
             (if self.tables.get() + 1 < MAX_TABLES { 10 } else { 0 }, Set),
             (if kinds.is_none() { 1 } else { 0 }, CountOfSome),
+            (if kinds.is_none() { 2 } else { 0 }, RepeatedKey),
         ]);
         if shape == Set {
             return self.ordered(self.set_operation(around, kinds), vec![], top);
@@ -73,6 +75,7 @@ impl Generator<'_> {
                 let columns = vec![Column::new("c0".into(), Kind::Int, self.dice.address())];
                 return (Relation { sql, columns, rows: 1.0 }, false);
             }
+            RepeatedKey => return (self.repeated_key(&from, &scope, rows), false),
             _ => self.dice.several(5, 55, || self.key(&self.any_column(&scope.columns))),
         };
         let computed = |kind| Column::new(self.expr(&scope, kind, 2), kind, self.dice.address());
@@ -187,6 +190,17 @@ impl Generator<'_> {
         (clauses, keys, groups)
     }
 
+    /// Grouping sets over one column that the select list has twice, so that it is two keys.
+    fn repeated_key(&self, from: &str, scope: &Scope, rows: f64) -> Relation {
+        let key = self.column(&scope.columns, |it| it.plain).expect("every table has a plain column");
+        let grouping = Column::new(format!("grouping({})", key.sql), Kind::Int, self.dice.address());
+        let (list, columns) =
+            self.select_list(vec![key.clone(), key.clone(), grouping, self.aggregate(scope, None, "")]);
+        let sets =
+            ["1, ROLLUP (2)", "ROLLUP (2), 1", "2, CUBE (1)", "ROLLUP (2)", "CUBE (1, 2)", "GROUPING SETS (2, 1)"];
+        Relation { sql: format!("SELECT {list} {from} GROUP BY {}", self.dice.pick(&sets)), columns, rows: 4.0 * rows }
+    }
+
     /// A few columns, and window functions over them.
     ///
     /// One function may depend on the order among peers. It orders by all of those columns, so that its peers cannot
@@ -268,7 +282,7 @@ impl Generator<'_> {
         self.dice.weighted(&[(5, ""), (3, " DESC"), (1, " NULLS FIRST"), (1, " DESC NULLS LAST")])
     }
 
-    fn limit(&self) -> String {
+    pub fn limit(&self) -> String {
         let count = self.dice.weighted(&[(4, 1), (4, 3), (6, 10), (4, 50), (2, 700), (1, 0)]);
         let offset = self.dice.pick(&[1, 2, 7, 100]);
         match self.dice.below(10) {

@@ -123,11 +123,9 @@ fn a_sum_is_exact_or_an_error() {
 
 #[test]
 fn moments_lose_no_digits_to_a_large_mean() {
-    let values: Vec<_> = (0..1000).map(|n| Value::Float(Float(1e9 + f64::from(n % 2)))).chain([Value::Null]).collect();
+    let values: Vec<_> = (0..1000).map(|n| Value::Float(Float(1e15 + f64::from(n % 2)))).chain([Value::Null]).collect();
     aggregate_all(Aggregate::Moments, [Type::Double, Type::Bytea], &values, &[1, 3], |state| {
         let Ok(Value::Bytes(state)) = state else { panic!("{state:?}") };
-        for (&part, expected) in state.as_chunks().0.iter().zip([1000.0, 1e9 + 0.5, 250.0]) {
-            assert!((f64::from_le_bytes(part) - expected).abs() < 1e-3);
-        }
+        assert!((expression::Moments::from_bytes(&state).variance(false).unwrap() - 0.25).abs() < 1e-12);
     });
 }

@@ -142,6 +142,7 @@ fn a_window_over_one_huge_partition() {
     };
     let calls = vec![call(Aggregate::Count, Bound::Unbounded, count), call(Aggregate::Min, Bound::Rows(0), least)];
     let window = Window {
+        peer_keys: 1,
         partition: vec![],
         order: vec![SortKey { column: key, descending: false, nulls_first: false }],
         calls,

@@ -123,8 +123,11 @@ async fn of_sorts_and_windows() {
             frame,
             output,
         }];
-        let plan =
-            plan(Operator::Window(Window { partition: vec![], order: order.clone(), calls }), [input], &[output]);
+        let plan = plan(
+            Operator::Window(Window { partition: vec![], order: order.clone(), peer_keys: order.len(), calls }),
+            [input],
+            &[output],
+        );
         time(&format!("sort, and min over {width} rows"), &plan, &[&rows], AMPLE_BYTES).await;
     }
 }

@@ -20,7 +20,7 @@ proptest! {
         let order_columns = &[key, number][..case.pick(&[0, 1, 2, 2])];
         let (order, has_peers) = (case.order(order_columns), order_columns.len() < 2);
         let calls = (0..3).map(|_| any_window_call(&mut case, &mut input, &order, has_peers)).collect();
-        let window = Window { partition, order, calls };
+        let window = Window { partition, peer_keys: order.len(), order, calls };
 
         let mut expected = input.clone();
         expected.columns.extend(window.calls.iter().map(|call| call.output));

@@ -25,7 +25,8 @@ pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -
     let by_partition = window.partition.iter().map(|&column| SortKey { column, descending: false, nulls_first: false });
     let order: Vec<_> = by_partition.chain(window.order.iter().copied()).collect();
     let sorted = sort::sorted(&columns, &order, None, input, &limits)?;
-    let keys = positions(&columns, &order.iter().map(|key| key.column).collect::<Vec<_>>())?;
+    let of_peers = &order[..window.partition.len() + window.peer_keys];
+    let keys = positions(&columns, &of_peers.iter().map(|key| key.column).collect::<Vec<_>>())?;
     let made: Vec<Column> = columns.iter().copied().chain(window.calls.iter().map(|call| call.output)).collect();
     let projection = Projection::new(&made, &plan.columns)?;
 

@@ -286,7 +286,10 @@ impl Generator<'_> {
                 let frame = Frame { start: Bound::Unbounded, end: Bound::Unbounded };
                 let function = WindowFunction::Aggregate(Aggregate::Count);
                 let calls = vec![WindowCall { function, args: vec![], frame, output: self.column(Type::BigInt) }];
-                Logical::Window { input, window: Window { partition: self.keys(&columns), order: vec![], calls } }
+                Logical::Window {
+                    input,
+                    window: Window { partition: self.keys(&columns), order: vec![], peer_keys: 0, calls },
+                }
             }
             4 => {
                 let inputs = [*input, self.relation(depth)].map(|input| {

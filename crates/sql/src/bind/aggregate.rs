@@ -158,7 +158,10 @@ impl Binder<'_> {
                 (vec![Text, Text], vec![(Aggregate::StringAgg, "string_agg", Text)], Finish::AsItIs)
             }
             ("string_agg", [Bytea, _], _) => return Err(Error::unsupported("string_agg of bytea")),
-            (_, &[ty @ (SmallInt | Integer | BigInt | Numeric(_) | Real | Double)], Some(kind)) => {
+            (_, &[ty @ (SmallInt | Integer | BigInt | Numeric(_))], Some(kind)) => {
+                (vec![ty], vec![(Aggregate::PowerSums, "power sums", Bytea)], Finish::Spread(kind, ty))
+            }
+            (_, &[ty @ (Real | Double)], Some(kind)) => {
                 (vec![Double], vec![(Aggregate::Moments, "moments", Bytea)], Finish::Spread(kind, ty))
             }
             _ => return no_such_function(name, &args),

@@ -2,7 +2,7 @@
 
 use expression::Coercion;
 use itertools::Itertools;
-use model::{Error, Expr, Result, SqlState};
+use model::{Error, Expr, Result, SqlState, Type};
 use sqlparser::ast;
 
 use super::{
@@ -80,11 +80,30 @@ impl Binder<'_> {
     pub fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
         let mut row = self.row_once(value)?;
         if row_items(value).is_none() {
-            let list = self.exprs(list)?;
+            let mut list = self.exprs(list)?;
+            self.unify_constants(row[0].ty(), &mut list)?;
             return Ok(self.parameters.learn(expression::in_list(row.remove(0), list, self.environment)?));
         }
         let tests = list.iter().map(|item| self.row(item).and_then(|item| self.compare_rows(row.clone(), "=", item)));
         Ok(tree::any(tests.collect::<Result<Vec<_>>>()?))
+    }
+
+    /// Several constants in a list meet the value in one type. So a quoted time beside a timestamp is not cut to a date.
+    fn unify_constants(&mut self, value: Type, list: &mut [Expr]) -> Result<()> {
+        let mut constants = list.iter_mut().filter(|item| self.reads(item).is_empty()).collect_vec();
+        let types = constants.iter().map(|item| item.ty()).chain([value]).unique().collect_vec();
+        let ty = match expression::common_type(&types) {
+            // This cast keeps the scale of each.
+            Ok(Type::Numeric(_)) => expression::ANY_NUMERIC,
+            Ok(Type::Text | Type::Varchar(_)) | Err(_) => return Ok(()),
+            Ok(ty) => ty,
+        };
+        if constants.len() > 1 && ty != value {
+            for item in &mut constants {
+                **item = self.cast((*item).clone(), ty, Coercion::Explicit)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn quantified(

@@ -50,6 +50,16 @@ impl Binder<'_> {
         }
     }
 
+    /// The expression that `expr` stands for, if it is such a placeholder, and else `expr`.
+    pub fn original<'e>(&'e self, expr: &'e Expr) -> &'e Expr {
+        match expr {
+            Expr::Column(column) if let Some(Deferred { work: Work::Once(inner), .. }) = self.deferred.get(column) => {
+                inner
+            }
+            _ => expr,
+        }
+    }
+
     /// The columns that `expr` reads, through its placeholders too.
     pub fn reads(&self, expr: &Expr) -> Vec<Column> {
         let through = |column: Column| match self.deferred.get(&column).map(|deferred| &deferred.work) {

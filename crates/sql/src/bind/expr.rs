@@ -7,7 +7,7 @@ use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 use super::{Binder, fail, refuse};
 use crate::{
     lower::tree,
-    parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC, Name, identifier, sql_type},
+    parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC, Name, cast_type, identifier, type_name},
 };
 
 impl Binder<'_> {
@@ -28,7 +28,7 @@ impl Binder<'_> {
             E::Nested(inner) => self.expr(inner),
             E::Value(value) => self.literal(&value.value),
             E::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
-                self.cast(quoted(string(&value.value)?), sql_type(data_type)?, Coercion::Explicit)
+                self.cast_as_written(quoted(string(&value.value)?), cast_type(data_type)?)
             }
             E::Interval(interval) => self.interval(interval),
             E::Cast {
@@ -38,9 +38,9 @@ impl Binder<'_> {
                 array: false,
                 format: None,
             } => {
-                let ty = sql_type(data_type)?;
-                let value = self.expr_for(expr, ty)?;
-                self.cast(value, ty, Coercion::Explicit)
+                let target = cast_type(data_type)?;
+                let value = self.expr_for(expr, target.0)?;
+                self.cast_as_written(value, target)
             }
             E::UnaryOp { op: UnaryOperator::Not, expr } => Ok(tree::not(self.condition(expr, "NOT")?)),
             // The sign is part of the literal, or else the least integer would be a bigint.
@@ -146,6 +146,16 @@ impl Binder<'_> {
             return Ok(expr);
         }
         Ok(self.parameters.learn(expression::cast(expr, ty, coercion, self.environment)?))
+    }
+
+    fn cast_as_written(&mut self, expr: Expr, (ty, second_digits): (Type, Option<u64>)) -> Result<Expr> {
+        let value = self.cast(expr, ty, Coercion::Explicit)?;
+        match second_digits {
+            Some(digits @ ..6) => {
+                self.call(type_name(ty), vec![value, Expr::Literal(Value::Int(digits as i64), Type::Integer)])
+            }
+            _ => Ok(value),
+        }
     }
 
     pub fn call(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {

@@ -2,13 +2,13 @@
 
 use itertools::izip;
 use model::{
-    Error, Expr, Result, SortKey, SqlState,
+    Error, Expr, Result, SqlState,
     logical::{JoinKind, Logical},
 };
 use sqlparser::ast;
 
 use super::{
-    Binder, Rows, fail,
+    Binder, RowOrder, Rows, fail,
     function::{arguments, built_in},
     refuse,
     relations::Named,
@@ -22,8 +22,7 @@ use crate::{
 pub struct Relation {
     pub plan: Logical,
     pub scope: Scope,
-    /// The order of a subquery or a view that stands alone.
-    pub order: Vec<SortKey>,
+    pub order: RowOrder,
 }
 
 /// What an aggregate hears if it reads the tables to its left.
@@ -31,12 +30,12 @@ pub const IN_FROM: Clause = Clause::Plain("the FROM clause of their own query le
 
 impl Binder<'_> {
     pub fn tables(&mut self, items: &[ast::TableWithJoins]) -> Result<Relation> {
-        let mut all = Relation { plan: tree::unit(), scope: Scope::default(), order: Vec::new() };
-        for item in items {
+        let mut all = Relation { plan: tree::unit(), scope: Scope::default(), order: RowOrder::default() };
+        for (at, item) in items.iter().enumerate() {
             let next = self.joins(item, &all.scope)?;
             all.plan = self.builder.lateral(JoinKind::Inner, all.plan, next.plan, Expr::TRUE)?;
             all.scope.append(next.scope)?;
-            all.order = if items.len() == 1 { next.order } else { Vec::new() };
+            all.order = if at == 0 { next.order } else { all.order.joined(next.order) };
         }
         Ok(all)
     }
@@ -103,7 +102,7 @@ impl Binder<'_> {
         if let Some((_, Rows { plan, outputs, order })) = cte {
             let (plan, renaming) = self.builder.copy(plan)?;
             let outputs = outputs.iter().map(|(name, expr)| (name.clone(), tree::renamed(expr, &renaming))).collect();
-            let order = order.iter().map(|key| SortKey { column: renaming[&key.column], ..*key }).collect();
+            let order = order.renamed(&renaming);
             return self.relation(Rows { plan, outputs, order }, &name.name, alias);
         }
         let (source, named) = self.source(name)?;
@@ -148,12 +147,13 @@ impl Binder<'_> {
         refuse(&[(name != "generate_series", &format!("the function {name} in FROM"))])?;
         let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
         let label = alias.as_ref().map_or(name, |alias| identifier(&alias.name));
-        let (plan, column) = self.series(&label, args)?;
-        self.labelled(plan, vec![Field { name: label.clone(), column }], label, alias)
+        let (plan, column, falling) = self.series(&label, args)?;
+        let relation = self.labelled(plan, vec![Field { name: label.clone(), column }], label, alias)?;
+        Ok(Relation { order: RowOrder::as_generated(column, falling), ..relation })
     }
 
     fn relation(&mut self, rows: Rows, name: &str, alias: &Option<ast::TableAlias>) -> Result<Relation> {
-        let order = rows.order.clone();
+        let order = rows.order.clone().inherited();
         let (plan, fields) = self.fields(rows)?;
         let label = alias.as_ref().map_or_else(|| name.into(), |alias| identifier(&alias.name));
         let mut relation = self.labelled(plan, fields, label.clone(), alias)?;
@@ -176,7 +176,7 @@ impl Binder<'_> {
         alias: &Option<ast::TableAlias>,
     ) -> Result<Relation> {
         alias.iter().try_for_each(|alias| self.apply_column_aliases(&mut fields, alias))?;
-        Ok(Relation { plan, scope: Scope::of_table(label, fields), order: Vec::new() })
+        Ok(Relation { plan, scope: Scope::of_table(label, fields), order: RowOrder::default() })
     }
 
     pub fn apply_column_aliases(&self, fields: &mut [Field], alias: &ast::TableAlias) -> Result<()> {

@@ -45,6 +45,9 @@ impl<'e> Call<'e> {
         };
         call.distinct = *duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
         call.star = matches!(args[..], [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)]);
+        if call.star && duplicate_treatment.is_some() {
+            return fail(SqlState::SYNTAX_ERROR, "syntax error at or near \"*\"");
+        }
         call.args = if call.star { Vec::new() } else { arguments(args)? };
         for clause in clauses {
             match clause {

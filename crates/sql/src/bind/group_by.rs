@@ -1,13 +1,13 @@
 //! GROUP BY, and the rule that what comes after it may read only keys and aggregates.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
-use model::{AggregateCall, Column, Error, Expr, Result, SqlState, Type, Value, logical::Logical};
+use model::{Aggregate, AggregateCall, Column, Error, Expr, Result, SqlState, Type, Value, logical::Logical};
 use sqlparser::ast;
 
 use super::{
-    Binder,
+    Binder, RowOrder,
     aggregate::Part,
     deferred::Work,
     expr::unnested,
@@ -37,6 +37,23 @@ pub struct Grouped {
 type Sets = Vec<Vec<usize>>;
 
 impl Binder<'_> {
+    /// In `SELECT x AS a, x AS b .. GROUP BY a, ROLLUP (b)` there are two keys, and a grouping set may leave out one of
+    /// them. So each repetition of an output gets a placeholder of its own.
+    pub fn tell_outputs_apart(&mut self, group_by: &[ast::Expr], outputs: &mut [(String, Expr)]) -> Result<()> {
+        use ast::Expr::{Cube, GroupingSets, Rollup};
+        if !group_by.iter().any(|item| matches!(item, GroupingSets(_) | Rollup(_) | Cube(_))) {
+            return Ok(());
+        }
+        let mut seen = HashSet::new();
+        for (name, expr) in outputs {
+            if !seen.insert(expr.clone()) {
+                let value = self.typed(expr.clone())?;
+                *expr = self.defer(name, Work::Once(value));
+            }
+        }
+        Ok(())
+    }
+
     pub fn group_by(&mut self, items: &[ast::Expr], outputs: &[(String, Expr)]) -> Result<GroupBy> {
         let (mut keys, mut sets) = (Vec::new(), vec![Vec::new()]);
         for item in items {
@@ -108,15 +125,26 @@ impl Binder<'_> {
     }
 
     /// Aggregates `plan`, with all the aggregates that the block's expressions have asked for.
-    pub fn group(&mut self, plan: &mut Logical, GroupBy { keys: exprs, sets }: GroupBy) -> Result<Grouped> {
+    pub fn group(
+        &mut self,
+        plan: &mut Logical,
+        GroupBy { keys: exprs, sets }: GroupBy,
+        arrival: &RowOrder,
+    ) -> Result<Grouped> {
         let (hidden, parts) = (tree::delivered(plan), std::mem::take(&mut self.block().aggregates));
         let inputs = parts.iter().flat_map(|part| part.args.iter().chain(part.order.iter().map(|key| &key.expr)));
         let mut columns = self.compute(plan, exprs.iter().chain(inputs).cloned().collect())?.into_iter();
         let mut keys = columns.by_ref().take(exprs.len()).collect_vec();
         let (mut plain, mut distinct_calls) = (Vec::new(), Vec::new());
         for Part { function, args, distinct, order, output } in parts {
-            let args = columns.by_ref().take(args.len()).collect();
-            let order = order.iter().zip(columns.by_ref()).map(|(key, column)| key.on(column)).collect();
+            let args = columns.by_ref().take(args.len()).collect_vec();
+            let stated = order.iter().zip(columns.by_ref()).map(|(key, column)| key.on(column)).collect_vec();
+            let order = match function {
+                // PostgreSQL finds distinct values by sorting them.
+                Aggregate::StringAgg if distinct => RowOrder::distinct_on(stated, &args).shown_keys(),
+                Aggregate::StringAgg => arrival.breaking_ties_of(&stated),
+                _ => stated,
+            };
             (if distinct { &mut distinct_calls } else { &mut plain }).push(AggregateCall {
                 function,
                 args,
@@ -129,10 +157,13 @@ impl Binder<'_> {
         let all_keys = set.iter().chain(&keys).copied().collect();
         *plan = self.builder.aggregate(tree::take(plan), all_keys, plain, distinct_calls);
         let groupings = std::mem::take(&mut self.block().groupings).into_iter();
-        let groupings = groupings.map(|(column, args)| Ok((column, grouping_value(&args, &exprs, &sets, set)?)));
+        let originals = exprs.iter().map(|key| self.original(key).clone()).collect_vec();
+        let groupings = groupings.map(|(column, args)| Ok((column, grouping_value(&args, &originals, &sets, set)?)));
         *plan = tree::map(tree::take(plan), groupings.collect::<Result<_>>()?);
         // A constant key is the same constant afterwards, unless some set leaves it out.
-        let replacements = exprs.into_iter().zip(keys.into_iter().map(Expr::from));
+        let keys = keys.into_iter().map(Expr::from);
+        // A key that repeats an output also serves the expression itself, unless a later entry here does.
+        let replacements = originals.into_iter().zip(keys.clone()).rev().chain(exprs.into_iter().zip(keys));
         let replacements = replacements.filter(|(key, _)| set.is_some() || !matches!(key, Expr::Literal(..))).collect();
         Ok(Grouped { replacements, hidden })
     }

@@ -9,7 +9,7 @@ use model::{
 use sqlparser::ast::{self, JoinConstraint};
 
 use super::{
-    Binder, fail,
+    Binder, RowOrder, fail,
     from::Relation,
     scope::{self, Clause, Field, Scope},
 };
@@ -86,7 +86,12 @@ impl Binder<'_> {
         let merged = self.builder.compute(&mut plan, merged);
         scope.fields.retain(|field| !names.contains(&field.name));
         scope.fields.splice(..0, names.into_iter().zip(merged).map(|(name, column)| Field { name, column }));
-        Ok(Relation { plan, scope, order: Vec::new() })
+        let order = match kind {
+            Kind::Inner | Kind::Left => left.order.joined(right.order),
+            Kind::Right => right.order.joined(left.order),
+            Kind::Full => RowOrder::default(),
+        };
+        Ok(Relation { plan, scope, order })
     }
 
     /// Adds the equalities of a USING to `on`.

@@ -17,6 +17,7 @@ mod naming;
 mod parameters;
 mod query;
 mod relations;
+mod row_order;
 mod scope;
 mod select;
 mod series;
@@ -32,10 +33,9 @@ use std::{collections::HashMap, sync::Arc};
 pub use aggregate::NAMES as AGGREGATES;
 pub use definition::definition;
 use expression::Environment;
-use model::{
-    Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SortKey, SqlState, View, ViewSource, logical::Logical,
-};
+use model::{Column, Error, Expr, FullName, Result, SYSTEM_SCHEMAS, SqlState, View, ViewSource, logical::Logical};
 pub use naming::column_name;
+use row_order::RowOrder;
 pub use window::NAMES as WINDOW_FUNCTIONS;
 
 use crate::{
@@ -87,7 +87,7 @@ struct Rows {
     plan: Logical,
     /// Columns of `plan`, or literals of unknown type, to which whatever reads the query may still give one.
     outputs: Vec<(String, Expr)>,
-    order: Vec<SortKey>,
+    order: RowOrder,
 }
 
 impl<'a> Binder<'a> {

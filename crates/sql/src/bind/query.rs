@@ -8,7 +8,7 @@ use model::{
 use sqlparser::ast;
 
 use super::{
-    Binder, Rows,
+    Binder, RowOrder, Rows,
     expr::unnested,
     fail, refuse,
     scope::{Clause, Field, Scope},
@@ -39,19 +39,58 @@ impl Order {
     }
 }
 
+/// The clauses at the end of a query.
+#[derive(Clone, Copy, Default)]
+struct Ending<'q> {
+    order: Option<&'q [ast::OrderByExpr]>,
+    limit: Option<&'q ast::Expr>,
+    offset: Option<&'q ast::Expr>,
+    fetch: Option<&'q ast::Fetch>,
+}
+
+impl<'q> Ending<'q> {
+    /// With the clauses of `query` too. `(SELECT .. LIMIT 2) OFFSET 1` is `SELECT .. LIMIT 2 OFFSET 1`, so each may
+    /// stand inside or outside of any parentheses, but only once.
+    fn with_those_of(self, query: &'q ast::Query) -> Result<Self> {
+        fn either<T>(outer: Option<T>, own: Option<T>, clause: &str) -> Result<Option<T>> {
+            if outer.is_some() && own.is_some() {
+                return fail(SqlState::SYNTAX_ERROR, format!("multiple {clause} clauses not allowed"));
+            }
+            Ok(outer.or(own))
+        }
+        let order = match &query.order_by {
+            None => None,
+            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(order), interpolate: None }) => Some(&order[..]),
+            Some(other) => return Err(Error::unsupported(other)),
+        };
+        let (limit, offset) = match &query.limit_clause {
+            None => (None, None),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(other) => return Err(Error::unsupported(other)),
+        };
+        Ok(Self {
+            order: either(self.order, order, "ORDER BY")?,
+            limit: either(self.limit, limit, "LIMIT")?,
+            offset: either(self.offset, offset, "OFFSET")?,
+            fetch: either(self.fetch, query.fetch.as_ref(), "LIMIT")?,
+        })
+    }
+}
+
 impl Binder<'_> {
     pub fn query(&mut self, query: &ast::Query) -> Result<Rows> {
-        self.ordered_query(query, &[])
+        self.query_with_ending(query, Ending::default())
     }
 
-    /// `(SELECT ..) ORDER BY x` is `SELECT .. ORDER BY x`, so an ORDER BY may come from outside the parentheses.
-    fn ordered_query(&mut self, query: &ast::Query, outer_order: &[ast::OrderByExpr]) -> Result<Rows> {
+    fn query_with_ending<'q>(&mut self, query: &'q ast::Query, outer: Ending<'q>) -> Result<Rows> {
         let ast::Query {
             with,
             body,
-            order_by,
-            limit_clause,
-            fetch,
+            order_by: _,
+            limit_clause: _,
+            fetch: _,
             locks,
             for_clause,
             settings,
@@ -63,22 +102,17 @@ impl Binder<'_> {
             (for_clause.is_some(), "FOR XML, JSON or BROWSE"),
             (settings.is_some() || format_clause.is_some() || !pipe_operators.is_empty(), "another dialect's clause"),
         ])?;
-        let order = match order_by {
-            None => outer_order,
-            Some(_) if !outer_order.is_empty() => {
-                return fail(SqlState::SYNTAX_ERROR, "multiple ORDER BY clauses not allowed");
-            }
-            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(order), interpolate: None }) => order,
-            Some(other) => return Err(Error::unsupported(other)),
-        };
-        let visible = self.ctes.len();
+        let ending = outer.with_those_of(query)?;
+        let (order, visible) = (ending.order.unwrap_or_default(), self.ctes.len());
         with.iter().try_for_each(|with| self.with(with))?;
         let rows = match &**body {
-            ast::SetExpr::Select(select) => self.select(select, order)?,
-            ast::SetExpr::Query(inner) => self.ordered_query(inner, order)?,
-            other => self.set_expr(other).and_then(|rows| self.order_outputs(rows, order, other))?,
+            ast::SetExpr::Query(inner) => self.query_with_ending(inner, ending)?,
+            ast::SetExpr::Select(select) => self.select(select, order).and_then(|rows| self.limit(rows, ending))?,
+            other => {
+                let rows = self.set_expr(other).and_then(|rows| self.order_outputs(rows, order, other))?;
+                self.limit(rows, ending)?
+            }
         };
-        let rows = self.limit(rows, limit_clause, fetch)?;
         self.ctes.truncate(visible);
         Ok(rows)
     }
@@ -99,7 +133,7 @@ impl Binder<'_> {
             let order = rows.order.clone();
             let (plan, mut fields) = self.fields(rows)?;
             self.apply_column_aliases(&mut fields, alias)?;
-            let columns = fields.iter().map(|field| field.column).chain(order.iter().map(|key| key.column)).collect();
+            let columns = fields.iter().map(|field| field.column).chain(order.columns()).collect();
             let plan =
                 self.builder.share(plan, columns, *materialized == Some(ast::CteAsMaterialized::Materialized))?;
             let outputs = fields.into_iter().map(|field| (field.name, field.column.into())).collect();
@@ -131,10 +165,11 @@ impl Binder<'_> {
         let constant = match unnested(item) {
             ast::Expr::Identifier(name) => {
                 let name = identifier(name);
-                return match outputs.iter().filter(|(own, _)| *own == name).map(|(_, expr)| expr).all_equal_value() {
-                    Ok(expr) => Ok(expr.clone()),
-                    Err(None) => self.expr(item),
-                    Err(Some(_)) => fail(SqlState::AMBIGUOUS_COLUMN, format!("{clause} \"{name}\" is ambiguous")),
+                let named = outputs.iter().filter(|(own, _)| *own == name).map(|(_, expr)| expr).collect_vec();
+                return match named.first() {
+                    None => self.expr(item),
+                    Some(&first) if named.iter().map(|expr| self.original(expr)).all_equal() => Ok(first.clone()),
+                    Some(_) => fail(SqlState::AMBIGUOUS_COLUMN, format!("{clause} \"{name}\" is ambiguous")),
                 };
             }
             ast::Expr::Value(value) if !matches!(value.value, ast::Value::Placeholder(_)) => value.to_string(),
@@ -170,21 +205,14 @@ impl Binder<'_> {
             "an expression in a set operation's ORDER BY",
         )])?;
         let columns = self.compute(&mut plan, order.iter().map(|key| key.expr.clone()).collect())?;
-        Ok(Rows { plan, outputs, order: sort_keys(&order, columns) })
+        Ok(Rows { plan, outputs, order: RowOrder::stated(sort_keys(&order, columns)) })
     }
 
     pub fn order_by(&mut self, items: &[ast::OrderByExpr], outputs: &[(String, Expr)]) -> Result<Vec<Order>> {
         items.iter().map(|item| Order::new(self.output_or_expr(&item.expr, outputs, "ORDER BY")?, item)).collect()
     }
 
-    fn limit(&mut self, mut rows: Rows, clause: &Option<ast::LimitClause>, fetch: &Option<ast::Fetch>) -> Result<Rows> {
-        let (limit, offset) = match clause {
-            None => (None, None),
-            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
-                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
-            }
-            Some(other) => return Err(Error::unsupported(other)),
-        };
+    fn limit(&mut self, mut rows: Rows, Ending { limit, offset, fetch, .. }: Ending) -> Result<Rows> {
         let offset = self.row_count(offset, "OFFSET", SqlState::INVALID_OFFSET)?.unwrap_or(0);
         let mut count = match fetch {
             None => self.row_count(limit, "LIMIT", SqlState::INVALID_LIMIT)?,
@@ -193,18 +221,19 @@ impl Binder<'_> {
             Some(ast::Fetch { quantity: None, .. }) => Some(1),
             Some(ast::Fetch { quantity, .. }) => self.row_count(quantity.as_ref(), "LIMIT", SqlState::INVALID_LIMIT)?,
         };
-        if fetch.as_ref().is_some_and(|fetch| fetch.with_ties) {
-            if rows.order.is_empty() {
+        if fetch.is_some_and(|fetch| fetch.with_ties) {
+            let stated = rows.order.stated_keys();
+            if stated.is_empty() {
                 return fail(SqlState::SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
             }
             if let Some(count) = count.take_if(|count| *count > 0) {
-                let rank = self.builder.number(&mut rows.plan, WindowFunction::Rank, Vec::new(), rows.order.clone());
+                let rank = self.builder.number(&mut rows.plan, WindowFunction::Rank, Vec::new(), stated);
                 let last = bigint(offset.saturating_add(count));
                 rows.plan = tree::filter(rows.plan, [Expr::from(rank).compare(Comparison::LessOrEqual, last)]);
             }
         }
         if offset > 0 || count.is_some() {
-            rows.plan = Logical::Limit { input: Box::new(rows.plan), order: rows.order.clone(), offset, count };
+            rows.plan = Logical::Limit { input: Box::new(rows.plan), order: rows.order.shown_keys(), offset, count };
         }
         Ok(rows)
     }

@@ -6,7 +6,7 @@ use model::{Error, Expr, Result, SqlState, Type, logical::Logical};
 use sqlparser::ast;
 
 use super::{
-    Binder, Rows, fail,
+    Binder, RowOrder, Rows, fail,
     from::Relation,
     query::{Order, sort_keys},
     refuse,
@@ -19,22 +19,16 @@ impl Binder<'_> {
         refuse_other_dialects(select)?;
         self.builder.count_relation()?;
         let Relation { plan, scope, order } = self.tables(&select.from)?;
-        let (mut rows, reshaped) =
-            self.within(scope, Clause::Output, |binder| binder.select_from(plan, select, order_by))?;
-        // PostgreSQL does not promise to keep the order of a view or a subquery, but it does, and people rely on it.
-        if order_by.is_empty() && !reshaped {
-            rows.order = order;
-        }
-        Ok(rows)
+        self.within(scope, Clause::Output, |binder| binder.select_from(plan, order, select, order_by))
     }
 
-    /// Also says whether rows were grouped.
     fn select_from(
         &mut self,
         mut plan: Logical,
+        mut arrival: RowOrder,
         select: &ast::Select,
         order_by: &[ast::OrderByExpr],
-    ) -> Result<(Rows, bool)> {
+    ) -> Result<Rows> {
         let ast::GroupByExpr::Expressions(group_by, _) = &select.group_by else {
             return Err(Error::unsupported("GROUP BY ALL"));
         };
@@ -44,10 +38,15 @@ impl Binder<'_> {
         }
         self.name_windows(&select.named_window)?;
         let mut outputs = self.select_list(&select.projection)?;
+        self.tell_outputs_apart(group_by, &mut outputs)?;
         let having = |having| self.in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"));
         let mut having = select.having.as_ref().map(having).transpose()?;
         let mut order = self.order_by(order_by, &outputs)?;
         let mut distinct_on = self.distinct(&select.distinct, &outputs, &order)?;
+        refuse(&[(
+            self.block().has_series && !distinct_on.is_empty(),
+            "generate_series in a select list with DISTINCT ON",
+        )])?;
         let keys = self.group_by(group_by, &outputs)?;
 
         let block = self.block();
@@ -55,7 +54,8 @@ impl Binder<'_> {
             !group_by.is_empty() || having.is_some() || !block.aggregates.is_empty() || !block.groupings.is_empty();
         let mut windows = std::mem::take(&mut block.windows);
         if grouped {
-            let mut grouped = self.group(&mut plan, keys)?;
+            let mut grouped = self.group(&mut plan, keys, &arrival)?;
+            arrival = arrival.through(&plan);
             let exprs = outputs.iter_mut().map(|(_, expr)| expr).chain(order.iter_mut().map(|key| &mut key.expr));
             let in_windows = windows.iter_mut().flat_map(|part| part.exprs_mut());
             for expr in exprs.chain(&mut having).chain(&mut distinct_on).chain(in_windows) {
@@ -63,19 +63,23 @@ impl Binder<'_> {
             }
         }
         plan = self.filter(plan, having.unwrap_or(Expr::TRUE))?;
-        self.add_windows(&mut plan, windows)?;
+        self.add_windows(&mut plan, windows, &arrival)?;
 
         let distinct = select.distinct == Some(ast::Distinct::Distinct);
         self.project(&mut plan, &mut outputs, &mut order, &mut distinct_on, distinct)?;
         let order = sort_keys(&order, order.iter().flat_map(|key| key.expr.columns()));
-        if distinct {
+        let order = if distinct {
             plan = tree::distinct(plan, outputs.iter().flat_map(|(_, expr)| expr.columns()).collect());
+            arrival.through(&plan).sorted_by(order)
         } else if !distinct_on.is_empty() {
             let keys = distinct_on.iter().flat_map(Expr::columns).collect_vec();
-            let within = order.iter().filter(|key| !keys.contains(&key.column)).copied().collect();
-            plan = self.builder.limit_each(plan, keys, within, 0, Some(1));
-        }
-        Ok((Rows { plan, outputs, order }, grouped || distinct))
+            let within = arrival.breaking_ties_of(&order).into_iter().filter(|key| !keys.contains(&key.column));
+            plan = self.builder.limit_each(plan, keys.clone(), within.collect(), 0, Some(1));
+            RowOrder::distinct_on(order, &keys)
+        } else {
+            arrival.sorted_by(order)
+        };
+        Ok(Rows { plan, outputs, order })
     }
 
     /// Turns all these expressions into columns. A key that repeats an output becomes the same column, so that

@@ -17,11 +17,12 @@ impl Binder<'_> {
             (block.clause != Clause::Output, "generate_series outside FROM and the select list"),
             (std::mem::replace(&mut block.has_series, true), "more than one generate_series in a select list"),
         ])?;
-        let (plan, column) = self.series("generate_series", args)?;
+        let (plan, column, _) = self.series("generate_series", args)?;
         Ok(self.defer("generate_series", Work::Series(plan, column)))
     }
 
-    pub fn series(&mut self, name: &str, mut args: Vec<Expr>) -> Result<(Logical, Column)> {
+    /// The rows, their column, and whether its values fall.
+    pub fn series(&mut self, name: &str, mut args: Vec<Expr>) -> Result<(Logical, Column, bool)> {
         use Type::*;
         let types = args.iter().map(Expr::ty).collect_vec();
         let ends = expression::common_type(types.get(..2).unwrap_or_default());
@@ -42,7 +43,7 @@ impl Binder<'_> {
         }
         let column = self.builder.names.column(name, ty);
         if values.contains(&Value::Null) {
-            return Ok((Logical::Values { columns: vec![column], rows: Vec::new() }, column));
+            return Ok((Logical::Values { columns: vec![column], rows: Vec::new() }, column, false));
         }
         let (step, zero) =
             (Expr::Literal(values[2].clone(), step_type), self.cast(quoted("0"), step_type, Coercion::Implicit)?);
@@ -54,7 +55,7 @@ impl Binder<'_> {
             return fail(SqlState::INVALID_PARAMETER_VALUE, "step size cannot equal zero");
         }
         if let (Integer | BigInt, &[Value::Int(start), Value::Int(stop), Value::Int(step)]) = (ty, &values[..]) {
-            return Ok((Logical::Series(Series { column, start, stop, step }), column));
+            return Ok((Logical::Series(Series { column, start, stop, step }), column, falling));
         }
         // Each value comes from the one before, since a month is not always as long.
         let (mut rows, mut next, stop) = (Vec::new(), values[0].clone(), &values[1]);
@@ -65,7 +66,7 @@ impl Binder<'_> {
             rows.push(vec![next.clone()]);
             next = self.evaluate("+", Expr::Literal(next, ty), step.clone(), ty)?;
         }
-        Ok((Logical::Values { columns: vec![column], rows }, column))
+        Ok((Logical::Values { columns: vec![column], rows }, column, falling))
     }
 
     fn evaluate(&mut self, operator: &str, left: Expr, right: Expr, ty: Type) -> Result<Value> {

@@ -3,13 +3,13 @@
 use expression::Coercion;
 use itertools::{Itertools, izip};
 use model::{
-    Column, Error, Result, SqlState, Type,
+    Column, Error, Result, SortKey, SqlState, Type,
     logical::{JoinKind, Logical, WindowFunction},
 };
 use sqlparser::ast::{self, SetOperator, SetQuantifier};
 
-use super::{Binder, Rows, fail};
-use crate::lower::tree;
+use super::{Binder, RowOrder, Rows, fail};
+use crate::lower::{bigint, tree};
 
 type Input = (Logical, Vec<Column>);
 
@@ -25,15 +25,17 @@ impl Binder<'_> {
                     SetQuantifier::Distinct | SetQuantifier::None => false,
                     other => return Err(Error::unsupported(format!("{op} {other}"))),
                 };
+                let is_chain = matches!(**left, ast::SetExpr::SetOperation { .. });
                 let (left, right) = (self.set_expr(left)?, self.set_expr(right)?);
-                self.set_operation(*op, all, left, right)
+                self.set_operation(*op, all, is_chain, left, right)
             }
             ast::SetExpr::Table(_) => fail(SqlState::SYNTAX_ERROR, "syntax error at or near \"TABLE\""),
             _ => Err(Error::unsupported("a write inside a query")),
         }
     }
 
-    fn set_operation(&mut self, op: SetOperator, all: bool, left: Rows, right: Rows) -> Result<Rows> {
+    /// `is_chain` says that `left` is itself a set operation, with no clauses of its own.
+    fn set_operation(&mut self, op: SetOperator, all: bool, is_chain: bool, left: Rows, right: Rows) -> Result<Rows> {
         if left.outputs.len() != right.outputs.len() {
             return fail(SqlState::SYNTAX_ERROR, format!("each {op} query must have the same number of columns"));
         }
@@ -41,18 +43,24 @@ impl Binder<'_> {
         let types =
             izip!(&left.outputs, &right.outputs).map(|((_, a), (_, b))| expression::common_type(&[a.ty(), b.ty()]));
         let types = types.collect::<Result<Vec<_>>>()?;
+        let orders = [left.order.shown_keys(), right.order.shown_keys()];
         let (left, right) = (self.with_types(left, &types)?, self.with_types(right, &types)?);
+        let mut order = RowOrder::default();
         let (plan, columns) = match op {
             SetOperator::Union => {
                 let columns = izip!(&names, types).map(|(name, ty)| self.builder.names.column(name, ty)).collect_vec();
-                let inputs = [left, right].into_iter().flat_map(|input| branches(input, all)).collect();
-                (Logical::Union { inputs, columns: columns.clone() }, columns)
+                let inputs;
+                (inputs, order) = match all && orders.iter().any(|keys| !keys.is_empty()) {
+                    true => self.one_after_the_other(is_chain, left, right, orders),
+                    false => ([left, right].into_iter().flat_map(|input| branches(input, all)).collect(), order),
+                };
+                (Logical::Union { inputs, columns: columns.iter().copied().chain(order.columns()).collect() }, columns)
             }
             SetOperator::Intersect => self.matching(JoinKind::Semi, all, left, right),
             SetOperator::Except | SetOperator::Minus => self.matching(JoinKind::Anti, all, left, right),
         };
         let plan = if all { plan } else { tree::distinct(plan, columns.clone()) };
-        Ok(Rows { plan, outputs: izip!(names, columns.into_iter().map(Into::into)).collect(), order: Vec::new() })
+        Ok(Rows { plan, outputs: izip!(names, columns.into_iter().map(Into::into)).collect(), order })
     }
 
     fn with_types(&mut self, Rows { mut plan, outputs, .. }: Rows, types: &[Type]) -> Result<Input> {
@@ -60,6 +68,57 @@ impl Binder<'_> {
         let exprs = exprs.collect::<Result<_>>()?;
         let columns = self.compute(&mut plan, exprs)?;
         Ok((plan, columns))
+    }
+
+    /// The inputs of a UNION ALL, with more columns that sort them one after the other, and each in its own order.
+    ///
+    /// The first is the number of the input. So the others only ever compare rows of one input, and inputs can share them.
+    fn one_after_the_other(
+        &mut self,
+        is_chain: bool,
+        left: Input,
+        right: Input,
+        orders: [Vec<SortKey>; 2],
+    ) -> (Vec<Input>, RowOrder) {
+        let [left_order, right_order] = orders;
+        let left_keys = left_order.iter().map(|key| key.column).collect_vec();
+        let (mut inputs, mut keys) = (Vec::new(), Vec::new());
+        match left {
+            // A chain of them stays one union.
+            (Logical::Union { inputs: earlier, columns }, wanted)
+                if is_chain && !left_keys.is_empty() && columns == [wanted.as_slice(), &left_keys].concat() =>
+            {
+                (inputs, keys) = (earlier, left_order);
+            }
+            left => {
+                let column = self.builder.names.column("input", Type::BigInt);
+                keys.push(SortKey { column, descending: false, nulls_first: false });
+                self.append_sorted(&mut inputs, &mut keys, left, &left_order);
+            }
+        }
+        self.append_sorted(&mut inputs, &mut keys, right, &right_order);
+        (inputs, RowOrder::stated(keys).inherited())
+    }
+
+    /// Puts each key of `order` into the next of the union's `keys` that is like it. The others are NULL for this input.
+    fn append_sorted(&mut self, inputs: &mut Vec<Input>, keys: &mut Vec<SortKey>, input: Input, order: &[SortKey]) {
+        let kind = |key: &SortKey| (key.column.ty, key.descending, key.nulls_first);
+        let (mut values, mut order) = (vec![bigint(inputs.len() as u64)], order.iter().peekable());
+        for key in &keys[1..] {
+            let own = order.next_if(|own| kind(own) == kind(key));
+            values.push(own.map_or(tree::null(key.column.ty), |own| own.column.into()));
+        }
+        let padding = order.clone().map(|own| tree::null(own.column.ty)).collect_vec();
+        for (plan, columns) in inputs.iter_mut().filter(|_| !padding.is_empty()) {
+            columns.extend(self.builder.compute(plan, padding.clone()));
+        }
+        for own in order {
+            keys.push(SortKey { column: self.builder.twin(own.column), ..*own });
+            values.push(own.column.into());
+        }
+        let (mut plan, mut columns) = input;
+        columns.extend(self.builder.compute(&mut plan, values));
+        inputs.push((plan, columns));
     }
 
     /// With ALL, the copies of each row are numbered on both sides. Of m copies on the left and n on the right,

@@ -67,7 +67,7 @@ impl Binder<'_> {
     fn finish(&mut self, Rows { mut plan, outputs, order }: Rows) -> Result<(Query, Vec<String>)> {
         let (names, exprs) = outputs.into_iter().unzip();
         let output = self.compute(&mut plan, exprs)?;
-        Ok((self.builder.finish(plan, output, order)?, names))
+        Ok((self.builder.finish(plan, output, order.shown_keys())?, names))
     }
 
     fn query_id(&mut self, id: &ast::Expr) -> Result<QueryId> {
@@ -90,7 +90,7 @@ impl Binder<'_> {
             Contents::Query { names, query, with_data } => {
                 let mut rows = self.query(query)?;
                 rename_outputs(&mut rows, names)?;
-                rows.order.clear();
+                rows.order = Default::default();
                 if !with_data {
                     rows.plan = tree::filter(rows.plan, [Expr::FALSE]);
                 }

@@ -2,14 +2,14 @@
 
 use expression::Coercion;
 use itertools::{Itertools, izip};
-use model::{Column, Expr, Result, SqlState, logical::Logical};
+use model::{Column, Expr, Result, SqlState, Type, logical::Logical};
 use sqlparser::ast;
 
 use super::{
-    Binder, Rows, fail,
+    Binder, RowOrder, Rows, fail,
     scope::{Clause, Scope},
 };
-use crate::lower::tree;
+use crate::lower::{bigint, tree};
 
 pub const IN_VALUES: Clause = Clause::Plain("VALUES");
 
@@ -28,11 +28,16 @@ impl Binder<'_> {
             let ty = expression::common_type(&rows.iter().map(|row| row[at].ty()).unique().collect_vec())?;
             columns.push(self.builder.names.column(format!("column{}", at + 1), ty));
         }
-        let plan = self.list_rows(columns.clone(), rows, |binder, row| {
-            izip!(row, &columns).map(|(expr, column)| binder.cast(expr, column.ty, Coercion::Implicit)).collect()
+        // The planner drops the rows' numbers unless something depends on their order.
+        let number = (rows.len() > 1).then(|| self.builder.names.column("row number", Type::BigInt));
+        let order = number.map(|number| RowOrder::as_generated(number, false)).unwrap_or_default();
+        let numbered = columns.iter().copied().chain(number).collect();
+        let plan = self.list_rows(numbered, (0..).zip(rows), |binder, (at, row)| {
+            let values = izip!(row, &columns).map(|(expr, column)| binder.cast(expr, column.ty, Coercion::Implicit));
+            values.chain(number.map(|_| Ok(bigint(at)))).collect()
         })?;
         let outputs = columns.iter().map(|&column| (self.builder.names.of(column).into(), column.into())).collect();
-        Ok(Rows { plan, outputs, order: Vec::new() })
+        Ok(Rows { plan, outputs, order })
     }
 
     /// The rows that `bind` gives. Constant rows become plain values, and any other is a SELECT of its own.

@@ -3,13 +3,13 @@
 use expression::Coercion;
 use itertools::Itertools;
 use model::{
-    Column, Comparison, Error, Expr, Result, SqlState, Type, Value,
+    Aggregate, Column, Comparison, Error, Expr, Result, SqlState, Type, Value,
     logical::{Bound, Frame, Logical, Window, WindowCall, WindowFunction},
 };
 use sqlparser::ast::{self, WindowFrameBound, WindowFrameUnits};
 
 use super::{
-    Binder, aggregate, fail,
+    Binder, RowOrder, aggregate, fail,
     function::{Call, no_such_function},
     query::Order,
     refuse,
@@ -255,7 +255,7 @@ impl Binder<'_> {
     }
 
     /// Adds `parts` to `plan`, with one operator for all that are partitioned and ordered alike.
-    pub fn add_windows(&mut self, plan: &mut Logical, mut parts: Vec<WindowPart>) -> Result<()> {
+    pub fn add_windows(&mut self, plan: &mut Logical, mut parts: Vec<WindowPart>, arrival: &RowOrder) -> Result<()> {
         let exprs = parts.iter_mut().flat_map(|part| part.exprs_mut().map(|expr| expr.clone())).collect();
         let mut columns = self.compute(plan, exprs)?.into_iter();
         let mut next = || columns.next().expect("each expression has its column");
@@ -271,15 +271,31 @@ impl Binder<'_> {
             let call = WindowCall { function, args, frame: Frame { start, end }, output };
             match windows.iter_mut().find(|window| window.partition == partition && window.order == order) {
                 Some(window) => window.calls.push(call),
-                None => windows.push(Window { partition, order, calls: vec![call] }),
+                None => windows.push(Window { partition, peer_keys: order.len(), order, calls: vec![call] }),
             }
         }
         // Those with one partitioning stay together, and those with none, which need all rows on one node, go last.
         windows.sort_by_key(|window| std::cmp::Reverse(window.partition.iter().map(|key| key.id).collect_vec()));
-        for window in windows {
+        for mut window in windows {
+            if window.calls.iter().any(tells_peers_apart) {
+                window.order = arrival.breaking_ties_of(&window.order);
+            }
             *plan = Logical::Window { input: Box::new(tree::take(plan)), window };
         }
         Ok(())
+    }
+}
+
+/// Whether its result depends on the order of rows that the window's ORDER BY leaves open.
+fn tells_peers_apart(WindowCall { function, frame, .. }: &WindowCall) -> bool {
+    match function {
+        WindowFunction::Rank | WindowFunction::DenseRank | WindowFunction::PercentRank | WindowFunction::CumeDist => {
+            false
+        }
+        WindowFunction::Aggregate(function) if *function != Aggregate::StringAgg => {
+            [frame.start, frame.end].iter().any(|end| matches!(end, Bound::Rows(_)))
+        }
+        _ => true,
     }
 }
 

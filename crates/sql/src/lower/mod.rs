@@ -94,7 +94,7 @@ impl Builder {
         let output = self.names.column(name, Type::BigInt);
         let frame = Frame { start: Bound::Unbounded, end: Bound::Groups(0) };
         let calls = vec![WindowCall { function, args: Vec::new(), frame, output }];
-        let window = Window { partition: tree::unique(partition), order, calls };
+        let window = Window { partition: tree::unique(partition), peer_keys: order.len(), order, calls };
         *plan = Logical::Window { input: Box::new(tree::take(plan)), window };
         output
     }

@@ -1,7 +1,7 @@
 use std::{any::TypeId, cell::Cell};
 
 use sqlparser::{
-    ast::{BinaryOperator, Expr, UnaryOperator},
+    ast::{BinaryOperator, Expr, TypedString, UnaryOperator},
     dialect::{Dialect, PostgreSqlDialect, Precedence},
     keywords::Keyword,
     parser::{Parser, ParserError},
@@ -48,6 +48,11 @@ impl Postgres {
         let list = parser.parse_comma_separated(Parser::parse_expr)?;
         parser.expect_token(&Token::RParen)?;
         Ok(Expr::InList { expr: Box::new(value.clone()), list, negated })
+    }
+
+    fn typed_string(parser: &mut Parser) -> Parse<Expr> {
+        let (data_type, value) = (parser.parse_data_type()?, parser.parse_value()?);
+        Ok(Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false }))
     }
 
     fn symmetric(parser: &mut Parser, value: &Expr, negated: bool) -> Parse<Expr> {
@@ -122,6 +127,10 @@ impl Dialect for Postgres {
         self.tries_left.set(tries_left);
         if is_at_disguised_query(parser) {
             return Some(parser.parse_query().map(Expr::Subquery));
+        }
+        // `sqlparser` reads the precision of `interval(0) '1.6 seconds'`, and drops it.
+        if parser.peek_keyword(Keyword::INTERVAL) && parser.peek_nth_token_ref(1).token == Token::LParen {
+            return Some(Self::typed_string(parser));
         }
         let (op, precedence) = match parser.peek_token_ref().token {
             Token::Minus => (UnaryOperator::Minus, Precedence::Caret),

@@ -26,7 +26,7 @@ pub use names::{names_in_list, quote_name};
 pub use reader::{Name, identifier};
 pub use split::memory_needed;
 use sqlparser::ast;
-pub use types::{sql_type, type_name, type_named};
+pub use types::{cast_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 
 use crate::{

@@ -27,6 +27,14 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     let mut raw = Tokenizer::new(&Postgres::default(), text)
         .tokenize_with_location()
         .map_err(|error| Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {error}")))?;
+    // `1_000` would be read as 1 with the alias `_000`.
+    let is_junk = |next: &Token| matches!(next, Token::Word(word) if word.quote_style.is_none());
+    if let Some([number, junk]) =
+        raw.windows(2).find(|pair| matches!(pair[0].token, Token::Number(..)) && is_junk(&pair[1].token))
+    {
+        let message = format!("trailing junk after numeric literal at or near \"{number}{junk}\"");
+        return Err(Error::new(SqlState::SYNTAX_ERROR, message));
+    }
     raw.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let mut tokens: Vec<TokenWithSpan> = Vec::with_capacity(raw.len());
     let mut raw = raw.into_iter();

@@ -68,6 +68,15 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
     })
 }
 
+/// The type that a cast gives, and to how many digits it rounds the seconds. A column cannot have such a precision.
+pub fn cast_type(data_type: &DataType) -> Result<(Type, Option<u64>)> {
+    match *data_type {
+        DataType::Timestamp(digits, zone) => Ok((sql_type(&DataType::Timestamp(None, zone))?, digits)),
+        DataType::Interval { fields: None, precision } => Ok((Type::Interval, precision)),
+        _ => Ok((sql_type(data_type)?, None)),
+    }
+}
+
 /// PostgreSQL's own name for the type, which is also the name of a result column that is only a cast.
 pub fn type_name(ty: Type) -> &'static str {
     let same_kind = |known: &Type| std::mem::discriminant(known) == std::mem::discriminant(&ty);

@@ -1,0 +1,118 @@
+//! What a variance keeps of a set of rows. Both kinds can be merged in any order, and travel as a `bytea`.
+
+use arrow::datatypes::i256;
+use num_bigint::BigInt;
+
+use crate::{decimal, fraction::Fraction};
+
+/// Of doubles. Merged by the formula of Chan, Golub and LeVeque.
+///
+/// The mean is kept as its distance from one of the values. So it has all its digits for the spread of the values,
+/// however large they are themselves.
+#[derive(Clone, Copy, Default)]
+pub struct Moments {
+    count: f64,
+    origin: f64,
+    mean_offset: f64,
+    squared_deviations: f64,
+}
+
+impl Moments {
+    pub fn of(value: f64) -> Self {
+        let squared_deviations = if value.is_finite() { 0.0 } else { f64::NAN };
+        Self { count: 1.0, origin: value, mean_offset: 0.0, squared_deviations }
+    }
+
+    #[inline]
+    pub fn add(&mut self, other: &Self) {
+        if self.count == 0.0 {
+            *self = *other;
+        } else if other.count > 0.0 {
+            let distance = (other.origin - self.origin) + (other.mean_offset - self.mean_offset);
+            let share = other.count / (self.count + other.count);
+            self.squared_deviations += other.squared_deviations + distance * distance * self.count * share;
+            self.mean_offset += distance * share;
+            self.count += other.count;
+        }
+    }
+
+    pub fn has_overflowed(&self) -> bool {
+        self.squared_deviations.is_infinite()
+    }
+
+    /// Nothing for no rows.
+    pub fn to_bytes(self) -> Option<Vec<u8>> {
+        let parts = [self.count, self.origin, self.mean_offset, self.squared_deviations];
+        (self.count > 0.0).then(|| parts.map(f64::to_le_bytes).concat())
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let part = |at: usize| bytes.as_chunks().0.get(at).map_or(0.0, |&part| f64::from_le_bytes(part));
+        Self { count: part(0), origin: part(1), mean_offset: part(2), squared_deviations: part(3) }
+    }
+
+    pub fn variance(&self, of_sample: bool) -> Option<f64> {
+        let degrees = self.count - f64::from(of_sample);
+        (degrees > 0.0).then(|| self.squared_deviations / degrees)
+    }
+}
+
+/// Of integers, or of numerics' digits: their count, their sum and the sum of their squares, all exact.
+#[derive(Clone, Copy, Default)]
+pub struct PowerSums {
+    count: i64,
+    sum: i256,
+    /// A square has up to 254 bits. Its halves of 128 are summed apart, which leaves room for 2^63 of each.
+    low_squares: i256,
+    high_squares: i256,
+}
+
+impl PowerSums {
+    #[inline]
+    pub fn of(value: i128) -> Self {
+        let sum = i256::from_i128(value);
+        let (low, high) = sum.wrapping_mul(sum).to_parts();
+        Self { count: 1, sum, low_squares: i256::from_parts(low, 0), high_squares: i256::from_i128(high) }
+    }
+
+    #[inline]
+    pub fn add(&mut self, other: &Self) {
+        self.count += other.count;
+        self.sum = self.sum.wrapping_add(other.sum);
+        self.low_squares = self.low_squares.wrapping_add(other.low_squares);
+        self.high_squares = self.high_squares.wrapping_add(other.high_squares);
+    }
+
+    /// Each number is its length, and then as few little-endian bytes as keep its sign. Nothing for no rows.
+    pub fn to_bytes(self) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        for number in [i256::from_i128(self.count.into()), self.sum, self.low_squares, self.high_squares] {
+            let (all, filling) = (number.to_le_bytes(), if number.is_negative() { 0xff } else { 0 });
+            let length = all.iter().rposition(|&byte| byte != filling).map_or(1, |last| all.len().min(last + 2));
+            bytes.push(length as u8);
+            bytes.extend(&all[..length]);
+        }
+        (self.count > 0).then_some(bytes)
+    }
+
+    pub fn from_bytes(mut bytes: &[u8]) -> Self {
+        let mut next = || {
+            let length = *bytes.split_off_first()?;
+            let low = bytes.split_off(..usize::from(length))?;
+            let mut all = [if *low.last()? > 0x7f { 0xff } else { 0 }; 32];
+            all.get_mut(..low.len())?.copy_from_slice(low);
+            Some(i256::from_le_bytes(all))
+        };
+        let [count, sum, low_squares, high_squares] = [(); 4].map(|()| next().unwrap_or_default());
+        Self { count: count.as_i128() as i64, sum, low_squares, high_squares }
+    }
+
+    /// `scale` is that of the values.
+    pub(crate) fn variance(&self, of_sample: bool, scale: u8) -> Option<Fraction> {
+        let [sum, low, high] =
+            [self.sum, self.low_squares, self.high_squares].map(|it| BigInt::from_signed_bytes_le(&it.to_le_bytes()));
+        let (degrees, unit) = (self.count - i64::from(of_sample), BigInt::from(decimal::pow10(scale)));
+        let numerator = ((high << 128_u8) + low) * self.count - &sum * &sum;
+        (degrees > 0).then(|| Fraction::new(numerator, &unit * &unit * self.count * degrees))
+    }
+}

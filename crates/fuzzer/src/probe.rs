@@ -1,0 +1,150 @@
+//! Probes: single expressions over awkward values, from the grammar in `probes.txt`.
+//!
+//! Many are errors on purpose. Where PostgreSQL raises one, so must Shardline. Where PostgreSQL has an answer,
+//! Shardline may raise an error, which is counted, but must never have another answer.
+
+use std::{collections::HashMap, sync::LazyLock};
+
+use itertools::Itertools;
+use tokio_postgres::{Client, types::Type};
+
+use crate::{
+    answer::{self, Refusal, Verdict},
+    dice::Dice,
+};
+
+/// docs/sql.md promises so many places of a rounded numeric, and so many significant digits.
+const LEAST_PLACES: usize = 14;
+const LEAST_DIGITS: usize = 6;
+
+static RULES: LazyLock<HashMap<&str, Vec<&str>>> = LazyLock::new(|| {
+    let (mut rules, mut name) = (HashMap::from([("", vec![""]), (" ", vec![" "])]), "");
+    for line in include_str!("probes.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
+        let alternatives = line.strip_prefix("  ").unwrap_or_else(|| {
+            let rest;
+            (name, rest) = line.split_once(':').expect("a rule starts with its name");
+            rest
+        });
+        rules.entry(name).or_default().extend(alternatives.split('¦').map(str::trim).filter(|it| !it.is_empty()));
+    }
+    rules
+});
+
+pub struct Probe {
+    /// Sets the time zone.
+    pub setting: String,
+    pub sql: String,
+    /// Whether it divides or the like, so that each side may round a numeric to other places.
+    rounds: bool,
+}
+
+/// The type and the text of a probe's one value.
+pub type Outcome = Result<(Type, Option<String>), Refusal>;
+
+impl Probe {
+    pub fn new(dice: &Dice) -> Self {
+        let kind = dice.pick(&RULES["probe"]);
+        Self {
+            setting: expand("SET TIME ZONE '«place»'", dice),
+            sql: format!("SELECT {}", expand(kind, dice)),
+            rounds: kind.contains("rounded"),
+        }
+    }
+
+    pub async fn ask(&self, client: &Client) -> Outcome {
+        let value = answer::rows(client, &format!("{}; {}", self.setting, self.sql)).await?.remove(0).remove(0);
+        Ok((answer::types(client, &self.sql).await?.remove(0), value))
+    }
+
+    pub fn judge(&self, expected: &Outcome, actual: &Outcome) -> Verdict {
+        let is_broken =
+            |error: &Refusal| error.state.starts_with("XX") || error.state.len() != 5 || error.state == "57014";
+        match (expected, actual) {
+            (_, Err(error)) if is_broken(error) => {
+                Verdict::Failed(format!("error {}", error.state), error.message.clone())
+            }
+            (Err(_), Err(_)) => Verdict::Same,
+            // Beside a NULL, the other operand need not be computed.
+            (Err(error), Ok((_, None))) if error.is_about_data() && self.sql.contains("NULL") => Verdict::Same,
+            (Ok(_), Err(error)) => Verdict::Refused(error.state.clone()),
+            (Ok((of, Some(expected))), Ok((our_type, Some(actual))))
+                if of == our_type && self.agree(of, expected, actual) =>
+            {
+                Verdict::Same
+            }
+            (Ok(expected), Ok(actual)) if expected == actual => Verdict::Same,
+            _ => Verdict::Failed("wrong answer".into(), format!("{actual:?} for {expected:?}")),
+        }
+    }
+
+    fn agree(&self, of: &Type, expected: &str, actual: &str) -> bool {
+        match *of {
+            Type::NUMERIC if self.rounds => are_roundings_of_one_number(expected, actual),
+            Type::NUMERIC => split(expected) == split(actual),
+            Type::FLOAT4 => expected.parse::<f32>().ok() == actual.parse().ok(),
+            Type::FLOAT8 => expected.parse::<f64>().ok() == actual.parse().ok(),
+            _ => false,
+        }
+    }
+
+    /// With PostgreSQL's answer, in the form of the files in tests/sql.
+    pub fn to_slt(&self, expected: &Outcome) -> String {
+        let Self { setting, sql, .. } = self;
+        let record = match expected {
+            Ok((_, value)) => format!("query T\n{sql}\n----\n{}", answer::show(&vec![value.clone()])),
+            Err(error) => format!("statement error ({})\n{sql}", error.state),
+        };
+        format!("statement ok\n{setting}\n\n{record}\n")
+    }
+}
+
+fn expand(template: &str, dice: &Dice) -> String {
+    let mut pieces = template.split(['«', '»']);
+    let start = pieces.next().unwrap_or_default().to_owned();
+    pieces.tuples().fold(start, |text, (rule, after)| text + &expand(dice.pick(&RULES[rule]), dice) + after)
+}
+
+/// What stands before a numeric's point, and what stands after it without trailing zeros.
+fn split(numeric: &str) -> (&str, &str) {
+    numeric.split_once('.').map_or((numeric, ""), |(whole, places)| (whole, places.trim_end_matches('0')))
+}
+
+/// They may differ by one in the last place that both promise to get right.
+fn are_roundings_of_one_number(expected: &str, actual: &str) -> bool {
+    let (whole, places) = split(expected);
+    let whole = whole.trim_start_matches(['-', '0']);
+    let zeros = if whole.is_empty() { places.len() - places.trim_start_matches('0').len() } else { 0 };
+    let printed = expected.split_once('.').map_or(0, |(_, places)| places.len());
+    let compared = printed.min(split(actual).1.len().max(LEAST_PLACES).max(zeros + LEAST_DIGITS));
+    let in_units = |numeric| {
+        let (whole, places) = split(numeric);
+        whole
+            .chars()
+            .chain(places.chars().chain(std::iter::repeat('0')).take(compared))
+            .collect::<String>()
+            .parse::<i128>()
+    };
+    matches!((in_units(expected), in_units(actual)), (Ok(a), Ok(b)) if a.abs_diff(b) <= 1)
+        || split(expected) == split(actual)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_rule_is_defined_and_used() {
+        let used = RULES.values().flatten().flat_map(|text| text.split(['«', '»']).skip(1).step_by(2));
+        assert_eq!(used.chain(["probe"]).unique().sorted().collect_vec(), RULES.keys().copied().sorted().collect_vec());
+    }
+
+    #[test]
+    fn rounding_is_forgiven_and_lost_digits_are_not() {
+        assert!(are_roundings_of_one_number("3.3333333333333333", "3.33333333333333333333"));
+        assert!(are_roundings_of_one_number("-0.66666666666666666667", "-0.666666666666666667"));
+        assert!(!are_roundings_of_one_number("0.0000000000000000000001928749847963918", "0"));
+        assert!(!are_roundings_of_one_number("0.00000000000000003333333333333333", "0.000000000000000033"));
+        assert!(!are_roundings_of_one_number("235385266837019985.4", "235385266837020000"));
+        assert!(!are_roundings_of_one_number("-0.50000000000000000000", "0.5"));
+    }
+}
