@@ -6,10 +6,9 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use catalog::{Change, Step};
 use expression::Environment;
 use futures::{StreamExt, stream};
-use memory::Watch;
 use model::{
-    Distribution, Error, FullName, QueryId, Result, Right, SqlState, Table, TableColumn, Type, interrupt,
-    logical::Query, schema_of,
+    Distribution, Error, FullName, QueryId, Result, Right, SqlState, Table, TableColumn, Type, logical::Query,
+    schema_of,
 };
 use planner::Goal;
 use sql::{Alteration, Parameters, Parsed, Statement};
@@ -31,8 +30,8 @@ use crate::{
 
 const PLAN_COLUMN: &str = "QUERY PLAN";
 
-/// Looking for a cancel takes a lock and reads the clock, which costs more than most steps of planning.
-const POLLS_PER_CANCEL_CHECK: u32 = 1024;
+/// Binding, and the planning of each stage, may each keep this part of the pool. A plan is copied to be sent and run.
+const PLANNING_POOL_PERCENT: usize = 50;
 
 /// What a statement takes from its session.
 #[derive(Clone)]
@@ -54,16 +53,17 @@ pub struct Scope {
 impl Scope {
     /// Binds or plans, unless that takes too much memory, the client cancels it or the deadline passes.
     pub fn watched<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        let (mut memory, mut client, mut polls) = (self.node.governor.watch(), self.canceller.watch(self.deadline), 0);
-        let watcher = move || {
-            polls = (polls + 1) % POLLS_PER_CANCEL_CHECK;
-            if polls == 0 {
-                client()?;
-            }
-            memory.as_mut().map_or(Ok(()), Watch::look)
-        };
-        interrupt::watched(watcher, work)
+        let most_bytes = self.node.governor.pool_bytes() / 100 * PLANNING_POOL_PERCENT;
+        let mut client = self.canceller.watch(self.deadline);
+        let alarm = move |held_bytes| if held_bytes > most_bytes { Err(too_complex(most_bytes)) } else { client() };
+        self.node.governor.account().watch_with(alarm).run(work)
     }
+}
+
+fn too_complex(most_bytes: usize) -> Error {
+    Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too complex")
+        .with_detail(format!("With this node's memory, a plan may take {most_bytes} bytes."))
+        .with_hint("Put long values, lists or intermediate results into tables, or give the nodes more memory.")
 }
 
 pub async fn describe(

@@ -112,6 +112,7 @@ impl Reader {
             self.traffic.check()?;
             let (payload, expected_rows) = self.pull();
             if let Some(payload) = payload {
+                memory::transferred(payload.cost_bytes() as isize);
                 self.rows += match &payload {
                     Payload::Frame(frame) => codec::rows(frame)?,
                     Payload::Rows(batch) => batch.num_rows(),

@@ -126,6 +126,8 @@ impl Outbox {
     pub async fn push(self: &Arc<Self>, payload: Payload, receivers: impl IntoIterator<Item = usize>) -> Result<()> {
         let cost_bytes = payload.cost_bytes();
         let place = Place::Memory { _held: self.room(cost_bytes).await?, payload };
+        // From here on the reservation counts it, and the thread that sends it will free it.
+        memory::transferred(-(cost_bytes as isize));
         let parcel = Arc::new(Parcel { cost_bytes, place: place.into() });
         for receiver in receivers {
             let mut queue = self.pairs[receiver].queue.lock();

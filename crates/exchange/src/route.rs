@@ -67,7 +67,7 @@ pub async fn send(
 
 /// The tasks die with the returned future.
 async fn run_all(tasks: impl Iterator<Item = impl Future<Output = Result<()>> + Send + 'static>) -> Result<()> {
-    let mut tasks: JoinSet<_> = tasks.collect();
+    let mut tasks: JoinSet<_> = tasks.map(memory::inherit).collect();
     while let Some(result) = tasks.join_next().await {
         result.map_err(Error::internal)??;
     }

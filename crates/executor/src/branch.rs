@@ -7,6 +7,7 @@ use futures::{
     stream::{self, BoxStream, SelectAll},
 };
 use health::Arrivals;
+use memory::StopOnDrop;
 use model::{
     Error, ExchangeId, NodeId, Result, SqlState,
     plan::{Exchange, Nodes},
@@ -34,6 +35,8 @@ pub struct Branch {
     exchanges: HashMap<ExchangeId, Tally>,
     /// Each with the child that it came from, or this node.
     events: SelectAll<BoxStream<'static, (NodeId, Result<Up>)>>,
+    /// Stops the fragments that are in the middle of a batch.
+    _stop: StopOnDrop,
     /// Local fragments and children that are not yet done.
     unfinished: usize,
     report: Report,
@@ -60,11 +63,12 @@ impl Branch {
     ) -> Result<Self> {
         let (watched, me, started) = (participant.clone(), participant.me(), Instant::now());
         let ends_everywhere = orders.stage.jobs.iter().all(|job| job.nodes == Nodes::Owners);
-        let canceled = participant.account.canceled();
+        let watch = participant.account.watch();
+        let stopping = watch.clone();
         let failure = async move {
             tokio::select! {
                 error = watched.exchanges.failed() => (me, Err(own_up(me, error))),
-                error = canceled => (me, Err(error)),
+                error = stopping.stopped() => (me, Err(error)),
             }
         };
         let mut branch = Self {
@@ -73,6 +77,7 @@ impl Branch {
             children: Vec::new(),
             exchanges: HashMap::new(),
             events: stream::select_all([failure.into_stream().boxed()]),
+            _stop: watch.stop_on_drop(),
             unfinished: 0,
             report: Report::default(),
             started,
@@ -88,7 +93,7 @@ impl Branch {
             branch.events.push(hear(child, receiver).map(move |up| (child, up)).boxed());
         }
         orders.stage.exchanges().into_iter().for_each(|(exchange, _)| branch.open_tally(exchange));
-        let ours = fragments::run(&branch.participant, orders)?.map_err(move |error| own_up(me, error));
+        let ours = watch.run(|| fragments::run(&branch.participant, orders))?.map_err(move |error| own_up(me, error));
         branch.events.push(ours.map(move |up| (me, up)).boxed());
         branch.unfinished = branch.children.len() + 1;
         Ok(branch)

@@ -40,7 +40,7 @@ async fn relay(
     let Down::Start { orders: packed, below } = model::decode(&first)? else {
         return Err(Error::internal("a stage did not begin with its orders"));
     };
-    let orders = Orders::unpack(&packed)?;
+    let orders = node.governor.account().watch().run(|| Orders::unpack(&packed))?;
     Span::current().record("query", tracing::field::display(orders.terms.id.query));
     let participant = Participant::join(node, &orders.terms).await?;
     let branch = branch.insert(Branch::start(participant, &orders, packed, &below).await?);

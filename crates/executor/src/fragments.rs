@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use futures::{TryStreamExt, stream::BoxStream};
-use memory::Reservation;
 use model::{
-    Batches, Column, Error, Result, SqlState,
-    plan::{Nodes, Sink, Stage},
+    Batches, Column, Error, Result,
+    plan::{Nodes, Sink},
 };
 use statistics::Collector;
 use tokio::task::JoinSet;
@@ -22,29 +21,23 @@ use crate::{
     report::Report,
 };
 
-/// What an operator takes before it has a row: its plan, streams, tasks and queues. All of a stage's start at once,
-/// too fast for the backstop, so a stage with very many reserves for them first.
-const OPERATOR_BYTES: usize = 6 << 10;
-/// For each column that it delivers: its place in schemas, and its arrays of a few rows.
-const COLUMN_BYTES: usize = 300;
-const UNCOUNTED_STAGE_BYTES: usize = 3 << 20;
-
 /// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
+/// They work under the caller's watch.
 pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'static, Result<Up>>> {
     for (id, _) in orders.held.iter().filter(|(_, nodes)| *nodes == Nodes::Listed(Vec::new())) {
         participant.held.lock().remove(id);
     }
     let spilled_before = participant.account.spilled_bytes();
-    let memory = reserve_for(participant, &orders.stage)?;
     let mut pipelines = Pipelines::new(participant, orders);
     let (mut tasks, workers) = (JoinSet::new(), participant.node.workers.of(participant.terms.class));
     for job in orders.stage.jobs.iter().filter(|job| participant.is_among(&job.nodes)) {
         if let Sink::Answer = job.sink {
-            tasks.spawn_on(keep_answer(participant.clone(), pipelines.answer(&job.plan)?).in_current_span(), workers);
+            let keep = keep_answer(participant.clone(), pipelines.answer(&job.plan)?);
+            tasks.spawn_on(memory::inherit(keep).in_current_span(), workers);
         } else {
             let rows = operators::merge(pipelines.fragment(&job.plan)?);
             let finish = finish_job(participant.clone(), job.sink.clone(), job.plan.columns.clone(), rows);
-            tasks.spawn_on(finish.in_current_span(), workers);
+            tasks.spawn_on(memory::inherit(finish).in_current_span(), workers);
         }
     }
     for (exchange, input) in orders.stage.exchanges() {
@@ -58,7 +51,7 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
             let participant = participant.clone();
             let send =
                 async move { Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, lanes).await?)) };
-            tasks.spawn_on(send.in_current_span(), workers);
+            tasks.spawn_on(memory::inherit(send).in_current_span(), workers);
         }
     }
 
@@ -66,7 +59,6 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
     let exchanges: Vec<_> = orders.stage.exchanges().iter().map(|(exchange, _)| exchange.id).collect();
     let participant = participant.clone();
     Ok(Box::pin(async_stream::try_stream! {
-        let _memory = memory;
         let mut report = Report { coverage, ..Report::default() };
         while let Some(ended) = tasks.join_next().await {
             match ended.map_err(Error::internal)?? {
@@ -80,26 +72,6 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
         report.spilled_bytes = participant.account.spilled_bytes() - spilled_before;
         yield Up::Done(Box::new(report));
     }))
-}
-
-/// It is in an account of its own, since a session's limit on its queries is about their rows.
-fn reserve_for(participant: &Participant, stage: &Stage) -> Result<Option<Reservation>> {
-    let mut bytes = 0;
-    stage
-        .jobs
-        .iter()
-        .for_each(|job| job.plan.walk(&mut |plan| bytes += OPERATOR_BYTES + plan.columns.len() * COLUMN_BYTES));
-    if bytes <= UNCOUNTED_STAGE_BYTES {
-        return Ok(None);
-    }
-    let mut memory = participant.node.governor.account().reservation();
-    if !memory.try_grow(bytes) {
-        let message = "a node has no memory to start so large a plan just now";
-        return Err(
-            Error::new(SqlState::OUT_OF_MEMORY, message).with_hint("Simplify the statement, or try again later.")
-        );
-    }
-    Ok(Some(memory))
 }
 
 async fn keep_answer(participant: Arc<Participant>, arriving: Arriving) -> Result<Up> {

@@ -96,6 +96,7 @@ impl<'a> Pipelines<'a> {
 
     /// `filters` come from joins above, which have no use for rows that fail them.
     fn lanes(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
+        memory::check()?;
         let lanes = match &plan.operator {
             Operator::Scan(scan) if expression::can_swell(&scan.filter) => {
                 self.scan_then_filter(plan, scan, filters)?
@@ -143,7 +144,7 @@ impl<'a> Pipelines<'a> {
         };
         let checked = |lane: Batches| {
             let governor = self.participant.node.governor.clone();
-            lane.inspect(move |_| governor.check()).boxed()
+            lane.inspect(move |_| governor.check()).map(|batch| memory::check().and(batch)).boxed()
         };
         let lanes: Vec<_> = lanes.into_iter().map(checked).collect();
         Ok(match self.numbers.get(&std::ptr::from_ref(plan)) {

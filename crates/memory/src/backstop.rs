@@ -6,8 +6,14 @@
 use std::{
     fs::File,
     os::unix::fs::FileExt,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
+
+use crate::ceiling::Ceiling;
 
 /// A look takes a few microseconds, and one thread can touch about 2 MB in this time.
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -19,18 +25,19 @@ const CANCEL_EVERY: Duration = Duration::from_millis(100);
 const SPILL_PERCENT: usize = 80;
 
 /// Above this part of the budget, spilling has not helped.
-const CANCEL_PERCENT: usize = 92;
+const CANCEL_PERCENT: usize = 88;
+
+/// No statement may take the process above this part. The rest is for what one thread allocates between two checks.
+const CEILING_PERCENT: usize = 92;
 
 /// So much more is withheld than is needed, or every small rise would make the allocator give up its free pages.
 const MARGIN_PERCENT: usize = 5;
 
 pub struct Backstop {
     pub(crate) budget_bytes: usize,
-    /// What the calling thread has allocated, less what it has freed.
-    pub(crate) thread_bytes: fn() -> i64,
     pub(crate) resident_bytes: Box<dyn FnMut() -> usize + Send>,
     /// To other processes. It counts as resident.
-    pub(crate) lent_bytes: usize,
+    pub(crate) lent_bytes: Arc<AtomicUsize>,
     release_free_pages: fn(),
     looked_at: Instant,
     canceled_at: Option<Instant>,
@@ -47,13 +54,8 @@ pub(crate) struct Verdict {
 }
 
 impl Backstop {
-    /// Watches this process's anonymous resident memory. Only Linux reports it.
-    pub fn for_process(
-        budget_bytes: usize,
-        page_bytes: usize,
-        release_free_pages: fn(),
-        thread_bytes: fn() -> i64,
-    ) -> Option<Self> {
+    /// Watches this process's anonymous resident memory, and sets the ceiling for it. Only Linux reports it.
+    pub fn for_process(budget_bytes: usize, page_bytes: usize, release_free_pages: fn()) -> Option<Self> {
         let file = File::open("/proc/self/statm").ok()?;
         let pages = move || {
             let mut line = [0; 128];
@@ -62,10 +64,12 @@ impl Backstop {
             let (resident, from_files) = (fields.next()?.ok()?, fields.next()?.ok()?);
             resident.checked_sub(from_files)
         };
-        Some(Self {
-            thread_bytes,
-            ..Self::new(budget_bytes, move || pages().unwrap_or(0) * page_bytes, release_free_pages)
-        })
+        let resident = Arc::new(move || pages().unwrap_or(0) * page_bytes);
+        let own = resident.clone();
+        let backstop = Self::new(budget_bytes, move || own(), release_free_pages);
+        let (most_bytes, lent_bytes) = (budget_bytes / 100 * CEILING_PERCENT, backstop.lent_bytes.clone());
+        Ceiling::new(most_bytes, move || resident() + lent_bytes.load(Relaxed), release_free_pages).install();
+        Some(backstop)
     }
 
     pub(crate) fn new(
@@ -76,9 +80,8 @@ impl Backstop {
         let (resident_bytes, looked_at) = (Box::new(resident_bytes), Instant::now() - LOOK_EVERY);
         Self {
             budget_bytes,
-            thread_bytes: || 0,
             resident_bytes,
-            lent_bytes: 0,
+            lent_bytes: Arc::default(),
             release_free_pages,
             looked_at,
             canceled_at: None,
@@ -92,7 +95,8 @@ impl Backstop {
 
     /// Whether the process could grow by this much before a query would be canceled.
     pub(crate) fn has_headroom(&mut self, bytes: usize) -> bool {
-        let mut fits = || (self.resident_bytes)() + self.lent_bytes + bytes <= self.budget_bytes / 100 * CANCEL_PERCENT;
+        let needed_bytes = self.lent_bytes.load(Relaxed) + bytes;
+        let mut fits = || (self.resident_bytes)() + needed_bytes <= self.budget_bytes / 100 * CANCEL_PERCENT;
         fits() || {
             (self.release_free_pages)();
             fits()
@@ -105,12 +109,12 @@ impl Backstop {
             (part(SPILL_PERCENT), part(CANCEL_PERCENT), part(MARGIN_PERCENT));
         // What the process would hold if the whole pool were reserved.
         let at_worst = |resident: usize| resident.saturating_sub(reserved_bytes) + pool_bytes;
-        let mut resident_bytes = (self.resident_bytes)() + self.lent_bytes;
+        let mut resident_bytes = (self.resident_bytes)() + self.lent_bytes.load(Relaxed);
         let has_risen = at_worst(resident_bytes) > spill_bytes + self.withheld_bytes || resident_bytes > cancel_bytes;
         if has_risen {
             // Free pages that the allocator keeps are no reason to spill.
             (self.release_free_pages)();
-            resident_bytes = (self.resident_bytes)() + self.lent_bytes;
+            resident_bytes = (self.resident_bytes)() + self.lent_bytes.load(Relaxed);
         }
         let excess_bytes = (at_worst(resident_bytes) + margin_bytes).saturating_sub(spill_bytes);
         self.withheld_bytes = if has_risen { excess_bytes } else { excess_bytes.min(self.withheld_bytes) };

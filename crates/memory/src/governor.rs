@@ -9,11 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::channel::oneshot;
-use model::{Error, Result, SqlState};
+use model::Result;
 use parking_lot::Mutex;
 
-use crate::{Backstop, SpillFile, Spooled, Watch, spill_file::Disk};
+use crate::{Backstop, SpillFile, Spooled, Watch, spill_file::Disk, watch};
 
 /// An account that was refused counts as wanting a full share for this long. One that still needs memory asks again
 /// far sooner, with its next batch.
@@ -44,7 +43,7 @@ struct Demand {
     peak_bytes: AtomicUsize,
     refused_at: Mutex<Option<Instant>>,
     /// Work that is running for the account, and would stop if it were told to.
-    cancels: Mutex<Vec<oneshot::Sender<()>>>,
+    watches: Mutex<Vec<Weak<watch::State>>>,
 }
 
 impl Governor {
@@ -115,26 +114,13 @@ impl Governor {
         self.admits.load(Relaxed)
     }
 
-    /// Starts to follow what this thread allocates, if there is a backstop.
-    pub fn watch(self: &Arc<Self>) -> Option<Watch> {
-        let (budget_bytes, thread_bytes) =
-            self.backstop.lock().as_ref().map(|it| (it.budget_bytes, it.thread_bytes))?;
-        Some(Watch {
-            governor: self.clone(),
-            budget_bytes,
-            thread_bytes,
-            start_bytes: thread_bytes(),
-            looked_at_bytes: 0,
-        })
-    }
-
     pub(crate) fn has_headroom(&self, bytes: usize) -> bool {
         self.backstop.lock().as_mut().is_none_or(|backstop| backstop.has_headroom(bytes))
     }
 
-    pub(crate) fn change_lent(&self, change: impl FnOnce(usize) -> usize) {
+    pub(crate) fn change_lent(&self, change: impl FnMut(usize) -> usize) {
         if let Some(backstop) = self.backstop.lock().as_mut() {
-            backstop.lent_bytes = change(backstop.lent_bytes);
+            backstop.lent_bytes.update(Relaxed, Relaxed, change);
         }
     }
 
@@ -174,11 +160,18 @@ impl Governor {
     }
 
     fn cancel_largest(&self) {
-        let demands = self.demands.lock();
-        let running = demands.iter().filter(|demand| demand.cancels.lock().iter().any(|work| !work.is_canceled()));
-        if let Some(largest) = running.max_by_key(|demand| demand.used_bytes.load(Relaxed)) {
-            largest.cancels.lock().clear();
-        }
+        let running = |demand: &Arc<Demand>| {
+            let watches: Vec<_> = demand.watches.lock().iter().filter_map(Weak::upgrade).map(Watch).collect();
+            let watches: Vec<_> = watches.into_iter().filter(|watch| !watch.is_stopped()).collect();
+            // What is reserved has mostly been allocated, so the two are not added.
+            let bytes = watches.iter().map(Watch::held_bytes).sum::<usize>().max(demand.used_bytes.load(Relaxed));
+            (!watches.is_empty()).then_some((bytes, watches))
+        };
+        // The last owner of a watch closes its account, which takes the lock.
+        let demands = self.demands.lock().clone();
+        let largest = demands.iter().filter_map(running).max_by_key(|(bytes, _)| *bytes);
+        let detail = "A node came near its budget even after spilling, and this was its largest statement.";
+        largest.iter().flat_map(|(_, watches)| watches).for_each(|watch| watch.stop(watch::out_of_memory(detail)));
     }
 
     fn open_bytes(&self) -> usize {
@@ -212,16 +205,10 @@ impl Account {
         &self.0.governor
     }
 
-    /// Completes if the backstop chooses this account's work to stop.
-    pub fn canceled(&self) -> impl Future<Output = Error> + Send + use<> {
-        let (cancel, canceled) = oneshot::channel();
-        self.0.demand.cancels.lock().push(cancel);
-        async {
-            let _ = canceled.await;
-            Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
-                .with_detail("A node came near its budget even after spilling, and this was its largest query.")
-                .with_hint("Run it again when the cluster is less busy, or give the nodes more memory.")
-        }
+    pub(crate) fn add_watch(&self, watch: Weak<watch::State>) {
+        let mut watches = self.0.demand.watches.lock();
+        watches.retain(|earlier| earlier.strong_count() > 0);
+        watches.push(watch);
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -350,6 +337,7 @@ impl Drop for Reservation {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use model::SqlState;
 
     use super::*;
 
@@ -387,13 +375,29 @@ mod tests {
         let governor = governor(500);
         let [mut cache, mut large, mut small] = [(); 3].map(|()| governor.account().reservation());
         assert!(cache.try_grow(200) && large.try_grow(100) && small.try_grow(10));
-        let (large_stops, small_stops) = (large.account().canceled(), small.account().canceled());
+        let (large_work, small_work) = (large.account().watch(), small.account().watch());
         governor.set_backstop(Backstop::new(1000, || 990, || {}));
         assert!(!small.try_grow(10) && !governor.admits());
-        assert_eq!(large_stops.now_or_never().unwrap().state, SqlState::OUT_OF_MEMORY);
-        assert!(small_stops.now_or_never().is_none());
+        assert_eq!(large_work.stopped().now_or_never().unwrap().state, SqlState::OUT_OF_MEMORY);
+        assert!(small_work.stopped().now_or_never().is_none());
         governor.set_backstop(Backstop::new(1000, || 400, || {}));
         assert!(small.try_grow(10) && governor.admits());
+    }
+
+    #[test]
+    fn a_statement_that_allocates_without_reserving_is_stopped_before_one_that_reserved_less() {
+        let governor = governor(500);
+        let (mut careful, careless) = (governor.account().reservation(), governor.account().watch());
+        assert!(careful.try_grow(100));
+        let careful_work = careful.account().watch();
+        let grow = || {
+            crate::allocating(300);
+            Ok(())
+        };
+        careless.run(grow).unwrap();
+        governor.set_backstop(Backstop::new(1000, || 990, || {}));
+        governor.check();
+        assert!(careless.is_stopped() && !careful_work.is_stopped());
     }
 
     #[test]

@@ -4,6 +4,7 @@
 
 mod backstop;
 mod cache;
+mod ceiling;
 mod governor;
 mod loan;
 pub mod record;
@@ -13,11 +14,12 @@ mod watch;
 
 pub use backstop::Backstop;
 pub use cache::Cache;
+pub use ceiling::{allocating, freed, transferred};
 pub use governor::{Account, Governor, Reservation};
 pub use loan::Loan;
 pub use spill_file::{Extent, SpillFile};
 pub use spool::{Spool, Spooled};
-pub use watch::Watch;
+pub use watch::{StopOnDrop, Watch, check, inherit};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},

@@ -1,49 +1,272 @@
-//! The backstop for work that cannot reserve what it makes and cannot spill it: binding and planning.
+//! Ties work to the statement that it is done for, so that its allocations are charged and it can be stopped.
+//!
+//! Dropping a future stops work only where it waits. So whatever can grow or run long without waiting calls `check`.
 
-use std::sync::Arc;
+use std::{
+    cell::RefCell,
+    future::poll_fn,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::Poll,
+};
 
-use model::{Error, Result, SqlState};
+use futures::task::AtomicWaker;
+use model::{Error, Result, SqlState, interrupt};
+use parking_lot::Mutex;
 
-use crate::Governor;
+use crate::{
+    Account,
+    ceiling::{self, Asked},
+};
 
-/// Binding, and the planning of each stage, may each keep this part of the budget.
-const MOST_PERCENT: usize = 25;
+/// An alarm may take a lock and read the clock, which costs more than most steps of planning.
+const POLLS_PER_CHECK: u32 = 1024;
 
-/// The kernel is asked whenever the work has grown by this much. Everyday statements never grow so far.
-const LOOK_EVERY_BYTES: usize = 512 << 10;
+/// A statement's work on one node, on however many threads.
+#[derive(Clone)]
+pub struct Watch(pub(crate) Arc<State>);
 
-/// What the work has made may be copied whole between two looks, and is copied again to be sent and run.
-const COPIES_TO_COME: usize = 2;
+type Alarm = Box<dyn FnMut(usize) -> Result<()> + Send>;
 
-/// Follows what one thread allocates, for as long as it does nothing but this work.
-pub struct Watch {
-    pub(crate) governor: Arc<Governor>,
-    pub(crate) budget_bytes: usize,
-    pub(crate) thread_bytes: fn() -> i64,
-    pub(crate) start_bytes: i64,
-    pub(crate) looked_at_bytes: usize,
+pub(crate) struct State {
+    account: Account,
+    alarm: Option<Mutex<Alarm>>,
+    held_bytes: AtomicUsize,
+    reason: OnceLock<Error>,
+    owner: AtomicWaker,
+}
+
+thread_local!(static CURRENT: RefCell<Option<Watch>> = const { RefCell::new(None) });
+
+/// Fails if the statement that this thread works for must stop: it was canceled or timed out, its client has left, or
+/// the node has no memory for it. It takes a few nanoseconds, and succeeds if the thread works for no statement.
+///
+/// Once it has failed it always will, so an error that is ignored only delays the stop.
+#[inline]
+pub fn check() -> Result<()> {
+    CURRENT.with_borrow(|current| current.as_ref().map_or(Ok(()), Watch::check))
+}
+
+/// Makes a future that is about to be spawned work for the same statement as its caller.
+pub fn inherit<T, F: Future<Output = Result<T>>>(work: F) -> impl Future<Output = Result<T>> {
+    poll_for(CURRENT.with_borrow(Clone::clone), work)
+}
+
+impl Account {
+    /// Near the budget, the backstop stops all watches of the account that holds most.
+    pub fn watch(&self) -> Watch {
+        Watch::new(self, None)
+    }
+
+    /// Every check also asks `alarm`, and tells it how many bytes the work holds.
+    pub fn watch_with(&self, alarm: impl FnMut(usize) -> Result<()> + Send + 'static) -> Watch {
+        Watch::new(self, Some(Box::new(alarm)))
+    }
 }
 
 impl Watch {
-    /// Fails if the work must stop. It takes a few nanoseconds, unless the work has grown.
-    pub fn look(&mut self) -> Result<()> {
-        let held_bytes = ((self.thread_bytes)() - self.start_bytes).max(0) as usize;
-        if held_bytes < self.looked_at_bytes + LOOK_EVERY_BYTES {
-            return Ok(());
+    fn new(account: &Account, alarm: Option<Alarm>) -> Self {
+        let state = Arc::new(State {
+            account: account.clone(),
+            alarm: alarm.map(Mutex::new),
+            held_bytes: AtomicUsize::new(0),
+            reason: OnceLock::new(),
+            owner: AtomicWaker::new(),
+        });
+        account.add_watch(Arc::downgrade(&state));
+        Self(state)
+    }
+
+    /// Runs work that never waits. Within it `model::interrupt::poll` is a check too, which stops it by unwinding.
+    pub fn run<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let mut polls = 0;
+        let poll = move || {
+            polls = (polls + 1) % POLLS_PER_CHECK;
+            if polls == 0 || ceiling::has_asked() { check() } else { Ok(()) }
+        };
+        let _turn = Turn::start(self);
+        let outcome = self.check().and_then(|()| interrupt::watched(poll, work));
+        self.check().and(outcome)
+    }
+
+    /// Runs `work` for this statement whenever it is polled. Work that was stopped never succeeds.
+    pub fn over<T, F: Future<Output = Result<T>>>(&self, work: F) -> impl Future<Output = Result<T>> + use<T, F> {
+        poll_for(Some(self.clone()), work)
+    }
+
+    /// The first reason stands. Work that is waiting is not woken: its owner hears `stopped`, and drops it.
+    pub fn stop(&self, reason: Error) {
+        self.0.reason.get_or_init(|| reason);
+        self.0.owner.wake();
+    }
+
+    /// Only one task may wait for this.
+    pub async fn stopped(&self) -> Error {
+        poll_fn(|context| {
+            self.0.owner.register(context.waker());
+            self.0.reason.get().cloned().map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+
+    /// For the owner of tasks, which go on to their next wait even when they are aborted.
+    pub fn stop_on_drop(&self) -> StopOnDrop {
+        StopOnDrop(self.clone())
+    }
+
+    /// What its threads have allocated and not freed, as of their last checks.
+    pub fn held_bytes(&self) -> usize {
+        self.0.held_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.0.reason.get().is_some()
+    }
+
+    #[inline]
+    fn check(&self) -> Result<()> {
+        if ceiling::has_asked() || self.0.alarm.is_some() {
+            self.look();
         }
-        self.looked_at_bytes = held_bytes;
-        let most_bytes = self.budget_bytes / 100 * MOST_PERCENT;
-        if held_bytes > most_bytes {
-            return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too complex")
-                .with_detail(format!("With this node's memory, a plan may take {most_bytes} bytes."))
-                .with_hint(
-                    "Put long values, lists or intermediate results into tables, or give the nodes more memory.",
-                ));
+        self.0.reason.get().map_or(Ok(()), |reason| Err(reason.clone()))
+    }
+
+    #[inline(never)]
+    fn look(&self) {
+        if self.charge() == Asked::Granted {
+            self.0.account.governor().check();
         }
-        if !self.governor.has_headroom(COPIES_TO_COME * held_bytes) {
-            return Err(Error::new(SqlState::OUT_OF_MEMORY, "this node has no memory for so large a plan just now")
-                .with_hint("Simplify the statement, try again later, or connect to another node."));
+        if let Some(Err(reason)) = self.0.alarm.as_ref().map(|alarm| alarm.lock()(self.held_bytes())) {
+            self.stop(reason);
         }
-        Ok(())
+    }
+
+    fn charge(&self) -> Asked {
+        let (grown_bytes, asked) = ceiling::take_growth();
+        if grown_bytes != 0 {
+            // It may free what others allocated, which earns it no credit.
+            self.0.held_bytes.update(Relaxed, Relaxed, |held| held.saturating_add_signed(grown_bytes));
+        }
+        if asked == Asked::Refused && !self.is_stopped() {
+            self.stop(out_of_memory("A node had no room for what this statement needed next."));
+        }
+        asked
+    }
+}
+
+pub(crate) fn out_of_memory(detail: &str) -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, "out of memory")
+        .with_detail(detail)
+        .with_hint("Simplify the statement, run it when the cluster is less busy, or give the nodes more memory.")
+}
+
+fn poll_for<T>(watch: Option<Watch>, work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+    let mut work = Some(Box::pin(work));
+    poll_fn(move |context| {
+        let running = work.as_mut().expect("it is not polled after it has failed").as_mut();
+        let Some(watch) = &watch else { return running.poll(context) };
+        let _turn = Turn::start(watch);
+        let polled = watch.check().map(|()| running.poll(context));
+        watch.check().and(polled).unwrap_or_else(|reason| {
+            // Other threads may be waiting for this memory until the turn ends.
+            work = None;
+            Poll::Ready(Err(reason))
+        })
+    })
+}
+
+/// While it lives, the thread works for one statement.
+struct Turn {
+    outer: Option<Watch>,
+}
+
+impl Turn {
+    fn start(watch: &Watch) -> Self {
+        Self { outer: switch_to(Some(watch.clone())) }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        switch_to(self.outer.take());
+    }
+}
+
+fn switch_to(next: Option<Watch>) -> Option<Watch> {
+    let is_watched = next.is_some();
+    let last = CURRENT.replace(next);
+    match &last {
+        Some(last) => _ = last.charge(),
+        None => _ = ceiling::take_growth(),
+    }
+    ceiling::set_watched(is_watched);
+    last
+}
+
+pub struct StopOnDrop(Watch);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.stop(Error::new(SqlState::QUERY_CANCELED, "the statement has ended"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, executor::block_on};
+
+    use super::*;
+    use crate::{Governor, allocating, freed};
+
+    fn account() -> Account {
+        Governor::new(1 << 20, std::env::temp_dir()).unwrap().account()
+    }
+
+    #[test]
+    fn each_statement_is_charged_for_its_own_turns_on_any_thread() {
+        let (outer, inner) = (account().watch(), account().watch());
+        let grow = |bytes| {
+            allocating(bytes);
+            Ok(())
+        };
+        grow(1).unwrap();
+        let spawned = outer.run(|| {
+            grow(1000)?;
+            inner.run(|| grow(50))?;
+            freed(300);
+            Ok(inherit(async move { grow(20) }))
+        });
+        std::thread::spawn(|| block_on(spawned.unwrap())).join().unwrap().unwrap();
+        assert_eq!((outer.held_bytes(), inner.held_bytes()), (720, 50));
+    }
+
+    #[test]
+    fn a_loop_that_never_waits_ends_when_its_owner_goes() {
+        let (watch, (started, has_started)) = (account().watch(), std::sync::mpsc::sync_channel(0));
+        let owner = watch.stop_on_drop();
+        let work = watch.over(async move {
+            started.send(()).unwrap();
+            std::iter::repeat_with(check).collect::<Result<()>>()
+        });
+        let worker = std::thread::spawn(|| block_on(work));
+        has_started.recv().unwrap();
+        drop(owner);
+        assert_eq!(worker.join().unwrap().unwrap_err().state, SqlState::QUERY_CANCELED);
+        assert!(check().is_ok());
+    }
+
+    #[test]
+    fn work_that_ignores_a_failed_check_fails_all_the_same() {
+        let watch = account().watch_with(|held_bytes| if held_bytes > 10 { Err(out_of_memory("")) } else { Ok(()) });
+        let careless = async {
+            allocating(11);
+            let seen = check().is_err();
+            freed(11);
+            Ok(seen)
+        };
+        assert_eq!(block_on(watch.over(careless)).unwrap_err().state, SqlState::OUT_OF_MEMORY);
+        assert!(watch.stopped().now_or_never().is_some());
     }
 }

@@ -38,8 +38,9 @@ pub fn merge(lanes: Vec<Batches>) -> Batches {
                         break;
                     }
                 }
+                Ok(())
             };
-            tasks.spawn(tracing::Instrument::in_current_span(forward));
+            tasks.spawn(tracing::Instrument::in_current_span(memory::inherit(forward)));
         }
         drop(sender);
         while let Some(batch) = receiver.recv().await {
@@ -49,10 +50,10 @@ pub fn merge(lanes: Vec<Batches>) -> Batches {
                 return;
             }
         }
-        // A task that the runtime cancelled has closed its sender too, and that is not the end of its rows.
+        // A task that was stopped has closed its sender too, and that is not the end of its rows.
         while let Some(ended) = tasks.join_next().await {
-            if let Err(error) = ended {
-                yield Err(Error::internal(error));
+            if let Err(error) = ended.map_err(Error::internal).flatten() {
+                yield Err(error);
                 return;
             }
         }

@@ -12,7 +12,6 @@ mod tls;
 pub use admin::appoint_admin;
 pub use catalog::Start;
 pub use executor::Workers;
-pub use memory::Backstop;
 pub use model::Error;
 pub use node::{ClientThreads, Config, Node, assemble};
 pub use probes::Pool;

@@ -2,15 +2,50 @@
 //! seconds, since the next query would have to fault it in again, and the backstop returns it at once when that matters.
 
 use std::{
-    ffi::CStr,
-    ptr::{null, null_mut},
+    alloc::{GlobalAlloc, Layout},
+    ptr::null_mut,
 };
 
+use memory::Backstop;
 use nix::unistd::{SysconfVar, sysconf};
-use server::Backstop;
+use tikv_jemallocator::Jemalloc;
+
+/// Charges every allocation to the statement that is running on the thread.
+struct Charging;
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Charging = Charging;
+
+// SAFETY: every call is passed on unchanged, and the counting neither allocates nor unwinds.
+#[expect(unsafe_code, reason = "an allocator has no safe interface")]
+unsafe impl GlobalAlloc for Charging {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        memory::allocating(layout.size());
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        memory::allocating(layout.size());
+        unsafe { Jemalloc.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, old: *mut u8, layout: Layout, new_bytes: usize) -> *mut u8 {
+        match new_bytes.checked_sub(layout.size()) {
+            Some(more_bytes) => memory::allocating(more_bytes),
+            None => memory::freed(layout.size() - new_bytes),
+        }
+        unsafe { Jemalloc.realloc(old, layout, new_bytes) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, old: *mut u8, layout: Layout) {
+        memory::freed(layout.size());
+        unsafe { Jemalloc.dealloc(old, layout) }
+    }
+}
 
 /// Each arena keeps free pages of its own, and the default is four arenas for each core of the machine, however
 /// small the node. Without the background thread, an idle node would never give its free pages back.
@@ -24,25 +59,7 @@ static OPTIONS: Option<&u8> =
 
 pub fn backstop(budget_bytes: usize) -> Option<Backstop> {
     let page_bytes = sysconf(SysconfVar::PAGE_SIZE).ok()??;
-    Backstop::for_process(budget_bytes, page_bytes as usize, release_free_pages, thread_bytes)
-}
-
-#[expect(unsafe_code, reason = "it is read for every expression that is planned, so it cannot be looked up by name")]
-fn thread_bytes() -> i64 {
-    fn counter(name: &CStr) -> *const u64 {
-        let (mut counter, mut length) = (null::<u64>(), size_of::<*const u64>());
-        // SAFETY: jemalloc documents both names as read-only pointers to 64-bit integers.
-        let failure = unsafe {
-            tikv_jemalloc_sys::mallctl(name.as_ptr(), (&raw mut counter).cast(), &raw mut length, null_mut(), 0)
-        };
-        assert_eq!(failure, 0, "jemalloc has no {name:?}");
-        counter
-    }
-    thread_local! {
-        static COUNTERS: [*const u64; 2] = [c"thread.allocatedp", c"thread.deallocatedp"].map(counter);
-    }
-    // SAFETY: the counters live as long as this thread, and no other thread writes them.
-    COUNTERS.with(|[made, freed]| unsafe { made.read_volatile().wrapping_sub(freed.read_volatile()) as i64 })
+    Backstop::for_process(budget_bytes, page_bytes as usize, release_free_pages)
 }
 
 #[expect(unsafe_code, reason = "the safe wrapper has no call for this; it reads and writes none of our memory")]

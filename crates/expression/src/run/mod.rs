@@ -115,6 +115,7 @@ impl Node {
 
     /// A value for each row, or one for all.
     fn evaluate(&self, rows: &Rows) -> Result<ArrayRef> {
+        memory::check()?;
         let before_bytes = rows.held_bytes.get();
         let array = self.compute(rows)?;
         if !self.args.is_empty() || rows.picks.is_some() {
