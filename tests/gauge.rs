@@ -45,6 +45,13 @@ pub fn anonymous_bytes(node: &Node) -> u64 {
     status_bytes(node, "RssAnon:")
 }
 
+/// The CPU time of all its threads, in the kernel's ticks of 10 ms.
+pub fn cpu_ticks(node: &Node) -> u64 {
+    let stat = fs::read_to_string(format!("/proc/{}/stat", node.pid)).unwrap();
+    let fields = stat.rsplit_once(')').unwrap().1.split_whitespace();
+    fields.skip(11).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+}
+
 /// Spill files have no names, but the kernel remembers the directory in which they were made.
 pub fn spill_files(node: &Node) -> usize {
     let spill = node.data.join("spill");

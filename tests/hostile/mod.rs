@@ -1,6 +1,7 @@
 //! Whatever arrives at a node's ports, it lives, keeps to its budget and goes on serving.
 
 mod clients;
+mod expressions;
 mod peers;
 mod threads;
 

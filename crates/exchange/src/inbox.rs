@@ -179,6 +179,7 @@ impl Batcher {
         tokio::task::coop::consume_budget().await;
         let Some(first) = self.next_piece().await? else { return Ok(None) };
         let (mut rows, mut bytes) = (first.num_rows(), memory::batch_bytes(&first));
+        memory::check_room(bytes)?;
         let mut pieces = vec![first];
         while rows < BATCH_ROWS / 2 && bytes < BATCH_BYTES / 2 {
             let Some(piece) = timeout(LINGER, self.next_piece()).await.unwrap_or(Ok(None))? else { break };

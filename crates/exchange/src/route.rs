@@ -201,6 +201,7 @@ impl Router {
             }
             let frames = (rows.len() * sorted.row_bytes / FRAME_ROWS_BYTES).max(1);
             for rows in rows.chunks(rows.len().div_ceil(frames)) {
+                memory::check_room(rows.len() * sorted.row_bytes)?;
                 self.push(sorted.take(rows)?, group).await?;
                 tokio::task::yield_now().await;
             }
@@ -221,6 +222,7 @@ impl Router {
             false => sent.add(self.receivers[group], batch.num_rows() as u64),
         }
         if !remote.is_empty() {
+            memory::check_room_for(&batch)?;
             let frame = codec::encode_in_any_order(&batch)?;
             self.outbox.push(Payload::Frame(frame), remote).await?;
         }

@@ -144,7 +144,11 @@ impl<'a> Pipelines<'a> {
         };
         let checked = |lane: Batches| {
             let governor = self.participant.node.governor.clone();
-            lane.inspect(move |_| governor.check()).map(|batch| memory::check().and(batch)).boxed()
+            let check = move |batch| {
+                governor.check();
+                memory::check_room_for(&batch).map(|()| batch)
+            };
+            lane.map(move |batch| check(batch?)).boxed()
         };
         let lanes: Vec<_> = lanes.into_iter().map(checked).collect();
         Ok(match self.numbers.get(&std::ptr::from_ref(plan)) {

@@ -100,6 +100,16 @@ pub fn transferred(bytes: isize) {
     });
 }
 
+/// Asks now for room that this thread is about to use, so that a refusal comes before the allocations and not after.
+/// The promise lasts until the next check. False if there is no room.
+pub(crate) fn ask_ahead(bytes: usize) -> bool {
+    THREAD.with(|thread| {
+        thread.ask(bytes);
+        thread.allowed_bytes.update(|allowed| allowed.saturating_add_unsigned(bytes));
+        thread.outcome.get() != Asked::Refused
+    })
+}
+
 impl Thread {
     #[cold]
     fn ask(&self, bytes: usize) {

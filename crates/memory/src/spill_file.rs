@@ -89,6 +89,7 @@ impl SpillFile {
 
     /// The buffer is aligned for any Arrow array.
     pub fn read(&self, extent: Extent) -> Result<Buffer> {
+        crate::check_room(extent.bytes as usize)?;
         let mut piece = MutableBuffer::from_len_zeroed(extent.bytes as usize);
         self.file.read_exact_at(&mut piece, extent.offset)?;
         Ok(piece.into())

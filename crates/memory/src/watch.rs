@@ -12,17 +12,24 @@ use std::{
     task::Poll,
 };
 
+use arrow::array::RecordBatch;
 use futures::task::AtomicWaker;
 use model::{Error, Result, SqlState, interrupt};
 use parking_lot::Mutex;
 
 use crate::{
-    Account,
+    Account, batch_bytes,
     ceiling::{self, Asked},
 };
 
 /// An alarm may take a lock and read the clock, which costs more than most steps of planning.
-const POLLS_PER_CHECK: u32 = 1024;
+const STEPS_PER_CHECK: usize = 1024;
+
+/// A step that allocates no more than this fits between the ceiling and even the smallest budget, and need not ask first.
+const SMALL_STEP_BYTES: usize = 2 << 20;
+
+/// An encoder, for one, sorts the rows into a copy, and compresses that into a buffer that doubles as it grows.
+const COPIES_PER_STEP: usize = 3;
 
 /// A statement's work on one node, on however many threads.
 #[derive(Clone)]
@@ -47,6 +54,25 @@ thread_local!(static CURRENT: RefCell<Option<Watch>> = const { RefCell::new(None
 #[inline]
 pub fn check() -> Result<()> {
     CURRENT.with_borrow(|current| current.as_ref().map_or(Ok(()), Watch::check))
+}
+
+/// `check` for a loop whose steps are too short even for that. `step` counts them.
+#[inline]
+pub fn check_every(step: usize) -> Result<()> {
+    if step % STEPS_PER_CHECK == STEPS_PER_CHECK - 1 { check() } else { Ok(()) }
+}
+
+/// A check before a step that may allocate `bytes` without another. It also fails if the node has no room for them.
+#[inline]
+pub fn check_room(bytes: usize) -> Result<()> {
+    check()?;
+    if bytes <= SMALL_STEP_BYTES || ceiling::ask_ahead(bytes) { Ok(()) } else { check() }
+}
+
+/// `check_room` for whatever an operator, an encoder or a spill does with a batch. A row cannot be cut, so a batch of one
+/// row may be of any size.
+pub fn check_room_for(batch: &RecordBatch) -> Result<()> {
+    check_room(COPIES_PER_STEP * batch_bytes(batch))
 }
 
 /// Makes a future that is about to be spawned work for the same statement as its caller.
@@ -83,8 +109,8 @@ impl Watch {
     pub fn run<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let mut polls = 0;
         let poll = move || {
-            polls = (polls + 1) % POLLS_PER_CHECK;
-            if polls == 0 || ceiling::has_asked() { check() } else { Ok(()) }
+            polls += 1;
+            if ceiling::has_asked() { check() } else { check_every(polls) }
         };
         let _turn = Turn::start(self);
         let outcome = self.check().and_then(|()| interrupt::watched(poll, work));

@@ -139,6 +139,7 @@ pub fn even_out(mut input: Batches, limits: &Limits) -> Batches {
         while let Some(batch) = input.next().await {
             let batch = batch?;
             let (rows, bytes) = (batch.num_rows(), memory::batch_bytes(&batch));
+            memory::check_room_for(&batch)?;
             let small = rows < limits.batch_rows / 4 && bytes < limits.batch_bytes / 4;
             if small {
                 waiting.push(batch, bytes);

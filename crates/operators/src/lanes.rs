@@ -44,6 +44,7 @@ pub fn merge(lanes: Vec<Batches>) -> Batches {
         }
         drop(sender);
         while let Some(batch) = receiver.recv().await {
+            let batch = batch.and_then(|batch| memory::check_room_for(&batch).map(|()| batch));
             let failed = batch.is_err();
             yield batch;
             if failed {

@@ -161,7 +161,7 @@ impl<'a> GroupReader<'a> {
                 Ok(Arc::new(Int64Array::from_iter_values(mask.set_indices().map(|row| first + row as i64))) as ArrayRef)
             }
         };
-        let arrays = columns.iter().map(read).collect::<Result<_>>()?;
+        let arrays = columns.iter().map(read).map(|array| memory::check().and(array)).collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(selection.rows));
         Ok(RecordBatch::try_new_with_options(schema.clone(), arrays, &options)?)
     }

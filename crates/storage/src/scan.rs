@@ -26,6 +26,9 @@ const CACHE_ENTRY_BYTES: usize = 200;
 /// Reading a row group at all costs about as much as this many of its rows.
 const LEAST_GROUP_COST_ROWS: usize = 1024;
 
+/// Lanes take turns at row groups that need more than this part of the pool. Only very wide tables have such groups.
+const LARGE_GROUP_ONE_IN: usize = 4;
+
 /// Reads segments, and remembers their indexes from one scan to the next.
 #[derive(Clone)]
 pub struct Scanner {
@@ -77,6 +80,7 @@ struct Work {
     deleted: bool,
     groups: Arc<Groups>,
     repair: Repair,
+    large_group: tokio::sync::Mutex<()>,
 }
 
 /// The row groups of one scan.
@@ -151,7 +155,16 @@ impl Scanner {
             }
         }
         let groups = Arc::new(Groups { next: AtomicUsize::new(0), all: groups });
-        Ok(Work { scanner: self.clone(), request, sources, vectors, deleted: false, groups, repair })
+        Ok(Work {
+            scanner: self.clone(),
+            request,
+            sources,
+            vectors,
+            deleted: false,
+            groups,
+            repair,
+            large_group: Default::default(),
+        })
     }
 }
 
@@ -234,7 +247,13 @@ fn lane(work: Arc<Work>, account: Account) -> Batches {
             let group = &index.groups[group];
             let Some(mut reader) = GroupReader::new(&work.request, group, &source.file)? else { continue };
             let wanted = wanted.as_deref();
-            reservation.resize(reader.memory_bytes() + output.bytes + wanted.map_or(0, |bits| bits.len() / 8));
+            let (group_bytes, other_bytes) = (reader.memory_bytes(), output.bytes + wanted.map_or(0, |bits| bits.len() / 8));
+            let mut turn = None;
+            if group_bytes > account.governor().pool_bytes() / LARGE_GROUP_ONE_IN {
+                reservation.resize(other_bytes);
+                turn = Some(work.large_group.lock().await);
+            }
+            reservation.resize(group_bytes + other_bytes);
             let step_rows = reader.step_rows();
             for start in (0..group.rows).step_by(step_rows) {
                 let range = start..group.rows.min(start + step_rows);
@@ -250,6 +269,7 @@ fn lane(work: Arc<Work>, account: Account) -> Batches {
                     yield batch;
                 }
             }
+            drop((reader, turn));
             // A filter that keeps nothing must not hold on to the thread.
             unyielded_rows += group.rows.max(LEAST_GROUP_COST_ROWS);
             if unyielded_rows >= BATCH_ROWS {

@@ -114,6 +114,7 @@ fn write_column(column: &ArrayRef, out: &mut Vec<u8>) {
 }
 
 fn read_column(input: &mut Input, ty: DataType, rows: usize) -> Result<ArrayRef> {
+    memory::check()?;
     let nulls = Some(NullBuffer::new(read_flags(input, rows)?)).filter(|nulls| nulls.null_count() > 0);
     let count = rows - nulls.as_ref().map_or(0, NullBuffer::null_count);
     let mut series = || integers::read(input, count);

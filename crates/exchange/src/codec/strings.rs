@@ -120,7 +120,9 @@ fn read_plain(input: &mut Input, count: usize) -> Result<(Vec<usize>, Vec<u8>)> 
     if bytes.len() == total_bytes { Ok((lengths, bytes)) } else { Err(garbled("strings do not match their lengths")) }
 }
 
+/// Fails unless there is room for them.
 fn total_bytes(lengths: &[usize]) -> Result<usize> {
     let total_bytes = lengths.iter().fold(0, |total: usize, &length| total.saturating_add(length));
-    if i32::try_from(total_bytes).is_ok() { Ok(total_bytes) } else { Err(garbled("strings are too long")) }
+    i32::try_from(total_bytes).map_err(|_| garbled("strings are too long"))?;
+    memory::check_room(total_bytes).map(|()| total_bytes)
 }

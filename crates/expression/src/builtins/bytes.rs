@@ -20,7 +20,7 @@ pub const ALL: &[Builtin] = &[
     fallible!("substring substr", (bytes: Bytea, from: Int, count: Int) -> Bytea,
         between(bytes, from, i64::from(from) + i64::from(u32::try_from(count).map_err(|_| negative_length())?))),
     total!("position", (needle: Bytea, bytes: Bytea) -> Int,
-        (0..=bytes.len()).position(|at| bytes[at..].starts_with(needle)).map_or(0, |at| at as i32 + 1)),
+        memchr::memmem::find(bytes, needle).map_or(0, |at| at as i32 + 1)),
     fallible!("get_byte", (bytes: Bytea, at: Int) -> Int, get_byte(bytes, at)?),
     fallible!("encode", (bytes: Bytea, format: Text) -> Text, encode(bytes, format)?),
     fallible!("decode", (text: Text, format: Text) -> Bytea, decode(text, format)?),
@@ -52,17 +52,28 @@ fn hex(bytes: &[u8]) -> String {
 
 fn encode(bytes: &[u8], format: &str) -> Result<String> {
     let line = |line: &[u8]| STANDARD.encode(line) + if line.len() == BASE64_LINE_BYTES { "\n" } else { "" };
-    let escaped = |&byte: &u8| match byte {
-        b'\\' => "\\\\".into(),
-        0 | 128.. => format!("\\{byte:03o}"),
-        _ => char::from(byte).to_string(),
-    };
     match format.to_ascii_lowercase().as_str() {
         "hex" => Ok(hex(bytes)),
         "base64" => Ok(bytes.chunks(BASE64_LINE_BYTES).map(line).collect()),
-        "escape" => Ok(bytes.iter().map(escaped).collect()),
+        "escape" => escape(bytes),
         _ => Err(invalid(format!("unrecognized encoding: \"{format}\""))),
     }
+}
+
+fn escape(bytes: &[u8]) -> Result<String> {
+    let mut text = String::new();
+    for (at, &byte) in bytes.iter().enumerate() {
+        match byte {
+            b'\\' => text.push_str("\\\\"),
+            0 | 128.. => {
+                text.extend([b'\\', b'0' + (byte >> 6), b'0' + (byte >> 3 & 7), b'0' + (byte & 7)].map(char::from))
+            }
+            _ => text.push(byte.into()),
+        }
+        memory::check_every(at)?;
+        within_limit(text.len())?;
+    }
+    Ok(text)
 }
 
 fn decode(text: &str, format: &str) -> Result<Vec<u8>> {

@@ -6,11 +6,13 @@
 mod bytes;
 mod fields;
 mod kinds;
+mod like;
 mod math;
 mod pattern;
 mod picture;
 mod polymorphic;
 mod read_time;
+mod regex;
 mod text;
 mod time;
 
@@ -19,7 +21,7 @@ use std::{collections::HashMap, sync::LazyLock};
 use arrow::array::ArrayRef;
 use model::{Error, Expr, Function, FunctionId, Result, SqlState, Type};
 
-pub use self::polymorphic::key_bucket;
+pub use self::{polymorphic::key_bucket, regex::Regexes};
 use crate::run::Call;
 
 /// Names that no SQL can call, for the functions that only typing inserts.
@@ -140,15 +142,21 @@ pub fn is_operator(name: &str) -> bool {
     name.starts_with(|c: char| c.is_ascii_punctuation() && c != '_')
 }
 
-/// A function of one row, which may return early with an error.
+/// A function of one row, which may return early with an error. A name in brackets is given its compiled pattern.
 macro_rules! fallible {
-    ($names:literal, ($($arg:ident: $kind:ident),*) -> $out:ident, $body:expr) => {{
+    ($names:literal, $([$regex:ident])? ($($arg:ident: $kind:ident),*) -> $out:ident, $body:expr) => {{
         use $crate::builtins::kinds::{Kind, Output, Push};
         $crate::builtins::Builtin::new($names, &[$(<$kind as Kind>::TYPE),*], |call| {
             let [$($arg),*] = call.args else { return Err(model::Error::internal("wrong number of arguments")) };
             $(let $arg = $crate::builtins::kinds::Input::<$kind>::new($arg);)*
             let mut out = Output::<$out>::new(call);
+            $(let $regex = &mut call.regexes.borrow();)?
+            let is_long = (false $(|| matches!(<$kind as Kind>::TYPE, model::Type::Text | model::Type::Bytea))*)
+                && call.has_long_values();
             for _row in 0..call.rows {
+                if is_long {
+                    memory::check()?;
+                }
                 if false $(|| $arg.is_null(_row))* {
                     out.push_null();
                     continue;

@@ -54,6 +54,7 @@ impl<'a> Tokens<'a> {
     pub fn read(&mut self) -> Result<Option<Token<'a>>> {
         let mut fill = true;
         loop {
+            memory::check()?;
             if !self.in_quotes {
                 if fill && let Some(rest) = self.rest.strip_prefix("FM").or(self.rest.strip_prefix("fm")) {
                     (self.rest, fill) = (rest, false);

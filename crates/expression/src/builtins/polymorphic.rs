@@ -69,6 +69,7 @@ fn null_if(call: &Call) -> Result<ArrayRef> {
 fn extreme(call: &Call, beats: Comparison) -> Result<ArrayRef> {
     let mut best = run::spread(call.args[0].clone(), call.rows)?;
     for next in &call.args[1..] {
+        memory::check()?;
         let wins = compute::or_kleene(&run::compare(beats, next, &best)?, &compute::is_null(&best)?)?;
         let wins =
             BooleanArray::new(wins.nulls().map_or(wins.values().clone(), |known| wins.values() & known.inner()), None);
@@ -86,6 +87,7 @@ fn printing(call: &Call, combine: fn(&[Option<&str>]) -> Result<Option<String>>)
     within_limit(call.args.iter().map(|arg| crate::values_bytes(arg)).sum())?;
     let mut out = Output::<Text>::new(call);
     for row in 0..call.rows {
+        memory::check()?;
         let parts = writers.iter().zip(&mut fields).map(|((writer, last), field)| {
             let row = row.min(*last);
             field.clear();
@@ -108,6 +110,7 @@ fn format(parts: &[Option<&str>]) -> Result<Option<String>> {
     let mut next = || args.next().ok_or_else(|| invalid("too few arguments for format()"));
     let mut text = String::new();
     while let Some((before, after)) = rest.split_once('%') {
+        memory::check()?;
         text.push_str(before);
         match after.chars().next() {
             Some('%') => text.push('%'),

@@ -3,10 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int32Array};
+use hashbrown::HashMap;
 use model::{Error, Expr, Result, SqlState, Type, Value};
 
 use super::{Builtin, fallible, kinds::*, total};
 use crate::run::Call;
+
+/// A list of characters up to this length is searched for each character of a text. A longer one is made a table first.
+const SHORT_LIST_BYTES: usize = 64;
 
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
@@ -33,16 +37,16 @@ pub const ALL: &[Builtin] = &[
     total!("btrim trim", (text: Text) -> Text, text.trim_matches(' ')),
     total!("ltrim", (text: Text) -> Text, text.trim_start_matches(' ')),
     total!("rtrim", (text: Text) -> Text, text.trim_end_matches(' ')),
-    total!("btrim trim", (text: Text, set: Text) -> Text, text.trim_matches(|c| set.contains(c))),
-    total!("ltrim", (text: Text, set: Text) -> Text, text.trim_start_matches(|c| set.contains(c))),
-    total!("rtrim", (text: Text, set: Text) -> Text, text.trim_end_matches(|c| set.contains(c))),
+    total!("btrim trim", (text: Text, set: Text) -> Text, text.trim_matches(is_among(set))),
+    total!("ltrim", (text: Text, set: Text) -> Text, text.trim_start_matches(is_among(set))),
+    total!("rtrim", (text: Text, set: Text) -> Text, text.trim_end_matches(is_among(set))),
     total!("lpad", (text: Text, width: Int) -> Text, pad(text, width, " ", true)?),
     total!("rpad", (text: Text, width: Int) -> Text, pad(text, width, " ", false)?),
     total!("lpad", (text: Text, width: Int, fill: Text) -> Text, pad(text, width, fill, true)?),
     total!("rpad", (text: Text, width: Int, fill: Text) -> Text, pad(text, width, fill, false)?),
     fallible!("repeat", (text: Text, times: Int) -> Text, repeat(text, times.max(0) as usize)?),
     total!("replace", (text: Text, old: Text, new: Text) -> Text, replace(text, old, new)?),
-    total!("translate", (text: Text, old: Text, new: Text) -> Text, translate(text, old, new)),
+    total!("translate", (text: Text, old: Text, new: Text) -> Text, translate(text, old, new)?),
     fallible!("split_part", (text: Text, separator: Text, nth: Int) -> Text, split_part(text, separator, nth)?)
         .failing(|args| !matches!(args[2], Expr::Literal(Value::Int(nth), _) if nth != 0)),
     total!("quote_literal", (text: Text) -> Text, quote_literal(text)),
@@ -116,7 +120,8 @@ fn pad(text: &str, width: i32, fill: &str, on_left: bool) -> Result<String> {
     let width = width.max(0) as usize;
     within_limit(width)?;
     let kept = split(text, width as i64).0;
-    let padding: String = fill.chars().cycle().take(width - kept.chars().count()).collect();
+    let (missing, fill_length) = (width - kept.chars().count(), fill.chars().count().max(1));
+    let padding = repeat(fill, missing / fill_length)? + split(fill, (missing % fill_length) as i64).0;
     Ok(if on_left { padding + kept } else { [kept, &padding].concat() })
 }
 
@@ -134,10 +139,36 @@ fn replace(text: &str, old: &str, new: &str) -> Result<String> {
     Ok(text.replace(old, new))
 }
 
-fn translate(text: &str, old: &str, new: &str) -> String {
-    text.chars()
-        .filter_map(|c| old.chars().position(|known| known == c).map_or(Some(c), |at| new.chars().nth(at)))
-        .collect()
+fn is_among(set: &str) -> impl Fn(char) -> bool {
+    let mut bits = Vec::<u64>::new();
+    for code in set.chars().map(|c| c as usize).take_while(|_| set.len() > SHORT_LIST_BYTES) {
+        bits.resize(bits.len().max(code / 64 + 1), 0);
+        bits[code / 64] |= 1 << (code % 64);
+    }
+    move |c| match bits.get(c as usize / 64) {
+        Some(word) => word >> (c as usize % 64) & 1 == 1,
+        None => bits.is_empty() && set.contains(c),
+    }
+}
+
+fn translate(text: &str, old: &str, new: &str) -> Result<String> {
+    let pairs = || old.chars().zip(new.chars().map(Some).chain(std::iter::repeat(None)));
+    let mut table = HashMap::new();
+    for (at, (from, to)) in pairs().take_while(|_| old.len() > SHORT_LIST_BYTES).enumerate() {
+        memory::check_every(at)?;
+        table.entry(from).or_insert(to);
+    }
+    let mut out = String::new();
+    for (at, c) in text.chars().enumerate() {
+        let found = match table.is_empty() {
+            true => old.chars().position(|known| known == c).map(|at| new.chars().nth(at)),
+            false => table.get(&c).copied(),
+        };
+        out.extend(found.unwrap_or(Some(c)));
+        memory::check_every(at)?;
+        within_limit(out.len())?;
+    }
+    Ok(out)
 }
 
 /// A negative `nth` counts from the end.
@@ -146,7 +177,8 @@ fn split_part<'a>(text: &'a str, separator: &str, nth: i32) -> Result<&'a str> {
     let part = match nth {
         _ if separator.is_empty() => (skipped == 0).then_some(text),
         1.. => text.split(separator).nth(skipped),
-        _ => text.split(separator).collect::<Vec<_>>().into_iter().rev().nth(skipped),
+        // Separators that overlap are found from the left, even so.
+        _ => text.matches(separator).count().checked_sub(skipped).and_then(|before| text.split(separator).nth(before)),
     };
     Ok(part.unwrap_or_default())
 }

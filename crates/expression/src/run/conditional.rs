@@ -31,7 +31,9 @@ pub fn select(condition: &Node, rows: &Rows) -> Result<BooleanBuffer> {
 /// Unlike the value of an AND, a selection is done with a row at its first NULL.
 fn select_among(condition: &Node, rows: &Rows, open: BooleanBuffer) -> Result<BooleanBuffer> {
     match condition.step {
-        Step::Call(Function::And, _) => condition.args.iter().try_fold(open, |open, arg| select_among(arg, rows, open)),
+        Step::Call(Function::And, ..) => {
+            condition.args.iter().try_fold(open, |open, arg| select_among(arg, rows, open))
+        }
         _ => Ok(&open & &truth(condition, rows, &open)?.yes),
     }
 }

@@ -11,7 +11,10 @@ use arrow::{
 };
 use model::{Error, Result, SqlState, Type};
 
-use crate::decimal;
+use crate::{builtins::Regexes, decimal, values_bytes};
+
+/// The slowest functions take some tens of milliseconds to read this much.
+const BYTES_PER_CHECK: usize = 256 << 10;
 
 /// One use of a function on a batch.
 pub struct Call<'a> {
@@ -20,6 +23,15 @@ pub struct Call<'a> {
     pub types: &'a [Type],
     pub ty: Type,
     pub rows: usize,
+    pub regexes: &'a Regexes,
+}
+
+impl Call<'_> {
+    /// Whether there is so much to read that every row needs a `memory::check`. A constant is read for each row.
+    pub fn has_long_values(&self) -> bool {
+        let read_bytes = |arg: &ArrayRef| values_bytes(arg) * if arg.len() == 1 { self.rows } else { 1 };
+        self.args.iter().map(read_bytes).sum::<usize>() > BYTES_PER_CHECK
+    }
 }
 
 /// An arithmetic error, small enough to pass through an inner loop.

@@ -40,7 +40,7 @@ enum Step {
     Column(usize),
     Literal(ArrayRef),
     In(ValueSet),
-    Call(Function, Vec<Type>),
+    Call(Function, Vec<Type>, builtins::Regexes),
 }
 
 /// Some or all of a batch's rows. A column is narrowed to them only when it is read.
@@ -91,6 +91,7 @@ pub fn evaluate_constant(expr: &Expr) -> Result<Value> {
 
 impl Node {
     fn new(expr: &Expr, input: &[Column]) -> Result<Self> {
+        memory::check()?;
         let leaf = |step| Ok(Self { step, args: Vec::new(), ty: expr.ty(), can_fail: false });
         let (function, args, ty) = match expr {
             Expr::Column(column) => {
@@ -102,7 +103,7 @@ impl Node {
         };
         let (step, operands) = match function {
             Function::In => (Step::In(ValueSet::new(args[0].ty(), &args[1..])?), &args[..1]),
-            _ => (Step::Call(function, args.iter().map(Expr::ty).collect()), &args[..]),
+            _ => (Step::Call(function, args.iter().map(Expr::ty).collect(), Default::default()), &args[..]),
         };
         let mut nodes = operands.iter().map(|arg| Self::new(arg, input)).collect::<Result<Vec<_>>>()?;
         if matches!(function, Function::And | Function::Or) {
@@ -135,14 +136,15 @@ impl Node {
             (Step::Column(at), Some(picks)) => take(&rows.columns[*at], picks),
             (Step::Literal(value), _) => Ok(value.clone()),
             (Step::In(set), _) => Ok(Arc::new(set.find(&self.args[0].evaluate(rows)?))),
-            (Step::Call(Function::And, _), _) => conditional::connective(&self.args, false, rows),
-            (Step::Call(Function::Or, _), _) => conditional::connective(&self.args, true, rows),
-            (Step::Call(Function::Case, _), _) => conditional::case(&self.args, rows),
-            (Step::Call(Function::Coalesce, _), _) => conditional::coalesce(&self.args, rows),
-            (Step::Call(function, types), _) => {
+            (Step::Call(Function::And, ..), _) => conditional::connective(&self.args, false, rows),
+            (Step::Call(Function::Or, ..), _) => conditional::connective(&self.args, true, rows),
+            (Step::Call(Function::Case, ..), _) => conditional::case(&self.args, rows),
+            (Step::Call(Function::Coalesce, ..), _) => conditional::coalesce(&self.args, rows),
+            (Step::Call(function, types, regexes), _) => {
                 let args = self.args.iter().map(|arg| arg.evaluate(rows)).collect::<Result<Vec<_>>>()?;
                 let constant = args.iter().all(|arg| arg.len() == 1) && !facts::call_is_volatile(*function);
-                apply(*function, &Call { args: &args, types, ty: self.ty, rows: if constant { 1 } else { rows.count } })
+                let rows = if constant { 1 } else { rows.count };
+                apply(*function, &Call { args: &args, types, ty: self.ty, rows, regexes })
             }
         }
     }

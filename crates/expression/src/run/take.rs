@@ -16,6 +16,7 @@ const MOST_PADDED_BYTES: usize = 4 << 10;
 
 /// What lies under a NULL in `rows` must be a row all the same.
 pub fn take(array: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
+    memory::check()?;
     let by_arrow = || Ok(arrow::compute::take(array, rows, None)?);
     let is_short = |text: &&StringArray| crate::values_bytes(*text) < text.len() * SHORT_STRING_BYTES;
     let Some(text) = array.as_string_opt::<i32>().filter(is_short) else { return by_arrow() };

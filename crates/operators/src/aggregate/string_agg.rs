@@ -21,6 +21,7 @@ impl Entries {
     }
 
     pub fn encode(&self, batch: &RecordBatch) -> Result<ArrayRef> {
+        memory::check_room_for(batch)?;
         let keys = self.order.as_ref().map(|order| order.keys(batch)).transpose()?;
         let (texts, separators) = (batch.column(self.text), batch.column(self.separator));
         let (text_cells, separator_cells) = (Cells::new(texts), Cells::new(separators));
@@ -41,6 +42,8 @@ impl Entries {
 
 /// Each group's text.
 pub fn finish(states: &ArrayRef) -> Result<ArrayRef> {
+    // A group's text is put together, and then copied into the array.
+    memory::check_room(2 * expression::values_bytes(states))?;
     let joined = |state: Option<&[u8]>| {
         let mut rest = state?;
         let mut next_part = || {

@@ -114,6 +114,7 @@ impl<'a> Table<'a> {
         }
         let groups = self.keys.groups_of(batch);
         for (call, folds) in self.spec.calls.iter().zip(&mut self.folds) {
+            memory::check()?;
             folds.add(self.keys.groups(), &groups, &argument(call, batch));
         }
         self.rows += batch.num_rows();
@@ -159,8 +160,8 @@ impl<'a> Table<'a> {
     }
 
     fn states(&self, schema: &SchemaRef, groups: Range<usize>) -> Result<RecordBatch> {
-        let results =
-            self.spec.calls.iter().zip(&self.folds).map(|(call, folds)| folds.finish(groups.clone(), call.ty));
+        let calls = self.spec.calls.iter().zip(&self.folds);
+        let results = calls.map(|(call, folds)| memory::check().and(folds.finish(groups.clone(), call.ty)));
         new_batch(schema, self.keys.arrays(groups.clone()).chain(results).collect::<Result<_>>()?, groups.len())
     }
 }
@@ -170,6 +171,7 @@ pub fn states_of_single_rows(spec: &Spec, batch: &RecordBatch) -> Result<RecordB
     let rows = batch.num_rows();
     let groups: Vec<_> = (0..rows as u32).collect();
     let results = spec.calls.iter().map(|call| {
+        memory::check()?;
         let mut folds = new_folds(call);
         folds.add(rows, &groups, &argument(call, batch));
         folds.finish(0..rows, call.ty)

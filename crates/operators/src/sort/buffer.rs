@@ -18,6 +18,7 @@ pub struct Buffer {
     keys: Vec<Rows>,
     rows: usize,
     held_bytes: usize,
+    key_bytes: usize,
     budget: Budget,
 }
 
@@ -30,11 +31,15 @@ struct Entry {
 
 impl Buffer {
     pub fn new(order: Arc<Order>, budget: Budget) -> Self {
-        Self { order, batches: Vec::new(), keys: Vec::new(), rows: 0, held_bytes: 0, budget }
+        Self { order, batches: Vec::new(), keys: Vec::new(), rows: 0, held_bytes: 0, key_bytes: 0, budget }
     }
 
     pub fn rows(&self) -> usize {
         self.rows
+    }
+
+    pub fn key_bytes(&self) -> usize {
+        self.key_bytes
     }
 
     /// Keeps the batch in any case, and says whether the buffer still fits.
@@ -46,6 +51,7 @@ impl Buffer {
         let keys = self.order.keys(&batch)?;
         self.rows += batch.num_rows();
         self.held_bytes += memory::held_bytes(&batch) + keys.size() + batch.num_rows() * size_of::<Entry>();
+        self.key_bytes += keys.size();
         self.batches.push(batch);
         self.keys.push(keys);
         Ok(self.fits())
@@ -69,7 +75,7 @@ impl Buffer {
         let threshold = Threshold::new(&self.order, &self.batches[last.batch as usize], last.row as usize)?;
         entries.truncate(count);
         self.keys.clear();
-        (self.rows, self.held_bytes) = (0, 0);
+        (self.rows, self.held_bytes, self.key_bytes) = (0, 0, 0);
         let kept: Result<Vec<_>> = gather(std::mem::take(&mut self.batches), entries, limits.clone()).collect();
         kept?.into_iter().try_for_each(|batch| self.push(batch).map(drop))?;
         Ok(Some(threshold))
@@ -79,8 +85,8 @@ impl Buffer {
     pub fn into_sorted(self, limits: &Limits) -> Batches {
         let mut entries = self.entries();
         entries.sort_unstable_by(|a, b| self.compare(a, b));
-        let Self { batches, keys, mut budget, held_bytes, .. } = self;
-        budget.resize(held_bytes - keys.into_iter().map(|keys| keys.size()).sum::<usize>());
+        let Self { batches, mut budget, held_bytes, key_bytes, .. } = self;
+        budget.resize(held_bytes - key_bytes);
         let held_until_dropped = move |_: &_| _ = &budget;
         stream::iter(gather(batches, entries, limits.clone()).inspect(held_until_dropped)).boxed()
     }
@@ -116,6 +122,6 @@ fn gather(batches: Vec<RecordBatch>, entries: Vec<Entry>, limits: Limits) -> imp
 /// The rows at `places`, each of which is a batch and a row in it.
 pub fn interleave_rows(batches: &[RecordBatch], places: &[(usize, usize)]) -> Result<RecordBatch> {
     let column = |at| interleave(&batches.iter().map(|batch| batch.column(at).as_ref()).collect::<Vec<_>>(), places);
-    let arrays = (0..batches[0].num_columns()).map(column).collect::<Result<_, _>>()?;
+    let arrays = (0..batches[0].num_columns()).map(|at| memory::check().and(Ok(column(at)?))).collect::<Result<_>>()?;
     new_batch(batches[0].schema_ref(), arrays, places.len())
 }

@@ -7,7 +7,10 @@ mod buffer;
 mod merge;
 mod order;
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use async_stream::try_stream;
 use futures::StreamExt;
@@ -18,20 +21,25 @@ use parking_lot::Mutex;
 
 use self::{buffer::Buffer, order::Threshold};
 use crate::{
-    batch::{Projection, even_out},
+    batch::{Projection, Widths, even_out},
     lanes::{self, breathe},
     limits::Limits,
     streaming::cut,
 };
 
 /// A merge holds one batch of each of its runs. Runs come in small batches, so that this many are little together.
-const FAN_IN: usize = 16;
+const MOST_FAN_IN: usize = 16;
+
+/// A batch has at least one row. If rows are long, fewer runs are merged at once, to keep within this part of the pool.
+const MERGE_POOL_DIVISOR: usize = 4;
 
 /// A run's batches are this many times smaller than others.
 const RUN_BATCH_DIVISOR: usize = 8;
 
-/// Sorting a run cannot be interrupted, and this many rows take some tens of milliseconds.
+/// Sorting a run cannot be interrupted. This many rows take some tens of milliseconds, and so many bytes of keys that
+/// differ only at their ends take some hundreds.
 const MOST_RUN_ROWS: usize = 1 << 19;
+const MOST_RUN_KEY_BYTES: usize = 128 << 20;
 
 pub fn run(
     plan: &Plan,
@@ -57,7 +65,8 @@ pub fn sorted(
     }
     let run_limits = Limits { batch_bytes: limits.batch_bytes / RUN_BATCH_DIVISOR, ..limits.clone() };
     let order = Arc::new(Order::new(order, columns)?);
-    let sorter = Arc::new(Sorter { order, count, lanes: input.len(), limits: limits.clone(), run_limits });
+    let (lanes, widest_bytes) = (input.len(), AtomicUsize::new(0));
+    let sorter = Arc::new(Sorter { order, count, lanes, limits: limits.clone(), run_limits, widest_bytes });
     Ok(Box::pin(try_stream! {
         let runs = Arc::new(Mutex::new(Vec::new()));
         let lane = |input| {
@@ -67,8 +76,9 @@ pub fn sorted(
         };
         lanes::merge(input.into_iter().map(lane).collect()).next().await.transpose()?;
         let mut runs: Vec<Batches> = std::mem::take(&mut runs.lock());
-        while runs.len() > FAN_IN {
-            let some = runs.drain(..FAN_IN.min(runs.len() - FAN_IN + 1)).collect();
+        let fan_in = sorter.fan_in(1);
+        while runs.len() > fan_in {
+            let some = runs.drain(..fan_in.min(runs.len() - fan_in + 1)).collect();
             runs.push(sorter.store(sorter.merge(some, &sorter.run_limits), false).await?.finish().read());
         }
         let mut output = even_out(sorter.merge(runs, &sorter.limits), &sorter.limits);
@@ -84,6 +94,8 @@ struct Sorter {
     lanes: usize,
     limits: Limits,
     run_limits: Limits,
+    /// Of any row so far.
+    widest_bytes: AtomicUsize,
 }
 
 impl Sorter {
@@ -98,13 +110,14 @@ impl Sorter {
                 Some(threshold) => threshold.rows_before(&self.order, &batch?)?,
                 None => batch?,
             };
+            self.widest_bytes.fetch_max(Widths::new(batch.columns()).most_bytes, Relaxed);
             let mut fits = buffer.push(batch)?;
             if let Some(count) = self.count.filter(|&count| buffer.rows() as u64 / 2 >= count) {
                 let raised = buffer.try_keep_first(count as usize, &self.run_limits)?;
                 fits = raised.is_some() && buffer.fits();
                 threshold = raised.or(threshold);
             }
-            if fits && buffer.rows() < MOST_RUN_ROWS {
+            if fits && buffer.rows() < MOST_RUN_ROWS && buffer.key_bytes() < MOST_RUN_KEY_BYTES {
                 continue;
             }
 
@@ -114,7 +127,8 @@ impl Sorter {
             let sorted = std::mem::replace(&mut buffer, new_buffer()).into_sorted(&self.run_limits);
             runs.push((0, self.store(cut(sorted, 0, self.count), !fits).await?));
             // Runs of one size are merged as soon as there are enough, which bounds the open files.
-            while let Some(first) = runs.len().checked_sub(FAN_IN).filter(|&at| runs[at].0 == runs[runs.len() - 1].0) {
+            let fan_in = self.fan_in(self.lanes);
+            while let Some(first) = runs.len().checked_sub(fan_in).filter(|&at| runs[at].0 == runs[runs.len() - 1].0) {
                 let merges = runs[first].0 + 1;
                 let alike = runs.drain(first..).map(|(_, run)| run.finish().read()).collect();
                 runs.push((merges, self.store(self.merge(alike, &self.run_limits), !fits).await?));
@@ -126,6 +140,12 @@ impl Sorter {
             runs.push(buffer.into_sorted(&self.run_limits));
         }
         Ok(runs)
+    }
+
+    /// For one of `sharers` merges side by side. A merge holds each run's rows and their keys.
+    fn fan_in(&self, sharers: usize) -> usize {
+        let room_bytes = self.limits.account.governor().pool_bytes() / MERGE_POOL_DIVISOR / sharers.max(1);
+        (room_bytes / (2 * self.widest_bytes.load(Relaxed)).max(1)).clamp(2, MOST_FAN_IN)
     }
 
     fn merge(&self, runs: Vec<Batches>, limits: &Limits) -> Batches {

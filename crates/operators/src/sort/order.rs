@@ -32,6 +32,7 @@ impl Order {
     }
 
     pub fn keys(&self, batch: &RecordBatch) -> Result<Rows> {
+        memory::check_room_for(batch)?;
         Ok(self.converter.convert_columns(&canonical_columns(batch, &self.positions))?)
     }
 }

@@ -20,6 +20,12 @@ use crate::{
     sort,
 };
 
+/// However many calls there are, their blocks together are no larger than so many ordinary batches.
+const BATCHES_OF_ALL_CALLS: usize = 8;
+
+/// Every call also keeps a partial result for each block of its frame, so smaller blocks would save nothing.
+const LEAST_BLOCK_ROWS: usize = 32;
+
 pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -> Result<Batches> {
     let (columns, window, limits) = (plan.inputs[0].columns.clone(), window.clone(), limits.clone());
     let by_partition = window.partition.iter().map(|&column| SortKey { column, descending: false, nulls_first: false });
@@ -31,7 +37,7 @@ pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -
     let projection = Projection::new(&made, &plan.columns)?;
 
     Ok(Box::pin(try_stream! {
-        let tape = Tape::record(sorted, &columns, &keys, window.partition.len(), &limits).await?;
+        let tape = Tape::record(sorted, &columns, &keys, window.partition.len(), &for_blocks(&window, &limits)).await?;
         let calls = window.calls.iter().map(|call| Call::new(call, &window, &columns, &tape));
         let mut calls = calls.collect::<Result<Vec<_>>>()?;
         let results_bytes = calls.iter().fold(1_usize, |bytes, call| bytes.saturating_add(call.most_result_bytes));
@@ -44,6 +50,7 @@ pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -
                 places.move_to(first_row + start as u64, &rows).await?;
                 let mut arrays = rows.columns()[..columns.len()].to_vec();
                 for call in &mut calls {
+                    memory::check()?;
                     arrays.push(call.evaluate(&rows, &places.current).await?);
                 }
                 yield projection.pick(&arrays, rows.num_rows())?;
@@ -51,4 +58,10 @@ pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -
             }
         }
     }))
+}
+
+/// Each call holds blocks of its own, so the more calls there are, the smaller the blocks.
+fn for_blocks(window: &Window, limits: &Limits) -> Limits {
+    let parts = window.calls.len().div_ceil(BATCHES_OF_ALL_CALLS).min(limits.batch_rows / LEAST_BLOCK_ROWS).max(1);
+    Limits { batch_rows: limits.batch_rows / parts, batch_bytes: limits.batch_bytes / parts, ..limits.clone() }
 }

@@ -186,6 +186,7 @@ impl Strings<'_> {
     const ENTRY_BYTES: usize = 2 * size_of::<(u64, String, String)>();
 
     async fn enter(&mut self, row: u64) -> Result<()> {
+        memory::check()?;
         self.texts.load(row).await?;
         self.separators.load(row).await?;
         let value = |cursor: &Cursor| {
@@ -213,6 +214,7 @@ impl Sliding for Strings<'_> {
         let work = async move {
             let mut results = StringBuilder::new();
             for frame in frames {
+                memory::check()?;
                 while let Some((_, separator, text)) = self.entries.pop_front_if(|(row, ..)| *row < frame.start) {
                     self.entries_bytes -= Self::ENTRY_BYTES + separator.len() + text.len();
                 }

@@ -1,0 +1,146 @@
+//! LIKE and ILIKE. No pattern is compiled, so one of any length takes no memory, and a slow match can be stopped.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, BooleanArray, Scalar, StringArray},
+    compute::kernels::comparison,
+};
+use memchr::memmem::Finder;
+use model::{Error, Expr, Result, SqlState, Value};
+
+use super::kinds::{Input, Text};
+use crate::run::Call;
+
+/// A constant pattern up to this length is cut into parts, each with a searcher of a few hundred bytes.
+const MOST_PREPARED_BYTES: usize = 1 << 10;
+
+/// A match goes back and tries again for this many bytes between two checks.
+const BYTES_PER_CHECK: usize = 1 << 16;
+
+fn ends_in_escape(pattern: &str) -> bool {
+    pattern.bytes().rev().take_while(|&byte| byte == b'\\').count() % 2 == 1
+}
+
+pub fn can_fail(args: &[Expr]) -> bool {
+    !matches!(&args[1], Expr::Literal(Value::Text(pattern), _) if !ends_in_escape(pattern))
+}
+
+pub fn like(call: &Call) -> Result<ArrayRef> {
+    let (texts, patterns) = (call.args[0].as_string::<i32>(), call.args[1].as_string::<i32>());
+    if patterns.iter().flatten().any(ends_in_escape) {
+        return Err(Error::new(SqlState::INVALID_ESCAPE, "LIKE pattern must not end with escape character"));
+    }
+    if let (1, Some(Some(pattern))) = (patterns.len(), patterns.iter().next())
+        && pattern.len() <= MOST_PREPARED_BYTES
+        && !pattern.contains(['_', '\\'])
+    {
+        // Arrow has loops for a whole text, its start, its end and one part of it. For others it compiles a regex.
+        let inner = pattern.strip_prefix('%').unwrap_or(pattern);
+        return Ok(Arc::new(match inner.strip_suffix('%').unwrap_or(inner).contains('%') {
+            true => like_parts(texts, pattern),
+            false => comparison::like(texts, &Scalar::new(patterns))?,
+        }));
+    }
+    let (texts, patterns) = (Input::<Text>::new(&call.args[0]), Input::<Text>::new(&call.args[1]));
+    let is_long = call.has_long_values();
+    let row = |row| {
+        if is_long {
+            memory::check()?;
+        }
+        let is_known = !texts.is_null(row) && !patterns.is_null(row);
+        is_known.then(|| matches(texts.get(row).as_bytes(), patterns.get(row).as_bytes())).transpose()
+    };
+    Ok(Arc::new((0..call.rows).map(row).collect::<Result<BooleanArray>>()?))
+}
+
+/// Only ASCII letters have a case, as under the C collation.
+pub fn like_in_any_case(call: &Call) -> Result<ArrayRef> {
+    let lower = |array: &ArrayRef| -> ArrayRef {
+        let (offsets, bytes, nulls) = array.as_string::<i32>().clone().into_parts();
+        let (start, end) = (offsets[0], offsets[offsets.len() - 1]);
+        let offsets = arrow::buffer::OffsetBuffer::new(offsets.iter().map(|offset| offset - start).collect());
+        Arc::new(StringArray::new(offsets, bytes[start as usize..end as usize].to_ascii_lowercase().into(), nulls))
+    };
+    like(&Call { args: &[lower(&call.args[0]), lower(&call.args[1])], ..*call })
+}
+
+/// For a pattern of several plain parts with `%` between them.
+fn like_parts(texts: &StringArray, pattern: &str) -> BooleanArray {
+    let parts: Vec<_> = pattern.split('%').collect();
+    let [first, ref middle @ .., last] = parts[..] else { unreachable!("it has a %") };
+    let finders: Vec<_> = middle.iter().map(Finder::new).collect();
+    let after = |rest: usize, finder: &Finder, text: &str| {
+        Some(rest + finder.find(&text.as_bytes()[rest..])? + finder.needle().len())
+    };
+    BooleanArray::from_unary(texts, |text| {
+        let inside = text.strip_prefix(first).and_then(|text| text.strip_suffix(last));
+        inside.and_then(|inside| finders.iter().try_fold(0, |rest, finder| after(rest, finder, inside))).is_some()
+    })
+}
+
+/// After a mismatch only the latest `%` need take more of the text: whatever an earlier one could take, it can too.
+fn matches(text: &[u8], pattern: &[u8]) -> Result<bool> {
+    let character_bytes = |at: usize| text[at].leading_ones().max(1) as usize;
+    let (mut in_text, mut in_pattern, mut wasted_bytes) = (0, 0, 0);
+    // Where the text and the pattern go on after the latest `%`.
+    let mut resume = None;
+    loop {
+        match (pattern.get(in_pattern), text.get(in_text)) {
+            (None, None) => return Ok(true),
+            (Some(b'%'), _) if in_pattern + 1 == pattern.len() => return Ok(true),
+            (Some(b'%'), _) => {
+                in_pattern += 1;
+                resume = Some((in_text, in_pattern));
+            }
+            (Some(_), None) => return Ok(false),
+            (Some(b'_'), Some(_)) => (in_text, in_pattern) = (in_text + character_bytes(in_text), in_pattern + 1),
+            (Some(b'\\'), Some(byte)) if pattern.get(in_pattern + 1) == Some(byte) => {
+                (in_text, in_pattern) = (in_text + 1, in_pattern + 2);
+            }
+            (Some(wanted), Some(byte)) if wanted == byte && *wanted != b'\\' => {
+                (in_text, in_pattern) = (in_text + 1, in_pattern + 1);
+            }
+            (_, Some(_)) => {
+                let Some((tried, after)) = resume else { return Ok(false) };
+                wasted_bytes += in_text - tried + 1;
+                if wasted_bytes >= BYTES_PER_CHECK {
+                    wasted_bytes = 0;
+                    memory::check()?;
+                }
+                (in_text, in_pattern) = (tried + character_bytes(tried), after);
+                if !matches!(pattern[after], b'_' | b'\\') {
+                    let Some(skipped) = memchr::memchr(pattern[after], &text[in_text..]) else { return Ok(false) };
+                    in_text += skipped;
+                }
+                resume = Some((in_text, after));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+
+    /// All sequences of up to `most` letters.
+    pub fn words(letters: &[&str], most: usize) -> impl Iterator<Item = String> {
+        let longer = move |words: &Vec<String>| {
+            Some(words.iter().flat_map(|word| letters.iter().map(move |letter| format!("{word}{letter}"))).collect())
+        };
+        std::iter::successors(Some(vec![String::new()]), longer).take(most + 1).flatten()
+    }
+
+    #[test]
+    fn both_ways_of_matching_agree_with_arrow_on_all_short_texts_and_patterns() {
+        let texts: StringArray = words(&["a", "é", "è", "\n", "%", "\\"], 4).map(Some).collect();
+        for pattern in words(&["a", "é", "%", "_", "\\%", "\\\\"], 4).chain(words(&["a", "é", "%"], 5)) {
+            let expected = comparison::like(&texts, &StringArray::new_scalar(&pattern)).unwrap();
+            let found = BooleanArray::from_unary(&texts, |text| matches(text.as_bytes(), pattern.as_bytes()).unwrap());
+            assert_eq!(found, expected, "{pattern}");
+            if pattern.contains('%') && !pattern.contains(['_', '\\']) {
+                assert_eq!(like_parts(&texts, &pattern), expected, "{pattern}");
+            }
+        }
+    }
+}

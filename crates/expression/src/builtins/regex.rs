@@ -1,0 +1,275 @@
+//! Compiled regular expressions, whose searches can be stopped.
+//!
+//! The library's search cannot be interrupted, and at worst takes the length of the text times the size of the pattern.
+//! So it is used only where that product is small. Otherwise we walk its automaton ourselves, with checks on the way.
+
+use std::{
+    ops::Range,
+    sync::{Mutex, PoisonError},
+};
+
+use model::{Error, Result, SqlState};
+use regex_automata::{
+    Anchored, Input, MatchKind,
+    hybrid::{
+        LazyStateID,
+        dfa::{Cache, DFA},
+    },
+    meta,
+    nfa::thompson::{self, WhichCaptures},
+    util::{captures::Captures, syntax},
+};
+
+use super::pattern::{invalid_regex, read_flags, translate};
+use crate::value_limit_bytes;
+
+/// Parsing takes up to 400 bytes of memory for each byte of a pattern, and cannot be interrupted. So a pattern may be
+/// this part of the longest value, and never longer than the constant.
+const PATTERNS_PER_VALUE: usize = 128;
+const MOST_PATTERN_BYTES: usize = 64 << 10;
+
+/// The most memory for one automaton, and again for its cache of states.
+const MOST_AUTOMATON_BYTES: usize = 1 << 20;
+
+/// A search keeps the places of all groups for each state. This bounds the automaton's size times their number.
+const MOST_GROUP_TABLE_BYTES: usize = 4 << 20;
+
+/// A state of the automaton takes at least this much.
+const STATE_BYTES: usize = 24;
+
+/// States times bytes of text, for one call of the library. At worst they take about a fifth of a second.
+const MOST_STEPS: usize = 20_000_000;
+
+/// What one call in an expression has compiled: a pattern for each thread that evaluates it. They go with the statement.
+#[derive(Default)]
+pub struct Regexes(Mutex<Vec<Regex>>);
+
+/// A pattern is nearly always the same for a whole batch, so remembering the last one is enough.
+pub struct LastRegex<'a> {
+    last: Option<Regex>,
+    home: &'a Regexes,
+}
+
+impl Regexes {
+    pub fn borrow(&self) -> LastRegex<'_> {
+        LastRegex { last: self.0.lock().unwrap_or_else(PoisonError::into_inner).pop(), home: self }
+    }
+}
+
+impl LastRegex<'_> {
+    pub fn get(&mut self, pattern: &str, flags: &str) -> Result<&mut Regex> {
+        self.last.take_if(|last| last.pattern != pattern || last.flags != flags);
+        match &mut self.last {
+            Some(last) => Ok(last),
+            none => Ok(none.insert(Regex::new(pattern, flags)?)),
+        }
+    }
+}
+
+impl Drop for LastRegex<'_> {
+    fn drop(&mut self) {
+        self.home.0.lock().unwrap_or_else(PoisonError::into_inner).extend(self.last.take());
+    }
+}
+
+pub struct Regex {
+    pattern: String,
+    flags: String,
+    /// The pattern in the library's syntax, and how to read it.
+    source: (String, syntax::Config),
+    library: meta::Regex,
+    cache: meta::Cache,
+    groups: Captures,
+    /// The library may search a text of this length.
+    short_bytes: usize,
+    /// Made for the first text that is longer.
+    walker: Option<Box<Walker>>,
+}
+
+impl Regex {
+    /// `pattern` and `flags` are as in PostgreSQL.
+    pub fn new(pattern: &str, flags: &str) -> Result<Self> {
+        memory::check()?;
+        let most_bytes = (value_limit_bytes() / PATTERNS_PER_VALUE).min(MOST_PATTERN_BYTES);
+        if pattern.len() > most_bytes {
+            return Err(too_complex().with_detail(format!("On this node, a pattern may have {most_bytes} bytes.")));
+        }
+        let (body, any_case, by_line) = read_flags(pattern, flags)?;
+        let syntax = syntax::Config::new().dot_matches_new_line(!by_line).multi_line(by_line);
+        let translated = translate(body, any_case, by_line)?;
+        let limits = meta::Config::new().nfa_size_limit(Some(MOST_AUTOMATON_BYTES));
+        let limits = limits.hybrid_cache_capacity(MOST_AUTOMATON_BYTES).dfa(false);
+        let library = meta::Builder::new().configure(limits).syntax(syntax).build(&translated).map_err(|error| {
+            let Some(why) = error.syntax_error().map(ToString::to_string) else { return too_complex() };
+            invalid_regex(why.lines().last().unwrap_or_default().trim_start_matches("error: "))
+        })?;
+        if library.memory_usage() * library.captures_len() > MOST_GROUP_TABLE_BYTES {
+            return Err(too_complex());
+        }
+        Ok(Self {
+            pattern: pattern.into(),
+            flags: flags.into(),
+            source: (translated, syntax),
+            cache: library.create_cache(),
+            groups: library.create_captures(),
+            short_bytes: MOST_STEPS / (library.memory_usage() / STATE_BYTES + 1),
+            library,
+            walker: None,
+        })
+    }
+
+    pub fn has_groups(&self) -> bool {
+        self.library.captures_len() > 1
+    }
+
+    pub fn is_match(&mut self, text: &str) -> Result<bool> {
+        memory::check()?;
+        let input = Input::new(text).earliest(true);
+        match text.len() <= self.short_bytes {
+            true => Ok(self.library.search_half_with(&mut self.cache, &input).is_some()),
+            false => Ok(self.walker()?.end_of_match(text, input)?.is_some()),
+        }
+    }
+
+    /// The first match from the byte `at` on, which may lie beyond the text.
+    pub fn find(&mut self, text: &str, at: usize) -> Result<Option<Range<usize>>> {
+        memory::check()?;
+        let Some(rest_bytes) = text.len().checked_sub(at) else { return Ok(None) };
+        let input = Input::new(text).range(at..);
+        match rest_bytes <= self.short_bytes {
+            true => Ok(self.library.search_with(&mut self.cache, &input).map(|found| found.range())),
+            false => self.walker()?.find(text, input),
+        }
+    }
+
+    /// As `find`, but also locates the groups.
+    pub fn find_groups(&mut self, text: &str, at: usize) -> Result<Option<&Captures>> {
+        memory::check()?;
+        let Some(rest_bytes) = text.len().checked_sub(at) else { return Ok(None) };
+        let mut input = Input::new(text).range(at..);
+        if rest_bytes > self.short_bytes {
+            let walker = self.walker()?;
+            let Some(found) = walker.find(text, input.clone())? else { return Ok(None) };
+            let most_bytes = MOST_STEPS / walker.forward.0.get_nfa().states().len();
+            if found.len() > most_bytes {
+                return Err(too_complex()
+                    .with_detail(format!("Its groups can be located in a match of up to {most_bytes} bytes.")));
+            }
+            input = input.range(found).anchored(Anchored::Yes);
+        }
+        self.library.search_captures_with(&mut self.cache, &input, &mut self.groups);
+        Ok(Some(&self.groups).filter(|groups| groups.is_match()))
+    }
+
+    fn walker(&mut self) -> Result<&mut Walker> {
+        match &mut self.walker {
+            Some(walker) => Ok(walker),
+            none => Ok(none.insert(Box::new(Walker::new(&self.source.0, self.source.1)?))),
+        }
+    }
+}
+
+pub fn too_complex() -> Error {
+    invalid_regex("regular expression is too complex")
+}
+
+/// Two lazy DFAs. One finds where the first match ends, and the other walks back from there to its start.
+struct Walker {
+    forward: (DFA, Cache),
+    backward: (DFA, Cache),
+}
+
+impl Walker {
+    fn new(source: &str, syntax: syntax::Config) -> Result<Self> {
+        let build = |reverse: bool, kind: MatchKind| -> Result<_> {
+            let config = DFA::config().cache_capacity(MOST_AUTOMATON_BYTES).skip_cache_capacity_check(true);
+            let nfa = thompson::Config::new().which_captures(WhichCaptures::None).reverse(reverse);
+            let dfa = DFA::builder().configure(config.match_kind(kind)).syntax(syntax).thompson(nfa).build(source);
+            let dfa = dfa.map_err(|_| too_complex())?;
+            let cache = dfa.create_cache();
+            Ok((dfa, cache))
+        };
+        Ok(Self { forward: build(false, MatchKind::LeftmostFirst)?, backward: build(true, MatchKind::All)? })
+    }
+
+    fn find(&mut self, text: &str, input: Input) -> Result<Option<Range<usize>>> {
+        let Some(end) = self.end_of_match(text, input.clone())? else { return Ok(None) };
+        let (dfa, cache) = &mut self.backward;
+        let (from, input) = (input.start(), input.clone().range(input.start()..end).anchored(Anchored::Yes));
+        let state = dfa.start_state_reverse(cache, &input).map_err(Error::internal)?;
+        let before = text.as_bytes()[..end].iter().rev().take(end - from + 1).copied().map(Some);
+        let length = walk(dfa, cache, state, before.chain((from == 0).then_some(None)), false)?;
+        let lost = || Error::new(SqlState::INTERNAL_ERROR, "a match of a regular expression has no start");
+        Ok(Some(end - length.ok_or_else(lost)?..end))
+    }
+
+    fn end_of_match(&mut self, text: &str, mut input: Input) -> Result<Option<usize>> {
+        let (dfa, cache) = &mut self.forward;
+        loop {
+            let state = dfa.start_state_forward(cache, &input).map_err(Error::internal)?;
+            let after = text.as_bytes()[input.start()..].iter().copied().map(Some).chain([None]);
+            match walk(dfa, cache, state, after, input.get_earliest())?.map(|length| input.start() + length) {
+                // An empty match in the middle of a character does not count. It may have hidden one that began before it.
+                Some(end) if !text.is_char_boundary(end) && input.get_earliest() => input.set_earliest(false),
+                Some(end) if !text.is_char_boundary(end) => input.set_start(end + 1),
+                end => return Ok(end),
+            }
+        }
+    }
+}
+
+/// The length of the last match, or of the first. `None` among the bytes is the edge of the text. A DFA reports a match
+/// one step late, when it has seen what follows.
+fn walk(
+    dfa: &DFA,
+    cache: &mut Cache,
+    mut state: LazyStateID,
+    bytes: impl Iterator<Item = Option<u8>>,
+    wants_first: bool,
+) -> Result<Option<usize>> {
+    let (mut length, check_mask) = (None, (MOST_STEPS / 16 / dfa.get_nfa().states().len()).next_power_of_two() - 1);
+    for (at, byte) in bytes.enumerate() {
+        if at & check_mask == 0 {
+            memory::check()?;
+        }
+        let next = match byte {
+            Some(byte) => dfa.next_state(cache, state, byte),
+            None => dfa.next_eoi_state(cache, state),
+        };
+        state = next.map_err(Error::internal)?;
+        if state.is_match() {
+            length = Some(at);
+        }
+        if state.is_dead() || wants_first && length.is_some() {
+            break;
+        }
+    }
+    Ok(length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::builtins::like::tests::words;
+
+    #[test]
+    fn walking_finds_what_the_library_finds() {
+        let parts = ["a", "é", ".", "a*", "(a|aé)", "(é?)", "a+?", "^", "$", "\\y", "\\Y", "\\M", "|"];
+        let texts: Vec<_> = words(&["a", "é", "\n"], 4).collect();
+        for (pattern, flags) in words(&parts, 3).zip(["", "n"].into_iter().cycle()) {
+            let (mut library, mut walking) =
+                (Regex::new(&pattern, flags).unwrap(), Regex::new(&pattern, flags).unwrap());
+            walking.short_bytes = 0;
+            for text in &texts {
+                assert_eq!(walking.is_match(text), library.find(text, 0).map(|it| it.is_some()), "{pattern} {text:?}");
+                for (at, _) in text.char_indices() {
+                    let groups = |regex: &mut Regex| {
+                        let groups = regex.find_groups(text, at).unwrap().map(|it| it.iter().collect::<Vec<_>>());
+                        (regex.find(text, at), groups)
+                    };
+                    assert_eq!(groups(&mut walking), groups(&mut library), "{pattern} in {text:?} from {at}");
+                }
+            }
+        }
+    }
+}
