@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use model::{Error, Result, SqlState};
 use tracing::{Instrument, Span};
 use transport::{Channel, Receiver, Sender};
@@ -12,6 +13,9 @@ use crate::{
     message::{Down, Orders, Up},
     participant::Participant,
 };
+
+/// Such a plan takes about a megabyte and a millisecond to decode.
+const SMALL_ORDERS_BYTES: usize = 64 << 10;
 
 pub async fn serve(node: Arc<Node>, channel: Channel) {
     let (mut to_parent, mut from_parent) = channel.split();
@@ -30,6 +34,15 @@ pub async fn serve(node: Arc<Node>, channel: Channel) {
     }
 }
 
+/// A watched thread may have to wait for memory, which those that serve the trees must never do.
+async fn unpack(node: &Node, packed: &Bytes) -> Result<Orders> {
+    if Orders::unpacked_bytes(packed) <= SMALL_ORDERS_BYTES {
+        return Orders::unpack(packed);
+    }
+    let (watch, packed) = (node.governor.account().watch(), packed.clone());
+    node.workers.short.spawn(async move { watch.run(|| Orders::unpack(&packed)) }).await.map_err(Error::internal)?
+}
+
 async fn relay(
     node: &Arc<Node>,
     branch: &mut Option<Branch>,
@@ -40,7 +53,7 @@ async fn relay(
     let Down::Start { orders: packed, below } = model::decode(&first)? else {
         return Err(Error::internal("a stage did not begin with its orders"));
     };
-    let orders = node.governor.account().watch().run(|| Orders::unpack(&packed))?;
+    let orders = unpack(node, &packed).await?;
     Span::current().record("query", tracing::field::display(orders.terms.id.query));
     let participant = Participant::join(node, &orders.terms).await?;
     let branch = branch.insert(Branch::start(participant, &orders, packed, &below).await?);

@@ -71,7 +71,10 @@ impl Orders {
     }
 
     pub fn unpack(packed: &[u8]) -> Result<Self> {
-        let bytes = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten().unwrap_or(0) as usize;
-        model::decode(&zstd::bulk::decompress(packed, bytes.min(MAX_ORDERS_BYTES))?)
+        model::decode(&zstd::bulk::decompress(packed, Self::unpacked_bytes(packed).min(MAX_ORDERS_BYTES))?)
+    }
+
+    pub fn unpacked_bytes(packed: &[u8]) -> usize {
+        zstd::zstd_safe::get_frame_content_size(packed).ok().flatten().unwrap_or(0) as usize
     }
 }

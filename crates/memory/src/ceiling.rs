@@ -4,7 +4,7 @@
 //! `QUANTUM_BYTES`, it asks for room before it gets the memory. An allocation can neither fail nor unwind, so a thread
 //! that finds no room gets its memory all the same, and its statement stops at the next check. Only one thread at a
 //! time may do that, and the others wait for it. The process therefore passes the ceiling by at most what one thread
-//! allocates between two checks, however many threads there are.
+//! allocates between two checks, however many threads there are, as long as no such step outlasts `LONGEST_WAIT`.
 //!
 //! All of this runs inside the allocator, under whatever locks the caller holds. It takes no lock and allocates nothing.
 

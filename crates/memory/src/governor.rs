@@ -163,8 +163,9 @@ impl Governor {
         let running = |demand: &Arc<Demand>| {
             let watches: Vec<_> = demand.watches.lock().iter().filter_map(Weak::upgrade).map(Watch).collect();
             let watches: Vec<_> = watches.into_iter().filter(|watch| !watch.is_stopped()).collect();
-            // What is reserved has mostly been allocated, so the two are not added.
-            let bytes = watches.iter().map(Watch::held_bytes).sum::<usize>().max(demand.used_bytes.load(Relaxed));
+            // What is reserved has mostly been allocated, so the two are not added. Only the latest watch is at work:
+            // what earlier stages left behind is reserved, or has been freed by others.
+            let bytes = watches.last().map_or(0, Watch::held_bytes).max(demand.used_bytes.load(Relaxed));
             (!watches.is_empty()).then_some((bytes, watches))
         };
         // The last owner of a watch closes its account, which takes the lock.

@@ -33,10 +33,10 @@ unsafe impl GlobalAlloc for Charging {
 
     #[inline]
     unsafe fn realloc(&self, old: *mut u8, layout: Layout, new_bytes: usize) -> *mut u8 {
-        match new_bytes.checked_sub(layout.size()) {
-            Some(more_bytes) => memory::allocating(more_bytes),
-            None => memory::freed(layout.size() - new_bytes),
-        }
+        // A block that grows may be moved, and for that moment its contents are there twice.
+        let asked_bytes = new_bytes.checked_sub(layout.size()).map_or(0, |more_bytes| more_bytes.max(layout.size()));
+        memory::allocating(asked_bytes);
+        memory::freed(asked_bytes + layout.size() - new_bytes);
         unsafe { Jemalloc.realloc(old, layout, new_bytes) }
     }
 
