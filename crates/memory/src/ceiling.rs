@@ -23,8 +23,12 @@ const QUANTUM_BYTES: isize = 256 << 10;
 /// The kernel's figure is read again after this time, since threads that work for no statement allocate too.
 const READING_LASTS: Duration = Duration::from_millis(1);
 
-/// The thread that is waited for may need a lock that the waiting one holds, so the wait must end by itself.
+/// The thread that is waited for may need a lock that a waiting one holds. So after this time one of them goes on.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
+
+/// A statement that was refused takes about this long to drop its other tasks, and what they hold.
+const STOPPING_TAKES: Duration = Duration::from_millis(20);
+
 const RETRY_AFTER: Duration = Duration::from_micros(500);
 
 /// There is one for the process, as there is one allocator. Without it, allocations are only counted.
@@ -40,6 +44,7 @@ pub(crate) struct Ceiling {
     headroom_bytes: AtomicIsize,
     started: Instant,
     read_at_micros: AtomicU64,
+    refused_at_micros: AtomicU64,
 }
 
 struct Thread {
@@ -176,6 +181,7 @@ impl Ceiling {
             headroom_bytes: AtomicIsize::new(0),
             started: Instant::now(),
             read_at_micros: AtomicU64::new(0),
+            refused_at_micros: AtomicU64::new(0),
         }
     }
 
@@ -204,10 +210,23 @@ impl Ceiling {
             let now = self.started.elapsed();
             self.headroom_bytes.store(headroom_bytes, SeqCst);
             self.read_at_micros.store(now.as_micros() as u64, SeqCst);
-            if headroom_bytes < 0 && others_bytes > 0 && now < asked_at + LONGEST_WAIT {
-                std::thread::sleep(RETRY_AFTER);
-            } else if self.promised_bytes.fetch_update(SeqCst, SeqCst, grown_from(others_bytes, bytes)).is_ok() {
-                return if headroom_bytes < 0 { Asked::Refused } else { Asked::Granted };
+            if headroom_bytes < 0 {
+                let patience = match others_bytes {
+                    0 if headroom_bytes + bytes as isize >= 0 => Duration::ZERO,
+                    0 => STOPPING_TAKES,
+                    _ => LONGEST_WAIT,
+                };
+                if now < asked_at.max(Duration::from_micros(self.refused_at_micros.load(SeqCst))) + patience {
+                    std::thread::sleep(RETRY_AFTER);
+                    continue;
+                }
+            }
+            if self.promised_bytes.fetch_update(SeqCst, SeqCst, grown_from(others_bytes, bytes)).is_ok() {
+                if headroom_bytes >= 0 {
+                    return Asked::Granted;
+                }
+                self.refused_at_micros.store(now.as_micros() as u64, SeqCst);
+                return Asked::Refused;
             }
         }
     }

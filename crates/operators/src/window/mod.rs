@@ -63,5 +63,10 @@ pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -
 /// Each call holds blocks of its own, so the more calls there are, the smaller the blocks.
 fn for_blocks(window: &Window, limits: &Limits) -> Limits {
     let parts = window.calls.len().div_ceil(BATCHES_OF_ALL_CALLS).min(limits.batch_rows / LEAST_BLOCK_ROWS).max(1);
-    Limits { batch_rows: limits.batch_rows / parts, batch_bytes: limits.batch_bytes / parts, ..limits.clone() }
+    // A call keeps only its own column, so a block's bytes are multiplied only by calls that share one.
+    let mut args: Vec<_> = window.calls.iter().filter_map(|call| Some(call.args.first()?.id)).collect();
+    args.sort_unstable();
+    let sharers = args.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(1);
+    let batch_bytes = limits.batch_bytes / sharers.div_ceil(BATCHES_OF_ALL_CALLS).min(parts);
+    Limits { batch_rows: limits.batch_rows / parts, batch_bytes, ..limits.clone() }
 }

@@ -1,6 +1,6 @@
 //! The sorted rows, numbered from zero, and cursors that read them a block at a time.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use arrow::{
     array::{
@@ -13,6 +13,7 @@ use arrow::{
 use futures::StreamExt;
 use memory::{Account, Reservation, Spool, Spooled};
 use model::{Batches, Column, Error, Result, Type, schema_of};
+use parking_lot::Mutex;
 
 use crate::{
     batch::{Widths, canonical_columns, even_out, new_batch},
@@ -20,10 +21,14 @@ use crate::{
     limits::Limits,
 };
 
+/// The cursors of different calls are mostly near one another, so few blocks spare most reads.
+const RECENT_BLOCKS: usize = 4;
+
 /// Each block has the input's columns and two more: the number of the row's partition, and that of its group of peers.
 /// Both count up along the whole tape.
 pub struct Tape {
     spool: Arc<Spooled>,
+    recent: Mutex<Recent>,
     /// Each block's first row.
     starts: Vec<u64>,
     types: Vec<Type>,
@@ -31,6 +36,12 @@ pub struct Tape {
     /// The widest value of each of the input's columns.
     pub most_bytes: Vec<usize>,
     pub longest_partition_rows: u64,
+}
+
+struct Recent {
+    /// With their positions and sizes, the one that was used longest ago first.
+    blocks: VecDeque<(usize, Arc<RecordBatch>, usize)>,
+    reservation: Reservation,
 }
 
 impl Tape {
@@ -68,7 +79,9 @@ impl Tape {
             starts.push(spool.rows());
             spool.push(new_batch(&schema, batch.columns().iter().cloned().chain(numbers).collect(), rows)?)?;
         }
-        Ok(Self { spool: spool.finish(), starts, types, limits: limits.clone(), most_bytes, longest_partition_rows })
+        let recent = Mutex::new(Recent { blocks: VecDeque::new(), reservation: limits.account.reservation() });
+        let (spool, limits) = (spool.finish(), limits.clone());
+        Ok(Self { spool, recent, starts, types, limits, most_bytes, longest_partition_rows })
     }
 
     pub fn rows(&self) -> u64 {
@@ -84,9 +97,22 @@ impl Tape {
     }
 
     /// With the number of its first row.
-    pub fn block(&self, index: usize) -> Result<(u64, RecordBatch)> {
-        let block = self.spool.batch(index).ok_or_else(|| Error::internal("a window reads beyond its last row"))?;
-        Ok((self.starts[index], block?))
+    pub fn block(&self, index: usize) -> Result<(u64, Arc<RecordBatch>)> {
+        let Recent { blocks, reservation } = &mut *self.recent.lock();
+        let known = blocks.iter().position(|(at, ..)| *at == index).and_then(|at| blocks.remove(at));
+        let (_, block, bytes) = match known {
+            Some(known) => known,
+            None => {
+                blocks.drain(..blocks.len().saturating_sub(RECENT_BLOCKS - 1));
+                let block = self.spool.batch(index);
+                let block = block.ok_or_else(|| Error::internal("a window reads beyond its last row"))??;
+                let bytes = memory::batch_bytes(&block);
+                (index, Arc::new(block), bytes)
+            }
+        };
+        blocks.push_back((index, block.clone(), bytes));
+        reservation.resize(blocks.iter().map(|(.., bytes)| bytes).sum());
+        Ok((self.starts[index], block))
     }
 
     pub fn partition_column(&self) -> usize {
