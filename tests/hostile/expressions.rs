@@ -150,6 +150,8 @@ async fn rows_too_long_for_the_node_fail_their_statements_alone_and_in_a_crowd()
     for sql in [&joins(60), &shifts] {
         assert_eq!(client.state(sql).await, "53200", "{sql:.150}");
     }
+    client.run("CREATE TABLE l AS SELECT i, repeat(i::text, 1900000) v FROM t WHERE i < 10").await;
+    assert_eq!(client.state(&format!("SELECT {} FROM l", list(1500, ",", |_| "v".into()))).await, "54000");
     let statements = [joins(4), joins(20), joins(60), shifts];
     let ask = async |sql: &String| {
         let outcome = outcome(&cluster.connect(1).await, sql).await;

@@ -97,7 +97,12 @@ impl Answer {
 }
 
 impl Decoder {
+    /// The stage has ended, and its watch with it.
     fn decode(&self, frame: &RecordBatch) -> Result<Batches> {
+        self.account.watch().run(|| self.decode_in_pieces(frame))
+    }
+
+    fn decode_in_pieces(&self, frame: &RecordBatch) -> Result<Batches> {
         let Layout { schema, positions } = &self.layout;
         let batch = exchange::decode(frame.column(0).as_binary::<i32>().value(0), schema)?.project(positions)?;
         if memory::batch_bytes(&batch) <= PIECE_BYTES {
@@ -121,6 +126,7 @@ impl Decoder {
 }
 
 fn push_in_pieces(batch: &RecordBatch, spool: &mut Spool) -> Result<()> {
+    memory::check_room_for(batch)?;
     let rows = batch.num_rows();
     let step = (PIECE_BYTES * rows / memory::batch_bytes(batch).max(1)).max(1);
     let nothing = batch.slice(0, 0);

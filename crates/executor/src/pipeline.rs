@@ -1,5 +1,5 @@
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -72,7 +72,9 @@ impl<'a> Pipelines<'a> {
         }
         let position = |column| source.columns.iter().position(|other| other == column);
         if let Operator::Exchange(exchange) = &source.operator
-            && let Some(positions) = plan.columns.iter().map(position).collect()
+            && let Some(positions) = plan.columns.iter().map(position).collect::<Option<Vec<_>>>()
+            // Only a Map knows to take few rows at a time when it repeats a column.
+            && HashSet::<_>::from_iter(&positions).len() == positions.len()
             && !exchange.exceptions.holders_read
             && self.meters.is_empty()
         {

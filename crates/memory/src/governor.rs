@@ -95,6 +95,12 @@ impl Governor {
 
     /// Lets the backstop act. It is cheap enough to call for every batch.
     pub fn check(&self) {
+        self.look();
+        self.make_room();
+    }
+
+    /// Writes out nothing, so it may be called under a spool's lock.
+    pub(crate) fn look(&self) {
         if let Some(mut backstop) = self.backstop.try_lock()
             && let Some(backstop) = backstop.as_mut().filter(|backstop| backstop.is_due())
         {
@@ -105,7 +111,6 @@ impl Governor {
                 self.cancel_largest();
             }
         }
-        self.make_room();
     }
 
     /// Whether the process is far enough from its budget to start another statement.

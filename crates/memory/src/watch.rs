@@ -162,7 +162,7 @@ impl Watch {
     #[inline(never)]
     fn look(&self) {
         if self.charge() == Asked::Granted {
-            self.0.account.governor().check();
+            self.0.account.governor().look();
         }
         if let Some(Err(reason)) = self.0.alarm.as_ref().map(|alarm| alarm.lock()(self.held_bytes())) {
             self.stop(reason);

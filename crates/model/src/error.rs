@@ -7,6 +7,9 @@ use crate::NodeId;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// A message may quote a value of any length, and is copied into reports, logs and the history.
+const MOST_MESSAGE_BYTES: usize = 4 << 10;
+
 /// An error as a PostgreSQL client expects it. It travels between nodes unchanged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Error(Box<Fields>);
@@ -27,9 +30,13 @@ pub struct Fields {
 
 impl Error {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
+        let mut message = message.into();
+        if message.len() > MOST_MESSAGE_BYTES {
+            message = format!("{}...", &message[..message.floor_char_boundary(MOST_MESSAGE_BYTES)]);
+        }
         Self(Box::new(Fields {
             state,
-            message: message.into(),
+            message,
             detail: None,
             hint: None,
             context: None,

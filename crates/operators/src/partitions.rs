@@ -29,6 +29,9 @@ pub const MOST_LEVELS: u32 = 24;
 /// Tells the remixes of spill levels from those of filters and exchanges.
 const SEED: u64 = 0x5911_1000;
 
+/// Memory that is allocated before a check and touched after it is in no count of the process, so it must be little.
+const MOST_AHEAD_BYTES: usize = 4 << 20;
+
 /// Every record starts with the extent of the partition's previous one.
 const LINK_BYTES: usize = 16;
 
@@ -105,11 +108,18 @@ impl Partitions {
         let mut rows = rows_of_partitions(assigned, spilled);
         let others = take_rows(batch, rows.pop().unwrap_or_default())?;
         let (mut out, mut records) = (Vec::new(), Vec::new());
-        out.reserve_exact(memory::batch_bytes(batch) + spilled * (record::most_bytes(&batch.slice(0, 0)) + LINK_BYTES));
+        out.reserve_exact(
+            memory::batch_bytes(batch).min(MOST_AHEAD_BYTES)
+                + spilled * (record::most_bytes(&batch.slice(0, 0)) + LINK_BYTES),
+        );
         for (partition, rows) in rows.into_iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
             let (start, count) = (out.len(), rows.len());
+            let part = take_rows(batch, rows)?;
+            let record_bytes = record::most_bytes(&part) + LINK_BYTES;
+            memory::check_room(record_bytes)?;
+            out.reserve_exact(record_bytes);
             out.extend([0; LINK_BYTES]);
-            record::write(&take_rows(batch, rows)?, &mut out)?;
+            record::write(&part, &mut out)?;
             records.push((partition, count, start..out.len()));
         }
         if records.is_empty() {

@@ -80,6 +80,7 @@ struct Work {
     deleted: bool,
     groups: Arc<Groups>,
     repair: Repair,
+    /// It is held while a lane waits for its consumer, so no consumer may wait for another lane's rows first.
     large_group: tokio::sync::Mutex<()>,
 }
 
