@@ -82,13 +82,13 @@ async fn ten_thousand_tables_and_a_thousand_long_views_work_through_restarts() {
 async fn a_new_voter_is_sent_a_state_larger_than_its_memory() {
     let cluster = Cluster::start_with(3, SMALLEST).await;
     cluster.connect(1).await.run(&format!("CREATE TABLE t0 AS {ROWS}")).await;
-    // Each takes two entries of Raft's log, which is then too short to catch a new voter up.
-    create_all(&cluster, 1100, view).await;
+    // Raft's log keeps only the last of them, and so cannot catch a new voter up.
+    create_all(&cluster, 700, view).await;
     cluster.launcher("add --nodes 1").await;
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(4).await);
     let voters = "SELECT count(*) FROM shardline.nodes WHERE is_voter";
     eventually("the new node votes", async || client.row(voters).await == "4").await;
-    assert_eq!(client.row("SELECT count(*) FROM v1099").await, "1999");
+    assert_eq!(client.row("SELECT count(*) FROM v699").await, "1999");
     gauge.assert_within(64);
 }
 

@@ -113,6 +113,23 @@ async fn nodes_that_missed_much_catch_up_from_the_state() {
 }
 
 #[tokio::test]
+async fn a_few_large_entries_shorten_the_log_as_many_small_ones_do() {
+    let mut cluster = Cluster::start(3).await;
+    let (table, leader) = (cluster.create_table(0, "orders").await.id, cluster.leader().await);
+    let (away, before) = ((leader + 1) % 3, *cluster.node(leader).kept_log().end());
+    cluster.stop(away).await;
+    let catalog = cluster.node(leader).clone();
+    for round in 0..6 {
+        let change = crate::Change::SetStatistics { table, statistics: vec![round; 300_000].into() };
+        catalog.commit(&catalog.begin_write().await.unwrap(), vec![change]).await.unwrap();
+    }
+    eventually(async || *catalog.kept_log().start() > before + 2).await;
+    cluster.restart(&[away]).await;
+    eventually(async || cluster.node(away).own_state_reaches(catalog.latest().version()).await).await;
+    assert!(cluster.node(away).latest().stats(table) == Some(vec![5; 300_000].into()));
+}
+
+#[tokio::test]
 async fn a_wiped_voter_comes_back_as_a_new_node() {
     let mut cluster = Cluster::start(3).await;
     let table = cluster.create_table(0, "orders").await;

@@ -49,6 +49,8 @@ pub struct Applied {
     pub version: Version,
     pub horizon: Version,
     pub intents: Intents,
+    /// The size of the log entries that this process has applied.
+    pub log_bytes: usize,
 }
 
 impl Machine {
@@ -82,7 +84,8 @@ impl Machine {
             let result = this
                 .disk
                 .write(durability, |transaction| Ok(work(&mut state, &mut Rows(transaction.open_table(ROWS)?))?))?;
-            this.applied.send_replace(Applied::of(&state));
+            this.applied
+                .send_modify(|applied| *applied = Applied { log_bytes: applied.log_bytes, ..Applied::of(&state) });
             *slot = Some(state);
             Ok(result)
         })
@@ -149,7 +152,9 @@ impl RaftStateMachine<Types> for Machine {
         let mut batches = entries.try_chunks(APPLY_BATCH_ENTRIES);
         while let Some(batch) = batches.next().await {
             let (entries, responders): (Vec<_>, Vec<_>) = batch.map_err(|failed| failed.1)?.into_iter().unzip();
+            let bytes = model::encoded_len(&entries);
             let outcomes = self.write(Durability::None, |state, rows| apply_entries(state, rows, entries)).await?;
+            self.applied.send_modify(|applied| applied.log_bytes += bytes);
             for (responder, outcome) in responders.into_iter().zip(outcomes) {
                 if let Some(responder) = responder {
                     responder.send(outcome);
@@ -192,7 +197,12 @@ impl RaftSnapshotBuilder<Types> for Machine {
 
 impl Applied {
     fn of(state: &State) -> Self {
-        Self { version: state.records.version, horizon: state.records.horizon, intents: state.intents().clone() }
+        Self {
+            version: state.records.version,
+            horizon: state.records.horizon,
+            intents: state.intents().clone(),
+            log_bytes: 0,
+        }
     }
 }
 

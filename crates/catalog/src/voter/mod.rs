@@ -14,8 +14,8 @@ mod verdicts;
 use std::sync::Arc;
 
 use health::Evidence;
-use model::{NodeId, Version};
-use openraft::{EmptyNode, ReadPolicy, SnapshotPolicy, type_config::alias};
+use model::{Error, NodeId, Result, Version};
+use openraft::{EmptyNode, ReadPolicy, SnapshotPolicy, async_runtime::WatchReceiver, type_config::alias};
 use parking_lot::Mutex;
 pub use seat::Seat;
 
@@ -36,6 +36,9 @@ type Progress = alias::SnapshotMetaOf<Types>;
 
 /// The log is cut back to this many entries whenever it has grown by as many. A voter further behind is sent the state.
 const KEPT_LOG_ENTRIES: u64 = if cfg!(test) { 32 } else { 1024 };
+
+/// Likewise in bytes, since an entry may have hundreds of kilobytes, and the same disk holds each again in the state.
+const KEPT_LOG_BYTES: usize = if cfg!(test) { 256 << 10 } else { 24 << 20 };
 
 fn raft_config() -> openraft::Config {
     openraft::Config {
@@ -144,6 +147,21 @@ impl Voter {
                 return None;
             }
         })
+    }
+
+    /// Raft itself counts only entries. Returns when it has stopped.
+    async fn trim_log(&self) -> Result<()> {
+        let mut applied = self.machine.applied();
+        loop {
+            // Raft purges only what a snapshot covers. Making one costs nothing.
+            let mark = self.raft.data_metrics().borrow_watched().last_applied;
+            self.raft.trigger().snapshot().await.map_err(Error::internal)?;
+            let goal = applied.borrow().log_bytes + KEPT_LOG_BYTES;
+            applied.wait_for(|applied| applied.log_bytes >= goal).await.map(drop).map_err(Error::internal)?;
+            if let Some(mark) = mark {
+                self.raft.trigger().purge_log(mark.index).await.map_err(Error::internal)?;
+            }
+        }
     }
 
     pub async fn reach(&self, version: Version) -> Option<()> {

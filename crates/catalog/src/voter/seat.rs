@@ -151,6 +151,7 @@ impl Seat {
         tokio::select! {
             result = self.watch_over(node, &voter, &network) => result,
             result = voter.lead_when_elected(node) => result,
+            result = voter.trim_log() => result,
             () = pass_on_versions(node, &voter) => Ok(()),
         }
     }
