@@ -50,7 +50,8 @@ Finding it was half the work. These also had to listen to the verdict:
 [Entry 146](146-threads-that-give-way.md) left a known bug: under overload, 12 to 30 sound nodes of 400 were quarantined. Blame was weighed against
 the statements that *start*, and in an overload they end in bursts while few start. Now a straggler must also have been late four times as often, in
 30 seconds, as the worst node for which there would be no room in quarantine. In the crate's test, with late nodes drawn at random for five minutes,
-none of 8, 40 or 400 is quarantined, and a truly slow one among 40 or 400 still is. **It has not been measured on a real overload of 400 nodes.**
+none of 8, 40 or 400 is quarantined, and a truly slow one among 40 or 400 still is. On 24 real nodes that shared one core for two minutes, no node got any verdict, but neither did any on 59cfdd3.
+**It has not been measured on a real overload of 400 nodes.**
 
 ## Measured
 

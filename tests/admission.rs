@@ -13,11 +13,11 @@ use crate::{
 };
 
 pub const ENDLESS: &str = "SELECT count(*) FROM generate_series(1, 1000000000000000)";
-const HEAVY: &str = "SELECT count(*) FROM generate_series(1, 5000000)";
+pub const HEAVY: &str = "SELECT count(*) FROM generate_series(1, 5000000)";
 pub const SHORT: &str = "SELECT count(*) FROM t a JOIN t b USING (s)";
 
 /// Starts `sql` on new connections. Dropping them ends it.
-async fn start(cluster: &Cluster, node: usize, count: usize, sql: &str) -> Vec<Client> {
+pub async fn start(cluster: &Cluster, node: usize, count: usize, sql: &str) -> Vec<Client> {
     let clients = join_all((0..count).map(|_| cluster.connect(node))).await;
     for client in &clients {
         drop(client.simple_query_raw(sql).await.unwrap());

@@ -6,7 +6,9 @@ use std::fs;
 use futures::future::join_all;
 
 use crate::{
+    admission::{self, ENDLESS, HEAVY},
     harness::{Cluster, eventually},
+    memory::REFERENCE,
     monitoring::ask,
     shop::{Errors, Shop, balanced},
 };
@@ -51,4 +53,19 @@ async fn a_node_with_a_stuck_pool_of_threads_is_left_out_until_it_works_again() 
         clients_go_on_without(victim, &format!("{pool}-stuck"), &format!("its {pool} threads are stuck"), pool).await
     };
     join_all([(1, "control"), (2, "short"), (2, "heavy")].map(stuck)).await;
+}
+
+#[tokio::test]
+async fn the_slots_that_an_unwell_node_holds_go_to_others() {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/hangs.rs"));
+    cluster.launcher(&format!("up --port 0 --nodes 3 {REFERENCE}")).await;
+    let client = cluster.connect(3).await;
+    client.run("CREATE TABLE t (k bigint) DISTRIBUTED BY (k)").await;
+    let _holders = admission::start(&cluster, 2, 2, ENDLESS).await;
+    fs::write(cluster.node(2).data.join("control-stuck"), "").unwrap();
+    // Its segments reach node 2's control threads.
+    client.run("INSERT INTO t SELECT generate_series FROM generate_series(1, 1000)").await;
+    assert_eq!(client.row(HEAVY).await, "5000000");
+    fs::remove_file(cluster.node(2).data.join("control-stuck")).unwrap();
 }
