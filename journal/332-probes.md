@@ -11,13 +11,14 @@ built for joins ([090](090-fuzzer.md)). It knew about twenty functions, gave the
 
 Accepting what PostgreSQL rejects counts as a failure. Much of it is harmless, but it is how `'1.5:00'::interval` came to mean 90 seconds.
 
-**What the first 60,000 found**, after the eleven were mended:
+**What the first few hundred thousand found**, after the eleven were mended:
 - Intervals were read through doubles, so `'1000000.000001 weeks'` was 16 microseconds off. They also took a unit twice.
 - A quoted time in an `IN` list was cut to a date, even beside a timestamp.
 - Regular expressions read `\x61b`, `[[:<:]]`, `[[.a.]]` and `[+--]` as something else, and `regexp_count` missed empty matches.
 - `to_char` printed a comma before the point.
 
-By hand we found that `1_000` was 1, with the alias `_000`, and that `count(DISTINCT *)` was 1.
+By hand we found that `1_000` was 1, with the alias `_000`, and that `count(DISTINCT *)` was 1. Reading the binder for other uses of
+a common type showed that `VALUES (1.5), ('1.2345')` rounded the quoted number to one place, as did `UNION`, `lag`, `ARRAY` and `generate_series`.
 
 Some differences were PostgreSQL's own: `width_bucket` rounds into the wrong bucket, and `'24:00:00 0.7 weeks'` loses the hours of the weeks. The first is
 documented, and the second is refused.

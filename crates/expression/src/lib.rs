@@ -37,6 +37,6 @@ pub use limit::{is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes,
 pub use moments::{Moments, PowerSums};
 pub use run::{Compiled, canonical, evaluate_constant, take};
 pub use typing::{
-    ANY_NUMERIC, Coercion, Spread, average, call, case, cast, coalesce, common_type, in_list, number_literal, spread,
-    sum_type,
+    ANY_NUMERIC, Coercion, Spread, average, call, case, cast, coalesce, common_type, common_type_of, in_list,
+    number_literal, spread, sum_type,
 };

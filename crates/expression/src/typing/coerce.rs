@@ -129,6 +129,20 @@ pub fn common_type(types: &[Type]) -> Result<Type> {
     })
 }
 
+/// As `common_type`, but with room for all digits of a quoted literal among numerics, which would else be rounded.
+pub fn common_type_of<'e>(
+    exprs: impl IntoIterator<Item = &'e Expr> + Clone,
+    environment: &Environment,
+) -> Result<Type> {
+    let common = common_type(&exprs.clone().into_iter().map(Expr::ty).collect::<Vec<_>>())?;
+    exprs.into_iter().try_fold(common, |common, expr| match (common, expr) {
+        (Type::Numeric(_), Expr::Literal(Value::Text(_), _)) => {
+            common_type(&[common, numeric::own(expr.clone(), environment)?.ty()])
+        }
+        _ => Ok(common),
+    })
+}
+
 /// Casts all to their common type. Among numerics, a literal counts with its own digits.
 pub fn unify(mut exprs: Vec<Expr>, environment: &Environment) -> Result<Vec<Expr>> {
     let common = |exprs: &[Expr]| common_type(&exprs.iter().map(Expr::ty).collect::<Vec<_>>());

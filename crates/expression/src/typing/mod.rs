@@ -8,7 +8,7 @@ pub mod numeric;
 mod overload;
 
 pub use aggregate::{Spread, average, spread, sum_type};
-pub use coerce::{Coercion, cast, common_type};
+pub use coerce::{Coercion, cast, common_type, common_type_of};
 use coerce::{implicit, unify};
 pub use compare::in_list;
 pub use conditional::{case, coalesce};

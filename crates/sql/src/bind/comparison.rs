@@ -134,7 +134,7 @@ impl Binder<'_> {
             None if items.is_empty() => {
                 return fail(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array");
             }
-            None => (expression::common_type(&items.iter().map(Expr::ty).collect_vec())?, Coercion::Implicit),
+            None => (expression::common_type_of(&items, self.environment)?, Coercion::Implicit),
         };
         let items = items.into_iter().map(|item| self.cast(item, ty, coercion)).collect::<Result<Vec<_>>>()?;
         let value = self.once(value);

@@ -26,7 +26,7 @@ impl Binder<'_> {
         use Type::*;
         let types = args.iter().map(Expr::ty).collect_vec();
         let ends = expression::common_type(types.get(..2).unwrap_or_default());
-        let (ty, step_type) = match (ends, expression::common_type(&types), &types[..]) {
+        let (ty, step_type) = match (ends, expression::common_type_of(&args, self.environment), &types[..]) {
             (_, Ok(SmallInt | Integer), [_, _] | [_, _, _]) => (Integer, Integer),
             (_, Ok(ty @ (BigInt | Numeric(_))), [_, _] | [_, _, _]) => (ty, ty),
             (Ok(Timestamp), _, [_, _, Interval | Unknown]) => (Timestamp, Interval),

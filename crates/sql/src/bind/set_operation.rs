@@ -40,8 +40,8 @@ impl Binder<'_> {
             return fail(SqlState::SYNTAX_ERROR, format!("each {op} query must have the same number of columns"));
         }
         let names = left.outputs.iter().map(|(name, _)| name.clone()).collect_vec();
-        let types =
-            izip!(&left.outputs, &right.outputs).map(|((_, a), (_, b))| expression::common_type(&[a.ty(), b.ty()]));
+        let types = izip!(&left.outputs, &right.outputs)
+            .map(|((_, a), (_, b))| expression::common_type_of([a, b], self.environment));
         let types = types.collect::<Result<Vec<_>>>()?;
         let orders = [left.order.shown_keys(), right.order.shown_keys()];
         let (left, right) = (self.with_types(left, &types)?, self.with_types(right, &types)?);

@@ -123,7 +123,7 @@ impl Binder<'_> {
             }
             _ => return no_such_function(name, &args),
         };
-        let Ok(ty) = expression::common_type(&values.iter().map(|value| value.ty()).collect_vec()) else {
+        let Ok(ty) = expression::common_type_of(values.iter().copied(), self.environment) else {
             return no_such_function(name, &args);
         };
         let values = values.into_iter().map(|value| self.cast(value.clone(), ty, Coercion::Implicit));
