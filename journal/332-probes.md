@@ -15,6 +15,8 @@ Accepting what PostgreSQL rejects counts as a failure. Much of it is harmless, b
 - Intervals were read through doubles, so `'1000000.000001 weeks'` was 16 microseconds off. They also took a unit twice.
 - A quoted time in an `IN` list was cut to a date, even beside a timestamp.
 - Regular expressions read `\x61b`, `[[:<:]]`, `[[.a.]]` and `[+--]` as something else, and `regexp_count` missed empty matches.
+- Of two alternatives that overlap, the library takes the first and PostgreSQL the longest, so `St|Street` left `reet` behind. That had been documented. Now a pattern
+  with more than one choice gets a second pass from the match's start, by an automaton that sees all ends. Only the division of a match among its groups can still differ.
 - `to_char` printed a comma before the point.
 
 By hand we found that `1_000` was 1, with the alias `_000`, and that `count(DISTINCT *)` was 1. Reading the binder for other uses of

@@ -7,6 +7,7 @@ mod bytes;
 mod fields;
 mod kinds;
 mod like;
+mod match_length;
 mod math;
 mod pattern;
 mod picture;

@@ -20,7 +20,10 @@ use regex_automata::{
     util::{captures::Captures, syntax},
 };
 
-use super::pattern::{invalid_regex, read_flags, translate};
+use super::{
+    match_length::MatchLength,
+    pattern::{invalid_regex, read_flags, translate},
+};
 use crate::value_limit_bytes;
 
 /// Parsing takes up to 400 bytes of memory for each byte of a pattern, and cannot be interrupted. So a pattern may be
@@ -84,6 +87,11 @@ pub struct Regex {
     short_bytes: usize,
     /// Made for the first text that is longer.
     walker: Option<Box<Walker>>,
+    /// Present if PostgreSQL may end a match elsewhere than the library does.
+    length: Option<MatchLength>,
+    /// Both see every match from a given start, and are made when first needed. One finds the ends, and one the groups.
+    all_ends: Option<Box<(DFA, Cache)>>,
+    all_groups: Option<Box<(meta::Regex, meta::Cache)>>,
 }
 
 impl Regex {
@@ -97,9 +105,7 @@ impl Regex {
         let (body, any_case, by_line) = read_flags(pattern, flags)?;
         let syntax = syntax::Config::new().dot_matches_new_line(!by_line).multi_line(by_line);
         let translated = translate(body, any_case, by_line)?;
-        let limits = meta::Config::new().nfa_size_limit(Some(MOST_AUTOMATON_BYTES));
-        let limits = limits.hybrid_cache_capacity(MOST_AUTOMATON_BYTES).dfa(false);
-        let library = meta::Builder::new().configure(limits).syntax(syntax).build(&translated).map_err(|error| {
+        let library = meta::Builder::new().configure(limits()).syntax(syntax).build(&translated).map_err(|error| {
             let Some(why) = error.syntax_error().map(ToString::to_string) else { return too_complex() };
             invalid_regex(why.lines().last().unwrap_or_default().trim_start_matches("error: "))
         })?;
@@ -109,12 +115,15 @@ impl Regex {
         Ok(Self {
             pattern: pattern.into(),
             flags: flags.into(),
+            length: MatchLength::wanted_by(&translated),
             source: (translated, syntax),
             cache: library.create_cache(),
             groups: library.create_captures(),
             short_bytes: MOST_STEPS / (library.memory_usage() / STATE_BYTES + 1),
             library,
             walker: None,
+            all_ends: None,
+            all_groups: None,
         })
     }
 
@@ -136,28 +145,52 @@ impl Regex {
         memory::check()?;
         let Some(rest_bytes) = text.len().checked_sub(at) else { return Ok(None) };
         let input = Input::new(text).range(at..);
-        match rest_bytes <= self.short_bytes {
-            true => Ok(self.library.search_with(&mut self.cache, &input).map(|found| found.range())),
-            false => self.walker()?.find(text, input),
-        }
+        let found = match rest_bytes <= self.short_bytes {
+            true => self.library.search_with(&mut self.cache, &input).map(|found| found.range()),
+            false => self.walker()?.find(text, input)?,
+        };
+        let (Some(Range { start, .. }), Some(length)) = (found.clone(), self.length) else { return Ok(found) };
+        let (dfa, cache) = &mut **match &mut self.all_ends {
+            Some(made) => made,
+            none => none.insert(Box::new(lazy_dfa(&self.source.0, self.source.1, false, MatchKind::All)?)),
+        };
+        let input = Input::new(text).range(start..).anchored(Anchored::Yes);
+        let state = dfa.start_state_forward(cache, &input).map_err(Error::internal)?;
+        let after = text.as_bytes()[start..].iter().copied().map(Some).chain([None]);
+        let bytes = walk(dfa, cache, state, after, length == MatchLength::Shortest)?;
+        Ok(Some(start..start + bytes.ok_or_else(|| Error::internal("a match of a regular expression has no end"))?))
     }
 
     /// As `find`, but also locates the groups.
     pub fn find_groups(&mut self, text: &str, at: usize) -> Result<Option<&Captures>> {
         memory::check()?;
         let Some(rest_bytes) = text.len().checked_sub(at) else { return Ok(None) };
-        let mut input = Input::new(text).range(at..);
-        if rest_bytes > self.short_bytes {
-            let walker = self.walker()?;
-            let Some(found) = walker.find(text, input.clone())? else { return Ok(None) };
-            let most_bytes = MOST_STEPS / walker.forward.0.get_nfa().states().len();
-            if found.len() > most_bytes {
-                return Err(too_complex()
-                    .with_detail(format!("Its groups can be located in a match of up to {most_bytes} bytes.")));
+        let (mut input, mut end) = (Input::new(text).range(at..), None);
+        if rest_bytes > self.short_bytes || self.length.is_some() {
+            let Some(found) = self.find(text, at)? else { return Ok(None) };
+            if found.len() > self.short_bytes {
+                let most_bytes = MOST_STEPS / self.walker()?.forward.0.get_nfa().states().len();
+                if found.len() > most_bytes {
+                    return Err(too_complex()
+                        .with_detail(format!("Its groups can be located in a match of up to {most_bytes} bytes.")));
+                }
             }
-            input = input.range(found).anchored(Anchored::Yes);
+            (end, input) = (Some(found.end), input.range(found).anchored(Anchored::Yes));
         }
         self.library.search_captures_with(&mut self.cache, &input, &mut self.groups);
+        if end.is_some() && end != self.groups.get_match().map(|found| found.end()) {
+            let (all, cache) = &mut **match &mut self.all_groups {
+                Some(made) => made,
+                none => {
+                    let mut builder = meta::Builder::new();
+                    let all = builder.configure(limits().match_kind(MatchKind::All)).syntax(self.source.1);
+                    let all = all.build(&self.source.0).map_err(|_| too_complex())?;
+                    let cache = all.create_cache();
+                    none.insert(Box::new((all, cache)))
+                }
+            };
+            all.search_captures_with(cache, &input, &mut self.groups);
+        }
         Ok(Some(&self.groups).filter(|groups| groups.is_match()))
     }
 
@@ -167,6 +200,22 @@ impl Regex {
             none => Ok(none.insert(Box::new(Walker::new(&self.source.0, self.source.1)?))),
         }
     }
+}
+
+fn limits() -> meta::Config {
+    meta::Config::new()
+        .nfa_size_limit(Some(MOST_AUTOMATON_BYTES))
+        .hybrid_cache_capacity(MOST_AUTOMATON_BYTES)
+        .dfa(false)
+}
+
+fn lazy_dfa(source: &str, syntax: syntax::Config, reverse: bool, kind: MatchKind) -> Result<(DFA, Cache)> {
+    let config = DFA::config().cache_capacity(MOST_AUTOMATON_BYTES).skip_cache_capacity_check(true);
+    let nfa = thompson::Config::new().which_captures(WhichCaptures::None).reverse(reverse);
+    let dfa = DFA::builder().configure(config.match_kind(kind)).syntax(syntax).thompson(nfa).build(source);
+    let dfa = dfa.map_err(|_| too_complex())?;
+    let cache = dfa.create_cache();
+    Ok((dfa, cache))
 }
 
 pub fn too_complex() -> Error {
@@ -181,14 +230,7 @@ struct Walker {
 
 impl Walker {
     fn new(source: &str, syntax: syntax::Config) -> Result<Self> {
-        let build = |reverse: bool, kind: MatchKind| -> Result<_> {
-            let config = DFA::config().cache_capacity(MOST_AUTOMATON_BYTES).skip_cache_capacity_check(true);
-            let nfa = thompson::Config::new().which_captures(WhichCaptures::None).reverse(reverse);
-            let dfa = DFA::builder().configure(config.match_kind(kind)).syntax(syntax).thompson(nfa).build(source);
-            let dfa = dfa.map_err(|_| too_complex())?;
-            let cache = dfa.create_cache();
-            Ok((dfa, cache))
-        };
+        let build = |reverse, kind| lazy_dfa(source, syntax, reverse, kind);
         Ok(Self { forward: build(false, MatchKind::LeftmostFirst)?, backward: build(true, MatchKind::All)? })
     }
 
