@@ -23,6 +23,7 @@ By hand we found that `1_000` was 1, with the alias `_000`, and that `count(DIST
 a common type showed that `VALUES (1.5), ('1.2345')` rounded the quoted number to one place, as did `UNION`, `lag`, `ARRAY` and `generate_series`.
 
 Some differences were PostgreSQL's own: `width_bucket` rounds into the wrong bucket, and `'24:00:00 0.7 weeks'` loses the hours of the weeks. The first is
-documented, and the second is refused.
+documented, and the second is refused. One join above grouping sets with a repeated key had no rows in PostgreSQL, and had our two once its tables had no indexes.
+Such sets are now generated only in the outermost query.
 
 The first judge expected 15 digits of PostgreSQL, but its standard deviations can have ten. It now compares only the places that PostgreSQL prints.

@@ -133,10 +133,11 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
             check_quantifier(c, rest)?;
         }
         match (c, brackets) {
-            // Unlike the library, PostgreSQL takes every digit that follows.
-            ('\\', _) if let Some(after) = rest.strip_prefix('x') => {
-                rest = after.trim_start_matches(|next: char| next.is_ascii_hexdigit());
-                out.extend(["\\x{", &after[..after.len() - rest.len()], "}"]);
+            ('\\', _) if rest.starts_with(['x', 'u', 'U']) => {
+                let code = character_code(&mut rest)?;
+                let keeps_case = any_case && !code.is_ascii() && brackets.is_none();
+                let escape = format!("\\x{{{:x}}}", u32::from(code));
+                out.push_str(&if keeps_case { format!("(?-i:{escape})") } else { escape });
             }
             ('[', None) if rest.starts_with("[:<:]]") || rest.starts_with("[:>:]]") => {
                 out.push_str(&translate_escape(if rest.starts_with("[:<") { 'm' } else { 'M' })?);
@@ -192,6 +193,21 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
     Ok(out)
 }
 
+/// Reads `u` and four hexadecimal digits, `U` and eight, or `x` and all that follow, where the library would take two.
+fn character_code(rest: &mut &str) -> Result<char> {
+    let (letter, after) = rest.split_at(1);
+    let digits = match letter {
+        "u" => 4,
+        "U" => 8,
+        _ => after.bytes().take_while(u8::is_ascii_hexdigit).count(),
+    };
+    let invalid = || invalid_regex("invalid escape \\ sequence");
+    let (code, after) =
+        after.split_at_checked(digits).filter(|(code, _)| !code.starts_with('+')).ok_or_else(invalid)?;
+    *rest = after;
+    u32::from_str_radix(code, 16).ok().and_then(char::from_u32).ok_or_else(invalid)
+}
+
 /// Refuses what the library allows and PostgreSQL does not: a quantifier on a quantifier, and a count above 255.
 fn check_quantifier(c: char, after: &str) -> Result<()> {
     let is_bound = |text: &str| text.starts_with(|first: char| first.is_ascii_digit());
@@ -228,7 +244,7 @@ fn translate_escape(c: char) -> Result<String> {
         'b' => "\\x08".into(),
         'B' => "\\\\".into(),
         'Z' => "\\z".into(),
-        'A' | 'a' | 'f' | 'n' | 'r' | 't' | 'v' | 'u' | 'U' => format!("\\{c}"),
+        'A' | 'a' | 'f' | 'n' | 'r' | 't' | 'v' => format!("\\{c}"),
         '0'..='9' | 'c' | 'e' => return Err(Error::unsupported(format!("\\{c} in a regular expression"))),
         _ if c.is_ascii_alphabetic() => return Err(invalid_regex("invalid escape \\ sequence")),
         _ => ::regex::escape(&c.to_string()),

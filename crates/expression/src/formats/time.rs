@@ -121,7 +121,10 @@ fn free_form(text: &str) -> Result<Moment, Flaw> {
                     None => numbers.push(part),
                 }
             }
-        } else if let Some((date, time)) = word.split_once('t').filter(|_| starts_with_digit && numbers.is_empty()) {
+        } else if let Some((date, time)) = word
+            .split_once('t')
+            .filter(|(date, _)| starts_with_digit && numbers.is_empty() && !date.contains(char::is_alphabetic))
+        {
             words.extend([time, date]);
         } else if starts_with_digit && word.contains(':') && micros.is_none() {
             let (time, rest) =

@@ -50,7 +50,8 @@ impl Generator<'_> {
             (3, DistinctOn),
             (if self.tables.get() + 1 < MAX_TABLES { 10 } else { 0 }, Set),
             (if kinds.is_none() { 1 } else { 0 }, CountOfSome),
-            (if kinds.is_none() { 2 } else { 0 }, RepeatedKey),
+            // PostgreSQL 15 takes the two keys to be sorted alike, so a join above them is wrong in some of its plans.
+            (if top { 3 } else { 0 }, RepeatedKey),
         ]);
         if shape == Set {
             return self.ordered(self.set_operation(around, kinds), vec![], top);
