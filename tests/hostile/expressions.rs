@@ -87,6 +87,24 @@ async fn no_node_works_on_after_a_timeout_or_a_cancel_request() {
 }
 
 #[tokio::test]
+async fn other_queries_run_while_one_never_lets_go_of_its_threads() {
+    let cluster = Cluster::start_with(2, "--memory 128MiB --threads 1").await;
+    let (hog, other) = (numbers(&cluster, 1000).await, cluster.connect(2).await);
+    let others = async {
+        eventually("it is at work", async || ticks_in_a_moment(&cluster).await >= 5).await;
+        for _ in 0..5 {
+            assert_eq!(other.row("SELECT count(*) FROM t a JOIN t b ON a.s = b.s").await, "1000");
+        }
+        // Had they waited for it to be moved among the heavy statements, it would have been started again.
+        assert_eq!(other.row("SELECT max(attempts) FROM shardline.queries").await, "1");
+        hog.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    let sql = &endless()[0];
+    assert_eq!(tokio::join!(outcome(&hog, sql), others).0, "57014");
+    until_idle(&cluster, sql).await;
+}
+
+#[tokio::test]
 async fn functions_of_two_long_texts_take_linear_time() {
     let cluster = Cluster::start_with(2, REFERENCE).await;
     let gauge = Gauge::start(&cluster);

@@ -19,7 +19,7 @@ pub use governor::{Account, Governor, Reservation};
 pub use loan::Loan;
 pub use spill_file::{Extent, SpillFile};
 pub use spool::{Spool, Spooled};
-pub use watch::{StopOnDrop, Watch, check, check_every, check_room, check_room_for, inherit};
+pub use watch::{StopOnDrop, Watch, check, check_every, check_room, check_room_for, inherit, observe_turns};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},

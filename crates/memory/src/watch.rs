@@ -3,7 +3,7 @@
 //! Dropping a future stops work only where it waits. So whatever can grow or run long without waiting calls `check`.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     future::poll_fn,
     sync::{
         Arc, OnceLock,
@@ -46,6 +46,30 @@ pub(crate) struct State {
 }
 
 thread_local!(static CURRENT: RefCell<Option<Watch>> = const { RefCell::new(None) });
+
+/// An observer reads the clock, which costs several times what a check does.
+const CHECKS_PER_OBSERVATION: u32 = 8;
+
+type Observer = Box<dyn FnMut()>;
+
+thread_local! {
+    static CHECKS_IN_TURN: Cell<u32> = const { Cell::new(0) };
+    static NEW_OBSERVER: RefCell<Option<Box<dyn Fn() -> Observer>>> = const { RefCell::new(None) };
+    static OBSERVER: RefCell<Option<Observer>> = const { RefCell::new(None) };
+}
+
+/// A *turn* is a thread's work for a statement between two waits. From now on, each turn of this thread that makes more
+/// than a few checks gets an observer, which is called every few checks and dropped when the turn ends.
+pub fn observe_turns(new_observer: impl Fn() -> Observer + 'static) {
+    NEW_OBSERVER.set(Some(Box::new(new_observer)));
+}
+
+#[inline(never)]
+fn observe() {
+    NEW_OBSERVER.with_borrow(|new| {
+        new.iter().for_each(|new| OBSERVER.with_borrow_mut(|observer| observer.get_or_insert_with(new)()));
+    });
+}
 
 /// Fails if the statement that this thread works for must stop: it was canceled or timed out, its client has left, or
 /// the node has no memory for it. It takes a few nanoseconds, and succeeds if the thread works for no statement.
@@ -156,6 +180,11 @@ impl Watch {
         if ceiling::has_asked() || self.0.alarm.is_some() {
             self.look();
         }
+        let checks = CHECKS_IN_TURN.get().wrapping_add(1);
+        CHECKS_IN_TURN.set(checks);
+        if checks.is_multiple_of(CHECKS_PER_OBSERVATION) {
+            observe();
+        }
         self.0.reason.get().map_or(Ok(()), |reason| Err(reason.clone()))
     }
 
@@ -228,6 +257,9 @@ fn switch_to(next: Option<Watch>) -> Option<Watch> {
         None => _ = ceiling::take_growth(),
     }
     ceiling::set_watched(is_watched);
+    if !is_watched && CHECKS_IN_TURN.take() >= CHECKS_PER_OBSERVATION {
+        OBSERVER.take();
+    }
     last
 }
 

@@ -9,6 +9,7 @@ mod demo;
 mod fuzz;
 mod hostile;
 mod logging;
+mod long_turns;
 mod machine;
 mod node;
 mod options;

@@ -11,12 +11,17 @@ use std::{io, time::Duration};
 use server::{ClientThreads, Pool, Workers};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::long_turns::leave_pool;
+
 /// Added to the process's own niceness, this leaves heavy work a tenth of a core that a short statement wants too.
 /// More gained nothing, and other programs on the machine take precedence by the same measure.
 const HEAVY_NICENESS: i32 = 10;
 
 /// Threads that wait for the disk, beyond one for each working thread. Each costs a stack and an allocator cache.
 const SPARE_BLOCKING_THREADS: usize = 3;
+
+/// Threads that have left a pool of workers in a long turn, for each that it has. A statement may take one for each.
+const LONG_TURNS_PER_THREAD: usize = 8;
 
 /// An idle thread for disk work ends after this long, and its memory goes back.
 const BLOCKING_THREAD_IDLE: Duration = Duration::from_secs(5);
@@ -52,12 +57,24 @@ impl Runtimes {
                 .enable_time();
             builder
         };
+        let workers = |name, niceness| {
+            let (mut builder, long_turns) = (builder(name), LONG_TURNS_PER_THREAD * threads);
+            let (be_nicer, leave_pool) = (nicer_by(niceness), leave_pool(long_turns));
+            let on_start = move || {
+                be_nicer();
+                leave_pool();
+            };
+            builder
+                .max_blocking_threads(threads + SPARE_BLOCKING_THREADS + long_turns)
+                .on_thread_start(on_start)
+                .build()
+        };
         Ok(Self {
             control: builder("control").enable_io().build()?,
             listener: builder("listener").worker_threads(threads.div_ceil(THREADS_PER_LISTENER)).enable_io().build()?,
             session: builder("session").enable_io().build()?,
-            short: builder("short").build()?,
-            heavy: builder("heavy").on_thread_start(nicer_by(HEAVY_NICENESS)).build()?,
+            short: workers("short", 0)?,
+            heavy: workers("heavy", HEAVY_NICENESS)?,
         })
     }
 

@@ -43,13 +43,15 @@ impl Sketch {
     }
 
     pub fn add(&mut self, array: &ArrayRef) {
-        let hashes = key_hashes(std::slice::from_ref(array), array.len());
-        match array.nulls() {
-            Some(nulls) => nulls.valid_indices().for_each(|row| self.distinct.add(hashes[row])),
-            None => hashes.iter().for_each(|&hash| self.distinct.add(hash)),
+        if array.null_count() < array.len() {
+            let hashes = key_hashes(std::slice::from_ref(array), array.len());
+            match array.nulls() {
+                Some(nulls) => nulls.valid_indices().for_each(|row| self.distinct.add(hashes[row])),
+                None => hashes.iter().for_each(|&hash| self.distinct.add(hash)),
+            }
+            self.frequent.add(array, &hashes, self.rows);
+            Range::widen(&mut self.range, Range::of(array));
         }
-        self.frequent.add(array, &hashes, self.rows);
-        Range::widen(&mut self.range, Range::of(array));
         self.rows += array.len() as u64;
         self.nulls += array.null_count() as u64;
         self.bytes += memory_bytes(array) as u64;

@@ -51,6 +51,8 @@ impl Binder<'_> {
     }
 
     pub fn find(&self, name: &FullName) -> Option<Named> {
+        // A definition may have to be read from disk, and a statement can name thousands.
+        model::interrupt::poll();
         if name.is_system() {
             return self.schema.system_table(name).map(Named::System);
         }

@@ -1,0 +1,52 @@
+//! Keeps a pool serving while some of its tasks compute for minutes without a wait, as a pattern on a long text can.
+//!
+//! Such a task cannot yield, but its thread can leave the pool: a new thread takes over its queue, and from then on the
+//! kernel shares the cores between the two. Without this, two such tasks would stop all other queries on a small node.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tokio::{sync::Semaphore, task::block_in_place};
+
+/// A hundred times an ordinary turn. It is CPU time, since a turn on a crowded machine may last this long doing little.
+const LONG_TURN: Duration = Duration::from_millis(100);
+
+/// If no thread has taken over the queue by then, this one keeps it and tries again later.
+const HAND_OVER: Duration = Duration::from_millis(1);
+
+/// Gives a function for each of a pool's threads to call when it starts. At most `most` are outside the pool at once.
+pub fn leave_pool(most: usize) -> impl Fn() {
+    let places = Arc::new(Semaphore::new(most));
+    move || {
+        let places = places.clone();
+        memory::observe_turns(move || Box::new(follow_turn(places.clone())));
+    }
+}
+
+fn follow_turn(places: Arc<Semaphore>) -> impl FnMut() {
+    let (mut due, mut first_cpu_time, mut place) = (Instant::now() + LONG_TURN, None, None);
+    move || {
+        if Instant::now() < due {
+            return;
+        }
+        // Reading the CPU time is a system call, which ordinary turns are spared.
+        let cpu_time = thread_cpu_time();
+        if cpu_time >= *first_cpu_time.get_or_insert(cpu_time) + LONG_TURN {
+            place = place.take().or_else(|| places.clone().try_acquire_owned().ok());
+            if place.is_some() {
+                block_in_place(|| std::thread::sleep(HAND_OVER));
+            }
+        }
+        due = Instant::now() + LONG_TURN;
+    }
+}
+
+#[expect(unsafe_code, reason = "the standard library has no such clock")]
+fn thread_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it writes only to `time`, and leaves that as it is if it fails.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
