@@ -3,7 +3,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Type, Value};
 
 /// A bound scalar expression. Every cast is explicit, so the arguments of a call have the types that it needs.
-#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Eq, Hash, Serialize, Deserialize)]
+#[expect(clippy::derived_hash_with_manual_eq, reason = "it compares what the derived one would")]
 pub enum Expr {
     Column(Column),
     Literal(Value, Type),
@@ -81,6 +82,24 @@ impl Comparison {
             Self::Greater => Self::Less,
             Self::GreaterOrEqual => Self::LessOrEqual,
             Self::Equal | Self::NotEqual | Self::NotDistinct => self,
+        }
+    }
+}
+
+/// Looking for each of many expressions among the others makes nothing, and can still take seconds.
+impl PartialEq for Expr {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Column(ours), Self::Column(theirs)) => ours == theirs,
+            (Self::Literal(ours, our_type), Self::Literal(theirs, ty)) => our_type == ty && ours == theirs,
+            (
+                Self::Call { function, args, ty },
+                Self::Call { function: their_function, args: theirs, ty: their_type },
+            ) => {
+                crate::interrupt::poll();
+                function == their_function && ty == their_type && args == theirs
+            }
+            _ => false,
         }
     }
 }

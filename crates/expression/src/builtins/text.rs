@@ -12,6 +12,9 @@ use crate::run::Call;
 /// A list of characters up to this length is searched for each character of a text. A longer one is made a table first.
 const SHORT_LIST_BYTES: usize = 64;
 
+/// So much of a text is translated between two checks.
+const PIECE_BYTES: usize = 16 << 10;
+
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
     total!("|| textcat", (a: Text, b: Text) -> Text, [a, b].concat()),
@@ -158,14 +161,17 @@ fn translate(text: &str, old: &str, new: &str) -> Result<String> {
         memory::check_every(at)?;
         table.entry(from).or_insert(to);
     }
-    let mut out = String::new();
-    for (at, c) in text.chars().enumerate() {
-        let found = match table.is_empty() {
-            true => old.chars().position(|known| known == c).map(|at| new.chars().nth(at)),
-            false => table.get(&c).copied(),
-        };
-        out.extend(found.unwrap_or(Some(c)));
-        memory::check_every(at)?;
+    let (mut out, mut rest) = (String::with_capacity(text.len()), text);
+    while !rest.is_empty() {
+        let piece;
+        (piece, rest) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
+        if table.is_empty() {
+            let changed = |c| old.chars().position(|known| known == c).map_or(Some(c), |at| new.chars().nth(at));
+            out.extend(piece.chars().filter_map(changed));
+        } else {
+            out.extend(piece.chars().filter_map(|c| table.get(&c).copied().unwrap_or(Some(c))));
+        }
+        memory::check()?;
         within_limit(out.len())?;
     }
     Ok(out)

@@ -13,8 +13,8 @@ use model::{Error, Result, SqlState, Type};
 
 use crate::{builtins::Regexes, decimal, values_bytes};
 
-/// The slowest functions take some tens of milliseconds to read this much.
-const BYTES_PER_CHECK: usize = 256 << 10;
+/// Most functions read this much in some tens of milliseconds. Slower ones have checks of their own.
+const BYTES_PER_CHECK: usize = 2 << 20;
 
 /// One use of a function on a batch.
 pub struct Call<'a> {
