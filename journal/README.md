@@ -62,6 +62,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [110](110-admission.md) Who may run, and what asking costs
 - [111](111-holding-the-budget.md) Holding the process to its budget
 - [112](112-statements-that-grow.md) Statements that grow while they are planned
+- [320](320-charged-at-allocation.md) Memory is charged where it is allocated
+- [321](321-nothing-runs-unchecked.md) Functions that can be stopped, and threads that leave their pool
 - [190](190-spilling-narrow-rows.md) What spilling costs a join of narrow rows
 
 **Writes**
