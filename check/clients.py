@@ -7,7 +7,7 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import psycopg
 
@@ -164,6 +164,27 @@ class Clients:
                     statements = in_transaction(statements, "ROLLBACK" if rng.random() < 0.05 else "COMMIT")
                 if self.send(rng, kind, statements, stream=stream) == "unknown" or self.stopping.wait(0.02):
                     break
+
+    @contextmanager
+    def open_write(self, rng, node):
+        """A write to every shard, which is sent at the start of the block and committed at its end."""
+        stream, is_written, may_commit = next(self.stream_numbers), threading.Event(), threading.Event()
+
+        def commit(_):
+            is_written.set()
+            may_commit.wait()
+            return "COMMIT"
+
+        statements = in_transaction([workload.wide_insert(rng, stream)], commit)
+        with ThreadPoolExecutor(1) as pool:
+            sent = pool.submit(self.send, rng, "insert", statements, node, stream=stream)
+            sent.add_done_callback(lambda _: is_written.set())
+            is_written.wait()
+            try:
+                yield
+            finally:
+                may_commit.set()
+            sent.result()
 
     def read(self, rng):
         while not self.stopping.is_set():

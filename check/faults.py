@@ -56,12 +56,17 @@ def split(cluster, victim, rng):
     yield from cut_between(side, cluster.others(*side))
 
 
-def all_copies_down(cluster, victim, rng):
-    """Takes every copy of one shard away, and as few voters as can be, so that queries still get a snapshot."""
+def holders_of_a_shard(cluster, asked):
+    """As few of them vote as can be."""
     copies = """SELECT string_agg(node, ',') FROM shardline.shards JOIN shardline.nodes n USING (node)
         WHERE n.state <> 'replaced' GROUP BY shard ORDER BY count(*) FILTER (WHERE is_voter), shard LIMIT 1"""
-    names = cluster.wait("the shards were not listed", lambda: cluster.ask(victim, copies))[0][0].split(",")
-    holders = [machine for machine in cluster.machines if machine.name in names]
+    names = cluster.wait("the shards were not listed", lambda: cluster.ask(asked, copies))[0][0].split(",")
+    return [machine for machine in cluster.machines if machine.name in names]
+
+
+def all_copies_down(cluster, victim, rng):
+    """Takes every copy of one shard away, and as few voters as can be, so that queries still get a snapshot."""
+    holders = holders_of_a_shard(cluster, victim)
     if rng.random() < 0.5:
         yield from cut_between(holders, cluster.others(*holders))
     else:
@@ -144,18 +149,26 @@ def empty_disk(cluster, victim, rng):
     yield [victim]
 
 
+def copy_directory(machine, to):
+    machine.process.send_signal(signal.SIGSTOP)
+    time.sleep(0.1)
+    shell(f"cp -a {machine.data} {to}")
+    machine.process.send_signal(signal.SIGCONT)
+    return to
+
+
+def put_back(machine, old):
+    shell(f"rm -r {machine.data}; mv {old} {machine.data}; sync -f {machine.data}")
+
+
 def restore_old_disk(cluster, victim, stop):
     """Copies the victim's directory, lets it work on for a while, stops nodes, and puts the copy back."""
     cluster.settle()
-    old = victim.image.with_suffix(".old")
-    victim.process.send_signal(signal.SIGSTOP)
-    time.sleep(0.1)
-    shell(f"cp -a {victim.data} {old}")
-    victim.process.send_signal(signal.SIGCONT)
+    old = copy_directory(victim, victim.image.with_suffix(".old"))
     time.sleep(3)
     cluster.settle()
     cut_power(stop)
-    shell(f"rm -r {victim.data}; mv {old} {victim.data}; sync -f {victim.data}")
+    put_back(victim, old)
     return stop
 
 
@@ -172,6 +185,62 @@ def restart_all_with_empty_disk(cluster, victim, rng):
     cut_power(cluster.machines)
     shutil.rmtree(victim.data)
     yield cluster.machines
+
+
+def old_disks_under_open_write(cluster, victim, rng):
+    """The holders of a shard come back on old disks one at a time, between a transaction's INSERT and its COMMIT."""
+    cluster.settle()
+    holders = holders_of_a_shard(cluster, victim)
+    writer = rng.choice(cluster.others(cluster.leaving, *holders) or cluster.others(cluster.leaving))
+    holders = [holder for holder in holders if holder not in (writer, cluster.leaving)]
+    old_disks = [copy_directory(holder, holder.image.with_suffix(".old")) for holder in holders]
+    with cluster.clients.open_write(rng, writer.name):
+        for holder, old in zip(holders, old_disks):
+            cluster.settle()
+            cut_power([holder])
+            put_back(holder, old)
+            cluster.await_answer(holder)
+    yield holders
+
+
+def make_clone(cluster, original):
+    twin = cluster.spare_machine(original)
+    copy_directory(original, twin.data)
+    return twin
+
+
+def await_exit(cluster, machine, saying):
+    def has_ended():
+        return not machine.is_running() and saying in machine.log.read_text().rpartition(" starting ")[2]
+
+    cluster.wait(f"{machine.name} did not end with '{saying}'", has_ended)
+
+
+def clone(cluster, victim, rng):
+    """Another machine starts from a copy of a running node's disk. It must give up, and the node must go on."""
+    twin = make_clone(cluster, victim)
+    twin.start(cluster.machines)
+    yield [victim]
+    await_exit(cluster, twin, f"is running at {victim.listen}")
+    twin.discard()
+
+
+def clone_takes_over(cluster, victim, rng):
+    """The clone starts while its original is cut off. Then each of the two gets half of the others, and has clients."""
+    cluster.settle()
+    victim = rng.choice(cluster.others(cluster.machines[0], cluster.leaving))  # The first one is asked how things stand.
+    twin, others = make_clone(cluster, victim), cluster.others(victim)
+    victim.may_exit = True
+    next(cut_between([victim], [*others, twin]))
+    twin.start(others)
+    cluster.wait("the clone did not answer", lambda: cluster.ask(twin, "SELECT count(*) FROM countries"))
+    cluster.addresses[twin.name] = twin.sql
+    side = [victim, *rng.sample(others, len(others) // 2)]
+    yield from cut_between(side, [*cluster.others(*side), twin])
+    await_exit(cluster, victim, "is fenced")
+    cluster.settle()
+    del cluster.addresses[twin.name]
+    twin.discard()
 
 
 def damaged_files(cluster, victim, rng):
@@ -255,4 +324,5 @@ FAULTS = [
     kill, pause, cut, cut_inbound, cut_outbound, cut_some_links, split, power_loss, power_loss_everywhere, failing_disk,
     full_disk, empty_disk, old_disk, restart_all_with_old_disk, restart_all_with_empty_disk, damaged_files,
     damaged_catalog, clock_jump, all_copies_down, all_copies_hidden, hung_disk,
+    clone, clone_takes_over, old_disks_under_open_write,
 ]  # fmt: skip

@@ -37,7 +37,8 @@ class Machine:
         self.disk, self.image, self.clock = (disks / f"{self.name}{end}" for end in ("", ".img", ".clock"))
         self.data = self.disk / "data"
         self.process, self.encrypts = None, encrypts
-        self.may_exit = False  # A node may stop by itself when its disk fails, and at no other time.
+        self.role = self.name  # What its node calls itself. A clone has its original's configuration.
+        self.may_exit = False  # A node may stop by itself when its disk fails or it has a clone, and at no other time.
         self.set_clock(0)
         name = self.name
         shell(f"""ip netns add {name}; ip link add name {name} type veth peer name eth0 netns {name}
@@ -54,7 +55,7 @@ class Machine:
         command += [f"LD_PRELOAD={glob.glob('/usr/lib/*/faketime/libfaketimeMT.so.1')[0]}"]
         command += [f"FAKETIME_TIMESTAMP_FILE={self.clock}", "FAKETIME_CACHE_DURATION=1", "DONT_FAKE_MONOTONIC=1"]
         command += ["FAKETIME_FORCE_MONOTONIC_FIX=0"]  # With that fix, timed waits return at once and threads spin.
-        command += [self.binary, "node", "--name", self.name, "--domain", self.name, "--data", self.data]
+        command += [self.binary, "node", "--name", self.role, "--domain", self.role, "--data", self.data]
         command += ["--listen", self.listen, "--sql", self.sql, "--memory", f"{BUDGET_MIB}MiB", "--threads", "2"]
         command += ["--secret-file", SECRET, "--flight", f"{self.ip}:{FLIGHT_PORT}", "--http", f"{self.ip}:8433"]
         command += ["--encrypt"] if self.encrypts else []

@@ -55,6 +55,12 @@ class Cluster:
         self.addresses[machine.name] = machine.sql
         self.added_at = now()
 
+    def spare_machine(self, like):
+        """It is not among `machines`, and has no node yet."""
+        machine = Machine(next(self.numbers), self.binary, Path("/run/disks"), self.directory, self.record, like.encrypts)
+        machine.role, machine.may_exit = like.role, True
+        return machine
+
     def make_admin(self, machine):
         """Gives the password, or nothing if the node is not up yet."""
         command = [self.binary, "admin", "--node", machine.listen, "--secret-file", SECRET]
@@ -157,7 +163,7 @@ def run(args):
     cluster = Cluster(args.binary.resolve(), args.record.resolve(), record, args.encrypt)
     for _ in range(args.nodes):
         cluster.add()
-    clients = AllClients(cluster.addresses, record, args.seed, cluster.binary)
+    clients = cluster.clients = AllClients(cluster.addresses, record, args.seed, cluster.binary)
     with wire.listening(cluster.machines, record):
         clients.set_up()
     clients.start()

@@ -125,6 +125,12 @@ def with_savepoints(rng, stream, orders, items):
     ]  # fmt: skip
 
 
+def wide_insert(rng, stream):
+    """A stream's only write, with enough orders to reach every shard."""
+    first = stream * 100 * 10_000
+    return insert("orders", [(stream, first + i, rng.randrange(CUSTOMERS), rng.randint(1, 9999)) for i in range(300)])
+
+
 def write(rng, stream, step):
     """The kind and the statements of a stream's next write."""
     is_bulk = step == WRITES_PER_STREAM - 1 and rng.random() < 0.3

@@ -75,6 +75,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [130](130-simulation.md) A simulation that no node knows about
 - [131](131-silent-nodes.md) Paying once for a silent node
 - [132](132-forgetful-voters.md) Voters that forgot: what is closed, and what cannot be
+- [300](300-incarnations.md) Two processes as one node
+- [301](301-confirmations-and-restarts.md) What a holder confirmed before it restarted
 - [310](310-one-judge-of-health.md) One judge of health, and progress as evidence
 
 **Four hundred nodes**

@@ -8,6 +8,7 @@ mod backup;
 mod browsing;
 mod bytes;
 mod catalog_answers;
+mod clones;
 mod compaction;
 mod copy;
 mod deadlocks;

@@ -2,9 +2,9 @@
 
 use std::{net::SocketAddr, path::Path, time::Duration};
 
-use futures::future::join_all;
-use model::{Error, NodeId, Result, SqlState, Version};
-use serde::{Deserialize, Serialize};
+use futures::{StreamExt, stream::FuturesUnordered};
+use model::{Error, Incarnation, NodeId, Result, SqlState, Version};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 use transport::{Service, Transport};
 
@@ -21,9 +21,6 @@ use crate::{
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = timeouts::GREETING_EVERY;
 
-/// A node that is up answers a greeting at once, from memory.
-const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
-
 /// The catalog gives ids from one, and its founder is the first to ask.
 const FOUNDER: NodeId = NodeId(1);
 
@@ -32,7 +29,7 @@ pub enum Knock {
     /// From a node with an empty directory. Any member passes it on to the leader.
     Join { token: u128, profile: Profile },
     /// From a member that has started again, and may have moved.
-    Greet { badge: Badge, address: SocketAddr, voters: Vec<NodeId> },
+    Greet { badge: Badge, incarnation: Option<Incarnation>, address: SocketAddr, voters: Vec<NodeId> },
     /// Asks for the node's own badge.
     Who,
     /// From an operator who holds the cluster's secret.
@@ -41,7 +38,9 @@ pub enum Knock {
 
 #[derive(Serialize, Deserialize)]
 pub struct Welcome {
-    badge: Badge,
+    pub badge: Badge,
+    /// Of the process that answers.
+    pub incarnation: Option<Incarnation>,
     voters: Vec<(NodeId, SocketAddr)>,
 }
 
@@ -78,7 +77,7 @@ pub async fn identify(
     loop {
         for &seed in start.seeds() {
             match knock(transport, seed, &join).await {
-                Ok(Welcome { badge, voters }) => {
+                Ok(Welcome { badge, voters, .. }) => {
                     (identity.badge, identity.voters) = (Some(badge), voters);
                     identity.save(dir)?;
                     return Ok((identity, badge));
@@ -112,10 +111,13 @@ impl Node {
     pub async fn report(&self, identity: &Identity, seeds: &[SocketAddr]) -> Result<()> {
         let profile = self.profile.clone();
         let report = async {
+            let incarnation = self.incarnate().await?;
             if identity.founding {
-                self.insist(Command::Join { token: identity.token, profile: profile.clone() }).await?;
+                let join = Command::Join { token: identity.token, profile: profile.clone() };
+                self.insist::<u64>(Request::Propose(join)).await?;
             }
-            let version = Version(self.insist(Command::Return { node: self.id, profile }).await?);
+            let back = Command::Return { node: self.id, incarnation, profile };
+            let version = Version(self.insist(Request::Propose(back)).await?);
             while self.follower.reach(version).await.is_err() {}
             Ok(())
         };
@@ -124,11 +126,13 @@ impl Node {
             loop {
                 sleep(pause).await;
                 pause = LONGEST_PAUSE.min(pause * 2);
-                let voters = self.directory.voter_addresses(false).into_iter().map(|(_, address)| address);
-                let voters: Vec<_> = voters.filter(|address| !seeds.contains(address)).collect();
-                // A voter's old address may have gone to a stranger, which is no fault of this node's.
-                let _ = self.greet(&voters).await;
-                if let Err(refusal) = self.greet(seeds).await {
+                let (of_voters, of_seeds) =
+                    tokio::join!(self.greet_voters(seeds, true), self.greet(seeds, seeds.len()));
+                // A process that has an incarnation by now may have fenced the other, and one of them must stay.
+                let gives_up = |refusal: &Error| {
+                    refusal.state != SqlState::OBJECT_IN_USE || self.transport.incarnation().is_none()
+                };
+                if let Some(refusal) = of_seeds.and(of_voters).err().filter(gives_up) {
                     return refusal;
                 }
             }
@@ -139,9 +143,9 @@ impl Node {
         }
     }
 
-    async fn insist(&self, command: Command) -> Result<u64> {
+    pub async fn insist<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         loop {
-            match self.client.ask(Request::Propose(command.clone())).await {
+            match self.client.ask(request.clone()).await {
                 Err(error) if error.state == SqlState::NODE_UNAVAILABLE => {
                     tracing::warn!("waiting for a majority of the catalog's voters")
                 }
@@ -150,20 +154,40 @@ impl Node {
         }
     }
 
-    /// Tells them where this node is now, and learns where the voters are. Fails only if one is of another cluster.
-    pub async fn greet(&self, addresses: &[SocketAddr]) -> Result<()> {
+    /// Unless it `waits_for_all`, the welcome of half of them will do.
+    pub async fn greet_voters(&self, except: &[SocketAddr], waits_for_all: bool) -> Result<()> {
+        let voters = self.directory.voter_addresses(false).into_iter().map(|(_, address)| address);
+        let voters: Vec<_> = voters.filter(|address| !except.contains(address)).collect();
+        match self.greet(&voters, if waits_for_all { voters.len() } else { voters.len().div_ceil(2) }).await {
+            // A voter's old address may have gone to a stranger, which is no fault of this node's.
+            Err(stranger) if stranger.state == SqlState::NOT_IN_PREREQUISITE_STATE => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Tells them where this node is now, and learns where the voters are, until `enough` have welcomed it. Fails only if
+    /// one is of another cluster, or can reach another process of this node.
+    pub async fn greet(&self, addresses: &[SocketAddr], enough: usize) -> Result<()> {
         let greeting = Knock::Greet {
             badge: Badge { cluster: self.cluster, node: self.id },
+            incarnation: self.transport.incarnation(),
             address: self.profile.address,
             voters: self.directory.voters(),
         };
         let others = addresses.iter().filter(|&&address| address != self.profile.address);
-        let greetings: Vec<_> =
-            others.map(|&address| timeout(GREETING_TIMEOUT, knock(&self.transport, address, &greeting))).collect();
-        let mut result = Ok(());
-        for answer in join_all(greetings).await {
+        let mut greetings: FuturesUnordered<_> = others
+            .map(|&address| timeout(timeouts::GREETING_ANSWER, knock(&self.transport, address, &greeting)))
+            .collect();
+        let (mut result, mut welcomes) = (Ok(()), 0);
+        while welcomes < enough
+            && let Some(answer) = greetings.next().await
+        {
             match answer {
-                Ok(Ok(welcome)) => self.directory.hear_of_voters(&welcome.voters),
+                Ok(Ok(welcome)) => {
+                    self.directory.hear_of_voters(&welcome.voters);
+                    welcomes += 1;
+                }
+                Ok(Err(error)) if error.state == SqlState::OBJECT_IN_USE => return Err(error),
                 Ok(Err(error)) if error.state == SqlState::NOT_IN_PREREQUISITE_STATE => result = Err(error),
                 _ => {}
             }
@@ -184,8 +208,12 @@ impl Node {
     /// The later member that answers at a voter's address. That voter's disk is taken for lost.
     pub async fn successor_of(&self, voter: NodeId) -> Option<NodeId> {
         let (_, address) = self.directory.voter_addresses(false).into_iter().find(|(other, _)| *other == voter)?;
-        let Badge { cluster, node } = knock(&self.transport, address, &Knock::Who).await.ok()?.badge;
-        (cluster == self.cluster && node > voter).then_some(node)
+        Some(self.who_is_at(address).await?.badge.node).filter(|&node| node > voter)
+    }
+
+    /// None unless a node of this cluster answers.
+    pub async fn who_is_at(&self, address: SocketAddr) -> Option<Welcome> {
+        knock(&self.transport, address, &Knock::Who).await.ok().filter(|other| other.badge.cluster == self.cluster)
     }
 
     pub async fn welcome(&self, knock: Knock) -> Result<Welcome> {
@@ -208,12 +236,16 @@ impl Node {
                 return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
                     .with_hint("Check the address to join, or use an empty directory."));
             }
-            Knock::Greet { badge, address, voters } => {
-                self.directory.hear(badge.node, address);
+            Knock::Greet { badge, incarnation, address, voters } => {
+                self.admit(badge.node, address, incarnation).await?;
                 self.directory.add_voters(&voters);
                 badge.node
             }
         };
-        Ok(Welcome { badge: Badge { cluster: self.cluster, node }, voters: self.directory.voter_addresses(true) })
+        Ok(Welcome {
+            badge: Badge { cluster: self.cluster, node },
+            incarnation: self.transport.incarnation(),
+            voters: self.directory.voter_addresses(true),
+        })
     }
 }

@@ -9,6 +9,7 @@ use transport::{Health, Transport};
 
 use crate::{
     Change, Intent, IntentId, Needed, Pin, Progress, Segment, Snapshot, Step,
+    incarnation::fenced,
     node::Node,
     protocol::{Pinned, Request, Writes},
     segment::ManifestId,
@@ -64,10 +65,20 @@ impl Catalog {
     pub async fn open(config: Config) -> Result<Self> {
         let closed = CancellationToken::new();
         let guard = closed.clone().drop_guard();
-        let runtime = config.transport.io_runtime().clone();
-        let started = runtime.spawn(closed.clone().run_until_cancelled_owned(Node::start(config, closed)));
-        let node = started.await.map_err(Error::internal)?.expect("only this function can cancel it")?;
+        let transport = config.transport.clone();
+        let started =
+            transport.io_runtime().spawn(closed.clone().run_until_cancelled_owned(Node::start(config, closed)));
+        let node = tokio::select! {
+            started = started => started.map_err(Error::internal)?.expect("only this function can cancel it")?,
+            () = transport.fenced() => return Err(fenced(transport.me())),
+        };
         Ok(Self { node, _closes_with_the_last_handle: Arc::new(guard) })
+    }
+
+    /// Waits until a later process has taken this node's place. This one then reaches nobody, and must end.
+    pub async fn fenced(&self) -> Error {
+        self.node.transport.fenced().await;
+        fenced(self.node.id)
     }
 
     /// Stops answering and voting. Nothing is lost if the process ends without this.

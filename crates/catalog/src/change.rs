@@ -35,7 +35,7 @@ pub enum Change {
     },
     DropView(FullName),
     /// Each must lie within one shard, straddle none of its cuts, and be held by a majority of its copies, or the commit
-    /// fails with `STALE_HOLDERS`.
+    /// fails with `STALE_HOLDERS`. Holders count only as `ConfirmedAt` allows.
     AddSegments(Vec<Segment>),
     /// Adds a transaction's deletion vectors, which share no row with those committed up to `checked`. If a later one
     /// might, the commit fails with `UNCHECKED_DELETIONS`. If it surely does, or the table was truncated, with 40001.
@@ -60,6 +60,9 @@ pub enum Change {
     /// As `Expect`, before a drop. That the table is gone is a conflict too, since the same statement may succeed when
     /// it is run again: it may say IF EXISTS, or have found the table by CASCADE.
     ExpectToDrop(Arc<Table>),
+    /// The segments that follow were confirmed by their holders to nodes that had reached this version. A holder that has
+    /// started since does not count. After `RemoveSegments`, such a holder fails the commit with 40001.
+    ConfirmedAt(Version),
 }
 
 /// One step in moving or repairing copies.
@@ -71,8 +74,9 @@ pub enum Change {
 pub enum Step {
     /// Gives the node an incoming copy with a new generation. From then on writers send it their segments too.
     Begin { shard: ShardId, node: NodeId },
-    /// The copy has these files safely on disk. Segments that have gone meanwhile are passed over.
-    Hold { shard: ShardId, copy: ShardCopy, segments: Vec<(TableId, SegmentId)> },
+    /// The copy has these files safely on disk. Segments that have gone meanwhile are passed over. It fails with
+    /// `STALE_HOLDERS` if the node has started since `confirmed`, a version that it had reached when it looked.
+    Hold { shard: ShardId, copy: ShardCopy, segments: Vec<(TableId, SegmentId)>, confirmed: Version },
     /// The copy has lost these files, or they are damaged.
     Lose { shard: ShardId, copy: ShardCopy, segments: Vec<(TableId, SegmentId)> },
     /// Makes an incoming copy the shard's last. Fails with `STALE_HOLDERS` if it lacks a segment, such as one that was

@@ -164,7 +164,7 @@ mod tests {
             std::future::ready(Ok(if behind.load(Relaxed) { elsewhere } else { Answer::done(&"own") }))
         });
         let voters = [&leader, &own].map(|voter| (voter.me(), voter.local_address()));
-        let directory = Arc::new(Directory::new(me.clone(), &voters[..1]));
+        let directory = Arc::new(Directory::new(me.me(), me.clone(), &voters[..1]));
         let client = Client::new(me.me(), me, directory.clone());
         let source = async || client.ask::<String>(Request::Deletions { after: Version(0), through: Version(0) }).await;
         assert_eq!(source().await.unwrap(), "leader");

@@ -1,16 +1,18 @@
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
-use model::NodeId;
+use model::{Incarnation, NodeId};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use transport::Transport;
 
 use crate::Snapshot;
 
-/// Who the voters are and where nodes listen. It tells the transport.
+/// Who the voters are and where nodes listen. It tells the transport, also of the members' incarnations.
 ///
 /// Addresses normally come from the feed. But after a restart of the whole cluster the voters must find each other
 /// before there is a feed, perhaps at new addresses, so they also come from the disk and from greetings.
 pub struct Directory {
+    me: NodeId,
     transport: Transport,
     known: Mutex<Known>,
 }
@@ -20,7 +22,9 @@ struct Known {
     voters: Vec<NodeId>,
     addresses: BTreeMap<NodeId, Address>,
     /// What the feed last said. Only a change in it overrides what a node has said of itself since.
-    listed: BTreeMap<NodeId, SocketAddr>,
+    listed: BTreeMap<NodeId, (SocketAddr, Incarnation)>,
+    /// When each starting node last greeted.
+    greeted: BTreeMap<NodeId, Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -31,8 +35,8 @@ struct Address {
 }
 
 impl Directory {
-    pub fn new(transport: Transport, voters: &[(NodeId, SocketAddr)]) -> Self {
-        let directory = Self { transport, known: Mutex::default() };
+    pub fn new(me: NodeId, transport: Transport, voters: &[(NodeId, SocketAddr)]) -> Self {
+        let directory = Self { me, transport, known: Mutex::default() };
         let mut known = directory.known.lock();
         for &(voter, socket) in voters {
             known.voters.push(voter);
@@ -64,11 +68,36 @@ impl Directory {
             }
         }
         drop(known);
+        snapshot.members().iter().for_each(|member| self.transport.fence(member.id, member.incarnation));
         self.add_voters(snapshot.voters());
     }
 
     pub fn hear(&self, node: NodeId, socket: SocketAddr) {
         self.set(&mut self.known.lock(), node, Address { socket, is_fresh: true });
+    }
+
+    pub fn hear_greeting(&self, node: NodeId, socket: SocketAddr) {
+        self.hear(node, socket);
+        self.known.lock().greeted.insert(node, Instant::now());
+    }
+
+    /// Goes back to what the feed says of those nodes.
+    pub fn forget_greetings_older_than(&self, age: Duration) {
+        let mut known = self.known.lock();
+        let old: Vec<_> = known.greeted.extract_if(.., |_, greeted| greeted.elapsed() > age).collect();
+        for (node, _) in old {
+            if let Some(&(socket, _)) = known.listed.get(&node) {
+                self.set(&mut known, node, Address { socket, is_fresh: true });
+            }
+        }
+    }
+
+    /// Where the node was last heard of, and where the feed has it.
+    pub fn addresses_of(&self, node: NodeId) -> Vec<SocketAddr> {
+        let known = self.known.lock();
+        let heard = known.addresses.get(&node).map(|address| address.socket);
+        let listed = known.listed.get(&node).map(|(socket, _)| *socket).filter(|&listed| Some(listed) != heard);
+        heard.into_iter().chain(listed).collect()
     }
 
     /// They may have been voters long ago. That costs a question, until the feed next says who is one now.
@@ -81,7 +110,7 @@ impl Directory {
         let mut known = self.known.lock();
         for &(voter, socket) in voters {
             known.add_voter(voter);
-            if voter != self.transport.me() {
+            if voter != self.me {
                 self.set(&mut known, voter, Address { socket, is_fresh: true });
             }
         }
@@ -99,12 +128,19 @@ impl Directory {
 
     pub fn follow(&self, snapshot: &Snapshot) {
         let mut known = self.known.lock();
-        for member in snapshot.members().iter().filter(|member| member.id != self.transport.me()) {
-            if known.listed.insert(member.id, member.address) != Some(member.address) {
-                self.set(&mut known, member.id, Address { socket: member.address, is_fresh: true });
+        let mut changed = Vec::new();
+        for member in snapshot.members() {
+            let listed = (member.address, member.incarnation);
+            if known.listed.insert(member.id, listed) != Some(listed) {
+                changed.push(member);
+                if member.id != self.me {
+                    self.set(&mut known, member.id, Address { socket: member.address, is_fresh: true });
+                }
             }
         }
         known.voters = snapshot.voters().to_vec();
+        drop(known);
+        changed.into_iter().for_each(|member| self.transport.fence(member.id, member.incarnation));
     }
 
     /// Makes the next `follow` override all hearsay.

@@ -40,6 +40,8 @@ impl Follower {
             match self.pull(client, through).await {
                 Ok(()) => {
                     let latest = self.latest();
+                    // No await may come between showing a version and fencing the processes that it has replaced. This
+                    // thread also reads the sockets, so none of them is then heard by whoever has seen the version.
                     directory.follow(&latest);
                     self.reached.send_replace(latest.version());
                 }

@@ -16,6 +16,7 @@ mod directory;
 mod follower;
 mod holdings;
 mod identity;
+mod incarnation;
 mod member;
 mod node;
 mod protocol;

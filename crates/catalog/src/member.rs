@@ -1,6 +1,6 @@
 use std::net::SocketAddr;
 
-use model::NodeId;
+use model::{Incarnation, NodeId, Version};
 use serde::{Deserialize, Serialize};
 
 /// A node of the cluster.
@@ -15,6 +15,9 @@ pub struct Member {
     /// Nodes of one failure domain may all be lost at once.
     pub domain: String,
     pub state: MemberState,
+    /// Its latest process, and the version that recorded it.
+    pub incarnation: Incarnation,
+    pub started: Version,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +45,17 @@ pub struct Profile {
 impl Member {
     pub(crate) fn new(id: NodeId, profile: Profile, state: MemberState) -> Self {
         let Profile { name, address, sql_address, domain } = profile;
-        Self { id, name, address, sql_address, domain, state }
+        let (incarnation, started) = Default::default();
+        Self { id, name, address, sql_address, domain, state, incarnation, started }
+    }
+
+    /// Whether it still has the files that it confirmed to a node which had reached this version.
+    ///
+    /// Such a node listens to no incarnation before the one that the version lists, and a later one confirms nothing
+    /// before it is listed. So without a start since, the word was that of the present process. Any other process may
+    /// have come back on an old disk. One that starts after the commit looks for the files itself.
+    pub fn keeps_word_given_at(&self, version: Version) -> bool {
+        self.started <= version && self.state != MemberState::Superseded
     }
 
     /// The member as placement sees it, unless it should be given nothing.

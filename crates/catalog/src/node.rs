@@ -54,18 +54,17 @@ impl Node {
         let Config { dir, transport, start, name, address, sql_address, domain, slots } = config;
         let profile = Profile { name, address, sql_address, domain };
         let (mut identity, badge) = admission::identify(&dir, &transport, &start, &profile).await?;
-        transport.identify(badge.cluster, badge.node);
-        let directory = Arc::new(Directory::new(transport.clone(), &identity.voters));
+        let directory = Arc::new(Directory::new(badge.node, transport.clone(), &identity.voters));
         directory.hear(badge.node, address);
         let node = Arc::new(Self {
             id: badge.node,
             cluster: badge.cluster,
             profile,
             client: Client::new(badge.node, transport.clone(), directory.clone()),
+            seat: Seat::new(dir.clone(), transport.clone()),
             transport,
             directory,
             follower: Follower::new(Replica::new(badge.node, dir.clone())),
-            seat: Seat::new(dir.clone()),
             desk: Desk::new(),
             holdings: Mutex::default(),
             slots,
@@ -73,8 +72,10 @@ impl Node {
             closed,
         });
         node.serve();
-        // This comes first, so that a voter whose disk is older than the present voters hears of them in time.
-        node.greet(start.seeds()).await?;
+        // This comes first, so that a voter whose disk is older than the present voters hears of them in time, and a
+        // clone of a running node is turned away before it has made a connection in that node's name.
+        node.greet(start.seeds(), start.seeds().len()).await?;
+        node.transport.identify(badge.cluster, badge.node);
 
         let (this, founding) = (node.clone(), identity.founding);
         tokio::spawn(async move {
@@ -97,6 +98,7 @@ impl Node {
                 this.renew_leases(),
                 this.watch_neighbour(),
                 this.send_evidence(),
+                this.forget_greetings(),
                 this.save_voters(identity, dir)
             )
         }));

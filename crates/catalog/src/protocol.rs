@@ -24,6 +24,8 @@ pub enum Request {
     Propose(Command),
     /// To the leader.
     Renew { oldest_pin: Option<Version>, intents: Vec<IntentId> },
+    /// To the leader, for the latest incarnation of the sender's node.
+    LatestIncarnation,
     /// To the leader, for `Writes`.
     Writes,
     /// To the leader, which judges the nodes' health.
@@ -91,6 +93,7 @@ impl Request {
         match self {
             Self::Pin { .. }
             | Self::Renew { .. }
+            | Self::LatestIncarnation
             | Self::Evidence(_)
             | Self::Bulletin(_)
             | Self::Vitals

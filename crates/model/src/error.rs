@@ -234,6 +234,7 @@ states! {
     TOO_MANY_COLUMNS = b"54011",
     TOO_MANY_ARGUMENTS = b"54023",
     NOT_IN_PREREQUISITE_STATE = b"55000",
+    OBJECT_IN_USE = b"55006",
     QUERY_CANCELED = b"57014",
     ADMIN_SHUTDOWN = b"57P01",
     /// A node, a shard or the catalog cannot be reached just now.

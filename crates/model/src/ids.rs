@@ -32,6 +32,14 @@ ids! {
     HeldId(u16);
 }
 
+/// One run of a node's process. A later one takes the place of all earlier ones. The default is earlier than any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation {
+    pub number: u64,
+    /// Random. It decides between two processes that start at once from copies of one directory.
+    pub draw: u64,
+}
+
 /// One try at running a query. Attempts share a snapshot and nothing else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {

@@ -172,6 +172,7 @@ impl Node {
     /// Only now does the SQL port accept, so a client or a load balancer that gets through can be served.
     ///
     /// Once `asked_to_stop`, running work has `grace` to end. When this returns, the process must end too.
+    /// It returns an error at once if the process is fenced.
     pub async fn serve(self, asked_to_stop: impl Future, grace: Duration) -> Result<()> {
         let threads = &self.listener_threads;
         let listener = listen(self.sql_socket, SQL_BACKLOG, threads)?;
@@ -183,6 +184,7 @@ impl Node {
         flight_listener.map(|listener| accepting.spawn_on(self.flight.clone().serve(listener), threads));
         tokio::select! {
             Some(ended) = accepting.join_next() => return ended.map_err(Error::internal)?,
+            fenced = self.coordinator.catalog().fenced() => return Err(fenced),
             _ = asked_to_stop => accepting.shutdown().await,
         }
         self.stop.carry_out(&self.coordinator, &self.door, &self.flight, grace).await;
@@ -223,7 +225,10 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
     let catalog = Catalog::open(catalog).await?;
     let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
     probes::start(&transport, &shards, pools);
-    shards.start_keeping(policy, &workers.heavy).await;
+    tokio::select! {
+        () = shards.start_keeping(policy, &workers.heavy) => {}
+        fenced = catalog.fenced() => return Err(fenced),
+    }
     let exchanges = Exchanges::new(transport.clone(), &governor);
     let executor = Executor::start(
         transport.clone(),

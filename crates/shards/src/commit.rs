@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::{Shards, Written, piece::starts, transfer::Request, write::majority_of};
 
-/// Each further try needs a shard to have moved again since the last one, or its copies to stay out of reach.
+/// Each further try needs a shard to have moved or a holder to have restarted since the last one, or its copies to stay out of reach.
 const COMMIT_TRIES: usize = 8;
 
 /// Each further check needs another transaction to have changed rows among ours while we made the last one.
@@ -37,21 +37,34 @@ impl Shards {
             loaded.extend(written.statistics.map(|statistics| (table.id, statistics)));
             tables.insert(table.id, table);
         }
-        // The catalog would accept two holders of three, but with only two failure domains they might share one.
+        // A rewrite that loses a holder is given up, since the segments that it would replace still have theirs.
+        let is_rewrite = other.iter().any(|change| matches!(change, Change::RemoveSegments { .. }));
+        let is_spoiled = |segments: &[Segment], latest: &Snapshot| {
+            is_rewrite && segments.iter().any(|segment| has_restarted_holder(segment, read, latest))
+        };
         let latest = self.0.catalog.latest();
+        if is_spoiled(&segments, &latest) {
+            return Err(too_few_holders());
+        }
+        // The catalog would accept two holders of three, but with only two failure domains they might share one.
         let is_overtaken = |segment: &Segment| {
             let is_new = |copy: &ShardCopy| copy.generation > read.0 && !segment.holders.contains(copy);
             latest.shard(segment.shard).is_some_and(|shard| shard.copies.iter().any(is_new))
+                || has_restarted_holder(segment, read, &latest)
         };
-        let overtaken: Vec<_> = segments.extract_if(.., |segment| is_overtaken(segment)).collect();
-        let top_ups = stream::iter(overtaken).map(|segment| self.top_up(segment, &latest, false));
-        segments.extend(top_ups.buffered(TOP_UPS).collect::<Vec<_>>().await);
+        let mut overtaken: Vec<_> = segments.extract_if(.., |segment| is_overtaken(segment)).collect();
+        if !overtaken.is_empty() {
+            self.follow_moves(&mut overtaken, read, &latest, &tables, intent, false).await?;
+            segments.extend(overtaken);
+        }
 
-        let (mut checked, mut checks, mut tries) = (read, 0, 0);
+        let (mut checked, mut confirmed, mut checks, mut tries) = (read, latest.version(), 0, 0);
+        drop(latest);
         let version = loop {
             let (vectors, rows): (Vec<_>, Vec<_>) =
                 segments.iter().cloned().partition(|segment| segment.kind == SegmentKind::Deletions);
             let mut changes = other.clone();
+            changes.extend((!segments.is_empty()).then_some(Change::ConfirmedAt(confirmed)));
             changes.extend((!rows.is_empty()).then_some(Change::AddSegments(rows)));
             changes.extend((!vectors.is_empty()).then(|| Change::DeleteRows { vectors: vectors.clone(), checked }));
             let prepared = match self.0.catalog.commit(intent, changes).await {
@@ -64,9 +77,11 @@ impl Shards {
                 }
                 Err(error) if error.state == SqlState::STALE_HOLDERS => {
                     tries += 1;
-                    match tries == COMMIT_TRIES {
-                        true => Err(shards_moved()),
-                        false => self.follow_moves(&mut segments, &tables, intent, tries > 1).await,
+                    let latest = self.0.catalog.latest();
+                    let earlier = std::mem::replace(&mut confirmed, latest.version());
+                    match tries == COMMIT_TRIES || is_spoiled(&segments, &latest) {
+                        true => Err(too_few_holders()),
+                        false => self.follow_moves(&mut segments, earlier, &latest, &tables, intent, tries > 1).await,
                     }
                 }
                 outcome => break outcome?,
@@ -83,12 +98,13 @@ impl Shards {
     async fn follow_moves(
         &self,
         segments: &mut Vec<Segment>,
+        confirmed: Version,
+        latest: &Snapshot,
         tables: &HashMap<TableId, Arc<Table>>,
         intent: &Intent,
         insists: bool,
     ) -> Result<()> {
-        let latest = self.0.catalog.latest();
-        let (cuts, mut pieces) = (starts(&latest), Vec::new());
+        let (cuts, mut pieces) = (starts(latest), Vec::new());
         for segment in std::mem::take(segments) {
             match segment.straddles(&cuts) {
                 true => pieces.extend(self.cut(&tables[&segment.table], segment, &cuts, intent.id()).await?),
@@ -96,7 +112,7 @@ impl Shards {
             }
         }
         *segments = stream::iter(pieces)
-            .map(|segment| self.top_up(segment, &latest, insists))
+            .map(|segment| self.top_up(segment, confirmed, latest, insists))
             .buffered(TOP_UPS)
             .collect()
             .await;
@@ -118,15 +134,26 @@ impl Shards {
     }
 
     /// Has the copies that the shard gained since the write fetch the segment. The open intent keeps the old files.
+    /// A holder that has restarted since version `confirmed` looks again, or is a holder no more.
+    ///
     /// Unless it `insists`, a segment that has its majority does not wait long for suspects: a lost node is why shards move.
-    pub(crate) async fn top_up(&self, mut segment: Segment, latest: &Snapshot, insists: bool) -> Segment {
+    pub(crate) async fn top_up(
+        &self,
+        mut segment: Segment,
+        confirmed: Version,
+        latest: &Snapshot,
+        insists: bool,
+    ) -> Segment {
         let shard = latest.shard_at(segment.hashes.0);
         segment.shard = shard.id;
+        // Those that have restarted are still worth asking for the file.
+        let sources = segment.clone();
+        segment.holders.retain(|holder| keeps_word(holder, confirmed, latest));
         let lacking =
             shard.copies.iter().chain(latest.incoming(segment.shard)).filter(|copy| !segment.holders.contains(copy));
         let mut lacking: Vec<_> = lacking.copied().collect();
         let ask = |&copy: &ShardCopy| {
-            let request = Request::TopUp(segment.clone(), copy);
+            let request = Request::TopUp(sources.clone(), copy);
             async move { (copy, self.ask(copy.node, &request).await) }
         };
         let mut answers: FuturesUnordered<_> = lacking.iter().map(ask).collect();
@@ -146,8 +173,16 @@ impl Shards {
     }
 }
 
-fn shards_moved() -> Error {
-    Error::new(SqlState::SERIALIZATION_FAILURE, "the write was not saved, because its shards moved")
-        .with_detail("Its segments could not be copied to the nodes that now keep them.")
+fn keeps_word(holder: &ShardCopy, confirmed: Version, latest: &Snapshot) -> bool {
+    latest.member(holder.node).is_some_and(|member| member.keeps_word_given_at(confirmed))
+}
+
+fn has_restarted_holder(segment: &Segment, confirmed: Version, latest: &Snapshot) -> bool {
+    !segment.holders.iter().all(|holder| keeps_word(holder, confirmed, latest))
+}
+
+fn too_few_holders() -> Error {
+    Error::new(SqlState::SERIALIZATION_FAILURE, "the write was not saved, because too few replicas have its files")
+        .with_detail("Its shards have moved or their nodes have restarted, and the files could not be copied again.")
         .with_hint("Run it again.")
 }

@@ -68,7 +68,7 @@ impl Shards {
         if segments.iter().flat_map(|segment| &segment.holders).any(|holder| pin.down().contains(&holder.node)) {
             return wait();
         }
-        let intent = self.0.catalog.begin_write().await?;
+        let (intent, read) = (self.0.catalog.begin_write().await?, pin.snapshot().version());
         let (mut writes, mut removals) = (Vec::new(), Vec::new());
         for segment in segments {
             let Some(table) = pin.snapshot().table_by_id(segment.table) else { continue };
@@ -77,7 +77,11 @@ impl Shards {
             let (holders, mut segments) = (segment.holders.clone(), Vec::new());
             let is_safe = |piece: &Segment| holders.iter().all(|holder| piece.holders.contains(holder));
             for piece in self.cut(&table, segment, cuts, intent.id()).await? {
-                segments.push(if is_safe(&piece) { piece } else { self.top_up(piece, pin.snapshot(), true).await });
+                segments.push(if is_safe(&piece) {
+                    piece
+                } else {
+                    self.top_up(piece, read, pin.snapshot(), true).await
+                });
             }
             if !segments.iter().all(is_safe) {
                 return wait();
@@ -85,7 +89,7 @@ impl Shards {
             writes.push((table, Written { segments, ..Written::default() }));
         }
         gate::pass("replace").await;
-        self.commit(&intent, pin.snapshot().version(), writes, removals).await.map(drop)
+        self.commit(&intent, read, writes, removals).await.map(drop)
     }
 
     /// Gives pieces that straddle none of the cuts, each with the holders that have it.

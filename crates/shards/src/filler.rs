@@ -44,7 +44,7 @@ impl Shards {
 
     async fn fill(&self, shard: ShardId, copy: ShardCopy, pace: Pace) -> Result<()> {
         let catalog = &self.0.catalog;
-        let mut outcome = Ok(());
+        let (mut outcome, confirmed) = (Ok(()), *catalog.changes().borrow());
         for batch in batches(catalog.unheld_segments(shard)) {
             gate::pass("fetch").await;
             let fetch = |segment: Segment| async move {
@@ -56,7 +56,7 @@ impl Shards {
             }
             if !segments.is_empty() {
                 gate::pass("hold").await;
-                catalog.take_steps(vec![Step::Hold { shard, copy, segments }]).await?;
+                catalog.take_steps(vec![Step::Hold { shard, copy, segments, confirmed }]).await?;
             }
         }
         if outcome.is_ok() && catalog.latest().incoming(shard).contains(&copy) {

@@ -34,6 +34,7 @@ struct Cluster {
     nodes: Vec<Shards>,
     governor: Arc<Governor>,
     table: Arc<Table>,
+    all_started: Version,
 }
 
 impl Cluster {
@@ -68,7 +69,8 @@ impl Cluster {
             .commit(&intent, model::Version(0), Vec::new(), vec![Change::CreateTable(table.clone())])
             .await
             .unwrap();
-        Self { _dir: dir, nodes, governor, table: Arc::new(table) }
+        let all_started = catalog.latest().version();
+        Self { _dir: dir, nodes, governor, table: Arc::new(table), all_started }
     }
 
     async fn write(&self, node: usize, input: Batches) -> Result<(Intent, Written)> {
@@ -82,7 +84,7 @@ impl Cluster {
     async fn commit(&self, node: usize, (intent, written): (Intent, Written)) -> Vec<Segment> {
         let segments = written.segments.clone();
         self.nodes[node]
-            .commit(&intent, model::Version(0), vec![(self.table.clone(), written)], Vec::new())
+            .commit(&intent, self.all_started, vec![(self.table.clone(), written)], Vec::new())
             .await
             .unwrap();
         segments
@@ -276,8 +278,10 @@ async fn a_commit_that_was_given_up_stays_failed_when_its_duplicate_arrives() {
     // One holder does not count yet, and no top-up finds the file.
     segment.holders.iter().for_each(|&holder| fs::remove_file(cluster.path(segment, holder)).unwrap());
     segment.holders = vec![segment.holders[0], copy];
-    let duplicate = vec![Change::AddSegments(written.segments.clone())];
-    let failed = cluster.nodes[0].commit(&intent, Version(0), vec![(cluster.table.clone(), written)], Vec::new()).await;
+    let duplicate =
+        vec![Change::ConfirmedAt(catalog.latest().version()), Change::AddSegments(written.segments.clone())];
+    let failed =
+        cluster.nodes[0].commit(&intent, cluster.all_started, vec![(cluster.table.clone(), written)], Vec::new()).await;
     assert_eq!(failed.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
 
     catalog.take_steps(vec![Step::Complete { shard, copy }]).await.unwrap();
@@ -290,7 +294,8 @@ async fn giving_up_reports_a_duplicate_that_got_through_and_without_a_majority_c
     let cluster = Cluster::start(3, hashed()).await;
     let (catalog, reason) = (&cluster.nodes[0].0.catalog, catalog::concurrent_update);
     let (intent, written) = cluster.write(0, rows(0..1000, 1)).await.unwrap();
-    let version = catalog.commit(&intent, vec![Change::AddSegments(written.segments)]).await.unwrap();
+    let changes = vec![Change::ConfirmedAt(catalog.latest().version()), Change::AddSegments(written.segments)];
+    let version = catalog.commit(&intent, changes).await.unwrap();
     assert_eq!(catalog.give_up(&intent, reason()).await, Ok(version));
 
     let intent = catalog.begin_write().await.unwrap();

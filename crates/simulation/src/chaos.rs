@@ -35,6 +35,8 @@ struct Chaos {
     /// The one machine whose disk forgets what was synced: three copies promise no more than that.
     forgetful: usize,
     forgetting: Forgetting,
+    /// A machine that was cloned from the forgetful one. Whichever of the two takes the other's place has an old disk.
+    twin: Option<usize>,
     /// With the machine that each was sent to, and whether it writes.
     unanswered: Vec<(usize, bool, Reply)>,
 }
@@ -53,6 +55,11 @@ fn random_faults() {
 #[test]
 fn random_faults_and_hung_disks() {
     Runner::new(0..16).expect_no_failure(|seed, root| run_with(seed, root, Chaos::strike_or_hang_a_disk));
+}
+
+#[test]
+fn random_faults_with_a_clone() {
+    Runner::new(0..16).expect_no_failure(|seed, root| run_with(seed, root, Chaos::strike_with_a_clone));
 }
 
 #[test]
@@ -85,7 +92,7 @@ fn run_with(seed: u64, root: &Path, strike: fn(&mut Chaos)) {
         true => Forgetting::RolledBackTo(cluster.copy_disk(forgetful)),
         false => Forgetting::Wiped,
     };
-    let mut chaos = Chaos { cluster, history, forgetful, forgetting, unanswered: Vec::new() };
+    let mut chaos = Chaos { cluster, history, forgetful, forgetting, twin: None, unanswered: Vec::new() };
     for _ in 0..FAULTS {
         // Mostly within an election or two of the last, sometimes in mid-step, sometimes after leases have run out.
         let longest_ms =
@@ -201,12 +208,48 @@ impl Chaos {
                 }
                 self.cluster.start(self.forgetful);
             }
-            15 if machines.len() > 3 && cluster.leaving.is_none() && one != self.forgetful && cluster.is_up(one) => {
+            15 if machines.len() > 3 + usize::from(self.twin.is_some())
+                && cluster.leaving.is_none()
+                && ![Some(self.forgetful), self.twin].contains(&Some(one))
+                && cluster.is_up(one) =>
+            {
                 cluster.note(format_args!("n{one} is drained"));
                 cluster.leaving = Some(one);
                 cluster.submit(one, &format!("DRAIN NODE 'n{one}'"));
             }
             _ => self.repair(),
+        }
+    }
+
+    fn strike_with_a_clone(&mut self) {
+        let (cluster, original) = (&mut self.cluster, self.forgetful);
+        let Some(twin) = self.twin else {
+            // An emptied disk would make a new node of the original, and so a second one that forgets.
+            self.forgetting = Forgetting::RolledBackTo(cluster.copy_disk(original));
+            let twin = *self.twin.insert(cluster.clone_machine(original));
+            return cluster.start(twin);
+        };
+        let (mut twins, mut others) = ([original, twin], cluster.machines_but(&[original, twin]));
+        twins.shuffle(&mut cluster.random);
+        others.shuffle(&mut cluster.random);
+        match cluster.random.random_range(0..10) {
+            // The other twin takes over, unknown to the nodes on this side.
+            0..=2 => {
+                others.truncate(cluster.random.random_range(0..=(others.len() - 1) / 2));
+                others.push(if cluster.is_up(twins[0]) { twins[0] } else { twins[1] });
+                self.repair();
+                self.cluster.isolate(&others);
+            }
+            // Each side would be a majority, if both twins counted.
+            3 | 4 => {
+                cluster.heal();
+                cluster.isolate(&[&others[..others.len() / 2], &twins[..1]].concat());
+            }
+            5 => {
+                cluster.note("commits are held back, or let go");
+                cluster.holds_commits.send_modify(|holds| *holds = !*holds);
+            }
+            _ => self.strike(),
         }
     }
 
@@ -240,10 +283,17 @@ impl Chaos {
         cluster.network().loss_share = 0.0;
         cluster.network().longest_delay = Duration::from_millis(1);
         cluster.longest_disk_wait = Duration::from_millis(2);
+        cluster.holds_commits.send_replace(false);
         history.check();
+        let gone = self.twin.map(|twin| if cluster.random.random_bool(0.5) { twin } else { self.forgetful });
+        if let Some(gone) = gone {
+            cluster.run_for(RECOVERY);
+            cluster.kill(gone);
+            cluster.machines_but(&[gone]).into_iter().for_each(|machine| cluster.start(machine));
+        }
         cluster.await_all_up();
         cluster.run_for(RECOVERY);
-        for machine in cluster.staying() {
+        for machine in cluster.staying().into_iter().filter(|&machine| Some(machine) != gone) {
             for send in [History::write, History::read] {
                 let reply = send(history, cluster, machine);
                 cluster.run_until(PATIENCE, |_| reply.get().is_some());

@@ -10,7 +10,7 @@ use std::{
 
 use coordinator::{Coordinator, Outcome};
 use futures::TryStreamExt;
-use model::{Result, Value};
+use model::{Error, Result, SqlState, Value};
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use server::{Config, Policy, Start};
@@ -35,6 +35,9 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 const POLICY: Policy =
     Policy { lost_after: Duration::from_secs(20), bytes_per_second: 1 << 20, scrub_every: Duration::from_secs(60) };
 
+/// A supervisor starts a process again this long after it has ended by itself.
+const RESTART_AFTER: Duration = Duration::from_secs(2);
+
 /// The wall clocks start in 2030.
 const EPOCH: Duration = Duration::from_secs(1_900_000_000);
 
@@ -53,6 +56,7 @@ pub struct Cluster {
     machines: Vec<Machine>,
     root: PathBuf,
     dirs: usize,
+    has_clones: bool,
 }
 
 #[derive(Default)]
@@ -62,12 +66,16 @@ struct Machine {
     /// How far its steady clock has jumped ahead.
     leap: Duration,
     wall_clock_start: Duration,
+    /// Why its processes have ended by themselves.
+    exits: Vec<Error>,
+    restart_at: Option<Duration>,
 }
 
 struct Node {
     process: Process,
     transport: Transport,
     coordinator: Arc<OnceLock<Arc<Coordinator>>>,
+    exit: Arc<OnceLock<Error>>,
     is_paused: bool,
     due: Duration,
     disk_due: Option<Duration>,
@@ -92,6 +100,7 @@ impl Cluster {
             machines: Vec::new(),
             root: root.into(),
             dirs: 0,
+            has_clones: false,
         };
         for _ in 0..machines {
             let machine = cluster.add_machine();
@@ -126,6 +135,19 @@ impl Cluster {
         self.machines.push(Machine { wall_clock_start: EPOCH, ..Machine::default() });
         self.wipe(self.machines.len());
         self.machines.len()
+    }
+
+    /// Another machine, with a copy of this one's disk. It is not started.
+    pub fn clone_machine(&mut self, machine: usize) -> usize {
+        let (copy, twin) = (self.copy_disk(machine), self.add_machine());
+        self.note(format_args!("n{twin} is a clone of n{machine}"));
+        self.replace_dir(twin, copy);
+        self.has_clones = true;
+        twin
+    }
+
+    pub fn exits(&self, machine: usize) -> &[Error] {
+        &self.machines[machine - 1].exits
     }
 
     /// Starts the node, unless it is running.
@@ -168,9 +190,12 @@ impl Cluster {
         };
         let (coordinator, is_leaving) = (Arc::new(OnceLock::new()), self.leaving == Some(machine));
         let (assembled, up) = (server::assemble(config, transport.clone()), coordinator.clone());
+        let exit = Arc::new(OnceLock::new());
+        let ended = exit.clone();
         process.runtime.spawn(async move {
             match assembled.await {
-                Ok((coordinator, _)) => drop(up.set(coordinator)),
+                Ok((coordinator, _)) => drop(ended.set(up.get_or_init(|| coordinator).catalog().fenced().await)),
+                Err(error) if error.state == SqlState::OBJECT_IN_USE => drop(ended.set(error)),
                 Err(error) => assert!(is_leaving && error.message.contains("was removed"), "n{machine}: {error}"),
             }
         });
@@ -178,6 +203,7 @@ impl Cluster {
             process,
             transport,
             coordinator,
+exit,
             is_paused: false,
             due: self.now(),
             disk_due: None,
@@ -198,6 +224,7 @@ impl Cluster {
     }
 
     fn stop(&mut self, machine: usize, loses_power: bool) {
+        self.machines[machine - 1].restart_at = None;
         if let Some(Node { transport, coordinator, .. }) = self.machines[machine - 1].node.take() {
             std::mem::forget((transport, coordinator));
         }
@@ -393,7 +420,22 @@ impl Cluster {
                 pipe.into_iter().for_each(|pipe| node.transport.accept(pipe));
             }
         }
-        (1..=self.machines.len()).for_each(|machine| self.run_if_due(machine, now));
+        for machine in self.machines() {
+            self.run_if_due(machine, now);
+            self.supervise(machine, now);
+        }
+    }
+
+    fn supervise(&mut self, machine: usize, now: Duration) {
+        if let Some(error) = self.machines[machine - 1].node.as_ref().and_then(|node| node.exit.get().cloned()) {
+            self.note(format_args!("n{machine} ends: {error}"));
+            assert!(self.has_clones, "n{machine} was fenced by a process that had ended");
+            self.stop(machine, false);
+            self.machines[machine - 1].exits.push(error);
+            self.machines[machine - 1].restart_at = Some(now + RESTART_AFTER);
+        } else if self.machines[machine - 1].restart_at.take_if(|due| *due <= now).is_some() {
+            self.start(machine);
+        }
     }
 
     fn run_if_due(&mut self, machine: usize, now: Duration) {

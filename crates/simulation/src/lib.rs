@@ -11,10 +11,12 @@
 //!
 //! `system` replaces the clocks and the entropy, `disk` knows what a loss of power takes, `network` stands in for TCP,
 //! and `process` runs one node a step at a time. `cluster` puts them together. `chaos`, `scenarios`, `restarts`,
-//! `hung_disks` and `logins` are the tests, which `runner` gives a process for each seed, and `history` judges what clients saw.
+//! `clones`, `hung_disks` and `logins` are the tests, which `runner` gives a process for each seed, and `history`
+//! judges what clients saw.
 #![cfg(all(test, target_os = "linux", target_env = "gnu"))]
 
 mod chaos;
+mod clones;
 mod cluster;
 mod disk;
 mod history;

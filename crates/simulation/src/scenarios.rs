@@ -15,7 +15,7 @@ use crate::{
 const LONGEST_DELAY: Duration = Duration::from_secs(5);
 
 /// A statement that takes this long has waited for a node that is gone.
-const PROMPT: Duration = Duration::from_secs(1);
+pub const PROMPT: Duration = Duration::from_secs(1);
 
 /// An error that says what is missing comes within this.
 const LONGEST_REFUSAL: Duration = Duration::from_secs(30);
@@ -25,14 +25,14 @@ const SLACK: Duration = Duration::from_secs(3);
 
 type Send = fn(&mut History, &mut Cluster, usize) -> Reply;
 
-struct Scene {
-    cluster: Cluster,
-    history: History,
+pub struct Scene {
+    pub cluster: Cluster,
+    pub history: History,
 }
 
 impl Scene {
     /// Node 1 leads the catalog, and every shard has rows.
-    fn new(seed: u64, root: &Path, machines: usize) -> Self {
+    pub fn new(seed: u64, root: &Path, machines: usize) -> Self {
         let mut cluster = Cluster::found(seed, root, machines);
         let history = History::start(&mut cluster);
         let mut scene = Self { cluster, history };
@@ -51,7 +51,7 @@ impl Scene {
         (ended - sent, outcome.map(drop))
     }
 
-    fn succeeds(&mut self, send: Send, machine: usize) {
+    pub fn succeeds(&mut self, send: Send, machine: usize) {
         self.outcome(send, machine).1.unwrap();
     }
 
@@ -62,7 +62,7 @@ impl Scene {
         assert!(wait <= LONGEST_REFUSAL, "the error took {wait:?}");
     }
 
-    fn all_serve(&mut self) {
+    pub fn all_serve(&mut self) {
         self.cluster.await_all_up();
         for machine in self.cluster.machines() {
             if self.cluster.is_running(machine) {

@@ -76,6 +76,15 @@ pub const LONE_VOTER_LISTENS_FOR: Duration = millis(1500);
 /// A starting node greets the others at least this often, until one answers.
 pub const GREETING_EVERY: Duration = seconds(1);
 
+/// A node that is up answers a greeting from memory, after it has looked for an earlier process of the greeter's node.
+pub const GREETING_ANSWER: Duration = seconds(1);
+
+/// For that process to say who it is. If it does not, the new one takes its place.
+pub const EARLIER_PROCESS_ANSWER: Duration = millis(600);
+
+/// The address in a greeting counts for this long. A node that no longer greets is in the feed, or has given up.
+pub const GREETING_LASTS: Duration = seconds(4);
+
 /// An empty node takes the place of the voter that had its address only if no majority answers in this time.
 pub const MAJORITY_SHOWS_WITHIN: Duration = seconds(8);
 
@@ -222,6 +231,8 @@ const _: () = {
     assert!(fits(&[RAFT_HEARTBEAT, RAFT_HEARTBEAT], ELECTION_TIMEOUT_MIN));
     assert!(fits(&[ELECTION_TIMEOUT_MIN], ELECTION_TIMEOUT_MAX));
     assert!(fits(&[RAFT_HEARTBEAT], LONE_VOTER_LISTENS_FOR) && fits(&[GREETING_EVERY], LONE_VOTER_LISTENS_FOR));
+    assert!(fits(&[EARLIER_PROCESS_ANSWER], GREETING_ANSWER));
+    assert!(fits(&[GREETING_EVERY, GREETING_ANSWER, GREETING_EVERY, GREETING_ANSWER], GREETING_LASTS));
     // Nobody draws conclusions from an ordinary election.
     assert!(fits(&[ELECTION], MAJORITY_LOST_AFTER) && fits(&[ELECTION], RELEARN_VOTE_FENCE_AFTER));
     assert!(fits(&[ELECTION, SILENCE_LIMIT], MAJORITY_SHOWS_WITHIN));

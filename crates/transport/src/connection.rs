@@ -16,6 +16,7 @@ use crate::{
     Carrier, Channel, Delivery, MAX_POST_BYTES, Service, UNIDENTIFIED,
     channel::Flow,
     frame::{Frame, Kind, Violation},
+    incarnation::{Ends, Incarnations},
     liveness::{Action, Liveness},
     node::Node,
 };
@@ -44,6 +45,7 @@ pub struct Connection {
     pub state: Mutex<State>,
     pub unfinished: Arc<Semaphore>,
     node: Weak<Node>,
+    incarnations: Arc<Incarnations>,
     unsent: Arc<Semaphore>,
     node_unsent: Arc<Semaphore>,
 }
@@ -57,6 +59,7 @@ pub struct State {
     pub carrier: Option<Weak<dyn Carrier>>,
     /// Something was written since the carrier last had all acknowledged.
     pub may_be_undelivered: bool,
+    pub ends: Ends,
     /// The dialer's channels are even and the other end's are odd.
     next_channel: u64,
     control: VecDeque<Frame>,
@@ -78,6 +81,10 @@ pub struct Output {
 }
 
 impl State {
+    pub fn has_output(&self) -> bool {
+        !self.control.is_empty() || !self.data.is_empty()
+    }
+
     fn is_owed_a_pong(&self) -> bool {
         self.failure.is_none() && self.liveness.has_pinged()
     }
@@ -93,6 +100,7 @@ impl Connection {
             state: Mutex::new(State { next_channel: u64::from(!dialed), ..State::default() }),
             unfinished: node.unfinished.clone(),
             node: Arc::downgrade(node),
+            incarnations: node.incarnations.clone(),
             unsent: Arc::new(Semaphore::new(UNSENT_BYTES)),
             node_unsent: node.unsent.clone(),
         })
@@ -138,6 +146,9 @@ impl Connection {
                 state.data.shrink_to(IDLE_CAPACITY);
                 break;
             };
+            if let Some(introduction) = self.incarnations.introduction(self.peer, &mut state.ends) {
+                introduction.write(&mut output.bytes);
+            }
             frame.write(&mut output.bytes);
             output.rooms.extend(room);
             state.liveness.spoke();
@@ -159,6 +170,9 @@ impl Connection {
 
     fn handle(self: &Arc<Self>, node: &Node, frame: Frame) -> Result<(), Violation> {
         let mut state = self.state.lock();
+        if state.ends.is_ignored {
+            return Ok(());
+        }
         // A node that cannot hear us still talks. Only an answer shows that it is of use.
         let is_our_channel = frame.channel % 2 == state.next_channel % 2;
         if frame.kind == Kind::Pong || is_our_channel && matches!(frame.kind, Kind::Message | Kind::LastMessage) {
@@ -174,6 +188,10 @@ impl Connection {
                     silent.upgrade().inspect(|silent| silent.state.lock().liveness.excuse());
                     self.fail("the probe is answered");
                 }
+            }
+            Kind::Incarnation => {
+                drop(state);
+                self.hear_of_incarnation(node, &frame)?;
             }
             Kind::Open => {
                 let service = frame.payload.first().and_then(|&code| Service::ALL.get(usize::from(code)));
@@ -211,7 +229,7 @@ impl Connection {
     /// Whether it has no channel and nothing left to send.
     pub fn is_unused(&self) -> bool {
         let state = self.state.lock();
-        state.channels.is_empty() && state.control.is_empty() && state.data.is_empty()
+        state.channels.is_empty() && !state.has_output()
     }
 
     pub fn delivery(&self) -> Delivery {
@@ -254,9 +272,10 @@ impl Connection {
     /// Fails, and casts suspicion on the peer if it took waiting to find that out.
     pub fn break_off(&self, why: io::Error) {
         // A node that cannot hear us may hang up before we do, with our ping unanswered.
+        let is_ignored = self.state.lock().ends.is_ignored;
         let was_silent = matches!(why.kind(), ErrorKind::TimedOut | ErrorKind::HostUnreachable)
             || self.state.lock().is_owed_a_pong();
-        if let Some(node) = self.node.upgrade().filter(|_| was_silent && self.peer != UNIDENTIFIED) {
+        if let Some(node) = self.node.upgrade().filter(|_| was_silent && !is_ignored && self.peer != UNIDENTIFIED) {
             node.health.update(|monitor| monitor.found_silent(self.peer));
         }
         self.fail(why);
@@ -265,7 +284,7 @@ impl Connection {
     /// Ends the connection and all that depends on it. Whatever was sent on it may be lost.
     pub fn fail(&self, why: impl Display) {
         let error = self.error(why);
-        {
+        let may_have_posts = {
             let mut state = self.state.lock();
             if state.failure.is_some() {
                 return;
@@ -273,13 +292,14 @@ impl Connection {
             state.failure = Some(error.clone());
             (state.control, state.data, state.partial_post) = Default::default();
             state.channels.values_mut().for_each(Flow::wake);
-        }
+            !self.urgent && self.peer != UNIDENTIFIED && !state.ends.is_ignored
+        };
         self.unsent.close();
         self.changed.notify_one();
         tracing::debug!(%error, "a connection ended");
         let Some(node) = self.node.upgrade() else { return };
         node.forget(self);
-        if let Some(handler) = node.post_handler().filter(|_| !self.urgent && self.peer != UNIDENTIFIED) {
+        if let Some(handler) = node.post_handler().filter(|_| may_have_posts) {
             handler.lost(self.peer, &error);
         }
     }

@@ -40,11 +40,13 @@ pub enum Kind {
     Note,
     Ping,
     Pong,
+    /// The payload is the sender's, or the one that has replaced the receiver's.
+    Incarnation,
 }
 
-const KINDS: [Kind; 13] = {
+const KINDS: [Kind; 14] = {
     use Kind::*;
-    [Open, Refuse, Part, Message, LastMessage, Finish, Stop, Window, PostPart, Post, Note, Ping, Pong]
+    [Open, Refuse, Part, Message, LastMessage, Finish, Stop, Window, PostPart, Post, Note, Ping, Pong, Incarnation]
 };
 const KIND_BITS: u32 = 4;
 const _: () = assert!(KINDS.len() < 1 << KIND_BITS, "the last kind is kept for refusing another version");

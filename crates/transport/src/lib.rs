@@ -12,6 +12,7 @@ mod channel;
 mod connection;
 mod frame;
 mod health;
+mod incarnation;
 mod liveness;
 mod lobby;
 mod node;

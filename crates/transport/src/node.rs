@@ -20,6 +20,7 @@ use crate::{
     carrier::lossy_peers,
     connection::Connection,
     frame::{Frame, Hello, Kind},
+    incarnation::Incarnations,
     socket,
 };
 
@@ -38,6 +39,7 @@ pub(crate) struct Node {
     /// Room for the messages that have arrived in part.
     pub unfinished: Arc<Semaphore>,
     pub health: Health,
+    pub incarnations: Arc<Incarnations>,
     pub secret: Option<Arc<Secret>>,
     address: SocketAddr,
     io: Handle,
@@ -98,6 +100,7 @@ impl Transport {
             unsent: Arc::new(Semaphore::new(NODE_UNSENT_BYTES)),
             unfinished: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
             health: Health::default(),
+            incarnations: Arc::default(),
             secret,
             address,
             io,
@@ -149,7 +152,7 @@ impl Transport {
 
     /// [`UNIDENTIFIED`] until `identify`.
     pub fn me(&self) -> NodeId {
-        self.0.state.lock().me
+        self.0.me()
     }
 
     pub fn health(&self) -> &Health {
@@ -204,6 +207,18 @@ impl Transport {
 }
 
 impl Node {
+    pub fn me(&self) -> NodeId {
+        self.state.lock().me
+    }
+
+    pub fn connections(&self, is_wanted: impl Fn(&Connection) -> bool) -> Vec<Arc<Connection>> {
+        self.state.lock().all.iter().filter(|connection| is_wanted(connection)).cloned().collect()
+    }
+
+    fn is_open(&self, state: &State) -> bool {
+        state.running.is_some() && !self.incarnations.is_fenced()
+    }
+
     pub fn handler(&self, service: Service) -> Option<Handler> {
         self.handlers.lock().services.get(&service).cloned()
     }
@@ -218,7 +233,7 @@ impl Node {
             return connection.clone();
         }
         let connection = Connection::new(self, to, urgent, true);
-        if to == state.me && state.running.is_some() {
+        if to == state.me && self.is_open(&state) {
             let other_end = Connection::new(self, to, urgent, false);
             state.all.extend([connection.clone(), other_end.clone()]);
             self.io.spawn(socket::short_circuit(connection.clone(), other_end.clone()));
@@ -241,8 +256,8 @@ impl Node {
 
     /// Says whether there is any hope. If not, the new connection has failed already.
     fn dial(&self, state: &mut State, connection: &Arc<Connection>, to: NodeId, address: Option<SocketAddr>) -> bool {
-        let Some(address) = address.filter(|_| state.running.is_some()) else {
-            let why = if state.running.is_some() { "its address is not known" } else { "this node is stopping" };
+        let Some(address) = address.filter(|_| self.is_open(state)) else {
+            let why = if self.is_open(state) { "its address is not known" } else { "this node is stopping" };
             connection.state.lock().failure = Some(connection.error(why));
             return false;
         };
@@ -259,7 +274,7 @@ impl Node {
         let mut state = self.state.lock();
         let ours = hello.from == UNIDENTIFIED || hello.cluster == state.cluster;
         let meant = hello.to == UNIDENTIFIED || hello.to == state.me;
-        if !ours || !meant || state.running.is_none() {
+        if !ours || !meant || !self.is_open(&state) {
             return None;
         }
         let connection = Connection::new(self, hello.from, hello.urgent, false);
@@ -277,11 +292,13 @@ impl Node {
     }
 
     pub fn forget(&self, connection: &Connection) {
-        let is_it = |other: &Arc<Connection>| std::ptr::eq(&**other, connection);
-        let mut state = self.state.lock();
-        state.all.retain(|other| !is_it(other));
-        let key = (connection.peer, connection.urgent);
-        if state.chosen.get(&key).is_some_and(is_it) {
+        self.stop_choosing(connection);
+        self.state.lock().all.retain(|other| !std::ptr::eq(&**other, connection));
+    }
+
+    pub fn stop_choosing(&self, connection: &Connection) {
+        let (mut state, key) = (self.state.lock(), (connection.peer, connection.urgent));
+        if state.chosen.get(&key).is_some_and(|chosen| std::ptr::eq(&**chosen, connection)) {
             state.chosen.remove(&key);
         }
     }

@@ -96,12 +96,16 @@ struct Commit<'a> {
     is_upkeep: bool,
     /// The table of the last segment, so that thousands of segments do not each read its definition.
     last_table: Option<Arc<Table>>,
+    /// Unlike `is_upkeep`, this is the same at each change whether the commit is being checked or written.
+    has_removed: bool,
+    /// As the last `Change::ConfirmedAt` said.
+    confirmed: Version,
 }
 
 impl<'base> Commit<'base> {
     fn new(base: &'base Records, intent: IntentId) -> Self {
         let (draft, named, cleared) = Default::default();
-        Self { base, intent, draft, named, cleared, is_upkeep: false, last_table: None }
+        Self { base, intent, draft, named, cleared, is_upkeep: false, last_table: None, has_removed: false, confirmed: Version(0) }
     }
 
     /// Hands the edits of manifests to `write`, and keeps the rest in the draft.
@@ -167,9 +171,11 @@ impl<'base> Commit<'base> {
                 self.draft.objects.remove(ObjectKey::View(name));
             }
             Change::AddSegments(segments) => segments.into_iter().try_for_each(|it| self.add_segment(rows, it))?,
+            Change::ConfirmedAt(version) => self.confirmed = version,
             Change::User(change) => self.draft.change_user(self.base, &change)?,
             Change::DeleteRows { vectors, checked } => self.delete_rows(rows, vectors, checked)?,
             Change::RemoveSegments { table, shard, ids } => {
+                self.has_removed = true;
                 ids.into_iter().try_for_each(|id| self.remove_segment(rows, table, shard, id))?
             }
             Change::SetStatistics { table, statistics } => {
@@ -254,6 +260,13 @@ impl<'base> Commit<'base> {
             return Err(Error::internal(format!("segment {:?} has rows outside shard {}", segment.id, segment.shard)));
         }
         segment.holders = placed.all_copies().filter(|copy| segment.holders.contains(copy)).copied().collect();
+        let has_restarted = |holder: &mut ShardCopy| {
+            !self.draft.member(self.base, holder.node).is_some_and(|it| it.keeps_word_given_at(self.confirmed))
+        };
+        // A majority is enough for new rows, but old ones must not end up with fewer copies than they had.
+        if segment.holders.extract_if(.., has_restarted).count() > 0 && self.has_removed {
+            return Err(conflict("a node that holds the rewritten rows has restarted"));
+        }
         let copies = &placed.shard.copies;
         let holding = || copies.iter().filter(|copy| segment.holders.contains(copy));
         // During a move there are more copies, and two holders could be the old and the new one on the same machine.

@@ -56,7 +56,14 @@ impl Moving<'_, '_> {
                     self.put(placed);
                 }
             }
-            Step::Hold { shard, copy, segments } => self.set_holder(shard, copy, segments, true)?,
+            Step::Hold { shard, copy, segments, confirmed } => {
+                let holder = self.draft.member(&self.state.records, copy.node);
+                if !holder.is_some_and(|holder| holder.keeps_word_given_at(confirmed)) {
+                    let message = format!("node {} has restarted since it looked at its files", copy.node);
+                    return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
+                }
+                self.set_holder(shard, copy, segments, true)?
+            }
             Step::Lose { shard, copy, segments } => self.set_holder(shard, copy, segments, false)?,
             Step::Complete { shard, copy } => self.complete(shard, copy)?,
             Step::MakeFirst { shard, copy } => {

@@ -1,6 +1,6 @@
-use std::io;
+use std::{cmp::Ordering, io};
 
-use model::{Error, NodeId, Result, ShardId, SqlState};
+use model::{Error, Incarnation, NodeId, Result, ShardId, SqlState};
 
 use super::{
     Fault, State,
@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     Member, MemberState, Snapshot,
+    incarnation::fenced,
     member::Profile,
     records::{Key, Layout, Placed, Record},
 };
@@ -17,7 +18,10 @@ impl State {
     pub(super) fn join(&mut self, rows: &mut Rows, token: u128, profile: Profile) -> Result<NodeId, Fault> {
         let token = Space::Token.key([(token >> 64) as u64, token as u64]);
         if let Some(node) = rows.read(&token)? {
-            self.readmit(rows, node, profile)?;
+            // Once it has run, it tells of itself only under an incarnation. This is a late duplicate, or a clone's.
+            if self.incarnation(node) == Incarnation::default() {
+                self.readmit(rows, node, Incarnation::default(), profile)?;
+            }
             return Ok(node);
         }
         self.ledger.last_node += 1;
@@ -34,21 +38,34 @@ impl State {
         Ok(node)
     }
 
-    pub(super) fn readmit(&mut self, rows: &mut Rows, node: NodeId, profile: Profile) -> Result<(), Fault> {
+    pub(super) fn readmit(
+        &mut self,
+        rows: &mut Rows,
+        node: NodeId,
+        incarnation: Incarnation,
+        profile: Profile,
+    ) -> Result<(), Fault> {
         let mut draft = Draft::default();
-        let state = match draft.member(&self.records, node).map(|member| member.state) {
-            Some(state @ (MemberState::Draining | MemberState::Drained)) => state,
-            Some(MemberState::Active | MemberState::Lost | MemberState::Superseded) => MemberState::Active,
-            None => {
-                let removed = Error::new(
-                    SqlState::NOT_IN_PREREQUISITE_STATE,
-                    format!("node {node} was removed from the cluster"),
-                );
-                return Err(removed.with_hint("Start it with an empty directory to add it as a new node.").into());
-            }
+        let Some(old) = draft.member(&self.records, node) else {
+            let removed =
+                Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, format!("node {node} was removed from the cluster"));
+            return Err(removed.with_hint("Start it with an empty directory to add it as a new node.").into());
         };
-        self.put_member(&mut draft, Member::new(node, profile, state));
+        let started = match incarnation.cmp(&old.incarnation) {
+            Ordering::Less => return Err(fenced(node).into()),
+            Ordering::Equal => old.started,
+            Ordering::Greater => self.next_version(),
+        };
+        let state = match old.state {
+            state @ (MemberState::Draining | MemberState::Drained) => state,
+            MemberState::Active | MemberState::Lost | MemberState::Superseded => MemberState::Active,
+        };
+        self.put_member(&mut draft, Member { incarnation, started, ..Member::new(node, profile, state) });
         Ok(self.publish(rows, draft)?)
+    }
+
+    pub fn incarnation(&self, node: NodeId) -> Incarnation {
+        Draft::default().member(&self.records, node).map(|member| member.incarnation).unwrap_or_default()
     }
 
     pub(super) fn drain(&self, draft: &mut Draft, node: NodeId) -> Result<()> {

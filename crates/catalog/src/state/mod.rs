@@ -21,7 +21,7 @@ mod users;
 
 use std::{collections::BTreeSet, fmt, io};
 
-use model::{Error, NodeId, Result, ShardId, Version};
+use model::{Error, Incarnation, NodeId, Result, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -77,6 +77,7 @@ pub enum Command {
     /// A member has started again. Like all commands that make no id, it answers with the version.
     Return {
         node: NodeId,
+        incarnation: Incarnation,
         profile: Profile,
     },
     SetVoters(Vec<NodeId>),
@@ -138,7 +139,7 @@ impl State {
             Command::BeginWrite => return Ok(self.begin_write(rows)?.0),
             Command::Commit { intent, changes } => return self.commit(rows, intent, &changes),
             Command::KeepPart(part) => self.keep_part(rows, part)?,
-            Command::Return { node, profile } => self.readmit(rows, node, profile)?,
+            Command::Return { node, incarnation, profile } => self.readmit(rows, node, incarnation, profile)?,
             Command::SetVoters(voters) => {
                 let mut draft = Draft::default();
                 draft.put_if_new(&self.records, Key::Voters, Record::Voters(voters));

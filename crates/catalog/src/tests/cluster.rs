@@ -155,7 +155,7 @@ impl Cluster {
         let catalog = self.node(node);
         let (intent, pin) = (catalog.begin_write().await?, catalog.pin().await?);
         let segments = pin.snapshot().shard_map().shards.iter().map(|shard| segment(intent.id(), table.id, shard));
-        catalog.commit(&intent, vec![Change::AddSegments(segments.collect())]).await
+        catalog.commit(&intent, add(catalog, segments.collect())).await
     }
 
     /// The table's rows by its manifests, which must agree with its row count.
@@ -178,6 +178,11 @@ fn unused_address() -> SocketAddr {
 
 pub fn table(id: TableId, name: &str) -> Table {
     Table::new(id, model::FullName::public(name), Vec::new(), Distribution::Hashed(Vec::new()))
+}
+
+/// As if all holders had confirmed them just now.
+pub fn add(catalog: &Catalog, segments: Vec<Segment>) -> Vec<Change> {
+    vec![Change::ConfirmedAt(catalog.latest().version()), Change::AddSegments(segments)]
 }
 
 pub fn segment(intent: IntentId, table: TableId, shard: &Shard) -> Segment {

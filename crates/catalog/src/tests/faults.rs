@@ -36,7 +36,7 @@ async fn losing_the_leader_under_load_loses_and_doubles_nothing() {
         while !stopped.is_cancelled() {
             let intent = writer.begin_write().await.unwrap();
             let segment = super::segment(intent.id(), id, &writer.latest().shard_map().shards[0]);
-            writer.commit(&intent, vec![crate::Change::AddSegments(vec![segment])]).await.unwrap();
+            writer.commit(&intent, super::add(&writer, vec![segment])).await.unwrap();
             acknowledged += 1;
         }
         acknowledged

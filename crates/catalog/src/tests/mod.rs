@@ -5,7 +5,7 @@ mod faults;
 
 use model::{SqlState, Version};
 
-use self::cluster::{Cluster, eventually, segment, table};
+use self::cluster::{Cluster, add, eventually, segment, table};
 use crate::{Change, MemberState, Start, Step, state::Command};
 
 #[tokio::test]
@@ -78,11 +78,8 @@ async fn a_commit_that_is_sent_twice_applies_once() {
     let cluster = Cluster::start(3).await;
     let table = cluster.create_table(0, "orders").await;
     let intent = cluster.node(1).begin_write().await.unwrap();
-    let changes = vec![Change::AddSegments(vec![segment(
-        intent.id(),
-        table.id,
-        &cluster.node(1).latest().shard_map().shards[0],
-    )])];
+    let changes =
+        add(cluster.node(1), vec![segment(intent.id(), table.id, &cluster.node(1).latest().shard_map().shards[0])]);
     let version = cluster.node(1).commit(&intent, changes.clone()).await.unwrap();
     assert_eq!(cluster.node(2).commit(&intent, changes).await.unwrap(), version);
     assert_eq!(cluster.count(0, &table).await.unwrap(), 1);
@@ -98,7 +95,7 @@ async fn files_are_needed_while_a_write_or_a_snapshot_can_use_them() {
 
     let (kept, abandoned) = (catalog.begin_write().await.unwrap(), catalog.begin_write().await.unwrap());
     let (committed, orphan) = (segment(kept.id(), table.id, &shard), segment(abandoned.id(), table.id, &shard));
-    let loaded = catalog.commit(&kept, vec![Change::AddSegments(vec![committed.clone()])]).await.unwrap();
+    let loaded = catalog.commit(&kept, add(catalog, vec![committed.clone()])).await.unwrap();
     assert!(is_needed(committed.id).await && is_needed(orphan.id).await);
     drop(abandoned);
     eventually(async || !is_needed(orphan.id).await).await;

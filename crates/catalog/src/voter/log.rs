@@ -64,7 +64,7 @@ impl Log {
         self.entries((Bound::Included(start), Bound::Unbounded), BATCH_BYTES)
     }
 
-    fn mark<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+    pub fn mark<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
         self.0.read(|transaction| {
             Ok(transaction.open_table(MARKS)?.get(name)?.map(|mark| decode(mark.value())).transpose()?)
         })

@@ -8,6 +8,7 @@ mod log;
 mod machine;
 mod network;
 mod queue;
+mod register;
 mod seat;
 mod verdicts;
 
@@ -116,6 +117,10 @@ impl Voter {
                     office.judge.count_statement();
                 }
                 Answer::done(&Pinned { version, verdicts: office.judge.verdicts(), slot_lent })
+            }
+            Request::LatestIncarnation => {
+                self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+                Answer::done(&self.machine.read(move |state, _| Ok(state.incarnation(from))).await.ok()?)
             }
             Request::Writes => {
                 // Any applied state will do, however stale: an intent that is over stays over.

@@ -25,6 +25,7 @@ use super::{
     disk::blocking,
     floor::Floor,
     machine::{Image, Piece},
+    register::{Incarnations, Register},
 };
 use crate::state::rows::decode;
 
@@ -32,15 +33,24 @@ use crate::state::rows::decode;
 #[derive(Serialize, Deserialize)]
 pub enum Message {
     Append(AppendEntriesRequest<Types>),
-    PreVote(VoteRequest<Types>),
-    Vote(VoteRequest<Types>),
+    /// These two are answered by a `Ballot`.
+    PreVote(VoteRequest<Types>, Incarnations),
+    Vote(VoteRequest<Types>, Incarnations),
     TransferLeader(TransferLeaderRequest<Types>),
     /// Followed by the image's pieces and an empty one.
     Image(Vote, Progress),
-    /// Asks for the `Testimony` and the voters' addresses, which a voter gives even before its Raft has started.
-    Testify,
+    /// Asks the voter to record these, and then for its `Testimony`, the voters' addresses and its own record. It gives
+    /// them even before its Raft has started.
+    Testify(Incarnations),
     /// Asks the voter to take on this vote, which no candidate is after. It says no while it hears from a leader.
     Fence(Vote),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Ballot {
+    /// None for a candidate that may have counted the vote of a fenced process.
+    pub response: Option<VoteResponse<Types>>,
+    pub incarnations: Incarnations,
 }
 
 /// `AppendResult`, which has no form for the wire of its own.
@@ -65,6 +75,7 @@ impl From<AppendResult<Types>> for Appended {
 pub struct Network {
     pub transport: Transport,
     pub floor: Arc<Mutex<Floor>>,
+    pub register: Register,
 }
 
 pub struct Peer {
@@ -101,7 +112,7 @@ impl Peer {
     async fn canvass(
         &mut self,
         request: VoteRequest<Types>,
-        message: fn(VoteRequest<Types>) -> Message,
+        message: impl FnOnce(VoteRequest<Types>) -> Message,
     ) -> Result<VoteResponse<Types>> {
         // A candidate has voted for itself, so the floor applies to it too.
         if !self.network.floor.lock().allows(&request.vote, request.last_log_id) {
@@ -109,7 +120,9 @@ impl Peer {
                 "this voter may have forgotten entries, and cannot lead before it has caught up",
             ));
         }
-        self.call(message(request)).await
+        let ballot: Ballot = self.call(message(request)).await?;
+        self.network.register.learn(&ballot.incarnations);
+        ballot.response.ok_or_else(|| Error::internal("this candidate had not heard of a voter's restart"))
     }
 
     async fn send_image(&mut self, vote: Vote, image: SnapshotOf<Types, Image>) -> Result<SnapshotResponse<Types>> {
@@ -147,7 +160,8 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.canvass(request, Message::PreVote).await.map_err(unreachable)?)
+        let known = self.network.register.all();
+        Ok(self.canvass(request, |request| Message::PreVote(request, known)).await.map_err(unreachable)?)
     }
 
     async fn vote(
@@ -155,7 +169,8 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.canvass(request, Message::Vote).await.map_err(unreachable)?)
+        let known = self.network.register.at_start_of_election(request.vote.leader_id.term);
+        Ok(self.canvass(request, |request| Message::Vote(request, known)).await.map_err(unreachable)?)
     }
 
     async fn transfer_leader(

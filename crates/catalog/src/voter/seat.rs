@@ -17,7 +17,7 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
-use transport::Channel;
+use transport::{Channel, Transport};
 
 use super::{
     Raft, Vote, Voter,
@@ -25,8 +25,9 @@ use super::{
     floor::{Floor, Testimony, fence, latest_voters},
     log::Log,
     machine::Machine,
-    network::{Appended, Message, Network, receive, receive_image},
+    network::{Appended, Ballot, Message, Network, receive, receive_image},
     raft_config,
+    register::Register,
 };
 use crate::{Snapshot, node::Node};
 
@@ -49,11 +50,19 @@ pub struct Seat {
     voter: watch::Sender<Option<Arc<Voter>>>,
     /// The voter that last called on this node, and when.
     called: watch::Sender<Option<(NodeId, Instant)>>,
+    register: Register,
+    /// Enough voters have testified for this process to know of every earlier one that has voted.
+    has_witnesses: watch::Sender<bool>,
 }
 
 impl Seat {
-    pub fn new(dir: PathBuf) -> Self {
-        Self { dir, disk: Mutex::new(None), voter: watch::Sender::new(None), called: watch::Sender::new(None) }
+    pub fn new(dir: PathBuf, transport: Transport) -> Self {
+        let (disk, voter, called, has_witnesses) = Default::default();
+        Self { dir, disk, voter, called, register: Register::new(transport), has_witnesses }
+    }
+
+    pub async fn await_witnesses(&self) {
+        let _ = self.has_witnesses.subscribe().wait_for(|has_witnesses| *has_witnesses).await;
     }
 
     pub fn voter(&self) -> Option<Arc<Voter>> {
@@ -102,6 +111,7 @@ impl Seat {
     async fn sit(&self, node: &Node, founding: bool) -> Result<()> {
         let path = self.dir.join(FILE);
         let disk = blocking(move || Disk::open(&path)).await?;
+        self.register.load(disk.clone()).await?;
         *self.disk.lock() = Some(disk.clone());
         let mut log = Log(disk.clone());
         let machine = blocking(move || Machine::open(disk)).await?;
@@ -110,19 +120,30 @@ impl Seat {
 
         let own = self.testify().await?;
         let founding = founding && own.last_log.is_none();
-        let network = Network { transport: node.transport.clone(), floor: Arc::default() };
+        let network =
+            Network { transport: node.transport.clone(), floor: Arc::default(), register: self.register.clone() };
         if !founding {
             if own.voters.voter_ids().eq([node.id]) {
                 sleep(timeouts::LONE_VOTER_LISTENS_FOR).await;
             }
             let mut logged = Instant::now();
             let floor = loop {
-                let (own, others) = self.hear_witnesses(node, &network).await?;
+                // Only witnesses that have recorded this process's incarnation give it a floor.
+                let is_recorded = node.transport.incarnation().is_some();
+                let (own, others) = tokio::select! {
+                    heard = self.hear_witnesses(node, &network) => heard?,
+                    () = node.transport.incarnated(), if !is_recorded => continue,
+                };
                 if logged.elapsed() > timeouts::RELEARN_VOTE_FENCE_AFTER {
                     logged = Instant::now();
                     tracing::info!(%own, others = summary(&others), "this voter waits for more witnesses");
                 }
                 match (Floor::learn(node.id, &own, &others), fence(node.id, &own, &others)) {
+                    (Some(_), _) if !is_recorded => {
+                        self.has_witnesses.send_replace(true);
+                        node.transport.incarnated().await;
+                        continue;
+                    }
                     (Some(floor), None) => break floor,
                     (Some(_), Some(vote)) => {
                         let ask = async |&witness| network.peer(witness).call(Message::Fence(vote)).await;
@@ -136,6 +157,7 @@ impl Seat {
                 }
                 sleep(PAUSE).await;
             };
+            self.register.save(log.0.clone()).await?;
             raise_vote(&mut log, floor.vote).await?;
             *network.floor.lock() = floor;
         }
@@ -198,6 +220,8 @@ impl Seat {
 
     /// Asks every voter that it knows of, and every further one that their answers name.
     async fn hear_witnesses(&self, node: &Node, network: &Network) -> Result<(Testimony, BTreeMap<NodeId, Testimony>)> {
+        let is_recording = node.transport.incarnation().is_some();
+        self.register.note(node.id);
         let own = self.testify().await?;
         let mut others = BTreeMap::new();
         let mut asked = BTreeSet::from([node.id]);
@@ -207,7 +231,7 @@ impl Seat {
                 latest_voters(&own, &others).voter_ids().chain(node.directory.voters()).chain(caller).collect();
             let first_voters = latest_voters(&own, &others).membership().get_joint_config().first().cloned();
             let first_voters = &first_voters.unwrap_or_default();
-            let hear = async |voter| match network.peer(voter).call(Message::Testify).await {
+            let hear = async |voter| match network.peer(voter).call(Message::Testify(self.register.all())).await {
                 Ok(answer) => Some(answer),
                 // A voter that was wiped and has joined anew would be waited for in vain. It testifies as the empty disk
                 // that it is. But voters that have merely swapped addresses have lost nothing.
@@ -222,18 +246,27 @@ impl Seat {
                 return Ok((own, others));
             }
             while let Some((voter, answer)) = answers.next().await {
-                if let Ok(Some((testimony, addresses))) = answer {
+                if let Ok(Some((testimony, addresses, incarnations))) = answer {
+                    self.register.learn(&incarnations);
                     node.directory.fill_in(addresses);
                     others.insert(voter, testimony);
+                }
+                // This round only tells of earlier incarnations, so it need not wait for a silent voter.
+                if !is_recording && Floor::learn(node.id, &own, &others).is_some() {
+                    return Ok((own, others));
                 }
             }
         }
     }
 
+    /// A seat without a disk keeps its record in memory, and saves it before it votes.
     async fn testify(&self) -> Result<Testimony> {
         let disk = self.disk.lock().clone();
         match disk {
-            Some(disk) => Ok(blocking(move || Testimony::read(&disk)).await?),
+            Some(disk) => {
+                self.register.save(disk.clone()).await?;
+                Ok(blocking(move || Testimony::read(&disk)).await?)
+            }
             None if self.dir.join(FILE).exists() => Err(not_ready()),
             None => Ok(Testimony::default()),
         }
@@ -250,7 +283,11 @@ impl Seat {
 
     async fn answer(&self, node: &Node, from: NodeId, message: Message, channel: &mut Channel) -> Result<Bytes> {
         match message {
-            Message::Testify => sent(self.testify().await.map(|own| (own, node.directory.voter_addresses(true)))),
+            Message::Testify(incarnations) => {
+                self.register.learn(&incarnations);
+                self.register.note(from);
+                sent(self.testify().await.map(|own| (own, node.directory.voter_addresses(true), self.register.all())))
+            }
             Message::Fence(vote) => match self.voter() {
                 Some(voter) => {
                     let request = VoteRequest::new(vote, voter.raft.data_metrics().borrow_watched().last_log);
@@ -275,8 +312,19 @@ impl Seat {
                         .await,
                 )
             }
-            Message::PreVote(request) => sent(self.willing(from, &request)?.raft.pre_vote(request).await),
-            Message::Vote(request) => sent(self.willing(from, &request)?.raft.vote(request).await),
+            // A pre-vote decides nothing, and teaches the candidate what it must know for the vote.
+            Message::PreVote(request, incarnations) => {
+                self.register.learn(&incarnations);
+                let response = self.willing(from, &request)?.raft.pre_vote(request).await;
+                sent(response.map(|response| Ballot { response: Some(response), incarnations: self.register.all() }))
+            }
+            Message::Vote(request, incarnations) => {
+                self.register.learn(&incarnations);
+                let response = self.willing(from, &request)?.raft.vote(request).await;
+                // Asked only now, since this voter may have been a witness meanwhile.
+                let counts = self.register.is_known_to(&incarnations);
+                sent(response.map(|it| Ballot { response: counts.then_some(it), incarnations: self.register.all() }))
+            }
             Message::TransferLeader(request) => {
                 sent(self.voter().ok_or_else(not_ready)?.raft.handle_transfer_leader(request).await)
             }

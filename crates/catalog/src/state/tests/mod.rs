@@ -3,6 +3,7 @@
 mod feed;
 mod parts;
 mod random;
+mod restarts;
 mod splits;
 
 use std::sync::Arc;
@@ -97,7 +98,7 @@ impl Bench {
 
     fn fill(&mut self, copy: ShardCopy, segments: &[&Segment]) -> Outcome {
         let (shard, segments) = (self.shard().id, segments.iter().map(|segment| (segment.table, segment.id)).collect());
-        self.step(Step::Hold { shard, copy, segments })?;
+        self.step(Step::Hold { shard, copy, segments, confirmed: self.state.records.version })?;
         self.step(Step::Complete { shard, copy })
     }
 
@@ -208,7 +209,7 @@ fn a_token_joins_once_and_a_new_one_supersedes_the_node_at_its_address() {
     assert_eq!(bench.join(2, 2), Ok(2));
     assert_eq!(bench.join(99, 2), Ok(4));
     assert_eq!(bench.snapshot().member(NodeId(2)).unwrap().state, MemberState::Superseded);
-    bench.apply(Command::Return { node: NodeId(2), profile: profile(20) }).unwrap();
+    bench.apply(Command::Return { node: NodeId(2), incarnation: Default::default(), profile: profile(20) }).unwrap();
     assert!(bench.snapshot().members().iter().all(|member| member.state == MemberState::Active));
 }
 
@@ -291,7 +292,7 @@ fn a_copy_and_its_successor_in_the_same_domain_are_not_enough_for_a_write() {
     bench.join(4, 4).unwrap();
     for node in 1..=4 {
         let profile = Profile { domain: format!("machine{}", node % 3), ..profile(node) };
-        bench.apply(Command::Return { node: NodeId(node.into()), profile }).unwrap();
+        bench.apply(Command::Return { node: NodeId(node.into()), incarnation: Default::default(), profile }).unwrap();
     }
     let loaded = bench.segments(bench.snapshot().version(), ManifestId::Shard(bench.shard().id), ORDERS).unwrap();
     let new = bench.begin_copy(NodeId(4));

@@ -105,7 +105,7 @@ impl Run {
                     self.contents.iter().filter(|segment| segment.1 == shard.id && self.random.random_bool(0.95));
                 let segments: Vec<_> = copied.map(|&(table, _, id)| (table, id)).collect();
                 self.files.extend(segments.iter().map(|&(_, id)| (copy.node, copy.generation, shard.id, id)));
-                self.bench.step(Step::Hold { shard: shard.id, copy, segments }).unwrap();
+                self.bench.step(Step::Hold { shard: shard.id, copy, segments, confirmed: Version(0) }).unwrap();
             }
             27..32 => drop(self.bench.step(Step::Complete { shard: shard.id, copy })),
             32 => drop(self.bench.step(Step::MakeFirst { shard: shard.id, copy })),

@@ -1,0 +1,74 @@
+//! How a starting process takes its node's place, unless another process still has it.
+//!
+//! Safety needs only that the latest incarnation wins: see `voter::register`, and `Member::started`. But if a starting
+//! process always won, a node and its clone would fence each other for as long as supervisors restart them. So a
+//! process gives up before it has an incarnation, and so before it has disturbed anybody, if a node that it greets can
+//! still reach the earlier one.
+
+use std::{convert::Infallible, net::SocketAddr};
+
+use futures::future::join_all;
+use model::{Error, Incarnation, NodeId, Result, SqlState};
+use tokio::time::{sleep, timeout};
+
+use crate::{node::Node, protocol::Request};
+
+const HINT: &str = "Never run two copies of one directory. To move a node, stop it first. To add a node, give it an \
+                    empty directory. This directory is left as it is.";
+
+impl Node {
+    /// Chooses an incarnation, once the leader or enough voters have told this process of the earlier ones.
+    pub async fn incarnate(&self) -> Result<Incarnation> {
+        tokio::select! {
+            latest = self.insist(Request::LatestIncarnation) => self.transport.fence(self.id, latest?),
+            () = self.seat.await_witnesses() => {}
+        }
+        // The wait may have ended because a partition has healed, with the earlier process on the other side.
+        if self.transport.latest_incarnation(self.id) != Incarnation::default() {
+            self.greet_voters(&[], false).await?;
+        }
+        Ok(self.transport.incarnate())
+    }
+
+    /// Takes note of where a starting process of `node` is, unless another has a better claim to be that node.
+    pub async fn admit(&self, node: NodeId, address: SocketAddr, incarnation: Option<Incarnation>) -> Result<()> {
+        if incarnation.is_none()
+            && let Some(running) = self.running_elsewhere(node, address).await
+        {
+            if node != self.id {
+                self.directory.hear_greeting(node, running);
+            }
+            let message = format!("this directory is a copy of that of node {node}, which is running at {running}");
+            return Err(Error::new(SqlState::OBJECT_IN_USE, message).with_hint(HINT));
+        }
+        if node != self.id && incarnation.is_none_or(|own| own >= self.transport.latest_incarnation(node)) {
+            self.directory.hear_greeting(node, address);
+        }
+        Ok(())
+    }
+
+    async fn running_elsewhere(&self, node: NodeId, not_at: SocketAddr) -> Option<SocketAddr> {
+        let probe = async |address| {
+            let other = timeout(timeouts::EARLIER_PROCESS_ANSWER, self.who_is_at(address)).await.ok()??;
+            let is_latest = other.incarnation? >= self.transport.latest_incarnation(node);
+            (other.badge.node == node && is_latest).then_some(address)
+        };
+        let addresses = self.directory.addresses_of(node).into_iter().filter(|&address| address != not_at);
+        join_all(addresses.map(probe)).await.into_iter().flatten().next()
+    }
+
+    /// A clone that greeted during a partition, and then gave up, must not keep the node's traffic.
+    pub async fn forget_greetings(&self) -> Infallible {
+        loop {
+            sleep(timeouts::GREETING_LASTS / 2).await;
+            self.directory.forget_greetings_older_than(timeouts::GREETING_LASTS);
+        }
+    }
+}
+
+pub fn fenced(node: NodeId) -> Error {
+    let message = format!("this process is fenced: node {node} has been started again from a copy of its directory");
+    Error::new(SqlState::OBJECT_IN_USE, message)
+        .with_detail("The other process took this one's place while the cluster could not reach it.")
+        .with_hint(HINT)
+}
