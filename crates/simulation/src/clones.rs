@@ -114,6 +114,34 @@ fn a_clone_that_takes_the_place_of_a_cut_off_node_never_counts_beside_it() {
     });
 }
 
+/// Voters 3, 4 and 5 record the clone of voter 2, but reach only the clone, so the log never tells of it. Voter 1, who
+/// has not heard of it, then stands for election with the original and voter 3. The clone stands with 4 and 5.
+#[test]
+fn a_candidate_that_has_not_heard_of_a_clone_cannot_win_with_the_originals_vote() {
+    Runner::new(0..8).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 5);
+        cluster.run_for(2 * PROMPT);
+        let twin = cluster.clone_machine(2);
+        cluster.isolate(&[1, 2]);
+        cluster.cut(&[3, 4, 5], &[3, 4, 5]);
+        cluster.start(twin);
+        cluster.run_for(2 * PROMPT + PROMPT / 2 * (seed % 8) as u32);
+        cluster.heal();
+        cluster.isolate(&[1, 2, 3]);
+        cluster.cut(&[2, 3], &[2, 3]);
+        let views =
+            [1, 4].map(|machine| (machine, cluster.submit(machine, &format!("CREATE VIEW v{machine} AS SELECT 1"))));
+        cluster.run_for(SETTLE);
+        cluster.heal();
+        cluster.run_for(SETTLE);
+        for (machine, reply) in views {
+            if cluster.await_reply(&reply).is_ok() {
+                cluster.execute(5, &format!("SELECT * FROM v{machine}")).expect("an acknowledged view is gone");
+            }
+        }
+    });
+}
+
 #[test]
 fn of_twins_that_start_at_once_one_stays() {
     Runner::new(0..8).expect_no_failure(|seed, root| {

@@ -105,7 +105,17 @@ struct Commit<'a> {
 impl<'base> Commit<'base> {
     fn new(base: &'base Records, intent: IntentId) -> Self {
         let (draft, named, cleared) = Default::default();
-        Self { base, intent, draft, named, cleared, is_upkeep: false, last_table: None, has_removed: false, confirmed: Version(0) }
+        Self {
+            base,
+            intent,
+            draft,
+            named,
+            cleared,
+            is_upkeep: false,
+            last_table: None,
+            has_removed: false,
+            confirmed: Version(0),
+        }
     }
 
     /// Hands the edits of manifests to `write`, and keeps the rest in the draft.
