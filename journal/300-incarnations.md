@@ -53,11 +53,14 @@ supervisor that restarts after two seconds. We took parts of the rule out:
 - A voter now asks twice: once to learn the last incarnation, and once to have its own recorded. At first both rounds waited a second for a silent voter. That
   would have moved the start out of the window which the test of entry 132 aims at, and the test would have gone on passing. The first round now ends with the last witness that it needs,
   and that test still fails without its rule.
+- A leader that hands over has its heir stand at once, without the pre-vote in which a candidate learns what the others know. Voters that joined side by side know different
+  things, so the heir could be refused, and the test of rolling restarts waited for an election. The handover now carries the leader's record.
+- The incarnation was first a field of the member's record, which a test of the feed's bytes refused. It is now a record of its own.
 - Review found that a candidate sent what it knew *at each request*, when it could already have counted the fenced process's vote.
 
 ## The price, and what is not covered
 
-Each start is now a version of the catalog, so a restart of 1,000 nodes sends what their first joining did. We have not measured that. A witness needs one fsync.
+Each start is now a version of the catalog, with an entry of about 25 bytes for every node. We have not measured a restart of 1,000 nodes with that. A witness needs one fsync.
 
 A clone is an old disk, so two at once are as uncovered as two old disks. A cluster of one has nobody to record anything. Voters that joined before a start was recorded
 and got their vote after it hear of it only from the log or from the other voters.

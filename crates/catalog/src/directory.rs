@@ -68,7 +68,10 @@ impl Directory {
             }
         }
         drop(known);
-        snapshot.members().iter().for_each(|member| self.transport.fence(member.id, member.incarnation));
+        snapshot
+            .members()
+            .iter()
+            .for_each(|member| self.transport.fence(member.id, snapshot.started(member.id).incarnation));
         self.add_voters(snapshot.voters());
     }
 
@@ -130,7 +133,7 @@ impl Directory {
         let mut known = self.known.lock();
         let mut changed = Vec::new();
         for member in snapshot.members() {
-            let listed = (member.address, member.incarnation);
+            let listed = (member.address, snapshot.started(member.id).incarnation);
             if known.listed.insert(member.id, listed) != Some(listed) {
                 changed.push(member);
                 if member.id != self.me {
@@ -140,7 +143,7 @@ impl Directory {
         }
         known.voters = snapshot.voters().to_vec();
         drop(known);
-        changed.into_iter().for_each(|member| self.transport.fence(member.id, member.incarnation));
+        changed.into_iter().for_each(|member| self.transport.fence(member.id, snapshot.started(member.id).incarnation));
     }
 
     /// Makes the next `follow` override all hearsay.

@@ -1,6 +1,6 @@
 //! How a starting process takes its node's place, unless another process still has it.
 //!
-//! Safety needs only that the latest incarnation wins: see `voter::register`, and `Member::started`. But if a starting
+//! Safety needs only that the latest incarnation wins: see `voter::register`, and `Started`. But if a starting
 //! process always won, a node and its clone would fence each other for as long as supervisors restart them. So a
 //! process gives up before it has an incarnation, and so before it has disturbed anybody, if a node that it greets can
 //! still reach the earlier one.

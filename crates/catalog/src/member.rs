@@ -15,9 +15,6 @@ pub struct Member {
     /// Nodes of one failure domain may all be lost at once.
     pub domain: String,
     pub state: MemberState,
-    /// Its latest process, and the version that recorded it.
-    pub incarnation: Incarnation,
-    pub started: Version,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +30,25 @@ pub enum MemberState {
     Superseded,
 }
 
+/// A member's latest process, and the version that recorded it. It is apart from `Member`, so that a restart costs every
+/// other node only these few bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Started {
+    pub incarnation: Incarnation,
+    pub version: Version,
+}
+
+impl Started {
+    /// Whether the member still has the files that it confirmed to a node which had reached version `confirmed`.
+    ///
+    /// Such a node listens to no incarnation before the one that the version lists, and a later one confirms nothing
+    /// before it is listed. So without a start since, the confirmation was the present process's. Any other may have come
+    /// back on an old disk. One that starts after the commit looks for the files itself.
+    pub fn upholds(self, member: Option<&Member>, confirmed: Version) -> bool {
+        self.version <= confirmed && member.is_some_and(|member| member.state != MemberState::Superseded)
+    }
+}
+
 /// What a node says about itself whenever it starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
@@ -45,17 +61,7 @@ pub struct Profile {
 impl Member {
     pub(crate) fn new(id: NodeId, profile: Profile, state: MemberState) -> Self {
         let Profile { name, address, sql_address, domain } = profile;
-        let (incarnation, started) = Default::default();
-        Self { id, name, address, sql_address, domain, state, incarnation, started }
-    }
-
-    /// Whether it still has the files that it confirmed to a node which had reached this version.
-    ///
-    /// Such a node listens to no incarnation before the one that the version lists, and a later one confirms nothing
-    /// before it is listed. So without a start since, the word was that of the present process. Any other process may
-    /// have come back on an old disk. One that starts after the commit looks for the files itself.
-    pub fn keeps_word_given_at(&self, version: Version) -> bool {
-        self.started <= version && self.state != MemberState::Superseded
+        Self { id, name, address, sql_address, domain, state }
     }
 
     /// The member as placement sees it, unless it should be given nothing.

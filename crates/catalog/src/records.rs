@@ -3,7 +3,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use model::{NodeId, SegmentKind, Shard, ShardCopy, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, Segment, User};
+use crate::{Member, Segment, User, member::Started};
 
 /// What every node keeps in memory of the catalog: the nodes, shards and users, at every version from the horizon on.
 ///
@@ -33,6 +33,7 @@ pub enum Key {
     Layout,
     Voters,
     Member(NodeId),
+    Started(NodeId),
     Shard(ShardId),
     User(String),
 }
@@ -42,6 +43,7 @@ pub enum Record {
     Layout(Layout),
     Voters(Vec<NodeId>),
     Member(Member),
+    Started(Started),
     Shard(Placed),
     User(Arc<User>),
 }

@@ -148,7 +148,7 @@ impl Shards {
         segment.shard = shard.id;
         // Those that have restarted are still worth asking for the file.
         let sources = segment.clone();
-        segment.holders.retain(|holder| keeps_word(holder, confirmed, latest));
+        segment.holders.retain(|holder| latest.upholds(holder.node, confirmed));
         let lacking =
             shard.copies.iter().chain(latest.incoming(segment.shard)).filter(|copy| !segment.holders.contains(copy));
         let mut lacking: Vec<_> = lacking.copied().collect();
@@ -173,12 +173,8 @@ impl Shards {
     }
 }
 
-fn keeps_word(holder: &ShardCopy, confirmed: Version, latest: &Snapshot) -> bool {
-    latest.member(holder.node).is_some_and(|member| member.keeps_word_given_at(confirmed))
-}
-
 fn has_restarted_holder(segment: &Segment, confirmed: Version, latest: &Snapshot) -> bool {
-    !segment.holders.iter().all(|holder| keeps_word(holder, confirmed, latest))
+    !segment.holders.iter().all(|holder| latest.upholds(holder.node, confirmed))
 }
 
 fn too_few_holders() -> Error {

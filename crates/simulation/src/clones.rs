@@ -142,6 +142,21 @@ fn a_candidate_that_has_not_heard_of_a_clone_cannot_win_with_the_originals_vote(
     });
 }
 
+/// Voters that join side by side do not all hear of each other's incarnations.
+#[test]
+fn a_leaders_heir_knows_enough_to_be_elected_at_once() {
+    Runner::new(0..8).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 6);
+        cluster.run_for(2 * PROMPT);
+        cluster.give_notice(1);
+        cluster.run_for(PROMPT / 10);
+        cluster.kill(1);
+        let sent = cluster.now();
+        cluster.execute(6, "CREATE VIEW v AS SELECT 1").unwrap();
+        assert!(cluster.now() - sent < PROMPT, "it waited for an election");
+    });
+}
+
 #[test]
 fn of_twins_that_start_at_once_one_stays() {
     Runner::new(0..8).expect_no_failure(|seed, root| {

@@ -203,13 +203,21 @@ impl Cluster {
             process,
             transport,
             coordinator,
-exit,
+            exit,
             is_paused: false,
             due: self.now(),
             disk_due: None,
             is_disk_hung: false,
         };
         self.machines[machine - 1].node = Some(node);
+    }
+
+    /// What a node does first when it is asked to stop. It must be up.
+    pub fn give_notice(&mut self, machine: usize) {
+        self.note(format_args!("n{machine} gives notice"));
+        let node = self.machines[machine - 1].node.as_ref().unwrap();
+        let coordinator = node.coordinator.get().unwrap().clone();
+        node.process.runtime.spawn(async move { coordinator.catalog().give_notice().await });
     }
 
     pub fn kill(&mut self, machine: usize) {

@@ -14,6 +14,7 @@ use model::{
 use self::uncommitted::Uncommitted;
 use crate::{
     Member, User,
+    member::Started,
     records::{Key, Layout, Record, Records, Size},
     replica::{Reader, Store, or_stop},
     state::{
@@ -43,6 +44,7 @@ pub struct Snapshot {
 #[derive(Default)]
 struct Cluster {
     members: Vec<Member>,
+    started: BTreeMap<NodeId, Started>,
     voters: Vec<NodeId>,
     layout: Layout,
     incoming: BTreeMap<ShardId, Vec<ShardCopy>>,
@@ -246,6 +248,15 @@ impl Snapshot {
         members.binary_search_by_key(&id, |member| member.id).ok().map(|position| &members[position])
     }
 
+    /// Whether the node's present process is the one that confirmed files to a node which had reached `confirmed`.
+    pub fn upholds(&self, node: NodeId, confirmed: Version) -> bool {
+        self.started(node).upholds(self.member(node), confirmed)
+    }
+
+    pub(crate) fn started(&self, node: NodeId) -> Started {
+        self.cluster.started.get(&node).copied().unwrap_or_default()
+    }
+
     pub fn voters(&self) -> &[NodeId] {
         &self.cluster.voters
     }
@@ -255,8 +266,11 @@ impl Cluster {
     fn new(records: &Records, version: Version) -> Self {
         let mut cluster = Self::default();
         let mut shards = Vec::new();
-        for (_, record) in records.at(version) {
+        for (key, record) in records.at(version) {
             match record {
+                Record::Started(started) if let Key::Started(node) = key => {
+                    cluster.started.insert(*node, *started);
+                }
                 Record::Layout(layout) => cluster.layout = *layout,
                 Record::Voters(voters) => cluster.voters = voters.clone(),
                 Record::Member(member) => cluster.members.push(member.clone()),

@@ -270,9 +270,7 @@ impl<'base> Commit<'base> {
             return Err(Error::internal(format!("segment {:?} has rows outside shard {}", segment.id, segment.shard)));
         }
         segment.holders = placed.all_copies().filter(|copy| segment.holders.contains(copy)).copied().collect();
-        let has_restarted = |holder: &mut ShardCopy| {
-            !self.draft.member(self.base, holder.node).is_some_and(|it| it.keeps_word_given_at(self.confirmed))
-        };
+        let has_restarted = |holder: &mut ShardCopy| !self.draft.upholds(self.base, holder.node, self.confirmed);
         // A majority is enough for new rows, but old ones must not end up with fewer copies than they had.
         if segment.holders.extract_if(.., has_restarted).count() > 0 && self.has_removed {
             return Err(conflict("a node that holds the rewritten rows has restarted"));

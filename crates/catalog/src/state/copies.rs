@@ -57,8 +57,7 @@ impl Moving<'_, '_> {
                 }
             }
             Step::Hold { shard, copy, segments, confirmed } => {
-                let holder = self.draft.member(&self.state.records, copy.node);
-                if !holder.is_some_and(|holder| holder.keeps_word_given_at(confirmed)) {
+                if !self.draft.upholds(&self.state.records, copy.node, confirmed) {
                     let message = format!("node {} has restarted since it looked at its files", copy.node);
                     return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
                 }

@@ -5,6 +5,7 @@ use model::{NodeId, ShardId};
 use super::{manifests::Edit, objects::Overlay, removals::Removal};
 use crate::{
     Member, User,
+    member::Started,
     records::{Key, Layout, Placed, Record, Records},
 };
 
@@ -42,6 +43,11 @@ impl Draft {
         (self.records, self.edits)
     }
 
+    /// As `Started::upholds`.
+    pub fn upholds(&self, base: &Records, node: NodeId, confirmed: model::Version) -> bool {
+        self.started(base, node).copied().unwrap_or_default().upholds(self.member(base, node), confirmed)
+    }
+
     pub fn get<'a>(&'a self, base: &'a Records, key: &Key) -> Option<&'a Record> {
         self.records.get(key).map_or_else(|| base.latest(key), Option::as_ref)
     }
@@ -73,6 +79,7 @@ getters! {
     Layout(Layout): layout();
     Voters(Vec<NodeId>): voters();
     Member(Member): member(id: NodeId), members;
+    Started(Started): started(id: NodeId);
     Shard(Placed): shard(id: ShardId), shards;
     User(Arc<User>): user(name: String), users;
 }

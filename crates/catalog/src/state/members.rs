@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Member, MemberState, Snapshot,
     incarnation::fenced,
-    member::Profile,
+    member::{Profile, Started},
     records::{Key, Layout, Placed, Record},
 };
 
@@ -51,21 +51,23 @@ impl State {
                 Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, format!("node {node} was removed from the cluster"));
             return Err(removed.with_hint("Start it with an empty directory to add it as a new node.").into());
         };
-        let started = match incarnation.cmp(&old.incarnation) {
-            Ordering::Less => return Err(fenced(node).into()),
-            Ordering::Equal => old.started,
-            Ordering::Greater => self.next_version(),
-        };
         let state = match old.state {
             state @ (MemberState::Draining | MemberState::Drained) => state,
             MemberState::Active | MemberState::Lost | MemberState::Superseded => MemberState::Active,
         };
-        self.put_member(&mut draft, Member { incarnation, started, ..Member::new(node, profile, state) });
+        match incarnation.cmp(&self.incarnation(node)) {
+            Ordering::Less => return Err(fenced(node).into()),
+            Ordering::Equal => {}
+            Ordering::Greater => {
+                draft.put(Key::Started(node), Record::Started(Started { incarnation, version: self.next_version() }))
+            }
+        }
+        self.put_member(&mut draft, Member::new(node, profile, state));
         Ok(self.publish(rows, draft)?)
     }
 
     pub fn incarnation(&self, node: NodeId) -> Incarnation {
-        Draft::default().member(&self.records, node).map(|member| member.incarnation).unwrap_or_default()
+        Draft::default().started(&self.records, node).map(|started| started.incarnation).unwrap_or_default()
     }
 
     pub(super) fn drain(&self, draft: &mut Draft, node: NodeId) -> Result<()> {
@@ -111,6 +113,7 @@ impl State {
             return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint("Drain it, and wait."));
         }
         draft.remove(base, Key::Member(node));
+        draft.remove(base, Key::Started(node));
         Ok(())
     }
 

@@ -36,7 +36,8 @@ pub enum Message {
     /// These two are answered by a `Ballot`.
     PreVote(VoteRequest<Types>, Incarnations),
     Vote(VoteRequest<Types>, Incarnations),
-    TransferLeader(TransferLeaderRequest<Types>),
+    /// The heir stands without a pre-vote, so it learns here what it must know to get votes.
+    TransferLeader(TransferLeaderRequest<Types>, Incarnations),
     /// Followed by the image's pieces and an empty one.
     Image(Vote, Progress),
     /// Asks the voter to record these, and then for its `Testimony`, the voters' addresses and its own record. It gives
@@ -178,7 +179,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.call(Message::TransferLeader(request)).await.map_err(unreachable)?)
+        Ok(self.call(Message::TransferLeader(request, self.network.register.all())).await.map_err(unreachable)?)
     }
 
     async fn full_snapshot(

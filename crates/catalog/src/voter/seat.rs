@@ -325,7 +325,8 @@ impl Seat {
                 let counts = self.register.is_known_to(&incarnations);
                 sent(response.map(|it| Ballot { response: counts.then_some(it), incarnations: self.register.all() }))
             }
-            Message::TransferLeader(request) => {
+            Message::TransferLeader(request, incarnations) => {
+                self.register.learn(&incarnations);
                 sent(self.voter().ok_or_else(not_ready)?.raft.handle_transfer_leader(request).await)
             }
         }
