@@ -45,7 +45,7 @@ supervisor that restarts after two seconds. We took parts of the rule out:
 |---|---|
 | Fencing in the transport | 15 of 16 seeds of the takeover fail, 5 of them with a lost or partial write. The others end with two processes or the wrong one. |
 | That, and the check for a running process | 9 of 16 random seeds with a clone fail, 4 of them with a partial write. |
-| Incarnations in votes | VOTES |
+| Incarnations in votes | 8 of 8 seeds of a scenario made for it lose an acknowledged view. No other test that we tried notices, and neither did our first such scenario: its candidate was a deposed leader, which asks for testimony first. |
 | Learning the record from one's own witnesses | No seed fails. The log or the vote fence gets there first. We keep it for a start that no log entry has followed yet, which is only reasoned. |
 
 ## What failed

@@ -35,7 +35,7 @@ Dropping the old replica of a move can still rely on a node between its start an
 
 The outside test now gives 40001 with old or empty disks, and commits after losses of power. The simulation has the same cases, and one in which a single holder still has the files:
 the commit must succeed and survive that holder's loss at once. Without the check, those with old disks fail with XX001 or an unreadable shard. Those with empty disks pass without it,
-since the replicas have moved by then, so a test of the state machine covers the moment before.
+probably since the replicas have moved by then, so a test of the state machine covers the moment before.
 
 ## What failed
 

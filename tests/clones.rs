@@ -57,7 +57,7 @@ async fn of_a_node_and_its_clone_one_stops_and_says_why_and_keeps_its_files() {
     let twin = Client::connect(&dsn).await.unwrap();
     twin.run("INSERT INTO t VALUES (1002)").await;
     cluster.signal(3, Signal::SIGCONT);
-    let lock = fs::File::open(original.data.join("lock")).unwrap();
+    let lock = fs::File::open(cluster.dir().join("locks").join(&original.name)).unwrap();
     eventually("the original ends", async || lock.try_lock().is_ok()).await;
     drop(lock);
     assert!(fs::read_to_string(&original.log).unwrap().contains("this process is fenced"));

@@ -114,23 +114,23 @@ fn a_clone_that_takes_the_place_of_a_cut_off_node_never_counts_beside_it() {
     });
 }
 
-/// Voters 3, 4 and 5 record the clone of voter 2, but reach only the clone, so the log never tells of it. Voter 1, who
-/// has not heard of it, then stands for election with the original and voter 3. The clone stands with 4 and 5.
+/// Voters 1, 4 and 5 record the clone of voter 2, but cannot reach each other, so the log does not tell 4 of it. Voter 3,
+/// who has not heard of it, then asks the original and 4 for their votes. The leader goes on with the clone and 5.
 #[test]
 fn a_candidate_that_has_not_heard_of_a_clone_cannot_win_with_the_originals_vote() {
     Runner::new(0..8).expect_no_failure(|seed, root| {
         let mut cluster = Cluster::found(seed, root, 5);
         cluster.run_for(2 * PROMPT);
         let twin = cluster.clone_machine(2);
-        cluster.isolate(&[1, 2]);
-        cluster.cut(&[3, 4, 5], &[3, 4, 5]);
+        cluster.isolate(&[2, 3]);
+        cluster.cut(&[1, 4, 5], &[1, 4, 5]);
         cluster.start(twin);
-        cluster.run_for(2 * PROMPT + PROMPT / 2 * (seed % 8) as u32);
+        cluster.run_for(Duration::from_millis(2100 + 100 * (seed % 8)));
         cluster.heal();
-        cluster.isolate(&[1, 2, 3]);
-        cluster.cut(&[2, 3], &[2, 3]);
+        cluster.isolate(&[2, 3, 4]);
+        cluster.cut(&[2, 4], &[2, 4]);
         let views =
-            [1, 4].map(|machine| (machine, cluster.submit(machine, &format!("CREATE VIEW v{machine} AS SELECT 1"))));
+            [1, 3].map(|machine| (machine, cluster.submit(machine, &format!("CREATE VIEW v{machine} AS SELECT 1"))));
         cluster.run_for(SETTLE);
         cluster.heal();
         cluster.run_for(SETTLE);
