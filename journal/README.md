@@ -137,6 +137,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [220](220-users-and-logins.md) Users, logins and the first admin
 - [221](221-nodes-prove-themselves.md) Nodes prove themselves, and what that costs
 - [222](222-fuzzing-the-listeners.md) What fuzzing the listeners found
+- [325](325-threads-for-clients.md) Clients' work gets threads of its own
+- [326](326-what-clients-hold.md) One quota for what clients make a node hold
+- [327](327-guesses-and-the-log.md) Slowing guessed passwords, and limiting the log
 
 **Files and backups**
 - [225](225-one-connection-for-a-load.md) A load converts on many threads, and sends on one connection

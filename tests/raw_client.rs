@@ -31,7 +31,7 @@ impl RawClient {
         patiently(other.read_u8()).await.unwrap_err();
     }
 
-    async fn reply(&mut self) -> Option<(u8, Vec<u8>)> {
+    pub async fn reply(&mut self) -> Option<(u8, Vec<u8>)> {
         let kind = patiently(self.0.read_u8()).await.ok()?;
         let mut body = vec![0; self.0.read_u32().await.unwrap() as usize - 4];
         self.0.read_exact(&mut body).await.unwrap();

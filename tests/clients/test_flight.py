@@ -1,9 +1,13 @@
 """Flight SQL's door: passwords, TLS, and clients that no driver would be."""
 
+import base64
 import contextlib
 import random
+import struct
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import adbc_driver_flightsql.dbapi as flightsql
 import grpc
@@ -56,23 +60,27 @@ class Raw:
 
     def __init__(self, cluster):
         node = cluster.nodes[0]
-        options = [("grpc.use_local_subchannel_pool", 1), ("grpc.http2.bdp_probe", 0), ("grpc.enable_http_proxy", 0)]
-        self.channel = grpc.insecure_channel(node["flight"], options)
+        self.channel = self.channel_to(cluster)
         with pa.flight.connect(f"grpc://{node['flight']}") as other:
             self.headers = [tuple(map(bytes.decode, other.authenticate_basic_token(*credentials(node).values())))]
 
-    def start_ingest(self, parts):
+    @staticmethod
+    def channel_to(cluster):
+        options = [("grpc.use_local_subchannel_pool", 1), ("grpc.http2.bdp_probe", 0), ("grpc.enable_http_proxy", 0)]
+        return grpc.insecure_channel(cluster.nodes[0]["flight"], options)
+
+    def start_ingest(self, parts, timeout=None):
         def requests():
             # Create the table t, or else append to it.
             yield field(1, descriptor(b"CommandStatementIngest", field(1, b"\x08\x01\x10\x02") + field(2, b"t")))
             for header, body in parts:
                 yield field(2, header) + field(1000, body)
 
-        return self.channel.stream_stream(SERVICE + "DoPut")(requests(), metadata=self.headers)
+        return self.channel.stream_stream(SERVICE + "DoPut")(requests(), metadata=self.headers, timeout=timeout)
 
-    def ingest(self, parts):
+    def ingest(self, parts, timeout=None):
         """Gives the SQLSTATE, or None if it succeeded."""
-        call = self.start_ingest(parts)
+        call = self.start_ingest(parts, timeout)
         with contextlib.suppress(grpc.RpcError):
             list(call)
         assert call.code() != grpc.StatusCode.UNAVAILABLE
@@ -200,3 +208,43 @@ def test_a_crowd_of_loaders_and_of_readers_that_stall(cluster, sql):
         assert list(pool.map(lambda _: Raw(cluster).ingest(large), range(12))) == [None] * 12
         assert all(sum(map(len, answer)) > 10_000_000 for answer in answers)
     assert sql("SELECT count(*) FROM t").fetchone() == (12 * 16_000,)
+
+
+def test_text_views_that_overlap_are_not_all_checked_at_once(cluster, sql):
+    """Checking each of them would read a terabyte, which the deadline does not allow for."""
+    data, count = "é".encode() * 2_000_000, 250_000
+    views = (struct.pack("<i", len(data)) + data[:4] + bytes(8)) * count
+    array = pa.Array.from_buffers(pa.string_view(), count, [None, pa.py_buffer(views), pa.py_buffer(data)])
+    with within_budget(cluster):
+        assert Raw(cluster).ingest(messages(pa.table({"v": array})), timeout=60) == "54000"
+    invalid = pa.array([b"\xff is not the start of any character"], pa.binary_view()).view(pa.string_view())
+    assert Raw(cluster).ingest(messages(pa.table({"v": invalid}))) == "22P03"
+
+
+def test_a_user_who_takes_every_connection_and_call_shuts_nobody_else_out(cluster, sql):
+    sql("CREATE USER hog PASSWORD 'hog'")
+    hog = [("authorization", "Basic " + base64.b64encode(b"hog:hog").decode())]
+    done, channels, calls = threading.Event(), [], []
+
+    def never_ending():
+        done.wait()
+        yield from ()
+
+    try:
+        with pytest.raises(grpc.RpcError, match="too many Flight clients"):
+            for _ in range(100):
+                channels.append(Raw.channel_to(cluster))
+                list(channels[-1].stream_stream(SERVICE + "Handshake")(iter([b""]), metadata=hog))
+        for channel in channels[:10] * 10:
+            calls.append(channel.stream_stream(SERVICE + "Handshake")(never_ending(), metadata=hog))
+        assert len(list(Raw(cluster).query("SELECT 1"))) == 2
+    finally:
+        done.set()
+        for channel in channels:
+            channel.close()
+
+
+def test_guessed_passwords_are_logged(cluster):
+    with pa.flight.connect(f"grpc://{cluster.nodes[0]['flight']}") as client, pytest.raises(pa.flight.FlightError):
+        client.authenticate_basic_token("mallory", "guess")
+    assert 'a login was refused from=127.0.0.1 user="mallory"' in Path(cluster.nodes[0]["log"]).read_text()

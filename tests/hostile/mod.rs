@@ -2,6 +2,8 @@
 
 mod clients;
 mod expressions;
+mod hoarding;
+mod logins;
 mod peers;
 mod threads;
 

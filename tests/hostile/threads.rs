@@ -12,14 +12,14 @@ use crate::{
     raw_client::{RawClient, framed},
 };
 
-/// Constants that take most of a minute to fold, in one synchronous call.
+/// Constants that take longer to fold than any test waits, in one synchronous call.
 fn endless() -> String {
-    let sum = |outer| list(50, " + ", |inner| format!("length(md5(repeat('x', {})))", 2_000_000 - 50 * outer - inner));
-    format!("SELECT {}", list(60, ", ", sum))
+    let sum = |outer| list(50, " + ", |inner| format!("length(md5(repeat('x', {})))", 30_000_000 - 50 * outer - inner));
+    format!("SELECT {}", list(120, ", ", sum))
 }
 
 async fn start() -> (Cluster, Client) {
-    let cluster = Cluster::start_with(3, "--memory 256MiB --threads 1 --grace 1").await;
+    let cluster = Cluster::start_with(3, "--memory 2GiB --threads 1 --grace 1").await;
     numbers(&cluster, 1000).await;
     let observer = cluster.connect(2).await;
     (cluster, observer)

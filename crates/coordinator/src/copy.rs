@@ -16,7 +16,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    admission::Turn, history::Record, outage::unless_queued_in_vain, query::Run, tracker::Wait,
+    Held, admission::Turn, history::Record, outage::unless_queued_in_vain, query::Run, tracker::Wait,
     transaction::reserve_for,
 };
 
@@ -35,6 +35,8 @@ pub struct CopyIn {
     /// The columns that the client sends, in order.
     pub columns: Vec<TableColumn>,
     pub options: CopyOptions,
+    /// For its plan, which it keeps while it waits for the client.
+    pub(crate) memory: Option<Held>,
     rows: mpsc::Sender<RecordBatch>,
     write: Option<AbortOnDropHandle<Result<Written>>>,
 }
@@ -57,7 +59,7 @@ impl CopyIn {
             record.end(written.as_ref().err());
             written
         });
-        Self { table, columns, options, rows, write: Some(AbortOnDropHandle::new(write)) }
+        Self { table, columns, options, memory: None, rows, write: Some(AbortOnDropHandle::new(write)) }
     }
 
     pub async fn push(&mut self, batch: RecordBatch) -> Result<()> {

@@ -1,14 +1,14 @@
 //! DECLARE, FETCH, MOVE and CLOSE. A cursor's answer is computed in full when it is declared, and read from its spool.
 
-use std::{collections::HashMap, mem, sync::Arc};
+use std::{collections::HashMap, mem};
 
 use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
-use memory::{Governor, Reservation, Spool, held_bytes};
+use memory::{Account, Spool, held_bytes};
 use model::{Batches, Error, Result, SqlState, Type};
 use sql::{Declaration, Motion};
 
-use crate::Outcome;
+use crate::{ClientMemory, Held, Outcome};
 
 /// Each holds a spool, and one batch of it. Programs use a handful.
 const CURSOR_LIMIT: usize = 128;
@@ -28,7 +28,10 @@ struct Cursor {
     batches: Batches,
     /// The rest of the batch in which the last fetch stopped, and its memory.
     rest: Option<RecordBatch>,
-    memory: Reservation,
+    memory: Held,
+    /// For the rows of each fetch.
+    account: Account,
+    _columns_memory: Held,
     /// The number of the last row that was passed, counting from one.
     position: u64,
     with_hold: bool,
@@ -47,15 +50,21 @@ impl Cursors {
         Ok(())
     }
 
-    pub fn declare(&mut self, declared: &Declaration, answer: Outcome, governor: &Arc<Governor>) -> Result<()> {
+    pub fn declare(&mut self, declared: &Declaration, answer: Outcome, memory: &ClientMemory) -> Result<()> {
         let Outcome::Rows { columns, batches } = answer else { return Err(Error::internal("a query without rows")) };
-        // One account for all of a session's, or they would shrink the shares of queries.
-        let account =
-            self.open.values().next().map_or_else(|| governor.account(), |other| other.memory.account().clone());
-        let (memory, with_hold) = (account.reservation(), declared.with_hold);
-        let number = self.next_number();
-        let cursor =
-            Cursor { number, columns, batches, rest: None, memory, position: 0, with_hold, is_committed: false };
+        let columns_bytes = columns.iter().map(|column| size_of_val(column) + column.0.len()).sum();
+        let cursor = Cursor {
+            _columns_memory: memory.hold(columns_bytes, "another cursor")?,
+            number: self.next_number(),
+            columns,
+            batches,
+            rest: None,
+            memory: memory.nothing(),
+            account: memory.account().clone(),
+            position: 0,
+            with_hold: declared.with_hold,
+            is_committed: false,
+        };
         self.open.insert(declared.name.clone(), cursor);
         Ok(())
     }
@@ -128,11 +137,11 @@ impl Cursor {
     async fn take(&mut self, rows: u64) -> Result<Batches> {
         if rows == u64::MAX {
             self.position = u64::MAX;
-            self.memory.resize(0);
+            self.memory.resize(0, "a cursor")?;
             let batches = mem::replace(&mut self.batches, stream::empty().boxed());
             return Ok(stream::iter(self.rest.take().map(Ok)).chain(batches).boxed());
         }
-        let mut spool = Spool::new(self.memory.account());
+        let mut spool = Spool::new(&self.account);
         self.advance(rows, |batch| spool.push(batch)).await?;
         Ok(spool.finish().read())
     }
@@ -156,7 +165,7 @@ impl Cursor {
             // Reading a spool never waits, and a long MOVE must let a cancel in.
             tokio::task::consume_budget().await;
         }
-        self.memory.resize(self.rest.as_ref().map_or(0, held_bytes));
+        self.memory.resize(self.rest.as_ref().map_or(0, held_bytes), "a cursor's next rows")?;
         Ok(rows - left)
     }
 }

@@ -7,6 +7,7 @@ mod admission;
 mod advice;
 mod browsing;
 mod canceller;
+mod client_memory;
 mod copy;
 mod cursors;
 mod definitions;
@@ -19,6 +20,7 @@ mod outage;
 mod part;
 mod password;
 mod query;
+mod quota;
 mod replay;
 mod retry;
 mod room;
@@ -29,6 +31,7 @@ mod skew;
 mod statement;
 mod system;
 mod tally;
+mod throttle;
 mod tracker;
 mod transaction;
 mod users;
@@ -38,6 +41,8 @@ use std::sync::Arc;
 
 pub use canceller::{Canceller, SessionThreads};
 use catalog::Catalog;
+use client_memory::ClientQuotas;
+pub use client_memory::{ClientMemory, Held, MessageRoom};
 pub use copy::CopyIn;
 use executor::Executor;
 use history::History;
@@ -48,6 +53,7 @@ use memory::Governor;
 pub use model::Right;
 use model::{Batches, Type};
 pub use password::new_verifier;
+pub use quota::{Grant, Quota, QuotaLimits, first_of_largest_user};
 pub use room::Room;
 pub use session::{Session, TransactionStatus};
 use shards::Shards;
@@ -70,10 +76,12 @@ pub struct Coordinator {
     governor: Arc<Governor>,
     /// For what transactions keep until they commit.
     uncommitted: memory::Account,
+    uncommitted_statistics: memory::Account,
     /// The threads that run queries.
     lanes: usize,
     history: Arc<History>,
     room: Room,
+    client_quotas: ClientQuotas,
     clerk: Clerk,
     turnstile: Turnstile,
 }
@@ -92,11 +100,13 @@ impl Coordinator {
         inquiry::serve(&transport, history.clone(), catalog.clone(), governor.clone());
         Arc::new(Self {
             uncommitted: governor.account(),
+            uncommitted_statistics: governor.account(),
             transport,
             catalog,
             shards,
             executor,
             room: Room::new(&governor),
+            client_quotas: ClientQuotas::new(&governor),
             clerk: Clerk::new(governor.clone()),
             governor,
             lanes,

@@ -1,6 +1,6 @@
 //! Who a session is, and what they may do. Every front door comes through here.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use catalog::{Snapshot, User, Verifier};
 use model::{Error, Result, Right, SqlState};
@@ -9,11 +9,14 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::{Coordinator, Session, password};
+use crate::{Coordinator, Session, password, throttle::Throttle};
 
 /// For `CUT_OFF_LASTS` after a login has waited in vain, others wait only this long.
 const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(1);
 const CUT_OFF_LASTS: Duration = Duration::from_secs(10);
+
+/// As much as is logged of a name that a stranger gives.
+const LOGGED_NAME_BYTES: usize = 64;
 
 /// A client's proof of who it is. Rights are not part of it: they are looked up whenever they are needed.
 #[derive(Clone, Debug)]
@@ -40,11 +43,18 @@ pub struct Turnstile {
     /// When a login last waited in vain, unless the leader has answered since.
     cut_off: parking_lot::Mutex<Option<Instant>>,
     hashing: Arc<Mutex<()>>,
+    throttle: Throttle,
 }
 
 impl Turnstile {
     pub fn new(has_secret: bool) -> Self {
-        Self { has_secret, refreshed: Mutex::default(), cut_off: Default::default(), hashing: Arc::default() }
+        Self {
+            has_secret,
+            refreshed: Mutex::default(),
+            cut_off: Default::default(),
+            hashing: Arc::default(),
+            throttle: Throttle::new(),
+        }
     }
 }
 
@@ -63,19 +73,48 @@ impl Coordinator {
     }
 
     /// For a door that is given the password itself.
-    pub async fn log_in(self: &Arc<Self>, user: &str, password: &str, database: &str) -> Result<Session> {
+    pub async fn log_in(self: &Arc<Self>, user: &str, password: &str, database: &str, from: IpAddr) -> Result<Session> {
         let Some(Challenge { login, verifier }) = self.challenge(user).await else {
             return Ok(self.session(user, database));
         };
-        if password.len() > password::MAX_PASSWORD_BYTES {
-            return Err(login.refusal());
-        }
-        let (turn, password) = (self.turnstile.hashing.clone().lock_owned().await, password.to_owned());
-        let hashed = tokio::task::spawn_blocking(move || (password::is_password(&verifier, &password), turn));
-        match hashed.await.map_err(Error::internal)? {
-            (true, _) if login.user.is_some() => Ok(self.session_of(login, database)),
-            _ => Err(login.refusal()),
-        }
+        let check = async {
+            if password.len() > password::MAX_PASSWORD_BYTES {
+                return Err(login.refusal());
+            }
+            let (turn, password) = (self.turnstile.hashing.clone().lock_owned().await, password.to_owned());
+            let hashed = tokio::task::spawn_blocking(move || (password::is_password(&verifier, &password), turn));
+            match hashed.await.map_err(Error::internal)? {
+                (true, _) if login.user.is_some() => Ok(self.session_of(login, database)),
+                _ => Err(login.refusal()),
+            }
+        };
+        self.attempt_login(user, from, check).await
+    }
+
+    /// Also gives the signature by which the client knows that we hold its verifier.
+    pub async fn check_proof(
+        &self,
+        challenge: Challenge,
+        conversation: &[u8],
+        proof: &[u8; 32],
+        from: IpAddr,
+    ) -> Result<(Login, [u8; 32])> {
+        let Challenge { login, verifier } = challenge;
+        let check = async {
+            match password::check_proof(&verifier, conversation, proof) {
+                Some(signature) if login.user.is_some() => Ok((login.clone(), signature)),
+                _ => Err(login.refusal()),
+            }
+        };
+        self.attempt_login(login.name(), from, check).await
+    }
+
+    /// Every password is checked through here.
+    async fn attempt_login<T>(&self, user: &str, from: IpAddr, check: impl Future<Output = Result<T>>) -> Result<T> {
+        self.turnstile.throttle.attempt(from, user, check).await.inspect_err(|error| {
+            let user = &user[..user.floor_char_boundary(LOGGED_NAME_BYTES)];
+            tracing::warn!(%from, ?user, state = error.state.as_str(), "a login was refused");
+        })
     }
 
     /// For a door that speaks SCRAM. None if no password is needed.
@@ -111,14 +150,6 @@ impl Coordinator {
 impl Challenge {
     pub fn salt_and_iterations(&self) -> (&[u8], u32) {
         (&self.verifier.salt, self.verifier.iterations.get())
-    }
-
-    /// Also gives the signature by which the client knows that we hold its verifier.
-    pub fn answer(self, conversation: &[u8], proof: &[u8; 32]) -> Result<(Login, [u8; 32])> {
-        match password::check_proof(&self.verifier, conversation, proof) {
-            Some(signature) if self.login.user.is_some() => Ok((self.login, signature)),
-            _ => Err(self.login.refusal()),
-        }
     }
 }
 

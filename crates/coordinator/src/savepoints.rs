@@ -1,16 +1,15 @@
 //! The points to which an explicit transaction can go back.
 
-use memory::Governor;
 use model::{Error, Result, SqlState};
 
-use crate::{settings::Settings, transaction::Mark};
+use crate::{ClientMemory, Held, settings::Settings, transaction::Mark};
 
 /// Each lists the segments that were written before it. Programs nest a few.
 const SAVEPOINT_LIMIT: usize = 256;
 
 /// Oldest first. A name that comes twice means the later one.
 #[derive(Default)]
-pub struct Savepoints(Vec<(String, Savepoint)>);
+pub struct Savepoints(Vec<(String, Savepoint, Held)>);
 
 #[derive(Clone)]
 pub struct Savepoint {
@@ -26,15 +25,18 @@ impl Savepoints {
     }
 
     pub fn latest(&self) -> Option<&Savepoint> {
-        self.0.last().map(|(_, savepoint)| savepoint)
+        self.0.last().map(|(_, savepoint, _)| savepoint)
     }
 
-    pub fn add(&mut self, name: &str, savepoint: Savepoint, governor: &Governor) -> Result<()> {
-        if self.0.len() >= SAVEPOINT_LIMIT || !governor.admits() {
+    pub fn add(&mut self, name: &str, savepoint: Savepoint, memory: &ClientMemory) -> Result<()> {
+        if self.0.len() >= SAVEPOINT_LIMIT {
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "there is no room for another savepoint")
                 .with_hint("RELEASE those that are no longer needed."));
         }
-        self.0.push((name.into(), savepoint));
+        let Savepoint { transaction, settings, on_commit, .. } = &savepoint;
+        let bytes = transaction.memory_bytes() + settings.memory_bytes() + on_commit.memory_bytes();
+        let held = memory.hold(size_of::<Savepoint>() + name.len() + bytes, "another savepoint")?;
+        self.0.push((name.into(), savepoint, held));
         Ok(())
     }
 
@@ -53,6 +55,6 @@ impl Savepoints {
 
     fn position(&self, name: &str) -> Result<usize> {
         let missing = || Error::new(SqlState::UNDEFINED_SAVEPOINT, format!("savepoint \"{name}\" does not exist"));
-        self.0.iter().rposition(|(named, _)| named == name).ok_or_else(missing)
+        self.0.iter().rposition(|(named, ..)| named == name).ok_or_else(missing)
     }
 }

@@ -2,19 +2,29 @@ use std::{mem, panic::AssertUnwindSafe, sync::Arc};
 
 use catalog::Snapshot;
 use expression::Environment;
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt};
 use model::{Error, Result, Right, SqlState, Type, Value};
 use sql::{Isolation, Parameters, Parsed, SessionCommand, TransactionModes};
 use tokio::time::Instant;
 
 use crate::{
-    Canceller, Coordinator, CopyIn, Description, Login, Outcome,
+    Canceller, ClientMemory, Coordinator, CopyIn, Description, Held, Login, Outcome,
     cursors::Cursors,
     savepoints::{Savepoint, Savepoints},
     settings::Settings,
     statement::{self, Scope, text_columns, text_rows},
     transaction::Transaction,
 };
+
+/// An answer's spools, their files and what they keep in memory, and for each column its place in their schemas.
+const ANSWER_BYTES: usize = 16 << 10;
+const ANSWER_COLUMN_BYTES: usize = 384;
+
+/// For each column of a COPY's table, its place in the statement and in the plan.
+const COPY_COLUMN_BYTES: usize = 1 << 10;
+
+/// Those in force, those that RESET goes back to, and those for either end of a transaction.
+const SETTINGS_COPIES: usize = 4;
 
 /// One client connection: its settings and its transaction. Dropping it, or a call in progress, undoes its work.
 pub struct Session {
@@ -28,6 +38,8 @@ pub struct Session {
     transaction: Transaction,
     cursors: Cursors,
     canceller: Canceller,
+    memory: ClientMemory,
+    settings_memory: Held,
     is_hidden: bool,
     /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
     pub backend_pid: i32,
@@ -53,7 +65,10 @@ pub enum TransactionStatus {
 
 impl Session {
     pub(crate) fn new(node: Arc<Coordinator>, login: Login, database: &str) -> Self {
+        let memory = node.client_quotas.for_session(login.name());
         Self {
+            settings_memory: memory.nothing(),
+            memory,
             node,
             login,
             database: database.into(),
@@ -84,8 +99,13 @@ impl Session {
 
     /// A setting that arrives with the connection.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
-        self.startup.set(name, value)?;
-        self.settings.set(name, value)
+        self.change_settings(false, |settings| settings.set(name, value))?;
+        self.startup.set(name, value)
+    }
+
+    /// Whatever a listener keeps for this session is counted here too.
+    pub fn memory(&self) -> &ClientMemory {
+        &self.memory
     }
 
     pub fn show(&self, name: &str) -> Result<&str> {
@@ -171,7 +191,7 @@ impl Session {
     }
 
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
-        self.run(parsed, parameters).await.inspect_err(|_| self.fail())
+        self.run(parsed, parameters).await.and_then(|outcome| self.counted(outcome)).inspect_err(|_| self.fail())
     }
 
     /// Saves the rows of a COPY, and gives their number. To undo it instead, drop it and call `fail`.
@@ -213,6 +233,21 @@ impl Session {
         }
     }
 
+    /// The client may take as long as it likes to read an answer, or to send the rows of a COPY.
+    fn counted(&self, outcome: Outcome) -> Result<Outcome> {
+        Ok(match outcome {
+            Outcome::Rows { columns, batches } => {
+                let held = self.memory.hold(ANSWER_BYTES + columns.len() * ANSWER_COLUMN_BYTES, "another answer")?;
+                Outcome::Rows { columns, batches: batches.inspect(move |_| _ = &held).boxed() }
+            }
+            Outcome::CopyIn(mut copy) => {
+                copy.memory = Some(self.memory.hold(copy.table.columns.len() * COPY_COLUMN_BYTES, "another COPY")?);
+                Outcome::CopyIn(copy)
+            }
+            done @ Outcome::Done { .. } => done,
+        })
+    }
+
     async fn run(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
         if let Some(command) = parsed.session_command() {
             return self.command(command).await;
@@ -228,9 +263,10 @@ impl Session {
         let scope = self.scope();
         let work = statement::execute(&scope, &mut self.transaction, parsed, Parameters::Values(parameters));
         let mut outcome = scope.canceller.guard(scope.deadline, catch_panic(work)).await?;
+        self.transaction.count_changes(&self.memory)?;
         if let Some(cursor) = parsed.declares() {
             let answer = mem::replace(&mut outcome, Outcome::done("DECLARE CURSOR"));
-            self.cursors.declare(cursor, answer, &self.node.governor)?;
+            self.cursors.declare(cursor, self.counted(answer)?, &self.memory)?;
         }
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
         if !matches!(outcome, Outcome::CopyIn(_)) {
@@ -312,7 +348,7 @@ impl Session {
                 };
                 let (transaction, cursors) = (self.transaction.mark(), self.cursors.mark());
                 let (settings, on_commit) = (self.settings.clone(), on_commit.clone());
-                savepoints.add(name, Savepoint { transaction, cursors, settings, on_commit }, &self.node.governor)?;
+                savepoints.add(name, Savepoint { transaction, cursors, settings, on_commit }, &self.memory)?;
                 "SAVEPOINT"
             }
             SessionCommand::Release(name) => {
@@ -368,12 +404,17 @@ impl Session {
 
     /// A `local` change lasts only until the end of the transaction.
     fn change_settings(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
+        let mut changed = self.settings.clone();
+        change(&mut changed)?;
+        let bytes = self.settings_memory.bytes().max(SETTINGS_COPIES * changed.memory_bytes());
+        self.settings_memory.resize(bytes, "such long settings")?;
         match &mut self.block {
             Block::Explicit { on_commit, .. } if !local => change(on_commit)?,
-            Block::Statement | Block::Batch if local => return change(&mut self.settings.clone()),
+            Block::Statement | Block::Batch if local => return Ok(()),
             _ => {}
         }
-        change(&mut self.settings)
+        self.settings = changed;
+        Ok(())
     }
 
     /// Every transaction reads one snapshot, which is at least what the weaker levels ask for.

@@ -215,6 +215,11 @@ impl Settings {
         Ok(())
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        let texts = self.texts.values().chain(self.search_path.iter().flat_map(|names| names.iter()));
+        texts.map(|text| 2 * size_of::<String>() + text.len()).sum()
+    }
+
     pub fn search_path(&self, user: &str) -> Vec<String> {
         // A user may well be called `shardline`, and does not own the schema of that name.
         let own = Some(user).filter(|user| !SYSTEM_SCHEMAS.contains(user));

@@ -130,7 +130,6 @@ pub async fn execute(
     })
     .instrument(span);
     let outcome = if needs_shards { unless_queued_in_vain(scope, work).await } else { work.await };
-    let outcome = outcome.and_then(|outcome| transaction.reserve_for_changes(&scope.node).map(|()| outcome));
     record.end(outcome.as_ref().err());
     if let (Ok(_), Parameters::Values(values), true) = (&outcome, parameters, is_habit) {
         scope.node.history.habits.note(scope, parsed.text(), values, run.tables, run.totals.wire_bytes);

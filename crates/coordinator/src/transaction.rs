@@ -1,20 +1,26 @@
 use std::{sync::Arc, time::SystemTime};
 
 use catalog::{Change, Intent, IntentId, Pin, Segment, Slot, Snapshot};
-use memory::Reservation;
-use model::{Error, NodeId, Result, Right, SqlState, Table, TableId};
+use memory::{Account, Reservation};
+use model::{Error, NodeId, Result, Right, SqlState, Table, TableColumn, TableId};
 use shards::Written;
 
-use crate::{Coordinator, Login, statement::Scope};
+use crate::{ClientMemory, Coordinator, Held, Login, statement::Scope};
 
 /// What a segment takes beside its summary, with the copies that statements and the commit make of it.
 const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
 
-/// A changed definition is kept by the transaction, and copied by each statement and by the commit.
-const DEFINITION_COPIES: usize = 3;
-
-/// The share of the pool that the segments and definitions of all open transactions may take.
+/// The share of the pool that the segments of all open transactions may take.
 const SEGMENTS_ONE_IN: usize = 2;
+
+/// And the share for the statistics of their rows.
+const STATISTICS_ONE_IN: usize = 2;
+
+/// What a change takes beside its lists and texts.
+const CHANGE_BYTES: usize = 256;
+
+/// A transaction's changes are copied into the view of each of its statements.
+const CHANGE_COPIES: usize = 2;
 
 /// One snapshot, and the changes that will be committed together. Dropping it undoes them.
 #[derive(Default)]
@@ -25,10 +31,12 @@ pub struct Transaction {
     pin: Option<Arc<Pin>>,
     intent: Option<Intent>,
     changes: Vec<Change>,
+    /// The memory of each of `changes`, but for those of the statement that is running.
+    held: Vec<Held>,
     /// Rows for tables as they are after `changes`.
     writes: Vec<(Arc<Table>, Written)>,
     memory: Option<Reservation>,
-    changes_memory: Option<Reservation>,
+    statistics_memory: Option<Reservation>,
     numbered_rows: u64,
     /// The most that its statements have needed.
     right: Option<Right>,
@@ -40,6 +48,12 @@ pub struct Mark {
     read_only: Option<bool>,
     changes: usize,
     writes: Vec<(Arc<Table>, Written)>,
+}
+
+impl Mark {
+    pub fn memory_bytes(&self) -> usize {
+        self.writes.iter().map(|(_, written)| written.segments.len() * size_of::<Segment>()).sum()
+    }
 }
 
 /// What a statement sees: the pinned snapshot, and its transaction's earlier changes.
@@ -137,6 +151,16 @@ impl Transaction {
         self.changes.push(change);
     }
 
+    /// At the end of a statement. If it fails, the statement's changes are gone, and the transaction must be undone.
+    pub fn count_changes(&mut self, memory: &ClientMemory) -> Result<()> {
+        while let Some(change) = self.changes.get(self.held.len()) {
+            let held = memory.hold(CHANGE_COPIES * change_bytes(change), "so many uncommitted definitions");
+            let held = held.inspect_err(|_| self.changes.truncate(self.held.len()))?;
+            self.held.push(held);
+        }
+        Ok(())
+    }
+
     /// Gives the number of new rows.
     pub fn add_rows(&mut self, node: &Coordinator, table: Arc<Table>, mut written: Written) -> Result<u64> {
         written.number_rows(&mut self.numbered_rows);
@@ -147,40 +171,42 @@ impl Transaction {
         }
         let memory = self.memory.get_or_insert_with(|| node.uncommitted.reservation());
         reserve_for(memory, self.writes.iter().flat_map(|(_, written)| &written.segments))?;
+        self.count_statistics(&node.uncommitted_statistics);
         Ok(rows)
     }
 
-    /// The definitions that it has made or dropped stay in memory until the commit, as its segments do.
-    pub fn reserve_for_changes(&mut self, node: &Coordinator) -> Result<()> {
-        let bytes = |change: &Change| {
-            let columns = match change {
-                Change::CreateTable(table) => &table.columns[..],
-                Change::Expect(table)
-                | Change::ExpectToDrop(table)
-                | Change::AlterTable(table)
-                | Change::ReplaceTable { new: table, .. } => &table.columns,
-                Change::CreateView { view, .. } | Change::ExpectView(view) => &view.columns,
-                _ => &[],
-            };
-            DEFINITION_COPIES * (size_of_val(columns) + model::encoded_len(change))
-        };
-        match self.changes.iter().map(bytes).sum() {
-            0 => Ok(()),
-            bytes => {
-                let memory = self.changes_memory.get_or_insert_with(|| node.uncommitted.reservation());
-                resize(memory, bytes, "changed too many tables and views", "Commit more often.")
+    /// Statistics decide no answer, so those that have no room are dropped. ANALYZE makes them again.
+    fn count_statistics(&mut self, account: &Account) {
+        let memory = self.statistics_memory.get_or_insert_with(|| account.reservation());
+        memory.resize(0);
+        for (_, written) in &mut self.writes {
+            let bytes = written.statistics.as_ref().map_or(0, |statistics| statistics.memory_bytes());
+            if account.used_bytes() + bytes <= account.governor().pool_bytes() / STATISTICS_ONE_IN {
+                memory.resize(memory.bytes() + bytes);
+            } else {
+                written.statistics = None;
             }
         }
     }
 
+    /// It leaves out the statistics, which are large.
     pub fn mark(&self) -> Mark {
-        Mark { read_only: self.read_only, changes: self.changes.len(), writes: self.writes.clone() }
+        let bare =
+            |written: &Written| Written { rows: written.rows, segments: written.segments.clone(), statistics: None };
+        let writes = self.writes.iter().map(|(table, written)| (table.clone(), bare(written))).collect();
+        Mark { read_only: self.read_only, changes: self.changes.len(), writes }
     }
 
     /// The snapshot stays, and no row's id is given out again. Files that no commit names are collected as ever.
-    pub fn go_back(&mut self, mark: Mark) {
+    /// A table that keeps some new rows keeps the statistics of all, which are scaled to its true size when they are read.
+    pub fn go_back(&mut self, mut mark: Mark) {
+        for (table, kept) in &mut mark.writes {
+            let now = self.writes.iter_mut().find(|(now, _)| now == table);
+            kept.statistics = now.and_then(|(_, now)| now.statistics.take());
+        }
         (self.read_only, self.writes) = (mark.read_only, mark.writes);
         self.changes.truncate(mark.changes);
+        self.held.truncate(mark.changes);
     }
 
     pub async fn commit(self, node: &Coordinator, login: &Login) -> Result<()> {
@@ -196,17 +222,35 @@ impl Transaction {
 /// The coordinator keeps the description of every segment until the commit, and cannot spill them.
 pub fn reserve_for<'a>(memory: &mut Reservation, segments: impl IntoIterator<Item = &'a Segment>) -> Result<()> {
     let bytes = segments.into_iter().map(|segment| SEGMENT_BYTES + segment.summary.len()).sum();
-    resize(memory, bytes, "written too many files", "Commit more often, or load through several nodes.")
-}
-
-fn resize(memory: &mut Reservation, bytes: usize, excess: &str, hint: &str) -> Result<()> {
     let of_others = memory.account().used_bytes() - memory.bytes();
     if of_others + bytes > memory.account().governor().pool_bytes() / SEGMENTS_ONE_IN {
-        let message = format!("this node's open transactions have {excess} for its memory");
-        return Err(Error::new(SqlState::OUT_OF_MEMORY, message).with_hint(hint));
+        let error = Error::new(
+            SqlState::OUT_OF_MEMORY,
+            "this node's open transactions have written too many files for its memory",
+        );
+        return Err(error.with_hint("Commit more often, or load through several nodes."));
     }
     memory.resize(bytes);
     Ok(())
+}
+
+fn change_bytes(change: &Change) -> usize {
+    let name = |name: &String| 2 * size_of::<String>() + name.len();
+    let columns = |columns: &[TableColumn]| columns.iter().map(|column| name(&column.name)).sum::<usize>();
+    let bytes = match change {
+        Change::CreateTable(table) => columns(&table.columns),
+        Change::AlterTable(table)
+        | Change::ReplaceTable { new: table, .. }
+        | Change::Expect(table)
+        | Change::ExpectToDrop(table) => columns(&table.columns),
+        Change::CreateView { view, .. } | Change::ExpectView(view) => {
+            let sources =
+                view.sources.iter().map(|source| CHANGE_BYTES + source.columns.iter().map(name).sum::<usize>());
+            view.sql.len() + columns(&view.columns) + sources.sum::<usize>()
+        }
+        _ => 0,
+    };
+    CHANGE_BYTES + bytes
 }
 
 pub fn now_micros() -> i64 {

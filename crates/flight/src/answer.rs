@@ -10,15 +10,16 @@ use arrow::{
 };
 use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, IpcMessage, SchemaAsIpc, Ticket};
 use bytes::Bytes;
+use coordinator::Held;
 use futures::{StreamExt, TryStreamExt, stream};
-use memory::Reservation;
+use memory::Account;
 use model::{Batches, Error, Result, SqlState};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     clients::{Client, handle, handle_bytes},
     grpc::{Outgoing, frame},
-    limits::Limits,
+    limits::until_admitted,
     service::Call,
 };
 
@@ -47,7 +48,7 @@ pub struct Answer {
 /// An answer that waits for its ticket.
 pub struct Ticketed {
     answer: Answer,
-    _memory: Reservation,
+    _memory: Held,
     _expiry: AbortOnDropHandle<()>,
 }
 
@@ -61,7 +62,7 @@ impl Answer {
     pub fn offer(self, call: Call) -> Result<FlightInfo> {
         let info = FlightInfo::new().try_with_schema(&self.schema)?.with_ordered(true);
         let fields_bytes: usize = self.schema.fields().iter().map(|field| COLUMN_BYTES + field.size()).sum();
-        let _memory = call.door.limits.keep(self.own_bytes + fields_bytes, "an answer")?;
+        let _memory = call.client.memory.hold(self.own_bytes + fields_bytes, "an answer")?;
         let (mut state, client) = (call.client.state.lock(), Arc::downgrade(call.client));
         let ticket = state.new_handle();
         let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
@@ -81,21 +82,19 @@ impl Answer {
     }
 
     /// No faster than the client takes it.
-    pub async fn send(mut self, outgoing: &mut Outgoing, limits: &Limits) -> Result<()> {
+    pub async fn send(mut self, outgoing: &mut Outgoing, account: &Account) -> Result<()> {
         outgoing.send(frame(&FlightData::from(SchemaAsIpc::new(&self.schema, &IpcWriteOptions::default())))).await?;
         self.batches = self.batches.fuse().boxed();
         loop {
-            limits.memory().await?;
+            until_admitted(account.governor()).await?;
             let Some(message) = self.next_message().await? else { return Ok(()) };
             if message.len() <= HELD_BYTES {
-                let _memory = limits.count(message.len());
                 outgoing.send(message).await?;
                 continue;
             }
-            let mut file = limits.spill_file()?;
+            let mut file = account.spill_file()?;
             let pieces = message.chunks(MESSAGE_BYTES).map(|piece| file.append(piece)).collect::<Result<Vec<_>>>()?;
             drop(message);
-            let _memory = limits.count(MESSAGE_BYTES);
             for piece in pieces {
                 outgoing.send(Bytes::copy_from_slice(&file.read(piece)?)).await?;
             }

@@ -2,20 +2,18 @@
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
+    net::IpAddr,
     ops::{Deref, DerefMut},
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
 use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
-use coordinator::{ANYBODY, DATABASE, Session, TransactionStatus};
+use coordinator::{ANYBODY, ClientMemory, DATABASE, Grant, Session, TransactionStatus};
 use http::HeaderValue;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, OwnedSemaphorePermit},
-    time::Instant,
-};
+use tokio::{sync::Notify, time::Instant};
 
 use crate::{FlightDoor, answer::Ticketed, statements::Prepared};
 
@@ -33,6 +31,8 @@ pub struct Clients {
 
 pub struct Client {
     token: u128,
+    pub user: String,
+    pub memory: ClientMemory,
     /// Calls take turns with it.
     session: tokio::sync::Mutex<Session>,
     /// Shared by the connections that use this session.
@@ -57,12 +57,18 @@ impl State {
 }
 
 /// The sessions that one connection uses, each with the header that led to it.
-#[derive(Default)]
 pub struct Attached {
+    from: IpAddr,
     sessions: Mutex<VecDeque<(Option<HeaderValue>, Arc<Attachment>)>>,
     /// The connection's place on the node, which it takes with its first session.
-    place: OnceLock<OwnedSemaphorePermit>,
+    place: OnceLock<Grant>,
     pub logged_in: Notify,
+}
+
+impl Attached {
+    pub fn new(from: IpAddr) -> Self {
+        Self { from, sessions: Mutex::default(), place: OnceLock::new(), logged_in: Notify::new() }
+    }
 }
 
 /// A session holds things only while it has a connection. After that it is its user and its settings.
@@ -105,14 +111,14 @@ impl Clients {
                 let text = STANDARD_NO_PAD.decode(credentials.trim_end_matches('=')).ok();
                 let text = text.and_then(|bytes| String::from_utf8(bytes).ok()).unwrap_or_default();
                 let (user, password) = text.split_once(':').ok_or_else(|| unknown("the credentials are malformed"))?;
-                self.admit(coordinator.log_in(user, password, DATABASE).await?)
+                self.admit(coordinator.log_in(user, password, DATABASE, attached.from).await?)
             }
             _ if coordinator.needs_password() => return Err(unknown("a user's name and password are required")),
-            _ => self.admit(coordinator.log_in(ANYBODY, "", DATABASE).await?),
+            _ => self.admit(coordinator.log_in(ANYBODY, "", DATABASE, attached.from).await?),
         };
         let attachment = client.attach();
         if attached.place.get().is_none() {
-            attached.place.set(door.limits.for_connection()?).ok();
+            attached.place.set(door.limits.for_connection(&client.user)?).ok();
             attached.logged_in.notify_one();
         }
         let mut attached = attached.sessions.lock();
@@ -144,14 +150,16 @@ impl Clients {
         client.ok_or_else(|| unknown("the token has expired, or is another node's"))
     }
 
-    /// A full table forgets the session that has been without a connection for longest. At least half of them are.
+    /// A full table forgets a session that has no connection, as nearly half of them do: the oldest of the user with most.
     fn admit(&self, session: Session) -> Arc<Client> {
         let (attachment, state) = Default::default();
-        let client = Arc::new(Client { token: rand::random(), session: session.into(), attachment, state });
+        let (user, memory) = (session.login().name().into(), session.memory().clone());
+        let client =
+            Arc::new(Client { token: rand::random(), user, memory, session: session.into(), attachment, state });
         let mut by_token = self.by_token.lock();
         if by_token.len() >= self.limit {
-            let detached = by_token.values().filter_map(|client| Some((client.state.lock().detached?, client.token)));
-            if let Some((_, token)) = detached.min() {
+            let detached = by_token.values().filter_map(|it| Some((&*it.user, (it.state.lock().detached?, it.token))));
+            if let Some((_, token)) = coordinator::first_of_largest_user(detached) {
                 by_token.remove(&token);
             }
         }

@@ -1,6 +1,6 @@
 //! One HTTP/2 connection, and a task for each of its calls.
 
-use std::{future::poll_fn, sync::Arc, time::Duration};
+use std::{future::poll_fn, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use h2::{RecvStream, server::SendResponse};
@@ -21,7 +21,7 @@ use crate::{
     service::{self, Call},
 };
 
-/// What a client may send ahead of our reading, on all of a connection's calls together.
+/// What a client may send ahead of our reading, on all of a connection's calls together. We queue as much for each call.
 const WINDOW_BYTES: u32 = 128 << 10;
 
 /// Drivers make one call at a time, beside the answers that they are still reading. Further calls wait in the client.
@@ -36,9 +36,9 @@ const PROBE_AFTER: Duration = Duration::from_secs(60);
 const TLS_HANDSHAKE: u8 = 22;
 
 /// `place` is the connection's until somebody logs in on it.
-pub async fn serve(door: Arc<FlightDoor>, socket: TcpStream, place: Place) -> Result<()> {
+pub async fn serve(door: Arc<FlightDoor>, socket: TcpStream, from: IpAddr, place: Place) -> Result<()> {
     // Dropping it undoes the sessions' transactions.
-    let attached = Arc::new(Attached::default());
+    let attached = Arc::new(Attached::new(from));
     tokio::select! {
         None = place.hold_for(attached.logged_in.notified()) => Err(lost("nobody logged in")),
         ended = secure(door, socket, &attached) => ended,
@@ -67,6 +67,7 @@ async fn converse(
         .initial_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_concurrent_streams(CALLS_PER_CONNECTION)
+        .max_send_buffer_size(WINDOW_BYTES as usize)
         .max_header_list_size(HEADERS_BYTES)
         .handshake(socket);
     let mut connection = handshake.await.map_err(lost)?;
@@ -98,7 +99,7 @@ async fn call(
     let mut incoming = Incoming::new(body);
     let work = async {
         let client = door.clients.find(&door, &attached, head.headers.get(AUTHORIZATION)).await?;
-        let place = door.limits.for_call().await?;
+        let place = door.limits.for_call(&client.user).await?;
         let (threads, door, method) = (&door.session_threads, door.clone(), head.uri);
         let reply = threads.run(|canceller| async move {
             let call = Call { door: &door, client: &client, canceller: &canceller };
@@ -112,13 +113,14 @@ async fn call(
         _ = poll_fn(|context| response.poll_reset(context)) => return,
         outcome = work => outcome,
     };
-    let token = outcome.as_ref().ok().and_then(|(reply, _)| reply.token.as_deref());
-    let Ok(mut outgoing) = Outgoing::start(response, token) else { return };
-    let has_rows = outcome.as_ref().is_ok_and(|(reply, _)| reply.has_rows());
+    let (outcome, place) = outcome.map_or_else(|error| (Err(error), None), |(reply, place)| (Ok(reply), Some(place)));
+    let token = outcome.as_ref().ok().and_then(|reply| reply.token.as_deref());
+    let Ok(mut outgoing) = Outgoing::start(response, token, place, door.limits.account.clone()) else { return };
+    let has_rows = outcome.as_ref().is_ok_and(service::Reply::has_rows);
     let threads = door.session_threads.clone();
     let send = async move {
         let sent = match outcome {
-            Ok((reply, _place)) => reply.send(&mut outgoing, &door.limits).await,
+            Ok(reply) => reply.send(&mut outgoing, &door.limits.account).await,
             Err(error) => Err(error),
         };
         outgoing.finish(sent.map_err(|error| door.coordinator.with_node_names(&error)));

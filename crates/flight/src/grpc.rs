@@ -1,23 +1,25 @@
 //! gRPC's framing of messages on one HTTP/2 stream: a flag, a length, and the bytes.
 
-use std::{fmt, future::poll_fn, time::Duration};
+use std::{fmt, future::poll_fn, sync::Arc, time::Duration};
 
 use arrow::buffer::MutableBuffer;
 use bytes::{Buf, Bytes};
+use coordinator::{ClientMemory, Grant, MessageRoom};
 use h2::{RecvStream, SendStream, server::SendResponse};
 use http::{
     Response,
     header::{AUTHORIZATION, CONTENT_TYPE},
 };
+use memory::{Account, Reservation};
 use model::{Error, Result, SqlState};
 use tokio::time::timeout;
 
-use crate::{
-    limits::{Lease, Limits},
-    status,
-};
+use crate::{limits::until_admitted, status};
 
 const PREFIX_BYTES: usize = 5;
+
+/// The limit on calls allows for a message of this size in each, so it never waits behind another.
+const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 
 /// Others may be waiting for the room of a message that has stopped halfway.
 const STALL: Duration = Duration::from_secs(30);
@@ -46,7 +48,7 @@ impl Incoming {
     }
 
     /// The bytes are aligned for any Arrow array.
-    pub async fn next(&mut self, limits: &Limits) -> Result<Option<(MutableBuffer, Lease)>> {
+    pub async fn next(&mut self, memory: &ClientMemory) -> Result<Option<(MutableBuffer, Option<MessageRoom>)>> {
         if !self.has_more().await? {
             return Ok(None);
         }
@@ -55,8 +57,16 @@ impl Incoming {
             return Err(Error::unsupported("gRPC's compression"));
         }
         let bytes = (&prefix[1..]).get_u32() as usize;
-        let lease = limits.for_message(bytes).await?;
-        Ok(Some((self.read(bytes).await?, lease)))
+        let (limit, mut room) = (memory.message_limit_bytes(), None);
+        if bytes > limit {
+            let message = format!("a message of {bytes} bytes is more than this node's limit of {limit}");
+            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                .with_hint("Send smaller batches. With pyarrow, pass table.to_reader(max_chunksize=10000)."));
+        } else if bytes > SMALL_MESSAGE_BYTES {
+            room = Some(memory.for_message(bytes).await?);
+            until_admitted(memory.account().governor()).await?;
+        }
+        Ok(Some((self.read(bytes).await?, room)))
     }
 
     /// Passes over the rest of the call.
@@ -80,33 +90,61 @@ impl Incoming {
 }
 
 /// What we send in one call.
-pub struct Outgoing(SendStream<Bytes>);
+pub struct Outgoing {
+    stream: SendStream<Bytes>,
+    /// None for a call that only has an error to tell.
+    place: Option<Arc<Grant>>,
+    account: Account,
+}
+
+/// A client may grant a large window and then not read. Its messages then stay with HTTP/2 after their call has ended,
+/// so each keeps the call's place and its own memory until it has been written.
+struct Unwritten {
+    message: Bytes,
+    _place: Option<Arc<Grant>>,
+    _memory: Reservation,
+}
+
+impl AsRef<[u8]> for Unwritten {
+    fn as_ref(&self) -> &[u8] {
+        &self.message
+    }
+}
 
 impl Outgoing {
-    pub fn start(mut response: SendResponse<Bytes>, token: Option<&str>) -> Result<Self> {
+    pub fn start(
+        mut response: SendResponse<Bytes>,
+        token: Option<&str>,
+        place: Option<Grant>,
+        account: Account,
+    ) -> Result<Self> {
         let mut head = Response::builder().header(CONTENT_TYPE, "application/grpc");
         if let Some(token) = token {
             head = head.header(AUTHORIZATION, format!("Bearer {token}"));
         }
-        response.send_response(head.body(()).map_err(Error::internal)?, false).map(Self).map_err(lost)
+        let stream = response.send_response(head.body(()).map_err(Error::internal)?, false).map_err(lost)?;
+        Ok(Self { stream, place: place.map(Arc::new), account })
     }
 
     /// Returns once the client has made room for all of it.
-    pub async fn send(&mut self, mut message: Bytes) -> Result<()> {
+    pub async fn send(&mut self, message: Bytes) -> Result<()> {
+        let mut _memory = self.account.reservation();
+        _memory.resize(message.len());
+        let mut message = Bytes::from_owner(Unwritten { message, _place: self.place.clone(), _memory });
         while !message.is_empty() {
-            self.0.reserve_capacity(message.len());
-            while self.0.capacity() == 0 {
-                let granted = poll_fn(|context| self.0.poll_capacity(context)).await;
+            self.stream.reserve_capacity(message.len());
+            while self.stream.capacity() == 0 {
+                let granted = poll_fn(|context| self.stream.poll_capacity(context)).await;
                 granted.ok_or_else(|| lost("the call was reset"))?.map_err(lost)?;
             }
-            self.0.send_data(message.split_to(self.0.capacity().min(message.len())), false).map_err(lost)?;
+            self.stream.send_data(message.split_to(self.stream.capacity().min(message.len())), false).map_err(lost)?;
         }
         Ok(())
     }
 
     pub fn finish(mut self, outcome: Result<()>) {
         // It fails only if the client has gone.
-        self.0.send_trailers(status::trailers(outcome)).ok();
+        self.stream.send_trailers(status::trailers(outcome)).ok();
     }
 }
 

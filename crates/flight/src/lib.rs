@@ -53,7 +53,7 @@ impl FlightDoor {
         let limits = Limits::new(governor);
         Self {
             coordinator,
-            clients: Clients::new(limits.connection_count),
+            clients: Clients::new(limits.connection_count()),
             limits,
             session_threads,
             tls: tls.map(TlsAcceptor::from),
@@ -68,12 +68,12 @@ impl FlightDoor {
 
     /// HTTP/2 and logins are served on the runtime on which this runs, and each call on the session threads.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
-        let lobby = Lobby::new(self.limits.connection_count / CONNECTIONS_PER_STRANGER, LOG_IN_WITHIN);
+        let lobby = Lobby::new(self.limits.connection_count() / CONNECTIONS_PER_STRANGER, LOG_IN_WITHIN);
         loop {
             let (socket, from) = transport::accept(&listener).await;
             let (door, place) = (self.clone(), lobby.enter(from).await);
             tokio::spawn(async move {
-                if let Err(error) = connection::serve(door, socket, place).await {
+                if let Err(error) = connection::serve(door, socket, from, place).await {
                     tracing::debug!(%error, "a Flight connection ended");
                 }
             });

@@ -55,7 +55,7 @@ impl Call<'_> {
 
     /// The builder filters only at the end. So it is given the names alone first, and then the columns of those that pass.
     async fn tables(self, request: CommandGetTables) -> Result<RecordBatch> {
-        let (limits, snapshot) = (&self.door.limits, self.snapshot().await?);
+        let snapshot = self.snapshot().await?;
         let tables = snapshot.tables().map(|table| (table.full_name(), TABLE));
         let mut builder = CommandGetTables { include_schema: false, ..request.clone() }.into_builder();
         for (name, kind) in tables.chain(snapshot.views().map(|view| (view.name.clone(), VIEW))) {
@@ -72,7 +72,8 @@ impl Call<'_> {
             let of_view = || snapshot.view(&full).map(|view| view.columns.clone());
             let columns = snapshot.table(&full).map(|table| table.columns.clone()).or_else(of_view).unwrap_or_default();
             let fields = Schema::new(columns.into_iter().map(described).collect::<Vec<_>>());
-            memory.push(limits.keep(schema_bytes(&fields)?.len(), "the columns of so many tables")?);
+            // The builder copies them into its batch.
+            memory.push(self.client.memory.hold(2 * schema_bytes(&fields)?.len(), "the columns of so many tables")?);
             builder.append(DATABASE, schema, name, kind, &fields).map_err(Error::internal)?;
         }
         builder.build().map_err(Error::internal)

@@ -11,8 +11,8 @@ use arrow_flight::{
     },
 };
 use bytes::Bytes;
-use coordinator::{Canceller, TransactionStatus};
-use memory::Reservation;
+use coordinator::{Canceller, ClientMemory, Held, TransactionStatus};
+use memory::Account;
 use model::{Error, Result, SqlState};
 use prost::Message;
 
@@ -21,7 +21,6 @@ use crate::{
     answer::{Answer, schema_bytes},
     clients::{Client, Turn, handle},
     grpc::{Incoming, Outgoing, frame, violation},
-    limits::Limits,
     statements::Ran,
     upload::Upload,
 };
@@ -76,10 +75,10 @@ impl Reply {
         self.answer.is_some()
     }
 
-    pub async fn send(self, outgoing: &mut Outgoing, limits: &Limits) -> Result<()> {
+    pub async fn send(self, outgoing: &mut Outgoing, account: &Account) -> Result<()> {
         outgoing.send(self.message.unwrap_or_default()).await?;
         match self.answer {
-            Some(answer) => answer.send(outgoing, limits).await,
+            Some(answer) => answer.send(outgoing, account).await,
             None => Ok(()),
         }
     }
@@ -140,7 +139,7 @@ async fn flight_info(call: Call<'_>, command: Command) -> Result<FlightInfo> {
 }
 
 async fn put(call: Call<'_>, incoming: &mut Incoming) -> Result<Vec<u8>> {
-    let (descriptor, mut upload) = Upload::open(incoming, &call.door.limits).await?;
+    let (descriptor, mut upload) = Upload::open(incoming, &call.client.memory).await?;
     let record_count = match command(&descriptor)? {
         Command::CommandStatementUpdate(update) => {
             upload.no_rows().await?;
@@ -190,24 +189,25 @@ async fn act(call: Call<'_>, action: Action) -> Result<Option<Vec<u8>>> {
 
 /// The only message of a call.
 async fn request(call: Call<'_>, incoming: &mut Incoming) -> Result<Bytes> {
-    let (message, _lease) = incoming.next(&call.door.limits).await?.ok_or_else(|| violation("a request is missing"))?;
-    let message = small_copy(&message, &call.door.limits)?;
+    let (message, _room) =
+        incoming.next(&call.client.memory).await?.ok_or_else(|| violation("a request is missing"))?;
+    let message = small_copy(&message, &call.client.memory)?;
     incoming.drain().await.map(|()| message)
 }
 
-/// A request that may be kept without a lease.
-pub fn small_copy(request: &[u8], limits: &Limits) -> Result<Bytes> {
+/// A request that may be kept without its message's room.
+pub fn small_copy(request: &[u8], memory: &ClientMemory) -> Result<Bytes> {
     if request.len() > STATEMENT_BYTES {
         let message = format!("a Flight request may have {STATEMENT_BYTES} bytes");
         return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, message).with_hint("Load many rows by bulk ingest."));
     }
-    let memory = (request.len() > COMMAND_BYTES).then(|| limits.keep(REQUEST_COPIES * request.len(), "this request"));
+    let memory = (request.len() > COMMAND_BYTES).then(|| memory.hold(REQUEST_COPIES * request.len(), "this request"));
     Ok(Bytes::from_owner(Kept { bytes: request.into(), _memory: memory.transpose()? }))
 }
 
 struct Kept {
     bytes: Vec<u8>,
-    _memory: Option<Reservation>,
+    _memory: Option<Held>,
 }
 
 impl AsRef<[u8]> for Kept {

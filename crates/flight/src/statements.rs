@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::{array::RecordBatch, datatypes::Schema};
 use arrow_flight::sql::{ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult};
 use bytes::Bytes;
-use coordinator::{Description, Outcome, Session, TransactionStatus};
+use coordinator::{Description, Held, Outcome, Session, TransactionStatus};
 use interchange::columns;
 use memory::Reservation;
 use model::{Error, Result, SqlState, Type, Value};
@@ -33,8 +33,8 @@ pub struct Prepared {
     pub text: String,
     /// Drivers go on using it in the transactions that follow, but it must never commit by itself.
     needs_transaction: bool,
-    parameters: Mutex<Option<Arc<(Row, Reservation)>>>,
-    _memory: Reservation,
+    parameters: Mutex<Option<Arc<(Row, Held)>>>,
+    _memory: Held,
 }
 
 /// What the last of a call's statements gave.
@@ -77,7 +77,7 @@ impl<'a> Call<'a> {
             changed = self.execute(&mut turn, &prepared.text, &[]).await?.changed();
         }
         while let Some(batch) = upload.next().await? {
-            let _memory = self.door.limits.keep(memory::batch_bytes(&batch), "these parameters")?;
+            let _memory = self.client.memory.hold(memory::batch_bytes(&batch), "these parameters")?;
             for at in 0..batch.num_rows() {
                 let rows = self.execute(&mut turn, &prepared.text, &row(upload, &batch, at)).await?.changed();
                 changed = if rows < 0 { rows } else { changed + rows };
@@ -96,7 +96,7 @@ impl<'a> Call<'a> {
             }
             let row = row(upload, &batch, 0);
             let memory =
-                self.door.limits.keep(size_of_val(&row[..]) + memory::batch_bytes(&batch), "these parameters")?;
+                self.client.memory.hold(size_of_val(&row[..]) + memory::batch_bytes(&batch), "these parameters")?;
             bound = Some(Arc::new((row, memory)));
         }
         *prepared.parameters.lock() = bound;
@@ -121,7 +121,7 @@ impl<'a> Call<'a> {
         }
         turn.commit().await?;
 
-        let _memory = self.door.limits.keep(STATEMENT_BYTES + request.query.len(), "another statement")?;
+        let _memory = self.client.memory.hold(STATEMENT_BYTES + request.query.len(), "another statement")?;
         let mut state = self.client.state.lock();
         if state.prepared.len() >= PREPARED_PER_SESSION {
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many prepared statements")

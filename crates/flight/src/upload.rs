@@ -9,20 +9,19 @@ use std::{
 use arrow::{
     array::{ArrayRef, RecordBatch},
     buffer::{Buffer, MutableBuffer},
-    datatypes::{Schema, SchemaRef},
+    datatypes::{DataType, Field, Schema, SchemaRef},
     error::ArrowError,
     ipc::{self, convert::fb_to_schema, reader},
 };
 use bytes::Bytes;
+use coordinator::{ClientMemory, Held, MessageRoom};
 use flatbuffers::VerifierOptions;
 use interchange::{columns, in_column};
-use memory::Reservation;
 use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, Type, schema_of};
 use prost::encoding::{WireType, decode_key, decode_varint};
 
 use crate::{
     grpc::{Incoming, violation},
-    limits::{Lease, Limits},
     service::small_copy,
 };
 
@@ -37,24 +36,24 @@ const HEADER_DEPTH: usize = 16;
 
 pub struct Upload<'a> {
     incoming: &'a mut Incoming,
-    limits: &'a Limits,
+    memory: &'a ClientMemory,
     schema: SchemaRef,
     /// `Type::Unknown` is a column of nothing but NULLs.
     pub columns: Vec<(String, Type)>,
     dictionaries: HashMap<i64, ArrayRef>,
-    dictionary_memory: HashMap<i64, Reservation>,
+    dictionary_memory: HashMap<i64, Held>,
     /// The rows of the last message that have not been given out.
-    rest: Option<(RecordBatch, Lease)>,
-    _memory: Reservation,
+    rest: Option<(RecordBatch, Option<MessageRoom>)>,
+    _memory: Held,
 }
 
 impl<'a> Upload<'a> {
     /// Reads up to the schema, if there is one. Gives the call's descriptor too.
-    pub async fn open(incoming: &'a mut Incoming, limits: &'a Limits) -> Result<(Bytes, Self)> {
+    pub async fn open(incoming: &'a mut Incoming, memory: &'a ClientMemory) -> Result<(Bytes, Self)> {
         let (mut descriptor, mut schema) = (None, Schema::empty());
-        while let Some((message, _lease)) = incoming.next(limits).await? {
+        while let Some((message, _room)) = incoming.next(memory).await? {
             let parts = Parts::of(&message)?;
-            descriptor.get_or_insert(small_copy(&message[parts.descriptor], limits)?);
+            descriptor.get_or_insert(small_copy(&message[parts.descriptor], memory)?);
             if !parts.header.is_empty() {
                 let found = header(&message[parts.header])?.header_as_schema();
                 let found = found.filter(|schema| schema.endianness().equals_to_target_endianness());
@@ -63,13 +62,15 @@ impl<'a> Upload<'a> {
                 break;
             }
         }
-        let _memory = limits.keep(2 * schema.fields().size(), "this schema")?;
-        let schema = SchemaRef::new(Schema::new(schema.fields));
+        let _memory = memory.hold(2 * schema.fields().size(), "this schema")?;
         let columns = schema.fields().iter().map(|field| {
             Ok((field.name().clone(), columns::sql_type(field).map_err(|error| in_column(error, field.name()))?))
         });
         let (columns, (dictionaries, dictionary_memory)) = (columns.collect::<Result<_>>()?, Default::default());
-        let upload = Self { incoming, limits, schema, columns, dictionaries, dictionary_memory, rest: None, _memory };
+        let schema = SchemaRef::new(Schema::new(
+            schema.fields().iter().map(|field| with_unchecked_text(field)).collect::<Vec<_>>(),
+        ));
+        let upload = Self { incoming, memory, schema, columns, dictionaries, dictionary_memory, rest: None, _memory };
         Ok((descriptor.ok_or_else(|| violation("a descriptor is missing"))?, upload))
     }
 
@@ -85,13 +86,13 @@ impl<'a> Upload<'a> {
 
     /// Never an empty batch. It has its own copy of its rows, so it keeps no message alive.
     pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
-        let (rest, lease) = loop {
+        let (rest, room) = loop {
             if let Some(rest) = self.rest.take() {
                 break rest;
             }
-            let Some((message, lease)) = self.incoming.next(self.limits).await? else { return Ok(None) };
+            let Some((message, room)) = self.incoming.next(self.memory).await? else { return Ok(None) };
             let batch = self.decode(message)?.filter(|batch| batch.num_rows() > 0 && batch.num_columns() > 0);
-            self.rest = batch.map(|batch| (batch, lease));
+            self.rest = batch.map(|batch| (batch, room));
         };
         let rows = rows_that_fit(&rest.slice(0, rest.num_rows().min(BATCH_ROWS)))?;
         let arrays = rest.columns().iter().zip(&self.columns).map(|(array, (name, ty))| {
@@ -99,7 +100,7 @@ impl<'a> Upload<'a> {
         });
         let schema = schema_of(self.columns.iter().map(|(_, ty)| *ty));
         let batch = RecordBatch::try_new(schema, arrays.collect::<Result<_>>()?)?;
-        self.rest = (rows < rest.num_rows()).then(|| (rest.slice(rows, rest.num_rows() - rows), lease));
+        self.rest = (rows < rest.num_rows()).then(|| (rest.slice(rows, rest.num_rows() - rows), room));
         // A message may stand for any number of NULLs.
         tokio::task::coop::consume_budget().await;
         Ok(Some(batch))
@@ -111,7 +112,7 @@ impl<'a> Upload<'a> {
         if parts.header.is_empty() {
             return Ok(None);
         }
-        let (head, message_bytes) = (small_copy(&message[parts.header], self.limits)?, message.len());
+        let (head, message_bytes) = (small_copy(&message[parts.header], self.memory)?, message.len());
         let head = header(&head)?;
         // At the start of the buffer the body is aligned, and its arrays need no copies.
         message.copy_within(parts.body.clone(), 0);
@@ -127,8 +128,9 @@ impl<'a> Upload<'a> {
         let dictionary = head.header_as_dictionary_batch().ok_or_else(|| violation("expected a batch"))?;
         check_layout(dictionary.data().ok_or_else(|| violation("a dictionary has no values"))?, &body)?;
         let earlier = self.dictionary_memory.remove(&dictionary.id()).filter(|_| dictionary.isDelta());
-        let bytes = message_bytes + earlier.map_or(0, |kept| kept.bytes());
-        self.dictionary_memory.insert(dictionary.id(), self.limits.keep(bytes, "a dictionary")?);
+        // Adding to a dictionary copies it.
+        let bytes = 2 * message_bytes + earlier.map_or(0, |kept| kept.bytes());
+        self.dictionary_memory.insert(dictionary.id(), self.memory.hold(bytes, "a dictionary")?);
         checked(|| reader::read_dictionary(&body, dictionary, &self.schema, &mut self.dictionaries, &version))?;
         Ok(None)
     }
@@ -166,6 +168,19 @@ fn header(bytes: &[u8]) -> Result<ipc::Message<'_>> {
     let (max_apparent_size, max_tables, max_depth) = (HEADER_BYTES, HEADER_TABLES, HEADER_DEPTH);
     let options = VerifierOptions { max_apparent_size, max_tables, max_depth, ..Default::default() };
     ipc::root_as_message_with_opts(&options, bytes).map_err(invalid)
+}
+
+/// Any number of views may point at the same bytes, and Arrow would check the UTF-8 of each: a terabyte, for a message of
+/// 8 MB. So they are read as bytes, and checked when they are converted, a batch of bounded size at a time.
+fn with_unchecked_text(field: &Field) -> Field {
+    let data_type = match field.data_type() {
+        DataType::Utf8View => DataType::BinaryView,
+        DataType::Dictionary(keys, values) if **values == DataType::Utf8View => {
+            DataType::Dictionary(keys.clone(), Box::new(DataType::BinaryView))
+        }
+        other => other.clone(),
+    };
+    field.clone().with_data_type(data_type)
 }
 
 /// Refuses the ways in which decoding could take much more memory than the message does.

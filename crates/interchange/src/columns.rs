@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, UInt32Array},
+    array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringArray, UInt32Array},
     compute::{CastOptions, cast_with_options, take},
     datatypes::*,
 };
@@ -114,6 +114,13 @@ pub fn convert(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
             Arc::<IntervalMonthDayNanoArray>::new(
                 intervals.as_primitive::<IntervalMonthDayNanoType>().try_unary(round)?,
             )
+        }
+        // Text that has not been checked yet.
+        DataType::BinaryView if ty == Type::Text => {
+            let text = StringArray::try_from_binary(cast(&array, Type::Bytea)?.as_binary::<i32>().clone());
+            let invalid =
+                |_| Error::new(SqlState::INVALID_BINARY, "invalid Arrow data").with_detail("A text is not UTF-8.");
+            Arc::new(text.map_err(invalid)?)
         }
         DataType::Date64 => {
             let day = |millis: i64| i32::try_from(millis.div_euclid(86_400_000)).map_err(|_| out_of_range(ty));

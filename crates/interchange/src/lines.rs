@@ -35,6 +35,9 @@ pub trait Cutter: Send {
     /// The whole lines so far, however few. Only the unfinished one stays in memory.
     fn cut_short(&mut self) -> Chunk;
 
+    /// What it holds after `cut_short`.
+    fn unfinished_bytes(&self) -> usize;
+
     /// What is left when the client has sent everything.
     fn finish(&mut self) -> Result<Chunk>;
 }
@@ -174,6 +177,10 @@ impl Cutter for Lines {
             self.end_line(self.buffer.len(), self.buffer.len());
         }
         Ok(self.cut())
+    }
+
+    fn unfinished_bytes(&self) -> usize {
+        self.buffer.len()
     }
 
     fn cut_short(&mut self) -> Chunk {

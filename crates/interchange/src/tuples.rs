@@ -89,6 +89,10 @@ impl Cutter for Tuples {
         Ok(None)
     }
 
+    fn unfinished_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     fn cut_short(&mut self) -> Chunk {
         let chunk = self.cut();
         self.buffer = BytesMut::from(&self.buffer[..]);

@@ -60,7 +60,6 @@ const HTTP_BACKLOG: u32 = 128;
 /// A node that has caught up with its cluster, and takes part in other nodes' queries.
 pub struct Node {
     coordinator: Arc<Coordinator>,
-    governor: Arc<Governor>,
     door: Arc<FrontDoor>,
     console: Arc<Console>,
     stop: Stop,
@@ -152,7 +151,6 @@ impl Node {
         ));
         Ok(Self {
             coordinator,
-            governor,
             door,
             console,
             stop,
@@ -176,7 +174,7 @@ impl Node {
     pub async fn serve(self, asked_to_stop: impl Future, grace: Duration) -> Result<()> {
         let threads = &self.listener_threads;
         let listener = listen(self.sql_socket, SQL_BACKLOG, threads)?;
-        self.console.open(self.coordinator.clone(), self.governor.account());
+        self.console.open(self.coordinator.clone());
         let flight_listener = self.flight_socket.map(|socket| listen(socket, SQL_BACKLOG, threads)).transpose()?;
         tracing::info!(sql = %listener.local_addr()?, "serving");
         let mut accepting = JoinSet::new();

@@ -344,7 +344,9 @@ impl Cluster {
         node.process.runtime.spawn(async move {
             let outcome = async {
                 let mut session = match login {
-                    Some([user, password]) => coordinator.log_in(user, password, "simulation").await?,
+                    Some([user, password]) => {
+                        coordinator.log_in(user, password, "simulation", [127, 0, 0, 1].into()).await?
+                    }
                     None => coordinator.session("simulation", "simulation"),
                 };
                 let (mut rows, mut last_batch) = (Vec::new(), None);

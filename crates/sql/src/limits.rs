@@ -17,6 +17,12 @@ pub const BYTES_PER_TOKEN: usize = 1000;
 pub const BYTES_PER_INSERT_TOKEN: usize = 300;
 pub const BYTES_PER_TEXT_BYTE: usize = 16;
 
+/// `sqlparser` makes a token of every blank, and of every character that is not a letter, in a list that grows by copying.
+pub const BYTES_PER_RAW_TOKEN: usize = 140;
+
+/// COPY TO writes it for every NULL of a row, and a row is encoded whole.
+pub const MAX_NULL_TEXT_BYTES: usize = 1024;
+
 /// A view counts as a constant of this fraction of its memory. The longest view that can be made can then be read.
 pub const BYTES_PER_WRITTEN_OUT_BYTE: usize = 32;
 

@@ -13,11 +13,11 @@ use std::{
 
 use axum::http::{HeaderMap, header, uri::Authority};
 use base64::{Engine, prelude::BASE64_STANDARD};
-use coordinator::{ANYBODY, Coordinator, DATABASE, Login, Right, Session};
+use coordinator::{ANYBODY, Coordinator, DATABASE, Login, Right, Session, first_of_largest_user};
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 
-/// One more logs out the oldest.
+/// One more logs out the oldest of the user who has most.
 const TOKENS: usize = 256;
 
 /// A working day.
@@ -28,15 +28,17 @@ const TOKEN_LASTS: Duration = Duration::from_secs(12 * 3600);
 pub struct Tokens(Mutex<VecDeque<(u128, Login, Instant)>>);
 
 impl Tokens {
-    pub async fn log_in(&self, node: &Arc<Coordinator>, headers: &HeaderMap) -> Result<String> {
+    pub async fn log_in(&self, node: &Arc<Coordinator>, headers: &HeaderMap, from: IpAddr) -> Result<String> {
         check_host(node, headers)?;
         let decoded = credentials(headers, "Basic").and_then(|encoded| BASE64_STANDARD.decode(encoded).ok());
         let decoded = decoded.and_then(|bytes| String::from_utf8(bytes).ok()).ok_or_else(login_needed)?;
         let (user, password) = decoded.split_once(':').ok_or_else(login_needed)?;
-        let (login, token) = (node.log_in(user, password, DATABASE).await?.login(), rand::random());
+        let (login, token) = (node.log_in(user, password, DATABASE, from).await?.login(), rand::random());
         let mut tokens = self.0.lock();
-        if tokens.len() == TOKENS {
-            tokens.pop_front();
+        if tokens.len() == TOKENS
+            && let Some(at) = first_of_largest_user(tokens.iter().map(|(_, login, _)| login.name()).zip(0..))
+        {
+            tokens.remove(at);
         }
         tokens.push_back((token, login, Instant::now()));
         Ok(format!("{token:x}"))

@@ -14,7 +14,6 @@ use std::{
 };
 
 use coordinator::{Coordinator, SessionThreads};
-use memory::Account;
 use model::{Error, Result, SqlState};
 use tokio::net::TcpListener;
 use tokio_rustls::rustls::ServerConfig;
@@ -44,8 +43,8 @@ impl Console {
     }
 
     /// The node has caught up, and lets clients in.
-    pub fn open(&self, coordinator: Arc<Coordinator>, account: Account) {
-        self.serving.get_or_init(|| Serving { coordinator, reader: Arc::new(views::Reader::new(account)) });
+    pub fn open(&self, coordinator: Arc<Coordinator>) {
+        self.serving.get_or_init(|| Serving { coordinator, reader: Arc::new(views::Reader::new()) });
     }
 
     fn serving(&self) -> Result<&Serving> {

@@ -1,9 +1,14 @@
 //! Connections, within limits that no client can stretch.
 
-use std::{collections::VecDeque, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::VecDeque, convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::Router;
-use hyper::server::conn::http1;
+use hyper::{
+    Request,
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -36,7 +41,7 @@ const TLS_NEEDED: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncon
 pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) -> Infallible {
     let mut open = VecDeque::<AbortOnDropHandle<_>>::new();
     loop {
-        let (socket, _) = transport::accept(&listener).await;
+        let (socket, from) = transport::accept(&listener).await;
         open.retain(|connection| !connection.is_finished());
         if open.len() == CONNECTIONS
             && let Some(oldest) = open.pop_front()
@@ -44,20 +49,20 @@ pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, r
             oldest.abort();
             let _ = oldest.await;
         }
-        let connection = timeout(CONNECTION_LIFE, greet(socket, tls.clone(), routes.clone()));
+        let connection = timeout(CONNECTION_LIFE, greet(socket, from, tls.clone(), routes.clone()));
         open.push_back(AbortOnDropHandle::new(tokio::spawn(connection)));
     }
 }
 
 /// With a certificate, only this machine may do without TLS.
-async fn greet(mut socket: TcpStream, tls: Option<Arc<ServerConfig>>, routes: Router) -> Option<()> {
-    let Some(tls) = tls else { return answer(socket, routes).await };
+async fn greet(mut socket: TcpStream, from: IpAddr, tls: Option<Arc<ServerConfig>>, routes: Router) -> Option<()> {
+    let Some(tls) = tls else { return answer(socket, from, routes).await };
     let mut first = [0];
     timeout(HEAD_WAIT, socket.peek(&mut first)).await.ok()?.ok()?;
     if first == [TLS_HANDSHAKE] {
-        answer(timeout(HEAD_WAIT, TlsAcceptor::from(tls).accept(socket)).await.ok()?.ok()?, routes).await
-    } else if socket.peer_addr().ok()?.ip().to_canonical().is_loopback() {
-        answer(socket, routes).await
+        answer(timeout(HEAD_WAIT, TlsAcceptor::from(tls).accept(socket)).await.ok()?.ok()?, from, routes).await
+    } else if from.to_canonical().is_loopback() {
+        answer(socket, from, routes).await
     } else {
         // Closing with the request unread would reset the connection, and lose the answer.
         let _ = socket.try_read(&mut vec![0; HEAD_BYTES]);
@@ -65,8 +70,13 @@ async fn greet(mut socket: TcpStream, tls: Option<Arc<ServerConfig>>, routes: Ro
     }
 }
 
-async fn answer(socket: impl AsyncRead + AsyncWrite + Unpin, routes: Router) -> Option<()> {
+async fn answer(socket: impl AsyncRead + AsyncWrite + Unpin, from: IpAddr, routes: Router) -> Option<()> {
     let mut http = http1::Builder::new();
     http.keep_alive(false).max_buf_size(HEAD_BYTES).timer(TokioTimer::new()).header_read_timeout(HEAD_WAIT);
-    http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).await.ok()
+    let routes = TowerToHyperService::new(routes);
+    let with_address = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(from);
+        routes.call(request)
+    });
+    http.serve_connection(TokioIo::new(socket), with_address).await.ok()
 }

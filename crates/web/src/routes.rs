@@ -1,9 +1,9 @@
 //! Every path that is served.
 
-use std::sync::Arc;
+use std::{net::IpAddr, sync::Arc};
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::{Path, Request, State},
     http::{HeaderMap, HeaderValue, StatusCode, header},
     middleware::{self, Next},
@@ -103,8 +103,8 @@ async fn scrape(State(console): Shared) -> Answer {
     Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::text(console)?).into_response())
 }
 
-async fn log_in(State(console): Shared, headers: HeaderMap) -> Answer {
-    Ok(Json(console.tokens.log_in(&console.serving()?.coordinator, &headers).await?).into_response())
+async fn log_in(State(console): Shared, Extension(from): Extension<IpAddr>, headers: HeaderMap) -> Answer {
+    Ok(Json(console.tokens.log_in(&console.serving()?.coordinator, &headers, from).await?).into_response())
 }
 
 async fn log_out(State(console): Shared, headers: HeaderMap) -> Json<()> {

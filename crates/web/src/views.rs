@@ -8,9 +8,8 @@ use arrow::{
     util::display::{ArrayFormatter, FormatOptions},
 };
 use bytes::Bytes;
-use coordinator::{Outcome, Session, SessionThreads};
+use coordinator::{Held, Outcome, Session, SessionThreads};
 use futures::TryStreamExt;
-use memory::{Account, Reservation};
 use model::{Error, Result, SqlState, Type};
 use serde_json::Value;
 use tokio::sync::Semaphore;
@@ -56,18 +55,17 @@ pub fn query(id: i64) -> String {
 
 pub struct Reader {
     turns: Semaphore,
-    account: Account,
 }
 
 /// Counts against the node's budget until the client has taken it.
 struct Json {
     text: String,
-    memory: Reservation,
+    memory: Held,
 }
 
 impl Reader {
-    pub fn new(account: Account) -> Self {
-        Self { turns: Semaphore::new(STATEMENTS), account }
+    pub fn new() -> Self {
+        Self { turns: Semaphore::new(STATEMENTS) }
     }
 
     /// The statement's rows as a JSON array of objects.
@@ -80,7 +78,7 @@ impl Reader {
         let work = threads.run(|canceller| async move {
             session.set_canceller(canceller);
             let _turn = self.turns.acquire().await;
-            let mut json = Json { text: "[".into(), memory: self.account.reservation() };
+            let mut json = Json { text: "[".into(), memory: session.memory().nothing() };
             if let Outcome::Rows { columns, mut batches } = session.execute(&sql::parse(&statement)?[0], &[]).await? {
                 while let Some(batch) = batches.try_next().await? {
                     json.add(&columns, &batch)?;
@@ -115,9 +113,10 @@ impl Json {
             let object = Value::from_iter(columns.iter().map(|(name, _)| name.clone()).zip(cells));
             let comma = if self.text.len() > 1 { "," } else { "" };
             write!(self.text, "{comma}{object}").map_err(Error::internal)?;
-            if self.text.len() > ANSWER_BYTES || !self.memory.try_resize(self.text.capacity()) {
+            if self.text.len() > ANSWER_BYTES {
                 return Err(Error::new(SqlState::OUT_OF_MEMORY, "This node has no memory for so large an answer."));
             }
+            self.memory.resize(self.text.len(), "so large an answer")?;
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
-use coordinator::{Outcome, Session, TransactionStatus};
-use memory::{Account, Reservation};
+use coordinator::{Held, Outcome, Session, TransactionStatus};
+use memory::Reservation;
 use model::{Error, Result, SqlState, Type, Value};
 use pgwire::messages::{
     PgWireFrontendMessage as Request,
@@ -32,12 +32,14 @@ const REPORTED: [&str; 9] = [
     "TimeZone",
 ];
 
+/// The syntax tree takes about this part of what a statement needs up to its plan.
+const SYNTAX_TREE_DIVISOR: usize = 3;
+
 /// One client's conversation, after its opening.
 pub struct Connection {
     pub(super) wire: Wire,
     pub(super) session: Session,
     pub(super) prepared: Prepared,
-    account: Account,
     admission: Admission,
     /// What the client was last told of each of `REPORTED`.
     reported: [Option<String>; REPORTED.len()],
@@ -57,13 +59,11 @@ pub struct Answer {
 }
 
 impl Connection {
-    pub(super) fn new(wire: Wire, session: Session, admission: Admission, account: Account) -> Self {
-        let prepared = Prepared::new(&account, wire.message_limit_bytes());
+    pub(super) fn new(wire: Wire, session: Session, admission: Admission) -> Self {
         Self {
             wire,
             session,
-            prepared,
-            account,
+            prepared: Prepared::default(),
             admission,
             reported: Default::default(),
             skipping: false,
@@ -101,7 +101,7 @@ impl Connection {
                 Ok(_) if self.skipping => continue,
                 Err(_) if self.skipping && !self.wire.is_broken() => continue,
                 Ok(Request::Query(query)) => {
-                    if let Err(error) = self.simple_query(&query.query).await {
+                    if let Err(error) = self.simple_query(query.query).await {
                         self.report(error)?;
                     }
                     self.commit_and_ready().await
@@ -180,10 +180,11 @@ impl Connection {
     }
 
     /// The statements are one transaction, unless they say otherwise.
-    async fn simple_query(&mut self, text: &str) -> Result<()> {
+    async fn simple_query(&mut self, text: String) -> Result<()> {
         self.send_completed()?;
-        let (statements, mut memory) = self.read(text).await?;
-        let mut statements = VecDeque::from(statements);
+        let (statements, memory) = self.read(&text).await?;
+        drop(text);
+        let (mut statements, mut memory) = (VecDeque::from(statements), Some(memory));
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new())?;
         }
@@ -193,9 +194,9 @@ impl Connection {
                 // The client may take its time over the rows.
                 drop(statement);
                 if statements.is_empty() {
-                    memory.resize(0);
+                    drop(memory.take());
                 }
-                self.wire.send(types::row_description(&answer.columns, &Formats::TEXT))?;
+                self.wire.send(types::row_description(&std::mem::take(&mut answer.columns), &Formats::TEXT))?;
                 self.send_rows(&mut answer.cursor, None).await?;
             } else if self.wire.is_full() {
                 self.wire.flush().await?;
@@ -204,14 +205,19 @@ impl Connection {
         Ok(())
     }
 
-    /// The reservation is for as long as the statements are kept.
-    pub(super) async fn read(&mut self, text: &str) -> Result<(Vec<Parsed>, Reservation)> {
+    /// The memory is for as long as the statements are kept.
+    pub(super) async fn read(&mut self, text: &str) -> Result<(Vec<Parsed>, (Reservation, Held))> {
         let (canceller, room) = (self.session.canceller(), self.admission.door.coordinator.room());
         let memory = Box::pin(self.wire.while_connected(canceller.guard(None, room.for_statement(text)))).await?;
         // The text is left out, since it could hold a password.
         let statements = sql::parse(text)
             .inspect_err(|error| tracing::warn!(state = ?error.state, "a statement was not understood"))?;
-        Ok((statements, memory))
+        self.wire.release_message();
+        // A short text has reserved nothing. But these are kept while the client reads, or does not.
+        let lingers =
+            memory.bytes() == 0 && (statements.len() > 1 || statements.iter().any(|it| it.copy_to().is_some()));
+        let bytes = if lingers { sql::memory_needed(text) / SYNTAX_TREE_DIVISOR } else { 0 };
+        Ok((statements, (memory, self.session.memory().hold(bytes, "these statements")?)))
     }
 
     /// An answer is complete before its first row is sent, but the client may still decide that it has seen enough.
@@ -245,7 +251,7 @@ impl Connection {
             Outcome::Done { tag, rows: Some(rows) } => format!("{tag} {rows}"),
             Outcome::CopyIn(mut copy) => {
                 let door = &self.admission.door;
-                let _place = copy::receive(&mut self.wire, &mut copy, time_zone, &self.account, door).await?;
+                let _place = copy::receive(&mut self.wire, &mut copy, time_zone, door).await?;
                 format!("COPY {}", self.wire.while_connected(self.session.finish_copy(copy)).await?)
             }
         };

@@ -2,9 +2,8 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use coordinator::Session;
+use coordinator::{Held, Session};
 use expression::oids;
-use memory::{Account, Reservation};
 use model::{Error, Result, SqlState, Type, Value};
 use pgwire::messages::{
     PgWireFrontendMessage as Request,
@@ -24,16 +23,14 @@ use super::{
 /// Each open portal may hold a spooled result. Drivers use a handful.
 const PORTAL_LIMIT: usize = 128;
 
-/// What a prepared statement is taken to hold beside its text and its columns.
-const STATEMENT_BYTES: usize = 256;
+/// What a prepared statement or a portal is taken to hold beside its texts and its lists.
+const ENTRY_BYTES: usize = 256;
 
 /// A connection's statements and portals, by name. The unnamed ones have the empty name.
+#[derive(Default)]
 pub struct Prepared {
     statements: HashMap<String, Arc<Statement>>,
     portals: HashMap<String, Portal>,
-    account: Account,
-    /// For all named statements together, and for all named portals together.
-    limit_bytes: usize,
 }
 
 /// It is kept as text, which is far smaller than its syntax tree, and bound anew at each execution's snapshot.
@@ -42,7 +39,7 @@ struct Statement {
     /// Each with the OID under which the client knows it.
     parameters: Vec<(u32, Type)>,
     columns: Option<Vec<(String, Type)>>,
-    memory: Reservation,
+    _memory: Held,
 }
 
 struct Portal {
@@ -51,7 +48,7 @@ struct Portal {
     parameters: Vec<(Value, Type)>,
     formats: Formats,
     progress: Progress,
-    memory: Reservation,
+    _memory: Held,
 }
 
 enum Progress {
@@ -61,10 +58,6 @@ enum Progress {
 }
 
 impl Prepared {
-    pub fn new(account: &Account, limit_bytes: usize) -> Self {
-        Self { statements: HashMap::new(), portals: HashMap::new(), account: account.clone(), limit_bytes }
-    }
-
     /// All that the end of the transaction, or a rollback to its latest savepoint, leaves no use for.
     pub fn close_portals(&mut self, session: &Session) {
         self.portals.retain(|_, portal| portal.number < session.portals_before_savepoint());
@@ -81,12 +74,6 @@ impl Prepared {
 
     fn statement(&self, name: &str) -> Result<&Arc<Statement>> {
         self.statements.get(name).ok_or_else(|| no_statement(name))
-    }
-
-    fn reserve(&self, bytes: usize) -> Reservation {
-        let mut reservation = self.account.reservation();
-        reservation.resize(bytes);
-        reservation
     }
 }
 
@@ -114,11 +101,6 @@ impl Connection {
         } else if self.prepared.statements.contains_key(&name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(Error::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
-        } else if self.prepared.statements.values().map(|kept| kept.memory.bytes()).sum::<usize>()
-            > self.prepared.limit_bytes
-        {
-            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many prepared statements")
-                .with_hint("DEALLOCATE those that are no longer needed."));
         }
 
         let declared = type_oids.iter().map(|&oid| types::declared(oid)).collect::<Result<Vec<_>>>()?;
@@ -142,27 +124,24 @@ impl Connection {
         let parameters: Vec<_> = types.into_iter().enumerate().map(with_oid).collect();
 
         let columns_bytes: usize = columns.iter().flatten().map(|column| size_of_val(column) + column.0.len()).sum();
-        let bytes = STATEMENT_BYTES + name.len() + text.len() + size_of_val(&parameters[..]) + columns_bytes;
-        let memory = self.prepared.reserve(bytes);
-        self.prepared.statements.insert(name, Arc::new(Statement { text, parameters, columns, memory }));
+        let bytes = ENTRY_BYTES + name.len() + text.len() + size_of_val(&parameters[..]) + columns_bytes;
+        let _memory = self.session.memory().hold(bytes, "another prepared statement")?;
+        self.prepared.statements.insert(name, Arc::new(Statement { text, parameters, columns, _memory }));
         self.wire.send(ParseComplete::new())
     }
 
     fn bind(&mut self, bind: Bind) -> Result<()> {
         let statement = self.prepared.statement(bind.statement_name.as_deref().unwrap_or(""))?.clone();
         let name = bind.portal_name.unwrap_or_default();
-        let portals = &self.prepared.portals;
-        if !name.is_empty() {
+        let portals = &mut self.prepared.portals;
+        if name.is_empty() {
+            portals.remove("");
+        } else {
             if portals.contains_key(&name) || self.session.cursor_columns(&name).is_some() {
                 return Err(Error::new(SqlState::DUPLICATE_CURSOR, format!("portal \"{name}\" already exists")));
             }
-            let held_bytes: usize = portals.values().map(|portal| portal.memory.bytes()).sum();
-            if portals.len() >= PORTAL_LIMIT || held_bytes > self.prepared.limit_bytes {
+            if portals.len() >= PORTAL_LIMIT {
                 return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many open portals"));
-            }
-            if !self.prepared.account.governor().admits() {
-                return Err(Error::new(SqlState::OUT_OF_MEMORY, "this node has no memory for another portal just now")
-                    .with_hint("Close some, or connect to another node."));
             }
         }
         let (supplied, required) = (bind.parameters.len(), statement.parameters.len());
@@ -182,15 +161,18 @@ impl Connection {
                 };
                 value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))
             });
-        let parameters = parameters.collect::<Result<_>>()?;
+        let mut parameters = parameters.collect::<Result<Vec<_>>>()?;
+        parameters.shrink_to_fit();
         let formats = match &statement.columns {
             Some(columns) => Formats::new(bind.result_column_format_codes, columns.len())?,
             None => Formats::TEXT,
         };
-        let parameters_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
-        let memory = self.prepared.reserve(name.len() + statement.text.len() + parameters_bytes);
+        let values_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
+        let columns_bytes = statement.columns.as_ref().map_or(0, |columns| columns.len() * size_of::<i16>());
+        let bytes = ENTRY_BYTES + name.len() + size_of_val(&parameters[..]) + values_bytes + columns_bytes;
+        let _memory = self.session.memory().hold(bytes, "another portal")?;
         let number = self.session.number_portal();
-        let portal = Portal { number, statement, parameters, formats, progress: Progress::NotRun, memory };
+        let portal = Portal { number, statement, parameters, formats, progress: Progress::NotRun, _memory };
         self.prepared.portals.insert(name, portal);
         self.wire.send(BindComplete::new())
     }

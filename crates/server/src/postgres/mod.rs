@@ -5,6 +5,7 @@ mod connection;
 mod copy;
 mod extended;
 mod interrupts;
+mod output;
 mod rows;
 mod scram;
 mod shape;
@@ -13,20 +14,16 @@ mod startup;
 mod types;
 mod wire;
 
-use std::{
-    collections::HashMap,
-    net::IpAddr,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use coordinator::{Coordinator, Login, Session, SessionThreads};
+use coordinator::{Coordinator, Grant, Quota, QuotaLimits, Session, SessionThreads};
 use interrupts::Interrupts;
 use memory::Governor;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
+use tokio_util::task::AbortOnDropHandle;
 use transport::Lobby;
 
 use crate::{Tls, stop::Stop};
@@ -40,26 +37,22 @@ const TLS_SESSION_BYTES: usize = 96 << 10;
 /// Sessions may come to this part of the pool, which makes about 500 on a node of 128 MiB.
 const SESSIONS_POOL_DIVISOR: usize = 2;
 
-/// Sessions beyond the limit, for users who have fewer than `FEW_SESSIONS`. So one user cannot shut the others out.
+/// Sessions beyond the limit, so that one user cannot shut the others out.
 const SPARE_SESSIONS: usize = 32;
-const FEW_SESSIONS: usize = 2;
+const SPARE_SESSIONS_PER_USER: usize = 2;
 
 /// A connection that has not logged in keeps its place for no longer than this.
 const STARTUP_WAIT: Duration = Duration::from_secs(30);
-
-/// Strangers must not be able to fill the disk with the log.
-const REFUSAL_LOGGED_EVERY: Duration = Duration::from_secs(1);
-const REFUSAL_BYTES: usize = 128;
 
 pub struct FrontDoor {
     coordinator: Arc<Coordinator>,
     governor: Arc<Governor>,
     threads: usize,
     session_threads: SessionThreads,
-    sessions: Mutex<HashMap<CancelKey, (Arc<Interrupts>, Login)>>,
+    places: Quota,
+    sessions: Mutex<HashMap<CancelKey, Arc<Interrupts>>>,
     tls: Option<DoorTls>,
     stop: Stop,
-    refusal_logged: Mutex<Option<Instant>>,
 }
 
 struct DoorTls {
@@ -80,21 +73,15 @@ impl FrontDoor {
         stop: Stop,
     ) -> Self {
         let tls = tls.map(|tls| DoorTls { acceptor: tls.config(&["postgresql"]).into(), end_point: tls.end_point });
-        Self {
-            coordinator,
-            governor,
-            threads,
-            session_threads,
-            sessions: Mutex::default(),
-            tls,
-            stop,
-            refusal_logged: Mutex::default(),
-        }
+        let session_bytes = if tls.is_some() { TLS_SESSION_BYTES } else { SESSION_BYTES };
+        let common = governor.pool_bytes() / SESSIONS_POOL_DIVISOR / session_bytes;
+        let places = Quota::new(QuotaLimits { common, spare: SPARE_SESSIONS, spare_per_user: SPARE_SESSIONS_PER_USER });
+        Self { coordinator, governor, threads, session_threads, places, sessions: Mutex::default(), tls, stop }
     }
 
     /// Clients log in on the runtime on which this runs, which then watches them while their sessions run elsewhere.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
-        let lobby = Lobby::new(self.session_limit(), STARTUP_WAIT);
+        let lobby = Lobby::new(self.places.limits().common, STARTUP_WAIT);
         loop {
             let (socket, from) = transport::accept(&listener).await;
             let (door, place) = (self.clone(), lobby.enter(from).await);
@@ -102,8 +89,10 @@ impl FrontDoor {
                 let greeting = Box::pin(startup::greet(door.clone(), socket, from));
                 let Some(connection) = place.hold_for(greeting).await.flatten().map(Box::new) else { return };
                 let interrupts = connection.interrupts();
+                // What a client has sent ahead is not started once it has left.
+                let session = AbortOnDropHandle::new(door.session_threads.0.spawn(connection.converse()));
                 tokio::select! {
-                    _ = door.session_threads.0.spawn(connection.converse()) => {}
+                    _ = session => {}
                     () = interrupts.watch_for_hangup() => {}
                 }
             });
@@ -114,39 +103,18 @@ impl FrontDoor {
         !self.sessions.lock().is_empty()
     }
 
-    fn session_limit(&self) -> usize {
-        self.governor.pool_bytes()
-            / SESSIONS_POOL_DIVISOR
-            / if self.tls.is_some() { TLS_SESSION_BYTES } else { SESSION_BYTES }
-    }
-
     fn admit(self: Arc<Self>, session: &Session, interrupts: Arc<Interrupts>) -> Result<Admission> {
-        let login = session.login();
+        let _place = self.places.try_take(session.login().name(), 1).ok_or_else(|| {
+            Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients on this node")
+                .with_hint("Connect to another node: any of them runs any query.")
+        })?;
         let key = (rand::random_range(1..i32::MAX), rand::random());
-        let mut sessions = self.sessions.lock();
-        let has_few = || sessions.values().filter(|(_, other)| other.name() == login.name()).count() < FEW_SESSIONS;
-        if sessions.len() >= self.session_limit()
-            && !(sessions.len() < self.session_limit() + SPARE_SESSIONS && has_few())
-        {
-            return Err(Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many clients on this node")
-                .with_hint("Connect to another node: any of them runs any query."));
-        }
-        sessions.insert(key, (interrupts.clone(), login));
-        drop(sessions);
-        Ok(Admission { door: self, key, interrupts })
-    }
-
-    fn note_refusal(&self, error: &Error, from: IpAddr) {
-        let mut logged = self.refusal_logged.lock();
-        if error.state == SqlState::INVALID_PASSWORD && logged.is_none_or(|at| at.elapsed() > REFUSAL_LOGGED_EVERY) {
-            *logged = Some(Instant::now());
-            let reason = &error.message[..error.message.floor_char_boundary(REFUSAL_BYTES)];
-            tracing::warn!(%from, ?reason, "a login was refused");
-        }
+        self.sessions.lock().insert(key, interrupts.clone());
+        Ok(Admission { door: self, key, interrupts, _place })
     }
 
     fn cancel(&self, key: CancelKey) {
-        if let Some((interrupts, _)) = self.sessions.lock().get(&key) {
+        if let Some(interrupts) = self.sessions.lock().get(&key) {
             interrupts.cancel_request();
         }
     }
@@ -157,6 +125,7 @@ struct Admission {
     door: Arc<FrontDoor>,
     key: CancelKey,
     interrupts: Arc<Interrupts>,
+    _place: Grant,
 }
 
 impl Drop for Admission {

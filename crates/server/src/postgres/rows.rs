@@ -1,8 +1,10 @@
 //! Sends a result's rows, no faster than the client takes them.
 
 use arrow::array::RecordBatch;
+use coordinator::Held;
 use expression::{ColumnWriter, TimeZone};
 use futures::{StreamExt, TryStreamExt, stream};
+use memory::Reservation;
 use model::{Batches, Error, Result, SqlState, Type};
 use pgwire::messages::{
     data::{FORMAT_CODE_BINARY, FORMAT_CODE_TEXT, MESSAGE_TYPE_BYTE_DATA_ROW},
@@ -12,12 +14,15 @@ use pgwire::messages::{
 
 use super::wire::Wire;
 
+/// Hexadecimal digits, escapes and doubled quotes each make a value twice as long.
+const ENCODED_GROWTH: usize = 2;
+
 /// A place in a result.
 pub struct Cursor {
     tag: &'static str,
     batches: Batches,
     /// The rest of the batch in which the last fetch stopped.
-    unsent: Option<RecordBatch>,
+    unsent: Option<(RecordBatch, Held)>,
     types: Vec<Type>,
     formats: Formats,
     time_zone: TimeZone,
@@ -33,7 +38,7 @@ impl Cursor {
         let mut sent = 0;
         while limit != Some(sent) {
             let batch = match self.unsent.take() {
-                Some(batch) => Some(batch),
+                Some((batch, _)) => Some(batch),
                 None => self.batches.try_next().await?,
             };
             let Some(batch) = batch else {
@@ -46,44 +51,74 @@ impl Cursor {
                 return wire.send(CommandComplete::new(tag));
             };
             let rows = limit.map_or(batch.num_rows(), |limit| batch.num_rows().min((limit - sent) as usize));
-            self.send_batch(wire, &batch.slice(0, rows)).await?;
+            if rows < batch.num_rows() {
+                let held = wire.memory().hold(memory::held_bytes(&batch), "a portal's next rows")?;
+                self.unsent = Some((batch.slice(rows, batch.num_rows() - rows), held));
+            }
+            let (batch, formats) = ({ batch }.slice(0, rows), &self.formats);
+            let encode = |columns: &[ColumnWriter], row, out: &mut Vec<u8>| data_row(columns, formats, row, out);
+            send_batch(wire, batch, &self.types, self.time_zone, encode).await?;
             sent += rows as u64;
-            self.unsent = (rows < batch.num_rows()).then(|| batch.slice(rows, batch.num_rows() - rows));
         }
         wire.send(PortalSuspended::new())
     }
+}
 
-    /// Values are written straight into the output, and each length is filled in behind them.
-    async fn send_batch(&mut self, wire: &mut Wire, batch: &RecordBatch) -> Result<()> {
-        let columns = batch.columns().iter().zip(&self.types).enumerate();
-        let columns: Vec<_> = columns
-            .map(|(at, (array, &ty))| (ColumnWriter::new(array, ty, self.time_zone), self.formats.is_binary(at)))
-            .collect();
-        for row in 0..batch.num_rows() {
-            let out = &mut wire.output;
-            out.push(MESSAGE_TYPE_BYTE_DATA_ROW);
-            let row_start = out.len();
-            out.extend([0; 4]);
-            out.extend((columns.len() as u16).to_be_bytes());
-            for (column, binary) in &columns {
-                let start = out.len();
-                out.extend((-1_i32).to_be_bytes());
-                if !column.is_null(row) {
-                    if *binary {
-                        column.write_binary(row, out)
-                    } else {
-                        column.write_text(row, out)
-                    }
-                    set_length(out, start, start + 4);
-                }
-            }
-            set_length(out, row_start, row_start);
-            if wire.is_full() {
-                wire.flush_part().await?;
-            }
+/// While it waits for the client, the batch is either counted or gone. If there is no room to count it, all of it is
+/// encoded at once, and waits on disk.
+pub async fn send_batch(
+    wire: &mut Wire,
+    batch: RecordBatch,
+    types: &[Type],
+    time_zone: TimeZone,
+    mut encode: impl FnMut(&[ColumnWriter], usize, &mut Vec<u8>),
+) -> Result<()> {
+    let (rows, held) = (batch.num_rows(), wire.memory().hold(memory::held_bytes(&batch), "these rows").ok());
+    wire.check_memory();
+    let room = room_to_encode(wire, &batch)?;
+    let columns: Vec<_> =
+        batch.columns().iter().zip(types).map(|(array, &ty)| ColumnWriter::new(array, ty, time_zone)).collect();
+    for row in 0..rows {
+        match (wire.is_full(), &held) {
+            (true, Some(_)) => wire.flush_part().await?,
+            (true, None) => wire.set_aside()?,
+            (false, _) => {}
         }
-        Ok(())
+        encode(&columns, row, &mut wire.output.buffer);
     }
+    drop((columns, batch, held, room));
+    if wire.is_full() { wire.flush_part().await } else { Ok(()) }
+}
+
+/// A join can put many long values into one row, and a row is encoded whole.
+fn room_to_encode(wire: &Wire, batch: &RecordBatch) -> Result<Reservation> {
+    let (bytes, mut room) = (memory::batch_bytes(batch), wire.memory().account().reservation());
+    if bytes > 2 * expression::value_limit_bytes() && !room.try_grow(ENCODED_GROWTH * bytes) {
+        let message = format!("this node has no memory to send rows of {bytes} bytes just now");
+        return Err(Error::new(SqlState::OUT_OF_MEMORY, message).with_hint("Select fewer long columns at once."));
+    }
+    Ok(room)
+}
+
+/// Values are written straight into the output, and each length is filled in behind them.
+fn data_row(columns: &[ColumnWriter], formats: &Formats, row: usize, out: &mut Vec<u8>) {
+    out.push(MESSAGE_TYPE_BYTE_DATA_ROW);
+    let row_start = out.len();
+    out.extend([0; 4]);
+    out.extend((columns.len() as u16).to_be_bytes());
+    for (at, column) in columns.iter().enumerate() {
+        let start = out.len();
+        out.extend((-1_i32).to_be_bytes());
+        if !column.is_null(row) {
+            if formats.is_binary(at) {
+                column.write_binary(row, out)
+            } else {
+                column.write_text(row, out)
+            }
+            set_length(out, start, start + 4);
+        }
+    }
+    set_length(out, row_start, row_start);
 }
 
 #[inline]
@@ -112,6 +147,7 @@ impl Formats {
         }
     }
 
+    #[inline]
     pub fn is_binary(&self, at: usize) -> bool {
         self.0.get(at).or(self.0.first()) == Some(&FORMAT_CODE_BINARY)
     }

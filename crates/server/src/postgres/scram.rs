@@ -1,7 +1,9 @@
 //! The messages of a SCRAM-SHA-256 login (RFC 5802). The keys are the coordinator's.
 
+use std::net::IpAddr;
+
 use base64::{Engine, engine::general_purpose::STANDARD};
-use coordinator::{Challenge, Login};
+use coordinator::{Challenge, Coordinator, Login};
 use model::{Error, Result, SqlState};
 use pgwire::messages::startup::Authentication;
 
@@ -11,7 +13,13 @@ const UNBOUND: &str = "SCRAM-SHA-256";
 const BOUND: &str = "SCRAM-SHA-256-PLUS";
 
 /// With an `end_point`, the client may tie its proof to our certificate, so that nobody in between can pass it on.
-pub async fn log_in(wire: &mut Wire, challenge: Challenge, end_point: Option<&[u8]>) -> Result<Login> {
+pub async fn log_in(
+    wire: &mut Wire,
+    node: &Coordinator,
+    challenge: Challenge,
+    end_point: Option<&[u8]>,
+    from: IpAddr,
+) -> Result<Login> {
     let mechanisms = end_point.map(|_| BOUND).into_iter().chain([UNBOUND]);
     wire.send(Authentication::SASL(mechanisms.map(String::from).collect()))?;
     wire.flush().await?;
@@ -30,7 +38,8 @@ pub async fn log_in(wire: &mut Wire, challenge: Challenge, end_point: Option<&[u
     if !said.split(',').take(2).eq([format!("c={}", STANDARD.encode(binding)), format!("r={nonce}")]) {
         return Err(Error::new(SqlState::INVALID_AUTHORIZATION, "the SCRAM proof is for another connection"));
     }
-    let (login, signature) = challenge.answer(format!("{bare},{ours},{said}").as_bytes(), &proof)?;
+    let (login, signature) =
+        node.check_proof(challenge, format!("{bare},{ours},{said}").as_bytes(), &proof, from).await?;
     wire.send(Authentication::SASLFinal(format!("v={}", STANDARD.encode(signature)).into()))?;
     Ok(login)
 }

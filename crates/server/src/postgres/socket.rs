@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use bytes::BytesMut;
+use bytes::BufMut;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join, ReadBuf, Take},
@@ -71,7 +71,7 @@ impl Socket {
         tcp.writer().0.set_nodelay(!more_follows).ok();
     }
 
-    pub async fn read_buf(&mut self, input: &mut BytesMut) -> io::Result<usize> {
+    pub async fn read_buf(&mut self, input: &mut impl BufMut) -> io::Result<usize> {
         match self {
             Self::Plain(tcp) => tcp.read_buf(input).await,
             Self::Tls(tls) => tls.read_buf(input).await,

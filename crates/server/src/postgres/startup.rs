@@ -20,12 +20,11 @@ const PROTOCOL_3_0: i32 = 3 << 16;
 
 /// None if the client was refused, or only came to cancel another connection's statement.
 pub async fn greet(door: Arc<FrontDoor>, socket: TcpStream, from: IpAddr) -> Option<Connection> {
-    let account = door.governor.account();
     let stream = Stream::new(socket);
-    let mut wire = Wire::new(stream.clone(), &account, door.governor.pool_bytes());
+    let mut wire = Wire::new(stream.clone(), door.governor.pool_bytes());
     let interrupts = Arc::new(Interrupts::new(stream, Canceller::under(&door.stop.grace_over)));
     match negotiate(door, &mut wire, interrupts, from).await {
-        Ok(opened) => opened.map(|(session, admission)| Connection::new(wire, session, admission, account)),
+        Ok(opened) => opened.map(|(session, admission)| Connection::new(wire, session, admission)),
         Err(error) => {
             wire.close(&error).await;
             None
@@ -87,8 +86,9 @@ async fn open_session(
     let mut session = match door.coordinator.challenge(user).await {
         Some(challenge) => {
             let tls = door.tls.as_ref().filter(|_| wire.socket.is_encrypted());
-            let login = scram::log_in(wire, challenge, tls.and_then(|tls| tls.end_point.as_deref())).await;
-            door.coordinator.session_of(login.inspect_err(|error| door.note_refusal(error, from))?, database)
+            let end_point = tls.and_then(|tls| tls.end_point.as_deref());
+            door.coordinator
+                .session_of(scram::log_in(wire, &door.coordinator, challenge, end_point, from).await?, database)
         }
         None => door.coordinator.session(user, database),
     };
@@ -102,7 +102,7 @@ async fn open_session(
 
     let admission = door.admit(&session, interrupts)?;
     session.backend_pid = admission.key.0;
-    wire.socket.end_opening();
+    wire.end_opening(session.memory().clone());
     wire.send(Authentication::Ok)?;
     wire.send(BackendKeyData::new(admission.key.0, SecretKey::I32(admission.key.1)))?;
     Ok((session, admission))

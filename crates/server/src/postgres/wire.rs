@@ -1,7 +1,7 @@
-use std::{future, io, time::Duration};
+use std::{future, io};
 
-use bytes::{Buf, Bytes, BytesMut};
-use memory::{Account, Reservation};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use coordinator::{ClientMemory, MessageRoom};
 use model::{Error, Result, SqlState};
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion,
@@ -14,6 +14,7 @@ use pgwire::messages::{
 use tokio_rustls::TlsAcceptor;
 
 use super::{
+    output::Output,
     shape,
     socket::{Socket, Stream},
 };
@@ -21,25 +22,17 @@ use super::{
 /// The type byte and the length.
 const HEADER_BYTES: usize = 5;
 
-/// The least room for one read. It is what an idle connection holds.
+/// The least room for one read. It is what an idle connection holds, and a longer message must be granted its room.
 const READ_BYTES: usize = 4 << 10;
 
 /// A COPY's data is read in pieces of up to this size, however large its messages are.
 const COPY_PIECE_BYTES: usize = 64 << 10;
 
-/// Output is sent once it reaches this size, and nothing more is made until the client has taken it.
-const FLUSH_BYTES: usize = 16 << 10;
-
-/// Only a huge row makes this much output. A client that stops reading in the middle of it for `STALL_LIMIT`, while the
-/// node is too short of memory to admit statements, loses its connection.
-const LARGE_OUTPUT_BYTES: usize = 4 * FLUSH_BYTES;
-const STALL_LIMIT: Duration = Duration::from_secs(2);
-
-/// While a statement runs, this much of what follows is read, to see whether the connection ends behind it.
-const READ_AHEAD_BYTES: usize = 64 << 10;
-
 /// One message may be this part of the pool. A statement's syntax tree is many times the size of its text.
 const MESSAGE_POOL_DIVISOR: usize = 32;
+
+/// As in PostgreSQL.
+const MOST_MESSAGE_BYTES: usize = 1 << 30;
 
 /// PostgreSQL's own limit on the first message.
 const STARTUP_BYTES: usize = 10_000;
@@ -57,9 +50,7 @@ const ERROR_FIELD_BYTES: usize = 4000;
 pub struct Wire {
     pub socket: Socket,
     input: BytesMut,
-    /// Whole messages that are yet to be sent.
-    pub output: Vec<u8>,
-    flushed_bytes: usize,
+    pub output: Output,
     /// The last flush was in the middle of an answer.
     more_follows: bool,
     /// What is still to come of a CopyData message.
@@ -69,24 +60,24 @@ pub struct Wire {
     /// The connection has ended, or its bytes can no longer be told apart into messages.
     broken: bool,
     message_limit_bytes: usize,
-    message_memory: Reservation,
-    account: Account,
+    message_room: Option<MessageRoom>,
+    /// From the login on.
+    memory: Option<ClientMemory>,
 }
 
 impl Wire {
-    pub fn new(stream: Stream, account: &Account, pool_bytes: usize) -> Self {
+    pub fn new(stream: Stream, pool_bytes: usize) -> Self {
         Self {
             socket: Socket::new(stream),
             input: BytesMut::new(),
-            output: Vec::new(),
-            flushed_bytes: 0,
+            output: Output::default(),
             more_follows: false,
             copy_bytes_left: 0,
             last_type: 0,
             broken: false,
-            message_limit_bytes: pool_bytes / MESSAGE_POOL_DIVISOR,
-            message_memory: account.reservation(),
-            account: account.clone(),
+            message_limit_bytes: (pool_bytes / MESSAGE_POOL_DIVISOR).min(MOST_MESSAGE_BYTES),
+            message_room: None,
+            memory: None,
         }
     }
 
@@ -130,18 +121,55 @@ impl Wire {
         self.socket.start_tls(acceptor).await.map_err(|error| self.lost(error))
     }
 
+    /// The client has logged in, and may send as much as it likes.
+    pub fn end_opening(&mut self, memory: ClientMemory) {
+        self.socket.end_opening();
+        self.memory = Some(memory);
+    }
+
+    pub fn memory(&self) -> &ClientMemory {
+        self.memory.as_ref().expect("the client has logged in")
+    }
+
+    /// Long rows and messages leave free pages behind, which only the backstop gives back in time.
+    pub fn check_memory(&self) {
+        self.memory.iter().for_each(|memory| memory.account().governor().check());
+    }
+
+    /// Whatever is kept of the last message is now counted elsewhere.
+    pub fn release_message(&mut self) {
+        self.message_room = None;
+    }
+
+    /// Gives back the room that the last reads took, before a wait that may last for hours.
+    pub fn shrink_input(&mut self) {
+        self.input = BytesMut::from(&self.input[..]);
+    }
+
     /// Unless `is_broken` says otherwise, an error concerns one message, and the next can be received.
     pub async fn receive(&mut self) -> Result<Request> {
-        self.message_memory.resize(0);
+        if self.input.is_empty() {
+            // The client may now be silent for hours.
+            self.shrink_input();
+            self.output.buffer.shrink_to(READ_BYTES);
+        }
+        self.receive_in_reads_of(READ_BYTES).await
+    }
+
+    /// The same, for a COPY that has its place on the node, and with it the memory for larger reads.
+    pub async fn receive_rows(&mut self) -> Result<Request> {
+        self.receive_in_reads_of(COPY_PIECE_BYTES).await
+    }
+
+    async fn receive_in_reads_of(&mut self, read_bytes: usize) -> Result<Request> {
+        self.release_message();
+        self.check_memory();
         if self.copy_bytes_left > 0 {
-            return self.copy_piece().await;
+            return self.copy_piece(read_bytes).await;
         }
-        if self.input.is_empty() && self.last_type != MESSAGE_TYPE_BYTE_COPY_DATA {
-            // The client may now be silent for hours. It should not hold on to its largest message's room.
-            self.input = BytesMut::new();
-            self.output.shrink_to(READ_BYTES);
+        while self.input.len() < HEADER_BYTES {
+            self.read(read_bytes).await?;
         }
-        self.fill(HEADER_BYTES).await?;
         self.last_type = self.input[0];
         let Some(body_bytes) = usize::try_from((&self.input[1..]).get_i32()).ok().and_then(|all| all.checked_sub(4))
         else {
@@ -150,14 +178,17 @@ impl Wire {
         if self.last_type == MESSAGE_TYPE_BYTE_COPY_DATA {
             self.input.advance(HEADER_BYTES);
             self.copy_bytes_left = body_bytes;
-            return self.copy_piece().await;
+            return self.copy_piece(read_bytes).await;
         }
-        if let Err(refusal) = self.make_room(body_bytes) {
+        if let Err(refusal) = self.make_room(body_bytes).await {
             self.skip(HEADER_BYTES + body_bytes).await?;
             return Err(refusal);
         }
         self.fill(HEADER_BYTES + body_bytes).await?;
         let frame = self.input.split_to(HEADER_BYTES + body_bytes);
+        if body_bytes > READ_BYTES {
+            self.shrink_input();
+        }
         if !shape::is_whole(self.last_type, &frame[HEADER_BYTES..]) {
             return Err(self.violation("invalid message format"));
         }
@@ -181,22 +212,22 @@ impl Wire {
         }
     }
 
-    fn make_room(&mut self, bytes: usize) -> Result<()> {
+    async fn make_room(&mut self, bytes: usize) -> Result<()> {
         if bytes > self.message_limit_bytes {
             let limit = self.message_limit_bytes;
             let message = format!("a message of {bytes} bytes is more than this node's limit of {limit}");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Load many rows with COPY."));
         }
-        // The bytes as they arrive, and their decoded copy.
-        if bytes > READ_AHEAD_BYTES && !self.message_memory.try_resize(2 * bytes) {
-            return Err(Error::new(SqlState::OUT_OF_MEMORY, "no memory for so large a message just now"));
+        if bytes > READ_BYTES {
+            // The bytes as they arrive, and their decoded copy.
+            self.message_room = Some(self.memory().for_message(2 * bytes).await?);
         }
         Ok(())
     }
 
-    async fn copy_piece(&mut self) -> Result<Request> {
+    async fn copy_piece(&mut self, read_bytes: usize) -> Result<Request> {
         if self.input.is_empty() && self.copy_bytes_left > 0 {
-            self.read(COPY_PIECE_BYTES).await?;
+            self.read(read_bytes).await?;
         }
         let piece: Bytes = self.input.split_to(self.copy_bytes_left.min(self.input.len())).freeze();
         self.copy_bytes_left -= piece.len();
@@ -207,16 +238,18 @@ impl Wire {
         while bytes > self.input.len() {
             bytes -= self.input.len();
             self.input.clear();
-            self.read(COPY_PIECE_BYTES).await?;
+            self.read(READ_BYTES).await?;
         }
         self.input.advance(bytes);
         Ok(())
     }
 
     async fn fill(&mut self, bytes: usize) -> Result<()> {
-        let least = if self.last_type == MESSAGE_TYPE_BYTE_COPY_DATA { COPY_PIECE_BYTES } else { READ_BYTES };
+        if self.input.len() < bytes {
+            self.input.reserve(bytes - self.input.len() + READ_BYTES);
+        }
         while self.input.len() < bytes {
-            self.read(least.max(bytes - self.input.len())).await?;
+            self.read(READ_BYTES.max(bytes - self.input.len())).await?;
         }
         Ok(())
     }
@@ -225,17 +258,17 @@ impl Wire {
         if self.input.capacity() - self.input.len() < READ_BYTES {
             self.input.reserve(room_bytes);
         }
-        match self.socket.read_buf(&mut self.input).await {
+        match self.socket.read_buf(&mut (&mut self.input).limit(room_bytes)).await {
             Ok(0) => Err(self.lost(io::ErrorKind::UnexpectedEof.into())),
             Ok(_) => Ok(()),
             Err(error) => Err(self.lost(error)),
         }
     }
 
-    /// Runs `work`, and drops it if the client goes away first.
+    /// Runs `work`, and drops it if the connection ends first. An end behind a long pipeline is left to `Interrupts`.
     pub async fn while_connected<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let watch = async {
-            while self.input.len() < READ_AHEAD_BYTES {
+            while self.input.len() < READ_BYTES {
                 self.read(READ_BYTES).await?;
             }
             future::pending().await
@@ -251,7 +284,7 @@ impl Wire {
     pub fn send(&mut self, message: impl Message) -> Result<()> {
         let mut bytes = BytesMut::new();
         message.encode(&mut bytes).map_err(Error::internal)?;
-        self.output.extend_from_slice(&bytes);
+        self.output.buffer.extend_from_slice(&bytes);
         Ok(())
     }
 
@@ -273,13 +306,13 @@ impl Wire {
     /// Tells the client why the connection ends, if it still listens.
     pub async fn close(mut self, why: &Error) {
         self.broken = true;
-        if self.output.len() <= LARGE_OUTPUT_BYTES && self.send_error(why).is_ok() {
+        if !self.output.is_large() && self.send_error(why).is_ok() {
             self.flush().await.ok();
         }
     }
 
     pub fn is_full(&self) -> bool {
-        self.output.len() >= FLUSH_BYTES
+        self.output.is_full()
     }
 
     /// If it is dropped halfway, the next flush goes on where it stopped.
@@ -296,22 +329,17 @@ impl Wire {
         if std::mem::replace(&mut self.more_follows, more_follows) != more_follows {
             self.socket.set_more_follows(more_follows);
         }
-        while self.flushed_bytes < self.output.len() {
-            let write = self.socket.write(&self.output[self.flushed_bytes..]);
-            let written = match self.output.len() > LARGE_OUTPUT_BYTES {
-                false => write.await,
-                true => match tokio::time::timeout(STALL_LIMIT, write).await {
-                    Ok(written) => written,
-                    Err(_) if self.account.governor().admits() => continue,
-                    Err(_) => Err(io::Error::other("it does not read, and the node needs the memory")),
-                },
-            };
-            self.flushed_bytes += written.map_err(|error| self.lost(error))?;
+        self.release_message();
+        if self.output.is_large() {
+            self.set_aside()?;
         }
-        self.socket.flush().await.map_err(|error| self.lost(error))?;
-        self.output.clear();
-        self.flushed_bytes = 0;
-        Ok(())
+        self.output.write_to(&mut self.socket).await.map_err(|error| self.lost(error))
+    }
+
+    /// In place of a flush, for a caller that must not wait.
+    pub fn set_aside(&mut self) -> Result<()> {
+        let Some(memory) = &self.memory else { return Ok(()) };
+        self.output.set_aside(&mut self.socket, memory).map_err(|error| self.lost(error))
     }
 
     pub fn is_broken(&self) -> bool {
@@ -320,10 +348,6 @@ impl Wire {
 
     pub fn last_was_simple_query(&self) -> bool {
         self.last_type == MESSAGE_TYPE_BYTE_QUERY
-    }
-
-    pub fn message_limit_bytes(&self) -> usize {
-        self.message_limit_bytes
     }
 
     /// An error after which the conversation cannot go on.

@@ -172,6 +172,9 @@ fn checked(given: &Options) -> Result<CopyOptions> {
     let CopyOptions { delimiter, quote, ref null, header, .. } = options;
     if header && format == CopyFormat::Binary {
         Err(refused("cannot specify HEADER in BINARY mode"))
+    } else if null.len() > crate::limits::MAX_NULL_TEXT_BYTES {
+        let message = format!("COPY null representation is longer than {} bytes", crate::limits::MAX_NULL_TEXT_BYTES);
+        Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
     } else if b"\r\n".contains(&delimiter) || null.contains(['\r', '\n']) {
         Err(invalid("COPY delimiter and null representation cannot use newline or carriage return"))
     } else if !csv && matches!(delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9') {

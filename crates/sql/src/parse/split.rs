@@ -1,6 +1,9 @@
 //! Finds where statements end without making tokens, so that a long script or INSERT is never all tokens at once.
 
-use crate::limits::{BYTES_PER_INSERT_TOKEN, BYTES_PER_TEXT_BYTE, BYTES_PER_TOKEN, ROWS_PIECE_BYTES};
+use crate::limits::{
+    BYTES_PER_INSERT_TOKEN, BYTES_PER_RAW_TOKEN, BYTES_PER_TEXT_BYTE, BYTES_PER_TOKEN, MAX_PIECE_BYTES,
+    ROWS_PIECE_BYTES,
+};
 
 pub struct StatementText<'a> {
     pub whole: &'a str,
@@ -50,12 +53,16 @@ pub fn split(text: &str) -> Vec<StatementText<'_>> {
 
 /// About the most that parsing, binding and planning `text` take, all copies included.
 pub fn memory_needed(text: &str) -> usize {
-    let (mut rest, mut bytes) = (text.as_bytes(), text.len() * BYTES_PER_TEXT_BYTE);
+    let (mut rest, mut bytes, mut raw_tokens) = (text.as_bytes(), 0, 0);
     let (mut starts_statement, mut is_insert, mut token_bytes) = (true, false, BYTES_PER_TOKEN);
     while !rest.is_empty() {
         let blank = blank_length(rest);
         let token;
         (token, rest) = rest.split_at(blank.unwrap_or_else(|| token_length(rest)).min(rest.len()));
+        raw_tokens += match token {
+            [b'\'' | b'"' | b'-' | b'/', ..] => 1,
+            _ => 1 + token.iter().filter(|byte| !byte.is_ascii()).count(),
+        };
         if blank.is_none() {
             if starts_statement {
                 (is_insert, token_bytes) = (token.eq_ignore_ascii_case(b"insert"), BYTES_PER_TOKEN);
@@ -65,7 +72,8 @@ pub fn memory_needed(text: &str) -> usize {
             (starts_statement, bytes) = (token == b";", bytes + token_bytes);
         }
     }
-    bytes
+    // The raw tokens are those of one piece, and are gone before its tree is made.
+    text.len() * BYTES_PER_TEXT_BYTE + bytes.max(raw_tokens.min(MAX_PIECE_BYTES) * BYTES_PER_RAW_TOKEN)
 }
 
 /// The length of the white space or the comment at the start of `rest`.

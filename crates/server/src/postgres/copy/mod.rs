@@ -9,7 +9,6 @@ use arrow::array::RecordBatch;
 use coordinator::CopyIn;
 use expression::TimeZone;
 use interchange::{Chunk, Cutter, Lines, Parser, Tuples};
-use memory::Account;
 use model::{BATCH_BYTES, Error, Result, SqlState};
 pub use out::send;
 use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};
@@ -36,7 +35,6 @@ pub async fn receive<'door>(
     wire: &mut Wire,
     copy: &mut CopyIn,
     time_zone: TimeZone,
-    account: &Account,
     door: &'door FrontDoor,
 ) -> Result<SemaphorePermit<'door>> {
     let binary = copy.options.format == CopyFormat::Binary;
@@ -47,7 +45,7 @@ pub async fn receive<'door>(
     let (mut request, mut place) = await_rows(wire, door).await?;
     let mut patience = SLOW_CLIENT;
 
-    let mut memory = account.reservation();
+    let mut memory = wire.memory().account().reservation();
     memory.resize(CHUNK_BYTES);
     let mut parsers = 1;
     while parsers < door.threads.min(PARSER_LIMIT) && memory.try_grow(CHUNK_BYTES) {
@@ -80,7 +78,7 @@ pub async fn receive<'door>(
         request = loop {
             let asked = Instant::now();
             if !patience.is_zero()
-                && let Ok(request) = timeout(patience, wire.receive()).await
+                && let Ok(request) = timeout(patience, wire.receive_rows()).await
             {
                 patience = patience.saturating_sub(asked.elapsed());
                 break request?;
@@ -92,6 +90,8 @@ pub async fn receive<'door>(
                 load.copy.drain().await;
                 drop(place);
                 memory.resize(0);
+                wire.shrink_input();
+                let _line = wire.memory().hold(lines.unfinished_bytes(), "the unfinished line of a COPY")?;
                 (request, place) = await_rows(wire, door).await?;
                 memory.resize(parsers * CHUNK_BYTES);
                 break request;

@@ -7,7 +7,10 @@ use model::{Batches, Result, Type};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA};
 use sql::{CopyFormat, CopyOptions};
 
-use crate::postgres::{rows::set_length, wire::Wire};
+use crate::postgres::{
+    rows::{send_batch, set_length},
+    wire::Wire,
+};
 
 /// Sends all of `batches`, no faster than the client takes them, and gives the number of rows.
 pub async fn send(
@@ -21,25 +24,18 @@ pub async fn send(
     let binary = options.format == CopyFormat::Binary;
     wire.send(CopyOutResponse::new(binary.into(), columns.len() as i16, vec![binary.into(); columns.len()]))?;
     if options.header {
-        message(&mut wire.output, |out| encoder.names(columns, out));
+        message(&mut wire.output.buffer, |out| encoder.names(columns, out));
     }
-    let mut rows = 0;
+    let (mut rows, types) = (0, columns.iter().map(|(_, ty)| *ty).collect::<Vec<_>>());
     while let Some(batch) = batches.try_next().await? {
-        let arrays = batch.columns().iter().zip(columns);
-        let writers: Vec<_> = arrays.map(|(array, (_, ty))| ColumnWriter::new(array, *ty, time_zone)).collect();
-        for row in 0..batch.num_rows() {
-            message(&mut wire.output, |out| match binary {
-                true => encoder.tuple(&writers, row, out),
-                false => encoder.line(&writers, row, out),
-            });
-            if wire.is_full() {
-                wire.flush_part().await?;
-            }
-        }
         rows += batch.num_rows() as u64;
+        let encode = |columns: &[ColumnWriter], row, out: &mut Vec<u8>| {
+            message(out, |out| if binary { encoder.tuple(columns, row, out) } else { encoder.line(columns, row, out) })
+        };
+        send_batch(wire, batch, &types, time_zone, encode).await?;
     }
     if binary {
-        message(&mut wire.output, |out| encoder.end(out));
+        message(&mut wire.output.buffer, |out| encoder.end(out));
     }
     wire.send(CopyDone::new()).map(|()| rows)
 }

@@ -1,5 +1,7 @@
 //! A node's log, which goes to standard error.
 
+mod writer;
+
 use std::io::{self, IsTerminal};
 
 use clap::{Args, ValueEnum};
@@ -22,12 +24,15 @@ enum Format {
 }
 
 impl Logging {
-    pub fn start(&self) {
-        let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(&self.log)).with_writer(io::stderr);
+    pub fn start(&self) -> io::Result<()> {
+        let log = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::new(&self.log))
+            .with_writer(writer::Log::start(io::stderr())?);
         match self.log_format {
             Format::Text => log.with_ansi(io::stderr().is_terminal()).init(),
             Format::Json => log.json().flatten_event(true).with_span_list(false).init(),
         }
+        Ok(())
     }
 }
 

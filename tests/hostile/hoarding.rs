@@ -1,0 +1,163 @@
+//! Many sessions at once make one node hold something for as long as they like.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::Target;
+use crate::{
+    gauge::Gauge,
+    harness::{Cluster, patiently, refusal},
+    memory::list,
+    raw_client::{RawClient, SYNC, framed},
+    users::log_in,
+};
+
+async fn raw_clients(cluster: &Cluster, count: usize) -> Vec<RawClient> {
+    let mut clients = Vec::new();
+    for _ in 0..count {
+        clients.push(RawClient::connect(cluster).await);
+    }
+    clients
+}
+
+/// Another user is served as ever, and can keep something too.
+async fn assert_serves_others(target: &Target) {
+    target.cluster.connect(2).await.run("CREATE USER ann PASSWORD 'a'").await;
+    let ann = log_in(&target.cluster, 1, "ann", "a").await.unwrap();
+    let sql = format!("SELECT count(*) FROM t WHERE s <> '{}'", "x".repeat(100_000));
+    let statement = patiently(ann.prepare(&sql)).await.unwrap();
+    assert_eq!(patiently(ann.query_one(&statement, &[])).await.unwrap().get::<_, i64>(0), 1000);
+}
+
+#[tokio::test]
+async fn readers_that_stall_all_at_once_get_their_rows_in_the_end() {
+    let target = Target::start().await;
+    let mut clients = raw_clients(&target.cluster, 120).await;
+    // Long rows alone, and one before many short ones.
+    let queries = [
+        ("SELECT repeat('x', 1900000) FROM t WHERE i <= 5", 5, 5 * 1_900_000),
+        ("SELECT repeat('x', CASE i % 300 WHEN 1 THEN 1900000 ELSE 1 END) FROM t", 1000, 4 * 1_900_000 + 996),
+    ];
+    for (client, (sql, ..)) in clients.iter_mut().zip(queries.iter().cycle()) {
+        client.0.write_all(&framed(format!("Q{sql}\0").as_bytes())).await.unwrap();
+    }
+    for client in &clients {
+        patiently(client.0.peek(&mut [0])).await.unwrap();
+    }
+    assert_serves_others(&target).await;
+    for (client, (_, rows, bytes)) in clients.iter_mut().zip(queries.iter().cycle()) {
+        let mut got = (0, 0);
+        while let (kind @ (b'T' | b'D'), body) = client.reply().await.unwrap() {
+            if kind == b'D' {
+                assert!(body[6..].iter().all(|&byte| byte == b'x'));
+                got = (got.0 + 1, got.1 + body.len() - 6);
+            }
+        }
+        assert_eq!(got, (*rows, *bytes));
+    }
+    target.assert_unharmed().await;
+}
+
+#[tokio::test]
+async fn parameters_that_are_null_take_memory_too() {
+    let target = Target::start().await;
+    let count = 16_000_u16.to_be_bytes();
+    let parse = [&b"Ps\0SHOW timezone\0"[..], &count, &23_u32.to_be_bytes().repeat(16_000)].concat();
+    let bind = [&b"B\0s\0\0\0"[..], &count, &[0xff; 4 * 16_000], b"\0\0"].concat();
+    let (mut clients, mut replies) = (raw_clients(&target.cluster, 300).await, Vec::new());
+    for client in &mut clients {
+        client.ask(&[b"QBEGIN\0"]).await;
+        replies.push(client.ask(&[&parse, &bind, SYNC]).await);
+    }
+    assert_eq!(replies[0], "1 2 Z:T");
+    assert!(replies[299].ends_with("E:53200 Z:E"), "{}", replies[299]);
+    assert_serves_others(&target).await;
+    target.assert_unharmed().await;
+}
+
+#[tokio::test]
+async fn whatever_sessions_keep_is_refused_in_time_and_comes_back() {
+    let target = Target::start().await;
+    let (long, wide) = ("x".repeat(100_000), list(1000, ", ", |at| format!("column_number_{at} int")));
+    let schemas = list(600, ",", |_| "a".into());
+    let ways: [&dyn Fn(usize) -> String; 5] = [
+        &|at| format!("CREATE TABLE t{at} ({wide})"),
+        &|at| format!("CREATE VIEW v{at} AS SELECT i FROM t WHERE s <> '{long}'"),
+        &|at| format!("DECLARE c{at} CURSOR FOR SELECT {}", list(400, ",", |_| "1".into())),
+        &|_| format!("SET search_path = {schemas}; SAVEPOINT s"),
+        &|_| String::new(),
+    ];
+    for way in ways {
+        let hoard = async |_| {
+            let (client, mut prepared) = (target.cluster.connect(1).await, Vec::new());
+            client.run("BEGIN; SAVEPOINT first").await;
+            for at in 0.. {
+                let outcome = match way(at).as_str() {
+                    "" => patiently(client.prepare(&format!("SELECT '{long}'"))).await.map(|it| prepared.push(it)),
+                    sql => patiently(client.simple_query(sql)).await.map(drop),
+                };
+                if outcome.is_err() {
+                    let error = refusal(outcome);
+                    assert!(error.message().contains("no room to keep"), "{error:?}");
+                    return (client, prepared, at);
+                }
+            }
+            unreachable!()
+        };
+        let hoards = join_all((0..40).map(hoard)).await;
+        assert!(hoards.iter().map(|(.., kept)| kept).sum::<usize>() >= 40, "{:.40}", way(0));
+        target.assert_serves().await;
+        for (client, prepared, _) in hoards {
+            drop(prepared);
+            client.run("ROLLBACK").await;
+        }
+    }
+    target.assert_unharmed().await;
+}
+
+#[tokio::test]
+async fn messages_and_lines_that_never_end() {
+    let target = Target::start().await;
+    target.cluster.connect(1).await.run("CREATE TABLE u (a text)").await;
+    let (mut clients, line) = (raw_clients(&target.cluster, 280).await, [&b"d"[..], &[b'x'; 1_900_000]].concat());
+    let (loaders, others) = clients.split_at_mut(80);
+    let stall = async |client: &mut RawClient, bytes: &[u8]| {
+        tokio::time::timeout(Duration::from_secs(20), client.0.write_all(bytes)).await.ok();
+    };
+    let (copy, query) = ([framed(b"QCOPY u FROM STDIN\0"), framed(&line)].concat(), framed(&[b'Q'; 1_000_000]));
+    let refused = join_all(loaders.iter_mut().map(async |client| {
+        stall(client, &copy).await;
+        while client.reply().await.unwrap().0 != b'E' {}
+    }));
+    // The first few are kept, and nothing more is heard of them.
+    let refused = tokio::time::timeout(Duration::from_secs(16), refused);
+    tokio::join!(refused, join_all(others.iter_mut().map(|client| stall(client, &query[..999_000])))).0.ok();
+    assert_serves_others(&target).await;
+    for client in others {
+        client.0.shutdown().await.ok();
+        patiently(client.0.read_to_end(&mut Vec::new())).await.ok();
+    }
+    drop(clients);
+    target.assert_unharmed().await;
+}
+
+#[tokio::test]
+async fn short_texts_that_stand_for_much() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB --threads 8").await;
+    let gauge = Gauge::start(&cluster);
+    let clients = join_all((0..16).map(|_| cluster.connect(1))).await;
+    let blanks = format!("SELECT 1{}+ 1", " ".repeat(260_000));
+    assert_eq!(join_all(clients.iter().map(|client| client.row(&blanks))).await, ["2"; 16]);
+    let signs = format!("SELECT 1{}+ 1", "\u{a0}".repeat(130_000));
+    join_all(clients.iter().map(|client| patiently(client.simple_query(&signs)))).await;
+
+    let nulls = |bytes| {
+        format!("COPY (SELECT {}) TO STDOUT (NULL '{}')", list(1600, ",", |_| "NULL::int".into()), "x".repeat(bytes))
+    };
+    assert_eq!(clients[0].state(&nulls(200_000)).await, "54000");
+    let query = format!("Q{}\0", nulls(1000));
+    assert_eq!(RawClient::connect(&cluster).await.ask(&[query.as_bytes()]).await, "H d c C:COPY 1 Z:I");
+    gauge.assert_within(128);
+}

@@ -1,0 +1,78 @@
+//! Guessed passwords, crowds of logins, and floods of the log.
+
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use futures::future::join_all;
+use tokio::io::AsyncWriteExt;
+
+use crate::{
+    harness::{Cluster, eventually, refusal},
+    monitoring::ask,
+    raw_client::{RawClient, framed},
+    users::log_in,
+};
+
+fn log(cluster: &Cluster) -> String {
+    fs::read_to_string(cluster.node(1).log).unwrap()
+}
+
+async fn console_login(cluster: &Cluster, user: &str, password: &str) -> (u16, String) {
+    let credentials = BASE64_STANDARD.encode(format!("{user}:{password}"));
+    ask(&cluster.node(1).http, "POST /api/login", &format!("authorization: Basic {credentials}\r\n")).await
+}
+
+/// Only a least time is asserted, which no busy machine can break.
+#[tokio::test]
+async fn guesses_are_logged_and_wait_for_one_another_across_listeners() {
+    let cluster = Cluster::start(1).await;
+    let began = Instant::now();
+    let (by_sql, by_console) = tokio::join!(
+        join_all((0..10).map(|_| log_in(&cluster, 1, "shardline", "guess"))),
+        join_all((0..10).map(|_| console_login(&cluster, "shardline", "guess"))),
+    );
+    assert!(began.elapsed() >= Duration::from_millis(1900));
+    assert!(by_sql.into_iter().all(|outcome| refusal(outcome).code().code() == "28P01"));
+    assert!(by_console.iter().all(|(status, _)| *status == 401));
+    assert_eq!(log(&cluster).matches("a login was refused from=127.0.0.1 user=\"shardline\"").count(), 20);
+    assert_eq!(console_login(&cluster, "shardline", &cluster.password()).await.0, 200);
+}
+
+#[tokio::test]
+async fn a_user_who_logs_in_again_and_again_logs_out_nobody_else() {
+    let cluster = Cluster::start(1).await;
+    cluster.connect(1).await.run("CREATE USER hog PASSWORD 'hog'").await;
+    let me = async |token: &str| {
+        ask(&cluster.node(1).http, "GET /api/me", &format!("authorization: Bearer {}\r\n", token.trim_matches('"')))
+            .await
+            .0
+    };
+    let admin = console_login(&cluster, "shardline", &cluster.password()).await.1;
+    let first = console_login(&cluster, "hog", "hog").await.1;
+    for _ in 0..300 {
+        assert_eq!(console_login(&cluster, "hog", "hog").await.0, 200);
+    }
+    assert_eq!([me(&admin).await, me(&first).await], [200, 401]);
+}
+
+#[tokio::test]
+async fn a_flood_of_errors_is_counted_in_the_log_and_hides_no_other_line() {
+    const ERRORS: usize = 20_000;
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    for _ in 0..ERRORS / 200 {
+        client.0.write_all(&framed(b"Qx\0").repeat(200)).await.unwrap();
+        for _ in 0..200 {
+            assert_eq!(client.ask(&[]).await, "E:42601 Z:I");
+        }
+    }
+    client.ask(&[b"QSELECT * FROM nowhere\0"]).await;
+    let written = || log(&cluster).matches("a statement was not understood").count();
+    let number = |line: &str| line.split_once("lines=")?.1.split(' ').next()?.parse::<usize>().ok();
+    let dropped = || log(&cluster).lines().filter_map(number).sum::<usize>();
+    eventually("every line is written or counted", async || written() + dropped() == ERRORS).await;
+    assert!(written() < ERRORS / 2 && log(&cluster).contains("nowhere"));
+}
