@@ -5,12 +5,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::StreamExt;
 use memory::{Account, Governor, Reservation};
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::{Grant, Quota, QuotaLimits};
+use crate::{Grant, Outcome, Quota, QuotaLimits};
 
 /// The limit on sessions allows for this much in each, so a simple statement runs however full the quota is.
 const INCLUDED_BYTES: usize = 32 << 10;
@@ -24,6 +25,13 @@ const MOST_MESSAGE_BYTES: usize = 1 << 30;
 
 /// A client that has waited this long is better off with an error, since another node may have room.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// An answer's spools, their files and what they keep in memory, and for each column its place in their schemas.
+const ANSWER_BYTES: usize = 16 << 10;
+const ANSWER_COLUMN_BYTES: usize = 384;
+
+/// For each column of a COPY's table, its place in the statement and in the plan.
+const COPY_COLUMN_BYTES: usize = 1 << 10;
 
 /// One for the node.
 #[derive(Clone)]
@@ -136,6 +144,23 @@ impl Held {
 impl Drop for Held {
     fn drop(&mut self) {
         self.resize(0, "nothing").ok();
+    }
+}
+
+impl Outcome {
+    /// The client may take as long as it likes to read an answer, or to send the rows of a COPY.
+    pub(crate) fn counted(self, memory: &ClientMemory) -> Result<Self> {
+        Ok(match self {
+            Self::Rows { columns, batches } => {
+                let held = memory.hold(ANSWER_BYTES + columns.len() * ANSWER_COLUMN_BYTES, "another answer")?;
+                Self::Rows { columns, batches: batches.inspect(move |_| _ = &held).boxed() }
+            }
+            Self::CopyIn(mut copy) => {
+                copy.memory = Some(memory.hold(copy.table.columns.len() * COPY_COLUMN_BYTES, "another COPY")?);
+                Self::CopyIn(copy)
+            }
+            done @ Self::Done { .. } => done,
+        })
     }
 }
 

@@ -55,7 +55,7 @@ impl CopyIn {
         let write = tokio::spawn(async move {
             let scope = run.scope.clone();
             let work = unless_queued_in_vain(&scope, write_in_turns(&mut run, query, target, received));
-            let written = scope.canceller.guard(scope.deadline, work).await;
+            let written = scope.guard(work).await;
             record.end(written.as_ref().err());
             written
         });

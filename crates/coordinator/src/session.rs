@@ -2,7 +2,7 @@ use std::{mem, panic::AssertUnwindSafe, sync::Arc};
 
 use catalog::Snapshot;
 use expression::Environment;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use model::{Error, Result, Right, SqlState, Type, Value};
 use sql::{Isolation, Parameters, Parsed, SessionCommand, TransactionModes};
 use tokio::time::Instant;
@@ -15,13 +15,6 @@ use crate::{
     statement::{self, Scope, text_columns, text_rows},
     transaction::Transaction,
 };
-
-/// An answer's spools, their files and what they keep in memory, and for each column its place in their schemas.
-const ANSWER_BYTES: usize = 16 << 10;
-const ANSWER_COLUMN_BYTES: usize = 384;
-
-/// For each column of a COPY's table, its place in the statement and in the plan.
-const COPY_COLUMN_BYTES: usize = 1 << 10;
 
 /// Those in force, those that RESET goes back to, and those for either end of a transaction.
 const SETTINGS_COPIES: usize = 4;
@@ -186,12 +179,15 @@ impl Session {
         self.check_not_failed()?;
         let scope = self.scope();
         let work = statement::describe(&scope, &self.transaction, parsed, declared);
-        let described = scope.canceller.guard(scope.deadline, catch_panic(work)).await?;
+        let described = scope.guard(catch_panic(work)).await?;
         Ok(Description { columns: described.columns.filter(|_| parsed.declares().is_none()), ..described })
     }
 
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
-        self.run(parsed, parameters).await.and_then(|outcome| self.counted(outcome)).inspect_err(|_| self.fail())
+        self.run(parsed, parameters)
+            .await
+            .and_then(|outcome| outcome.counted(&self.memory))
+            .inspect_err(|_| self.fail())
     }
 
     /// Saves the rows of a COPY, and gives their number. To undo it instead, drop it and call `fail`.
@@ -233,21 +229,6 @@ impl Session {
         }
     }
 
-    /// The client may take as long as it likes to read an answer, or to send the rows of a COPY.
-    fn counted(&self, outcome: Outcome) -> Result<Outcome> {
-        Ok(match outcome {
-            Outcome::Rows { columns, batches } => {
-                let held = self.memory.hold(ANSWER_BYTES + columns.len() * ANSWER_COLUMN_BYTES, "another answer")?;
-                Outcome::Rows { columns, batches: batches.inspect(move |_| _ = &held).boxed() }
-            }
-            Outcome::CopyIn(mut copy) => {
-                copy.memory = Some(self.memory.hold(copy.table.columns.len() * COPY_COLUMN_BYTES, "another COPY")?);
-                Outcome::CopyIn(copy)
-            }
-            done @ Outcome::Done { .. } => done,
-        })
-    }
-
     async fn run(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
         if let Some(command) = parsed.session_command() {
             return self.command(command).await;
@@ -262,11 +243,11 @@ impl Session {
         self.transaction.start(self.settings.read_only);
         let scope = self.scope();
         let work = statement::execute(&scope, &mut self.transaction, parsed, Parameters::Values(parameters));
-        let mut outcome = scope.canceller.guard(scope.deadline, catch_panic(work)).await?;
+        let mut outcome = scope.guard(catch_panic(work)).await?;
         self.transaction.count_changes(&self.memory)?;
         if let Some(cursor) = parsed.declares() {
             let answer = mem::replace(&mut outcome, Outcome::done("DECLARE CURSOR"));
-            self.cursors.declare(cursor, self.counted(answer)?, &self.memory)?;
+            self.cursors.declare(cursor, answer.counted(&self.memory)?, &self.memory)?;
         }
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
         if !matches!(outcome, Outcome::CopyIn(_)) {

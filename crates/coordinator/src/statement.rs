@@ -51,6 +51,20 @@ pub struct Scope {
 }
 
 impl Scope {
+    /// Runs a statement until it ends, it is canceled, its deadline passes or the node has no memory for it.
+    pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut client = self.canceller.watch(self.deadline);
+        let watch = self.node.governor.account().watch_with(move |_| client());
+        let watched = async {
+            tokio::select! {
+                biased;
+                outcome = watch.over(work) => outcome,
+                reason = watch.stopped() => Err(reason),
+            }
+        };
+        self.canceller.guard(self.deadline, watched).await
+    }
+
     /// Binds or plans, unless that takes too much memory, the client cancels it or the deadline passes.
     pub fn watched<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let most_bytes = self.node.governor.pool_bytes() / 100 * PLANNING_POOL_PERCENT;

@@ -73,6 +73,8 @@ impl Attempt {
         match Tree::of(self.traffic.id, exchange, &self.assignment) {
             Some(tree) => {
                 self.traffic.depend_on(tree.sources(self.traffic.me));
+                // Merging is work on rows, and stays on the caller's threads.
+                let _entered = (!tree.merges_on(self.traffic.me)).then(|| self.traffic.node.forwarding.enter());
                 self.traffic.spawn(relay::run(tree, reader(ReaderKind::Relay), schema(columns), self.account.clone()));
             }
             None => self.traffic.depend_on(exchange.senders.resolve(&self.assignment).iter().copied()),

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use memory::{Account, Governor};
 use model::{Assignment, AttemptId, Error, NodeId, SqlState};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::{runtime::Handle, sync::Semaphore};
 use transport::{PostHandler, Transport};
 
 use crate::{
@@ -50,6 +50,8 @@ pub(crate) struct Node {
     /// Holds what is granted or waits in inboxes.
     pub pool: Account,
     pub watches: Semaphore,
+    /// Passes on the frames of broadcasts, which must not queue behind the work on rows.
+    pub forwarding: Handle,
     pool_bytes: usize,
 }
 
@@ -64,7 +66,13 @@ pub(crate) struct Attempts {
 impl Exchanges {
     pub fn new(transport: Transport, governor: &Arc<Governor>) -> Self {
         let pool_bytes = (governor.pool_bytes() / POOL_DIVISOR).clamp(POOL_BYTES.0, POOL_BYTES.1);
-        let node = Node { transport, pool: governor.account(), watches: Semaphore::new(WATCHED_RECEIVERS), pool_bytes };
+        let node = Node {
+            transport,
+            pool: governor.account(),
+            watches: Semaphore::new(WATCHED_RECEIVERS),
+            forwarding: Handle::current(),
+            pool_bytes,
+        };
         let switchboard = Arc::new(Switchboard { node: Arc::new(node), attempts: Arc::default() });
         switchboard.node.transport.serve_posts(Arc::<Switchboard>::downgrade(&switchboard));
         Self(switchboard)

@@ -62,6 +62,10 @@ impl Tree {
         self.receivers[0]
     }
 
+    pub fn merges_on(&self, node: NodeId) -> bool {
+        node == self.root() && self.senders.len() > 1
+    }
+
     /// The nodes that send to `node`.
     pub fn sources(&self, node: NodeId) -> Vec<NodeId> {
         match self.position(node) {
@@ -87,7 +91,7 @@ pub async fn run(tree: Tree, mut reader: Reader, schema: SchemaRef, account: Acc
     let receivers: Vec<_> = tree.children(me).map(|child| (child, reader.stream)).chain([consumer]).collect();
     let everyone = 0..receivers.len();
     let outbox = Outbox::new(&reader.traffic, &account, receivers, 1);
-    let merges = me == tree.root() && tree.senders.len() > 1;
+    let merges = tree.merges_on(me);
 
     let mut small = Merger { batches: Vec::new(), bytes: 0, reservation: account.reservation() };
     while outbox.is_wanted()

@@ -79,7 +79,7 @@ impl Attempt {
 
         self.participant.progress.clear();
         let mut sent_to = HashMap::new();
-        let mut branch = Branch::start(self.participant.clone(), &orders, packed, &others).await?;
+        let mut branch = Branch::start(self.participant.clone(), Arc::new(orders), packed, &others).await?;
         let report = loop {
             match branch.next().await? {
                 Up::Sent(exchange, sent) => {

@@ -57,7 +57,7 @@ struct Tally {
 impl Branch {
     pub async fn start(
         participant: Arc<Participant>,
-        orders: &Orders,
+        orders: Arc<Orders>,
         packed: Bytes,
         below: &[NodeId],
     ) -> Result<Self> {
@@ -93,7 +93,7 @@ impl Branch {
             branch.events.push(hear(child, receiver).map(move |up| (child, up)).boxed());
         }
         orders.stage.exchanges().into_iter().for_each(|(exchange, _)| branch.open_tally(exchange));
-        let ours = watch.run(|| fragments::run(&branch.participant, orders))?.map_err(move |error| own_up(me, error));
+        let ours = fragments::run(branch.participant.clone(), orders, watch).map_err(move |error| own_up(me, error));
         branch.events.push(ours.map(move |up| (me, up)).boxed());
         branch.unfinished = branch.children.len() + 1;
         Ok(branch)

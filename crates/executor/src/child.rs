@@ -56,7 +56,7 @@ async fn relay(
     let orders = unpack(node, &packed).await?;
     Span::current().record("query", tracing::field::display(orders.terms.id.query));
     let participant = Participant::join(node, &orders.terms).await?;
-    let branch = branch.insert(Branch::start(participant, &orders, packed, &below).await?);
+    let branch = branch.insert(Branch::start(participant, Arc::new(orders), packed, &below).await?);
     loop {
         tokio::select! {
             up = branch.next() => to_parent.send(model::encode(&up?)).await?,

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use futures::{TryStreamExt, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream::BoxStream};
+use memory::Watch;
 use model::{
     Batches, Column, Error, Result,
     plan::{Nodes, Sink},
 };
 use statistics::Collector;
 use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use crate::{
@@ -22,22 +24,30 @@ use crate::{
 };
 
 /// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
-/// They work under the caller's watch.
-pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'static, Result<Up>>> {
+///
+/// Making the pipelines compiles the user's expressions, so that is done on the workers' threads too.
+pub fn run(participant: Arc<Participant>, orders: Arc<Orders>, watch: Watch) -> BoxStream<'static, Result<Up>> {
+    let workers = participant.node.workers.of(participant.terms.class).clone();
+    let start = async move { watch.run(|| start(&participant, &orders)) };
+    let started = AbortOnDropHandle::new(workers.spawn(start.in_current_span()));
+    started.map(|started| started.map_err(Error::internal)?).try_flatten_stream().boxed()
+}
+
+fn start(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'static, Result<Up>>> {
     for (id, _) in orders.held.iter().filter(|(_, nodes)| *nodes == Nodes::Listed(Vec::new())) {
         participant.held.lock().remove(id);
     }
     let spilled_before = participant.account.spilled_bytes();
     let mut pipelines = Pipelines::new(participant, orders);
-    let (mut tasks, workers) = (JoinSet::new(), participant.node.workers.of(participant.terms.class));
+    let mut tasks = JoinSet::new();
     for job in orders.stage.jobs.iter().filter(|job| participant.is_among(&job.nodes)) {
         if let Sink::Answer = job.sink {
             let keep = keep_answer(participant.clone(), pipelines.answer(&job.plan)?);
-            tasks.spawn_on(memory::inherit(keep).in_current_span(), workers);
+            tasks.spawn(memory::inherit(keep).in_current_span());
         } else {
             let rows = operators::merge(pipelines.fragment(&job.plan)?);
             let finish = finish_job(participant.clone(), job.sink.clone(), job.plan.columns.clone(), rows);
-            tasks.spawn_on(memory::inherit(finish).in_current_span(), workers);
+            tasks.spawn(memory::inherit(finish).in_current_span());
         }
     }
     for (exchange, input) in orders.stage.exchanges() {
@@ -51,7 +61,7 @@ pub fn run(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<
             let participant = participant.clone();
             let send =
                 async move { Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, lanes).await?)) };
-            tasks.spawn_on(memory::inherit(send).in_current_span(), workers);
+            tasks.spawn(memory::inherit(send).in_current_span());
         }
     }
 
