@@ -22,6 +22,8 @@ decoding small plans, and passing on the frames of broadcasts.
 - A statement's checks read the clock, since no timer fires while all threads of a runtime are busy.
 - The listener waits for the end of each socket without reading it (`EPOLLRDHUP`). For Flight it runs HTTP/2, so it sees a reset. Then it cancels, and drops the session's task,
   so that nothing starts that the client had sent ahead. A client that closes only its sending half counts as gone.
+- The end of a socket comes behind its data. The hostile fuzzer left 64 connections with megabytes of messages that have no reply, and the node worked on them for over 15 s. A closed socket
+  resets when it is sent anything, so a session that is behind its client now sends a `ParameterStatus` every 250 ms.
 - PostgreSQL ignores a cancel request for an idle session. But behind busy threads a session looks idle while its statement lies unread in the socket: of 16 canceled statements on
   two threads, 14 would have run on. So the listener peeks at the socket. Review found the opposite race in our first version, in which a late request hit the next statement.
 
@@ -34,7 +36,9 @@ Four nodes of one thread, the old build and the new one asked in turn, on a mach
 | `SHOW timezone`, which is only the way in and out | 70 µs | 80 µs |
 | `SELECT 1` | 1,291 µs | 1,287 µs |
 | a join of 1,000 rows | 7,261 µs | 7,265 µs |
-LATENCY
+
+That was before pipelines moved to the workers. With that, and with the other changes of the same day, the last two rows were 1,712 against 1,795 µs and 7,566 against 7,916 µs.
 
 ## What remains
-Statements that take all of a node's session threads make its other clients wait until they end or are canceled. An admin can cancel them through any other node.
+Statements that take all of a node's session threads make its other clients wait until they end or are canceled. The node is then shown as unwell. An admin can cancel them through any other node.
+We did not let such threads leave their pool, as workers do: a statement holds a short slot while it is bound, so more threads would only let one user take more slots.

@@ -34,5 +34,5 @@ The same `Quota` limits sessions, Flight connections and Flight calls. Its spare
 
 ## Wrong guesses
 - We thought that the stalled readers were safe once they held nothing. When they began to read again, the node reached 137 MiB: pages that had been freed, which nobody asked the allocator
-  to give back, because only reserving called the backstop. Now every batch and every message does.
+  to give back, because only reserving called the backstop. Now answers are encoded under a watch, as statements run.
 - We first refused a transaction whose statistics found no room. That would have stopped a restore after some hundred tables. They decide no answer, so they are dropped instead.

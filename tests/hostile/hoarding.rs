@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 
 use super::Target;
 use crate::{
@@ -124,7 +124,7 @@ async fn messages_and_lines_that_never_end() {
     let (mut clients, line) = (raw_clients(&target.cluster, 280).await, [&b"d"[..], &[b'x'; 1_900_000]].concat());
     let (loaders, others) = clients.split_at_mut(80);
     let stall = async |client: &mut RawClient, bytes: &[u8]| {
-        tokio::time::timeout(Duration::from_secs(20), client.0.write_all(bytes)).await.ok();
+        tokio::time::timeout(Duration::from_secs(16), client.0.write_all(bytes)).await.ok();
     };
     let (copy, query) = ([framed(b"QCOPY u FROM STDIN\0"), framed(&line)].concat(), framed(&[b'Q'; 1_000_000]));
     let refused = join_all(loaders.iter_mut().map(async |client| {
@@ -135,10 +135,6 @@ async fn messages_and_lines_that_never_end() {
     let refused = tokio::time::timeout(Duration::from_secs(16), refused);
     tokio::join!(refused, join_all(others.iter_mut().map(|client| stall(client, &query[..999_000])))).0.ok();
     assert_serves_others(&target).await;
-    for client in others {
-        client.0.shutdown().await.ok();
-        patiently(client.0.read_to_end(&mut Vec::new())).await.ok();
-    }
     drop(clients);
     target.assert_unharmed().await;
 }
@@ -160,4 +156,16 @@ async fn short_texts_that_stand_for_much() {
     let query = format!("Q{}\0", nulls(1000));
     assert_eq!(RawClient::connect(&cluster).await.ask(&[query.as_bytes()]).await, "H d c C:COPY 1 Z:I");
     gauge.assert_within(128);
+}
+
+#[tokio::test]
+async fn a_long_column_that_is_selected_hundreds_of_times() {
+    let target = Target::start().await;
+    let client = target.cluster.connect(1).await;
+    client.run("CREATE TABLE long AS SELECT i, repeat(s, 30000) AS v FROM t WHERE i <= 20 DISTRIBUTED BY (i)").await;
+    for key in 1..=6 {
+        let sql = format!("SELECT {} FROM long WHERE i = {key}", list(800, ",", |_| "v".into()));
+        assert!(["53200", "54000"].contains(&client.state(&sql).await.as_str()));
+    }
+    target.assert_unharmed().await;
 }

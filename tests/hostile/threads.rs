@@ -77,3 +77,20 @@ async fn the_node_notices_that_the_client_has_left_and_that_it_is_to_stop() {
     assert_ne!(patiently(client.read_u8()).await.ok(), Some(b'T'));
     assert!(std::fs::read_to_string(cluster.node(1).log).unwrap().contains("the grace is over"));
 }
+
+#[tokio::test]
+async fn the_node_notices_a_client_that_leaves_with_more_unsent_than_the_socket_holds() {
+    let (cluster, observer) = start().await;
+    let mut client = RawClient::connect(&cluster).await.0;
+    client
+        .write_all(&framed(b"QSELECT length(max(i::text)) FROM generate_series(1, 1000000000000) i\0"))
+        .await
+        .unwrap();
+    until_running(&observer).await;
+    // With anything unread, closing would reset the connection at once.
+    let (syncs, mut unread) = (framed(b"S").repeat(1 << 20), [0; 1000]);
+    while client.try_write(&syncs).is_ok() {}
+    while client.try_read(&mut unread).is_ok() {}
+    drop(client);
+    eventually("it ends", async || states(&observer).await == ["canceled"]).await;
+}

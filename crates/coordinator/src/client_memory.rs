@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::StreamExt;
-use memory::{Account, Governor, Reservation};
+use memory::{Account, Governor, Reservation, Watch};
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -100,6 +100,11 @@ impl ClientMemory {
     /// For spill files and spools.
     pub fn account(&self) -> &Account {
         &self.0.quotas.account
+    }
+
+    /// For encoding an answer, whose statement has ended. A row can be of any length, and is encoded whole.
+    pub fn watch(&self) -> Watch {
+        self.account().governor().account().watch()
     }
 
     pub fn message_limit_bytes(&self) -> usize {

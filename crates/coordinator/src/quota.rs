@@ -53,11 +53,11 @@ impl Quota {
         grant.try_resize(amount).then_some(grant)
     }
 
-    /// Waits in the order of arrival, and for ever if `amount` is more than the common part.
+    /// Waits in the order of arrival. One who asks for more than the common part gets all of it.
     pub async fn take(&self, user: &str, amount: usize) -> Grant {
         let mut grant = self.empty_grant(user);
         if !grant.try_resize(amount) {
-            let permits = u32::try_from(amount).unwrap_or(u32::MAX);
+            let permits = u32::try_from(amount.min(self.0.limits.common)).unwrap_or(u32::MAX);
             self.0.common.acquire_many(permits).await.expect("it is never closed").forget();
             grant.common = permits as usize;
         }

@@ -35,6 +35,9 @@ const MESSAGE_BYTES: usize = 192 << 10;
 /// A message with a row that makes it larger than this is sent from disk, since the client may stop reading in it.
 const HELD_BYTES: usize = MESSAGE_BYTES + (64 << 10);
 
+/// The joined pieces, their IPC form, and the gRPC message.
+const ENCODING_COPIES: usize = 3;
+
 /// What a column takes beside its name: its field, and its array in each piece.
 const COLUMN_BYTES: usize = 256;
 
@@ -87,7 +90,9 @@ impl Answer {
         self.batches = self.batches.fuse().boxed();
         loop {
             until_admitted(account.governor()).await?;
-            let Some(message) = self.next_message().await? else { return Ok(()) };
+            let Some(message) = account.governor().account().watch().over(self.next_message()).await? else {
+                return Ok(());
+            };
             if message.len() <= HELD_BYTES {
                 outgoing.send(message).await?;
                 continue;
@@ -110,6 +115,7 @@ impl Answer {
             pieces.push(piece);
         }
         let Some(first) = pieces.first() else { return Ok(None) };
+        memory::check_room(ENCODING_COPIES * bytes)?;
         let batch = if pieces.len() == 1 { first.clone() } else { concat_batches(&first.schema(), &pieces)? };
         drop(pieces);
         let (mut dictionaries, mut context) = (DictionaryTracker::new(false), IpcWriteContext::default());

@@ -95,6 +95,8 @@ impl Connection {
                 next = self.admission.interrupts.next(self.wire.receive()) => next,
             };
             self.session.set_canceller(canceller);
+            // A read brings hundreds of short messages, and each may ask for much.
+            tokio::task::consume_budget().await;
             let outcome = match request {
                 Ok(Request::Terminate(_)) => return Ok(()),
                 Ok(Request::Sync(_)) => self.commit_and_ready().await,
@@ -222,7 +224,10 @@ impl Connection {
 
     /// An answer is complete before its first row is sent, but the client may still decide that it has seen enough.
     pub(super) async fn send_rows(&mut self, cursor: &mut Cursor, limit: Option<u64>) -> Result<()> {
-        self.session.canceller().guard(None, cursor.send(&mut self.wire, limit)).await
+        self.session
+            .canceller()
+            .guard(None, self.session.memory().watch().over(cursor.send(&mut self.wire, limit)))
+            .await
     }
 
     /// Runs a statement. One that has no rows is left in `completed`.
@@ -238,7 +243,10 @@ impl Connection {
         let tag = match outcome {
             Outcome::Rows { columns, batches } if let Some(options) = statement.copy_to() => {
                 let send = copy::send(&mut self.wire, options, &columns, batches, time_zone);
-                format!("COPY {}", self.session.canceller().guard(None, send).await?)
+                format!(
+                    "COPY {}",
+                    self.session.canceller().guard(None, self.session.memory().watch().over(send)).await?
+                )
             }
             Outcome::Rows { columns, batches } => {
                 let tag = rows_tag(statement);

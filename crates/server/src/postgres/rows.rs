@@ -4,7 +4,6 @@ use arrow::array::RecordBatch;
 use coordinator::Held;
 use expression::{ColumnWriter, TimeZone};
 use futures::{StreamExt, TryStreamExt, stream};
-use memory::Reservation;
 use model::{Batches, Error, Result, SqlState, Type};
 use pgwire::messages::{
     data::{FORMAT_CODE_BINARY, FORMAT_CODE_TEXT, MESSAGE_TYPE_BYTE_DATA_ROW},
@@ -13,9 +12,6 @@ use pgwire::messages::{
 };
 
 use super::wire::Wire;
-
-/// Hexadecimal digits, escapes and doubled quotes each make a value twice as long.
-const ENCODED_GROWTH: usize = 2;
 
 /// A place in a result.
 pub struct Cursor {
@@ -74,8 +70,7 @@ pub async fn send_batch(
     mut encode: impl FnMut(&[ColumnWriter], usize, &mut Vec<u8>),
 ) -> Result<()> {
     let (rows, held) = (batch.num_rows(), wire.memory().hold(memory::held_bytes(&batch), "these rows").ok());
-    wire.check_memory();
-    let room = room_to_encode(wire, &batch)?;
+    memory::check_room_for(&batch)?;
     let columns: Vec<_> =
         batch.columns().iter().zip(types).map(|(array, &ty)| ColumnWriter::new(array, ty, time_zone)).collect();
     for row in 0..rows {
@@ -86,18 +81,8 @@ pub async fn send_batch(
         }
         encode(&columns, row, &mut wire.output.buffer);
     }
-    drop((columns, batch, held, room));
+    drop((columns, batch, held));
     if wire.is_full() { wire.flush_part().await } else { Ok(()) }
-}
-
-/// A join can put many long values into one row, and a row is encoded whole.
-fn room_to_encode(wire: &Wire, batch: &RecordBatch) -> Result<Reservation> {
-    let (bytes, mut room) = (memory::batch_bytes(batch), wire.memory().account().reservation());
-    if bytes > 2 * expression::value_limit_bytes() && !room.try_grow(ENCODED_GROWTH * bytes) {
-        let message = format!("this node has no memory to send rows of {bytes} bytes just now");
-        return Err(Error::new(SqlState::OUT_OF_MEMORY, message).with_hint("Select fewer long columns at once."));
-    }
-    Ok(room)
 }
 
 /// Values are written straight into the output, and each length is filled in behind them.

@@ -1,7 +1,11 @@
-use std::{future, io};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use coordinator::{ClientMemory, MessageRoom};
+use futures::FutureExt;
 use model::{Error, Result, SqlState};
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion,
@@ -9,7 +13,7 @@ use pgwire::messages::{
     extendedquery::MESSAGE_TYPE_BYTE_PARSE,
     response::{ErrorResponse, SslResponse},
     simplequery::MESSAGE_TYPE_BYTE_QUERY,
-    startup::MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY,
+    startup::{MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY, ParameterStatus},
 };
 use tokio_rustls::TlsAcceptor;
 
@@ -27,6 +31,10 @@ const READ_BYTES: usize = 4 << 10;
 
 /// A COPY's data is read in pieces of up to this size, however large its messages are.
 const COPY_PIECE_BYTES: usize = 64 << 10;
+
+/// A client that leaves with input still unsent cannot tell us: its kernel goes on sending, and the end comes last. But it
+/// answers any byte of ours with a reset. So a client that is ahead of us is sent something this often.
+const PROBE_EVERY: Duration = Duration::from_millis(250);
 
 /// One message may be this part of the pool. A statement's syntax tree is many times the size of its text.
 const MESSAGE_POOL_DIVISOR: usize = 32;
@@ -53,6 +61,8 @@ pub struct Wire {
     pub output: Output,
     /// The last flush was in the middle of an answer.
     more_follows: bool,
+    /// Since when every read has found plenty, with nothing sent.
+    behind_since: Option<Instant>,
     /// What is still to come of a CopyData message.
     copy_bytes_left: usize,
     /// The type of the last message, even if it was refused.
@@ -72,6 +82,7 @@ impl Wire {
             input: BytesMut::new(),
             output: Output::default(),
             more_follows: false,
+            behind_since: None,
             copy_bytes_left: 0,
             last_type: 0,
             broken: false,
@@ -131,11 +142,6 @@ impl Wire {
         self.memory.as_ref().expect("the client has logged in")
     }
 
-    /// Long rows and messages leave free pages behind, which only the backstop gives back in time.
-    pub fn check_memory(&self) {
-        self.memory.iter().for_each(|memory| memory.account().governor().check());
-    }
-
     /// Whatever is kept of the last message is now counted elsewhere.
     pub fn release_message(&mut self) {
         self.message_room = None;
@@ -163,7 +169,6 @@ impl Wire {
 
     async fn receive_in_reads_of(&mut self, read_bytes: usize) -> Result<Request> {
         self.release_message();
-        self.check_memory();
         if self.copy_bytes_left > 0 {
             return self.copy_piece(read_bytes).await;
         }
@@ -219,6 +224,8 @@ impl Wire {
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Load many rows with COPY."));
         }
         if bytes > READ_BYTES {
+            // Long messages leave free pages behind, which only the backstop gives back in time.
+            self.memory().account().governor().check();
             // The bytes as they arrive, and their decoded copy.
             self.message_room = Some(self.memory().for_message(2 * bytes).await?);
         }
@@ -260,18 +267,36 @@ impl Wire {
         }
         match self.socket.read_buf(&mut (&mut self.input).limit(room_bytes)).await {
             Ok(0) => Err(self.lost(io::ErrorKind::UnexpectedEof.into())),
-            Ok(_) => Ok(()),
+            Ok(READ_BYTES..) if self.behind_since.get_or_insert_with(Instant::now).elapsed() >= PROBE_EVERY => {
+                self.probe()
+            }
+            Ok(bytes) => {
+                self.behind_since.take_if(|_| bytes < READ_BYTES);
+                Ok(())
+            }
             Err(error) => Err(self.lost(error)),
         }
     }
 
-    /// Runs `work`, and drops it if the connection ends first. An end behind a long pipeline is left to `Interrupts`.
+    /// Sends what there is, or else a message that is allowed at any time and changes nothing. It never waits.
+    fn probe(&mut self) -> Result<()> {
+        self.behind_since = None;
+        if self.output.buffer.is_empty() && self.memory.is_some() {
+            self.send(ParameterStatus::new("server_encoding".into(), "UTF8".into()))?;
+        }
+        self.output.write_to(&mut self.socket).now_or_never().unwrap_or(Ok(())).map_err(|error| self.lost(error))
+    }
+
+    /// Runs `work`, and drops it if the client goes away first.
     pub async fn while_connected<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let watch = async {
             while self.input.len() < READ_BYTES {
                 self.read(READ_BYTES).await?;
             }
-            future::pending().await
+            loop {
+                tokio::time::sleep(PROBE_EVERY).await;
+                self.probe()?;
+            }
         };
         tokio::select! {
             biased;
@@ -330,6 +355,7 @@ impl Wire {
             self.socket.set_more_follows(more_follows);
         }
         self.release_message();
+        self.behind_since.take_if(|_| !self.output.buffer.is_empty());
         if self.output.is_large() {
             self.set_aside()?;
         }
