@@ -8,7 +8,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use transport::{Health, Transport};
 
 use crate::{
-    Change, Intent, IntentId, Needed, Pin, Progress, Segment, Snapshot, Step,
+    Change, Deletions, Intent, IntentId, Needed, Pin, Progress, Segment, Snapshot, Step,
     incarnation::fenced,
     node::Node,
     protocol::{Pinned, Request, Writes},
@@ -192,9 +192,9 @@ impl Catalog {
         Ok(())
     }
 
-    /// The deletion vectors that transactions committed after one version, at least up to another. Their files stay for
-    /// as long as `after` is pinned.
-    pub async fn deletions(&self, after: Version, through: Version) -> Result<Vec<Segment>> {
+    /// The deletion vectors that transactions committed after one version, at least up to another. If they are very many,
+    /// the answer stops short of `through`: ask again from where it ends. Their files stay for as long as `after` is pinned.
+    pub async fn deletions(&self, after: Version, through: Version) -> Result<Deletions> {
         self.node.client.ask(Request::Deletions { after, through }).await
     }
 

@@ -42,5 +42,8 @@ pub use replica::Needed;
 pub use segment::{IntentId, Segment, SegmentId};
 pub use slot::{Class, Slot, SlotLimits};
 pub use snapshot::Snapshot;
-pub use state::progress::{Progress, Task};
+pub use state::{
+    progress::{Progress, Task},
+    removals::Deletions,
+};
 pub use user::{User, UserChange, Verifier, no_such_user};

@@ -120,15 +120,20 @@ impl Shards {
     }
 
     /// Fails if another transaction has deleted one of our rows since `checked`. Gives the version up to which none has.
-    async fn check_deletions(&self, ours: &[Segment], checked: Version) -> Result<Version> {
+    async fn check_deletions(&self, ours: &[Segment], mut checked: Version) -> Result<Version> {
         let latest = self.0.catalog.latest();
-        for theirs in self.0.catalog.deletions(checked, latest.version()).await? {
-            for ours in ours.iter().filter(|ours| ours.overlaps(&theirs)) {
-                let (files, repair) = self.files(self.placed(&latest, [&theirs, ours]), 0);
-                if self.0.scanner.share_a_row([files[0].clone(), files[1].clone()], &self.0.account, repair).await? {
-                    return Err(concurrent_update());
+        while checked < latest.version() {
+            let deletions = self.0.catalog.deletions(checked, latest.version()).await?;
+            for theirs in deletions.vectors {
+                for ours in ours.iter().filter(|ours| ours.overlaps(&theirs)) {
+                    let (files, repair) = self.files(self.placed(&latest, [&theirs, ours]), 0);
+                    if self.0.scanner.share_a_row([files[0].clone(), files[1].clone()], &self.0.account, repair).await?
+                    {
+                        return Err(concurrent_update());
+                    }
                 }
             }
+            checked = deletions.through;
         }
         Ok(latest.version())
     }

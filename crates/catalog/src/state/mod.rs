@@ -13,7 +13,7 @@ pub mod objects;
 pub mod parts;
 pub mod progress;
 mod quota;
-mod removals;
+pub mod removals;
 pub mod rows;
 #[cfg(test)]
 mod tests;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     State,
-    feed::too_old,
+    feed::{PIECE_BYTES, too_old},
     rows::{ReadRows, Rows, Space},
 };
 use crate::Segment;
@@ -21,6 +21,14 @@ pub enum Removal {
     Rows(Segment),
     /// By TRUNCATE.
     All(TableId),
+}
+
+/// All deletion vectors of some versions.
+#[derive(Serialize, Deserialize)]
+pub struct Deletions {
+    pub vectors: Vec<Segment>,
+    /// The last of those versions.
+    pub through: Version,
 }
 
 pub fn record(rows: &mut Rows, version: Version, removals: &[Removal]) -> io::Result<()> {
@@ -39,12 +47,22 @@ pub fn after(rows: &impl ReadRows, version: Version) -> io::Result<impl Iterator
 }
 
 impl State {
-    /// The deletion vectors that transactions have committed since `version`.
-    pub fn deletions_after(&self, rows: &impl ReadRows, version: Version) -> io::Result<Result<Vec<Segment>>> {
+    /// The deletion vectors that transactions have committed since `version`. If they are more than a piece of the feed,
+    /// it is only those of the first few commits.
+    pub fn deletions_after(&self, rows: &impl ReadRows, version: Version) -> io::Result<Result<Deletions>> {
         if version < self.records.horizon {
             return Ok(Err(too_old(version)));
         }
-        let vector = |removal| if let Removal::Rows(vector) = removal { Some(vector) } else { None };
-        Ok(Ok(after(rows, version)?.filter_map_ok(vector).try_collect()?))
+        let (mut vectors, mut bytes) = (Vec::new(), 0);
+        for row in rows.scan(Space::Removal.key([]), &Space::Removal.key([version.0 + 1]))? {
+            let (through, removals): (Version, Vec<Removal>) = row?.1;
+            bytes += model::encoded_len(&removals);
+            vectors
+                .extend(removals.into_iter().filter_map(|it| if let Removal::Rows(it) = it { Some(it) } else { None }));
+            if bytes >= PIECE_BYTES {
+                return Ok(Ok(Deletions { vectors, through }));
+            }
+        }
+        Ok(Ok(Deletions { vectors, through: self.records.version }))
     }
 }

@@ -161,3 +161,23 @@ fn beyond_the_limits_nothing_is_created_until_something_is_dropped() {
     bench.write(|_| vec![create_view("c", third)]).unwrap();
     assert!(State::load(&bench.rows()).unwrap() == bench.state);
 }
+
+#[test]
+fn an_old_writer_is_told_of_every_later_deletion_a_few_at_a_time() {
+    let mut bench = Bench::new(1);
+    let (mut checked, mut committed) = (bench.state.records.version, Vec::new());
+    for _ in 0..200 {
+        let (intent, checked) = (bench.begin(), bench.state.records.version);
+        let vector = Segment { kind: model::SegmentKind::Deletions, ..segment(intent, ORDERS, &bench.shard()) };
+        committed.push(vector.id);
+        bench.commit(intent, vec![Change::DeleteRows { vectors: vec![vector], checked }]).unwrap();
+    }
+    let mut told = Vec::new();
+    while checked < bench.state.records.version {
+        let deletions = bench.state.deletions_after(&bench.rows(), checked).unwrap().unwrap();
+        assert!(model::encoded_len(&deletions) < 2 * PIECE_BYTES);
+        told.extend(deletions.vectors.iter().map(|vector| vector.id));
+        checked = deletions.through;
+    }
+    assert_eq!(told, committed);
+}
