@@ -239,6 +239,20 @@ def test_tables_are_listed_and_described(cursor):
     assert connection.adbc_get_info()["vendor_name"] in ("Shardline", "PostgreSQL")
 
 
+def test_a_catalog_too_wide_to_describe_at_once_is_listed_and_described_by_the_table(start_cluster):
+    wide = start_cluster("--memory", f"{BUDGET >> 20}MiB", "--threads", "2", nodes=1)
+    names = [f"c{at}_{'x' * 56}" for at in range(1600)]
+    with psycopg.connect(wide.dsn, autocommit=True) as connection:
+        for at in range(240):
+            connection.execute(f"CREATE TABLE w{at} ({' int, '.join(names)} int)")
+    with within_budget(wide), by_flight(wide.nodes[0], autocommit=True) as connection:
+        with pytest.raises(Exception, match="53200"):
+            connection.adbc_get_objects().read_all()
+        [catalog] = connection.adbc_get_objects(depth="tables", db_schema_filter="public").read_all().to_pylist()
+        assert len(catalog["catalog_db_schemas"][0]["db_schema_tables"]) == 240
+        assert connection.adbc_get_table_schema("w239").names == names
+
+
 def test_more_than_the_budget_goes_in_and_comes_out(cluster, cursor):
     # Each batch is just under the 16 MiB that the Flight SQL driver sends at most.
     ids = pa.arange(0, 148_000)
