@@ -18,6 +18,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [021](021-pins-and-leases.md) What a query pays for its snapshot
 - [022](022-rolled-back-voter.md) A voter that may have forgotten
 - [023](023-placement.md) Where shards go
+- [305](305-the-catalog-on-disk.md) The catalog on disk, on every node
+- [306](306-why-voters-grew.md) Why voters grew during a load on 1,000 nodes
 
 **Storage and statistics**
 - [030](030-segment-format.md) Parquet files, read by our own page decoder
