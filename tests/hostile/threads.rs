@@ -9,7 +9,7 @@ use crate::{
     harness::{Client, Cluster, eventually, patiently, refusal},
     memory::{list, numbers},
     monitoring::status,
-    raw_client::{RawClient, framed},
+    raw_client::{BIND, EXECUTE, RawClient, framed},
 };
 
 /// Constants that take longer to fold than any test waits, in one synchronous call.
@@ -93,4 +93,30 @@ async fn the_node_notices_a_client_that_leaves_with_more_unsent_than_the_socket_
     while client.try_read(&mut unread).is_ok() {}
     drop(client);
     eventually("it ends", async || states(&observer).await == ["canceled"]).await;
+}
+
+#[tokio::test]
+async fn a_long_pipeline_of_quick_statements_ends_with_its_client() {
+    let (cluster, observer) = start().await;
+    observer.run("CREATE TABLE u (a integer)").await;
+    let mut client = RawClient::connect(&cluster).await.0;
+    // Their replies are too few to fill the node's buffer soon, and without a Sync nothing else sends them.
+    let parse = framed(b"P\0INSERT INTO u SELECT count(*) FROM generate_series(1, 3000000)\0\0\0");
+    client.write_all(&parse).await.unwrap();
+    let inserts = [framed(BIND), framed(EXECUTE)].concat().repeat(1 << 19);
+    let mut sent = 0;
+    while let Ok(bytes @ 1..) = client.try_write(&inserts[sent..]) {
+        sent += bytes;
+    }
+    while client.try_read(&mut [0; 1000]).is_ok() {}
+    drop(client);
+    let count = async || observer.row("SELECT count(*) FROM shardline.queries WHERE query LIKE 'INSERT%'").await;
+    let is_over = async || {
+        let before = count().await;
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        count().await == before
+    };
+    eventually("no more of them start", is_over).await;
+    // One read brings about 180 of them.
+    assert!(count().await.parse::<u32>().unwrap() < 150);
 }

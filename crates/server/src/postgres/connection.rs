@@ -1,4 +1,8 @@
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use coordinator::{Held, Outcome, Session, TransactionStatus};
 use memory::Reservation;
@@ -34,6 +38,9 @@ const REPORTED: [&str; 9] = [
 
 /// The syntax tree takes about this part of what a statement needs up to its plan.
 const SYNTAX_TREE_DIVISOR: usize = 3;
+
+/// After a message that took this long, a session lets others have its thread. Then it is dropped, if its client has left.
+const TURN: Duration = Duration::from_millis(1);
 
 /// One client's conversation, after its opening.
 pub struct Connection {
@@ -97,6 +104,7 @@ impl Connection {
             self.session.set_canceller(canceller);
             // A read brings hundreds of short messages, and each may ask for much.
             tokio::task::consume_budget().await;
+            let started = Instant::now();
             let outcome = match request {
                 Ok(Request::Terminate(_)) => return Ok(()),
                 Ok(Request::Sync(_)) => self.commit_and_ready().await,
@@ -122,6 +130,9 @@ impl Connection {
                 self.wire.flush().await?;
             } else if self.wire.is_full() {
                 self.wire.flush().await?;
+            }
+            if started.elapsed() >= TURN {
+                tokio::task::yield_now().await;
             }
         }
     }

@@ -61,7 +61,7 @@ pub struct Wire {
     pub output: Output,
     /// The last flush was in the middle of an answer.
     more_follows: bool,
-    /// Since when every read has found plenty, with nothing sent.
+    /// While the last read has found plenty: since when nothing has been sent.
     behind_since: Option<Instant>,
     /// What is still to come of a CopyData message.
     copy_bytes_left: usize,
@@ -169,6 +169,9 @@ impl Wire {
 
     async fn receive_in_reads_of(&mut self, read_bytes: usize) -> Result<Request> {
         self.release_message();
+        if self.behind_since.is_some_and(|since| since.elapsed() >= PROBE_EVERY) {
+            self.probe()?;
+        }
         if self.copy_bytes_left > 0 {
             return self.copy_piece(read_bytes).await;
         }
@@ -267,11 +270,8 @@ impl Wire {
         }
         match self.socket.read_buf(&mut (&mut self.input).limit(room_bytes)).await {
             Ok(0) => Err(self.lost(io::ErrorKind::UnexpectedEof.into())),
-            Ok(READ_BYTES..) if self.behind_since.get_or_insert_with(Instant::now).elapsed() >= PROBE_EVERY => {
-                self.probe()
-            }
             Ok(bytes) => {
-                self.behind_since.take_if(|_| bytes < READ_BYTES);
+                self.behind_since = (bytes >= READ_BYTES).then(|| self.behind_since.unwrap_or_else(Instant::now));
                 Ok(())
             }
             Err(error) => Err(self.lost(error)),
@@ -280,7 +280,7 @@ impl Wire {
 
     /// Sends what there is, or else a message that is allowed at any time and changes nothing. It never waits.
     fn probe(&mut self) -> Result<()> {
-        self.behind_since = None;
+        self.behind_since = self.behind_since.map(|_| Instant::now());
         if self.output.buffer.is_empty() && self.memory.is_some() {
             self.send(ParameterStatus::new("server_encoding".into(), "UTF8".into()))?;
         }
@@ -355,7 +355,9 @@ impl Wire {
             self.socket.set_more_follows(more_follows);
         }
         self.release_message();
-        self.behind_since.take_if(|_| !self.output.buffer.is_empty());
+        if !self.output.buffer.is_empty() {
+            self.behind_since = self.behind_since.filter(|_| !self.input.is_empty()).map(|_| Instant::now());
+        }
         if self.output.is_large() {
             self.set_aside()?;
         }
