@@ -45,7 +45,7 @@ take fewer rows, and so does planning's quarter of the budget, since it gives th
 - The fuzzer selected one long column 1,494 times and reached 1,536 MiB. The answer's last copy ran after the last check.
 
 Wide windows and sorts are answered, not only refused, because their blocks and fan-in now shrink. Smaller blocks first made 800 frames take over 20 s, since each call read the whole block from disk for its one column.
-Calls now share the last four blocks, and it took 19 s on a machine at three times its cores: still slow. ANALYZE had every lane decode a row group of up to 50 MB. Lanes now take turns at such groups.
+Calls now share the last four blocks, and it took 19 s with eight threads on an overloaded machine, and later 4 s with two. ANALYZE had every lane decode a row group of up to 50 MB. Lanes now take turns at such groups.
 
 ## Cost
 

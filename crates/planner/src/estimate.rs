@@ -259,6 +259,8 @@ impl Estimate {
     }
 
     pub fn of(&self, column: Column) -> ColumnEstimate {
+        // Estimating a grouping asks for every key once for each of the others.
+        model::interrupt::poll();
         let known = self.columns.iter().find(|it| it.column == column);
         known.copied().unwrap_or_else(|| ColumnEstimate::guess(column, self.rows))
     }
