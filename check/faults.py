@@ -51,6 +51,24 @@ def cut_some_links(cluster, victim, rng):
     yield from cut_between([victim], rng.sample(cluster.others(victim), 2))
 
 
+def lose_link(cluster, one, rng, least_s):
+    """Between two nodes, in one direction or both. It hits no machine: every node must go on serving."""
+    other = rng.choice(cluster.others(one, cluster.leaving))
+    for _ in cut_between([one], [other], *rng.choice([(True, True), (True, False), (False, True)])):
+        time.sleep(least_s)
+        yield []
+
+
+def one_link(cluster, victim, rng):
+    cluster.settle()
+    yield from lose_link(cluster, victim, rng, least_s=4)  # Until the silence has been noticed.
+
+
+def one_link_of_leader(cluster, victim, rng):
+    cluster.settle()
+    yield from lose_link(cluster, cluster.leader(), rng, least_s=22)  # Until a statement that only waited would fail.
+
+
 def split(cluster, victim, rng):
     side = rng.sample(cluster.machines, len(cluster.machines) // 2)
     yield from cut_between(side, cluster.others(*side))
@@ -324,5 +342,5 @@ FAULTS = [
     kill, pause, cut, cut_inbound, cut_outbound, cut_some_links, split, power_loss, power_loss_everywhere, failing_disk,
     full_disk, empty_disk, old_disk, restart_all_with_old_disk, restart_all_with_empty_disk, damaged_files,
     damaged_catalog, clock_jump, all_copies_down, all_copies_hidden, hung_disk,
-    clone, clone_takes_over, old_disks_under_open_write,
+    clone, clone_takes_over, old_disks_under_open_write, one_link, one_link_of_leader,
 ]  # fmt: skip

@@ -131,6 +131,11 @@ class Verdicts(unittest.TestCase):
         self.expect("availability", fault("kill", "n2"), failure, *[read(1)] * 98)
         self.expect(None, fault("kill", "n1"), failure)
 
+    def test_nothing_fails_behind_a_lost_link(self):
+        failure = load(1, outcome="failed")
+        self.expect("failure behind a lost link", fault("one_link"), failure)
+        self.expect(None, fault("one_link"), fault("kill", "n2"), failure)
+
     def test_nothing_fails_before_the_first_fault(self):
         self.expect("failure without a fault", load(-5, outcome="failed"), fault("kill", "n2"))
 

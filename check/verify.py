@@ -86,6 +86,16 @@ def check_hung_disks(operations, faults, broken):
             broken("waited for a hung disk", {**fault, "node": fault["nodes"][0]}, f"only these kinds succeeded meanwhile: {sorted(served)}")
 
 
+def check_lost_links(operations, faults, drains, broken):
+    """A fault that hits no node, but only a link, may fail nothing."""
+    for operation in operations:
+        during = [fault for fault in faults if overlap_s(operation, fault) >= 0]
+        is_drained = operation["end"] >= drains.get(operation["node"], float("inf"))
+        if operation["outcome"] != "ok" and during and not any(fault["nodes"] for fault in during) and not is_drained:
+            if not verify_features.is_expected(operation, operations):
+                broken("failure behind a lost link", operation, operation["error"])
+
+
 def queries_to_healthy_nodes(operations, faults, drains, kinds=("read", "wide")):
     """Those sent to a node that no fault touched, while at most one other node was failing."""
     for operation in operations:
@@ -143,6 +153,7 @@ def verify(events):
         is_calm = operation["end"] < min(first_fault, drains.get(operation["node"], first_fault))
         if is_calm and operation["outcome"] != "ok" and not verify_features.is_expected(operation, operations):
             broken("failure without a fault", operation, operation["error"])
+    check_lost_links(operations, faults, drains, broken)
     healthy = list(queries_to_healthy_nodes(operations, faults, drains))
     exposed = [operation for operation, during in healthy if during]
     failed = [operation for operation in exposed if operation["outcome"] != "ok"]

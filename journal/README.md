@@ -80,6 +80,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [300](300-incarnations.md) Two processes as one node
 - [301](301-confirmations-and-restarts.md) What a holder confirmed before it restarted
 - [310](310-one-judge-of-health.md) One judge of health, and progress as evidence
+- [315](315-one-deadline.md) One deadline for a statement
+- [316](316-one-lost-link.md) Going around one lost link
 
 **Four hundred nodes**
 - [140](140-cpu-at-400-nodes.md) Where the CPU goes on 400 nodes
@@ -134,6 +136,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 **Running a cluster**
 - [215](215-stopping.md) Stopping a node so that nobody notices
 - [216](216-console.md) The console: where its data comes from, and who may ask
+- [317](317-seeing-lost-data.md) Seeing lost data, and who holds up a drain
 
 **Security**
 - [220](220-users-and-logins.md) Users, logins and the first admin

@@ -1,12 +1,14 @@
 //! The HTTP port, as monitors and strangers see it. The console's page is tested in a browser, in `clients/`.
 
+use std::{collections::BTreeMap, fs};
+
 use nix::sys::signal::Signal::SIGTERM;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
 
-use crate::harness::{Cluster, eventually, patiently, shardline};
+use crate::harness::{Cluster, eventually, patiently, refusal, shardline};
 
 /// The status, or 0 if there was no answer, and the body.
 pub async fn ask(address: &str, request: &str, headers: &str) -> (u16, String) {
@@ -60,6 +62,40 @@ async fn metrics_count_statements() {
     assert_eq!(value("shardline_catalog_leader"), Some(1));
     assert!(text.contains("# TYPE shardline_statements_total counter\n"), "{text}");
     assert!(value("shardline_memory_pool_bytes") > Some(100 << 20));
+}
+
+#[tokio::test]
+async fn lost_and_under_replicated_data_is_shown_by_table() {
+    let cluster = Cluster::start(3).await;
+    let (client, http) = (cluster.connect(1).await, cluster.node(1).http);
+    let files = || BTreeMap::from_iter((1..=3).flat_map(|node| cluster.segments(node)));
+    let shows = async |tables: &[&str], shards: &str, series: &str| {
+        client.rows("SELECT name, state FROM shardline.replication ORDER BY name").await == tables
+            && client.rows("SELECT DISTINCT state FROM shardline.shards ORDER BY 1").await.join(" ") == shards
+            && ask(&http, "GET /metrics", "").await.1.contains(series)
+    };
+    client.run("CREATE TABLE kept AS SELECT n FROM generate_series(1, 1000) n").await;
+    let kept = files();
+    client.run("CREATE TABLE gone AS SELECT 1 AS n").await;
+    assert!(client.rows("SELECT * FROM shardline.replication").await.is_empty());
+
+    // The files keep their names and sizes, so only reading them finds it out.
+    let mut gone = files();
+    gone.retain(|file, _| !kept.contains_key(file));
+    gone.iter().for_each(|(file, contents)| fs::write(file, vec![0; contents.len()]).unwrap());
+    let error = refusal(client.postgres.simple_query("SELECT sum(n) FROM gone").await);
+    assert!(error.code().code() == "XX001" && error.message().contains("\"public.gone\""), "{error:?}");
+    assert_eq!(client.row("SELECT attempts FROM shardline.queries WHERE state = 'failed'").await, "3");
+    eventually("it is listed", async || client.rows("SELECT state FROM shardline.replication").await == ["lost"]).await;
+    let id = client.row("SELECT table_id FROM shardline.replication").await;
+    let series = format!("shardline_table_segments_at_risk{{table_id=\"{id}\",state=\"lost\"}} 1\n");
+    assert!(shows(&["gone|lost"], "damaged ready", &series).await);
+
+    gone.iter().for_each(|(file, contents)| fs::write(file, contents).unwrap());
+    eventually("it is back", async || client.rows("SELECT * FROM shardline.replication").await.is_empty()).await;
+    cluster.kill([3]).await;
+    let (tables, series) = (["gone|under_replicated", "kept|under_replicated"], "state=\"under_replicated\"} 1\n");
+    eventually("both are short of a replica", async || shows(&tables, "down ready", series).await).await;
 }
 
 #[tokio::test]
@@ -119,7 +155,7 @@ async fn a_participant_logs_a_failure_with_the_id_of_the_query() {
     let cluster = Cluster::start(3).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t AS SELECT g AS id FROM generate_series(1, 1000) g DISTRIBUTED BY (id)").await;
-    let others = || [2, 3].map(|node| std::fs::read_to_string(cluster.node(node).log).unwrap()).concat();
+    let others = || [2, 3].map(|node| fs::read_to_string(cluster.node(node).log).unwrap()).concat();
     // Each key fails on one node only, which may be the coordinator.
     for key in 1..=30 {
         assert_eq!(client.state(&format!("SELECT sum(1 / (id - {key})) FROM t")).await, "22012");

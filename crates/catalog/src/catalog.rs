@@ -1,14 +1,15 @@
 use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use health::{Evidence, Monitor};
 use model::{Error, NodeId, Result, ShardId, SqlState, Table, TableId, Version};
+use timeouts::Deadline;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use transport::{Health, Transport};
 
 use crate::{
-    Change, Deletions, Intent, IntentId, Needed, Pin, Progress, Segment, Snapshot, Step,
+    Change, Deletions, Intent, IntentId, Needed, Pin, Progress, Replication, Segment, Snapshot, Step,
     incarnation::fenced,
     node::Node,
     protocol::{Pinned, Request, Writes},
@@ -22,7 +23,7 @@ use crate::{
     },
 };
 
-/// A node's handle on the catalog. A call that needs the voters fails after 20 seconds without a majority of them.
+/// A node's handle on the catalog. A call that needs the voters fails when the caller's `Deadline` passes.
 #[derive(Clone)]
 pub struct Catalog {
     node: Arc<Node>,
@@ -215,7 +216,12 @@ impl Catalog {
     /// will.
     pub async fn commit(&self, intent: &Intent, changes: Vec<Change>) -> Result<Version> {
         let commands = stream::iter(parts::commands(intent.id(), changes)).map(Ok);
-        let outcome = commands.try_fold(0, |_, command| self.propose(command)).await.map(Version);
+        let propose = |previous: Option<u64>, command| {
+            // A large commit has many parts, and each that is accepted is progress.
+            previous.inspect(|_| Deadline::current().progress());
+            self.propose(command).map_ok(Some)
+        };
+        let outcome = commands.try_fold(None, propose).await.map(|last| Version(last.unwrap_or(0)));
         match &outcome {
             Err(error) if error.state == SqlState::NODE_UNAVAILABLE => return Err(unknown_outcome()),
             Err(error) if [SqlState::STALE_HOLDERS, SqlState::UNCHECKED_DELETIONS].contains(&error.state) => {
@@ -262,6 +268,11 @@ impl Catalog {
     /// Of all copies that are new or lack segments, and all shards that are being split.
     pub async fn progress(&self) -> Result<Vec<Progress>> {
         self.node.client.ask(Request::Progress(self.node.follower.version())).await
+    }
+
+    /// What has fewer replicas than it should while these nodes are down. A voter reads all listings for it.
+    pub async fn replication(&self, down: &[NodeId]) -> Result<Replication> {
+        self.node.client.ask(Request::Replication { version: self.node.follower.version(), down: down.into() }).await
     }
 
     /// Which of this node's files must stay.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use timeouts::Deadline;
 use tokio::time::{Instant, sleep, timeout};
 use transport::{Service, Transport};
 
@@ -12,8 +13,6 @@ use crate::{
     directory::Directory,
     protocol::{Answer, Request},
 };
-
-pub const PATIENCE: Duration = if cfg!(test) { Duration::from_secs(12) } else { timeouts::STALL_LIMIT };
 
 /// What a voter gets that is known to be silent. The others go on naming it as their leader until they have a new one.
 const DOUBTED_TIMEOUT: Duration = Duration::from_millis(200);
@@ -42,9 +41,9 @@ impl Client {
         Self { me, transport, directory, leader, source, detour_began, silent }
     }
 
-    /// Fails with `NODE_UNAVAILABLE` if there was no answer, and otherwise with the catalog's refusal.
+    /// Fails with `NODE_UNAVAILABLE` if there was no answer before the caller's deadline, and otherwise with the catalog's refusal.
     pub async fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        timeout(PATIENCE, self.keep_asking(request)).await.map_err(|_| no_majority())?
+        Deadline::current().wait_for(Box::pin(self.keep_asking(request))).await.ok_or_else(no_majority)?
     }
 
     async fn keep_asking<T: DeserializeOwned>(&self, request: Request) -> Result<T> {

@@ -2,14 +2,15 @@ use std::{convert::Infallible, sync::Arc};
 
 use model::{Result, Version};
 use parking_lot::Mutex;
+use timeouts::Deadline;
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{Instant, timeout},
 };
 
 use crate::{
     Snapshot,
-    client::{Client, PATIENCE, no_majority},
+    client::{Client, no_majority},
     directory::Directory,
     protocol::Request,
     replica::Replica,
@@ -21,11 +22,18 @@ pub struct Follower {
     pub replica: Mutex<Replica>,
     heard_of: watch::Sender<Version>,
     reached: watch::Sender<Version>,
+    /// A piece of a large update has come, and more will follow.
+    got_piece: Notify,
 }
 
 impl Follower {
     pub fn new(replica: Replica) -> Self {
-        Self { replica: Mutex::new(replica), heard_of: watch::Sender::default(), reached: watch::Sender::default() }
+        Self {
+            replica: Mutex::new(replica),
+            heard_of: watch::Sender::default(),
+            reached: watch::Sender::default(),
+            got_piece: Notify::new(),
+        }
     }
 
     /// The only task that pulls, so every update answers the replica's present position.
@@ -71,6 +79,7 @@ impl Follower {
             if is_last {
                 return Ok(());
             }
+            self.got_piece.notify_waiters();
         }
     }
 
@@ -86,10 +95,17 @@ impl Follower {
     pub async fn reach(&self, version: Version) -> Result<()> {
         if self.version() < version {
             self.announce(version);
-            timeout(PATIENCE, self.changes().wait_for(|reached| *reached >= version))
-                .await
-                .map(drop)
-                .map_err(|_| no_majority())?;
+            let (deadline, mut changes) = (Deadline::current(), self.changes());
+            let reached = async {
+                loop {
+                    tokio::select! {
+                        biased;
+                        _ = changes.wait_for(|reached| *reached >= version) => return,
+                        () = self.got_piece.notified() => deadline.progress(),
+                    }
+                }
+            };
+            deadline.wait_for(reached).await.ok_or_else(no_majority)?;
         }
         Ok(())
     }

@@ -45,5 +45,6 @@ pub use snapshot::Snapshot;
 pub use state::{
     progress::{Progress, Task},
     removals::Deletions,
+    replication::{Replication, Shortfall},
 };
 pub use user::{User, UserChange, Verifier, no_such_user};

@@ -50,6 +50,8 @@ pub enum Request {
     Ballast,
     /// To any voter that has reached the version, for the table's newest statistics.
     Statistics { version: Version, table: TableId },
+    /// To any voter, for the `Replication` at this version or a later one, if these nodes are down.
+    Replication { version: Version, down: Vec<NodeId> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,9 +83,10 @@ impl Request {
     pub fn needed_version(&self) -> Option<Version> {
         match *self {
             Self::Pull { through, .. } | Self::Deletions { through, .. } => Some(through),
-            Self::Segments { version, .. } | Self::Statistics { version, .. } | Self::Progress(version) => {
-                Some(version)
-            }
+            Self::Segments { version, .. }
+            | Self::Statistics { version, .. }
+            | Self::Progress(version)
+            | Self::Replication { version, .. } => Some(version),
             _ => None,
         }
     }
@@ -106,6 +109,7 @@ impl Request {
             | Self::Segments { .. }
             | Self::Statistics { .. }
             | Self::Progress(_)
+            | Self::Replication { .. }
             | Self::Deletions { .. } => Service::Catalog,
         }
     }

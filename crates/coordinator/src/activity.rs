@@ -16,6 +16,7 @@ use crate::{
 pub struct Reads {
     pub profiles: bool,
     pub skew: bool,
+    pub shard_states: bool,
     /// It reads nothing but this row of `shardline.queries`.
     pub only_query: Option<QueryId>,
 }
@@ -25,7 +26,7 @@ impl Visible<'_> {
     /// costs a question, or leaves out rows that nothing reads.
     pub fn reads(&self, statement: &mut Statement) -> Reads {
         let Statement::Query { query, .. } = statement else {
-            return Reads { profiles: true, skew: true, only_query: None };
+            return Reads { profiles: true, skew: true, shard_states: true, only_query: None };
         };
         let (read, operators) = (sql::columns_read(query), operators(query));
         let columns_of = |operator: &Logical, view: &SystemTable| match operator {
@@ -56,6 +57,7 @@ impl Visible<'_> {
         Reads {
             profiles: reads_last(1, &queries),
             skew: reads_last(2, &self.sizes()),
+            shard_states: reads_last(2, &self.shards()),
             only_query: operators.iter().find_map(id_in).filter(|_| is_alone),
         }
     }

@@ -1,5 +1,8 @@
-use catalog::{Class, Slot};
-use model::Result;
+use std::sync::Arc;
+
+use catalog::{Catalog, Class, Slot, Snapshot};
+use model::{Assignment, Error, Result};
+use timeouts::{Deadline, QUEUE_CHECK_EVERY, RETRY_PAUSE};
 
 use crate::{statement::Scope, tracker::Wait};
 
@@ -11,11 +14,13 @@ pub struct Turn {
     slot: Option<Slot>,
     /// Whatever its plan says, it has shown that it is not short.
     overstayed: bool,
+    /// The statement waits in vain while a shard of this snapshot has no replica. None if it reads no table.
+    pub needs: Option<Arc<Snapshot>>,
 }
 
 impl Turn {
-    pub fn new(lent: Option<Slot>) -> Self {
-        Self { slot: lent, overstayed: false }
+    pub fn new(lent: Option<Slot>, snapshot: &Arc<Snapshot>) -> Self {
+        Self { slot: lent, overstayed: false, needs: Some(snapshot.clone()) }
     }
 
     /// A short statement gives way when it is asked to, and a heavy one only if it `can_pause`.
@@ -26,7 +31,16 @@ impl Turn {
         tracing::debug!(rows_per_node, ?class, "a statement wants its turn");
         let slot = match self.slot.take().filter(|slot| slot.class() == class) {
             Some(slot) => slot,
-            None => scope.tracker.waiting(wait, node.catalog.slot(class, is_short || can_pause)).await?,
+            None => {
+                let queued = async {
+                    tokio::select! {
+                        biased;
+                        slot = node.catalog.slot(class, is_short || can_pause) => slot,
+                        error = Box::pin(stalled_in_queue(&node.catalog, self.needs.as_deref())) => Err(error),
+                    }
+                };
+                scope.tracker.waiting(wait, queued).await?
+            }
         };
         Ok(self.slot.insert(slot))
     }
@@ -37,6 +51,29 @@ impl Turn {
 
     /// Its next turn will be among the heavy statements.
     pub fn give_way(&mut self) {
-        *self = Self { slot: None, overstayed: true };
+        (self.slot, self.overstayed) = (None, true);
+    }
+}
+
+/// Returns when the statement's deadline passes in the queue. Waiting there is progress for as long as the cluster can
+/// serve the statement. During an outage it is not: those ahead keep their slots until their own deadlines, and those
+/// behind would hear of it one batch after the other.
+async fn stalled_in_queue(catalog: &Catalog, needs: Option<&Snapshot>) -> Error {
+    let (deadline, mut outage) = (Deadline::current(), None);
+    loop {
+        // The last checks come ever sooner, so that a node which is back just in time fails nobody.
+        deadline.sleep((deadline.left() / 2).clamp(RETRY_PAUSE, QUEUE_CHECK_EVERY)).await;
+        if deadline.left().is_zero()
+            && let Some(outage) = outage
+        {
+            return outage;
+        }
+        outage = match catalog.pin().await {
+            Ok(pin) => needs.and_then(|snapshot| Assignment::new(snapshot.shard_map(), pin.down()).err()),
+            Err(error) => return outage.unwrap_or(error),
+        };
+        if outage.is_none() {
+            deadline.progress();
+        }
     }
 }

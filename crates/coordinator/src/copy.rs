@@ -9,16 +9,14 @@ use futures::{FutureExt, Stream, StreamExt, future, stream};
 use model::{Error, Result, Table, TableColumn, logical::Query};
 use shards::Written;
 use sql::CopyOptions;
+use timeouts::Deadline;
 use tokio::{
     sync::{Mutex, mpsc},
     time::{Instant, sleep_until},
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{
-    Held, admission::Turn, history::Record, outage::unless_queued_in_vain, query::Run, tracker::Wait,
-    transaction::reserve_for,
-};
+use crate::{Held, admission::Turn, history::Record, query::Run, tracker::Wait, transaction::reserve_for};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;
@@ -51,10 +49,10 @@ impl CopyIn {
         query: Query,
     ) -> Self {
         let (rows, received) = mpsc::channel(QUEUED_BATCHES);
-        let target = table.clone();
+        let (target, deadline) = (table.clone(), Deadline::current());
         let write = tokio::spawn(async move {
             let scope = run.scope.clone();
-            let work = unless_queued_in_vain(&scope, write_in_turns(&mut run, query, target, received));
+            let work = deadline.within(write_in_turns(&mut run, query, target, received));
             let written = scope.guard(work).await;
             record.end(written.as_ref().err());
             written
@@ -91,7 +89,7 @@ async fn write_in_turns(
 ) -> Result<Written> {
     let (received, mut written) = (Arc::new(Mutex::new(received)), Written::default());
     let (mut worked, mut memory) = (Duration::ZERO, run.scope.node.uncommitted.reservation());
-    run.turn = Turn::new(None);
+    run.turn = Turn::new(None, &run.view.snapshot);
     loop {
         let first = run.scope.tracker.waiting(Wait::Client, received.lock().await.recv()).await;
         let Some(first) = first else { return Ok(written) };

@@ -13,6 +13,7 @@ use transport::{Service, Transport};
 use crate::{
     Coordinator, Vitals,
     history::{History, Selection},
+    open_transactions::OpenTransactions,
     skew,
 };
 
@@ -31,15 +32,23 @@ pub enum Question {
     RowsIn(Vec<ShardId>),
     Vitals,
     Cancel { id: QueryId, only_of: Option<String> },
+    Transactions { limit_bytes: usize },
 }
 
-pub fn serve(transport: &Transport, history: Arc<History>, catalog: Catalog, governor: Arc<Governor>) {
+pub fn serve(
+    transport: &Transport,
+    history: Arc<History>,
+    transactions: Arc<OpenTransactions>,
+    catalog: Catalog,
+    governor: Arc<Governor>,
+) {
     transport.serve_calls(Service::History, move |_, question| {
         std::future::ready(match question {
             Question::Entries(selection) => Ok(model::encode(&history.entries(selection))),
             Question::Habits { limit_bytes } => Ok(model::encode(&history.habits.latest(limit_bytes))),
             Question::RowsIn(shards) => Ok(model::encode(&skew::rows_in(&catalog, &shards))),
             Question::Vitals => Ok(model::encode(&vec![(catalog.me(), Vitals::of(&governor))])),
+            Question::Transactions { limit_bytes } => Ok(model::encode(&transactions.entries(&catalog, limit_bytes))),
             Question::Cancel { id, only_of } => history.cancel(id, only_of.as_deref()).map(|()| model::encode(&())),
         })
     });

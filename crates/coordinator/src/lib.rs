@@ -11,17 +11,19 @@ mod client_memory;
 mod copy;
 mod cursors;
 mod definitions;
+mod failover;
 mod habits;
 mod history;
 mod inquiry;
 mod login;
 mod naming;
-mod outage;
+mod open_transactions;
 mod part;
 mod password;
 mod query;
 mod quota;
 mod replay;
+mod replication;
 mod retry;
 mod room;
 mod savepoints;
@@ -52,6 +54,7 @@ pub use login::{Challenge, Login};
 use memory::Governor;
 pub use model::Right;
 use model::{Batches, Type};
+use open_transactions::OpenTransactions;
 pub use password::new_verifier;
 pub use quota::{Grant, Quota, QuotaLimits, first_of_largest_user};
 pub use room::Room;
@@ -80,6 +83,8 @@ pub struct Coordinator {
     /// The threads that run queries.
     lanes: usize,
     history: Arc<History>,
+    transactions: Arc<OpenTransactions>,
+    replication: replication::LatestReport,
     room: Room,
     client_quotas: ClientQuotas,
     clerk: Clerk,
@@ -97,7 +102,8 @@ impl Coordinator {
     ) -> Arc<Self> {
         let turnstile = Turnstile::new(transport.has_secret());
         let history = History::new(catalog.me());
-        inquiry::serve(&transport, history.clone(), catalog.clone(), governor.clone());
+        let transactions = Arc::<OpenTransactions>::default();
+        inquiry::serve(&transport, history.clone(), transactions.clone(), catalog.clone(), governor.clone());
         Arc::new(Self {
             uncommitted: governor.account(),
             uncommitted_statistics: governor.account(),
@@ -111,6 +117,8 @@ impl Coordinator {
             governor,
             lanes,
             history,
+            transactions,
+            replication: Default::default(),
             turnstile,
         })
     }
@@ -130,6 +138,11 @@ impl Coordinator {
     /// The statements that this node coordinates just now.
     pub fn statements(&self) -> usize {
         self.history.running()
+    }
+
+    /// For how long the oldest of this node's transactions has had its snapshot.
+    pub fn oldest_transaction(&self) -> std::time::Duration {
+        self.transactions.oldest_age()
     }
 
     /// Whether any statement, of any node, has work here.

@@ -15,6 +15,7 @@ use model::{
 };
 use planner::{Context, Goal, Planner};
 use shards::Written;
+use timeouts::Deadline;
 use tokio::time::Instant;
 
 use crate::{
@@ -59,6 +60,7 @@ pub struct Totals {
 impl Run {
     pub fn new(scope: Scope, view: View, lent: Option<Slot>, id: QueryId) -> Self {
         let account = scope.node.governor.account_within(scope.memory_kib);
+        let turn = Turn::new(lent, &view.snapshot);
         Self {
             scope,
             view,
@@ -67,7 +69,7 @@ impl Run {
             part: None,
             totals: Totals::default(),
             tables: Vec::new(),
-            turn: Turn::new(lent),
+            turn,
             id,
             account,
         }
@@ -123,7 +125,7 @@ impl Run {
     }
 
     /// One attempt. None if the statement was asked to give up its turn.
-    pub(crate) async fn try_once(&mut self, work: &Work, retries: &Retries) -> Result<Option<Finished>> {
+    pub(crate) async fn try_once(&mut self, work: &Work, retries: &Retries<'_>) -> Result<Option<Finished>> {
         let avoided = retries.avoided();
         match work {
             Work::Query(query, goal) => {
@@ -240,6 +242,7 @@ impl Run {
             write: target.cloned().zip(self.view.intent),
             profile: self.explain,
             memory_kib: self.scope.memory_kib,
+            seconds_left: Deadline::current().left().max(2 * timeouts::VOTER_CATCH_UP).as_secs() as u8,
         };
         let attempt = self.scope.node.executor.attempt(terms, self.view.snapshot.clone(), self.account.clone())?;
         self.scope.tracker.attempt_starts(self.totals, attempt.progress());

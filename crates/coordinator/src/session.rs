@@ -5,6 +5,7 @@ use expression::Environment;
 use futures::FutureExt;
 use model::{Error, Result, Right, SqlState, Type, Value};
 use sql::{Isolation, Parameters, Parsed, SessionCommand, TransactionModes};
+use timeouts::Deadline;
 use tokio::time::Instant;
 
 use crate::{
@@ -184,7 +185,8 @@ impl Session {
     }
 
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
-        self.run(parsed, parameters)
+        Deadline::default()
+            .within(self.run(parsed, parameters))
             .await
             .and_then(|outcome| outcome.counted(&self.memory))
             .inspect_err(|_| self.fail())

@@ -19,7 +19,6 @@ use crate::{
     Canceller, Coordinator, CopyIn, Description, Login, Outcome, browsing,
     history::{coordinator_of, not_running},
     inquiry::Question,
-    outage::unless_queued_in_vain,
     query::{Run, tables_read},
     settings::Settings,
     system,
@@ -112,8 +111,7 @@ pub async fn execute(
 ) -> Result<Outcome> {
     let mut record = scope.node.history.begin(scope, parsed.text());
     let bound = async {
-        let (view, mut slot) =
-            scope.tracker.waiting(Wait::Snapshot, transaction.view(&scope.node, parsed.writes())).await?;
+        let (view, mut slot) = scope.tracker.waiting(Wait::Snapshot, transaction.view(scope, parsed.writes())).await?;
         transaction.require(scope, parsed.right())?;
         Ok((system::bind(scope, &view, parsed, parameters, &mut slot).await, view, slot))
     };
@@ -135,7 +133,9 @@ pub async fn execute(
         return Ok(Outcome::CopyIn(CopyIn::start(run, record, table, columns, options, query)));
     }
     // During an outage, the views in `shardline` must still be answered.
-    let needs_shards = !matches!(&statement, Statement::Query { query, .. } if tables_read(query).is_empty());
+    if matches!(&statement, Statement::Query { query, .. } if tables_read(query).is_empty()) {
+        run.turn.needs = None;
+    }
     let work = Box::pin(async {
         match statement {
             Statement::Explain { analyze, statement } => explain(&mut run, transaction, *statement, analyze).await,
@@ -143,7 +143,7 @@ pub async fn execute(
         }
     })
     .instrument(span);
-    let outcome = if needs_shards { unless_queued_in_vain(scope, work).await } else { work.await };
+    let outcome = work.await;
     record.end(outcome.as_ref().err());
     if let (Ok(_), Parameters::Values(values), true) = (&outcome, parameters, is_habit) {
         scope.node.history.habits.note(scope, parsed.text(), values, run.tables, run.totals.wire_bytes);

@@ -5,9 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use catalog::{MemberState, Progress, Slot, Snapshot, Task};
+use catalog::{MemberState, Progress, Replication, Slot, Snapshot, Task};
 use health::Verdict;
-use model::{FullName, NodeId, Result, Table, TableColumn, TableId, Type, Value, interrupt};
+use model::{FullName, NodeId, Result, ShardId, Table, TableColumn, TableId, Type, Value, interrupt};
 use parking_lot::Mutex;
 use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
 
@@ -18,6 +18,7 @@ use crate::{
     definitions::definitions,
     history::{Entry, Selection, coordinator_of},
     inquiry::{Question, share_bytes},
+    open_transactions,
     room::Reading,
     skew::{self, Skew},
     statement::Scope,
@@ -39,7 +40,7 @@ pub async fn bind(
     if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
         return Ok((bound, None));
     }
-    let Reads { profiles, skew, only_query } = names.reads(&mut bound.statement);
+    let Reads { profiles, skew, shard_states, only_query } = names.reads(&mut bound.statement);
     drop(bound);
     let (node, heard) = (&scope.node, &mut names.heard);
     let mut nodes: Vec<_> = view.snapshot.members().iter().map(|member| member.id).collect();
@@ -48,6 +49,14 @@ pub async fn bind(
         for name in &named {
             match name.as_str() {
                 "moves" => heard.moves = node.catalog.progress().await?,
+                "replication" => heard.replication = node.catalog.replication(view.down()).await?,
+                "shards" if shard_states && !named.contains("replication") => {
+                    heard.replication = node.catalog.replication(view.down()).await?
+                }
+                "transactions" => {
+                    let limit_bytes = share_bytes(nodes.len());
+                    heard.transactions = node.gather(&nodes, || Question::Transactions { limit_bytes }).await;
+                }
                 "memory" => heard.vitals = node.gather(&nodes, || Question::Vitals).await,
                 "tables" if skew => heard.skews = skew::measure(node, view).await,
                 "advice" => heard.advice = advice::advise(scope, view, &nodes).await?,
@@ -61,7 +70,7 @@ pub async fn bind(
         }
         Ok(())
     };
-    let reading = match named.contains("queries") || named.contains("advice") {
+    let reading = match ["queries", "advice", "transactions"].iter().any(|name| named.contains(*name)) {
         true => {
             // This may take seconds, for which other statements can have the slot.
             *slot = None;
@@ -89,6 +98,8 @@ pub struct Visible<'a> {
 pub struct Heard {
     moves: Vec<Progress>,
     vitals: Vec<(NodeId, Vitals)>,
+    pub replication: Replication,
+    pub transactions: Vec<open_transactions::Entry>,
     pub queries: Vec<Entry>,
     pub skews: BTreeMap<TableId, Skew>,
     pub advice: Vec<Advice>,
@@ -164,6 +175,8 @@ impl Schema for Visible<'_> {
             "nodes" => Some(self.nodes()),
             "memory" => Some(self.memory()),
             "moves" => Some(self.moves()),
+            "replication" => Some(self.replication()),
+            "transactions" => Some(self.transactions()),
             "queries" => Some(self.queries()),
             "advice" => Some(self.advice()),
             _ => None,
@@ -175,12 +188,11 @@ impl Schema for Visible<'_> {
 
 impl Visible<'_> {
     /// One row for each copy.
-    fn shards(&self) -> SystemTable {
+    pub fn shards(&self) -> SystemTable {
         let snapshot = &self.view.snapshot;
         let rows = snapshot.shard_map().shards.iter().flat_map(|shard| {
             let owner = shard.copies.iter().find(|copy| !self.view.down().contains(&copy.node));
-            let complete =
-                shard.copies.iter().map(|copy| (copy, if self.is_down(copy.node) { "down" } else { "ready" }));
+            let complete = shard.copies.iter().map(|copy| (copy, self.replica_state(shard.id, copy.node)));
             let incoming = snapshot.incoming(shard.id).iter().map(|copy| (copy, "copying"));
             complete.chain(incoming).map(move |(copy, state)| {
                 [Value::Int(shard.id.0.into()), self.name(copy.node), text(state), Value::Boolean(owner == Some(copy))]
@@ -190,6 +202,15 @@ impl Visible<'_> {
             [("shard", Type::Integer), ("node", Type::Text), ("state", Type::Text), ("is_owner", Type::Boolean)],
             rows,
         )
+    }
+
+    fn replica_state(&self, shard: ShardId, node: NodeId) -> &'static str {
+        match &self.heard.replication {
+            report if report.damaged.contains(&shard) => "damaged",
+            _ if self.is_down(node) => "down",
+            report if report.incomplete.contains(&(shard, node)) => "repairing",
+            _ => "ready",
+        }
     }
 
     fn users(&self) -> SystemTable {

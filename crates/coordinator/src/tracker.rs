@@ -23,7 +23,6 @@ struct Tracked {
     totals: Totals,
     waiting: Option<(Wait, Instant)>,
     queued: Duration,
-    waited_for_snapshot: Duration,
     progress: Option<Progress>,
     stage: u32,
     /// Of the latest attempt. Empty if its plan is too large to keep.
@@ -50,21 +49,16 @@ pub struct Status {
 
 impl Tracker {
     pub async fn waiting<T>(&self, wait: Wait, until: impl Future<Output = T>) -> T {
-        let began = Instant::now();
-        self.0.lock().waiting = Some((wait, began));
+        self.0.lock().waiting = Some((wait, Instant::now()));
         let outcome = until.await;
         let mut tracked = self.0.lock();
         (tracked.queued, tracked.waiting) = (tracked.queued_so_far(), None);
-        if wait == Wait::Snapshot {
-            tracked.waited_for_snapshot += began.elapsed();
-        }
         outcome
     }
 
-    /// How long the statement has waited to be let in.
-    pub fn held_up(&self) -> Duration {
-        let tracked = self.0.lock();
-        tracked.waited_for_snapshot + tracked.queued_so_far()
+    /// How long the statement has been in the queue.
+    pub fn queued(&self) -> Duration {
+        self.0.lock().queued_so_far()
     }
 
     pub fn attempt_starts(&self, totals: Totals, progress: Progress) {

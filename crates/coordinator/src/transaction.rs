@@ -4,8 +4,9 @@ use catalog::{Change, Intent, IntentId, Pin, Segment, Slot, Snapshot};
 use memory::{Account, Reservation};
 use model::{Error, NodeId, Result, Right, SqlState, Table, TableColumn, TableId};
 use shards::Written;
+use timeouts::Deadline;
 
-use crate::{ClientMemory, Coordinator, Held, Login, statement::Scope};
+use crate::{ClientMemory, Coordinator, Held, Login, open_transactions::Listing, statement::Scope};
 
 /// What a segment takes beside its summary, with the copies that statements and the commit make of it.
 const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
@@ -29,6 +30,7 @@ pub struct Transaction {
     pub read_only: Option<bool>,
     started_micros: Option<i64>,
     pin: Option<Arc<Pin>>,
+    listing: Option<Listing>,
     intent: Option<Intent>,
     changes: Vec<Change>,
     /// The memory of each of `changes`, but for those of the statement that is running.
@@ -104,7 +106,8 @@ impl Transaction {
 
     /// Takes the snapshot if this is the first statement. A slot that comes with it is the statement's, so that an
     /// idle transaction holds none.
-    pub async fn view(&mut self, node: &Coordinator, writes: bool) -> Result<(View, Option<Slot>)> {
+    pub async fn view(&mut self, scope: &Scope, writes: bool) -> Result<(View, Option<Slot>)> {
+        let node = &scope.node;
         if writes && self.read_only == Some(true) {
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
         }
@@ -115,6 +118,7 @@ impl Transaction {
         let mut lent = None;
         if self.pin.is_none() {
             let (pin, slot) = node.catalog.pin_with_slot().await?;
+            self.listing = Some(node.transactions.list(scope, pin.snapshot().clone()));
             (self.pin, lent) = (Some(Arc::new(pin)), slot);
         }
         Ok((self.peek(node).await?, lent))
@@ -124,7 +128,7 @@ impl Transaction {
     pub async fn peek(&self, node: &Coordinator) -> Result<View> {
         let pin = match &self.pin {
             Some(pin) => pin.clone(),
-            None => Arc::new(node.catalog.pin().await?),
+            None => Arc::new(Deadline::current().within(node.catalog.pin()).await?),
         };
         let added = self.writes.iter().map(|(_, written)| Change::AddSegments(written.segments.clone()));
         let uncommitted: Vec<_> = self.changes.iter().cloned().chain(added).collect();
@@ -214,7 +218,8 @@ impl Transaction {
         if let Some(right) = self.right {
             login.require(node, right)?;
         }
-        let committed = node.shards.commit(intent, pin.snapshot().version(), self.writes, self.changes).await;
+        let commit = node.shards.commit(intent, pin.snapshot().version(), self.writes, self.changes);
+        let committed = Deadline::current().within(commit).await;
         committed.map(drop).inspect_err(|error| tracing::warn!(%error, "a commit failed"))
     }
 }

@@ -50,6 +50,8 @@ pub struct Terms {
     pub profile: bool,
     /// What the session allows it on each node, if that is less than its share.
     pub memory_kib: Option<u32>,
+    /// What the statement's deadline has left, for a node that must first catch up with `version`.
+    pub seconds_left: u8,
 }
 
 #[derive(Serialize, Deserialize)]

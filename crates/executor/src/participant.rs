@@ -1,4 +1,4 @@
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::Snapshot;
 use memory::{Account, Spooled};
@@ -7,6 +7,7 @@ use model::{
     plan::{Nodes, Scan},
 };
 use parking_lot::Mutex;
+use timeouts::Deadline;
 
 use crate::{Answer, Node, Progress, Terms};
 
@@ -31,7 +32,8 @@ impl Participant {
         if let Some(known) = node.participants.lock().get(&terms.id).and_then(|known| known.upgrade()) {
             return Ok(known);
         }
-        let snapshot = node.catalog.at(terms.version).await?.with_uncommitted(&terms.uncommitted)?;
+        let deadline = Deadline::with_left(Duration::from_secs(terms.seconds_left.into()));
+        let snapshot = deadline.within(node.catalog.at(terms.version)).await?.with_uncommitted(&terms.uncommitted)?;
         Self::new(node, terms.clone(), snapshot, node.governor.account_within(terms.memory_kib))
     }
 

@@ -7,6 +7,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use model::{Error, Result, SegmentKind, ShardCopy, SqlState, Table, TableId, Version};
+use timeouts::Deadline;
 use tokio::time::Instant;
 
 use crate::{Shards, Written, piece::starts, transfer::Request, write::majority_of};
@@ -60,6 +61,8 @@ impl Shards {
 
         let (mut checked, mut confirmed, mut checks, mut tries) = (read, latest.version(), 0, 0);
         drop(latest);
+        let deadline = Deadline::current();
+        let is_out_of_time = || deadline.left() < timeouts::ABORT_COMMIT_WITH;
         let version = loop {
             let (vectors, rows): (Vec<_>, Vec<_>) =
                 segments.iter().cloned().partition(|segment| segment.kind == SegmentKind::Deletions);
@@ -67,10 +70,12 @@ impl Shards {
             changes.extend((!segments.is_empty()).then_some(Change::ConfirmedAt(confirmed)));
             changes.extend((!rows.is_empty()).then_some(Change::AddSegments(rows)));
             changes.extend((!vectors.is_empty()).then(|| Change::DeleteRows { vectors: vectors.clone(), checked }));
-            let prepared = match self.0.catalog.commit(intent, changes).await {
+            let outcome = self.0.catalog.commit(intent, changes).await;
+            let (began, before) = (Instant::now(), outcome.is_err().then(|| (checked, segments.clone())));
+            let prepared = match outcome {
                 Err(error) if error.state == SqlState::UNCHECKED_DELETIONS => {
                     checks += 1;
-                    match checks > DELETION_CHECKS {
+                    match checks > DELETION_CHECKS || is_out_of_time() {
                         true => Err(concurrent_update().with_detail("Rows among its own kept changing.")),
                         false => self.check_deletions(&vectors, checked).await.map(|version| checked = version),
                     }
@@ -79,13 +84,17 @@ impl Shards {
                     tries += 1;
                     let latest = self.0.catalog.latest();
                     let earlier = std::mem::replace(&mut confirmed, latest.version());
-                    match tries == COMMIT_TRIES || is_spoiled(&segments, &latest) {
+                    match tries == COMMIT_TRIES || is_out_of_time() || is_spoiled(&segments, &latest) {
                         true => Err(too_few_holders()),
                         false => self.follow_moves(&mut segments, earlier, &latest, &tables, intent, tries > 1).await,
                     }
                 }
                 outcome => break outcome?,
             };
+            // Reading and copying files may take as long as they need, but a round that achieved nothing was lost time.
+            if prepared.is_err() || before.is_some_and(|before| before.0 == checked && before.1 == segments) {
+                deadline.lose(began.elapsed().min(timeouts::LONG_ATTEMPT));
+            }
             if let Err(reason) = prepared {
                 break self.0.catalog.give_up(intent, reason).await?;
             }

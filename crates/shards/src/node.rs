@@ -148,7 +148,8 @@ impl Shards {
             let (shards, (file, segment)) = (shards.clone(), listed[position].clone());
             // Whatever keeps this node from getting the file, another may have it.
             async move {
-                shards.repair(file, &segment, Pace::Full).await.map_err(|error| error.blaming_copy_on(shards.0.me))
+                let repaired = shards.repair(file, &segment, Pace::Full).await;
+                repaired.map_err(|error| shards.unreadable(file, &segment, error).blaming_copy_on(shards.0.me))
             }
             .boxed()
         };

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use catalog::{Segment, Step};
-use model::Result;
+use model::{Error, Result, ShardCopy, SqlState};
 use tokio::time::sleep;
 
 use crate::{Shards, filler::batches, place::FileId, throttle::Pace};
@@ -52,6 +52,29 @@ impl Shards {
             }
         }
         Ok(())
+    }
+
+    /// For a scan that could neither read a file nor fetch it. If the data is lost, the client hears of which table, and
+    /// the catalog hears now what the scrub might find only tomorrow.
+    pub(crate) fn unreadable(&self, file: FileId, segment: &Segment, error: Error) -> Error {
+        if error.state != SqlState::DATA_CORRUPTED {
+            return error;
+        }
+        let is_ours = |replica: &&ShardCopy| replica.node == self.0.me && FileId::in_copy(segment, **replica) == file;
+        if let Some(&copy) = segment.holders.iter().find(is_ours) {
+            let lose = Step::Lose { shard: segment.shard, copy, segments: vec![(segment.table, segment.id)] };
+            let catalog = self.0.catalog.clone();
+            tokio::spawn(async move { catalog.take_steps(vec![lose]).await });
+        }
+        let latest = self.0.catalog.latest();
+        let name = latest.table_by_id(segment.table).map(|table| format!("\"{}.{}\"", table.schema, table.name));
+        let (name, shard) = (name.unwrap_or_else(|| segment.table.to_string()), segment.shard);
+        Error::new(
+            error.state,
+            format!("table {name} has lost data: no node has a sound file for a part of shard {shard}"),
+        )
+        .with_detail(error.detail.clone().unwrap_or_else(|| error.message.clone()))
+        .with_hint("See shardline.replication. Put the files back, or restore the table from a backup.")
     }
 
     async fn passes(&self, file: FileId, segment: &Segment, depth: Depth) -> bool {

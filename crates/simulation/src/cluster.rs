@@ -377,6 +377,16 @@ impl Cluster {
         reply
     }
 
+    /// Runs a task beside the node's own. The node must be up.
+    pub fn spawn_on<F: Future<Output = ()> + Send + 'static>(
+        &mut self,
+        machine: usize,
+        task: impl FnOnce(Arc<Coordinator>) -> F,
+    ) {
+        let node = self.machines[machine - 1].node.as_mut().unwrap();
+        node.process.runtime.spawn(task(node.coordinator.get().unwrap().clone()));
+    }
+
     pub fn execute(&mut self, machine: usize, text: &str) -> Result<Vec<Vec<Value>>> {
         let reply = self.submit(machine, text);
         self.await_reply(&reply)

@@ -18,9 +18,11 @@
 mod chaos;
 mod clones;
 mod cluster;
+mod deadlines;
 mod disk;
 mod history;
 mod hung_disks;
+mod links;
 mod logins;
 mod network;
 mod process;
@@ -28,3 +30,4 @@ mod restarts;
 mod runner;
 mod scenarios;
 mod system;
+mod views;

@@ -74,15 +74,18 @@ impl Scene {
 
     /// Clients of the other nodes send statements from just before the fault until well after it.
     fn only_delays(mut self, victim: usize, fault: fn(&mut Cluster, usize)) {
-        let (healthy, first) = (self.cluster.machines_but(&[victim]), self.history.operations.len());
-        let mut struck = Duration::ZERO;
+        self.only_delays_clients_of(&self.cluster.machines_but(&[victim]), |cluster| fault(cluster, victim));
+    }
+
+    pub fn only_delays_clients_of(&mut self, healthy: &[usize], fault: impl Fn(&mut Cluster)) {
+        let (first, mut struck) = (self.history.operations.len(), Duration::ZERO);
         for turn in 0..80 {
             let send = if self.cluster.random.random_bool(0.3) { History::write } else { History::read };
             send(&mut self.history, &mut self.cluster, healthy[turn % healthy.len()]);
             if turn == 0 {
                 let head_start = self.cluster.random.random_range(Duration::ZERO..Duration::from_millis(20));
                 self.cluster.run_for(head_start);
-                fault(&mut self.cluster, victim);
+                fault(&mut self.cluster);
                 struck = self.cluster.now();
             }
             self.cluster.run_for(Duration::from_millis(if turn < 50 { 150 } else { 1100 }));
@@ -99,7 +102,7 @@ impl Scene {
             *slot = (*ended - operation.sent).max(*slot);
         }
         self.cluster.note(format_args!("the longest wait was {:.2?}, and later {:.2?}", longest.0, longest.1));
-        assert!(longest.0 <= LONGEST_DELAY && longest.1 < PROMPT, "n{victim} cost {longest:.2?}");
+        assert!(longest.0 <= LONGEST_DELAY && longest.1 < PROMPT, "the fault cost {longest:.2?}");
     }
 }
 

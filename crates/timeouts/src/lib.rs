@@ -4,7 +4,11 @@
 //! None of them is in any safety argument: a wrong value costs time or an error, never a wrong answer. A duration that
 //! only paces one loop, and that no other must fit, stays beside that loop.
 
+mod deadline;
+
 use std::time::Duration;
+
+pub use deadline::Deadline;
 
 // What clients are promised.
 
@@ -37,6 +41,24 @@ pub const HANDSHAKE: Duration = seconds(10);
 
 /// Each node calls the next in the ring this often. That is all that an idle node which does not vote ever sends.
 pub const RING_PROBE_EVERY: Duration = seconds(2);
+
+// Going around a lost link.
+
+/// The search for another way to a silent peer starts this long after the first probe, which is usually answered.
+pub const DETOUR_SEARCH_DELAY: Duration = millis(200);
+
+/// For another node to say that it reaches the peer. That takes it milliseconds, if it can.
+pub const RELAYED_PROBE: Duration = seconds(2);
+
+/// A peer that another node has just reached gets this long to answer directly.
+pub const DIRECT_PROBE: Duration = millis(700);
+
+/// The rest after a search that found no need for a relay, or none that helps. It doubles while the peer stays away.
+pub const DETOUR_SEARCH_REST_FIRST: Duration = seconds(1);
+pub const DETOUR_SEARCH_REST_LONGEST: Duration = seconds(16);
+
+/// A lost link is tried again this often. Each change of way ends connections, so a link that flaps must not set the pace.
+pub const DETOUR_RECHECK_EVERY: Duration = seconds(10);
 
 // Elections.
 
@@ -197,10 +219,37 @@ pub const LEASE: Duration = seconds(30);
 /// A sixth of a lease. A statement that is shorter than this sends no renewal at all.
 pub const RENEW_LEASE_EVERY: Duration = seconds(5);
 
-// Calls to the catalog.
+// A statement's `Deadline`, and its retries.
 
-/// How long a request looks for a voter that can answer it: several elections, yet short enough to tell the user.
+/// The time that a statement may spend without progress. It outlasts several elections, or the restart of a node.
 pub const STALL_LIMIT: Duration = seconds(20);
+
+/// Waits are counted in ticks of this length. A sound cluster answers within one.
+pub const DEADLINE_TICK: Duration = millis(500);
+
+/// An attempt finds out by itself within this time that a node is silent. An older one has also done too much to start
+/// again on another node's word.
+pub const FAILURE_NOTICED_WITHIN: Duration = seconds(4);
+
+/// A young attempt looks this often at whom other nodes have found silent.
+pub const SUSPECTS_READ_EVERY: Duration = millis(200);
+
+/// An attempt that ran this long before it failed was working, and not only waiting for silent nodes.
+pub const LONG_ATTEMPT: Duration = seconds(12);
+
+/// Whatever a statement has lost so far, it gets this long to try replicas that have not failed it.
+pub const LEAST_TIME_FOR_OTHER_REPLICAS: Duration = seconds(8);
+
+/// When every replica of some shard has failed a statement, it waits this long before one of them gets another chance.
+pub const RETRY_PAUSE: Duration = millis(500);
+
+/// A statement in the queue makes sure this often that every shard has a replica. Few statements wait as long.
+pub const QUEUE_CHECK_EVERY: Duration = seconds(8);
+
+/// A commit that the catalog keeps refusing gives up with this much time left, to learn for certain that it failed.
+pub const ABORT_COMMIT_WITH: Duration = seconds(5);
+
+// Calls to the catalog.
 
 /// For one voter's answer. A leader that has lost its majority takes a proposal and never answers.
 pub const VOTER_ANSWER: Duration = seconds(8);
@@ -223,6 +272,8 @@ const _: () = {
     // A ping has time to be answered, and silence is noticed before the kernel gives up.
     assert!(fits(&[PING_AFTER, CONNECTION_TICK, CONNECTION_TICK], SILENCE_LIMIT));
     assert!(fits(&[SILENCE_LIMIT], UNACKNOWLEDGED_LIMIT));
+    // A relay is found before the peer would be given up, and so before anybody suspects it.
+    assert!(fits(&[PING_AFTER, CONNECTION_TICK, DETOUR_SEARCH_DELAY, DIRECT_PROBE, CONNECTION_TICK], SILENCE_LIMIT));
     // The loss of one node, even of the leader, stays within the promise.
     assert!(fits(&[SILENCE_LIMIT, CONNECTION_TICK, CATALOG_RETRY_LONGEST], PROMISED_DELAY));
     assert!(fits(&[ELECTION, CATALOG_RETRY_LONGEST], PROMISED_DELAY));
@@ -259,7 +310,16 @@ const _: () = {
     // A request outlasts a deposed leader, a silent voter and an election, and its error still comes in time.
     assert!(fits(&[VOTER_ANSWER, SILENCE_LIMIT, ELECTION], STALL_LIMIT));
     assert!(fits(&[VOTER_CATCH_UP], VOTER_ANSWER));
-    assert!(fits(&[STALL_LIMIT, SILENCE_LIMIT, SILENCE_LIMIT], PROMISED_ERROR));
+    assert!(fits(&[STALL_LIMIT, FAILURE_NOTICED_WITHIN, FAILURE_NOTICED_WITHIN], PROMISED_ERROR));
+
+    assert!(fits(&[SILENCE_LIMIT, CONNECTION_TICK], FAILURE_NOTICED_WITHIN));
+    // Waiting for three silent replicas, one after the other, is not taken for work.
+    assert!(fits(&[FAILURE_NOTICED_WITHIN; 3], LONG_ATTEMPT));
+    assert!(fits(&[PROMISED_DELAY], LEAST_TIME_FOR_OTHER_REPLICAS) && fits(&[PROMISED_DELAY], ABORT_COMMIT_WITH));
+    // The leader knows by the first check of an outage that began before a statement was queued.
+    assert!(fits(&[SILENCE_LIMIT, SILENCE_LIMIT, LEADER_TICK], QUEUE_CHECK_EVERY));
+    // A statement that leaves the queue just before a check still has time to fail over.
+    assert!(fits(&[QUEUE_CHECK_EVERY, FAILURE_NOTICED_WITHIN, LEAST_TIME_FOR_OTHER_REPLICAS], STALL_LIMIT));
 };
 
 /// How many ticks of length `tick` make `time`.

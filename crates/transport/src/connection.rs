@@ -60,6 +60,9 @@ pub struct State {
     /// Something was written since the carrier last had all acknowledged.
     pub may_be_undelivered: bool,
     pub ends: Ends,
+    /// Its bytes go through a third node.
+    pub is_relayed: bool,
+    has_heard: bool,
     /// The dialer's channels are even and the other end's are odd.
     next_channel: u64,
     control: VecDeque<Frame>,
@@ -164,7 +167,9 @@ impl Connection {
         while let Some(frame) = Frame::read(&mut input)? {
             self.handle(&node, frame)?;
         }
-        self.state.lock().liveness.heard(!input.is_empty());
+        let mut state = self.state.lock();
+        state.liveness.heard(!input.is_empty());
+        state.has_heard = true;
         Ok(input)
     }
 
@@ -232,6 +237,12 @@ impl Connection {
         state.channels.is_empty() && !state.has_output()
     }
 
+    /// Whether it shows that the link to the peer works.
+    pub fn is_answering_directly(&self) -> bool {
+        let state = self.state.lock();
+        !state.is_relayed && state.failure.is_none() && !state.liveness.has_pinged()
+    }
+
     pub fn delivery(&self) -> Delivery {
         let carrier = self.state.lock().carrier.as_ref().and_then(Weak::upgrade);
         let delivery = carrier.map_or(Delivery::Acknowledged, |carrier| carrier.delivery());
@@ -267,16 +278,23 @@ impl Connection {
         probe.send_control(&mut state, Frame::empty(Kind::Ping, 0));
         drop(state);
         node.dial_probe(&probe, self.peer);
+        node.check_link(self);
     }
 
     /// Fails, and casts suspicion on the peer if it took waiting to find that out.
-    pub fn break_off(&self, why: io::Error) {
+    pub fn break_off(self: &Arc<Self>, why: io::Error) {
         // A node that cannot hear us may hang up before we do, with our ping unanswered.
         let is_ignored = self.state.lock().ends.is_ignored;
         let was_silent = matches!(why.kind(), ErrorKind::TimedOut | ErrorKind::HostUnreachable)
             || self.state.lock().is_owed_a_pong();
         if let Some(node) = self.node.upgrade().filter(|_| was_silent && !is_ignored && self.peer != UNIDENTIFIED) {
             node.health.update(|monitor| monitor.found_silent(self.peer));
+        }
+        // A link can also be lost at once, to a firewall's refusal or a missing route.
+        let is_relayed = self.state.lock().is_relayed;
+        let has_heard = self.state.lock().has_heard;
+        if let Some(node) = self.node.upgrade().filter(|_| !is_ignored && (was_silent || is_relayed || !has_heard)) {
+            node.check_link(self);
         }
         self.fail(why);
     }

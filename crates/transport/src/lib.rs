@@ -2,7 +2,8 @@
 //!
 //! A pair of nodes shares one connection, opened on demand, and has a second one for Raft. If both dial at the same
 //! moment they keep both connections, because agreeing on one would cost a round trip. All sockets are served by one
-//! thread that does nothing else, so that a heartbeat never waits behind a join.
+//! thread that does nothing else, so that a heartbeat never waits behind a join. When only the link between two
+//! nodes is lost, their connections go through a third.
 //!
 //! It never knows what a message means.
 
@@ -10,6 +11,7 @@ mod call;
 mod carrier;
 mod channel;
 mod connection;
+mod detour;
 mod frame;
 mod health;
 mod incarnation;
@@ -21,6 +23,7 @@ mod post;
 mod proof;
 #[cfg(test)]
 mod proof_tests;
+mod relay;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -61,11 +64,22 @@ pub enum Service {
     History,
     /// Claims on the slots that statements run in. It shares Raft's connection too.
     Slots,
+    /// The transport's own: it carries connections between two other nodes whose link is lost.
+    Relay,
 }
 
 impl Service {
-    const ALL: [Self; 8] =
-        [Self::Raft, Self::Catalog, Self::Join, Self::Shards, Self::Query, Self::Heartbeat, Self::History, Self::Slots];
+    const ALL: [Self; 9] = [
+        Self::Raft,
+        Self::Catalog,
+        Self::Join,
+        Self::Shards,
+        Self::Query,
+        Self::Heartbeat,
+        Self::History,
+        Self::Slots,
+        Self::Relay,
+    ];
 
     fn is_urgent(self) -> bool {
         matches!(self, Self::Raft | Self::Heartbeat | Self::Slots)

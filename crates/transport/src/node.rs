@@ -19,9 +19,10 @@ use crate::{
     Channel, Health, Link, PostHandler, Secret, Service, UNIDENTIFIED, WIRE,
     carrier::lossy_peers,
     connection::Connection,
+    detour::Detours,
     frame::{Frame, Hello, Kind},
     incarnation::Incarnations,
-    socket,
+    relay, socket,
 };
 
 /// Data that may wait for all of the node's sockets together. It comes out of the budget's fixed part.
@@ -40,9 +41,12 @@ pub(crate) struct Node {
     pub unfinished: Arc<Semaphore>,
     pub health: Health,
     pub incarnations: Arc<Incarnations>,
+    pub detours: Detours,
+    /// Room for the connections that this node relays for others.
+    pub tunnels: Arc<Semaphore>,
     pub secret: Option<Arc<Secret>>,
     address: SocketAddr,
-    io: Handle,
+    pub io: Handle,
     dialer: Dialer,
     state: Mutex<State>,
     /// Apart from `state`, because connections ask for them while they are locked themselves.
@@ -101,6 +105,8 @@ impl Transport {
             unfinished: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
             health: Health::default(),
             incarnations: Arc::default(),
+            detours: Detours::new(),
+            tunnels: Arc::new(Semaphore::new(relay::MAX_TUNNELS)),
             secret,
             address,
             io,
@@ -116,6 +122,9 @@ impl Transport {
             handlers: Mutex::default(),
         });
         node.io.spawn(tick(Arc::downgrade(&node)));
+        let (weak, io) = (Arc::downgrade(&node), node.io.clone());
+        let relay = move |_, channel| drop(io.spawn(relay::serve(weak.clone(), channel)));
+        node.handlers.lock().services.insert(Service::Relay, Arc::new(relay));
         Self(node)
     }
 
@@ -171,10 +180,7 @@ impl Transport {
 
     /// A channel to whichever node listens at `address`, on a connection of its own.
     pub fn open_address(&self, address: SocketAddr, service: Service) -> Channel {
-        let connection = Connection::new(&self.0, UNIDENTIFIED, service.is_urgent(), true);
-        let channel = connection.open(service);
-        self.0.dial(&mut self.0.state.lock(), &connection, UNIDENTIFIED, Some(address));
-        channel
+        self.0.open_address(address, service)
     }
 
     /// Runs `handler` for every channel that is opened to `service`, in a task on the caller's runtime. Until then
@@ -219,6 +225,21 @@ impl Node {
         state.running.is_some() && !self.incarnations.is_fenced()
     }
 
+    pub fn address_of(&self, node: NodeId) -> Option<SocketAddr> {
+        self.state.lock().addresses.get(&node).copied()
+    }
+
+    pub fn addresses(&self) -> Vec<(NodeId, SocketAddr)> {
+        self.state.lock().addresses.iter().map(|(&node, &address)| (node, address)).collect()
+    }
+
+    pub fn open_address(self: &Arc<Self>, address: SocketAddr, service: Service) -> Channel {
+        let connection = Connection::new(self, UNIDENTIFIED, service.is_urgent(), true);
+        let channel = connection.open(service);
+        self.dial(&mut self.state.lock(), &connection, UNIDENTIFIED, Some(address));
+        channel
+    }
+
     pub fn handler(&self, service: Service) -> Option<Handler> {
         self.handlers.lock().services.get(&service).cloned()
     }
@@ -248,14 +269,20 @@ impl Node {
         connection
     }
 
-    pub fn dial_probe(&self, probe: &Arc<Connection>, to: NodeId) {
+    pub fn dial_probe(self: &Arc<Self>, probe: &Arc<Connection>, to: NodeId) {
         let mut state = self.state.lock();
         let address = state.addresses.get(&to).copied();
         self.dial(&mut state, probe, to, address);
     }
 
     /// Says whether there is any hope. If not, the new connection has failed already.
-    fn dial(&self, state: &mut State, connection: &Arc<Connection>, to: NodeId, address: Option<SocketAddr>) -> bool {
+    fn dial(
+        self: &Arc<Self>,
+        state: &mut State,
+        connection: &Arc<Connection>,
+        to: NodeId,
+        address: Option<SocketAddr>,
+    ) -> bool {
         let Some(address) = address.filter(|_| self.is_open(state)) else {
             let why = if self.is_open(state) { "its address is not known" } else { "this node is stopping" };
             connection.state.lock().failure = Some(connection.error(why));
@@ -265,7 +292,13 @@ impl Node {
         let from = if connection.peer == UNIDENTIFIED { UNIDENTIFIED } else { state.me };
         let hello = Hello { version: WIRE.version, cluster: state.cluster, from, to, urgent: connection.urgent };
         state.all.push(connection.clone());
-        (self.dialer)(&self.io, address, hello, connection.clone());
+        match self.detours.relay_to(connection.peer) {
+            Some((_, relay)) => {
+                connection.state.lock().is_relayed = true;
+                self.io.spawn(relay::dial(Arc::downgrade(self), relay, hello, connection.clone()));
+            }
+            None => (self.dialer)(&self.io, address, hello, connection.clone()),
+        }
         true
     }
 

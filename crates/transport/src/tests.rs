@@ -68,6 +68,28 @@ async fn another_cluster_or_node_at_the_address_is_refused() {
 }
 
 #[tokio::test]
+async fn a_peer_whose_link_refuses_is_reached_through_another_node() {
+    let (a, b, relay) = (node(7, A), node(7, B), node(7, NodeId(3)));
+    b.serve_calls(Service::Shards, async |from, bytes: Bytes| Ok((from, bytes)));
+    // To A, this is a firewall that rejects whatever it sends to B.
+    a.set_address(B, ([127, 0, 0, 1], 1).into());
+    a.set_address(relay.me(), relay.local_address());
+    relay.set_address(B, b.local_address());
+    let is_reached = async {
+        while divide(&a, B, 4).await != Ok((A, 25)) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), is_reached).await.unwrap();
+    // Several windows, both ways at once.
+    let large = Bytes::from_iter((0..5 * WINDOW_BYTES).map(|at| (at % 251) as u8));
+    let echo = async || a.call::<_, (NodeId, Bytes)>(B, Service::Shards, &large).await == Ok((A, large.clone()));
+    assert_eq!(tokio::join!(echo(), echo(), echo()), (true, true, true));
+    relay.close();
+    assert_eq!(divide(&a, B, 4).await.unwrap_err().culprit, Some(B));
+}
+
+#[tokio::test]
 async fn messages_of_any_size_arrive_in_order_and_then_end() {
     let (a, b) = pair();
     for (service, to) in [(Service::Query, &b), (Service::Shards, &b), (Service::Raft, &b), (Service::Shards, &a)] {

@@ -25,7 +25,9 @@ function judge(nodes, copies, moves) {
   const down = away.length ? `${names} ${away.length === 1 ? "is" : "are"} down. ` : "";
   const [none, one, few] = [shards((it) => it === 0), shards((it) => it === 1), shards((it) => it < wanted)];
   const repairs = sum(moves.filter((move) => move.kind === "repair"), (move) => move.tasks);
+  const damaged = sum(copies, (row) => row.damaged);
 
+  if (damaged) return ["bad", "Some data is lost", `${down}${have(damaged)} files that no node has. shardline.replication names the tables.`];
   if (none) return ["bad", "Some data is out of reach", `${down}${have(none)} no copy that is up. Queries that need them fail.`];
   if (one && wanted > 1) return ["bad", "Some data is down to one copy", `${down}${have(one)} one copy left, and cannot be written.`];
   if (few) return ["warn", "The data is safe, with less to spare", `${down}${have(few)} 2 of 3 copies. Queries and writes go on.`];

@@ -1,9 +1,10 @@
-//! This node's figures, for Prometheus. They are read when they are asked for, and ask nothing of other nodes.
+//! This node's figures, for Prometheus. They are read when they are asked for, and only the leader asks anything of other nodes.
 //!
 //! They need no password, so they hold no name and no SQL.
 
-use std::{fmt, sync::Arc};
+use std::{cmp::Reverse, fmt, sync::Arc, time::Duration};
 
+use catalog::Replication;
 use coordinator::{BUCKET_SECONDS, Coordinator};
 use health::{Ailment, Reading};
 use model::{Error, Result};
@@ -18,22 +19,31 @@ use crate::Console;
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
-pub fn text(console: Arc<Console>) -> Result<String> {
+/// A node that is down leaves every table under-replicated, and a series for each of thousands would swamp the monitor.
+const TABLES_SHOWN: usize = 100;
+
+/// The other figures are worth having without those on replication, which need a majority of the voters.
+const REPLICATION_WAIT: Duration = Duration::from_secs(2);
+
+pub async fn text(console: Arc<Console>) -> Result<String> {
+    let report = async { console.serving().ok()?.coordinator.replication().await };
+    let replication = tokio::time::timeout(REPLICATION_WAIT, report).await.ok().flatten();
     let (mut registry, mut text) = (Registry::with_prefix("shardline"), String::new());
-    registry.register_collector(Box::new(Figures(console)));
+    registry.register_collector(Box::new(Figures(console, replication)));
     encode(&mut text, &registry).map_err(Error::internal)?;
     // The library writes OpenMetrics, which describes a counter without its suffix. Every tool reads the older format.
     let counters = text.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
     Ok(counters.fold(text.clone(), |text, name| text.replace(&format!(" {name} "), &format!(" {name}_total "))))
 }
 
-struct Figures(Arc<Console>);
+struct Figures(Arc<Console>, Option<Arc<Replication>>);
 
 impl Collector for Figures {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
         let node = self.0.serving().ok().map(|serving| &*serving.coordinator);
         let is_serving = node.is_some() && !self.0.stopping.is_cancelled();
         gauge(&mut out, "serving", "1 once the node has caught up, until it is asked to stop.", is_serving.into())?;
+        self.1.as_ref().map_or(Ok(()), |report| replication(&mut out, report))?;
         let Some(node) = node else { return Ok(()) };
         [statements, memory, catalog, health].iter().try_for_each(|figures| figures(&mut out, node))
     }
@@ -42,6 +52,8 @@ impl Collector for Figures {
 fn statements(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
     let counts = node.tally().counts();
     gauge(out, "statements_running", "Statements that this node runs or queues.", node.statements() as u64)?;
+    let oldest = node.oldest_transaction().as_secs();
+    gauge(out, "oldest_transaction_seconds", "How long the oldest transaction here has had its snapshot.", oldest)?;
     let mut ended = out.encode_descriptor("statements", "Statements that have ended.", None, MetricType::Counter)?;
     for (outcome, count) in [("done", counts.done), ("failed", counts.failed), ("canceled", counts.canceled)] {
         ended.encode_family(&[("outcome", outcome)])?.encode_counter::<NoLabelSet, _, u64>(&count, None)?;
@@ -106,6 +118,29 @@ fn health(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
     vitals.iter().try_for_each(|Reading { resource, waiting, .. }| {
         stalled.encode_family(&[("resource", resource.to_string())])?.encode_gauge(&waiting.as_secs_f64())
     })
+}
+
+fn replication(out: &mut DescriptorEncoder, report: &Replication) -> fmt::Result {
+    let mut totals = catalog::Shortfall::default().by_state();
+    for shortfall in report.tables.values() {
+        totals.iter_mut().zip(shortfall.by_state()).for_each(|(total, (_, segments))| total.1 += segments);
+    }
+    let help = "Segments that have fewer replicas than they should.";
+    let mut all = out.encode_descriptor("cluster_segments_at_risk", help, None, MetricType::Gauge)?;
+    for (state, segments) in totals {
+        all.encode_family(&[("state", state)])?.encode_gauge(&segments)?;
+    }
+    let mut worst: Vec<_> = report.tables.iter().collect();
+    worst.sort_by_key(|(_, shortfall)| Reverse(**shortfall));
+    let help = "The same for the tables that are worst off. shardline.replication has their names.";
+    let mut each = out.encode_descriptor("table_segments_at_risk", help, None, MetricType::Gauge)?;
+    for (table, shortfall) in worst.into_iter().take(TABLES_SHOWN) {
+        for (state, segments) in shortfall.by_state() {
+            each.encode_family(&[("table_id", table.0.to_string().as_str()), ("state", state)])?
+                .encode_gauge(&segments)?;
+        }
+    }
+    Ok(())
 }
 
 fn gauge(out: &mut DescriptorEncoder, name: &str, help: &str, value: u64) -> fmt::Result {

@@ -100,7 +100,7 @@ async fn ready(State(console): Shared) -> Answer {
 }
 
 async fn scrape(State(console): Shared) -> Answer {
-    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::text(console)?).into_response())
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::text(console).await?).into_response())
 }
 
 async fn log_in(State(console): Shared, Extension(from): Extension<IpAddr>, headers: HeaderMap) -> Answer {

@@ -14,6 +14,7 @@ pub mod parts;
 pub mod progress;
 mod quota;
 pub mod removals;
+pub mod replication;
 pub mod rows;
 #[cfg(test)]
 mod tests;

@@ -102,6 +102,10 @@ impl Voter {
                 self.reach(version).await?;
                 Answer::done(&self.machine.read(|state, rows| state.progress(rows)).await.ok()?)
             }
+            Request::Replication { version, down } => {
+                self.reach(version).await?;
+                Answer::done(&self.machine.read(move |state, rows| state.replication(rows, &down)).await.ok()?)
+            }
             Request::Deletions { after, through } => {
                 self.reach(through).await?;
                 Answer::of(self.machine.read(move |state, rows| state.deletions_after(rows, after)).await.ok()?)

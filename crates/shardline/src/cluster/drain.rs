@@ -3,12 +3,20 @@
 use std::{fs, io::ErrorKind, path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_postgres::NoTls;
 
 use super::{layout::Directory, process};
 
 const POLL: Duration = Duration::from_millis(500);
+
+const LIST_HOLDERS_EVERY: Duration = Duration::from_secs(30);
+
+/// The oldest transactions that the drain of a node waits for.
+const HOLDERS: &str = "SELECT 'a transaction of ' || username || ' in session ' || session::text || ' on ' || node
+        || ', open for ' || seconds::bigint::text || ' s'
+    FROM shardline.transactions WHERE strpos(',' || holds_drain_of || ',', ',' || $1 || ',') > 0
+    ORDER BY seconds DESC LIMIT 5";
 
 /// If it is interrupted, the drain goes on, and running it again waits for the rest.
 pub async fn drain(dir: &Path, name: &str) -> Result<()> {
@@ -22,7 +30,7 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
     tokio::spawn(connection);
 
     let status = "SELECT state, copies FROM shardline.nodes WHERE node = $1 ORDER BY id DESC LIMIT 1";
-    let mut reported = None;
+    let (mut reported, mut holders_listed) = (None, None);
     while let Some(row) = client.query_opt(status, &[&name]).await?.filter(|row| row.get::<_, &str>(0) != "drained") {
         if reported.is_none() {
             let refusal = |error: tokio_postgres::Error| match error.as_db_error() {
@@ -35,6 +43,12 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
             copies if reported.replace(copies) == Some(copies) => {}
             0 => println!("{name} has no copies left, and waits for the snapshots that may still read them."),
             copies => println!("{name} has {copies} copies left."),
+        }
+        if reported == Some(0) && holders_listed.is_none_or(|at: Instant| at.elapsed() >= LIST_HOLDERS_EVERY) {
+            holders_listed = Some(Instant::now());
+            for holder in client.query(HOLDERS, &[&name]).await? {
+                println!("It waits for {}.", holder.get::<_, &str>(0));
+            }
         }
         sleep(POLL).await;
     }

@@ -1,0 +1,73 @@
+//! Which data has fewer replicas than it should, by table and by shard.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
+
+use model::{NodeId, ShardCopy, ShardId, TableId};
+use placement::COPIES;
+use serde::{Deserialize, Serialize};
+
+use super::{State, draft::Draft, manifests, rows::ReadRows};
+use crate::MemberState;
+
+/// It lists only what falls short, so on a sound cluster it is empty.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Replication {
+    pub tables: BTreeMap<TableId, Shortfall>,
+    /// Shards with a segment that no replica has.
+    pub damaged: BTreeSet<ShardId>,
+    /// Replicas that lack a segment.
+    pub incomplete: BTreeSet<(ShardId, NodeId)>,
+}
+
+/// Counts of one table's segments. Each segment is in at most one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shortfall {
+    /// Every replica has found it missing or damaged, or has had its disk replaced.
+    pub lost: u64,
+    /// Only nodes that are down have it.
+    pub unavailable: u64,
+    /// Some node that is up has it, but fewer than should.
+    pub under_replicated: u64,
+}
+
+impl State {
+    pub fn replication(&self, rows: &impl ReadRows, down: &[NodeId]) -> io::Result<Replication> {
+        let (latest, mut report) = (Draft::default(), Replication::default());
+        let has_its_disk = |replica: &&ShardCopy| {
+            latest.member(&self.records, replica.node).is_some_and(|member| member.state != MemberState::Superseded)
+        };
+        for placed in latest.shards(&self.records) {
+            let (shard, wanted) = (placed.shard.id, placed.shard.copies.len().min(COPIES));
+            for listing in manifests::present(rows, shard)? {
+                let segment = listing?.1.segment;
+                let lacking = placed.shard.copies.iter().filter(|replica| !segment.holders.contains(replica));
+                report.incomplete.extend(lacking.map(|replica| (shard, replica.node)));
+                let holders = segment.holders.iter().filter(has_its_disk);
+                let up = holders.clone().filter(|holder| !down.contains(&holder.node)).count();
+                if up >= wanted {
+                    continue;
+                }
+                let shortfall = report.tables.entry(segment.table).or_default();
+                match (holders.count(), up) {
+                    (0, _) => {
+                        shortfall.lost += 1;
+                        report.damaged.insert(shard);
+                    }
+                    (_, 0) => shortfall.unavailable += 1,
+                    _ => shortfall.under_replicated += 1,
+                }
+            }
+        }
+        Ok(report)
+    }
+}
+
+impl Shortfall {
+    /// Each count with its name, the worst first.
+    pub fn by_state(&self) -> [(&'static str, u64); 3] {
+        [("lost", self.lost), ("unavailable", self.unavailable), ("under_replicated", self.under_replicated)]
+    }
+}

@@ -1,0 +1,234 @@
+//! Which nodes a statement's next attempt avoids, and when the statement gives up.
+//!
+//! This is a state machine without clocks or I/O: failed attempts go in, and decisions come out. `retry` drives it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use model::{Assignment, Error, NodeId, Result, ShardMap, SqlState};
+use timeouts::{FAILURE_NOTICED_WITHIN, LEAST_TIME_FOR_OTHER_REPLICAS, LONG_ATTEMPT, RETRY_PAUSE, STALL_LIMIT};
+
+/// When one more disk than this is full, it is the statement that is too large, and fewer nodes would not help it.
+const FULL_DISKS_SPARED: usize = 2;
+
+pub struct Failover<'a> {
+    map: &'a ShardMap,
+    /// The latest to fail is last.
+    avoided: Vec<NodeId>,
+    /// All that were ever avoided, even if we could not do without them.
+    considered: BTreeSet<NodeId>,
+    /// Those that have failed an attempt, or were suspected when one failed, since the statement last made progress.
+    failed: BTreeSet<NodeId>,
+    /// All that have ever failed an attempt. Each can extend the deadline only once, so every statement ends.
+    culprits: BTreeSet<NodeId>,
+    full_disks: usize,
+    /// Names a shard whose replicas have all failed.
+    outage: Option<Error>,
+}
+
+/// How an attempt ended, and what was known by then.
+pub struct Failure {
+    pub error: Error,
+    /// Since the failure before it, without the time in the queue.
+    pub ran_for: Duration,
+    /// The rest of the culprit's failure domain.
+    pub neighbours: Vec<NodeId>,
+    pub suspected: Vec<NodeId>,
+    /// What the statement's deadline had left when the attempt began.
+    pub time_left: Duration,
+}
+
+/// The decision to make another attempt.
+#[derive(Debug, PartialEq)]
+pub struct Retry {
+    pub pause: Duration,
+    pub time_left: Duration,
+    /// Whether the culprit may be unwell, so that others should hear of it.
+    pub is_news: bool,
+}
+
+impl<'a> Failover<'a> {
+    /// `unwell` are avoided as far as can be. The last of them are the least likely to work.
+    pub fn new(map: &'a ShardMap, unwell: impl IntoIterator<Item = NodeId>) -> Self {
+        let (avoided, considered, failed, culprits) = Default::default();
+        let mut failover = Self { map, avoided, considered, failed, culprits, full_disks: 0, outage: None };
+        unwell.into_iter().for_each(|node| failover.avoid(node));
+        failover.make_do();
+        failover
+    }
+
+    pub fn avoided(&self) -> &[NodeId] {
+        &self.avoided
+    }
+
+    pub fn has_considered(&self, node: NodeId) -> bool {
+        self.considered.contains(&node)
+    }
+
+    /// The error for an attempt that is still running at the deadline, if it waits for a replica that has not come back.
+    pub fn overdue(&self, suspected: &[NodeId]) -> Option<Error> {
+        let is_awaited = |node| self.failed.contains(node) && !self.avoided.contains(node);
+        self.outage.clone().filter(|_| suspected.iter().any(is_awaited))
+    }
+
+    /// Gives the error for the client, unless another attempt may do better.
+    pub fn after(&mut self, failure: Failure) -> Result<Retry> {
+        let Failure { error, ran_for, neighbours, suspected, time_left } = failure;
+        let Some(culprit) = error.culprit else { return Err(error) };
+        // A disk that has no room for a segment that it lacks would fail any statement, however small.
+        if error.state == SqlState::DISK_FULL && !error.is_bad_copy {
+            let retry = Retry { pause: Duration::ZERO, time_left, is_news: false };
+            return if self.spare_full_disk(culprit) { Ok(retry) } else { Err(error) };
+        }
+
+        let is_new = self.culprits.insert(culprit);
+        let mut time_left = time_left.saturating_sub(ran_for);
+        if is_new && ran_for >= LONG_ATTEMPT {
+            // The statement had got over its earlier failures, and was working until shortly before this one.
+            (self.outage, time_left) = (None, STALL_LIMIT - FAILURE_NOTICED_WITHIN);
+            self.failed.clear();
+        }
+
+        let failed_though_avoided = self.avoided.contains(&culprit);
+        if failed_though_avoided {
+            self.avoided.clear();
+        }
+        self.avoid(culprit);
+        let outage = self.make_do();
+        self.avoid_if_spare(neighbours);
+        let is_exhausted = failed_though_avoided || outage.is_some();
+        // A write fails on two silent replicas already, so the third may never be avoided together with them.
+        self.failed.extend(suspected.into_iter().chain([culprit]));
+        let outage = outage.or_else(|| Assignment::new(self.map, &Vec::from_iter(self.failed.iter().copied())).err());
+        // A replica that answers, but has no sound file, is another matter than one that cannot be reached.
+        self.outage = outage.or(self.outage.take()).filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
+
+        if is_new && !is_exhausted && self.outage.is_none() {
+            time_left = time_left.max(LEAST_TIME_FOR_OTHER_REPLICAS);
+        }
+        // A node says this only after every holder has told it that it lacks the file, so waiting would not help.
+        let is_lost = error.state == SqlState::DATA_CORRUPTED && error.is_bad_copy && (is_exhausted || !is_new);
+        if is_lost || time_left.is_zero() {
+            return Err(self.outage.take().map_or(error.clone(), |outage| outage.with_detail(&error.message)));
+        }
+        let pause = if is_exhausted { RETRY_PAUSE } else { Duration::ZERO };
+        Ok(Retry { pause, time_left, is_news: true })
+    }
+
+    /// They are not yet known to have failed, so they are the first to get another chance.
+    fn avoid_if_spare(&mut self, nodes: Vec<NodeId>) {
+        if Assignment::new(self.map, &[&self.avoided[..], &nodes].concat()).is_ok() {
+            self.considered.extend(&nodes);
+            self.avoided.splice(..0, nodes);
+        }
+    }
+
+    /// Nodes that were down may be back. If we cannot do without them all, those that failed longest ago get another
+    /// chance, and the error names the shard that needs them.
+    fn make_do(&mut self) -> Option<Error> {
+        let (avoided, mut outage) = (&mut self.avoided, None);
+        while !avoided.is_empty()
+            && let Err(error) = Assignment::new(self.map, avoided)
+        {
+            outage.get_or_insert(error);
+            let shards = &self.map.shards;
+            let cut_off = shards.iter().find(|shard| shard.copies.iter().all(|copy| avoided.contains(&copy.node)));
+            let helps = |node: &NodeId| cut_off.is_some_and(|shard| shard.copies.iter().any(|copy| copy.node == *node));
+            avoided.remove(avoided.iter().position(helps).unwrap_or(0));
+        }
+        outage
+    }
+
+    /// Whether the next attempt can do without `node`. Nobody else hears of it: the node is well, and serves all that fits.
+    fn spare_full_disk(&mut self, node: NodeId) -> bool {
+        let is_new = !self.avoided.contains(&node);
+        self.full_disks += 1;
+        self.avoided.push(node);
+        self.make_do();
+        is_new && self.full_disks <= FULL_DISKS_SPARED && self.avoided.contains(&node)
+    }
+
+    fn avoid(&mut self, node: NodeId) {
+        self.avoided.retain(|&other| other != node);
+        self.avoided.push(node);
+        self.considered.insert(node);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::{Shard, ShardCopy, ShardId};
+
+    use super::*;
+
+    /// Shard 0 is on nodes 1 to 3, and shard 1 on nodes 4 to 6.
+    fn map() -> ShardMap {
+        let shard = |id: u32| Shard {
+            id: ShardId(id),
+            start: u64::from(id) << 63,
+            copies: (1..=3).map(|replica| ShardCopy { node: NodeId(3 * id + replica), generation: 0 }).collect(),
+        };
+        ShardMap { shards: vec![shard(0), shard(1)] }
+    }
+
+    /// Each failure is a culprit and the seconds that its attempt ran. Gives the seconds left after each, or the error.
+    fn transcript(error: fn(NodeId) -> Error, failures: &[(u32, u64)]) -> Vec<String> {
+        let (map, mut time_left) = (map(), STALL_LIMIT);
+        let mut failover = Failover::new(&map, []);
+        let step = |&(culprit, seconds)| {
+            let (error, ran_for) = (error(NodeId(culprit)), Duration::from_secs(seconds));
+            match failover.after(Failure { error, ran_for, neighbours: vec![], suspected: vec![], time_left }) {
+                Ok(retry) => {
+                    time_left = retry.time_left;
+                    format!("{}{}", time_left.as_secs(), if retry.pause.is_zero() { "" } else { " after a pause" })
+                }
+                Err(error) => error.message.clone(),
+            }
+        };
+        failures.iter().map(step).collect()
+    }
+
+    fn silent(node: NodeId) -> Error {
+        Error::unreachable(node, "silent")
+    }
+
+    #[test]
+    fn a_statement_never_gives_up_while_untried_replicas_remain() {
+        assert_eq!(transcript(silent, &[(1, 9), (4, 9), (2, 9), (5, 9)]), ["11", "8", "8", "8"]);
+    }
+
+    #[test]
+    fn a_shard_whose_replicas_have_all_failed_is_waited_for_until_the_deadline() {
+        assert_eq!(
+            transcript(silent, &[(1, 4), (2, 4), (3, 4), (1, 4), (4, 4)]),
+            ["16", "12", "8 after a pause", "4 after a pause", "shard 0 has no reachable copy"]
+        );
+    }
+
+    #[test]
+    fn a_long_attempt_was_progress_but_each_node_can_interrupt_one_only_once() {
+        assert_eq!(
+            transcript(silent, &[(1, 600), (2, 600), (3, 600), (4, 600), (4, 600)]),
+            ["16", "16", "16 after a pause", "16", "node 4 is unreachable: silent"]
+        );
+    }
+
+    #[test]
+    fn a_file_that_no_replica_has_is_not_waited_for() {
+        let lost = |node| Error::new(SqlState::DATA_CORRUPTED, "lost").blaming_copy_on(node);
+        assert_eq!(transcript(lost, &[(1, 0), (2, 0), (3, 0)]), ["20", "20", "lost"]);
+    }
+
+    #[test]
+    fn an_attempt_on_a_replica_that_has_come_back_may_run_past_the_deadline() {
+        let map = map();
+        let mut failover = Failover::new(&map, []);
+        for node in [1, 2, 3].map(NodeId) {
+            let (ran_for, time_left) = (Duration::ZERO, STALL_LIMIT);
+            let failure = Failure { error: silent(node), ran_for, neighbours: vec![], suspected: vec![], time_left };
+            failover.after(failure).unwrap();
+        }
+        assert_eq!(failover.avoided(), [2, 3].map(NodeId));
+        assert_eq!(failover.overdue(&[2, 3].map(NodeId)), None);
+        assert!(failover.overdue(&[NodeId(1)]).is_some());
+    }
+}

@@ -1,0 +1,87 @@
+//! A statement's waits do not add up beyond the promise, and its time in the queue does not use up its retries.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use catalog::Class;
+use coordinator::Coordinator;
+use futures::future::join_all;
+use model::{SqlState, Value};
+use tokio::time::{sleep, timeout};
+
+use crate::{cluster::Cluster, history::History, runner::Runner, scenarios::Scene};
+
+/// A COMMIT whose rows another transaction has come near makes several calls to the catalog. Its node is cut off for
+/// most of the deadline, gets through for a moment, and is cut off again. That moment ends after each call in turn.
+#[test]
+fn a_commit_whose_calls_each_wait_for_the_catalog_is_answered_in_time() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 5);
+        cluster.execute(1, "CREATE TABLE t AS SELECT 1 AS k, n FROM generate_series(1, 1000) n").unwrap();
+        cluster.network().longest_delay = Duration::from_millis(40);
+        let mut outcomes = BTreeSet::new();
+        for round in 0..12 {
+            cluster.holds_commits.send_replace(true);
+            let commit =
+                cluster.submit(5, &format!("BEGIN; DELETE FROM t WHERE n IN ({round}, 900 + {round}); COMMIT"));
+            cluster.run_for(Duration::from_secs(2));
+            cluster.execute(1, &format!("DELETE FROM t WHERE n = 500 + {round}")).unwrap();
+
+            cluster.isolate(&[5]);
+            cluster.holds_commits.send_replace(false);
+            let sent = cluster.now();
+            cluster.run_for(Duration::from_secs(14));
+            cluster.heal();
+            cluster.run_for(Duration::from_millis(100 * round));
+            cluster.isolate(&[5]);
+            let outcome = cluster.await_reply(&commit).err().map(|error| error.state);
+            let wait = cluster.now() - sent;
+            assert!(wait < timeouts::PROMISED_ERROR, "{outcome:?} came after {wait:?}");
+            assert!([None, Some(SqlState::COMPLETION_UNKNOWN)].contains(&outcome), "{outcome:?}");
+            outcomes.insert(outcome.is_none());
+            cluster.heal();
+            cluster.run_for(Duration::from_secs(12));
+        }
+        assert_eq!(outcomes.len(), 2, "the moments should span the whole commit");
+    });
+}
+
+/// Claims more slots of the class than there are, so that statements queue until `time` is over.
+async fn fill_queue(node: &Coordinator, class: Class, time: Duration) {
+    let hold = async || {
+        let _slot = node.catalog().slot(class, class == Class::Short).await;
+        sleep(time).await;
+    };
+    let _ = timeout(time, join_all((0..100).map(|_| hold()))).await;
+}
+
+/// Leaves one short slot free for a moment. Whoever takes it is the latest holder, and must give way if it overstays.
+async fn crowd_short_slots(node: Arc<Coordinator>) {
+    let mut held = Vec::new();
+    while let Ok(slot) = timeout(Duration::from_millis(100), node.catalog().slot(Class::Short, true)).await {
+        held.push(slot);
+    }
+    held.pop();
+    sleep(Duration::from_secs(3)).await;
+    fill_queue(&node, Class::Short, Duration::from_secs(10)).await;
+}
+
+#[test]
+fn a_statement_that_fails_queues_and_fails_again_goes_on_while_replicas_remain() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut scene = Scene::new(seed, root, 7);
+        let Scene { cluster, history } = &mut scene;
+        cluster.spawn_on(1, async |node| fill_queue(&node, Class::Heavy, 3 * timeouts::STALL_LIMIT).await);
+        cluster.spawn_on(1, crowd_short_slots);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.set_paused(6, true);
+        let read = history.read(cluster, 2);
+        assert!(cluster.run_until(timeouts::PROMISED_DELAY, |cluster| !cluster.suspected_by(2).is_empty()));
+        // The second attempt waits for node 7, overstays among the short statements, and queues among the heavy ones.
+        cluster.set_paused(7, true);
+
+        cluster.await_reply(&read).unwrap();
+        let queued = "SELECT attempts FROM shardline.queries WHERE queued_seconds > 40";
+        assert_eq!(cluster.execute(2, queued).unwrap(), [[Value::Int(4)]], "it should fail before and after the queue");
+        scene.succeeds(History::read, 3);
+    });
+}

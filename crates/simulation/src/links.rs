@@ -1,0 +1,69 @@
+//! The link between two nodes is lost, in one direction or both, while each of them still reaches all others.
+
+use std::{path::Path, time::Duration};
+
+use model::Value;
+
+use crate::{cluster::Cluster, history::History, runner::Runner, scenarios::Scene};
+
+/// The size of the cluster, and the ranks of the two ends: the leader is the first, and the next four vote.
+const LINKS: [(usize, [usize; 2]); 5] = [(5, [1, 2]), (3, [1, 3]), (7, [1, 7]), (5, [3, 4]), (7, [6, 7])];
+
+/// The seeds go through `LINKS`, and through the loss of both directions, of one, and of the other.
+fn scene(seed: u64, root: &Path) -> (Scene, [usize; 2], impl Fn(&mut Cluster) + use<>) {
+    let ((machines, ranks), direction) = (LINKS[seed as usize % 5], seed / 5 % 3);
+    let mut scene = Scene::new(seed, root, machines);
+    let ranking = "SELECT substr(node, 2)::int FROM shardline.nodes ORDER BY is_voter DESC, node";
+    let ranking = scene.cluster.execute(1, ranking).unwrap();
+    let [one, other] = ranks.map(|rank| if let Value::Int(at) = ranking[rank - 1][0] { at as usize } else { panic!() });
+    let cut = move |cluster: &mut Cluster| {
+        if direction != 1 {
+            cluster.cut(&[one], &[other]);
+        }
+        if direction != 2 {
+            cluster.cut(&[other], &[one]);
+        }
+    };
+    (scene, [one, other], cut)
+}
+
+#[test]
+fn a_lost_link_and_its_return_cost_the_clients_of_all_nodes_a_short_delay() {
+    Runner::new(0..15).expect_no_failure(|seed, root| {
+        let (mut scene, _, cut) = scene(seed, root);
+        let all = scene.cluster.machines();
+        scene.only_delays_clients_of(&all, cut);
+        let not_up = scene.cluster.execute(1, "SELECT node FROM shardline.nodes WHERE state <> 'up'").unwrap();
+        assert_eq!(not_up, Vec::<Vec<Value>>::new());
+        scene.only_delays_clients_of(&all, Cluster::heal);
+    });
+}
+
+#[test]
+fn a_transaction_keeps_its_snapshot_and_its_files_behind_a_lost_link_to_the_leader() {
+    Runner::new(0..3).expect_no_failure(|seed, root| {
+        let (Scene { mut cluster, mut history }, [_, other], cut) = scene(seed, root);
+        cluster.holds_commits.send_replace(true);
+        let write = history.rewrite(&mut cluster, other);
+        cluster.run_for(Duration::from_secs(1));
+        cut(&mut cluster);
+        cluster.run_for(3 * timeouts::LEASE);
+        cluster.holds_commits.send_replace(false);
+        cluster.await_reply(&write).unwrap();
+        Scene { cluster, history }.succeeds(History::read, other);
+    });
+}
+
+#[test]
+fn the_loss_of_the_node_that_relays_costs_a_short_delay() {
+    Runner::new(0..6).expect_no_failure(|seed, root| {
+        let (mut scene, _, cut) = scene(0, root);
+        cut(&mut scene.cluster);
+        scene.succeeds(History::read, 2);
+        scene.cluster.run_for(Duration::from_secs(5));
+        // One of the three is the relay.
+        let third = 3 + seed as usize % 3;
+        let fault = [Cluster::kill, Cluster::cut_power][seed as usize / 3 % 2];
+        scene.only_delays_clients_of(&scene.cluster.machines_but(&[third]), |cluster| fault(cluster, third));
+    });
+}

@@ -1,0 +1,206 @@
+//! Tells a lost link from a lost node, and goes around the link.
+//!
+//! When a peer falls silent or cannot be dialed, a few other nodes are asked to probe it, as in the SWIM protocol. If one
+//! of them reaches it and we still cannot, our connections to it go through that node (`relay`) until the link is back.
+//! So nothing above the transport has to deal with a peer that only some nodes can reach.
+
+use std::{
+    collections::HashMap,
+    net::SocketAddr,
+    sync::{Arc, Weak},
+};
+
+use model::{NodeId, hash::remix};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, watch},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use crate::{UNIDENTIFIED, connection::Connection, node::Node, relay};
+
+/// Nodes that are asked to probe a peer in one search. One may be down itself, and the next search asks others.
+const RELAYS_ASKED: usize = 3;
+
+/// A node that has lost a whole machine, or its own network, finds many peers silent at once.
+const SEARCHES_AT_ONCE: usize = 4;
+
+pub struct Detours {
+    /// The peers whose link is in question. Each has a task that looks after it.
+    links: Mutex<HashMap<NodeId, Link>>,
+    searches: Arc<Semaphore>,
+}
+
+struct Link {
+    relay: Option<(NodeId, SocketAddr)>,
+    /// The connection that last gave reason to look.
+    alarm: watch::Sender<Weak<Connection>>,
+}
+
+#[derive(Clone, Copy)]
+enum Route {
+    Direct,
+    Through(NodeId, SocketAddr),
+    /// It is the peer that is gone, or our own network.
+    Unknown,
+}
+
+impl Detours {
+    pub fn new() -> Self {
+        Self { links: Mutex::default(), searches: Arc::new(Semaphore::new(SEARCHES_AT_ONCE)) }
+    }
+
+    /// The node through which new connections to `peer` go, if they cannot go directly.
+    pub fn relay_to(&self, peer: NodeId) -> Option<(NodeId, SocketAddr)> {
+        self.links.lock().get(&peer)?.relay
+    }
+}
+
+impl Node {
+    /// Looks for the best way to the connection's peer, in the background.
+    pub fn check_link(self: &Arc<Self>, connection: &Arc<Connection>) {
+        self.raise_alarm(connection.peer, Arc::downgrade(connection));
+    }
+
+    /// The peer has found our link lost. If it is lost one way only, we still hear the peer, and would need seconds more.
+    pub fn adopt_relay(self: &Arc<Self>, peer: NodeId, relay: NodeId) {
+        if let Some(address) = self.address_of(relay).filter(|_| self.detours.relay_to(peer).is_none()) {
+            self.raise_alarm(peer, Weak::new());
+            self.take_route(peer, Route::Through(relay, address));
+        }
+    }
+
+    fn raise_alarm(self: &Arc<Self>, peer: NodeId, witness: Weak<Connection>) {
+        if peer == UNIDENTIFIED || peer == self.me() {
+            return;
+        }
+        let mut links = self.detours.links.lock();
+        let link = links.entry(peer).or_insert_with(|| {
+            let (alarm, alarms) = watch::channel(Weak::new());
+            self.io.spawn(look_after(Arc::downgrade(self), peer, alarms));
+            Link { relay: None, alarm }
+        });
+        link.alarm.send_replace(witness);
+    }
+
+    /// Ends the connections that go another way, so that their users dial again. Says whether the link is to be watched.
+    fn take_route(&self, peer: NodeId, route: Route) -> bool {
+        let (relayed, direct): (Vec<_>, Vec<_>) = self
+            .connections(|connection| connection.peer == peer)
+            .into_iter()
+            .partition(|connection| connection.state.lock().is_relayed);
+        let relay = match route {
+            Route::Unknown if !relayed.is_empty() => return true,
+            Route::Unknown | Route::Direct => None,
+            Route::Through(relay, address) => Some((relay, address)),
+        };
+        let before =
+            self.detours.links.lock().get_mut(&peer).and_then(|link| std::mem::replace(&mut link.relay, relay));
+        match (relay, route) {
+            (Some((relay, _)), _) if before.is_none_or(|(old, _)| old != relay) => {
+                tracing::warn!(%peer, %relay, "the link to a node is lost, and its traffic goes through another node");
+                direct.iter().for_each(|connection| connection.fail("the link to it is lost"));
+                if before.is_some() {
+                    relayed.iter().for_each(|connection| connection.fail("the node that relays for it is lost"));
+                }
+            }
+            (_, Route::Direct) if before.is_some() || !relayed.is_empty() => {
+                tracing::info!(%peer, "the link to a node is back");
+                relayed.iter().for_each(|connection| connection.fail("its traffic returns to the direct link"));
+            }
+            _ => {}
+        }
+        relay.is_some()
+    }
+
+    /// The present relay if there is one, and others that differ from one `round` to the next. Suspects come last.
+    fn possible_relays(&self, peer: NodeId, round: u64) -> Vec<(NodeId, SocketAddr)> {
+        let (me, present) = (self.me(), self.detours.relay_to(peer));
+        let mut others = self.addresses();
+        others.retain(|&(other, _)| other != me && other != peer);
+        others.sort_by_cached_key(|&other| {
+            let chance = [me.0, peer.0, other.0.0].into_iter().map(u64::from).fold(round, remix);
+            (Some(other) != present, self.health.is_suspected(other.0), chance)
+        });
+        others.truncate(RELAYS_ASKED);
+        others
+    }
+}
+
+/// Lasts while the peer has a relay, or keeps giving reason to look for one.
+async fn look_after(node: Weak<Node>, peer: NodeId, mut alarms: watch::Receiver<Weak<Connection>>) -> Option<()> {
+    let mut rest = timeouts::DETOUR_SEARCH_REST_FIRST;
+    for round in 0.. {
+        sleep(timeouts::DETOUR_SEARCH_DELAY).await;
+        let searches = node.upgrade()?.detours.searches.clone();
+        let turn = searches.acquire().await.ok()?;
+        let witness = alarms.borrow_and_update().clone();
+        let route = search(&node, peer, &witness, round).await?;
+        drop(turn);
+        if let (Route::Through(_, relay), None) = (route, node.upgrade()?.detours.relay_to(peer)) {
+            tokio::spawn(relay::announce(node.clone(), relay, peer));
+        }
+        if node.upgrade()?.take_route(peer, route) {
+            let _ = timeout(timeouts::DETOUR_RECHECK_EVERY, alarms.changed()).await;
+            continue;
+        }
+        sleep(rest).await;
+        rest = timeouts::DETOUR_SEARCH_REST_LONGEST.min(rest * 2);
+        let node = node.upgrade()?;
+        let mut links = node.detours.links.lock();
+        if !alarms.has_changed().ok()? {
+            links.remove(&peer);
+            break;
+        }
+    }
+    Some(())
+}
+
+/// None if this node is stopping.
+async fn search(node: &Weak<Node>, peer: NodeId, witness: &Weak<Connection>, round: u64) -> Option<Route> {
+    // A link that is merely crowded may lose our probe, and let another through.
+    let is_back = || witness.upgrade().is_some_and(|connection| connection.is_answering_directly());
+    if is_back() {
+        return Some(Route::Direct);
+    }
+    // Every node finds a killed peer refusing it once. Only those that keep needing the peer look for another way.
+    let present = node.upgrade()?.detours.relay_to(peer);
+    if round == 0 && present.is_none() && witness.upgrade().is_none_or(|it| it.state.lock().failure.is_some()) {
+        return Some(Route::Unknown);
+    }
+    let Some(address) = node.upgrade()?.address_of(peer) else { return Some(Route::Unknown) };
+    let relays = node.upgrade()?.possible_relays(peer, round);
+    let ask = |(relay, address)| {
+        let node = node.clone();
+        async move {
+            let reaches = timeout(timeouts::RELAYED_PROBE, relay::probe(&node, address, peer, true)).await;
+            (reaches == Ok(true)).then_some((relay, address))
+        }
+    };
+    let mut answers: JoinSet<_> = relays.into_iter().map(ask).collect();
+    let Some(first) = next_to_reach(&mut answers).await else { return Some(Route::Unknown) };
+    // A change of relays ends connections, so the present one stays if it answers too.
+    let preferred = async {
+        let mut relay = first;
+        while present.is_some_and(|present| present != relay) {
+            relay = next_to_reach(&mut answers).await?;
+        }
+        Some(relay)
+    };
+    // This comes last, so that a peer which has just restarted or resumed is not taken for a lost link.
+    let direct = relay::probe(node, address, peer, false);
+    let (direct, preferred) =
+        tokio::join!(timeout(timeouts::DIRECT_PROBE, direct), timeout(timeouts::DIRECT_PROBE, preferred));
+    let adopted = node.upgrade()?.detours.relay_to(peer).filter(|_| present.is_none());
+    let (relay, address) = adopted.or(preferred.ok().flatten()).unwrap_or(first);
+    Some(if direct == Ok(true) || is_back() { Route::Direct } else { Route::Through(relay, address) })
+}
+
+async fn next_to_reach(answers: &mut JoinSet<Option<(NodeId, SocketAddr)>>) -> Option<(NodeId, SocketAddr)> {
+    loop {
+        if let Ok(Some(relay)) = answers.join_next().await? {
+            return Some(relay);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Carries a connection through a third node, for two nodes whose own link is lost. `detour` decides when.
+//!
+//! ```text
+//! dialer --Forward(peer)--> relay --Accept--> peer
+//! ```
+//!
+//! Each leg is a channel on an anonymous connection of its own, which is always direct, so tunnels never nest and never
+//! hold up other traffic. The relay copies the bytes unread. They are what a socket would carry: a hello, then frames.
+
+use std::{
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    sync::{Arc, Weak},
+};
+
+use bytes::Bytes;
+use model::{Error, NodeId, Result};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{
+    Channel, Receiver, Sender, Service,
+    connection::{Connection, Output},
+    frame::Hello,
+    node::Node,
+};
+
+/// Tunnels that one node carries for others. A stalled one holds two windows of a channel, so this bounds their memory.
+/// A lost link needs up to four.
+pub const MAX_TUNNELS: usize = 16;
+
+/// The first message of a channel to `Service::Relay`.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Answer with an empty message if you are this node, or could open a tunnel to it.
+    Probe { peer: NodeId, may_forward: bool },
+    /// Pass what follows to this node, and its answers back.
+    Forward(NodeId),
+    /// What follows is a connection that was dialed to you.
+    Accept,
+    /// `from` has lost its link to `to`, and goes through `relay`, which names itself when it passes this on.
+    Announce { from: NodeId, to: NodeId, relay: Option<NodeId> },
+}
+
+/// Whether `peer` answers: through the node at `address` if `may_forward`, and otherwise at that address itself.
+pub async fn probe(node: &Weak<Node>, address: SocketAddr, peer: NodeId, may_forward: bool) -> bool {
+    let Ok(mut channel) = open(node, address, Request::Probe { peer, may_forward }).await else { return false };
+    matches!(channel.recv().await, Ok(Some(_)))
+}
+
+/// Tells `peer` to come through the node at `relay` too. If this is lost, it finds that out by itself.
+pub async fn announce(node: Weak<Node>, relay: SocketAddr, peer: NodeId) -> Option<()> {
+    let from = node.upgrade()?.me();
+    tell(&node, relay, Request::Announce { from, to: peer, relay: None }).await
+}
+
+/// Keeps the channel until the other end has read it.
+async fn tell(node: &Weak<Node>, address: SocketAddr, request: Request) -> Option<()> {
+    open(node, address, request).await.ok()?.recv().await.ok().map(drop)
+}
+
+/// Carries a new connection's bytes through the node at `relay`, until it ends.
+pub async fn dial(node: Weak<Node>, relay: SocketAddr, hello: Hello, connection: Arc<Connection>) {
+    let dialing = async {
+        let (mut channel, mut greeting) = (open(&node, relay, Request::Forward(hello.to)).await?, Vec::new());
+        hello.write(&mut greeting);
+        channel.send(greeting.into()).await?;
+        pump(channel, &connection).await
+    };
+    let Err(error) = dialing.await;
+    connection.break_off(io::Error::other(error.message.clone()));
+}
+
+/// Any failure just closes the channel, which is all that the other end needs to know.
+pub async fn serve(node: Weak<Node>, mut channel: Channel) -> Option<()> {
+    match model::decode(&channel.recv().await.ok()??).ok()? {
+        Request::Probe { peer, may_forward } => {
+            if peer != node.upgrade()?.me() {
+                let has_room = node.upgrade()?.tunnels.available_permits() > 0;
+                let address = node.upgrade()?.address_of(peer).filter(|_| may_forward && has_room)?;
+                timeout(timeouts::RELAYED_PROBE, probe(&node, address, peer, false)).await.ok()?.then_some(())?;
+            }
+            channel.split().0.send_last(Bytes::new()).await.ok()
+        }
+        Request::Forward(peer) => {
+            let _room = node.upgrade()?.tunnels.clone().try_acquire_owned().ok()?;
+            let address = node.upgrade()?.address_of(peer)?;
+            let (to_peer, from_peer) = open(&node, address, Request::Accept).await.ok()?.split();
+            let (to_dialer, from_dialer) = channel.split();
+            tokio::select! {
+                ended = copy(from_dialer, to_peer) => ended.ok(),
+                ended = copy(from_peer, to_dialer) => ended.ok(),
+            }
+        }
+        Request::Announce { from, to, relay: None } => {
+            let (address, me) = (node.upgrade()?.address_of(to)?, node.upgrade()?.me());
+            tell(&node, address, Request::Announce { from, to, relay: Some(me) }).await
+        }
+        Request::Announce { from, to, relay: Some(relay) } => {
+            node.upgrade().filter(|node| node.me() == to).map(|node| node.adopt_relay(from, relay))
+        }
+        Request::Accept => {
+            let hello = Hello::read(channel.recv().await.ok()??[..].try_into().ok()?)?;
+            let connection = node.upgrade()?.admit(hello)?;
+            connection.state.lock().is_relayed = true;
+            // What this node dials itself will need a relay too.
+            node.upgrade()?.check_link(&connection);
+            let Err(error) = pump(channel, &connection).await;
+            connection.break_off(io::Error::other(error.message.clone()));
+            None
+        }
+    }
+}
+
+async fn open(node: &Weak<Node>, address: SocketAddr, request: Request) -> Result<Channel> {
+    let mut channel = node.upgrade().ok_or_else(closed)?.open_address(address, Service::Relay);
+    channel.send(model::encode(&request)).await?;
+    Ok(channel)
+}
+
+async fn copy(mut from: Receiver, mut to: Sender) -> Result<()> {
+    while let Some(bytes) = from.recv().await? {
+        to.send(bytes).await?;
+    }
+    Ok(())
+}
+
+/// Reads and writes until the connection or its tunnel ends. Reading never waits for writing.
+async fn pump(tunnel: Channel, connection: &Arc<Connection>) -> Result<Infallible> {
+    let (mut sender, mut receiver) = tunnel.split();
+    let read = async {
+        // Each message is one write of the other end's, and so holds whole frames.
+        while let Some(frames) = receiver.recv().await? {
+            if !connection.receive(&frames).map_err(Error::internal)?.is_empty() {
+                return Err(Error::internal("it sent a part of a frame through a relay"));
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Err(closed())
+    };
+    let write = async {
+        loop {
+            let mut output = Output::default();
+            if !connection.fill(&mut output) {
+                return Err(closed());
+            }
+            if output.bytes.is_empty() {
+                connection.changed.notified().await;
+                continue;
+            }
+            let failed = async {
+                while connection.state.lock().failure.is_none() {
+                    connection.changed.notified().await;
+                }
+            };
+            tokio::select! {
+                sent = sender.send(std::mem::take(&mut output.bytes).into()) => sent?,
+                () = failed => return Err(closed()),
+            }
+        }
+    };
+    tokio::select! {
+        ended = read => ended,
+        ended = write => ended,
+    }
+}
+
+fn closed() -> Error {
+    Error::internal("the connection through a relay is closed")
+}
