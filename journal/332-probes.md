@@ -27,3 +27,4 @@ documented, and the second is refused. One join above grouping sets with a repea
 Such sets are now generated only in the outermost query.
 
 The first judge expected 15 digits of PostgreSQL, but its standard deviations can have ten. It now compares only the places that PostgreSQL prints.
+That was too many for a deviation below one: PostgreSQL roots a rounded variance, and gave 0.02512594538148030182 where the last digits are 89.

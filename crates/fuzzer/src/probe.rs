@@ -79,6 +79,9 @@ impl Probe {
 
     fn agree(&self, of: &Type, expected: &str, actual: &str) -> bool {
         match *of {
+            Type::NUMERIC if self.sql.contains("stddev") => {
+                are_roundings_of_one_number(trusted_deviation(expected), actual)
+            }
             Type::NUMERIC if self.rounds => are_roundings_of_one_number(expected, actual),
             Type::NUMERIC => split(expected) == split(actual),
             Type::FLOAT4 => expected.parse::<f32>().ok() == actual.parse().ok(),
@@ -107,6 +110,14 @@ fn expand(template: &str, dice: &Dice) -> String {
 /// What stands before a numeric's point, and what stands after it without trailing zeros.
 fn split(numeric: &str) -> (&str, &str) {
     numeric.split_once('.').map_or((numeric, ""), |(whole, places)| (whole, places.trim_end_matches('0')))
+}
+
+/// PostgreSQL takes the root of a variance that it has rounded to 16 digits. Below one, that magnifies the error.
+fn trusted_deviation(deviation: &str) -> &str {
+    const TRUSTED_DIGITS: usize = 15;
+    let Some(places) = deviation.strip_prefix("0.") else { return deviation };
+    let zeros = deviation.len() - places.trim_start_matches('0').len();
+    &deviation[..deviation.len().min(zeros + TRUSTED_DIGITS)]
 }
 
 /// They may differ by one in the last place that both promise to get right.
@@ -145,6 +156,7 @@ mod tests {
         assert!(!are_roundings_of_one_number("0.0000000000000000000001928749847963918", "0"));
         assert!(!are_roundings_of_one_number("0.00000000000000003333333333333333", "0.000000000000000033"));
         assert!(!are_roundings_of_one_number("235385266837019985.4", "235385266837020000"));
+        assert_eq!(trusted_deviation("0.02512594538148030182"), "0.0251259453814803");
         assert!(!are_roundings_of_one_number("-0.50000000000000000000", "0.5"));
     }
 }
