@@ -100,7 +100,7 @@ fn free_form(text: &str) -> Result<Moment, Flaw> {
         let date_parts = || word.split(['-', '/', '.']);
         if word.is_empty() || word == "ad" || WEEKDAYS.iter().any(|day| names(word, day)) {
             continue;
-        } else if word == "bc" {
+        } else if word == "bc" && !before_christ {
             before_christ = true;
         } else if let ("am" | "pm", Some(time)) = (word, micros) {
             if time >= 13 * HOUR_MICROS {
