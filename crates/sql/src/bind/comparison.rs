@@ -98,7 +98,8 @@ impl Binder<'_> {
             Ok(Type::Text | Type::Varchar(_)) | Err(_) => return Ok(()),
             Ok(ty) => ty,
         };
-        if constants.len() > 1 && ty != value {
+        // Unlike `=`, a list meets a real as reals and not as doubles.
+        if constants.len() > 1 && (ty != value || ty == Type::Real) {
             for item in &mut constants {
                 **item = self.cast((*item).clone(), ty, Coercion::Explicit)?;
             }
