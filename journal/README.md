@@ -7,6 +7,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [002](002-stack.md) What we build on
 - [003](003-stages-and-trees.md) How a query runs on many nodes: stages, trees and counts
 - [004](004-baseline.md) The baseline
+- [337](337-splitting-the-coordinator.md) Splitting the coordinator
 
 **The network**
 - [010](010-transport.md) What a connection, a call and a heartbeat may cost

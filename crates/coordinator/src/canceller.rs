@@ -1,8 +1,8 @@
 //! Stopping a statement from another thread, whether it is waiting or computing.
 
 use model::{Error, Result, SqlState};
-use tokio::{runtime::Handle, time::Instant};
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 /// Once it is canceled it stays so, and stops statements that have yet to start too. So each covers one thing: a
 /// connection, a request on that connection, or a statement of that request. Each is a `child` of the one before.
@@ -56,23 +56,4 @@ const BY_TIMEOUT: &str = "statement timeout";
 
 fn canceled(reason: &str) -> Error {
     Error::new(SqlState::QUERY_CANCELED, format!("canceling statement due to {reason}"))
-}
-
-/// The threads for all work whose size a client decides: parsing, binding, planning, decoding and encoding rows.
-///
-/// A listener does none of that. It hands each request over, and so stays free to notice that the client has left.
-#[derive(Clone)]
-pub struct SessionThreads(pub Handle);
-
-impl SessionThreads {
-    /// Dropping the future drops `work` where it waits, and cancels its `Canceller`, which stops it where it computes.
-    pub async fn run<T, Work>(&self, work: impl FnOnce(Canceller) -> Work) -> Result<T>
-    where
-        T: Send + 'static,
-        Work: Future<Output = Result<T>> + Send + 'static,
-    {
-        let canceller = Canceller::default();
-        let _cancels = canceller.0.clone().drop_guard();
-        AbortOnDropHandle::new(self.0.spawn(work(canceller))).await.map_err(Error::internal)?
-    }
 }

@@ -7,6 +7,7 @@ use std::{
 use arrow::array::RecordBatch;
 use futures::{FutureExt, Stream, StreamExt, future, stream};
 use model::{Error, Result, Table, TableColumn, logical::Query};
+use scheduler::Held;
 use shards::Written;
 use sql::CopyOptions;
 use timeouts::Deadline;
@@ -16,15 +17,15 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Held, admission::Turn, history::Record, query::Run, tracker::Wait, transaction::reserve_for};
+use crate::{Run, Wait, transaction::reserve_for};
 
 /// Lets the next batch be parsed while this one is routed. More would only hold memory.
 const QUEUED_BATCHES: usize = 2;
 
-/// A turn ends after this many bytes of rows, which bounds what is kept on disk to try again with, and what a failure wastes.
-const TURN_BYTES: usize = 4 << 30;
+/// A round ends after this many bytes of rows, which bounds what is kept on disk to try again with, and what a failure wastes.
+const ROUND_BYTES: usize = 4 << 30;
 
-/// A client that sends nothing for this long has no use for its turn.
+/// A client that sends nothing for this long has no use for its ticket.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 
 /// A COPY in progress: an ordinary write whose rows come from the client. Dropping it undoes the COPY.
@@ -40,9 +41,10 @@ pub struct CopyIn {
 }
 
 impl CopyIn {
-    pub(crate) fn start(
+    /// `on_end` hears how the write ended, unless the COPY is dropped before that.
+    pub fn start(
         mut run: Run,
-        mut record: Record,
+        on_end: impl FnOnce(Option<&Error>) + Send + 'static,
         table: Arc<Table>,
         columns: Vec<TableColumn>,
         options: CopyOptions,
@@ -52,9 +54,9 @@ impl CopyIn {
         let (target, deadline) = (table.clone(), Deadline::current());
         let write = tokio::spawn(async move {
             let scope = run.scope.clone();
-            let work = deadline.within(write_in_turns(&mut run, query, target, received));
+            let work = deadline.within(write_in_rounds(&mut run, query, target, received));
             let written = scope.guard(work).await;
-            record.end(written.as_ref().err());
+            on_end(written.as_ref().err());
             written
         });
         Self { table, columns, options, memory: None, rows, write: Some(AbortOnDropHandle::new(write)) }
@@ -73,15 +75,16 @@ impl CopyIn {
         drop(self.rows.reserve_many(QUEUED_BATCHES).await);
     }
 
-    pub(crate) async fn finish(self) -> Result<(Arc<Table>, Written)> {
+    /// The rows are durable, and count once they have been added to a transaction that commits.
+    pub async fn finish(self) -> Result<(Arc<Table>, Written)> {
         drop(self.rows);
         Ok((self.table, join(self.write).await?))
     }
 }
 
-/// A client may send slowly, or not at all. So a COPY has a turn only once it has rows, and when others wait for it
-/// too long, it ends its segments and queues again.
-async fn write_in_turns(
+/// A client may send slowly, or not at all. So a COPY has a ticket only once it has rows, and when others wait for it
+/// too long, it ends its segments and queues again. What it writes under one ticket is a round.
+async fn write_in_rounds(
     run: &mut Run,
     query: Query,
     table: Arc<Table>,
@@ -89,29 +92,29 @@ async fn write_in_turns(
 ) -> Result<Written> {
     let (received, mut written) = (Arc::new(Mutex::new(received)), Written::default());
     let (mut worked, mut memory) = (Duration::ZERO, run.scope.node.uncommitted.reservation());
-    run.turn = Turn::new(None, &run.view.snapshot);
+    run.ticket.release();
     loop {
         let first = run.scope.tracker.waiting(Wait::Client, received.lock().await.recv()).await;
         let Some(first) = first else { return Ok(written) };
-        let wanted_back = run.turn.wait(&run.scope, 0.0, true).await?.wanted_back();
+        let wanted_back = run.wait_for_ticket(0.0, true).await?.wanted_back();
         let mut rest = received.clone().lock_owned().await;
         let mut bytes = 0;
         let rest = stream::poll_fn(move |context| {
-            let next = if bytes < TURN_BYTES { ready!(rest.poll_recv(context)) } else { None };
+            let next = if bytes < ROUND_BYTES { ready!(rest.poll_recv(context)) } else { None };
             bytes += next.as_ref().map_or(0, memory::batch_bytes);
             Poll::Ready(next)
         });
-        let (started, rest) = (Instant::now(), one_turn(rest, wanted_back, worked));
+        let (started, rest) = (Instant::now(), one_round(rest, wanted_back, worked));
         let input = stream::iter([first]).chain(rest).map(Ok).boxed();
         written.merge(run.write(query.clone(), table.clone(), Some(input)).await?);
         reserve_for(&mut memory, &written.segments)?;
         worked += started.elapsed();
-        run.turn.give_way();
+        run.ticket.give_way();
     }
 }
 
-/// Every turn leaves a segment in every shard. So while rows keep coming, one lasts as long as all before it together.
-fn one_turn(
+/// Every round leaves a segment in every shard. So while rows keep coming, one lasts as long as all before it together.
+fn one_round(
     rows: impl Stream<Item = RecordBatch> + Send,
     wanted_back: impl Future<Output = ()> + Send,
     least: Duration,

@@ -1,6 +1,6 @@
 //! Which nodes a statement's next attempt avoids, and when the statement gives up.
 //!
-//! This is a state machine without clocks or I/O: failed attempts go in, and decisions come out. `retry` drives it.
+//! This is a state machine without clocks or I/O: failed attempts go in, and decisions come out. `Run` drives it.
 
 use std::{collections::BTreeSet, time::Duration};
 

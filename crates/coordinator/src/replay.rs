@@ -81,7 +81,7 @@ impl Replay {
     }
 }
 
-/// Unpacked, the rows of a load would be more to write than all three copies of their segments.
+/// Unpacked, the rows of a load would be more to write than all three replicas of their segments.
 fn pack(batch: &RecordBatch) -> Result<RecordBatch> {
     let mut bytes = Vec::with_capacity(record::most_bytes(batch));
     record::write(batch, &mut bytes)?;

@@ -1,72 +1,22 @@
-//! Trying a statement again on other replicas when a node fails. `failover` decides, and this acts on it.
+//! What is tried again when a node fails, and the news for which an attempt is dropped early.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use catalog::{Catalog, Snapshot};
-use executor::Finished;
 use health::{Ailment, Monitor, Resource};
-use model::{Assignment, Error, NodeId, Result, SqlState, TableId, logical::Query, plan::Stage};
+use model::{Assignment, Error, NodeId, SqlState, TableId, logical::Query, plan::Stage};
 use planner::Goal;
 use timeouts::Deadline;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use crate::{
-    failover::{Failover, Failure},
-    query::Run,
-    replay::Replay,
-    tracker::Wait,
-};
+use crate::{failover::Failover, replay::Replay};
 
 /// A statement that has moved off unwell nodes this often waits for one whose threads are stuck.
 const MOVES_OFF_STUCK_THREADS: usize = 2;
 
-impl Run {
-    /// Makes attempts until one succeeds, or no other can.
-    pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
-        let (snapshot, catalog) = (self.view.snapshot.clone(), self.scope.node.catalog.clone());
-        let (tracker, deadline, suspected) = (self.scope.tracker.clone(), Deadline::current(), catalog.suspected());
-        let neighbours: Vec<_> = suspected.iter().flat_map(|&node| neighbours_of(&snapshot, node)).collect();
-        let unwell = [self.view.slow(), &neighbours, &suspected, self.view.down()].concat();
-        let mut retries =
-            Retries { failover: Failover::new(snapshot.shard_map(), unwell), catalog, moves: AtomicUsize::new(0) };
-        // The time in the queue is left out here, because the queue counts it, and only during an outage.
-        let (mut began, mut queued_before) = (Instant::now(), tracker.queued());
-        loop {
-            let error = match self.try_once(&work, &retries).await {
-                Ok(Some(finished)) => {
-                    deadline.progress();
-                    return Ok(finished);
-                }
-                Ok(None) => {
-                    self.turn.give_way();
-                    (began, queued_before) = (Instant::now(), tracker.queued());
-                    continue;
-                }
-                Err(error) => error,
-            };
-            let Some(culprit) = error.culprit.filter(|_| work.can_start_again()) else { return Err(error) };
-            tracing::warn!(query = %self.id, %error, "an attempt failed");
-            let ran_for = began.elapsed().saturating_sub(tracker.queued().saturating_sub(queued_before));
-            (began, queued_before) = (Instant::now(), tracker.queued());
-
-            let (neighbours, suspected) = (neighbours_of(&snapshot, culprit), retries.catalog.suspected());
-            let accused = [&neighbours[..], &[culprit]].concat();
-            let failure = Failure { error, ran_for, neighbours, suspected, time_left: deadline.left() };
-            let retry = retries.failover.after(failure)?;
-            deadline.set_left(retry.time_left);
-            if retry.is_news {
-                retries.catalog.suspect(accused);
-            }
-            if !retry.pause.is_zero() {
-                tracker.waiting(Wait::Copies, sleep(retry.pause)).await;
-            }
-        }
-    }
-}
-
 /// What each attempt is to do.
 pub enum Work {
-    /// Waits for a turn that suits its plan. The others have theirs already.
+    /// Waits for a ticket that suits its plan. The others have theirs already.
     Query(Query, Goal),
     /// A write of the client's rows.
     Load(Query, Goal, Replay),
@@ -74,20 +24,24 @@ pub enum Work {
 }
 
 impl Work {
-    fn can_start_again(&self) -> bool {
+    pub fn can_start_again(&self) -> bool {
         !matches!(self, Self::Load(.., rows) if !rows.is_whole())
     }
 }
 
 /// What an attempt needs to know of the failures around it.
 pub struct Retries<'a> {
-    failover: Failover<'a>,
-    catalog: Catalog,
+    pub failover: Failover<'a>,
+    pub catalog: Catalog,
     /// Attempts that were dropped because a node was unwell.
     moves: AtomicUsize,
 }
 
-impl Retries<'_> {
+impl<'a> Retries<'a> {
+    pub fn new(failover: Failover<'a>, catalog: Catalog) -> Self {
+        Self { failover, catalog, moves: AtomicUsize::new(0) }
+    }
+
     pub fn avoided(&self) -> &[NodeId] {
         self.failover.avoided()
     }
@@ -158,7 +112,7 @@ impl Retries<'_> {
 
 /// The other nodes of `node`'s failure domain, if the cluster can do without that domain. A machine takes all of its
 /// nodes with it, and finding that out for each in turn would cost an attempt for each.
-fn neighbours_of(snapshot: &Snapshot, node: NodeId) -> Vec<NodeId> {
+pub fn neighbours_of(snapshot: &Snapshot, node: NodeId) -> Vec<NodeId> {
     let domain = snapshot.member(node).map(|member| &member.domain);
     let mut nodes: Vec<_> =
         snapshot.members().iter().filter(|other| Some(&other.domain) == domain).map(|other| other.id).collect();

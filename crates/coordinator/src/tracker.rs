@@ -10,8 +10,6 @@ use parking_lot::Mutex;
 use planner::Outline;
 use serde::{Deserialize, Serialize};
 
-use crate::query::Totals;
-
 /// A stage still joins, sorts and writes after its scans have ended. Only a statement that is done has the progress 1.
 const MOST_PROGRESS: f64 = 0.99;
 
@@ -29,13 +27,23 @@ struct Tracked {
     outlines: Vec<Outline>,
 }
 
+/// Over all stages that ended.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub attempts: u8,
+    /// The most that took part in one stage.
+    pub nodes: usize,
+    pub wire_bytes: u64,
+    pub spilled_bytes: u64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Wait {
     Snapshot,
-    ShortTurn,
-    HeavyTurn,
+    ShortQueue,
+    HeavyQueue,
     Client,
-    Copies,
+    Replicas,
 }
 
 /// What `Tracker` knows at one moment, but for the profile.
@@ -115,16 +123,16 @@ impl Tracked {
 
 impl Wait {
     pub fn is_queue(self) -> bool {
-        matches!(self, Self::ShortTurn | Self::HeavyTurn)
+        matches!(self, Self::ShortQueue | Self::HeavyQueue)
     }
 
     pub fn reason(self) -> &'static str {
         match self {
             Self::Snapshot => "a snapshot from the catalog's leader",
-            Self::ShortTurn => "a turn among the short statements",
-            Self::HeavyTurn => "a turn among the heavy statements",
+            Self::ShortQueue => "a turn among the short statements",
+            Self::HeavyQueue => "a turn among the heavy statements",
             Self::Client => "rows from the client",
-            Self::Copies => "a failed node to come back",
+            Self::Replicas => "a failed node to come back",
         }
     }
 }

@@ -2,11 +2,12 @@ use std::{sync::Arc, time::SystemTime};
 
 use catalog::{Change, Intent, IntentId, Pin, Segment, Slot, Snapshot};
 use memory::{Account, Reservation};
-use model::{Error, NodeId, Result, Right, SqlState, Table, TableColumn, TableId};
+use model::{Error, NodeId, Result, SqlState, Table, TableColumn, TableId};
+use scheduler::{ClientMemory, Held};
 use shards::Written;
 use timeouts::Deadline;
 
-use crate::{ClientMemory, Coordinator, Held, Login, open_transactions::Listing, statement::Scope};
+use crate::Coordinator;
 
 /// What a segment takes beside its summary, with the copies that statements and the commit make of it.
 const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
@@ -30,7 +31,6 @@ pub struct Transaction {
     pub read_only: Option<bool>,
     started_micros: Option<i64>,
     pin: Option<Arc<Pin>>,
-    listing: Option<Listing>,
     intent: Option<Intent>,
     changes: Vec<Change>,
     /// The memory of each of `changes`, but for those of the statement that is running.
@@ -40,8 +40,6 @@ pub struct Transaction {
     memory: Option<Reservation>,
     statistics_memory: Option<Reservation>,
     numbered_rows: u64,
-    /// The most that its statements have needed.
-    right: Option<Right>,
 }
 
 /// What a transaction had done at some point.
@@ -106,8 +104,7 @@ impl Transaction {
 
     /// Takes the snapshot if this is the first statement. A slot that comes with it is the statement's, so that an
     /// idle transaction holds none.
-    pub async fn view(&mut self, scope: &Scope, writes: bool) -> Result<(View, Option<Slot>)> {
-        let node = &scope.node;
+    pub async fn view(&mut self, node: &Coordinator, writes: bool) -> Result<(View, Option<Slot>)> {
         if writes && self.read_only == Some(true) {
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
         }
@@ -118,10 +115,14 @@ impl Transaction {
         let mut lent = None;
         if self.pin.is_none() {
             let (pin, slot) = node.catalog.pin_with_slot().await?;
-            self.listing = Some(node.transactions.list(scope, pin.snapshot().clone()));
             (self.pin, lent) = (Some(Arc::new(pin)), slot);
         }
         Ok((self.peek(node).await?, lent))
+    }
+
+    /// The snapshot that it keeps, from its first statement on.
+    pub fn pinned(&self) -> Option<&Arc<Snapshot>> {
+        self.pin.as_ref().map(|pin| pin.snapshot())
     }
 
     /// What the next statement would see, without fixing the transaction's snapshot.
@@ -134,12 +135,6 @@ impl Transaction {
         let uncommitted: Vec<_> = self.changes.iter().cloned().chain(added).collect();
         let snapshot = pin.snapshot().with_uncommitted(&uncommitted)?;
         Ok(View { snapshot, uncommitted, intent: self.intent.as_ref().map(Intent::id), pin })
-    }
-
-    /// The user must have the right now, and still have it at the commit.
-    pub fn require(&mut self, scope: &Scope, right: Right) -> Result<()> {
-        self.right = self.right.max(Some(right));
-        scope.login.require(&scope.node, right)
     }
 
     pub fn change(&mut self, change: Change) {
@@ -213,11 +208,13 @@ impl Transaction {
         self.held.truncate(mark.changes);
     }
 
-    pub async fn commit(self, node: &Coordinator, login: &Login) -> Result<()> {
+    /// Whether `commit` has anything to ask of the catalog.
+    pub fn is_writing(&self) -> bool {
+        self.intent.is_some() && self.pin.is_some()
+    }
+
+    pub async fn commit(self, node: &Coordinator) -> Result<()> {
         let (Some(intent), Some(pin)) = (&self.intent, &self.pin) else { return Ok(()) };
-        if let Some(right) = self.right {
-            login.require(node, right)?;
-        }
         let commit = node.shards.commit(intent, pin.snapshot().version(), self.writes, self.changes);
         let committed = Deadline::current().within(commit).await;
         committed.map(drop).inspect_err(|error| tracing::warn!(%error, "a commit failed"))

@@ -10,10 +10,10 @@ use arrow::{
 };
 use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, IpcMessage, SchemaAsIpc, Ticket};
 use bytes::Bytes;
-use coordinator::Held;
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::Account;
 use model::{Batches, Error, Result, SqlState};
+use session::Held;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{

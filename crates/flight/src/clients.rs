@@ -9,10 +9,10 @@ use std::{
 };
 
 use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
-use coordinator::{ANYBODY, ClientMemory, DATABASE, Grant, Session, TransactionStatus};
 use http::HeaderValue;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
+use session::{ANYBODY, ClientMemory, DATABASE, Grant, Session, TransactionStatus};
 use tokio::{sync::Notify, time::Instant};
 
 use crate::{FlightDoor, answer::Ticketed, statements::Prepared};
@@ -101,7 +101,7 @@ impl Clients {
         attached: &Attached,
         header: Option<&HeaderValue>,
     ) -> Result<Arc<Client>> {
-        let coordinator = &door.coordinator;
+        let engine = &door.engine;
         let words = header.and_then(|header| header.to_str().ok()?.split_once(' '));
         let known = attached.sessions.lock().iter().find(|(own, _)| own.as_ref() == header).map(|(_, to)| to.0.clone());
         let client = match (known.filter(|client| self.by_token.lock().contains_key(&client.token)), words) {
@@ -111,10 +111,12 @@ impl Clients {
                 let text = STANDARD_NO_PAD.decode(credentials.trim_end_matches('=')).ok();
                 let text = text.and_then(|bytes| String::from_utf8(bytes).ok()).unwrap_or_default();
                 let (user, password) = text.split_once(':').ok_or_else(|| unknown("the credentials are malformed"))?;
-                self.admit(coordinator.log_in(user, password, DATABASE, attached.from).await?)
+                self.admit(engine.log_in(user, password, DATABASE, attached.from).await?)
             }
-            _ if coordinator.needs_password() => return Err(unknown("a user's name and password are required")),
-            _ => self.admit(coordinator.log_in(ANYBODY, "", DATABASE, attached.from).await?),
+            _ if engine.authenticator().needs_password() => {
+                return Err(unknown("a user's name and password are required"));
+            }
+            _ => self.admit(engine.log_in(ANYBODY, "", DATABASE, attached.from).await?),
         };
         let attachment = client.attach();
         if attached.place.get().is_none() {
@@ -159,7 +161,7 @@ impl Clients {
         let mut by_token = self.by_token.lock();
         if by_token.len() >= self.limit {
             let detached = by_token.values().filter_map(|it| Some((&*it.user, (it.state.lock().detached?, it.token))));
-            if let Some((_, token)) = coordinator::first_of_largest_user(detached) {
+            if let Some((_, token)) = session::first_of_largest_user(detached) {
                 by_token.remove(&token);
             }
         }

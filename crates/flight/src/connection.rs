@@ -123,7 +123,7 @@ async fn call(
             Ok(reply) => reply.send(&mut outgoing, &door.limits.account).await,
             Err(error) => Err(error),
         };
-        outgoing.finish(sent.map_err(|error| door.coordinator.with_node_names(&error)));
+        outgoing.finish(sent.map_err(|error| door.engine.with_node_names(&error)));
         Ok(())
     };
     // After a panic the call has no trailers, which the client takes for an error.

@@ -4,7 +4,6 @@ use std::{fmt, future::poll_fn, sync::Arc, time::Duration};
 
 use arrow::buffer::MutableBuffer;
 use bytes::{Buf, Bytes};
-use coordinator::{ClientMemory, Grant, MessageRoom};
 use h2::{RecvStream, SendStream, server::SendResponse};
 use http::{
     Response,
@@ -12,6 +11,7 @@ use http::{
 };
 use memory::{Account, Reservation};
 use model::{Error, Result, SqlState};
+use session::{ClientMemory, Grant, MessageGrant};
 use tokio::time::timeout;
 
 use crate::{limits::until_admitted, status};
@@ -48,7 +48,7 @@ impl Incoming {
     }
 
     /// The bytes are aligned for any Arrow array.
-    pub async fn next(&mut self, memory: &ClientMemory) -> Result<Option<(MutableBuffer, Option<MessageRoom>)>> {
+    pub async fn next(&mut self, memory: &ClientMemory) -> Result<Option<(MutableBuffer, Option<MessageGrant>)>> {
         if !self.has_more().await? {
             return Ok(None);
         }

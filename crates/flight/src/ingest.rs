@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
-use coordinator::{CopyIn, DATABASE, Outcome};
 use interchange::Cast;
 use model::{Error, Result, SqlState, Type, schema_of};
+use session::{CopyIn, DATABASE, Outcome};
 use sql::quote;
 use tokio::time::timeout;
 
@@ -31,10 +31,10 @@ impl Call<'_> {
         let environment = turn.environment();
         let casts = upload.columns.iter().zip(&copy.columns).map(|((_, from), to)| Cast::new(*from, to, &environment));
         let casts = casts.collect::<Result<Vec<_>>>()?;
-        let (room, mut place) = (self.door.coordinator.room(), None);
+        let (limiter, mut place) = (self.door.engine.limiter(), None);
         loop {
             match timeout(SLOW_CLIENT, upload.has_more()).await {
-                Err(_) if place.is_some() && !room.is_full_of_copies() => continue,
+                Err(_) if place.is_some() && !limiter.is_full_of_copies() => continue,
                 Err(_) => {
                     copy.drain().await;
                     place = None;
@@ -43,7 +43,7 @@ impl Call<'_> {
                 Ok(more) => drop(more?),
             }
             if place.is_none() {
-                place = Some(room.for_copy().await?);
+                place = Some(limiter.for_copy().await?);
             }
             let Some(batch) = upload.next().await? else { break };
             push(&mut copy, &casts, batch).await?;

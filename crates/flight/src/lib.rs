@@ -19,10 +19,10 @@ mod upload;
 use std::{sync::Arc, time::Duration};
 
 use clients::Clients;
-use coordinator::{Coordinator, SessionThreads};
 use limits::Limits;
 use memory::Governor;
 use model::Result;
+use session::{Engine, SessionThreads};
 use tokio::net::TcpListener;
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tokio_util::sync::CancellationToken;
@@ -33,7 +33,7 @@ const CONNECTIONS_PER_STRANGER: usize = 4;
 const LOG_IN_WITHIN: Duration = Duration::from_secs(20);
 
 pub struct FlightDoor {
-    coordinator: Arc<Coordinator>,
+    engine: Arc<Engine>,
     limits: Limits,
     clients: Clients,
     session_threads: SessionThreads,
@@ -44,7 +44,7 @@ pub struct FlightDoor {
 impl FlightDoor {
     /// With `tls`, only clients on this machine may do without it.
     pub fn new(
-        coordinator: Arc<Coordinator>,
+        engine: Arc<Engine>,
         governor: &Arc<Governor>,
         session_threads: SessionThreads,
         tls: Option<Arc<ServerConfig>>,
@@ -52,7 +52,7 @@ impl FlightDoor {
     ) -> Self {
         let limits = Limits::new(governor);
         Self {
-            coordinator,
+            engine,
             clients: Clients::new(limits.connection_count()),
             limits,
             session_threads,

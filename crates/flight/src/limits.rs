@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use coordinator::{Grant, Quota, QuotaLimits};
 use memory::{Account, Governor};
 use model::{Error, Result, SqlState};
+use session::{Grant, Quota, QuotaLimits};
 use tokio::time::{sleep, timeout};
 
 /// One connection may be open for each this much of the pool. It holds a quarter of that at most: its window, its

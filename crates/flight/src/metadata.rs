@@ -14,9 +14,9 @@ use arrow_flight::{
     },
 };
 use catalog::Snapshot;
-use coordinator::DATABASE;
 use interchange::columns;
 use model::{Error, FullName, Result, TableColumn};
+use session::DATABASE;
 
 use crate::{answer::schema_bytes, service::Call};
 

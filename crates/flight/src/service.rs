@@ -11,10 +11,10 @@ use arrow_flight::{
     },
 };
 use bytes::Bytes;
-use coordinator::{Canceller, ClientMemory, Held, TransactionStatus};
 use memory::Account;
 use model::{Error, Result, SqlState};
 use prost::Message;
+use session::{Canceller, ClientMemory, Held, TransactionStatus};
 
 use crate::{
     FlightDoor,

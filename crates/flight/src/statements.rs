@@ -5,11 +5,11 @@ use std::sync::Arc;
 use arrow::{array::RecordBatch, datatypes::Schema};
 use arrow_flight::sql::{ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult};
 use bytes::Bytes;
-use coordinator::{Description, Held, Outcome, Session, TransactionStatus};
 use interchange::columns;
 use memory::Reservation;
 use model::{Error, Result, SqlState, Type, Value};
 use parking_lot::Mutex;
+use session::{Description, Held, Outcome, Session, TransactionStatus};
 use sql::{Parsed, SessionCommand};
 
 use crate::{
@@ -217,7 +217,7 @@ impl<'a> Call<'a> {
         if text.contains('\0') {
             return Err(violation("a statement holds a zero byte"));
         }
-        let memory = self.door.coordinator.room().for_statement(text).await?;
+        let memory = self.door.engine.limiter().for_statement(text).await?;
         let statements = sql::parse(text)?;
         // A transaction that had no name could be lost with its connection, and what followed would commit by itself.
         let mut commands = statements.iter().filter_map(Parsed::session_command);

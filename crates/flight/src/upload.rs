@@ -14,11 +14,11 @@ use arrow::{
     ipc::{self, convert::fb_to_schema, reader},
 };
 use bytes::Bytes;
-use coordinator::{ClientMemory, Held, MessageRoom};
 use flatbuffers::VerifierOptions;
 use interchange::{columns, in_column};
 use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, Type, schema_of};
 use prost::encoding::{WireType, decode_key, decode_varint};
+use session::{ClientMemory, Held, MessageGrant};
 
 use crate::{
     grpc::{Incoming, violation},
@@ -43,7 +43,7 @@ pub struct Upload<'a> {
     dictionaries: HashMap<i64, ArrayRef>,
     dictionary_memory: HashMap<i64, Held>,
     /// The rows of the last message that have not been given out.
-    rest: Option<(RecordBatch, Option<MessageRoom>)>,
+    rest: Option<(RecordBatch, Option<MessageGrant>)>,
     _memory: Held,
 }
 

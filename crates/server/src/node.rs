@@ -10,12 +10,13 @@ use std::{
 };
 
 use catalog::{Catalog, SlotLimits, Start};
-use coordinator::{Coordinator, SessionThreads};
+use coordinator::Coordinator;
 use exchange::Exchanges;
 use executor::{Executor, Workers};
 use flight::FlightDoor;
 use memory::{Backstop, Governor};
 use model::{Error, Result, SqlState};
+use session::{Engine, SessionThreads};
 use shards::{Policy, Shards};
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -59,7 +60,7 @@ const HTTP_BACKLOG: u32 = 128;
 
 /// A node that has caught up with its cluster, and takes part in other nodes' queries.
 pub struct Node {
-    coordinator: Arc<Coordinator>,
+    engine: Arc<Engine>,
     door: Arc<FrontDoor>,
     console: Arc<Console>,
     stop: Stop,
@@ -129,28 +130,22 @@ impl Node {
         let http = config.http_address.map(|address| serve_http(address, &console, tls.as_ref(), &listener_threads));
         let http = http.transpose()?;
         let transport = Transport::bind(address, config.secret.clone())?;
-        let (coordinator, governor) = assemble(config, transport).await?;
-        if coordinator.lets_nobody_in() {
+        let (engine, governor) = assemble(config, transport).await?;
+        if engine.authenticator().lets_nobody_in() {
             tracing::info!("nobody can log in until `shardline admin` has made the first user");
         }
         let flight_tls = tls.as_ref().map(|tls| tls.config(&["h2"]));
         let flight = Arc::new(FlightDoor::new(
-            coordinator.clone(),
+            engine.clone(),
             &governor,
             session_threads.clone(),
             flight_tls,
             stop.begun.clone(),
         ));
-        let door = Arc::new(FrontDoor::new(
-            coordinator.clone(),
-            governor.clone(),
-            threads,
-            session_threads,
-            tls,
-            stop.clone(),
-        ));
+        let door =
+            Arc::new(FrontDoor::new(engine.clone(), governor.clone(), threads, session_threads, tls, stop.clone()));
         Ok(Self {
-            coordinator,
+            engine,
             door,
             console,
             stop,
@@ -164,7 +159,7 @@ impl Node {
     }
 
     pub fn log_statements_slower_than(&self, time: Duration) {
-        self.coordinator.tally().set_slow_after(time);
+        self.engine.tally().set_slow_after(time);
     }
 
     /// Only now does the SQL port accept, so a client or a load balancer that gets through can be served.
@@ -174,7 +169,7 @@ impl Node {
     pub async fn serve(self, asked_to_stop: impl Future, grace: Duration) -> Result<()> {
         let threads = &self.listener_threads;
         let listener = listen(self.sql_socket, SQL_BACKLOG, threads)?;
-        self.console.open(self.coordinator.clone());
+        self.console.open(self.engine.clone());
         let flight_listener = self.flight_socket.map(|socket| listen(socket, SQL_BACKLOG, threads)).transpose()?;
         tracing::info!(sql = %listener.local_addr()?, "serving");
         let mut accepting = JoinSet::new();
@@ -182,16 +177,16 @@ impl Node {
         flight_listener.map(|listener| accepting.spawn_on(self.flight.clone().serve(listener), threads));
         tokio::select! {
             Some(ended) = accepting.join_next() => return ended.map_err(Error::internal)?,
-            fenced = self.coordinator.catalog().fenced() => return Err(fenced),
+            fenced = self.engine.catalog().fenced() => return Err(fenced),
             _ = asked_to_stop => accepting.shutdown().await,
         }
-        self.stop.carry_out(&self.coordinator, &self.door, &self.flight, grace).await;
+        self.stop.carry_out(&self.engine, &self.door, &self.flight, grace).await;
         Ok(())
     }
 }
 
 /// All of a node but its sockets and its lock, which is what the simulation runs.
-pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coordinator>, Arc<Governor>)> {
+pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engine>, Arc<Governor>)> {
     let Config {
         name,
         data_dir,
@@ -237,9 +232,9 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Coord
         workers,
         threads,
     );
-    let coordinator = Coordinator::new(transport, catalog, shards, executor, governor.clone(), threads);
-    coordinator.catalog().say_serving().await;
-    Ok((coordinator, governor))
+    let engine = Engine::start(transport, Coordinator::new(catalog, shards, executor, governor.clone(), threads));
+    engine.catalog().say_serving().await;
+    Ok((engine, governor))
 }
 
 fn serve_http(

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use coordinator::Coordinator;
 use flight::FlightDoor;
+use session::Engine;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -29,13 +29,12 @@ pub struct Stop {
 
 impl Stop {
     /// Returns when the process may end.
-    pub async fn carry_out(&self, coordinator: &Coordinator, door: &FrontDoor, flight: &FlightDoor, grace: Duration) {
+    pub async fn carry_out(&self, engine: &Engine, door: &FrontDoor, flight: &FlightDoor, grace: Duration) {
         tracing::info!(grace_seconds = grace.as_secs(), "stopping");
         self.begun.cancel();
-        let catalog = coordinator.catalog();
+        let catalog = engine.catalog();
         let finish = async {
-            if timeout(grace, quiet(|| coordinator.is_busy() || door.has_clients() || flight.is_busy())).await.is_err()
-            {
+            if timeout(grace, quiet(|| engine.is_busy() || door.has_clients() || flight.is_busy())).await.is_err() {
                 tracing::warn!("the grace is over, and work is still running");
             }
             self.grace_over.cancel();

@@ -8,12 +8,12 @@ use std::{
     time::Duration,
 };
 
-use coordinator::{Coordinator, Outcome};
 use futures::TryStreamExt;
 use model::{Error, Result, SqlState, Value};
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use server::{Config, Policy, Start};
+use session::{Engine, Outcome};
 use sql::SessionCommand;
 use tokio::sync::watch;
 use transport::Transport;
@@ -74,7 +74,7 @@ struct Machine {
 struct Node {
     process: Process,
     transport: Transport,
-    coordinator: Arc<OnceLock<Arc<Coordinator>>>,
+    engine: Arc<OnceLock<Arc<Engine>>>,
     exit: Arc<OnceLock<Error>>,
     is_paused: bool,
     due: Duration,
@@ -128,7 +128,7 @@ impl Cluster {
 
     /// Whether it would take a client's connection.
     pub fn is_up(&self, machine: usize) -> bool {
-        self.machines[machine - 1].node.as_ref().is_some_and(|node| node.coordinator.get().is_some())
+        self.machines[machine - 1].node.as_ref().is_some_and(|node| node.engine.get().is_some())
     }
 
     pub fn add_machine(&mut self) -> usize {
@@ -188,13 +188,13 @@ impl Cluster {
             tls: None,
             secret: None,
         };
-        let (coordinator, is_leaving) = (Arc::new(OnceLock::new()), self.leaving == Some(machine));
-        let (assembled, up) = (server::assemble(config, transport.clone()), coordinator.clone());
+        let (engine, is_leaving) = (Arc::new(OnceLock::new()), self.leaving == Some(machine));
+        let (assembled, up) = (server::assemble(config, transport.clone()), engine.clone());
         let exit = Arc::new(OnceLock::new());
         let ended = exit.clone();
         process.runtime.spawn(async move {
             match assembled.await {
-                Ok((coordinator, _)) => drop(ended.set(up.get_or_init(|| coordinator).catalog().fenced().await)),
+                Ok((engine, _)) => drop(ended.set(up.get_or_init(|| engine).catalog().fenced().await)),
                 Err(error) if error.state == SqlState::OBJECT_IN_USE => drop(ended.set(error)),
                 Err(error) => assert!(is_leaving && error.message.contains("was removed"), "n{machine}: {error}"),
             }
@@ -202,7 +202,7 @@ impl Cluster {
         let node = Node {
             process,
             transport,
-            coordinator,
+            engine,
             exit,
             is_paused: false,
             due: self.now(),
@@ -216,8 +216,8 @@ impl Cluster {
     pub fn give_notice(&mut self, machine: usize) {
         self.note(format_args!("n{machine} gives notice"));
         let node = self.machines[machine - 1].node.as_ref().unwrap();
-        let coordinator = node.coordinator.get().unwrap().clone();
-        node.process.runtime.spawn(async move { coordinator.catalog().give_notice().await });
+        let engine = node.engine.get().unwrap().clone();
+        node.process.runtime.spawn(async move { engine.catalog().give_notice().await });
     }
 
     pub fn kill(&mut self, machine: usize) {
@@ -233,8 +233,8 @@ impl Cluster {
 
     fn stop(&mut self, machine: usize, loses_power: bool) {
         self.machines[machine - 1].restart_at = None;
-        if let Some(Node { transport, coordinator, .. }) = self.machines[machine - 1].node.take() {
-            std::mem::forget((transport, coordinator));
+        if let Some(Node { transport, engine, .. }) = self.machines[machine - 1].node.take() {
+            std::mem::forget((transport, engine));
         }
         self.network().close_all(machine);
         // The dead process still has its files open and locked, so its successor gets copies.
@@ -260,7 +260,7 @@ impl Cluster {
 
     /// The node must be up.
     pub fn suspected_by(&self, machine: usize) -> Vec<model::NodeId> {
-        self.machines[machine - 1].node.as_ref().unwrap().coordinator.get().unwrap().catalog().suspected()
+        self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().suspected()
     }
 
     /// Loses all that any of `senders` sends to any of `receivers`.
@@ -337,7 +337,7 @@ impl Cluster {
     pub fn submit_as(&mut self, machine: usize, login: Option<[&'static str; 2]>, text: &str) -> Reply {
         let now = self.now();
         let node = self.machines[machine - 1].node.as_mut().unwrap();
-        let (coordinator, statements) = (node.coordinator.get().unwrap().clone(), sql::parse(text).unwrap());
+        let (engine, statements) = (node.engine.get().unwrap().clone(), sql::parse(text).unwrap());
         let reply = Reply::default();
         let (answered, mut held) = (reply.clone(), self.holds_commits.subscribe());
         node.due = now;
@@ -345,9 +345,9 @@ impl Cluster {
             let outcome = async {
                 let mut session = match login {
                     Some([user, password]) => {
-                        coordinator.log_in(user, password, "simulation", [127, 0, 0, 1].into()).await?
+                        engine.log_in(user, password, "simulation", [127, 0, 0, 1].into()).await?
                     }
-                    None => coordinator.session("simulation", "simulation"),
+                    None => engine.session("simulation", "simulation"),
                 };
                 let (mut rows, mut last_batch) = (Vec::new(), None);
                 for statement in &statements {
@@ -381,10 +381,10 @@ impl Cluster {
     pub fn spawn_on<F: Future<Output = ()> + Send + 'static>(
         &mut self,
         machine: usize,
-        task: impl FnOnce(Arc<Coordinator>) -> F,
+        task: impl FnOnce(Arc<Engine>) -> F,
     ) {
         let node = self.machines[machine - 1].node.as_mut().unwrap();
-        node.process.runtime.spawn(task(node.coordinator.get().unwrap().clone()));
+        node.process.runtime.spawn(task(node.engine.get().unwrap().clone()));
     }
 
     pub fn execute(&mut self, machine: usize, text: &str) -> Result<Vec<Vec<Value>>> {

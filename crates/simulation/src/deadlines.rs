@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use catalog::Class;
-use coordinator::Coordinator;
 use futures::future::join_all;
 use model::{SqlState, Value};
+use session::Engine;
 use tokio::time::{sleep, timeout};
 
 use crate::{cluster::Cluster, history::History, runner::Runner, scenarios::Scene};
@@ -46,7 +46,7 @@ fn a_commit_whose_calls_each_wait_for_the_catalog_is_answered_in_time() {
 }
 
 /// Claims more slots of the class than there are, so that statements queue until `time` is over.
-async fn fill_queue(node: &Coordinator, class: Class, time: Duration) {
+async fn fill_queue(node: &Engine, class: Class, time: Duration) {
     let hold = async || {
         let _slot = node.catalog().slot(class, class == Class::Short).await;
         sleep(time).await;
@@ -55,7 +55,7 @@ async fn fill_queue(node: &Coordinator, class: Class, time: Duration) {
 }
 
 /// Leaves one short slot free for a moment. Whoever takes it is the latest holder, and must give way if it overstays.
-async fn crowd_short_slots(node: Arc<Coordinator>) {
+async fn crowd_short_slots(node: Arc<Engine>) {
     let mut held = Vec::new();
     while let Ok(slot) = timeout(Duration::from_millis(100), node.catalog().slot(Class::Short, true)).await {
         held.push(slot);

@@ -12,10 +12,10 @@ use std::{
 };
 
 use axum::http::{HeaderMap, header, uri::Authority};
-use base64::{Engine, prelude::BASE64_STANDARD};
-use coordinator::{ANYBODY, Coordinator, DATABASE, Login, Right, Session, first_of_largest_user};
+use base64::{Engine as _, prelude::BASE64_STANDARD};
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
+use session::{ANYBODY, DATABASE, Engine, Login, Right, Session, first_of_largest_user};
 
 /// One more logs out the oldest of the user who has most.
 const TOKENS: usize = 256;
@@ -28,7 +28,7 @@ const TOKEN_LASTS: Duration = Duration::from_secs(12 * 3600);
 pub struct Tokens(Mutex<VecDeque<(u128, Login, Instant)>>);
 
 impl Tokens {
-    pub async fn log_in(&self, node: &Arc<Coordinator>, headers: &HeaderMap, from: IpAddr) -> Result<String> {
+    pub async fn log_in(&self, node: &Arc<Engine>, headers: &HeaderMap, from: IpAddr) -> Result<String> {
         check_host(node, headers)?;
         let decoded = credentials(headers, "Basic").and_then(|encoded| BASE64_STANDARD.decode(encoded).ok());
         let decoded = decoded.and_then(|bytes| String::from_utf8(bytes).ok()).ok_or_else(login_needed)?;
@@ -48,9 +48,9 @@ impl Tokens {
         self.0.lock().retain(|(token, ..)| Some(*token) != token_in(headers));
     }
 
-    pub fn session(&self, node: &Arc<Coordinator>, headers: &HeaderMap) -> Result<Session> {
+    pub fn session(&self, node: &Arc<Engine>, headers: &HeaderMap) -> Result<Session> {
         check_host(node, headers)?;
-        if !node.needs_password() && credentials(headers, "Bearer").is_some() {
+        if !node.authenticator().needs_password() && credentials(headers, "Bearer").is_some() {
             return Ok(node.session(ANYBODY, DATABASE));
         }
         let given = token_in(headers).ok_or_else(login_needed)?;
@@ -61,10 +61,10 @@ impl Tokens {
     }
 }
 
-fn check_host(node: &Coordinator, headers: &HeaderMap) -> Result<()> {
+fn check_host(node: &Engine, headers: &HeaderMap) -> Result<()> {
     let host = headers.get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
     let is_address = |host: &str| host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    if node.needs_password() || host.is_some_and(|host| is_address(host.host())) {
+    if node.authenticator().needs_password() || host.is_some_and(|host| is_address(host.host())) {
         return Ok(());
     }
     let message = "without passwords, the console must be opened by the node's address, and not by a name";

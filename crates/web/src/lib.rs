@@ -13,8 +13,8 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use coordinator::{Coordinator, SessionThreads};
 use model::{Error, Result, SqlState};
+use session::{Engine, SessionThreads};
 use tokio::net::TcpListener;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_util::sync::CancellationToken;
@@ -29,7 +29,7 @@ pub struct Console {
 }
 
 struct Serving {
-    coordinator: Arc<Coordinator>,
+    engine: Arc<Engine>,
     reader: Arc<views::Reader>,
 }
 
@@ -43,8 +43,8 @@ impl Console {
     }
 
     /// The node has caught up, and lets clients in.
-    pub fn open(&self, coordinator: Arc<Coordinator>) {
-        self.serving.get_or_init(|| Serving { coordinator, reader: Arc::new(views::Reader::new()) });
+    pub fn open(&self, engine: Arc<Engine>) {
+        self.serving.get_or_init(|| Serving { engine, reader: Arc::new(views::Reader::new()) });
     }
 
     fn serving(&self) -> Result<&Serving> {

@@ -5,7 +5,6 @@
 use std::{cmp::Reverse, fmt, sync::Arc, time::Duration};
 
 use catalog::Replication;
-use coordinator::{BUCKET_SECONDS, Coordinator};
 use health::{Ailment, Reading};
 use model::{Error, Result};
 use prometheus_client::{
@@ -14,6 +13,7 @@ use prometheus_client::{
     metrics::MetricType,
     registry::Registry,
 };
+use session::{BUCKET_SECONDS, Engine};
 
 use crate::Console;
 
@@ -26,7 +26,7 @@ const TABLES_SHOWN: usize = 100;
 const REPLICATION_WAIT: Duration = Duration::from_secs(2);
 
 pub async fn text(console: Arc<Console>) -> Result<String> {
-    let report = async { console.serving().ok()?.coordinator.replication().await };
+    let report = async { console.serving().ok()?.engine.replication().await };
     let replication = tokio::time::timeout(REPLICATION_WAIT, report).await.ok().flatten();
     let (mut registry, mut text) = (Registry::with_prefix("shardline"), String::new());
     registry.register_collector(Box::new(Figures(console, replication)));
@@ -40,7 +40,7 @@ struct Figures(Arc<Console>, Option<Arc<Replication>>);
 
 impl Collector for Figures {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
-        let node = self.0.serving().ok().map(|serving| &*serving.coordinator);
+        let node = self.0.serving().ok().map(|serving| &*serving.engine);
         let is_serving = node.is_some() && !self.0.stopping.is_cancelled();
         gauge(&mut out, "serving", "1 once the node has caught up, until it is asked to stop.", is_serving.into())?;
         self.1.as_ref().map_or(Ok(()), |report| replication(&mut out, report))?;
@@ -49,7 +49,7 @@ impl Collector for Figures {
     }
 }
 
-fn statements(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
+fn statements(out: &mut DescriptorEncoder, node: &Engine) -> fmt::Result {
     let counts = node.tally().counts();
     gauge(out, "statements_running", "Statements that this node runs or queues.", node.statements() as u64)?;
     let oldest = node.oldest_transaction().as_secs();
@@ -72,7 +72,7 @@ fn statements(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
     took.encode_histogram::<NoLabelSet>(counts.seconds, counts.buckets.iter().sum(), &buckets, None)
 }
 
-fn memory(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
+fn memory(out: &mut DescriptorEncoder, node: &Engine) -> fmt::Result {
     let vitals = node.vitals();
     let figures = [
         ("memory_budget_bytes", "The most that the process may use.", vitals.budget_bytes),
@@ -84,7 +84,7 @@ fn memory(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
     figures.into_iter().try_for_each(|(name, help, bytes)| bytes.map_or(Ok(()), |bytes| gauge(out, name, help, bytes)))
 }
 
-fn catalog(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
+fn catalog(out: &mut DescriptorEncoder, node: &Engine) -> fmt::Result {
     let (snapshot, me) = (node.catalog().latest(), node.catalog().me());
     let shards = &snapshot.shard_map().shards;
     let copies = shards.iter().flat_map(|shard| &shard.copies).filter(|copy| copy.node == me).count();
@@ -103,7 +103,7 @@ fn catalog(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
     figures.into_iter().try_for_each(|(name, help, value)| gauge(out, name, help, value))
 }
 
-fn health(out: &mut DescriptorEncoder, node: &Coordinator) -> fmt::Result {
+fn health(out: &mut DescriptorEncoder, node: &Engine) -> fmt::Result {
     let (vitals, unwell) = node.catalog().health().read(|monitor| (monitor.vitals(), monitor.unwell().clone()));
     let ours = unwell.get(&node.catalog().me()).map(Ailment::resource);
     gauge(out, "cluster_nodes_unwell", "Nodes that answer, but make no progress.", unwell.len() as u64)?;

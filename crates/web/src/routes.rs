@@ -82,7 +82,7 @@ async fn health(State(console): Shared) -> &'static str {
 
 /// Ready means that a statement would get its snapshot here, and that the node is not unwell.
 async fn ready(State(console): Shared) -> Answer {
-    let catalog = console.serving()?.coordinator.catalog();
+    let catalog = console.serving()?.engine.catalog();
     if console.stopping.is_cancelled() {
         return Err(unavailable("this node is stopping"));
     }
@@ -104,7 +104,7 @@ async fn scrape(State(console): Shared) -> Answer {
 }
 
 async fn log_in(State(console): Shared, Extension(from): Extension<IpAddr>, headers: HeaderMap) -> Answer {
-    Ok(Json(console.tokens.log_in(&console.serving()?.coordinator, &headers, from).await?).into_response())
+    Ok(Json(console.tokens.log_in(&console.serving()?.engine, &headers, from).await?).into_response())
 }
 
 async fn log_out(State(console): Shared, headers: HeaderMap) -> Json<()> {
@@ -113,7 +113,7 @@ async fn log_out(State(console): Shared, headers: HeaderMap) -> Json<()> {
 }
 
 async fn me(State(console): Shared, headers: HeaderMap) -> Answer {
-    let session = console.tokens.session(&console.serving()?.coordinator, &headers)?;
+    let session = console.tokens.session(&console.serving()?.engine, &headers)?;
     Ok(Json(json!({ "node": console.name, "user": session.login().name() })).into_response())
 }
 
@@ -131,10 +131,10 @@ async fn cancel(State(console): Shared, Path(id): Path<i64>, headers: HeaderMap)
 }
 
 async fn run(console: &Console, headers: &HeaderMap, statement: String) -> Answer {
-    let Serving { coordinator, reader } = console.serving()?;
-    let session = console.tokens.session(coordinator, headers)?.hidden();
+    let Serving { engine, reader } = console.serving()?;
+    let session = console.tokens.session(engine, headers)?.hidden();
     let json = reader.clone().read(session, statement, &console.session_threads).await;
-    let json = json.map_err(|error| coordinator.with_node_names(&error))?;
+    let json = json.map_err(|error| engine.with_node_names(&error))?;
     Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
 }
 

@@ -8,10 +8,10 @@ use arrow::{
     util::display::{ArrayFormatter, FormatOptions},
 };
 use bytes::Bytes;
-use coordinator::{Held, Outcome, Session, SessionThreads};
 use futures::TryStreamExt;
 use model::{Error, Result, SqlState, Type};
 use serde_json::Value;
+use session::{Held, Outcome, Session, SessionThreads};
 use tokio::sync::Semaphore;
 
 /// However many consoles are open on a node, they run this many statements at a time.

@@ -4,7 +4,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use coordinator::{Held, Outcome, Session, TransactionStatus};
 use memory::Reservation;
 use model::{Error, Result, SqlState, Type, Value};
 use pgwire::messages::{
@@ -12,6 +11,7 @@ use pgwire::messages::{
     response::{self, CommandComplete, EmptyQueryResponse, ReadyForQuery},
     startup::ParameterStatus,
 };
+use session::{Held, Outcome, Session, TransactionStatus};
 use sql::{Parsed, SessionCommand};
 
 use super::{
@@ -152,7 +152,7 @@ impl Connection {
         }
         self.session.fail();
         self.send_completed()?;
-        self.wire.send_error(&self.admission.door.coordinator.with_node_names(&error))
+        self.wire.send_error(&self.admission.door.engine.with_node_names(&error))
     }
 
     async fn commit_and_ready(&mut self) -> Result<()> {
@@ -220,8 +220,8 @@ impl Connection {
 
     /// The memory is for as long as the statements are kept.
     pub(super) async fn read(&mut self, text: &str) -> Result<(Vec<Parsed>, (Reservation, Held))> {
-        let (canceller, room) = (self.session.canceller(), self.admission.door.coordinator.room());
-        let memory = Box::pin(self.wire.while_connected(canceller.guard(None, room.for_statement(text)))).await?;
+        let (canceller, limiter) = (self.session.canceller(), self.admission.door.engine.limiter());
+        let memory = Box::pin(self.wire.while_connected(canceller.guard(None, limiter.for_statement(text)))).await?;
         // The text is left out, since it could hold a password.
         let statements = sql::parse(text)
             .inspect_err(|error| tracing::warn!(state = ?error.state, "a statement was not understood"))?;

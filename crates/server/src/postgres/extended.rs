@@ -2,7 +2,6 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use coordinator::{Held, Session};
 use expression::oids;
 use model::{Error, Result, SqlState, Type, Value};
 use pgwire::messages::{
@@ -13,6 +12,7 @@ use pgwire::messages::{
     },
     response::EmptyQueryResponse,
 };
+use session::{Held, Session};
 
 use super::{
     connection::Connection,

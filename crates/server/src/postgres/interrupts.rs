@@ -2,8 +2,8 @@
 
 use std::{future::poll_fn, pin::pin};
 
-use coordinator::Canceller;
 use parking_lot::Mutex;
+use session::Canceller;
 
 use super::socket::Stream;
 

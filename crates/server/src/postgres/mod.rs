@@ -16,11 +16,11 @@ mod wire;
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use coordinator::{Coordinator, Grant, Quota, QuotaLimits, Session, SessionThreads};
 use interrupts::Interrupts;
 use memory::Governor;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
+use session::{Engine, Grant, Quota, QuotaLimits, Session, SessionThreads};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
@@ -45,7 +45,7 @@ const SPARE_SESSIONS_PER_USER: usize = 2;
 const STARTUP_WAIT: Duration = Duration::from_secs(30);
 
 pub struct FrontDoor {
-    coordinator: Arc<Coordinator>,
+    engine: Arc<Engine>,
     governor: Arc<Governor>,
     threads: usize,
     session_threads: SessionThreads,
@@ -65,7 +65,7 @@ type CancelKey = (i32, i32);
 
 impl FrontDoor {
     pub fn new(
-        coordinator: Arc<Coordinator>,
+        engine: Arc<Engine>,
         governor: Arc<Governor>,
         threads: usize,
         session_threads: SessionThreads,
@@ -76,7 +76,7 @@ impl FrontDoor {
         let session_bytes = if tls.is_some() { TLS_SESSION_BYTES } else { SESSION_BYTES };
         let common = governor.pool_bytes() / SESSIONS_POOL_DIVISOR / session_bytes;
         let places = Quota::new(QuotaLimits { common, spare: SPARE_SESSIONS, spare_per_user: SPARE_SESSIONS_PER_USER });
-        Self { coordinator, governor, threads, session_threads, places, sessions: Mutex::default(), tls, stop }
+        Self { engine, governor, threads, session_threads, places, sessions: Mutex::default(), tls, stop }
     }
 
     /// Clients log in on the runtime on which this runs, which then watches them while their sessions run elsewhere.

@@ -3,10 +3,10 @@
 use std::{collections::VecDeque, io};
 
 use arrow::buffer::Buffer;
-use coordinator::{ClientMemory, Held};
 use futures::FutureExt;
 use memory::{Extent, SpillFile};
 use model::Result;
+use session::{ClientMemory, Held};
 
 use super::socket::Socket;
 

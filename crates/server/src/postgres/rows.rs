@@ -1,7 +1,6 @@
 //! Sends a result's rows, no faster than the client takes them.
 
 use arrow::array::RecordBatch;
-use coordinator::Held;
 use expression::{ColumnWriter, TimeZone};
 use futures::{StreamExt, TryStreamExt, stream};
 use model::{Batches, Error, Result, SqlState, Type};
@@ -10,6 +9,7 @@ use pgwire::messages::{
     extendedquery::PortalSuspended,
     response::CommandComplete,
 };
+use session::Held;
 
 use super::wire::Wire;
 

@@ -2,10 +2,10 @@
 
 use std::net::IpAddr;
 
-use base64::{Engine, engine::general_purpose::STANDARD};
-use coordinator::{Challenge, Coordinator, Login};
+use base64::{Engine as _, engine::general_purpose::STANDARD};
 use model::{Error, Result, SqlState};
 use pgwire::messages::startup::Authentication;
+use session::{Challenge, Engine, Login};
 
 use super::wire::Wire;
 
@@ -15,7 +15,7 @@ const BOUND: &str = "SCRAM-SHA-256-PLUS";
 /// With an `end_point`, the client may tie its proof to our certificate, so that nobody in between can pass it on.
 pub async fn log_in(
     wire: &mut Wire,
-    node: &Coordinator,
+    node: &Engine,
     challenge: Challenge,
     end_point: Option<&[u8]>,
     from: IpAddr,
@@ -39,7 +39,7 @@ pub async fn log_in(
         return Err(Error::new(SqlState::INVALID_AUTHORIZATION, "the SCRAM proof is for another connection"));
     }
     let (login, signature) =
-        node.check_proof(challenge, format!("{bare},{ours},{said}").as_bytes(), &proof, from).await?;
+        node.authenticator().check_proof(challenge, format!("{bare},{ours},{said}").as_bytes(), &proof, from).await?;
     wire.send(Authentication::SASLFinal(format!("v={}", STANDARD.encode(signature)).into()))?;
     Ok(login)
 }

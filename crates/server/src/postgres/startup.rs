@@ -2,13 +2,13 @@
 
 use std::{net::IpAddr, sync::Arc};
 
-use coordinator::{Canceller, Session};
 use model::{Error, Result, SqlState};
 use pgwire::messages::{
     PgWireFrontendMessage as Request, SslNegotiationMetaMessage as Negotiation,
     response::SslResponse,
     startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup},
 };
+use session::{Canceller, Session};
 use tokio::net::TcpStream;
 
 use super::{Admission, FrontDoor, connection::Connection, interrupts::Interrupts, scram, socket::Stream, wire::Wire};
@@ -83,14 +83,13 @@ async fn open_session(
     }
     let user = parameter("user").ok_or_else(|| wire.violation("the startup message names no user"))?;
     let database = parameter("database").unwrap_or(user);
-    let mut session = match door.coordinator.challenge(user).await {
+    let mut session = match door.engine.authenticator().challenge(user).await {
         Some(challenge) => {
             let tls = door.tls.as_ref().filter(|_| wire.socket.is_encrypted());
             let end_point = tls.and_then(|tls| tls.end_point.as_deref());
-            door.coordinator
-                .session_of(scram::log_in(wire, &door.coordinator, challenge, end_point, from).await?, database)
+            door.engine.session_of(scram::log_in(wire, &door.engine, challenge, end_point, from).await?, database)
         }
-        None => door.coordinator.session(user, database),
+        None => door.engine.session(user, database),
     };
 
     let mut settings = settings_in_options(parameter("options").unwrap_or(""))?;

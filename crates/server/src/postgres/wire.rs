@@ -4,7 +4,6 @@ use std::{
 };
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use coordinator::{ClientMemory, MessageRoom};
 use futures::FutureExt;
 use model::{Error, Result, SqlState};
 use pgwire::messages::{
@@ -15,6 +14,7 @@ use pgwire::messages::{
     simplequery::MESSAGE_TYPE_BYTE_QUERY,
     startup::{MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY, ParameterStatus},
 };
+use session::{ClientMemory, MessageGrant};
 use tokio_rustls::TlsAcceptor;
 
 use super::{
@@ -70,7 +70,7 @@ pub struct Wire {
     /// The connection has ended, or its bytes can no longer be told apart into messages.
     broken: bool,
     message_limit_bytes: usize,
-    message_room: Option<MessageRoom>,
+    message_room: Option<MessageGrant>,
     /// From the login on.
     memory: Option<ClientMemory>,
 }

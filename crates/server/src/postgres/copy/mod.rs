@@ -6,12 +6,12 @@ mod out;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
-use coordinator::CopyIn;
 use expression::TimeZone;
 use interchange::{Chunk, Cutter, Lines, Parser, Tuples};
 use model::{BATCH_BYTES, Error, Result, SqlState};
 pub use out::send;
 use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};
+use session::CopyIn;
 use sql::CopyFormat;
 use tokio::{
     sync::SemaphorePermit,
@@ -84,7 +84,7 @@ pub async fn receive<'door>(
                 break request?;
             }
             patience = SLOW_CLIENT;
-            if door.coordinator.room().is_full_of_copies() {
+            if door.engine.limiter().is_full_of_copies() {
                 load.parse(lines.cut_short());
                 load.deliver_down_to(0).await?;
                 load.copy.drain().await;
@@ -106,7 +106,7 @@ async fn await_rows<'door>(wire: &mut Wire, door: &'door FrontDoor) -> Result<(R
     loop {
         match wire.receive().await? {
             Request::Flush(_) | Request::Sync(_) => {}
-            request => return Ok((request, wire.while_connected(door.coordinator.room().for_copy()).await?)),
+            request => return Ok((request, wire.while_connected(door.engine.limiter().for_copy()).await?)),
         }
     }
 }

@@ -1,0 +1,13 @@
+//! Users, their passwords and their rights.
+//!
+//! A `Login` says who a client is. What it may do is looked up in the catalog each time that it matters.
+//!
+//! It never knows what a statement's plan is, or through which protocol a client came.
+
+mod login;
+mod password;
+mod throttle;
+pub mod users;
+
+pub use login::{Authenticator, Challenge, Login};
+pub use password::new_verifier;

@@ -1,0 +1,50 @@
+use std::sync::Arc;
+
+use model::{Error, Result, SqlState};
+use tokio::time::Instant;
+
+use crate::{Canceller, Coordinator, Tracker};
+
+/// Binding, and the planning of each stage, may each keep this part of the pool. A plan is copied to be sent and run.
+const PLANNING_POOL_PERCENT: usize = 50;
+
+/// The settings and limits under which one statement runs, and where it reports its progress.
+#[derive(Clone)]
+pub struct Scope {
+    pub node: Arc<Coordinator>,
+    pub settings: planner::Settings,
+    pub memory_kib: Option<u32>,
+    pub canceller: Canceller,
+    pub deadline: Option<Instant>,
+    pub tracker: Tracker,
+}
+
+impl Scope {
+    /// Runs a statement until it ends, it is canceled, its deadline passes or the node has no memory for it.
+    pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut client = self.canceller.watch(self.deadline);
+        let watch = self.node.governor.account().watch_with(move |_| client());
+        let watched = async {
+            tokio::select! {
+                biased;
+                outcome = watch.over(work) => outcome,
+                reason = watch.stopped() => Err(reason),
+            }
+        };
+        self.canceller.guard(self.deadline, watched).await
+    }
+
+    /// Binds or plans, unless that takes too much memory, the client cancels it or the deadline passes.
+    pub fn watched<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let most_bytes = self.node.governor.pool_bytes() / 100 * PLANNING_POOL_PERCENT;
+        let mut client = self.canceller.watch(self.deadline);
+        let alarm = move |held_bytes| if held_bytes > most_bytes { Err(too_complex(most_bytes)) } else { client() };
+        self.node.governor.account().watch_with(alarm).run(work)
+    }
+}
+
+fn too_complex(most_bytes: usize) -> Error {
+    Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too complex")
+        .with_detail(format!("With this node's memory, a plan may take {most_bytes} bytes."))
+        .with_hint("Put long values, lists or intermediate results into tables, or give the nodes more memory.")
+}

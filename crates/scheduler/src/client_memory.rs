@@ -1,0 +1,162 @@
+//! The one count of what clients make a node hold, at whichever listener, beside their running statements.
+//!
+//! A client decides how long it keeps a prepared statement, leaves an answer unread or takes over a message. None of
+//! that can spill, and no statement is running that could be canceled for it. So it is granted from a quota first.
+
+use std::{sync::Arc, time::Duration};
+
+use memory::{Account, Governor, Reservation, Watch};
+use model::{Error, Result, SqlState};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::{Grant, Quota, QuotaLimits};
+
+/// The limit on sessions allows for this much in each, so a simple statement runs however full the quota is.
+const INCLUDED_BYTES: usize = 32 << 10;
+
+/// What sessions keep and the messages that are arriving may each take this part of the pool. They have separate quotas,
+/// so that a message never waits for what may not come back. At 128 MiB this is also the most that the ADBC driver sends.
+const POOL_DIVISOR: usize = 4;
+
+/// However large the pool. Decoding a message keeps a thread for as long as it takes to check all of its text.
+const MOST_MESSAGE_BYTES: usize = 1 << 30;
+
+/// A client that has waited this long is better off with an error, since another node may have room.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// One for the node.
+#[derive(Clone)]
+pub struct ClientQuotas {
+    kept: Quota,
+    messages: Quota,
+    /// One for all clients: with one each, a crowd of them would shrink every query's share to nothing.
+    account: Account,
+}
+
+impl ClientQuotas {
+    pub fn new(governor: &Arc<Governor>) -> Self {
+        let common = (governor.pool_bytes() / POOL_DIVISOR).next_multiple_of(1 << 20);
+        Self {
+            kept: Quota::new(QuotaLimits { common, spare: common / 4, spare_per_user: common / 16 }),
+            messages: Quota::new(QuotaLimits { common, spare: common / 4, spare_per_user: common / 16 }),
+            account: governor.account(),
+        }
+    }
+
+    pub fn for_session(&self, user: &str) -> ClientMemory {
+        let kept = Kept { bytes: 0, grant: self.kept.empty_grant(user), reservation: self.account.reservation() };
+        ClientMemory(Arc::new(Shared { quotas: self.clone(), user: user.into(), kept: Mutex::new(kept) }))
+    }
+}
+
+/// One session's part. Whatever grows with a client's input and outlasts one step of work holds a `Held` from it.
+#[derive(Clone)]
+pub struct ClientMemory(Arc<Shared>);
+
+struct Shared {
+    quotas: ClientQuotas,
+    user: Box<str>,
+    kept: Mutex<Kept>,
+}
+
+struct Kept {
+    bytes: usize,
+    grant: Grant,
+    reservation: Reservation,
+}
+
+/// Dropping it gives the memory back.
+pub struct Held {
+    memory: ClientMemory,
+    bytes: usize,
+}
+
+/// The room for one message.
+pub struct MessageGrant {
+    _grant: Grant,
+    _reservation: Reservation,
+}
+
+impl ClientMemory {
+    /// `what` names the thing in the error.
+    pub fn hold(&self, bytes: usize, what: &str) -> Result<Held> {
+        let mut held = self.nothing();
+        held.resize(bytes, what).map(|()| held)
+    }
+
+    pub fn nothing(&self) -> Held {
+        Held { memory: self.clone(), bytes: 0 }
+    }
+
+    /// For spill files and spools.
+    pub fn account(&self) -> &Account {
+        &self.0.quotas.account
+    }
+
+    /// For encoding an answer, whose statement has ended. A row can be of any length, and is encoded whole.
+    pub fn watch(&self) -> Watch {
+        self.account().governor().account().watch()
+    }
+
+    pub fn message_limit_bytes(&self) -> usize {
+        self.0.quotas.messages.limits().common.min(MOST_MESSAGE_BYTES)
+    }
+
+    /// Waits for its turn. Meanwhile the message stays with the kernel and the client.
+    pub async fn for_message(&self, bytes: usize) -> Result<MessageGrant> {
+        let turn = timeout(PATIENCE, self.0.quotas.messages.take(&self.0.user, bytes)).await;
+        let _grant = turn.map_err(|_| {
+            Error::new(SqlState::OUT_OF_MEMORY, "this node is receiving too much")
+                .with_hint("Try again later, or connect to another node.")
+        })?;
+        let mut _reservation = self.account().reservation();
+        _reservation.resize(bytes);
+        Ok(MessageGrant { _grant, _reservation })
+    }
+}
+
+impl Held {
+    /// Only growing can fail, and then nothing has changed.
+    pub fn resize(&mut self, bytes: usize, what: &str) -> Result<()> {
+        let mut kept = self.memory.0.kept.lock();
+        let total_bytes = kept.bytes - self.bytes + bytes;
+        let granted_bytes = total_bytes.saturating_sub(INCLUDED_BYTES);
+        if !kept.grant.try_resize(granted_bytes) {
+            let limit = self.memory.0.quotas.kept.limits().common;
+            return Err(Error::new(SqlState::OUT_OF_MEMORY, format!("this node has no room to keep {what}"))
+                .with_detail(format!("Its sessions may keep {limit} bytes in all, and this one has {}.", kept.bytes))
+                .with_hint("Close statements and cursors, commit, or connect to another node."));
+        }
+        kept.reservation.resize(granted_bytes);
+        (kept.bytes, self.bytes) = (total_bytes, bytes);
+        Ok(())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.resize(0, "nothing").ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sessions_share_one_limit_which_the_governor_sees() {
+        let governor = Governor::new(64 << 20, std::env::temp_dir()).unwrap();
+        let quotas = ClientQuotas::new(&governor);
+        let hold = |user, bytes| quotas.for_session(user).hold(INCLUDED_BYTES + bytes, "it").ok();
+        let hog: Vec<_> = std::iter::from_fn(|| hold("hog", 1 << 20)).collect();
+        assert_eq!(governor.used_bytes(), 17 << 20);
+        assert!(hold("hog", 0).is_some() && hold("hog", 1).is_none() && hold("ann", 1 << 20).is_some());
+        drop(hog);
+        assert_eq!(governor.used_bytes(), 0);
+    }
+}

@@ -1,0 +1,101 @@
+//! What clients can make a node hold before the cluster has admitted them: syntax trees, the buffers of a COPY, and
+//! the histories of other nodes.
+
+use std::{sync::Arc, time::Duration};
+
+use memory::{Account, Governor, Reservation};
+use model::{Error, Result, SqlState};
+use tokio::{
+    sync::{Mutex, Semaphore, SemaphorePermit},
+    time::{sleep, timeout},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+/// A statement that needs no more than this never queues behind a larger one. The backstop counts what it holds.
+const SMALL_STATEMENT_BYTES: usize = 400 << 10;
+
+/// Large statements together may take this part of the pool, so that they can still be run.
+const STATEMENTS_POOL_PERCENT: usize = 75;
+
+/// One COPY may run for each this much of the pool. Its lines, batches and encoders come to about a third of it.
+const POOL_BYTES_PER_COPY: usize = 12 << 20;
+
+/// A client that has waited this long is better off with an error, since another node may have room.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Memory comes back from running queries batch by batch, and nobody announces it.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+/// Statements that read the cluster's history at once. Each holds a few copies of up to 2 MiB.
+const READERS_OF_HISTORY: usize = 4;
+
+/// A reader that runs for longer no longer counts, or a few of them could hide every statement, themselves included.
+const READER_COUNTS_FOR: Duration = Duration::from_secs(2);
+
+pub struct RequestLimiter {
+    /// One for all clients: with one each, a crowd of them would shrink every query's share to nothing.
+    account: Account,
+    /// Large statements ask in the order of their arrival.
+    line: Mutex<()>,
+    copies: Semaphore,
+    readers: Arc<Semaphore>,
+}
+
+/// A place among the readers of the history, until it is dropped or has counted for long enough.
+pub type Reading = AbortOnDropHandle<()>;
+
+impl RequestLimiter {
+    pub fn new(governor: &Arc<Governor>) -> Self {
+        let copies = Semaphore::new(governor.pool_bytes().div_ceil(POOL_BYTES_PER_COPY));
+        Self {
+            account: governor.account(),
+            line: Mutex::new(()),
+            readers: Arc::new(Semaphore::new(READERS_OF_HISTORY)),
+            copies,
+        }
+    }
+
+    /// Waits until there is memory to parse and plan `text`.
+    pub async fn for_statement(&self, text: &str) -> Result<Reservation> {
+        let (governor, mut reservation) = (self.account.governor(), self.account.reservation());
+        let (bytes, most_bytes) = (sql::memory_needed(text), governor.pool_bytes() / 100 * STATEMENTS_POOL_PERCENT);
+        if bytes > most_bytes {
+            return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too long for this node's memory")
+                .with_hint("Load many rows or keys into a table with COPY, or give the nodes more memory."));
+        }
+        let wait = async {
+            let in_line = if bytes > SMALL_STATEMENT_BYTES { Some(self.line.lock().await) } else { None };
+            let mut fits = || self.account.used_bytes() + bytes <= most_bytes && reservation.try_grow(bytes);
+            while !(governor.admits() && (in_line.is_none() || fits())) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        timeout(PATIENCE, wait).await.map_err(|_| busy("this node has no memory for another statement just now"))?;
+        Ok(reservation)
+    }
+
+    /// Runs `gather` once there is a place.
+    pub async fn for_history(&self, gather: impl Future<Output = Result<()>>) -> Result<Reading> {
+        let place = timeout(PATIENCE, self.readers.clone().acquire_owned()).await;
+        let place = place.map_err(|_| busy("too many statements read the history"))?.map_err(Error::internal)?;
+        gather.await?;
+        let keep = async move {
+            sleep(READER_COUNTS_FOR).await;
+            drop(place);
+        };
+        Ok(AbortOnDropHandle::new(tokio::spawn(keep)))
+    }
+
+    pub fn is_full_of_copies(&self) -> bool {
+        self.copies.available_permits() == 0
+    }
+
+    pub async fn for_copy(&self) -> Result<SemaphorePermit<'_>> {
+        let place = timeout(PATIENCE, self.copies.acquire()).await;
+        place.map_err(|_| busy("this node is receiving too many COPY statements"))?.map_err(Error::internal)
+    }
+}
+
+fn busy(message: &str) -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, message).with_hint("Try again later, or connect to another node.")
+}

@@ -1,0 +1,78 @@
+use std::{sync::Arc, time::Duration};
+
+use access::Authenticator;
+use catalog::{Catalog, Replication};
+use coordinator::Coordinator;
+use model::Error;
+use scheduler::{ClientQuotas, RequestLimiter};
+use system::{System, Tally, Vitals};
+use transport::Transport;
+
+/// What all sessions of a node share, and all that its frontends know of it.
+pub struct Engine {
+    pub(crate) coordinator: Arc<Coordinator>,
+    pub(crate) system: System,
+    pub(crate) client_quotas: ClientQuotas,
+    authenticator: Authenticator,
+    limiter: Arc<RequestLimiter>,
+}
+
+impl Engine {
+    pub fn start(transport: Transport, coordinator: Coordinator) -> Arc<Self> {
+        let Coordinator { catalog, governor, .. } = &coordinator;
+        let limiter = Arc::new(RequestLimiter::new(governor));
+        Arc::new(Self {
+            authenticator: Authenticator::new(catalog.clone(), transport.has_secret()),
+            system: System::start(transport, catalog.clone(), governor.clone(), limiter.clone()),
+            client_quotas: ClientQuotas::new(governor),
+            limiter,
+            coordinator: Arc::new(coordinator),
+        })
+    }
+
+    pub fn authenticator(&self) -> &Authenticator {
+        &self.authenticator
+    }
+
+    /// All frontends share it.
+    pub fn limiter(&self) -> &RequestLimiter {
+        &self.limiter
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.coordinator.catalog
+    }
+
+    pub fn tally(&self) -> &Tally {
+        &self.system.history.tally
+    }
+
+    pub fn vitals(&self) -> Vitals {
+        Vitals::of(&self.coordinator.governor)
+    }
+
+    /// None unless this node leads the catalog.
+    pub async fn replication(&self) -> Option<Arc<Replication>> {
+        self.system.replication().await
+    }
+
+    /// The statements that this node coordinates just now.
+    pub fn statements(&self) -> usize {
+        self.system.history.running()
+    }
+
+    /// For how long the oldest of this node's transactions has had its snapshot.
+    pub fn oldest_transaction(&self) -> Duration {
+        self.system.transactions.oldest_age()
+    }
+
+    /// Whether any statement, of any node, has work here.
+    pub fn is_busy(&self) -> bool {
+        self.statements() > 0 || self.coordinator.executor.attempts() > 0
+    }
+
+    /// The error as a user is to read it. A frontend does this once, when it passes the error on.
+    pub fn with_node_names(&self, error: &Error) -> Error {
+        system::with_node_names(error, &self.catalog().latest())
+    }
+}

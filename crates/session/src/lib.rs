@@ -1,0 +1,34 @@
+//! The state of clients' connections: settings, transactions, savepoints and cursors.
+//!
+//! A frontend gets a `Login` from the node's `Engine`, and opens a `Session` with it. For each statement the session
+//! asks `access` for the right, `system` for the names and `coordinator` for the work. Frontends need no other crate of
+//! these, since this one passes on the types that they meet.
+//!
+//! It never knows how a plan runs, or the client's wire protocol.
+
+mod cursors;
+mod engine;
+mod open;
+mod panics;
+mod savepoints;
+mod session;
+mod settings;
+mod statement;
+mod threads;
+mod transaction;
+
+pub use access::{Authenticator, Challenge, Login, new_verifier};
+pub use coordinator::{Canceller, CopyIn, Outcome};
+pub use engine::Engine;
+pub use model::Right;
+pub use scheduler::{ClientMemory, Grant, Held, MessageGrant, Quota, QuotaLimits, first_of_largest_user};
+pub use session::{Session, TransactionStatus};
+pub use statement::Description;
+pub use system::BUCKET_SECONDS;
+pub use threads::SessionThreads;
+
+/// A cluster is one database. This is its name at the frontends whose clients give none.
+pub const DATABASE: &str = "shardline";
+
+/// The user of a client that names none, in a cluster that has no passwords.
+pub const ANYBODY: &str = "shardline";

@@ -1,0 +1,449 @@
+use std::{mem, sync::Arc};
+
+use access::Login;
+use catalog::Snapshot;
+use coordinator::{Canceller, CopyIn, Outcome, Scope, text_columns, text_rows};
+use expression::Environment;
+use model::{Error, Result, Right, SqlState, Type, Value};
+use scheduler::{ClientMemory, Held};
+use sql::{Isolation, Parameters, Parsed, SessionCommand, TransactionModes};
+use system::Caller;
+use timeouts::Deadline;
+use tokio::time::Instant;
+
+use crate::{
+    Description, Engine,
+    cursors::Cursors,
+    panics::catch_panic,
+    savepoints::{Savepoint, Savepoints},
+    settings::Settings,
+    statement::Request,
+    transaction::UserTransaction,
+};
+
+/// Those in force, those that RESET goes back to, and those for either end of a transaction.
+const SETTINGS_COPIES: usize = 4;
+
+/// One client connection: its settings and its transaction. Dropping it, or a call in progress, undoes its work.
+pub struct Session {
+    engine: Arc<Engine>,
+    login: Login,
+    database: String,
+    settings: Settings,
+    /// As they were given at connection time, which is what RESET goes back to.
+    startup: Settings,
+    block: Block,
+    transaction: UserTransaction,
+    cursors: Cursors,
+    canceller: Canceller,
+    memory: ClientMemory,
+    settings_memory: Held,
+    is_hidden: bool,
+    /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
+    pub backend_pid: i32,
+}
+
+/// What ends the transaction.
+#[allow(clippy::large_enum_variant, reason = "a session has only one")]
+enum Block {
+    /// The end of the statement.
+    Statement,
+    /// The end of the batch of statements.
+    Batch,
+    /// COMMIT or ROLLBACK, which each leave the settings as given here.
+    Explicit { on_commit: Settings, on_rollback: Settings, failed: bool, savepoints: Savepoints },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    Idle,
+    Open,
+    Failed,
+}
+
+impl Session {
+    pub(crate) fn new(engine: Arc<Engine>, login: Login, database: &str) -> Self {
+        let memory = engine.client_quotas.for_session(login.name());
+        Self {
+            settings_memory: memory.nothing(),
+            memory,
+            engine,
+            login,
+            database: database.into(),
+            settings: Settings::default(),
+            startup: Settings::default(),
+            block: Block::Statement,
+            transaction: UserTransaction::default(),
+            cursors: Cursors::default(),
+            canceller: Canceller::default(),
+            is_hidden: false,
+            backend_pid: 0,
+        }
+    }
+
+    pub fn login(&self) -> Login {
+        self.login.clone()
+    }
+
+    /// For what a frontend shows or does without a statement. Statements check for themselves.
+    pub fn require(&self, right: Right) -> Result<()> {
+        self.login.require(self.engine.authenticator(), right)
+    }
+
+    /// Keeps its statements out of `shardline.queries`, where a console's would push out all others.
+    pub fn hidden(self) -> Self {
+        Self { is_hidden: true, ..self }
+    }
+
+    /// A setting that arrives with the connection.
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        self.change_settings(false, |settings| settings.set(name, value))?;
+        self.startup.set(name, value)
+    }
+
+    /// Whatever a listener keeps for this session is counted here too.
+    pub fn memory(&self) -> &ClientMemory {
+        &self.memory
+    }
+
+    pub fn show(&self, name: &str) -> Result<&str> {
+        Ok(self.settings.show(name)?.1)
+    }
+
+    pub fn canceller(&self) -> Canceller {
+        self.canceller.clone()
+    }
+
+    /// It applies to the statements that follow.
+    pub fn set_canceller(&mut self, canceller: Canceller) {
+        self.canceller = canceller;
+    }
+
+    pub fn environment(&self) -> Environment {
+        Environment {
+            now: self.transaction.work.now(),
+            time_zone: self.settings.time_zone,
+            user: self.login.name().into(),
+            database: self.database.clone(),
+            backend_pid: self.backend_pid,
+            search_path: self.settings.search_path(self.login.name()),
+        }
+    }
+
+    pub fn transaction_status(&self) -> TransactionStatus {
+        match self.block {
+            Block::Statement | Block::Batch => TransactionStatus::Idle,
+            Block::Explicit { failed: false, .. } => TransactionStatus::Open,
+            Block::Explicit { failed: true, .. } => TransactionStatus::Failed,
+        }
+    }
+
+    /// Of a cursor that is open.
+    pub fn cursor_columns(&self, name: &str) -> Option<&[(String, Type)]> {
+        self.cursors.columns(name)
+    }
+
+    /// A frontend keeps its own portals. They are numbered with the cursors, since savepoints end both alike.
+    pub fn number_portal(&mut self) -> u64 {
+        self.cursors.next_number()
+    }
+
+    /// Portals with a lower number than this outlive a rollback to the latest savepoint.
+    pub fn portals_before_savepoint(&self) -> u64 {
+        match &self.block {
+            Block::Explicit { savepoints, .. } => savepoints.latest().map_or(0, |savepoint| savepoint.cursors),
+            Block::Statement | Block::Batch => 0,
+        }
+    }
+
+    /// The tables and views that the next statement would see.
+    pub async fn snapshot(&mut self) -> Result<Arc<Snapshot>> {
+        let view = self.transaction.work.peek(&self.engine.coordinator).await?;
+        self.require(Right::Read).map(|()| view.snapshot)
+    }
+
+    pub async fn describe(&mut self, parsed: &Parsed, declared: &[Option<Type>]) -> Result<Description> {
+        self.inspect(parsed, declared).await.inspect_err(|_| self.fail())
+    }
+
+    /// As `describe`, but an error leaves the transaction as it is.
+    pub async fn inspect(&mut self, parsed: &Parsed, declared: &[Option<Type>]) -> Result<Description> {
+        if let Some(command) = parsed.session_command() {
+            let columns = match command {
+                SessionCommand::Show { name: Some(name) } => Some(text_columns(&[self.shown(name)?.0])),
+                SessionCommand::SetConfig { .. } => Some(text_columns(&["set_config"])),
+                SessionCommand::Show { name: None } => Some(text_columns(&["name", "setting"])),
+                SessionCommand::Fetch { name, gives_rows: true, .. } => self.cursors.columns(name).map(Vec::from),
+                _ => None,
+            };
+            return Ok(Description {
+                parameters: declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(),
+                columns,
+            });
+        }
+        self.check_not_failed()?;
+        let request = self.request();
+        let work = request.describe(&self.transaction, parsed, declared);
+        let described = request.caller.scope.guard(catch_panic(work)).await?;
+        Ok(Description { columns: described.columns.filter(|_| parsed.declares().is_none()), ..described })
+    }
+
+    pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
+        Deadline::default()
+            .within(self.run(parsed, parameters))
+            .await
+            .and_then(|outcome| outcome.counted(&self.memory))
+            .inspect_err(|_| self.fail())
+    }
+
+    /// Saves the rows of a COPY, and gives their number. To undo it instead, drop it and call `fail`.
+    pub async fn finish_copy(&mut self, copy: CopyIn) -> Result<u64> {
+        let (table, written) = copy.finish().await.inspect_err(|_| self.fail())?;
+        let rows =
+            self.transaction.work.add_rows(&self.engine.coordinator, table, written).inspect_err(|_| self.fail())?;
+        self.end_statement().await?;
+        Ok(rows)
+    }
+
+    /// Makes the statements up to `end_batch` one transaction, unless they say otherwise.
+    pub fn start_batch(&mut self) {
+        if let Block::Statement = self.block {
+            self.block = Block::Batch;
+        }
+    }
+
+    pub async fn end_batch(&mut self) -> Result<()> {
+        if let Block::Batch = self.block {
+            self.block = Block::Statement;
+        }
+        self.end_statement().await
+    }
+
+    /// Undoes the transaction after an error. An explicit one then waits for its ROLLBACK.
+    pub fn fail(&mut self) {
+        // Nothing but a ROLLBACK can follow, and that may be one to a savepoint.
+        if let Block::Explicit { failed, savepoints, .. } = &mut self.block
+            && !savepoints.is_empty()
+        {
+            *failed = true;
+            return;
+        }
+        self.cursors.end_transaction(false);
+        self.transaction = UserTransaction::default();
+        match &mut self.block {
+            Block::Explicit { failed, .. } => *failed = true,
+            block => *block = Block::Statement,
+        }
+    }
+
+    async fn run(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
+        if let Some(command) = parsed.session_command() {
+            return self.command(command).await;
+        }
+        self.check_not_failed()?;
+        if let Some(cursor) = parsed.declares() {
+            if !cursor.with_hold && self.transaction_status() == TransactionStatus::Idle {
+                return Err(needs_block("DECLARE CURSOR"));
+            }
+            self.cursors.check_room(&cursor.name)?;
+        }
+        self.transaction.work.start(self.settings.read_only);
+        let request = self.request();
+        let work = request.execute(&mut self.transaction, parsed, Parameters::Values(parameters));
+        let mut outcome = request.caller.scope.guard(catch_panic(work)).await?;
+        self.transaction.work.count_changes(&self.memory)?;
+        if let Some(cursor) = parsed.declares() {
+            let answer = mem::replace(&mut outcome, Outcome::done("DECLARE CURSOR"));
+            self.cursors.declare(cursor, answer.counted(&self.memory)?, &self.memory)?;
+        }
+        // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
+        if !matches!(outcome, Outcome::CopyIn(_)) {
+            self.end_statement().await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn end_statement(&mut self) -> Result<()> {
+        match self.block {
+            Block::Statement => {
+                let committed = mem::take(&mut self.transaction).commit(&self.engine, &self.login).await;
+                self.cursors.end_transaction(committed.is_ok());
+                committed
+            }
+            Block::Batch | Block::Explicit { .. } => Ok(()),
+        }
+    }
+
+    async fn command(&mut self, command: &SessionCommand) -> Result<Outcome> {
+        if !matches!(command, SessionCommand::Commit | SessionCommand::Rollback | SessionCommand::RollbackTo(_)) {
+            self.check_not_failed()?;
+        }
+        let tag = match command {
+            SessionCommand::Show { name: Some(name) } => {
+                let (name, value) = self.shown(name)?;
+                return text_rows(&[name], [vec![value.into()]]);
+            }
+            SessionCommand::Show { name: None } => {
+                let rows = self.settings.all().map(|(name, value)| vec![name.into(), value.into()]);
+                return text_rows(&["name", "setting"], rows);
+            }
+            SessionCommand::Set { name, value, local } => {
+                self.change_settings(*local, |settings| settings.set(name, value))?;
+                "SET"
+            }
+            SessionCommand::SetConfig { name, value, local } => {
+                let mut changed = self.settings.clone();
+                changed.set(name, value)?;
+                self.change_settings(*local, |settings| settings.set(name, value))?;
+                return text_rows(&["set_config"], [vec![changed.show(name)?.1.into()]]);
+            }
+            SessionCommand::Reset { name } => {
+                let startup = self.startup.clone();
+                self.change_settings(false, |settings| match name {
+                    Some(name) => settings.set(name, startup.show(name)?.1),
+                    None => startup.all().try_for_each(|(name, value)| settings.set(name, value)),
+                })?;
+                "RESET"
+            }
+            SessionCommand::Fetch { name, motion, gives_rows } => {
+                let Scope { canceller, deadline, .. } = self.scope();
+                return canceller.guard(deadline, self.cursors.fetch(name, *motion, *gives_rows)).await;
+            }
+            SessionCommand::Close { name } => {
+                self.cursors.close(name.as_deref())?;
+                if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" }
+            }
+            SessionCommand::DiscardAll => {
+                self.cursors.close(None)?;
+                self.settings = self.startup.clone();
+                "DISCARD ALL"
+            }
+            SessionCommand::Deallocate { name: Some(_) } => "DEALLOCATE",
+            SessionCommand::Deallocate { name: None } => "DEALLOCATE ALL",
+            SessionCommand::Begin(modes) => {
+                self.set_modes(modes)?;
+                if !matches!(self.block, Block::Explicit { .. }) {
+                    let (on_commit, on_rollback) = (self.settings.clone(), self.settings.clone());
+                    self.block =
+                        Block::Explicit { on_commit, on_rollback, failed: false, savepoints: Savepoints::default() };
+                }
+                self.transaction.work.start(self.settings.read_only);
+                "BEGIN"
+            }
+            SessionCommand::Savepoint(name) => {
+                let Block::Explicit { savepoints, on_commit, .. } = &mut self.block else {
+                    return Err(needs_block("SAVEPOINT"));
+                };
+                let (transaction, cursors) = (self.transaction.work.mark(), self.cursors.mark());
+                let (settings, on_commit) = (self.settings.clone(), on_commit.clone());
+                savepoints.add(name, Savepoint { transaction, cursors, settings, on_commit }, &self.memory)?;
+                "SAVEPOINT"
+            }
+            SessionCommand::Release(name) => {
+                let Block::Explicit { savepoints, .. } = &mut self.block else {
+                    return Err(needs_block("RELEASE SAVEPOINT"));
+                };
+                savepoints.release(name)?;
+                "RELEASE"
+            }
+            SessionCommand::RollbackTo(name) => {
+                let Block::Explicit { savepoints, on_commit, failed, .. } = &mut self.block else {
+                    return Err(needs_block("ROLLBACK TO SAVEPOINT"));
+                };
+                let savepoint = savepoints.go_back(name)?;
+                self.transaction.work.go_back(savepoint.transaction);
+                self.cursors.close_since(savepoint.cursors);
+                (self.settings, *on_commit, *failed) = (savepoint.settings, savepoint.on_commit, false);
+                "ROLLBACK"
+            }
+            SessionCommand::SetTransaction(modes) => {
+                if !matches!(self.block, Block::Statement) {
+                    self.set_modes(modes)?;
+                }
+                "SET"
+            }
+            SessionCommand::Commit if self.transaction_status() != TransactionStatus::Failed => {
+                let block = mem::replace(&mut self.block, Block::Statement);
+                let committed = self.end_statement().await;
+                if let Block::Explicit { on_commit, on_rollback, .. } = block {
+                    self.settings = if committed.is_ok() { on_commit } else { on_rollback };
+                }
+                committed?;
+                "COMMIT"
+            }
+            SessionCommand::Commit | SessionCommand::Rollback => {
+                self.cursors.end_transaction(false);
+                self.transaction = UserTransaction::default();
+                if let Block::Explicit { on_rollback, .. } = mem::replace(&mut self.block, Block::Statement) {
+                    self.settings = on_rollback;
+                }
+                "ROLLBACK"
+            }
+        };
+        Ok(Outcome::done(tag))
+    }
+
+    /// libpq and pgJDBC ask for `transaction_read_only` when they choose among several hosts.
+    fn shown(&self, name: &str) -> Result<(&'static str, &str)> {
+        const READ_ONLY: &str = "transaction_read_only";
+        let read_only = self.transaction.work.read_only.unwrap_or(self.settings.read_only);
+        if name == READ_ONLY { Ok((READ_ONLY, if read_only { "on" } else { "off" })) } else { self.settings.show(name) }
+    }
+
+    /// A `local` change lasts only until the end of the transaction.
+    fn change_settings(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
+        let mut changed = self.settings.clone();
+        change(&mut changed)?;
+        let bytes = self.settings_memory.bytes().max(SETTINGS_COPIES * changed.memory_bytes());
+        self.settings_memory.resize(bytes, "such long settings")?;
+        match &mut self.block {
+            Block::Explicit { on_commit, .. } if !local => change(on_commit)?,
+            Block::Statement | Block::Batch if local => return Ok(()),
+            _ => {}
+        }
+        self.settings = changed;
+        Ok(())
+    }
+
+    /// Every transaction reads one snapshot, which is at least what the weaker levels ask for.
+    fn set_modes(&mut self, modes: &TransactionModes) -> Result<()> {
+        if modes.isolation == Some(Isolation::Serializable) {
+            return Err(Error::unsupported("SERIALIZABLE isolation").with_hint("Use REPEATABLE READ."));
+        }
+        self.transaction.work.read_only = modes.read_only.or(self.transaction.work.read_only);
+        Ok(())
+    }
+
+    pub fn check_not_failed(&self) -> Result<()> {
+        if self.transaction_status() == TransactionStatus::Failed {
+            let message = "current transaction is aborted, commands ignored until end of transaction block";
+            return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
+        }
+        Ok(())
+    }
+
+    fn scope(&self) -> Scope {
+        Scope {
+            node: self.engine.coordinator.clone(),
+            settings: self.settings.planner,
+            memory_kib: self.settings.query_memory_kib,
+            canceller: self.canceller.child(),
+            tracker: Default::default(),
+            deadline: self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
+        }
+    }
+
+    fn request(&self) -> Request {
+        Request {
+            engine: self.engine.clone(),
+            login: self.login(),
+            caller: Caller { scope: self.scope(), environment: self.environment(), is_hidden: self.is_hidden },
+            settings: self.settings.clone(),
+            cursors: self.cursors.list(),
+        }
+    }
+}
+
+fn needs_block(command: &str) -> Error {
+    Error::new(SqlState::NO_ACTIVE_TRANSACTION, format!("{command} can only be used in transaction blocks"))
+}

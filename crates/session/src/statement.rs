@@ -1,0 +1,135 @@
+//! A statement's way through the parts of a node: its rights, its names, its place in the history, and its work.
+
+use std::sync::Arc;
+
+use access::{Login, users};
+use catalog::Change;
+use coordinator::{CopyIn, Outcome, Run, View, Wait};
+use introspection::Answer;
+use model::{Error, Result, Right, Type};
+use sql::{Parameters, Parsed, Statement, UserCommand};
+use system::{Caller, SessionState};
+use tracing::Instrument;
+
+use crate::{Engine, settings::Settings, transaction::UserTransaction};
+
+/// What a statement takes and gives.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Description {
+    pub parameters: Vec<Type>,
+    pub columns: Option<Vec<(String, Type)>>,
+}
+
+/// What a statement takes from its session.
+pub struct Request {
+    pub engine: Arc<Engine>,
+    pub login: Login,
+    pub caller: Caller,
+    /// What `pg_settings` and `pg_cursors` list.
+    pub settings: Settings,
+    pub cursors: Vec<(String, bool)>,
+}
+
+impl Request {
+    pub async fn describe(
+        &self,
+        transaction: &UserTransaction,
+        parsed: &Parsed,
+        declared: &[Option<Type>],
+    ) -> Result<Description> {
+        let Self { engine, login, caller, .. } = self;
+        let view = transaction.work.peek(&engine.coordinator).await?;
+        login.require(engine.authenticator(), Right::Read)?;
+        let parameters = Parameters::Declared(declared);
+        match system::bind(&engine.system, caller, &view, parsed, parameters, &mut None).await {
+            Ok((bound, _)) => {
+                Ok(Description { parameters: bound.parameter_types, columns: coordinator::columns_of(bound.statement) })
+            }
+            Err(refusal) => {
+                let answer = self.ask_pg_catalog(&view, parsed, parameters, refusal).await?;
+                Ok(Description { parameters: answer.parameters, columns: Some(answer.columns) })
+            }
+        }
+    }
+
+    pub async fn execute(
+        &self,
+        transaction: &mut UserTransaction,
+        parsed: &Parsed,
+        parameters: Parameters<'_>,
+    ) -> Result<Outcome> {
+        let Self { engine, login, caller, .. } = self;
+        let (scope, history) = (&caller.scope, &engine.system.history);
+        let mut record = history.begin(caller, parsed.text());
+        let bound = async {
+            let view = transaction.view(engine, caller, parsed.writes());
+            let (view, mut slot) = scope.tracker.waiting(Wait::Snapshot, view).await?;
+            transaction.require(engine, login, parsed.right())?;
+            Ok((system::bind(&engine.system, caller, &view, parsed, parameters, &mut slot).await, view, slot))
+        };
+        let (bound, view, slot) = bound.await.inspect_err(|error| record.end(Some(error)))?;
+        let (statement, _reading) = match bound {
+            Ok((bound, reading)) => (bound.statement, reading),
+            Err(refusal) => {
+                drop(slot);
+                let answer = self.ask_pg_catalog(&view, parsed, parameters, refusal).await;
+                record.end(answer.as_ref().err());
+                return answer.map(|answer| Outcome::Rows { columns: answer.columns, batches: answer.batches });
+            }
+        };
+        let mut run = Run::new(scope.clone(), view, slot, record.id());
+        run.part = parsed.part();
+        let is_fingerprinted = !matches!(statement, Statement::AlterTable(_)) && run.part.is_none();
+        let span = tracing::warn_span!("statement", query = %record.id());
+        if let Statement::Copy { table, columns, options, query } = statement {
+            let on_end = move |error: Option<&Error>| record.end(error);
+            return Ok(Outcome::CopyIn(CopyIn::start(run, on_end, table, columns, options, query)));
+        }
+        let outcome = Box::pin(self.perform(&mut run, transaction, statement)).instrument(span).await;
+        record.end(outcome.as_ref().err());
+        if let (Ok(_), Parameters::Values(values), true) = (&outcome, parameters, is_fingerprinted) {
+            history.fingerprints.note(caller, parsed.text(), values, run.tables, run.totals.wire_bytes);
+        }
+        outcome
+    }
+
+    async fn perform(&self, run: &mut Run, transaction: &mut UserTransaction, statement: Statement) -> Result<Outcome> {
+        let Self { engine, login, .. } = self;
+        match statement {
+            Statement::User(command) => self.change_users(&run.view, transaction, command).await,
+            // Anybody may cancel their own statements, and an administrator anybody's.
+            Statement::CancelQuery(id) => {
+                let only_of = login.require(engine.authenticator(), Right::Admin).is_err().then(|| login.name().into());
+                engine.system.cancel(&run.view.snapshot, id, only_of).await.map(|()| Outcome::done("CANCEL QUERY"))
+            }
+            statement => coordinator::execute(run, &mut transaction.work, statement).await,
+        }
+    }
+
+    async fn change_users(
+        &self,
+        view: &View,
+        transaction: &mut UserTransaction,
+        command: UserCommand,
+    ) -> Result<Outcome> {
+        transaction.require(&self.engine, &self.login, users::right_needed(&command, &self.login))?;
+        let (tag, changes) = users::changes(command, &self.login, &view.snapshot)?;
+        changes.into_iter().for_each(|change| transaction.work.change(Change::User(change)));
+        // Fails here as the commit would.
+        transaction.work.peek(&self.engine.coordinator).await?;
+        Ok(Outcome::done(tag))
+    }
+
+    async fn ask_pg_catalog(
+        &self,
+        view: &View,
+        parsed: &Parsed,
+        parameters: Parameters<'_>,
+        refusal: Error,
+    ) -> Result<Answer> {
+        let settings = self.settings.all().map(|(name, value)| (name.into(), value.into())).collect();
+        let session = SessionState { settings, cursors: self.cursors.clone() };
+        system::answer_from_pg_catalog(&self.engine.system, &self.caller, session, view, parsed, parameters, refusal)
+            .await
+    }
+}

@@ -1,0 +1,41 @@
+use access::Login;
+use catalog::Slot;
+use coordinator::{Transaction, View};
+use model::{Result, Right};
+use system::{Caller, Listing};
+
+use crate::Engine;
+
+/// A transaction, with the part of it that depends on who is asking. Dropping it undoes its work.
+#[derive(Default)]
+pub struct UserTransaction {
+    pub work: Transaction,
+    /// Its row in `shardline.transactions`.
+    listing: Option<Listing>,
+    /// The most that its statements have needed.
+    right: Option<Right>,
+}
+
+impl UserTransaction {
+    /// As `Transaction::view`.
+    pub async fn view(&mut self, engine: &Engine, caller: &Caller, writes: bool) -> Result<(View, Option<Slot>)> {
+        let view = self.work.view(&engine.coordinator, writes).await;
+        if let (None, Some(snapshot)) = (&self.listing, self.work.pinned()) {
+            self.listing = Some(engine.system.transactions.list(&caller.environment, snapshot.clone()));
+        }
+        view
+    }
+
+    /// The user must have the right now, and still have it at the commit.
+    pub fn require(&mut self, engine: &Engine, login: &Login, right: Right) -> Result<()> {
+        self.right = self.right.max(Some(right));
+        login.require(engine.authenticator(), right)
+    }
+
+    pub async fn commit(self, engine: &Engine, login: &Login) -> Result<()> {
+        if let Some(right) = self.right.filter(|_| self.work.is_writing()) {
+            login.require(engine.authenticator(), right)?;
+        }
+        self.work.commit(&engine.coordinator).await
+    }
+}

@@ -1,0 +1,132 @@
+//! The names that a statement may use: the snapshot's tables and views, and the views in schema `shardline`.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use catalog::Slot;
+use coordinator::View;
+use model::{FullName, Result, Table, TableId};
+use parking_lot::Mutex;
+use scheduler::Reading;
+use sql::{Bound, Parameters, Parsed, Schema, SystemTable};
+
+use crate::{
+    Caller, System, advice,
+    history::{Selection, coordinator_of},
+    peers::{Question, share_bytes},
+    skew,
+    views::{Facts, Heard, Reads},
+};
+
+/// Some views need word from other nodes. We bind once without it, to find out what to ask for. The
+/// `Reading` is to be kept for as long as the statement is.
+pub async fn bind(
+    system: &System,
+    caller: &Caller,
+    view: &View,
+    parsed: &Parsed,
+    parameters: Parameters<'_>,
+    slot: &mut Option<Slot>,
+) -> Result<(Bound, Option<Reading>)> {
+    let (scope, peers) = (&caller.scope, &system.peers);
+    let mut names = Visible::new(view);
+    let mut bound = scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters))?;
+    let named = std::mem::take(names.named.get_mut());
+    if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
+        return Ok((bound, None));
+    }
+    let Reads { profiles, skew, shard_states, only_query } = names.facts.reads(&mut bound.statement);
+    drop(bound);
+    let (node, heard) = (&scope.node, &mut names.facts.heard);
+    let mut nodes: Vec<_> = view.snapshot.members().iter().map(|member| member.id).collect();
+    nodes.retain(|node| !view.down().contains(node) && only_query.is_none_or(|id| coordinator_of(id) == *node));
+    let ask = async {
+        for name in &named {
+            match name.as_str() {
+                "moves" => heard.moves = node.catalog.progress().await?,
+                "replication" => heard.replication = node.catalog.replication(view.down()).await?,
+                "shards" if shard_states && !named.contains("replication") => {
+                    heard.replication = node.catalog.replication(view.down()).await?
+                }
+                "transactions" => {
+                    let limit_bytes = share_bytes(nodes.len());
+                    heard.transactions = peers.gather(&nodes, || Question::Transactions { limit_bytes }).await;
+                }
+                "memory" => heard.vitals = peers.gather(&nodes, || Question::Vitals).await,
+                "tables" if skew => heard.skews = skew::measure(peers, view).await,
+                "advice" => heard.advice = advice::advise(caller, peers, view, &nodes).await?,
+                "queries" => {
+                    let selection =
+                        Selection { only: only_query, with_profiles: profiles, limit_bytes: share_bytes(nodes.len()) };
+                    heard.queries = peers.gather(&nodes, || Question::Entries(selection)).await;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    };
+    let reading = match ["queries", "advice", "transactions"].iter().any(|name| named.contains(*name)) {
+        true => {
+            // This may take seconds, for which other statements can have the slot.
+            *slot = None;
+            Some(system.limiter.for_history(ask).await?)
+        }
+        false => ask.await.map(|()| None)?,
+    };
+    Ok((scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters))?, reading))
+}
+
+/// The query of `defined` in today's names, or as it was written if that cannot be had.
+pub fn definition(caller: &Caller, view: &View, defined: &Arc<model::View>) -> String {
+    let names = Visible::new(view);
+    caller
+        .scope
+        .watched(|| sql::definition(defined, &names, &caller.environment))
+        .unwrap_or_else(|_| defined.sql.clone())
+}
+
+struct Visible<'a> {
+    facts: Facts<'a>,
+    /// The views in `shardline` that the binder has asked for.
+    named: Mutex<BTreeSet<String>>,
+}
+
+impl<'a> Visible<'a> {
+    fn new(view: &'a View) -> Self {
+        Self { facts: Facts { view, heard: Heard::default() }, named: Mutex::default() }
+    }
+}
+
+impl Schema for Visible<'_> {
+    fn has_schema(&self, name: &str) -> bool {
+        self.facts.view.snapshot.has_schema(name)
+    }
+
+    fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
+        Box::new(self.facts.view.snapshot.tables())
+    }
+
+    fn views(&self) -> Box<dyn Iterator<Item = Arc<model::View>> + '_> {
+        Box::new(self.facts.view.snapshot.views())
+    }
+
+    fn table(&self, name: &FullName) -> Option<Arc<Table>> {
+        self.facts.view.snapshot.table(name)
+    }
+
+    fn table_by_origin(&self, origin: TableId) -> Option<Arc<Table>> {
+        self.facts.view.snapshot.table_by_origin(origin)
+    }
+
+    fn view(&self, name: &FullName) -> Option<Arc<model::View>> {
+        self.facts.view.snapshot.view(name)
+    }
+
+    fn system_table(&self, name: &FullName) -> Option<SystemTable> {
+        if name.schema != "shardline" {
+            return None;
+        }
+        let table = self.facts.view_named(&name.name);
+        self.named.lock().extend(table.is_some().then(|| name.name.clone()));
+        table
+    }
+}

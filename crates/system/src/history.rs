@@ -1,0 +1,202 @@
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use bytes::Bytes;
+use catalog::Catalog;
+use coordinator::{Canceller, Status, Totals, Tracker, now_micros};
+use model::{Error, NodeId, QueryId, Result, SqlState};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Caller, Tally,
+    entry::{Entry, State},
+    fingerprints::Fingerprints,
+    naming::with_node_names,
+};
+
+/// What a node keeps of the statements that have ended: one or two hundred, with their profiles.
+const RECENT_BYTES: usize = 256 << 10;
+const MAX_TEXT_BYTES: usize = 1024;
+
+/// A profile grows about this many times when it is written as JSON.
+const JSON_GROWTH: usize = 4;
+
+/// A query id is its coordinator's id above this many bits of a counter.
+const COUNTER_BITS: u32 = 40;
+
+/// The statements that this node is coordinating, and the last that it did: its part of `shardline.queries`.
+pub struct History {
+    me: NodeId,
+    counter: AtomicU64,
+    running: Mutex<BTreeMap<QueryId, Running>>,
+    recent: Mutex<Recent>,
+    pub fingerprints: Fingerprints,
+    pub tally: Tally,
+}
+
+struct Running {
+    entry: Entry,
+    start: Instant,
+    tracker: Tracker,
+    canceller: Canceller,
+}
+
+#[derive(Default)]
+struct Recent {
+    entries: VecDeque<Entry>,
+    bytes: usize,
+}
+
+/// Which of a node's entries are wanted.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Selection {
+    pub only: Option<QueryId>,
+    pub with_profiles: bool,
+    /// Running statements go first, then the newest, and then their profiles.
+    pub limit_bytes: usize,
+}
+
+/// A statement's place in the history. One that is dropped before its `end` was canceled.
+pub struct Record {
+    history: Arc<History>,
+    catalog: Catalog,
+    id: QueryId,
+}
+
+pub fn coordinator_of(id: QueryId) -> NodeId {
+    NodeId((id.0 >> COUNTER_BITS) as u32)
+}
+
+impl History {
+    pub fn new(me: NodeId) -> Arc<Self> {
+        // A random start, so that a node that restarts does not reuse the id of a query that others still run.
+        let counter = AtomicU64::new(rand::random());
+        let (running, recent, fingerprints, tally) = Default::default();
+        Arc::new(Self { me, counter, running, recent, fingerprints, tally })
+    }
+
+    pub fn begin(self: &Arc<Self>, caller: &Caller, text: &str) -> Record {
+        let scope = &caller.scope;
+        let id =
+            QueryId(u64::from(self.me.0) << COUNTER_BITS | (self.counter.fetch_add(1, Relaxed) % (1 << COUNTER_BITS)));
+        if !caller.is_hidden {
+            let entry = Entry {
+                id,
+                user: caller.environment.user.clone(),
+                text: shortened(text),
+                started_micros: now_micros(),
+                seconds: 0.0,
+                state: State::Running,
+                status: Status::default(),
+                totals: Totals::default(),
+                profile: None,
+            };
+            let (tracker, canceller) = (scope.tracker.clone(), scope.canceller.clone());
+            self.running.lock().insert(id, Running { entry, start: Instant::now(), tracker, canceller });
+        }
+        Record { history: self.clone(), catalog: scope.node.catalog.clone(), id }
+    }
+
+    pub fn running(&self) -> usize {
+        self.running.lock().len()
+    }
+
+    pub fn entries(&self, Selection { only, with_profiles, limit_bytes }: Selection) -> Vec<Entry> {
+        let is_wanted = |entry: &Entry| only.is_none_or(|id| id == entry.id);
+        // Both locks are held, so that a statement that ends just now is in exactly one of the two.
+        let (running, recent) = (self.running.lock(), self.recent.lock());
+        let running = running.values().filter(|it| is_wanted(&it.entry)).map(|it| (it.so_far(), Some(&it.tracker)));
+        let recent = recent.entries.iter().rev().filter(|it| is_wanted(it)).map(|it| (it.clone(), None));
+        let mut bytes = 0;
+        let mut fits = |more| {
+            bytes += more;
+            bytes <= limit_bytes
+        };
+        let listed: Vec<_> = running.chain(recent).take_while(|(entry, _)| fits(entry.row_bytes())).collect();
+        let mut has_room = with_profiles;
+        let with_profile = |(entry, tracker): (Entry, Option<&Tracker>)| {
+            let profile = tracker.filter(|_| has_room).and_then(Tracker::profile).or(entry.profile);
+            has_room &= fits(JSON_GROWTH * profile.as_ref().map_or(0, Bytes::len));
+            Entry { profile: profile.filter(|_| has_room), ..entry }
+        };
+        listed.into_iter().map(with_profile).collect()
+    }
+
+    /// With `only_of`, the statements of other users are refused.
+    pub fn cancel(&self, id: QueryId, only_of: Option<&str>) -> Result<()> {
+        match self.running.lock().get(&id) {
+            Some(running) if only_of.is_some_and(|user| user != running.entry.user) => {
+                Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied to cancel another user's query"))
+            }
+            Some(running) => {
+                running.canceller.cancel();
+                Ok(())
+            }
+            None => Err(not_running(id)),
+        }
+    }
+
+    fn close(&self, id: QueryId, state: State) {
+        let mut all = self.running.lock();
+        let Some(running) = all.remove(&id) else { return };
+        let mut entry = Entry { state, profile: running.tracker.profile(), ..running.so_far() };
+        entry.status.waiting = None;
+        entry.status.progress = matches!(entry.state, State::Done).then_some(1.0);
+        self.recent.lock().push(entry.clone());
+        drop(all);
+        self.tally.add(&entry);
+    }
+}
+
+pub fn not_running(id: QueryId) -> Error {
+    Error::new(SqlState::UNDEFINED_OBJECT, format!("query {} is not running", id.0))
+}
+
+fn shortened(text: &str) -> String {
+    text[..text.floor_char_boundary(MAX_TEXT_BYTES)].into()
+}
+
+impl Running {
+    fn so_far(&self) -> Entry {
+        let (seconds, status, totals) =
+            (self.start.elapsed().as_secs_f64(), self.tracker.status(), self.tracker.totals());
+        Entry { seconds, status, totals, ..self.entry.clone() }
+    }
+}
+
+impl Recent {
+    fn push(&mut self, entry: Entry) {
+        let bytes = |entry: &Entry| entry.row_bytes() + entry.profile.as_ref().map_or(0, Bytes::len);
+        self.bytes += bytes(&entry);
+        self.entries.push_back(entry);
+        while self.bytes > RECENT_BYTES
+            && let Some(oldest) = self.entries.pop_front()
+        {
+            self.bytes -= bytes(&oldest);
+        }
+    }
+}
+
+impl Record {
+    pub fn id(&self) -> QueryId {
+        self.id
+    }
+
+    pub fn end(&mut self, error: Option<&Error>) {
+        let error = error.map(|error| with_node_names(error, &self.catalog.latest()).to_string());
+        self.history.close(self.id, error.map_or(State::Done, |error| State::Failed(shortened(&error))));
+    }
+}
+
+impl Drop for Record {
+    fn drop(&mut self) {
+        self.history.close(self.id, State::Canceled);
+    }
+}

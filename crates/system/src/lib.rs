@@ -1,0 +1,34 @@
+//! How the cluster describes itself: the views in the schema `shardline`, `pg_catalog` and `information_schema`.
+//!
+//! Each node records its own statements (`history`, `fingerprints`, `tally`) and open transactions. `bind` resolves a
+//! statement's names, and if some are of `views`, first asks the other nodes (`peers`) for what those show.
+//!
+//! It never knows a wire protocol, and changes no table.
+
+mod advice;
+mod bind;
+mod caller;
+mod entry;
+mod fingerprints;
+mod history;
+mod naming;
+mod node;
+mod open_transactions;
+mod peers;
+mod pg_catalog;
+mod replication;
+mod skew;
+mod tally;
+mod user_tables;
+mod views;
+mod vitals;
+
+pub use bind::bind;
+pub use caller::Caller;
+pub use history::History;
+pub use naming::with_node_names;
+pub use node::System;
+pub use open_transactions::{Listing, OpenTransactions};
+pub use pg_catalog::{SessionState, answer_from_pg_catalog};
+pub use tally::{BUCKET_SECONDS, Counts, Tally};
+pub use vitals::Vitals;

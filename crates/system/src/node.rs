@@ -1,0 +1,72 @@
+use std::sync::Arc;
+
+use catalog::{Catalog, Replication, Snapshot};
+use introspection::Clerk;
+use memory::Governor;
+use model::{QueryId, Result};
+use scheduler::RequestLimiter;
+use transport::{Service, Transport};
+
+use crate::{
+    History, OpenTransactions, Vitals,
+    history::{coordinator_of, not_running},
+    peers::{Peers, Question},
+    replication::LatestReport,
+    skew,
+};
+
+/// What one node records of its own statements, and its means to ask the others for theirs.
+pub struct System {
+    pub history: Arc<History>,
+    pub transactions: Arc<OpenTransactions>,
+    pub(crate) peers: Peers,
+    pub(crate) clerk: Clerk,
+    pub(crate) limiter: Arc<RequestLimiter>,
+    catalog: Catalog,
+    replication: LatestReport,
+}
+
+impl System {
+    /// From now on it answers other nodes' questions.
+    pub fn start(
+        transport: Transport,
+        catalog: Catalog,
+        governor: Arc<Governor>,
+        limiter: Arc<RequestLimiter>,
+    ) -> Self {
+        let (history, transactions) = (History::new(catalog.me()), Arc::<OpenTransactions>::default());
+        serve(&transport, history.clone(), transactions.clone(), catalog.clone(), governor.clone());
+        let (peers, clerk) = (Peers(transport), Clerk::new(governor));
+        Self { history, transactions, peers, clerk, limiter, catalog, replication: LatestReport::default() }
+    }
+
+    /// None unless this node leads the catalog, so that a cluster reports its figures once.
+    pub async fn replication(&self) -> Option<Arc<Replication>> {
+        self.replication.get(&self.catalog).await
+    }
+
+    /// Cancels a statement of any node. With `only_of`, the statements of other users are refused.
+    pub async fn cancel(&self, snapshot: &Snapshot, id: QueryId, only_of: Option<String>) -> Result<()> {
+        let coordinator = snapshot.member(coordinator_of(id)).ok_or_else(|| not_running(id))?;
+        self.peers.ask(coordinator.id, Question::Cancel { id, only_of }).await
+    }
+}
+
+fn serve(
+    transport: &Transport,
+    history: Arc<History>,
+    transactions: Arc<OpenTransactions>,
+    catalog: Catalog,
+    governor: Arc<Governor>,
+) {
+    transport.serve_calls(Service::History, move |_, question| {
+        std::future::ready(match question {
+            Question::Entries(selection) => Ok(model::encode(&history.entries(selection))),
+            Question::Fingerprints { limit_bytes } => Ok(model::encode(&history.fingerprints.latest(limit_bytes))),
+            Question::RowsIn(shards) => Ok(model::encode(&skew::rows_in(&catalog, &shards))),
+            Question::Vitals => Ok(model::encode(&vec![(catalog.me(), Vitals::of(&governor))])),
+            Question::Transactions { limit_bytes } => Ok(model::encode(&transactions.entries(&catalog, limit_bytes))),
+            Question::Cancel { id, only_of } => history.cancel(id, only_of.as_deref()).map(|()| model::encode(&())),
+        })
+    });
+}

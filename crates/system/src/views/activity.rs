@@ -1,0 +1,242 @@
+//! The views of what clients do with the cluster: their queries, transactions and tables, and advice on those.
+
+use model::{
+    Comparison, Distribution, Expr, Float, Function, PUBLIC, QueryId, Table, Type, Value,
+    logical::{Logical, Query},
+};
+use planner::Outline;
+use sql::{Statement, SystemTable, quote_name};
+
+use super::facts::{Facts, table, text};
+use crate::{
+    entry::{Entry, State},
+    history::coordinator_of,
+};
+
+/// What a statement needs of these views, where it is costly to find out.
+pub struct Reads {
+    pub profiles: bool,
+    pub skew: bool,
+    pub shard_states: bool,
+    /// It reads nothing but this row of `shardline.queries`.
+    pub only_query: Option<QueryId>,
+}
+
+impl Facts<'_> {
+    /// The views are bound as lists of values, which are told apart by their types. To mistake another list for one
+    /// costs a question, or leaves out rows that nothing reads.
+    pub fn reads(&self, statement: &mut Statement) -> Reads {
+        let Statement::Query { query, .. } = statement else {
+            return Reads { profiles: true, skew: true, shard_states: true, only_query: None };
+        };
+        let (read, operators) = (sql::columns_read(query), operators(query));
+        let columns_of = |operator: &Logical, view: &SystemTable| match operator {
+            Logical::Values { columns, .. }
+                if columns.iter().map(|it| it.ty).eq(view.columns.iter().map(|it| it.ty)) =>
+            {
+                columns.clone()
+            }
+            _ => Vec::new(),
+        };
+        let reads_last = |count: usize, view: &SystemTable| {
+            let last = |operator: &&Logical| columns_of(operator, view).into_iter().rev().take(count);
+            operators.iter().flat_map(last).any(|column| read.contains(&column))
+        };
+        let queries = self.queries();
+        let id_in = |operator: &&Logical| {
+            let Logical::Filter { input, condition } = operator else { return None };
+            let id = Expr::from(*columns_of(input, &queries).first()?);
+            condition.clone().conjuncts().into_iter().find_map(|condition| match condition {
+                Expr::Call { function: Function::Compare(Comparison::Equal), args, .. } => match &args[..] {
+                    [left, Expr::Literal(Value::Int(value), _)] if *left == id => Some(QueryId(*value as u64)),
+                    _ => None,
+                },
+                _ => None,
+            })
+        };
+        let is_alone = operators.iter().filter(|operator| operator.inputs().is_empty()).count() == 1;
+        Reads {
+            profiles: reads_last(1, &queries),
+            skew: reads_last(2, &self.sizes()),
+            shard_states: reads_last(2, &self.shards()),
+            only_query: operators.iter().find_map(id_in).filter(|_| is_alone),
+        }
+    }
+
+    pub fn queries(&self) -> SystemTable {
+        let columns = [
+            ("id", Type::BigInt),
+            ("node", Type::Text),
+            ("username", Type::Text),
+            ("state", Type::Text),
+            ("waiting_for", Type::Text),
+            ("stage", Type::Integer),
+            ("progress", Type::Double),
+            ("started_at", Type::TimestampTz),
+            ("seconds", Type::Double),
+            ("queued_seconds", Type::Double),
+            ("attempts", Type::Integer),
+            ("nodes", Type::Integer),
+            ("bytes_moved", Type::BigInt),
+            ("bytes_spilled", Type::BigInt),
+            ("error", Type::Text),
+            ("query", Type::Text),
+            ("profile", Type::Text),
+        ];
+        let rows = self.heard.queries.iter().map(|entry| {
+            let Entry { status, totals, .. } = entry;
+            let (state, error) = match &entry.state {
+                State::Running if status.waiting.is_some_and(|wait| wait.is_queue()) => ("queued", Value::Null),
+                State::Running => ("running", Value::Null),
+                State::Done => ("done", Value::Null),
+                State::Canceled => ("canceled", Value::Null),
+                State::Failed(error) => ("failed", text(error)),
+            };
+            [
+                int(entry.id.0),
+                self.name(coordinator_of(entry.id)),
+                text(&entry.user),
+                text(state),
+                status.waiting.map_or(Value::Null, |wait| text(wait.reason())),
+                int(status.stage.into()),
+                status.progress.map_or(Value::Null, float),
+                Value::Int(entry.started_micros),
+                float(entry.seconds),
+                float(status.queued_seconds),
+                int(totals.attempts.into()),
+                int(totals.nodes as u64),
+                int(totals.wire_bytes),
+                int(totals.spilled_bytes),
+                error,
+                text(&entry.text),
+                entry.profile.as_deref().and_then(profile_json).map_or(Value::Null, Value::Text),
+            ]
+        });
+        table(columns, rows)
+    }
+
+    pub fn sizes(&self) -> SystemTable {
+        let snapshot = &self.view.snapshot;
+        let columns = [
+            ("schema", Type::Text),
+            ("name", Type::Text),
+            ("distribution", Type::Text),
+            ("rows", Type::BigInt),
+            ("deleted_rows", Type::BigInt),
+            ("segments", Type::BigInt),
+            ("bytes", Type::BigInt),
+            ("shard_skew", Type::Double),
+            ("node_skew", Type::Double),
+        ];
+        let rows = snapshot.tables().map(|table| {
+            let size = snapshot.size(table.id);
+            let skew = self.heard.skews.get(&table.id).filter(|_| table.distribution != Distribution::Replicated);
+            let rounded = |skew: f64| float((skew * 100.0).round() / 100.0);
+            [
+                text(&table.schema),
+                text(&table.name),
+                text(distribution(&table)),
+                int(snapshot.rows(table.id)),
+                int(size.deleted_rows),
+                int(size.segments),
+                int(size.bytes),
+                skew.map_or(Value::Null, |skew| rounded(skew.of_shards)),
+                skew.map_or(Value::Null, |skew| rounded(skew.of_nodes)),
+            ]
+        });
+        table(columns, rows)
+    }
+
+    pub fn advice(&self) -> SystemTable {
+        let columns = [
+            ("schema", Type::Text),
+            ("name", Type::Text),
+            ("advice", Type::Text),
+            ("bytes_saved", Type::BigInt),
+            ("bytes_to_change", Type::BigInt),
+            ("queries", Type::BigInt),
+            ("statement", Type::Text),
+        ];
+        let rows = self.heard.advice.iter().map(|advice| {
+            let table = &advice.table;
+            let name = format!("{}.{}", quote_name(&table.schema), quote_name(&table.name));
+            let short = if table.schema == PUBLIC { &table.name } else { &name };
+            let change = match &table.distribution {
+                Distribution::Hashed(key) => format!("distributing {short} by {}", column_names(table, key)),
+                Distribution::Replicated => format!("replicating {short}"),
+            };
+            [
+                text(&table.schema),
+                text(&table.name),
+                text(format!("{change} would have saved about {:.1} MB", advice.saved_bytes as f64 / 1e6)),
+                int(advice.saved_bytes),
+                int(advice.change_bytes),
+                int(advice.runs),
+                text(format!("ALTER TABLE {name} SET DISTRIBUTED {}", distribution(table))),
+            ]
+        });
+        table(columns, rows)
+    }
+
+    pub fn transactions(&self) -> SystemTable {
+        let columns = [
+            ("node", Type::Text),
+            ("session", Type::Integer),
+            ("username", Type::Text),
+            ("started_at", Type::TimestampTz),
+            ("seconds", Type::Double),
+            ("snapshot", Type::BigInt),
+            ("holds_files", Type::Boolean),
+            ("holds_drain_of", Type::Text),
+        ];
+        let rows = self.heard.transactions.iter().map(|entry| {
+            let drained = entry.holds_drains.iter().filter_map(|&node| self.view.snapshot.member(node));
+            let drained: Vec<_> = drained.map(|member| member.name.as_str()).collect();
+            [
+                self.name(entry.node),
+                Value::Int(entry.session.into()),
+                text(&entry.user),
+                Value::Int(entry.started_micros),
+                Value::Float(Float(entry.age.as_secs_f64())),
+                Value::Int(entry.version.0 as i64),
+                Value::Boolean(entry.holds_files),
+                if drained.is_empty() { Value::Null } else { text(drained.join(",")) },
+            ]
+        });
+        table(columns, rows)
+    }
+}
+
+fn operators(query: &Query) -> Vec<&Logical> {
+    let (mut all, mut visited) = (Vec::from_iter(query.shared.iter().chain([&query.root])), 0);
+    while let Some(operator) = all.get(visited) {
+        all.extend(operator.inputs());
+        visited += 1;
+    }
+    all
+}
+
+fn profile_json(encoded: &[u8]) -> Option<String> {
+    let stages = serde_json::to_string(&model::decode::<Vec<Outline>>(encoded).ok()?).ok()?;
+    Some(format!("{{\"stages\":{stages}}}"))
+}
+
+/// As it would follow DISTRIBUTED.
+fn distribution(table: &Table) -> String {
+    match &table.distribution {
+        Distribution::Hashed(key) => format!("BY ({})", column_names(table, key)),
+        Distribution::Replicated => "REPLICATED".into(),
+    }
+}
+
+fn column_names(table: &Table, positions: &[usize]) -> String {
+    positions.iter().map(|&at| quote_name(&table.columns[at].name)).collect::<Vec<_>>().join(", ")
+}
+
+fn int(number: u64) -> Value {
+    Value::Int(number as i64)
+}
+
+fn float(number: f64) -> Value {
+    Value::Float(Float(number))
+}

@@ -1,0 +1,46 @@
+use std::collections::BTreeMap;
+
+use catalog::{Progress, Replication};
+use coordinator::View;
+use model::{NodeId, TableColumn, TableId, Type, Value, interrupt};
+use sql::SystemTable;
+
+use crate::{Vitals, advice::Advice, entry::Entry, open_transactions, skew::Skew};
+
+/// All that the views are made from.
+pub struct Facts<'a> {
+    pub view: &'a View,
+    pub heard: Heard,
+}
+
+/// What other nodes have said. Only what a statement reads is asked for, and the rest stays empty.
+#[derive(Default)]
+pub struct Heard {
+    pub moves: Vec<Progress>,
+    pub vitals: Vec<(NodeId, Vitals)>,
+    pub replication: Replication,
+    pub transactions: Vec<open_transactions::Entry>,
+    pub queries: Vec<Entry>,
+    pub skews: BTreeMap<TableId, Skew>,
+    pub advice: Vec<Advice>,
+}
+
+impl Facts<'_> {
+    pub fn name(&self, node: NodeId) -> Value {
+        self.view.snapshot.member(node).map_or(Value::Null, |member| text(&member.name))
+    }
+
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.view.down().contains(&node)
+    }
+}
+
+/// The rows count toward what binding may take, since some views have one for each table.
+pub fn table<const N: usize>(columns: [(&str, Type); N], rows: impl Iterator<Item = [Value; N]>) -> SystemTable {
+    let columns = columns.map(|(name, ty)| TableColumn { name: name.into(), ty, not_null: false });
+    SystemTable { columns: columns.into(), rows: rows.inspect(|_| interrupt::poll()).map(Vec::from).collect() }
+}
+
+pub fn text(value: impl ToString) -> Value {
+    Value::Text(value.to_string())
+}

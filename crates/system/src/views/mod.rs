@@ -1,0 +1,29 @@
+//! The views in the schema `shardline`. Each is made as a list of rows when a statement that names it is bound.
+
+mod activity;
+mod cluster;
+mod definitions;
+mod facts;
+
+pub use activity::Reads;
+pub use facts::{Facts, Heard};
+use sql::SystemTable;
+
+impl Facts<'_> {
+    pub fn view_named(&self, name: &str) -> Option<SystemTable> {
+        match name {
+            "shards" => Some(self.shards()),
+            "tables" => Some(self.sizes()),
+            "definitions" => Some(definitions::definitions(&self.view.snapshot)),
+            "users" => Some(self.users()),
+            "nodes" => Some(self.nodes()),
+            "memory" => Some(self.memory()),
+            "moves" => Some(self.moves()),
+            "replication" => Some(self.replication()),
+            "transactions" => Some(self.transactions()),
+            "queries" => Some(self.queries()),
+            "advice" => Some(self.advice()),
+            _ => None,
+        }
+    }
+}
