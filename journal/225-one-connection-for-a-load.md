@@ -14,7 +14,7 @@ Two runs, where there are two figures.
 | two loads at once on two nodes, as two transactions | 5.2, 12.9 | 17.1, 19.9 | 6.2, 9.0 | 2.0, 2.6 |
 
 Converting in the client takes two fifths off the coordinator's work. It also means that the client finds a bad row itself, at once, and knows its file
-and line. It uses the nodes' own parser (crate `interchange`), so the two cannot disagree.
+and line. It uses the nodes' own parser (crate `formats`), so the two cannot disagree.
 
 **The coordinator is then the limit.** It does five or six times the work of any other node, and a second one made the load 1.4 to 2 times as fast.
 

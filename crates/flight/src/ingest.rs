@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
-use interchange::Cast;
+use formats::Cast;
 use model::{Error, Result, SqlState, Type, schema_of};
 use session::{CopyIn, DATABASE, Outcome};
 use sql::quote;

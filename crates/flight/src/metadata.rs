@@ -14,7 +14,7 @@ use arrow_flight::{
     },
 };
 use catalog::Snapshot;
-use interchange::columns;
+use formats::columns;
 use model::{Error, FullName, Result, TableColumn};
 use session::DATABASE;
 

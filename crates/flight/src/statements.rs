@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::{array::RecordBatch, datatypes::Schema};
 use arrow_flight::sql::{ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult};
 use bytes::Bytes;
-use interchange::columns;
+use formats::columns;
 use memory::Reservation;
 use model::{Error, Result, SqlState, Type, Value};
 use parking_lot::Mutex;

@@ -15,7 +15,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use flatbuffers::VerifierOptions;
-use interchange::{columns, in_column};
+use formats::{columns, in_column};
 use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, Type, schema_of};
 use prost::encoding::{WireType, decode_key, decode_varint};
 use session::{ClientMemory, Held, MessageGrant};

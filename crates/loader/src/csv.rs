@@ -4,8 +4,8 @@ use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use formats::{Chunk, Cutter, Field, Fields, Lines};
 use indicatif::ProgressBar;
-use interchange::{Chunk, Cutter, Field, Fields, Lines};
 use sql::{CopyFormat, CopyOptions};
 
 use crate::{explained, store::File};

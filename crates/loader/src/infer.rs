@@ -3,7 +3,7 @@
 //! It is told all values, and not a sample: a scale that is guessed too small would round later ones without a word.
 
 use expression::{ColumnBuilder, TimeZone};
-use interchange::{Chunk, Field, Fields};
+use formats::{Chunk, Field, Fields};
 use model::Type;
 use sql::CopyOptions;
 

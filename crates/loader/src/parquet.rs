@@ -9,8 +9,8 @@ use arrow::{
 };
 use bytes::Bytes;
 use expression::{ANY_NUMERIC, ColumnWriter, TimeZone};
+use formats::columns;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
-use interchange::columns;
 use model::{BATCH_BYTES, TableColumn, Type};
 use parquet::{
     arrow::{

@@ -7,9 +7,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use bytes::Bytes;
 use expression::{ColumnWriter, Environment, TimeZone};
+use formats::{BINARY_HEADER, Cast, Chunk, Parser, columns, in_column, write_tuple};
 use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use interchange::{BINARY_HEADER, Cast, Chunk, Parser, columns, in_column, write_tuple};
 use model::TableColumn;
 use tokio::{
     runtime::Handle,

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use expression::TimeZone;
-use interchange::{Chunk, Cutter, Lines, Parser, Tuples};
+use formats::{Chunk, Cutter, Lines, Parser, Tuples};
 use model::{BATCH_BYTES, Error, Result, SqlState};
 pub use out::send;
 use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};

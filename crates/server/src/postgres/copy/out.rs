@@ -1,8 +1,8 @@
 //! COPY TO STDOUT. As in PostgreSQL each row is one message, which drivers rely on.
 
 use expression::{ColumnWriter, TimeZone};
+use formats::Encoder;
 use futures::TryStreamExt;
-use interchange::Encoder;
 use model::{Batches, Result, Type};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA};
 use sql::{CopyFormat, CopyOptions};
