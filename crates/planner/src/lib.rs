@@ -2,62 +2,32 @@
 //!
 //! It never knows of sockets, disks or clocks.
 //!
-//! Once for a query, `normalize` moves conditions down, and `tree` and `graph` drop unread columns and gather joins
-//! into graphs. Then, once for each stage (`stages`):
+//! Each folder is a pass. `prepare` runs once for a query: it moves conditions down, drops unread columns and gathers
+//! joins into graphs. Then `stages` loops, once for each stage:
 //!
-//! 1. `search` finds the cheapest `candidate`s of every operator, one for each `partitioning`. For joins, `joins`
-//!    goes through the orders (`order`), `strategy` through the exchanges (`movement`), and `shrink` through the ways
-//!    to send less (`technique` lists them). `estimate`, `selectivity` and `cost` price them all.
+//! 1. `search` finds the cheapest candidates of every operator, one for each partitioning. For joins it goes through
+//!    the orders, the exchanges, and the ways to send less, which are in `technique`. `costing` prices them all.
 //! 2. If the best plan stakes much on an estimate, it has checkpoints. The stage computes only what is below them
-//!    (`held`) or tries large scans on a few shards (`sample`), and the next search starts from what they showed.
+//!    (`stages::held`) or tries large scans on a few shards (`stages::sample`), and the next search starts from what
+//!    they showed.
 //! 3. `validate` proves the stage right, without trusting any of the above.
+//!
+//! `report` turns plans into EXPLAIN's text, profiles and forecasts.
 
-mod aggregate;
-mod candidate;
-mod common;
-mod conditions;
-mod cost;
-mod estimate;
-mod explain;
-mod fetch;
-mod forecast;
-mod graph;
-mod held;
-mod hindsight;
-mod joins;
-mod late;
-mod learned;
-mod limit;
-mod local_copies;
-mod movement;
-mod normalize;
-mod once;
-mod order;
-mod outline;
-mod partitioning;
-mod prune;
-mod reduce;
-mod sample;
+mod costing;
+mod prepare;
+mod report;
 mod search;
-mod selectivity;
-mod shrink;
-mod skew;
-mod source;
-mod span;
 mod stages;
-mod strategy;
 mod technique;
 #[cfg(test)]
 mod tests;
-mod threshold;
-mod tree;
 mod validate;
 
 use std::{collections::HashMap, sync::Arc};
 
-pub use forecast::Forecast;
 use model::{Assignment, NodeId, Table, TableId, TableStats};
-pub use outline::Outline;
+pub use report::{forecast::Forecast, outline::Outline};
 pub use stages::Planner;
 pub use technique::{Technique, Techniques};
 

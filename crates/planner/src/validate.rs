@@ -17,7 +17,9 @@ use model::{
 };
 
 use crate::{
-    Context, Goal, aggregate::is_repeatable, conditions::hashes_as, partitioning::column_of, prune, tree::window_reads,
+    Context, Goal,
+    prepare::{conditions::hashes_as, tree::window_reads},
+    search::{aggregate::is_repeatable, partitioning::column_of, prune},
 };
 
 pub struct Validator {

@@ -1,0 +1,7 @@
+//! How large results are expected to be, and what it costs to move them and to work on them.
+
+pub mod common;
+pub mod cost;
+pub mod estimate;
+pub mod selectivity;
+pub mod span;

@@ -1,0 +1,200 @@
+//! The share of rows that conditions keep: from a table's sample where there is one, and from rules otherwise.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use expression::Compiled;
+use itertools::Itertools;
+use model::{Column, ColumnStats, Comparison, Expr, Function, TableStats, Value, schema_of};
+
+use crate::{
+    costing::{
+        estimate::{ColumnEstimate, Estimate},
+        span::Span,
+    },
+    prepare::conditions::{Restriction, equality, hashes_as, restriction},
+};
+
+/// A table of which not even the row count is known: large enough that nothing is staked on its being small.
+const UNKNOWN_TABLE_ROWS: f64 = 1e6;
+
+/// What a condition keeps when nothing can be told of it.
+const UNKNOWN_SHARE: f64 = 1.0 / 3.0;
+
+/// With fewer hits in the sample than this, the sample gives only a bound.
+const TRUSTED_HITS: f64 = 8.0;
+
+/// The estimate for a filtered scan. The sample sees what rules cannot: that country and language go together.
+pub fn scan(stats: Option<&TableStats>, columns: &[(usize, Column)], filter: &[Expr], scale: f64) -> Estimate {
+    let rows = stats.map_or(UNKNOWN_TABLE_ROWS, |stats| stats.rows as f64);
+    let stats_of = |column: Column| stats?.columns.get(columns.iter().find(|it| it.1 == column)?.0);
+    let estimate = |&(_, column): &(usize, Column)| match stats_of(column) {
+        Some(stats) => ColumnEstimate::from_stats(column, stats, rows),
+        None => ColumnEstimate::guess(column, rows),
+    };
+    let most_rows = if stats.is_some_and(|stats| !stats.columns.is_empty()) { rows } else { f64::INFINITY };
+    let table = Estimate { rows, most_rows, columns: columns.iter().map(estimate).collect() };
+    if filter.is_empty() {
+        return table;
+    }
+    let rules = Rules { input: &table, stats_of: &stats_of };
+    let by_rules = rules.all(filter);
+    let Some((sample, passed)) = stats.and_then(|stats| try_on_sample(stats, columns, filter)) else {
+        return rules.apply(filter, (by_rules * scale).min(1.0));
+    };
+    let (hits, tried) = (passed.len() as f64, sample.num_rows() as f64);
+    let share = match hits >= TRUSTED_HITS || tried >= rows {
+        true => hits / tried,
+        false => by_rules.clamp(hits / 2.0 / tried, (hits + 1.0) / tried),
+    };
+    let mut result = rules.apply(filter, (share * scale).min(1.0));
+    // It also sees that recent orders have high ids.
+    for (it, values) in Arc::make_mut(&mut result.columns).iter_mut().zip(sample.columns()) {
+        if it.range_bits.is_some() && hits >= TRUSTED_HITS {
+            let values = passed.iter().filter(|&&row| values.is_valid(row)).map(|&row| Value::from_array(values, row));
+            let values = values.collect_vec();
+            if let Some((least, greatest)) = values.iter().minmax().into_option().filter(|it| it.0 != it.1) {
+                it.span = it.span.within(Span::between(least, greatest).widened(values.len() as f64));
+            }
+        }
+    }
+    result
+}
+
+pub fn filter(input: &Estimate, conditions: &[Expr]) -> Estimate {
+    let rules = Rules { input, stats_of: &|_| None };
+    rules.apply(conditions, rules.all(conditions))
+}
+
+pub fn share(input: &Estimate, conditions: &[Expr]) -> f64 {
+    Rules { input, stats_of: &|_| None }.all(conditions)
+}
+
+/// These columns of the table's sample, and those of its rows that pass.
+pub fn try_on_sample(
+    stats: &TableStats,
+    columns: &[(usize, Column)],
+    filter: &[Expr],
+) -> Option<(RecordBatch, Vec<usize>)> {
+    let sample = stats.sample.as_ref().filter(|sample| sample.num_rows() > 0)?;
+    let arrays = columns.iter().map(|&(position, _)| sample.columns().get(position).cloned()).collect::<Option<_>>()?;
+    let columns = columns.iter().map(|&(_, column)| column).collect_vec();
+    let options = RecordBatchOptions::new().with_row_count(Some(sample.num_rows()));
+    let batch = RecordBatch::try_new_with_options(schema_of(columns.iter().map(|it| it.ty)), arrays, &options).ok()?;
+    let passed = Compiled::new(&Expr::all(filter.to_vec()), &columns).ok()?.select(&batch).ok()?;
+    Some((batch, passed.iter().positions(|passes| passes == Some(true)).collect()))
+}
+
+struct Rules<'a> {
+    input: &'a Estimate,
+    stats_of: &'a dyn Fn(Column) -> Option<&'a ColumnStats>,
+}
+
+impl Rules<'_> {
+    /// The input after conditions that keep `share` of it. Those on one column also narrow that column's domain.
+    fn apply(&self, conditions: &[Expr], share: f64) -> Estimate {
+        let mut result = self.input.filtered(share);
+        for it in Arc::make_mut(&mut result.columns) {
+            let own = conditions.iter().filter(|condition| condition.columns() == [it.column]).cloned().collect_vec();
+            let restrictions = own.iter().filter_map(restriction).collect_vec();
+            let listed = restrictions.iter().filter(|it| it.comparison == Comparison::Equal).map(|it| it.values.len());
+            it.domain = match listed.min() {
+                Some(listed) => it.domain.min(listed as f64),
+                None if restrictions.is_empty() => continue,
+                None => it.domain * self.all(&own),
+            }
+            .max(1.0);
+            it.distinct = it.distinct.min(it.domain);
+            it.null_share = 0.0;
+        }
+        result
+    }
+
+    /// Conditions count as independent, except the two ends of a range.
+    fn all(&self, conditions: &[Expr]) -> f64 {
+        let mut ranges: Vec<(Column, f64, f64)> = vec![];
+        let mut share = 1.0;
+        for condition in conditions {
+            match restriction(condition).and_then(|restriction| self.range(&restriction)) {
+                Some((column, from, to)) => match ranges.iter_mut().find(|range| range.0 == column) {
+                    Some(range) => *range = (column, range.1.max(from), range.2.min(to)),
+                    None => ranges.push((column, from, to)),
+                },
+                None => share *= self.one(condition),
+            }
+        }
+        let within = |&(column, from, to): &(Column, f64, f64)| {
+            let it = self.input.of(column);
+            (to - from).max(1.0 / it.distinct) * (1.0 - it.null_share)
+        };
+        share * ranges.iter().map(within).product::<f64>()
+    }
+
+    /// The part of a column's range that an inequality keeps, with the whole running from 0 to 1.
+    fn range(&self, restriction: &Restriction) -> Option<(Column, f64, f64)> {
+        let &Expr::Column(column) = restriction.subject else { return None };
+        let (low, high) = (self.stats_of)(column)?.range.as_ref()?;
+        let (low, high, value) = (number(low)?, number(high)?, number(restriction.values.first()?)?);
+        let at = Some((value - low) / (high - low)).filter(|at| !at.is_nan())?.clamp(0.0, 1.0);
+        match restriction.comparison {
+            Comparison::Less | Comparison::LessOrEqual => Some((column, 0.0, at)),
+            Comparison::Greater | Comparison::GreaterOrEqual => Some((column, at, 1.0)),
+            _ => None,
+        }
+    }
+
+    fn one(&self, condition: &Expr) -> f64 {
+        if let Some(Restriction { subject, comparison, values }) = restriction(condition)
+            && let Some(column) = hashes_as(subject)
+        {
+            let equal = values.iter().map(|value| self.share_of(column, value)).sum::<f64>().min(1.0);
+            return match comparison {
+                Comparison::Equal | Comparison::NotDistinct => equal,
+                Comparison::NotEqual => 1.0 - equal,
+                _ => UNKNOWN_SHARE,
+            };
+        }
+        if let Some((a, b, _)) = equality(condition) {
+            return 1.0 / self.input.groups(&a.columns()).max(self.input.groups(&b.columns())).clamp(1.0, 200.0);
+        }
+        match condition {
+            Expr::Call { function: Function::And, args, .. } => self.all(args),
+            Expr::Call { function: Function::Or, args, .. } => {
+                1.0 - args.iter().map(|arg| 1.0 - self.all(std::slice::from_ref(arg))).product::<f64>()
+            }
+            Expr::Call { function: Function::Not, args, .. } => 1.0 - self.all(args),
+            Expr::Call { function: Function::Compare(Comparison::NotEqual), .. } => 0.9,
+            Expr::Call { function: Function::IsNull, args, .. } => {
+                match hashes_as(&args[0]).map(|it| self.input.of(it)) {
+                    Some(it) if !it.guessed => it.null_share,
+                    _ => 0.05,
+                }
+            }
+            Expr::Column(column) => self.share_of(*column, &Value::Boolean(true)),
+            _ => UNKNOWN_SHARE,
+        }
+    }
+
+    fn share_of(&self, column: Column, value: &Value) -> f64 {
+        let it = self.input.of(column);
+        let frequent = (self.stats_of)(column).map_or(&[][..], |stats| &stats.frequent);
+        match frequent.iter().find(|(frequent, _)| frequent == value) {
+            Some(&(_, share)) => share,
+            // A column of which nothing is known may as well be a status as a key.
+            None if it.guessed => 1.0 / it.distinct.min(200.0),
+            None => {
+                let rest = 1.0 - it.null_share - frequent.iter().map(|it| it.1).sum::<f64>();
+                rest.max(0.0) / (it.distinct - frequent.len() as f64).max(1.0)
+            }
+        }
+    }
+}
+
+fn number(value: &Value) -> Option<f64> {
+    match value {
+        Value::Int(value) => Some(*value as f64),
+        Value::Numeric(digits) => Some(*digits as f64),
+        Value::Float(float) => Some(float.0),
+        _ => None,
+    }
+}

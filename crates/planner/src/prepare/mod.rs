@@ -1,0 +1,8 @@
+//! What is done once for a query, before any plan is weighed: rewriting it, and gathering its joins into graphs.
+
+pub mod conditions;
+pub mod graph;
+pub mod late;
+pub mod normalize;
+pub mod source;
+pub mod tree;

@@ -1,0 +1,311 @@
+//! The query as the search sees it: only the columns that are read, and joins gathered into graphs.
+
+use std::{collections::HashMap, sync::Arc};
+
+use expression::is_volatile;
+use itertools::Itertools;
+use model::{
+    AggregateCall, Column, Expr, SortKey, Table, TableId, TableStats, Value,
+    logical::{Bound, JoinKind, Logical, Names, Series, Window},
+};
+
+use crate::{
+    Settings, Technique,
+    costing::{estimate::Estimate, selectivity},
+    prepare::{
+        conditions::{is_movable, is_not_null, is_worth_substituting, substitute},
+        graph::Graph,
+        late,
+        normalize::push,
+    },
+};
+
+pub struct Node {
+    pub kind: Kind,
+    /// Exactly what the operators above it read.
+    pub columns: Vec<Column>,
+}
+
+/// As in `Logical`, except where it says otherwise.
+pub enum Kind {
+    Scan(Scan),
+    /// With the column of the shared result that each delivered column is.
+    Shared(usize, Vec<Column>),
+    Values(Vec<Vec<Value>>),
+    Series(Series),
+    Input(Vec<Column>),
+    Filter(Box<Node>, Expr),
+    Map(Box<Node>, Vec<(Column, Expr)>),
+    Joins(Graph),
+    Aggregate(Box<Node>, Arc<Grouping>),
+    Window(Box<Node>, Window),
+    Limit(Limit),
+    /// Each input comes with the columns that become the delivered ones.
+    Union(Vec<(Node, Vec<Column>)>),
+}
+
+impl Node {
+    /// Whether its rows are the groups of an aggregation.
+    pub fn is_grouped(&self) -> bool {
+        match &self.kind {
+            Kind::Filter(input, _) | Kind::Map(input, _) => input.is_grouped(),
+            Kind::Union(inputs) => matches!(&inputs[..], [(input, _)] if input.is_grouped()),
+            kind => matches!(kind, Kind::Aggregate(..)),
+        }
+    }
+
+    /// Without those of trials, which stand for the same items of the query again.
+    pub fn scans(&self) -> Vec<&Scan> {
+        match &self.kind {
+            Kind::Scan(scan) => vec![scan],
+            Kind::Shared(..) | Kind::Values(_) | Kind::Series(_) | Kind::Input(_) => vec![],
+            Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, _) => {
+                input.scans()
+            }
+            Kind::Limit(limit) => limit.inputs.iter().flat_map(Node::scans).collect(),
+            Kind::Joins(graph) => graph.relations.iter().flat_map(|relation| relation.node.scans()).collect(),
+            Kind::Union(inputs) => inputs.iter().flat_map(|(input, _)| input.scans()).collect(),
+        }
+    }
+}
+
+pub struct Limit {
+    /// Ways to compute its input, any one of which will do.
+    pub inputs: Vec<Node>,
+    /// The same for those rows of its input that pass a threshold, with a number that no other trial has.
+    pub trial: Option<(usize, Vec<Node>)>,
+    pub order: Vec<SortKey>,
+    pub offset: u64,
+    pub count: Option<u64>,
+}
+
+pub struct Scan {
+    pub table: Arc<Table>,
+    pub alias: String,
+    /// Those that are delivered or that the filter reads.
+    pub columns: Vec<(usize, Column)>,
+    pub filter: Vec<Expr>,
+    /// Made once, because it runs the filter on the table's sample.
+    pub estimate: Estimate,
+}
+
+/// An aggregation together with the expressions that feed it, so that a part of it can be done below joins.
+pub struct Grouping {
+    pub exprs: Vec<(Column, Expr)>,
+    pub keys: Vec<Column>,
+    pub calls: Vec<AggregateCall>,
+}
+
+impl Grouping {
+    pub fn arguments(&self) -> Vec<Column> {
+        let of = |call: &AggregateCall| {
+            call.args.iter().copied().chain(call.order.iter().map(|key| key.column)).collect_vec()
+        };
+        self.calls.iter().flat_map(of).unique().collect()
+    }
+
+    /// The expressions that compute any of `columns`.
+    pub fn exprs_for(&self, columns: &[Column]) -> Vec<(Column, Expr)> {
+        self.exprs.iter().filter(|(column, _)| columns.contains(column)).cloned().collect()
+    }
+
+    /// The columns of the input that `columns` are made from.
+    pub fn sources(&self, columns: &[Column]) -> Vec<Column> {
+        columns.iter().flat_map(|&column| substitute(&column.into(), &self.exprs).columns()).unique().collect()
+    }
+
+    /// The calls that combine partial results, if all have one. A partial result is kept in the final one's column.
+    pub fn merges(&self) -> Option<Vec<AggregateCall>> {
+        let merge = |call: &AggregateCall| {
+            Some(AggregateCall { function: call.function.merge()?, args: vec![call.output], ..call.clone() })
+        };
+        self.calls.iter().map(merge).collect()
+    }
+}
+
+/// Turns normalized `Logical`s into `Node`s, readers before the shared results that they read.
+pub struct Lowering<'a> {
+    pub names: &'a mut Names,
+    pub stats: &'a HashMap<TableId, Arc<TableStats>>,
+    pub settings: Settings,
+    /// For each shared result that has a reader.
+    pub shared: HashMap<usize, Readers>,
+    /// How many graphs and trials have been given a number.
+    pub numbered: usize,
+    /// A trial doubles what is below it, so there is none below another.
+    pub may_try: bool,
+}
+
+/// What is wanted of a shared result, in terms of its own columns.
+#[derive(Default)]
+pub struct Readers {
+    pub columns: Vec<Column>,
+    /// The condition of each reader. A row that meets none need not be computed.
+    pub filters: Vec<Expr>,
+}
+
+impl Lowering<'_> {
+    /// Of the `wanted` columns, the node delivers those that `logical` has.
+    pub fn lower(&mut self, logical: Logical, wanted: &[Column]) -> Node {
+        let mut columns = logical.columns();
+        columns.retain(|column| wanted.contains(column));
+        let and = |more: Vec<Column>| columns.iter().copied().chain(more).collect_vec();
+        let kind = match logical {
+            Logical::Scan { .. } => self.scan(logical, vec![], &columns),
+            Logical::Shared { index, columns: pairs } => {
+                let sources = pairs.iter().filter(|(_, own)| columns.contains(own)).map(|pair| pair.0).collect_vec();
+                let readers = self.shared.entry(index).or_default();
+                readers.columns.extend(&sources);
+                readers.filters.push(Expr::TRUE);
+                Kind::Shared(index, sources)
+            }
+            Logical::Values { columns: all, rows } => {
+                let narrow = |row: Vec<Value>| row.into_iter().zip(&all).filter(|(_, it)| columns.contains(it));
+                Kind::Values(rows.into_iter().map(|row| narrow(row).map(|(value, _)| value).collect()).collect())
+            }
+            Logical::Series(series) => Kind::Series(series),
+            Logical::Input { columns } => Kind::Input(columns),
+            Logical::Filter { input, condition } => return self.filter(*input, condition.conjuncts(), columns),
+            Logical::Map { input, mut exprs } => {
+                exprs.retain(|(column, _)| columns.contains(column));
+                let input = self.lower(*input, &and(exprs.iter().flat_map(|(_, expr)| expr.columns()).collect()));
+                if exprs.is_empty() {
+                    return input;
+                }
+                Kind::Map(Box::new(input), exprs)
+            }
+            Logical::Join { kind: JoinKind::Mark(mark), left, .. } if !columns.contains(&mark) => {
+                return self.lower(*left, wanted);
+            }
+            Logical::Join { .. } => Kind::Joins(self.graph(logical, &columns)),
+            Logical::Aggregate { input, keys, mut calls } => {
+                calls.retain(|call| columns.contains(&call.output));
+                self.aggregate(*input, Grouping { exprs: vec![], keys, calls })
+            }
+            Logical::Window { input, mut window } => {
+                window.calls.retain(|call| columns.contains(&call.output));
+                if window.calls.is_empty() {
+                    return self.lower(*input, wanted);
+                }
+                Kind::Window(Box::new(self.lower(*input, &and(window_reads(&window)))), window)
+            }
+            Logical::Limit { input, order, offset, count } => {
+                let limit = Limit { inputs: vec![], trial: None, order, offset, count };
+                Kind::Limit(self.limit(*input, limit, &columns))
+            }
+            Logical::Union { inputs, columns: all } => {
+                let lower = |(input, own): (Logical, Vec<Column>)| {
+                    let own =
+                        own.into_iter().zip(&all).filter(|(_, it)| columns.contains(it)).map(|it| it.0).collect_vec();
+                    (self.lower(input, &own), own)
+                };
+                Kind::Union(inputs.into_iter().map(lower).collect())
+            }
+        };
+        Node { kind, columns }
+    }
+
+    /// Gives `limit` its inputs.
+    fn limit(&mut self, input: Logical, mut limit: Limit, columns: &[Column]) -> Limit {
+        let (order, first) = (&limit.order, limit.count.map(|count| count.saturating_add(limit.offset)));
+        let wanted = columns.iter().copied().chain(order.iter().map(|key| key.column)).collect_vec();
+        // The copy that `late` makes reads nothing but its keys, and so is not copied in its turn.
+        let is_wide = columns.iter().any(|column| order.iter().all(|key| key.column != *column));
+        let ways = |this: &mut Self, input: Logical| {
+            let late = first
+                .filter(|_| is_wide && this.settings.uses(Technique::LateColumns))
+                .and_then(|first| late::keys_first(&input, order, first, this.names));
+            [input].into_iter().chain(late).map(|input| this.lower(input, &wanted)).collect()
+        };
+        let may_try = self.may_try;
+        let threshold = order.first().zip(first).filter(|_| may_try);
+        if let Some(threshold) = threshold.and_then(|(&key, first)| self.threshold(&input, key, first)) {
+            (self.numbered, self.may_try) = (self.numbered + 1, false);
+            limit.trial = Some((self.numbered, ways(self, push(input.clone(), vec![threshold]))));
+        }
+        limit.inputs = ways(self, input);
+        self.may_try = may_try;
+        limit
+    }
+
+    /// A condition that can fail, or is volatile, gets an operator of its own, so that it sees only the rows that
+    /// passed those before it.
+    fn filter(&mut self, input: Logical, mut conditions: Vec<Expr>, columns: Vec<Column>) -> Node {
+        let (input, now) = match conditions.iter().rposition(|condition| !is_movable(condition)) {
+            Some(last) => {
+                let now = conditions.remove(last);
+                (Logical::Filter { input: Box::new(input), condition: Expr::all(conditions) }, now)
+            }
+            None if conditions.is_empty() => return self.lower(input, &columns),
+            None => match input {
+                Logical::Scan { .. } => return Node { kind: self.scan(input, conditions, &columns), columns },
+                _ => (input, Expr::all(conditions)),
+            },
+        };
+        if is_movable(&now) && Graph::can_hold(&input) {
+            let filter = Logical::Filter { input: Box::new(input), condition: now };
+            return Node { kind: Kind::Joins(self.graph(filter, &columns)), columns };
+        }
+        let input = self.lower(input, &[columns.clone(), now.columns()].concat());
+        if let Kind::Shared(index, sources) = &input.kind
+            && is_movable(&now)
+            && let Some(filter) = self.shared.get_mut(index).and_then(|readers| readers.filters.last_mut())
+        {
+            let renames = input.columns.iter().zip(sources).map(|(&own, &source)| (own, source.into())).collect_vec();
+            *filter = substitute(&now, &renames);
+        }
+        Node { kind: Kind::Filter(Box::new(input), now), columns }
+    }
+
+    fn scan(&self, scan: Logical, mut filter: Vec<Expr>, delivered: &[Column]) -> Kind {
+        let Logical::Scan { table, alias, mut columns } = scan else { unreachable!("the caller has matched it") };
+        let never_null = columns.iter().filter(|(at, _)| table.columns.get(*at).is_none_or(|it| it.not_null));
+        let always_true = never_null.map(|&(_, column)| is_not_null(column)).collect_vec();
+        filter.retain(|condition| !always_true.contains(condition));
+        let read = filter.iter().flat_map(Expr::columns).collect_vec();
+        columns.retain(|(_, column)| delivered.contains(column) || read.contains(column));
+        let stats = self.stats.get(&table.id).map(Arc::as_ref);
+        let estimate = selectivity::scan(stats, &columns, &filter, self.settings.estimate_scale);
+        Kind::Scan(Scan { table, alias, columns, filter, estimate })
+    }
+
+    fn aggregate(&mut self, mut input: Logical, mut grouping: Grouping) -> Kind {
+        if grouping.keys.is_empty() && grouping.calls.is_empty() {
+            return Kind::Values(vec![vec![]]);
+        }
+        let reads = [grouping.keys.clone(), grouping.arguments()].concat();
+        loop {
+            match input {
+                Logical::Map { input: below, exprs }
+                    if !exprs.iter().any(|(_, expr)| is_volatile(expr))
+                        && grouping.exprs.iter().all(|(_, expr)| is_worth_substituting(expr, &exprs)) =>
+                {
+                    grouping.exprs.iter_mut().for_each(|(_, expr)| *expr = substitute(expr, &exprs));
+                    grouping.exprs.extend(exprs.into_iter().filter(|(column, _)| reads.contains(column)));
+                    input = *below;
+                }
+                _ => break,
+            }
+        }
+        let mut input = self.lower(input, &grouping.sources(&reads));
+        let grouping = Arc::new(grouping);
+        if let Kind::Joins(graph) = &mut input.kind {
+            graph.offer(&grouping);
+        }
+        Kind::Aggregate(Box::new(input), grouping)
+    }
+}
+
+pub fn window_reads(window: &Window) -> Vec<Column> {
+    let mut columns = window.partition.clone();
+    columns.extend(window.order.iter().map(|key| key.column));
+    for call in &window.calls {
+        columns.extend(&call.args);
+        for bound in [call.frame.start, call.frame.end] {
+            if let Bound::Range { key, limit } = bound {
+                columns.extend([key, limit]);
+            }
+        }
+    }
+    columns
+}

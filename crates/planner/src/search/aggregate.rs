@@ -1,0 +1,115 @@
+//! The plans of an aggregation: in one phase where its groups are together, or else in two around an exchange.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use model::{
+    Aggregate, AggregateCall, Column,
+    plan::{Aggregation, Operator},
+};
+
+use crate::{
+    costing::cost,
+    prepare::tree::Grouping,
+    search::{MAX_SINGLE_KEYS, Search, candidate::Candidate, partitioning::Place},
+    stages::learned::Learned,
+};
+
+/// Below this many rows for each node, an estimate is the product of too many small shares to be relied on.
+const SURE_ROWS: f64 = 4096.0;
+
+impl Search<'_> {
+    pub fn aggregate(
+        &self,
+        input: &Arc<Candidate>,
+        grouping: &Grouping,
+        columns: &[Column],
+        learned: &Learned,
+    ) -> Vec<Arc<Candidate>> {
+        let (keys, merges) = (&grouping.keys, grouping.merges());
+        let calls = if input.summarized.is_some() { merges.as_ref().expect("it was split") } else { &grouping.calls };
+        let reads =
+            calls.iter().flat_map(|call| call.args.iter().copied().chain(call.order.iter().map(|it| it.column)));
+        let reads = keys.iter().copied().chain(reads).unique().collect_vec();
+        let input = input.project(&reads, grouping.exprs_for(&reads));
+        let inputs = self.with_passed_keys(&input, learned).into_iter();
+        inputs.flat_map(|input| self.phases(input, keys, calls, merges.as_deref(), columns)).collect()
+    }
+
+    /// In one phase where each group is on one node already. Otherwise the rows move, or their partial results.
+    fn phases(
+        &self,
+        input: Arc<Candidate>,
+        keys: &[Column],
+        calls: &[AggregateCall],
+        merges: Option<&[AggregateCall]>,
+        columns: &[Column],
+    ) -> Vec<Arc<Candidate>> {
+        let groups = if keys.is_empty() { 1.0 } else { input.estimate.groups(keys) };
+        let finish = |input: &Arc<Candidate>, calls: &[AggregateCall]| {
+            let mut result = self.grouped(input, keys, calls.to_vec(), false, columns, groups);
+            result.estimate.most_rows = if keys.is_empty() { 1.0 } else { result.estimate.most_rows };
+            Arc::new(Candidate { summarized: None, ..result })
+        };
+        if input.partitioning.groups_by(keys) || input.partitioning.is_replicated() && is_repeatable(keys, calls) {
+            return vec![finish(&input, calls)];
+        }
+        if input.partitioning.nodes().len() <= 1 {
+            return vec![finish(&self.collect(&input), calls)];
+        }
+        // Partial results cost little when they do not shrink, and save everything when an estimate was too low.
+        // So the rows themselves move only if many were expected, and statistics say that they hardly repeat.
+        let is_founded =
+            input.rows() > SURE_ROWS * input.nodes() && keys.iter().all(|&key| !input.estimate.of(key).guessed);
+        let mut plans = vec![];
+        if merges.is_none() || is_founded {
+            plans.extend(self.regroup(&input, keys).iter().map(|moved| finish(moved, calls)));
+        }
+        if let Some(merges) = merges {
+            let partial = Arc::new(self.partially_grouped(&input, keys, calls.to_vec()));
+            plans.extend(self.regroup(&partial, keys).iter().map(|moved| finish(moved, merges)));
+        }
+        plans
+    }
+
+    pub fn partially_grouped(&self, input: &Arc<Candidate>, keys: &[Column], calls: Vec<AggregateCall>) -> Candidate {
+        let nodes = if input.partitioning.groups_by(keys) { 1.0 } else { input.nodes() };
+        let columns = keys.iter().copied().chain(calls.iter().map(|call| call.output)).collect_vec();
+        self.grouped(input, keys, calls, true, &columns, input.estimate.partial_groups(keys, nodes))
+    }
+
+    pub fn grouped(
+        &self,
+        input: &Arc<Candidate>,
+        keys: &[Column],
+        calls: Vec<AggregateCall>,
+        partial: bool,
+        columns: &[Column],
+        rows: f64,
+    ) -> Candidate {
+        let estimate = input.estimate.grouped(&calls, columns, rows);
+        let keeping = cost::table(rows / input.nodes(), estimate.row_bytes(), input.nodes(), self.memory_bytes());
+        let result = input.then(Operator::Aggregate(Aggregation { keys: keys.to_vec(), calls, partial }), estimate);
+        Candidate { cost: result.cost + keeping, ..result }
+    }
+
+    /// The ways to bring rows that agree in `keys` together.
+    pub fn regroup(&self, input: &Arc<Candidate>, keys: &[Column]) -> Vec<Arc<Candidate>> {
+        if keys.is_empty() {
+            return vec![self.collect(input)];
+        }
+        let places = self.destinations(&[(input, keys)]);
+        let mut plans = places.iter().map(|place| self.shuffle(input, keys, place)).collect_vec();
+        if (2..=MAX_SINGLE_KEYS).contains(&keys.len()) {
+            plans.extend(keys.iter().map(|&key| self.shuffle(input, &[key], &Place::Owners(self.owners.clone()))));
+        }
+        plans
+    }
+}
+
+/// Whether all nodes get the same bits from the same rows, in whatever order they meet them.
+pub fn is_repeatable(keys: &[Column], calls: &[AggregateCall]) -> bool {
+    let is_exact = |column: &Column| !column.ty.has_equal_spellings();
+    let is_orderless = |call: &AggregateCall| !matches!(call.function, Aggregate::StringAgg | Aggregate::MergeMoments);
+    keys.iter().all(is_exact) && calls.iter().all(|call| is_orderless(call) && call.args.iter().all(is_exact))
+}

@@ -1,0 +1,114 @@
+//! The search for a join order: dynamic programming over the sets of a graph, with the exchanges chosen as it goes.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+
+use crate::{
+    Technique,
+    costing::cost::Traffic,
+    prepare::graph::{Graph, Set, members},
+    search::{
+        Search,
+        candidate::{Candidate, Choices, Origin},
+        order::Units,
+        strategy::Pair,
+    },
+    stages::{held::Held, learned::Learned},
+};
+
+/// All that the search knows of the join of one set of relations.
+pub struct Group {
+    pub set: Set,
+    /// Its rows when neither summarized nor reduced. All of its plans are priced by this one figure, so that none
+    /// wins by being underestimated.
+    pub rows: f64,
+    pub choices: Choices,
+}
+
+impl Search<'_> {
+    pub fn joins(&self, graph: &Graph) -> Choices {
+        let mut groups: HashMap<Set, Group> = self.units(graph).into_iter().map(|group| (group.set, group)).collect();
+        let mut sets = groups.keys().copied().sorted().collect_vec();
+        let kept = self.knowledge.order.iter().filter(|it| it.graph == graph.id).unique();
+        for it in kept.sorted_by_key(|it| (it.left | it.right).count_ones()) {
+            if groups.contains_key(&it.left) && groups.contains_key(&it.right) {
+                self.join_sets(graph, &mut groups, it.left, it.right);
+            }
+        }
+        if let Some(all) = groups.remove(&graph.all()) {
+            return all.choices;
+        }
+        let (neighbours, mut estimates) = (graph.neighbours(), HashMap::new());
+        loop {
+            let units = Units::new(graph, &neighbours, &sets);
+            if let Some(mut pairs) = units.pairs() {
+                // A set takes its estimate from its first pair, and small sides have had the least room for error.
+                for level in pairs.chunk_by_mut(|a, b| (a.0 | a.1).count_ones() == (b.0 | b.1).count_ones()) {
+                    level.sort_by_cached_key(|(left, right)| (groups[left].rows + groups[right].rows) as u64);
+                    level.iter().for_each(|&(left, right)| self.join_sets(graph, &mut groups, left, right));
+                }
+                return groups.remove(&graph.all()).expect("every graph has a legal order").choices;
+            }
+            // Too many orders: settle the join with the fewest rows, and try again with one unit fewer.
+            let mut rows = |&(left, right): &(Set, Set)| {
+                let estimate = || Pair::new(self, graph, &groups[&left], &groups[&right], None).rows;
+                *estimates.entry(left | right).or_insert_with(estimate)
+            };
+            let smallest = units.adjacent().map(|pair| (pair, rows(&pair))).min_by(|a, b| a.1.total_cmp(&b.1));
+            let ((left, right), _) = smallest.expect("there are many");
+            self.join_sets(graph, &mut groups, left, right);
+            sets.retain(|&set| set != left && set != right);
+            sets.push(left | right);
+        }
+    }
+
+    fn join_sets(&self, graph: &Graph, groups: &mut HashMap<Set, Group>, left: Set, right: Set) {
+        let set = left | right;
+        // A partitioning is worth no more than the shuffle that would bring it about.
+        let owners = self.owners.len() as f64;
+        let slack =
+            |best: &Candidate| 2.0 * Traffic::shuffle(&best.estimate, owners, owners, owners * owners, 0.0).cost;
+        let inputs_cost = groups[&left].choices.least_cost() + groups[&right].choices.least_cost();
+        if groups.get(&set).is_some_and(|known| known.choices.iter().all(|it| it.score() + slack(it) < inputs_cost)) {
+            return;
+        }
+        let known = groups.remove(&set);
+        let pair = Pair::new(self, graph, &groups[&left], &groups[&right], known.as_ref().map(|group| group.rows));
+        let mut choices = known.map(|group| group.choices).unwrap_or_default();
+        pair.plan(&mut choices);
+        let (rows, left, right) = (pair.rows, &groups[&left], &groups[&right]);
+        if let Some((right, left)) = self.passing_keys(graph, right, left, pair.matching.right) {
+            Pair::new(self, graph, &left, &right, Some(rows)).plan(&mut choices);
+        }
+        if let Some((left, right)) = self.passing_keys(graph, left, right, pair.matching.left) {
+            Pair::new(self, graph, &left, &right, Some(rows)).plan(&mut choices);
+        }
+        choices.trim(slack);
+        groups.insert(set, Group { set, rows, choices });
+    }
+
+    /// What the search starts from: the largest held results, and the relations that are in none.
+    fn units(&self, graph: &Graph) -> Vec<Group> {
+        let held = self.knowledge.units(graph.id);
+        let rest = held.iter().fold(graph.all(), |rest, (set, _)| rest & !set);
+        let fresh = members(rest).map(|at| {
+            let (node, learned) = (&graph.relations[at].node, Learned::new(graph, at, &held));
+            let mut choices = self.plan(node, &Learned { keys: vec![], ..learned.clone() });
+            let estimate = choices.best().estimate.clone();
+            let rows = self.knowledge.corrected(Origin::Relations { graph: graph.id, set: 1 << at }, &estimate);
+            if rows != estimate.rows {
+                choices = choices.iter().map(|it| it.with_rows(rows)).collect();
+            } else if !learned.keys.is_empty() && node.is_grouped() && self.uses(Technique::PassedKeys) {
+                choices = self.plan_reduced(node, &learned, &estimate);
+            }
+            Group { set: 1 << at, rows, choices }
+        });
+        let unit = |&(set, held): &(Set, &Held)| Group {
+            set,
+            rows: held.full_rows,
+            choices: [held.candidate.clone()].into_iter().collect(),
+        };
+        held.iter().map(unit).chain(fresh).collect()
+    }
+}

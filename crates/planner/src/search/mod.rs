@@ -1,0 +1,306 @@
+//! Finds the cheapest plans of each operator from those of its inputs. Those with many plans have files of
+//! their own: `joins`, `aggregate` and `limit`.
+
+pub mod aggregate;
+pub mod candidate;
+pub mod joins;
+pub mod limit;
+pub mod movement;
+pub mod order;
+pub mod partitioning;
+pub mod prune;
+pub mod strategy;
+
+use std::{cell::Cell, sync::Arc};
+
+use expression::is_volatile;
+use itertools::Itertools;
+use model::{
+    Column, Distribution, Expr, NodeId, SortKey, Table, Value,
+    logical::Window,
+    plan::{self, Operator},
+};
+
+use self::{
+    candidate::{Candidate, Choices, Origin, Step},
+    partitioning::{Partitioning, Place},
+};
+use crate::{
+    Context, Technique,
+    costing::{
+        cost,
+        estimate::{ColumnEstimate, Estimate},
+        selectivity,
+    },
+    prepare::tree::{Kind, Node, Scan},
+    stages::{held::Knowledge, learned::Learned},
+    technique::once::Twin,
+};
+
+/// The rows of a COPY are not known until they have come. They are priced as a load worth spreading.
+const INPUT_ROWS: f64 = 1e8;
+
+/// Rows that meet by several keys are also tried partitioned by each of this many alone, which a join above may want.
+pub const MAX_SINGLE_KEYS: usize = 4;
+
+pub struct Search<'a> {
+    pub context: &'a Context,
+    pub owners: Arc<[NodeId]>,
+    pub knowledge: &'a Knowledge,
+    pub spare: Spare,
+    pub twins: &'a [Twin],
+    /// How often keys have been passed into a subquery on trial.
+    pub passes: Cell<usize>,
+    /// For each shared result that has a reader, the result as its readers find it.
+    pub shared: Vec<Option<Arc<Candidate>>>,
+}
+
+/// Columns that live only as long as one join, one for each of its sides.
+#[derive(Clone, Copy)]
+pub struct Spare {
+    pub buckets: [Column; 2],
+    pub stamps: [Column; 2],
+}
+
+impl Search<'_> {
+    pub fn plan(&self, node: &Node, learned: &Learned) -> Choices {
+        let (columns, nothing) = (&node.columns, &Learned::default());
+        let each = |input: &Node, learned: &Learned, step: &dyn Fn(&Arc<Candidate>) -> Arc<Candidate>| {
+            self.plan(input, learned).iter().map(step).collect()
+        };
+        let only = |candidate: Candidate| [Arc::new(candidate).project(columns, vec![])].into_iter().collect();
+        match &node.kind {
+            Kind::Scan(scan) => only(self.scan(scan, &learned.conditions, columns)),
+            Kind::Shared(index, sources) => only(self.read_shared(*index, sources, columns)),
+            Kind::Values(rows) => only(values(rows.clone(), columns, "values")),
+            Kind::Series(series) => {
+                let rows = ((series.stop as f64 - series.start as f64) / series.step as f64 + 1.0).floor().max(0.0);
+                let estimate = Estimate::guess(&[series.column], rows, rows);
+                only(Candidate::source(Operator::Series(*series), "series", estimate, Partitioning::REPLICATED))
+            }
+            Kind::Input(all) => {
+                let estimate = Estimate::guess(all, INPUT_ROWS, f64::INFINITY);
+                only(Candidate::source(
+                    Operator::Input,
+                    "input",
+                    estimate,
+                    Partitioning::single(self.context.coordinator),
+                ))
+            }
+            Kind::Filter(input, condition) => each(input, learned, &|input| {
+                let estimate = selectivity::filter(&input.estimate, &condition.clone().conjuncts());
+                let input = if is_volatile(condition) { &self.pinned(input) } else { input };
+                Arc::new(input.then(Operator::Filter(condition.clone()), estimate.project(columns, &[])))
+            }),
+            Kind::Map(input, exprs) => each(input, &learned.below(exprs), &|input| {
+                let volatile = exprs.iter().any(|(_, expr)| is_volatile(expr));
+                let input = if volatile { &self.pinned(input) } else { input };
+                let mapped = Arc::unwrap_or_clone(input.project(columns, exprs.clone()));
+                Arc::new(Candidate { estimate: self.knowledge.with_sampled_keys(mapped.estimate), ..mapped })
+            }),
+            Kind::Joins(graph) => self.joins(graph),
+            Kind::Aggregate(input, grouping) => {
+                let learned = if self.uses(Technique::PassedKeys) { learned } else { nothing };
+                let learned = learned.of_groups(&grouping.keys);
+                let inputs = self.plan(input, &Learned { keys: vec![], ..learned.below(&grouping.exprs) });
+                inputs.iter().flat_map(|input| self.aggregate(input, grouping, columns, &learned)).collect()
+            }
+            Kind::Window(input, window) => {
+                self.plan(input, nothing).iter().flat_map(|input| self.window(input, window, columns)).collect()
+            }
+            Kind::Limit(limit) => self.limit_or_trial(limit, columns),
+            Kind::Union(inputs) if let [(input, own)] = &inputs[..] => {
+                let renames = columns.iter().zip(own).map(|(&column, &own)| (column, own.into())).collect_vec();
+                each(input, &learned.below(&renames), &|input| input.project(columns, renames.clone()))
+            }
+            Kind::Union(inputs) => only(self.union(inputs, columns)),
+        }
+    }
+
+    pub fn uses(&self, technique: Technique) -> bool {
+        self.context.settings.uses(technique)
+    }
+
+    pub fn memory_bytes(&self) -> f64 {
+        self.context.memory_bytes as f64
+    }
+
+    fn scan(&self, scan: &Scan, learned: &[Expr], delivered: &[Column]) -> Candidate {
+        let filter = [&scan.filter[..], learned].concat();
+        if filter.contains(&Expr::FALSE) {
+            return values(vec![], delivered, &scan.alias);
+        }
+        let (mut shards, mut partitioning) = (None, Partitioning::REPLICATED);
+        if let Distribution::Hashed(positions) = &scan.table.distribution {
+            let column = |position: &usize| scan.columns.iter().find(|it| it.0 == *position).map(|it| it.1);
+            let key = positions.iter().map(column).collect::<Option<Vec<_>>>().unwrap_or_default();
+            shards = prune::shards(&self.context.assignment, &key, &filter).filter(|shards| !shards.is_empty());
+            let nodes = shards.as_ref().map_or(self.owners.clone(), |shards| prune::owners(shards).into());
+            partitioning = Partitioning::hashed(Place::Owners(nodes), &key);
+        }
+        let read = plan::Scan {
+            table: scan.table.id,
+            columns: scan.columns.clone(),
+            filter: Expr::all(filter),
+            shards: shards.map(|shards| shards.into_iter().map(|(shard, _)| shard).collect()),
+        };
+        let mut estimate = selectivity::filter(&scan.estimate, learned).project(delivered, &[]);
+        if let Some(rows) = self.knowledge.sampled_rows(&read) {
+            estimate = estimate.resized(rows);
+        }
+        let Table { name, .. } = &*scan.table;
+        let name = if scan.alias == *name { name.clone() } else { format!("{name} {}", scan.alias) };
+        let values = self.scanned_values(&read, &estimate);
+        let plan =
+            Candidate::source(Operator::Scan(read), &name, self.knowledge.with_sampled_keys(estimate), partitioning);
+        // A replicated table is small, and every plan reads it alike.
+        let cost = if plan.partitioning.is_replicated() { 0.0 } else { cost::scan(values, plan.nodes()) };
+        Candidate { cost, ..plan }
+    }
+
+    /// The filter's columns are read for all rows, and the others only for those that pass.
+    fn scanned_values(&self, scan: &plan::Scan, passed: &Estimate) -> f64 {
+        let shards = self.context.assignment.shards().len();
+        let share = scan.shards.as_ref().map_or(shards, Vec::len) as f64 / shards as f64;
+        let rows = self.context.stats.get(&scan.table).map_or(passed.rows, |it| it.rows as f64 * share);
+        rows * scan.filter.columns().len() as f64 + passed.rows * passed.columns.len() as f64
+    }
+
+    fn read_shared(&self, index: usize, sources: &[Column], columns: &[Column]) -> Candidate {
+        let shared = self.shared[index].as_ref().expect("a shared result is planned before its readers");
+        let all = shared.estimate.delivered();
+        let position = |source| all.iter().position(|column| column == source).expect("it has what its readers read");
+        let positions = sources.iter().map(position).collect_vec();
+        let step = match &shared.step {
+            Step::Source(operator, name) => Step::Source(Arc::new(narrowed(operator, positions)), name.clone()),
+            pending => pending.clone(),
+        };
+        let renames = columns.iter().zip(sources).map(|(&column, &source)| (column, source.into())).collect_vec();
+        let readers = |key| columns.iter().zip(sources).filter(move |it| *it.1 == key).map(|it| *it.0);
+        Candidate {
+            step,
+            inputs: shared.inputs.clone(),
+            estimate: shared.estimate.project(columns, &renames),
+            partitioning: shared.partitioning.map(readers),
+            cost: 0.0,
+            summarized: None,
+            technique: None,
+        }
+    }
+
+    /// The result of `Origin::Shared(index)`: what was held, or else a checkpoint above its best plan.
+    pub fn plan_shared(&self, index: usize, node: &Node) -> Arc<Candidate> {
+        let origin = Origin::Shared(index);
+        match self.knowledge.held(origin) {
+            Some(held) => held.candidate.clone(),
+            None => {
+                let best = self.pinned(self.plan(node, &Learned::default()).best());
+                self.checkpoint(&best, origin, best.rows(), false, 0.0)
+            }
+        }
+    }
+
+    fn window(&self, input: &Arc<Candidate>, window: &Window, columns: &[Column]) -> Vec<Arc<Candidate>> {
+        let inputs = match input.partitioning.nodes().len() {
+            _ if input.partitioning.groups_by(&window.partition) => vec![input.clone()],
+            // Ties may fall differently on each node, so a replicated input is read on one.
+            0 | 1 => vec![self.collect(input)],
+            _ => self.regroup(input, &window.partition),
+        };
+        let finish = |input: &Arc<Candidate>| {
+            let result = input.then(Operator::Window(window.clone()), input.estimate.project(columns, &[]));
+            let (rows, nodes) = (input.rows() / input.nodes(), input.nodes());
+            let keeping = cost::table(rows, input.estimate.row_bytes(), nodes, self.memory_bytes());
+            Arc::new(Candidate { cost: result.cost + keeping, ..result })
+        };
+        inputs.iter().map(finish).collect()
+    }
+
+    /// Inputs that rest on the owners stay there, and the others join them.
+    fn union(&self, inputs: &[(Node, Vec<Column>)], columns: &[Column]) -> Candidate {
+        let best = |(node, own): &(Node, Vec<Column>)| self.plan(node, &Learned::default()).best().project(own, vec![]);
+        let mut inputs = inputs.iter().map(best).collect_vec();
+        let on_owners = |input: &Arc<Candidate>| matches!(input.partitioning.place, Place::Owners(_));
+        let everywhere = Place::Owners(self.owners.clone());
+        let place = if inputs.iter().all(|input| input.partitioning.is_replicated()) {
+            Place::Anywhere
+        } else if inputs.iter().any(|input| on_owners(input) && input.nodes() > 1.0) {
+            for input in inputs.iter_mut().filter(|input| !on_owners(input)) {
+                *input = self.shuffle(input, &input.estimate.delivered(), &everywhere);
+            }
+            Place::Owners(inputs.iter().flat_map(|it| it.partitioning.nodes()).copied().sorted().dedup().collect())
+        } else {
+            inputs = inputs.iter().map(|input| self.gather(input, self.context.coordinator)).collect();
+            Partitioning::single(self.context.coordinator).place
+        };
+        let total = |of: fn(&Candidate) -> f64| inputs.iter().map(|input| of(input)).sum::<f64>();
+        let mut estimate = Estimate::guess(columns, total(Candidate::rows), total(|it| it.estimate.most_rows));
+        if let Some(largest) = inputs.iter().max_by(|a, b| a.rows().total_cmp(&b.rows())) {
+            let like = largest.estimate.columns.iter().zip(columns);
+            estimate.columns = like.map(|(&it, &column)| ColumnEstimate { column, ..it }).collect();
+        }
+        let (step, cost) = (Step::Local(Arc::new(Operator::Union)), total(|it| it.cost));
+        Candidate {
+            step,
+            inputs,
+            estimate,
+            partitioning: Partitioning::hashed(place, &[]),
+            cost,
+            summarized: None,
+            technique: None,
+        }
+    }
+
+    /// The query's rows on the coordinator, in order.
+    pub fn answer(&self, input: &Arc<Candidate>, output: &[Column], order: &[SortKey]) -> Arc<Candidate> {
+        let input = self.gather(input, self.context.coordinator);
+        let is_sorted = |it: &Operator| matches!(it, Operator::Sort { order: done, .. } if done.starts_with(order));
+        if order.is_empty() || matches!(&input.step, Step::Local(operator) if is_sorted(operator)) {
+            return input.project(output, vec![]);
+        }
+        // Only a Map may repeat a column, since it alone bounds what the repeats come to.
+        let sorted = input.estimate.project(&output.iter().copied().unique().collect_vec(), &[]);
+        Arc::new(input.then(Operator::Sort { order: order.to_vec(), count: None }, sorted)).project(output, vec![])
+    }
+
+    /// The query's rows on the nodes that write them.
+    pub fn write(&self, input: &Arc<Candidate>, output: &[Column], table: &Table) -> Arc<Candidate> {
+        let Distribution::Hashed(positions) = &table.distribution else {
+            return self.collect(input).project(output, vec![]);
+        };
+        let key = positions.iter().map(|&position| output[position]).collect_vec();
+        let (held, everywhere) = (&input.partitioning, Place::Owners(self.owners.clone()));
+        let has = |(part, column)| held.key.iter().any(|it| (it.part, it.column, it.padded) == (part, column, false));
+        if matches!(held.place, Place::Owners(_))
+            && held.parts() == key.len()
+            && key.iter().copied().enumerate().all(has)
+        {
+            return input.project(output, vec![]);
+        }
+        let mut moved = self.shuffle(input, &key, &everywhere);
+        if let Step::Source(operator, _) = &input.step
+            && let Operator::Values(rows) = &**operator
+            && !rows.is_empty()
+        {
+            let owners = prune::owners_of_rows(&self.context.assignment, &input.estimate.delivered(), rows, &key);
+            moved = moved.placed(Partitioning::hashed(Place::Owners(owners.into()), &key));
+        }
+        moved.project(output, vec![])
+    }
+}
+
+pub fn values(rows: Vec<Vec<Value>>, columns: &[Column], name: &str) -> Candidate {
+    let estimate = Estimate::guess(columns, rows.len() as f64, rows.len() as f64);
+    Candidate::source(Operator::Values(rows), name, estimate, Partitioning::REPLICATED)
+}
+
+/// A held result, or its literal rows, with only the columns at `positions`.
+fn narrowed(held: &Operator, positions: Vec<usize>) -> Operator {
+    match held {
+        Operator::Held { id, .. } => Operator::Held { id: *id, positions },
+        Operator::Values(rows) => {
+            Operator::Values(rows.iter().map(|row| positions.iter().map(|&at| row[at].clone()).collect()).collect())
+        }
+        other => unreachable!("{other:?} is no held result"),
+    }
+}

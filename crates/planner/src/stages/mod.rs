@@ -1,0 +1,327 @@
+//! The planner's loop: plan, hold what must be measured, learn, and plan the rest again.
+
+pub mod held;
+pub mod learned;
+pub mod sample;
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use model::{
+    Assignment, Column, ExchangeId, Expr, HeldId, NodeId, Result, SortKey, Table, Type,
+    logical::{Logical, Names, Query},
+    plan::{Exchange, Job, Join, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
+};
+
+use self::{
+    held::{Knowledge, Pending},
+    learned::Learned,
+    sample::Sample,
+};
+use crate::{
+    Context, Forecast, Goal, Outline, Technique, Techniques,
+    costing::common::CommonValues,
+    prepare::{
+        conditions::any,
+        normalize::normalize,
+        tree::{Lowering, Node},
+    },
+    report::{
+        explain::{self, Explainer},
+        outline,
+    },
+    search::{
+        Search, Spare,
+        candidate::{Candidate, Choices, Origin, Step},
+    },
+    technique::once::{self, Twin},
+    validate::Validator,
+};
+
+/// Passing over a row in a scan, as against handling it in an operator.
+const SCANNED_ROW: f64 = 0.25;
+
+/// Plans one attempt at a query, a stage at a time.
+pub struct Planner {
+    /// Those that nothing reads are left out.
+    shared: Vec<Option<Node>>,
+    root: Node,
+    output: Vec<Column>,
+    order: Vec<SortKey>,
+    names: Names,
+    spare: Spare,
+    twins: Vec<Twin>,
+    /// Those that were applied before the search.
+    techniques: Techniques,
+    goal: Goal,
+    context: Context,
+    knowledge: Knowledge,
+    validator: Validator,
+    exchanges: u16,
+    rounds: Vec<Round>,
+}
+
+/// One turn of the loop.
+pub struct Round {
+    /// The plan for all that was left of the query.
+    pub plan: Arc<Candidate>,
+    /// The parts of it that the stage held.
+    pub holds: Vec<Pending>,
+    pub samples: Vec<Sample>,
+    pub measurements: Vec<Measurement>,
+    pub profile: Profile,
+}
+
+impl Round {
+    /// Whether the stage runs all of the plan.
+    pub fn is_last(&self) -> bool {
+        self.holds.is_empty() && self.samples.is_empty()
+    }
+}
+
+impl Planner {
+    pub fn new(query: Query, goal: Goal, mut context: Context) -> Result<Self> {
+        let scale = context.settings.size_scale;
+        for stats in context.stats.values_mut().filter(|_| scale != 1.0).map(Arc::make_mut) {
+            stats.rows = (stats.rows as f64 * scale) as u64;
+            stats.columns.iter_mut().for_each(|column| column.distinct *= scale);
+        }
+        let Query { shared, root, output, order, mut names } = query;
+        let validator = Validator::new(&context, &goal, shared.iter().chain([&root]).flat_map(tables));
+        let mut lowering = Lowering {
+            names: &mut names,
+            stats: &context.stats,
+            settings: context.settings,
+            shared: Default::default(),
+            numbered: 0,
+            may_try: context.settings.is_free() && context.settings.uses(Technique::Thresholds),
+        };
+        let wanted: Vec<_> = output.iter().copied().chain(order.iter().map(|key| key.column)).collect();
+        let root = lowering.lower(normalize(root), &wanted);
+        let mut techniques = Techniques::default();
+        let lower = |(index, mut logical)| {
+            let readers = lowering.shared.remove(&index)?;
+            let condition = any(readers.filters.into_iter().unique().collect());
+            if condition != Expr::TRUE && context.settings.uses(Technique::SharedFilters) {
+                techniques = techniques.with(Technique::SharedFilters);
+                logical = Logical::Filter { input: Box::new(logical), condition };
+            }
+            Some(lowering.lower(normalize(logical), &readers.columns))
+        };
+        let mut shared: Vec<_> = shared.into_iter().enumerate().rev().map(lower).collect();
+        shared.reverse();
+        let scans = shared.iter().flatten().chain([&root]).flat_map(Node::scans).collect_vec();
+        let mut knowledge = Knowledge::new(CommonValues::new(scale));
+        for scan in &scans {
+            for &(position, column) in &scan.columns {
+                if let Some(stats) = context.stats.get(&scan.table.id).and_then(|it| it.columns.get(position)) {
+                    knowledge.common.note(column, stats);
+                }
+            }
+        }
+        let twins = if context.settings.is_free() { once::twins(scans) } else { vec![] };
+        let [buckets, stamps] = ["key bucket", "node"].map(|name| [(); 2].map(|()| names.column(name, Type::BigInt)));
+        Ok(Self {
+            shared,
+            root,
+            output,
+            order,
+            names,
+            spare: Spare { buckets, stamps },
+            twins,
+            techniques,
+            goal,
+            context,
+            knowledge,
+            validator,
+            exchanges: 0,
+            rounds: vec![],
+        })
+    }
+
+    /// The next stage to run, validated, or `None` once the stage with the answer or the write has been given out.
+    pub fn next_stage(&mut self) -> Result<Option<Stage>> {
+        if self.rounds.last().is_some_and(Round::is_last) {
+            return Ok(None);
+        }
+        let plan = self.search();
+        let mut holds = self.knowledge.next_holds(&plan, &self.context);
+        let is_free = |pending: &Pending| !pending.candidate.any(&Candidate::is_exchange);
+        let samples = match self.context.settings.adaptive && self.context.settings.uses(Technique::Sampling) {
+            true => self.knowledge.next_samples(&plan, holds.iter().any(is_free), &self.context),
+            false => vec![],
+        };
+        holds.retain(|it| is_free(it) || !samples.iter().any(|sample| sample.bears_on(&it.candidate)));
+        let mut jobs: Vec<_> = holds.iter().map(|it| self.job(&it.candidate, Sink::Hold(it.hold.clone()))).collect();
+        jobs.extend(samples.iter().map(|sample| self.sample_job(sample)));
+        if jobs.is_empty() {
+            jobs.push(self.job(&plan, if matches!(self.goal, Goal::Answer) { Sink::Answer } else { Sink::Write }));
+        }
+        let stage = Stage { jobs };
+        self.validator.check(&stage)?;
+        self.rounds.push(Round { plan, holds, samples, measurements: vec![], profile: Profile::default() });
+        Ok(Some(stage))
+    }
+
+    /// About how many rows one node will handle, by the plan of the stage last given out and of all that follows it.
+    pub fn rows_per_node(&self) -> f64 {
+        let mut rows = 0.0;
+        let mut add = |candidate: &Candidate| {
+            rows += candidate.rows() / candidate.nodes();
+            if let Step::Source(operator, _) = &candidate.step
+                && let Operator::Scan(scan) = &**operator
+                && let Some(stats) = self.context.stats.get(&scan.table)
+            {
+                let all = self.context.assignment.shards().len();
+                let read = scan.shards.as_ref().map_or(all, Vec::len) as f64 / all as f64;
+                rows += SCANNED_ROW * stats.rows as f64 * read / candidate.nodes();
+            }
+        };
+        if let Some(round) = self.rounds.last() {
+            round.plan.walk(&mut add);
+        }
+        rows
+    }
+
+    /// Reports on the stage last given out, with one measurement for each of its held results.
+    pub fn ran(&mut self, mut measurements: Vec<Measurement>, profile: Profile) {
+        let scaled = |count: u64| (count as f64 * self.context.settings.size_scale) as u64;
+        let round = self.rounds.last_mut().expect("a stage has been given out");
+        for it in &mut measurements {
+            // This is the one place where a measurement decides an answer.
+            let origin = round.holds.iter().find(|pending| pending.hold.id == it.id).map(|it| it.checkpoint.origin);
+            it.complete &= !matches!(origin, Some(Origin::Trial { rows, .. }) if it.rows < rows);
+            (it.rows, it.wire_bytes) = (scaled(it.rows), scaled(it.wire_bytes));
+        }
+        let of = |id| measurements.iter().find(|it| it.id == id).expect("every hold is measured");
+        for pending in &round.holds {
+            self.knowledge.learn(pending, of(pending.hold.id), &explain::tables(&pending.candidate));
+        }
+        round.samples.iter().for_each(|sample| self.knowledge.learn_sample(sample, of(sample.hold.id)));
+        self.knowledge.order.clear();
+        if round.holds.iter().all(|it| it.is_confirmed_by(of(it.hold.id)))
+            && round.samples.iter().all(|it| it.refuted_by(of(it.hold.id)).is_none())
+        {
+            let order = &mut self.knowledge.order;
+            round.plan.walk(&mut |it| order.extend(if let Step::Join(_, _, sides) = it.step { sides } else { None }));
+        }
+        (round.measurements, round.profile) = (measurements, profile);
+    }
+
+    /// Held results that no stage from now on will read.
+    pub fn superseded(&self) -> Vec<HeldId> {
+        self.knowledge.superseded()
+    }
+
+    /// Before any stage has run, the plan on estimates. After the last, what happened.
+    pub fn explain(&self, node_name: &dyn Fn(NodeId) -> String) -> Vec<String> {
+        let explainer = Explainer::new(&self.names, &self.context, node_name, self.techniques);
+        if self.rounds.is_empty() { explainer.expected(&self.search()) } else { explainer.analyzed(&self.rounds) }
+    }
+
+    /// Of the stage last given out. None if the plan is too large to keep.
+    pub fn outline(&self) -> Option<Outline> {
+        let explainer = Explainer::new(&self.names, &self.context, &|node| node.to_string(), self.techniques);
+        let sink = if matches!(self.goal, Goal::Answer) { outline::Sink::Answer } else { outline::Sink::Write };
+        Outline::new(&self.rounds, &explainer, sink)
+    }
+
+    /// On estimates alone, before any stage has run.
+    pub fn forecast(&self) -> Forecast {
+        Forecast::of(&self.search())
+    }
+
+    /// The cheapest plan for all that has not been computed yet.
+    fn search(&self) -> Arc<Candidate> {
+        let plan = self.search_in(&self.context);
+        if !once::shares_in_vain(&plan) {
+            return plan;
+        }
+        let mut context = self.context.clone();
+        context.settings.without = context.settings.without.with(Technique::BroadcastOnce);
+        self.search_in(&context)
+    }
+
+    fn search_in(&self, context: &Context) -> Arc<Candidate> {
+        let owners = self.context.assignment.owners().into();
+        let mut search = Search {
+            context,
+            owners,
+            knowledge: &self.knowledge,
+            spare: self.spare,
+            twins: &self.twins,
+            passes: 0.into(),
+            shared: vec![],
+        };
+        for (index, node) in self.shared.iter().enumerate() {
+            let plan = node.as_ref().map(|node| search.plan_shared(index, node));
+            search.shared.push(plan);
+        }
+        let finish = |plan| match &self.goal {
+            Goal::Answer => search.answer(plan, &self.output, &self.order),
+            Goal::Write(table) => search.write(plan, &self.output, table),
+        };
+        search.plan(&self.root, &Learned::default()).iter().map(finish).collect::<Choices>().best().clone()
+    }
+
+    fn job(&mut self, candidate: &Candidate, sink: Sink) -> Job {
+        let nodes = match candidate.technique {
+            Some(Technique::BroadcastOnce) => {
+                let all = self.context.assignment.owners().iter().copied().merge([self.context.coordinator]);
+                listed(&all.dedup().collect_vec(), &self.context.assignment)
+            }
+            _ => self.nodes_of(candidate),
+        };
+        Job { plan: self.emit(candidate, &nodes), nodes, sink }
+    }
+
+    fn sample_job(&mut self, sample: &Sample) -> Job {
+        let nodes = Nodes::Listed(crate::search::prune::owners(&sample.shards));
+        let mut plan = self.emit(&sample.candidate, &nodes);
+        let mut lowest = &mut plan;
+        while !lowest.inputs.is_empty() {
+            lowest = &mut lowest.inputs[0];
+        }
+        if let Operator::Scan(scan) = &mut lowest.operator {
+            scan.shards = Some(sample.shards.iter().map(|it| it.0).collect());
+        }
+        Job { plan, nodes, sink: Sink::Hold(sample.hold.clone()) }
+    }
+
+    /// The plan of a candidate without checkpoints, in a fragment that runs on `nodes`.
+    fn emit(&mut self, candidate: &Candidate, nodes: &Nodes) -> Plan {
+        let mut below = nodes.clone();
+        let operator = match &candidate.step {
+            Step::Source(operator, _) | Step::Local(operator) => Operator::clone(operator),
+            Step::Join(join, build, _) => Operator::Join(Join { build: *build, ..Join::clone(join) }),
+            Step::Exchange(route, exceptions, _) => {
+                below = self.nodes_of(&candidate.inputs[0]);
+                self.exchanges += 1;
+                let (id, route, exceptions) = (ExchangeId(self.exchanges), route.clone(), exceptions.clone());
+                Operator::Exchange(Exchange { id, route, exceptions, senders: below.clone(), receivers: nodes.clone() })
+            }
+            Step::Checkpoint(_) => unreachable!("what is below a checkpoint runs in an earlier stage"),
+        };
+        let inputs = candidate.inputs.iter().map(|input| self.emit(input, &below)).collect();
+        Plan { operator, inputs, columns: candidate.estimate.delivered() }
+    }
+
+    fn nodes_of(&self, candidate: &Candidate) -> Nodes {
+        match candidate.partitioning.nodes() {
+            // A replicated result that leaves its fragment must count once.
+            [] => Nodes::Listed(vec![self.context.coordinator]),
+            nodes => listed(nodes, &self.context.assignment),
+        }
+    }
+}
+
+fn tables(logical: &Logical) -> Vec<&Arc<Table>> {
+    match logical {
+        Logical::Scan { table, .. } => vec![table],
+        _ => logical.inputs().into_iter().flat_map(tables).collect(),
+    }
+}
+
+fn listed(nodes: &[NodeId], assignment: &Assignment) -> Nodes {
+    if nodes == assignment.owners() { Nodes::Owners } else { Nodes::Listed(nodes.to_vec()) }
+}

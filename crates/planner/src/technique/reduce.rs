@@ -1,0 +1,131 @@
+//! Semi-join reduction: before a side moves, the other side's keys tell it which of its rows will find no match.
+//!
+//! It needs no operator of its own, and is priced like any other plan. It is a semi join with those keys, which are
+//! broadcast, or, if the side is partitioned by them, each sent only to the node that could have it.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use model::{
+    Column, Expr,
+    logical::JoinKind,
+    plan::{Join, JoinKey, Side},
+};
+
+use crate::{
+    Technique,
+    costing::{
+        cost::{STAGE_BYTES, Traffic},
+        estimate::{ColumnEstimate, Estimate},
+    },
+    search::{
+        Search,
+        candidate::{Candidate, Step},
+        partitioning::{column_of, may_reduce, opposite},
+        strategy::Pair,
+    },
+    technique::shrink::{Mover, WORTH_SHARE, is_certain},
+};
+
+/// With fewer buckets than this for each key, too many rows pass by chance.
+const MIN_BUCKETS_PER_KEY: f64 = 4.0;
+
+impl Pair<'_> {
+    pub fn reduced(&self, side: Side, mover: &Mover) -> Option<Mover> {
+        let (search, input, other) = (self.search, &mover.candidate, opposite(side));
+        let settings = &search.context.settings;
+        let share = if side == Side::Left { self.matching.left } else { self.matching.right };
+        let is_worth = share < WORTH_SHARE && mover.wire_bytes > 2.0 * STAGE_BYTES * input.nodes();
+        let is_legal = may_reduce(self.join.kind, side) && !self.join.keys.is_empty();
+        let is_done = search.knowledge.held(self.origin(side)).is_some_and(|held| held.reduced);
+        if !(is_worth && is_legal && settings.is_free() && settings.uses(Technique::Reduction)) || is_done {
+            return None;
+        }
+        let choices = &self.group(other).choices;
+        let source = choices.cheapest(false).unwrap_or(choices.best());
+        if source.partitioning.is_replicated() || search.knowledge.has_given_up(self.origin(other)) {
+            return None;
+        }
+        // The other side is read twice, and its keys may be broadcast: two reasons to hold it first.
+        let is_at_hand = matches!(source.step, Step::Source(..)) && is_certain(source);
+        let held = match is_at_hand {
+            true => source.clone(),
+            false => self.held(other, &Mover::plain(source), STAGE_BYTES * source.nodes()),
+        };
+        let held = Arc::new(Candidate { cost: held.cost - source.cost, summarized: None, ..Candidate::clone(&held) });
+
+        let turned = |key: &JoinKey| JoinKey { left: column_of(key, side), right: column_of(key, other), ..*key };
+        let keys = self.join.keys.iter().map(turned).collect();
+        let exact = search.semi_join(input, &held, keys, self.survivors(side, input, share));
+        let hashed = self.by_buckets(side, mover, &held, share);
+        let forms = exact.into_iter().chain(hashed).map(|it| mover.changed(it.using(Technique::Reduction)));
+
+        let price = |it: &Mover| it.shuffle_price(search.owners.len() as f64);
+        let mut best = forms.min_by(|a, b| price(a).total_cmp(&price(b)))?;
+        best.reduced_by = Some(source.clone());
+        Some(best)
+    }
+
+    /// Unlike a filter on another column, a reduction keeps all rows of a key or none.
+    fn survivors(&self, side: Side, input: &Candidate, share: f64) -> Estimate {
+        let mut estimate = input.estimate.filtered(share);
+        if let [key] = self.key_columns(side)[..] {
+            let keys = Arc::make_mut(&mut estimate.columns).iter_mut().filter(|it| it.column == key);
+            keys.for_each(|it| it.distinct = (input.estimate.of(key).distinct * share).max(1.0));
+        }
+        estimate
+    }
+
+    /// Sends the buckets that the keys hash into instead of the keys, and lets a few rows pass by chance. With `2^b`
+    /// buckets for each key, their sorted differences take `b + 1.5` bits, where a Bloom filter takes `1.44 b`, and
+    /// unlike Bloom filters, the parts from many nodes are no larger than the whole.
+    fn by_buckets(&self, side: Side, mover: &Mover, source: &Arc<Candidate>, share: f64) -> Option<Arc<Candidate>> {
+        let (input, [ours, theirs]) = (&mover.candidate, self.search.spare.buckets);
+        let keys = source.estimate.groups(&self.key_columns(opposite(side)));
+        // Where one more bit for each key, to each node, costs what it saves in rows that pass by chance.
+        let price = |rows: &Estimate| Traffic::any_shuffle(rows, input.nodes(), self.search.owners.len() as f64);
+        let avoidable = price(&input.estimate) - price(&input.estimate.filtered(share));
+        let per_key = avoidable * 8.0 * std::f64::consts::LN_2 / (keys * input.nodes());
+        let buckets = (keys * per_key).min(2_f64.powi(62));
+        if per_key < MIN_BUCKETS_PER_KEY || !self.search.uses(Technique::KeyBuckets) {
+            return None;
+        }
+        let with_bucket = |plan: &Arc<Candidate>, side: Side, mut columns: Vec<Column>, bucket: Column| {
+            let key = self.key_columns(side).into_iter().map(Expr::from);
+            columns.push(bucket);
+            let mut plan = Arc::unwrap_or_clone(
+                plan.project(&columns, vec![(bucket, expression::key_bucket(key, buckets as i64))]),
+            );
+            let last = &mut Arc::make_mut(&mut plan.estimate.columns)[columns.len() - 1];
+            *last = ColumnEstimate { distinct: keys, range_bits: Some(buckets.log2()), ..*last };
+            Arc::new(plan).using(Technique::KeyBuckets)
+        };
+        self.search.semi_join(
+            &with_bucket(input, side, input.estimate.delivered(), ours),
+            &with_bucket(source, opposite(side), vec![], theirs),
+            vec![JoinKey { left: ours, right: theirs, nulls_match: false }],
+            self.survivors(side, input, share + (1.0 - share) / per_key),
+        )
+    }
+}
+
+impl Search<'_> {
+    /// The rows of `input` that match `source`, which stay where they are.
+    pub fn semi_join(
+        &self,
+        input: &Arc<Candidate>,
+        source: &Arc<Candidate>,
+        keys: Vec<JoinKey>,
+        result: Estimate,
+    ) -> Option<Arc<Candidate>> {
+        let columns = keys.iter().map(|key| key.right).unique().collect_vec();
+        let distinct = || Arc::new(self.partially_grouped(source, &columns, vec![]));
+        let moved = match input.partitioning.meeting_key(&keys, Side::Left) {
+            _ if source.partitioning.is_replicated() => source.clone(),
+            Some(key) => self.shuffle(&distinct(), &key, &input.partitioning.place),
+            None => self.broadcast(&distinct(), input.nodes()),
+        };
+        let join = Join { kind: JoinKind::Semi, build: Side::Right, keys, residual: Expr::TRUE };
+        self.join(&Arc::new(join), input, &moved, result).map(Arc::new)
+    }
+}
