@@ -136,8 +136,14 @@ impl Cluster {
         files.filter_map(|file| Some((file.clone(), fs::read(file).ok()?))).collect()
     }
 
+    /// After SIGSTOP it returns once the node is paused. Until the thread that takes the signal gets a core, the others run on.
     pub fn signal(&self, number: usize, signal: Signal) {
-        kill(Pid::from_raw(self.node(number).pid), signal).unwrap();
+        let (pid, start) = (self.node(number).pid, Instant::now());
+        kill(Pid::from_raw(pid), signal).unwrap();
+        while signal == Signal::SIGSTOP && has_unpaused_thread(pid) {
+            assert!(start.elapsed() < PATIENCE, "n{number} does not pause");
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     /// Kills these nodes at once with SIGKILL, and returns when they are gone.
@@ -159,6 +165,13 @@ impl Drop for Cluster {
         }
         std::process::Command::new(BINARY).args(["cluster", "down", "--dir"]).arg(self.dir()).output().ok();
     }
+}
+
+/// Only Linux tells.
+fn has_unpaused_thread(pid: i32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut states = threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok());
+    states.any(|status| !["State:\tT", "State:\tZ"].iter().any(|state| status.contains(state)))
 }
 
 pub fn shardline() -> Command {
