@@ -76,14 +76,14 @@ def split(cluster, victim, rng):
 
 def holders_of_a_shard(cluster, asked):
     """As few of them vote as can be."""
-    copies = """SELECT string_agg(node, ',') FROM shardline.shards JOIN shardline.nodes n USING (node)
+    replicas = """SELECT string_agg(node, ',') FROM shardline.shards JOIN shardline.nodes n USING (node)
         WHERE n.state <> 'replaced' GROUP BY shard ORDER BY count(*) FILTER (WHERE is_voter), shard LIMIT 1"""
-    names = cluster.wait("the shards were not listed", lambda: cluster.ask(asked, copies))[0][0].split(",")
+    names = cluster.wait("the shards were not listed", lambda: cluster.ask(asked, replicas))[0][0].split(",")
     return [machine for machine in cluster.machines if machine.name in names]
 
 
 def all_copies_down(cluster, victim, rng):
-    """Takes every copy of one shard away, and as few voters as can be, so that queries still get a snapshot."""
+    """Takes every replica of one shard away, and as few voters as can be, so that queries still get a snapshot."""
     holders = holders_of_a_shard(cluster, victim)
     if rng.random() < 0.5:
         yield from cut_between(holders, cluster.others(*holders))
@@ -262,7 +262,7 @@ def clone_takes_over(cluster, victim, rng):
 
 
 def damaged_files(cluster, victim, rng):
-    # Always on one machine: nothing tells a client when damage has been repaired, and no system survives it on all copies.
+    # Always on one machine: nothing tells a client when damage has been repaired, and no system survives it on all replicas.
     victim = cluster.machines[0]
     files = sorted(victim.data.rglob("*.parquet"))
     for path in rng.sample(files, min(len(files), 20)):

@@ -38,7 +38,7 @@ class Cluster:
     def __init__(self, binary, directory, record, encrypt):
         self.binary, self.directory, self.record, self.encrypt = binary, directory, record, encrypt
         self.machines, self.addresses, self.numbers = [], {}, itertools.count(1)
-        self.leaving, self.emptied = None, []  # Draining nodes: one with copies, and those that only await snapshots.
+        self.leaving, self.emptied = None, []  # Draining nodes: one with replicas, and those that only await snapshots.
 
     def others(self, *machines):
         return [machine for machine in self.machines if machine not in machines]
@@ -100,14 +100,14 @@ class Cluster:
         return rows and rows[0][0]
 
     def settle(self):
-        """Waits until the cluster says that it has three copies of everything, as one must before destroying a disk."""
+        """Waits until the cluster says that it has three replicas of everything, as one must before destroying a disk."""
         thin = "SELECT shard FROM shardline.shards GROUP BY shard HAVING count(*) FILTER (WHERE state = 'ready') < 3"
         thin += " UNION ALL SELECT shard FROM shardline.moves WHERE kind = 'repair'"
-        self.wait("three copies were not restored", lambda: self.ask(self.machines[0], thin) == [])
+        self.wait("three replicas were not restored", lambda: self.ask(self.machines[0], thin) == [])
 
     def rebalance(self, size, rng):
         """Keeps shards moving: adds a node, drains another when the moves are done, and so on."""
-        nodes = self.ask(self.machines[0], "SELECT node, state, copies > 0 OR is_voter FROM shardline.nodes")
+        nodes = self.ask(self.machines[0], "SELECT node, state, replicas > 0 OR is_voter FROM shardline.nodes")
         if nodes is None:
             return
         for machine in list(self.emptied):

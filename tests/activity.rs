@@ -107,7 +107,7 @@ async fn an_ordinary_query_s_profile_accounts_for_its_bytes_and_tells_of_its_new
     assert_eq!(counted(&plain, "exchange"), counted(&analyzed, "exchange"));
     assert_eq!([counted(&plain, "join"), counted(&analyzed, "join")], [[None], [Some(199_999)]]);
 
-    // With three copies on four nodes, the broadcast would be the best plan even at its true size.
+    // With three replicas on four nodes, the broadcast would be the best plan even at its true size.
     client.run("SET shardline.estimate_scale = 0.0001; SET shardline.without = local_copies").await;
     let misjudged = profile_of("SELECT max(a.s || b.s) FROM a JOIN b ON a.k = b.k WHERE b.id % 10 < 9").await;
     let stages = misjudged["stages"].as_array().unwrap();

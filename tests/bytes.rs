@@ -149,7 +149,7 @@ async fn a_threshold_saves_bytes_and_is_given_up_if_the_joins_drop_its_rows() {
 }
 
 #[tokio::test]
-async fn a_node_is_not_sent_the_rows_that_it_has_a_copy_of() {
+async fn a_node_is_not_sent_the_rows_that_it_has_a_replica_of() {
     let sql = "SELECT count(*), sum(length(c.name)) FROM shipments s JOIN shippers c ON c.shipper_id = s.shipper_id
                WHERE c.rating > 1 AND c.name < s.manifest";
     for (nodes, most_share) in [(3, 0.05), (4, 0.5)] {

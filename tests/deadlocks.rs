@@ -49,7 +49,7 @@ async fn an_ordered_result_whose_senders_have_disjoint_ranges() {
 #[tokio::test]
 #[ignore = "needs prlimit"]
 async fn queries_that_each_hold_files_and_want_more() {
-    tokio::join!(want_more_files(Joins::SendRows), want_more_files(Joins::ReadLocalCopies));
+    tokio::join!(want_more_files(Joins::SendRows), want_more_files(Joins::ReadLocalReplicas));
 }
 
 async fn want_more_files(way: Joins) {

@@ -112,7 +112,7 @@ async fn a_leader_that_wakes_up_alone_says_so_instead_of_serving_its_old_snapsho
 }
 
 #[tokio::test]
-async fn a_shard_whose_copies_are_all_down_is_named() {
+async fn a_shard_whose_replicas_are_all_down_is_named() {
     let cluster = Cluster::start(7).await;
     let shop = Shop::open(&cluster).await;
     let holders = "SELECT substr(node, 2) FROM shardline.shards WHERE shard = (SELECT shard FROM shardline.shards \
@@ -121,7 +121,7 @@ async fn a_shard_whose_copies_are_all_down_is_named() {
     let holders: Vec<usize> = holders.iter().map(|number| number.parse().unwrap()).collect();
     let client = cluster.connect((1..=7).find(|node| !holders.contains(node)).unwrap()).await;
     cluster.kill(holders).await;
-    assert_unavailable(&client, "SELECT sum(amount) FROM items", "has no reachable copy").await;
+    assert_unavailable(&client, "SELECT sum(amount) FROM items", "has no reachable replica").await;
     cluster.launcher("up").await;
     shop.check(&client).await;
 }

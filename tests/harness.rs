@@ -128,7 +128,7 @@ impl Cluster {
         self.nodes().iter().position(is_held).unwrap() + 1
     }
 
-    /// The files of a node's copies, with their contents.
+    /// The files of a node's replicas, with their contents.
     pub fn segments(&self, number: usize) -> BTreeMap<PathBuf, Vec<u8>> {
         let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path());
         let folders = list(self.node(number).data.join("shards"));
@@ -180,10 +180,10 @@ pub fn shardline() -> Command {
     command
 }
 
-/// In a small cluster most joins read local copies, and no row crosses the wire. Each way holds other things.
+/// In a small cluster most joins read local replicas, and no row crosses the wire. Each way holds other things.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Joins {
-    ReadLocalCopies,
+    ReadLocalReplicas,
     SendRows,
 }
 

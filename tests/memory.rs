@@ -228,8 +228,8 @@ async fn ten_thousand_queries_that_send_rows_leave_nothing_behind() {
 }
 
 #[tokio::test]
-async fn ten_thousand_queries_that_read_local_copies_leave_nothing_behind() {
-    ten_thousand_queries(Joins::ReadLocalCopies).await;
+async fn ten_thousand_queries_that_read_local_replicas_leave_nothing_behind() {
+    ten_thousand_queries(Joins::ReadLocalReplicas).await;
 }
 
 async fn ten_thousand_queries(way: Joins) {

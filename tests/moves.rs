@@ -171,7 +171,7 @@ async fn shards_that_leave_a_paused_node_and_come_back_survive_the_late_delete()
     cluster.signal(4, Signal::SIGCONT);
     balanced(&client, 4).await;
 
-    eventually("the old copies are deleted", async || old_files.keys().all(|file| !file.exists())).await;
+    eventually("the old replicas are deleted", async || old_files.keys().all(|file| !file.exists())).await;
     eventually("every segment is on exactly three disks", async || {
         let mut disks = BTreeMap::new();
         for (file, contents) in (1..=4).flat_map(|node| cluster.segments(node)) {

@@ -128,7 +128,7 @@ async fn a_failed_fsync_is_never_acknowledged() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
-async fn a_node_whose_disk_fails_costs_no_query_and_gives_up_its_copies_until_it_works_again() {
+async fn a_node_whose_disk_fails_costs_no_query_and_gives_up_its_replicas_until_it_works_again() {
     let mut cluster = Cluster::unstarted();
     cluster.preload(include_str!("preload/failing_fsync.rs"));
     cluster.launcher("up --port 0 --nodes 4 --memory 256MiB --threads 2 --lost-after 2").await;

@@ -68,7 +68,7 @@ async fn the_spill_quota_follows_the_free_space() {
 }
 
 #[tokio::test]
-async fn a_query_spills_on_other_copies_when_one_disk_is_full() {
+async fn a_query_spills_on_other_replicas_when_one_disk_is_full() {
     let cluster = start(3).await;
     let client = numbers(&cluster, 100_000).await;
     fs::write(cluster.node(2).data.join("spill/disk-full"), "").unwrap();
@@ -81,7 +81,7 @@ async fn a_query_spills_on_other_copies_when_one_disk_is_full() {
 
 /// Disks tend to fill together. Three that are full from spilling would mean that the query is too large.
 #[tokio::test]
-async fn a_query_reads_other_copies_when_three_full_disks_cannot_take_their_missing_segments() {
+async fn a_query_reads_other_replicas_when_three_full_disks_cannot_take_their_missing_segments() {
     let cluster = start(8).await;
     let client = numbers(&cluster, 100_000).await;
     let dispensable = "WITH n AS (SELECT DISTINCT node FROM shardline.shards WHERE is_owner AND node <> 'n1') \

@@ -160,13 +160,13 @@ impl Crowd {
     }
 }
 
-/// Waits until nothing moves, every shard has three copies on nodes that are up, and all `nodes` read their share.
+/// Waits until nothing moves, every shard has three replicas on nodes that are up, and all `nodes` read their share.
 pub async fn balanced(client: &Client, nodes: usize) {
     let condition = format!(
         "SELECT count(*) = {nodes} AND min(reads) >= 4 AND max(reads) - min(reads) <= 1
             AND NOT EXISTS (SELECT 1 FROM shardline.moves)
             AND NOT EXISTS (SELECT 1 FROM shardline.shards GROUP BY shard HAVING count(*) <> 3 OR max(state) <> min(state))
-            AND NOT EXISTS (SELECT 1 FROM shardline.nodes WHERE copies > 0 AND state <> 'up')
+            AND NOT EXISTS (SELECT 1 FROM shardline.nodes WHERE replicas > 0 AND state <> 'up')
          FROM (SELECT count(*) AS reads FROM shardline.shards WHERE is_owner GROUP BY node) owners"
     );
     eventually("the cluster is balanced", async || client.row(&condition).await == "t").await;

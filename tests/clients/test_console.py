@@ -126,7 +126,7 @@ def test_a_query_on_another_node_is_canceled_and_its_text_is_only_text(cluster, 
 
 def test_the_verdict_follows_the_nodes(cluster, page):
     page.open(cluster.nodes[0])
-    page.shows(".verdict.good", "Every shard has 3 copies")
+    page.shows(".verdict.good", "Every shard has 3 replicas")
     os.kill(cluster.nodes[3]["pid"], signal.SIGKILL)
     page.shows(".verdict.warn", "n4 is down")
     page.shows(".node.away", "n4")

@@ -41,7 +41,8 @@ impl Target {
     }
 
     async fn assert_serves(&self) {
-        for (node, way) in [1, 2].into_iter().flat_map(|node| [(node, Joins::SendRows), (node, Joins::ReadLocalCopies)])
+        for (node, way) in
+            [1, 2].into_iter().flat_map(|node| [(node, Joins::SendRows), (node, Joins::ReadLocalReplicas)])
         {
             let client = patiently(self.cluster.connect(node)).await.joining(way).await;
             assert_eq!(client.row("SELECT count(*) FROM t a JOIN t b ON a.s = b.s").await, "1000");

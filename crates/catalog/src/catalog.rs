@@ -143,7 +143,7 @@ impl Catalog {
     /// Exactly this version, or `SNAPSHOT_TOO_OLD`. It uses the network only if the feed has not come that far.
     pub async fn at(&self, version: Version) -> Result<Arc<Snapshot>> {
         self.node.follower.reach(version).await?;
-        self.node.follower.replica.lock().at(version)
+        self.node.follower.mirror.lock().at(version)
     }
 
     /// The latest that this node has, which may be stale. Queries use `pin`.
@@ -157,7 +157,7 @@ impl Catalog {
     }
 
     /// In the order of their ids. For a replicated table it is all of them, whatever `shard` is. Only a shard that has
-    /// no copy on this node costs a call. `table` must be one of the snapshot's.
+    /// no replica on this node costs a call. `table` must be one of the snapshot's.
     pub async fn segments(&self, snapshot: &Snapshot, table: &Table, shard: ShardId) -> Result<Vec<Segment>> {
         let (version, manifest, table) = (snapshot.version(), ManifestId::of(table, shard), table.id);
         if manifest != ManifestId::Replicated && snapshot.shard(shard).is_none() {
@@ -166,7 +166,7 @@ impl Catalog {
         let mut segments = Vec::new();
         if snapshot.has_committed_segments(table) {
             self.node.follower.reach(version).await?;
-            let followed = self.node.follower.replica.lock().segments(version, manifest, table)?;
+            let followed = self.node.follower.mirror.lock().segments(version, manifest, table)?;
             segments = match followed {
                 Some(read) => read(),
                 None => self.node.client.ask(Request::Segments { version, manifest, table }).await?,
@@ -250,22 +250,22 @@ impl Catalog {
         self.at(Version(self.propose(Command::Move(steps)).await?)).await
     }
 
-    /// The latest segments of a shard that has a copy on this node, of all tables. They are read as they are taken.
+    /// The latest segments of a shard that has a replica on this node, of all tables. They are read as they are taken.
     pub fn kept_segments(&self, shard: ShardId) -> impl Iterator<Item = Segment> + use<> {
-        self.node.follower.replica.lock().present(shard)
+        self.node.follower.mirror.lock().present(shard)
     }
 
     /// Those of `kept_segments` that this node is not known to hold. The others cost no time.
     pub fn unheld_segments(&self, shard: ShardId) -> impl Iterator<Item = Segment> + use<> {
-        self.node.follower.replica.lock().unheld(shard)
+        self.node.follower.mirror.lock().unheld(shard)
     }
 
     /// Those that have segments now, which may be later than `latest`.
     pub fn replicated_tables(&self) -> impl Iterator<Item = TableId> + use<> {
-        self.node.follower.replica.lock().replicated_tables()
+        self.node.follower.mirror.lock().replicated_tables()
     }
 
-    /// Of all copies that are new or lack segments, and all shards that are being split.
+    /// Of all replicas that are new or lack segments, and all shards that are being split.
     pub async fn progress(&self) -> Result<Vec<Progress>> {
         self.node.client.ask(Request::Progress(self.node.follower.version())).await
     }
@@ -279,9 +279,9 @@ impl Catalog {
     pub async fn needed(&self) -> Result<Needed> {
         let Writes { version, horizon, intents } = self.node.client.ask(Request::Writes).await?;
         self.node.follower.reach(version).await?;
-        let mut replica = self.node.follower.replica.lock();
-        replica.forget_below(horizon);
-        Ok(replica.needed(intents))
+        let mut mirror = self.node.follower.mirror.lock();
+        mirror.forget_below(horizon);
+        Ok(mirror.needed(intents))
     }
 
     /// What this node knows of its own health and its peers', which may be later than a pin's verdicts.
@@ -317,7 +317,7 @@ fn unknown_outcome() -> Error {
 
 #[cfg(test)]
 impl Catalog {
-    /// Whether this node's own voter, and not just its replica, has the version.
+    /// Whether this node's own voter, and not just its mirror, has the version.
     pub(crate) async fn own_state_reaches(&self, version: Version) -> bool {
         let Some(voter) = self.node.seat.voter() else { return false };
         voter.reach(version).await.is_some()

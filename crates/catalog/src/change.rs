@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::{Error, FullName, NodeId, ShardCopy, ShardId, SqlState, Table, TableId, Version, View};
+use model::{Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View};
 use serde::{Deserialize, Serialize};
 
 use crate::{Segment, SegmentId, UserChange};
@@ -34,8 +34,8 @@ pub enum Change {
         replace: bool,
     },
     DropView(FullName),
-    /// Each must lie within one shard, straddle none of its cuts, and be held by a majority of its copies, or the commit
-    /// fails with `STALE_HOLDERS`. Holders count only as `ConfirmedAt` allows.
+    /// Each must lie within one shard, straddle none of its cuts, and be held by a majority of its replicas, or the
+    /// commit fails with `STALE_HOLDERS`. Holders count only as `ConfirmedAt` allows.
     AddSegments(Vec<Segment>),
     /// Adds a transaction's deletion vectors, which share no row with those committed up to `checked`. If a later one
     /// might, the commit fails with `UNCHECKED_DELETIONS`. If it surely does, or the table was truncated, with 40001.
@@ -65,41 +65,41 @@ pub enum Change {
     ConfirmedAt(Version),
 }
 
-/// One step in moving or repairing copies.
+/// One step in moving or repairing replicas.
 ///
-/// A move is `Begin`, then `Hold` for the files copied, `Complete`, perhaps `MakeFirst`, and `Drop` of the old copy.
-/// Every step may be repeated, and one that would endanger data is refused, so a mover needs no memory of its own:
+/// A move is `Begin`, then `Hold` for the files copied, `Complete`, perhaps `MakeFirst`, and `Drop` of the old replica.
+/// Every step may be repeated, and one that would endanger data is refused, so a rebalancer needs no memory of its own:
 /// it may die anywhere, and two may run at once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Step {
-    /// Gives the node an incoming copy with a new generation. From then on writers send it their segments too.
+    /// Gives the node an incoming replica with a new generation. From then on writers send it their segments too.
     Begin { shard: ShardId, node: NodeId },
-    /// The copy has these files safely on disk. Segments that have gone meanwhile are passed over. It fails with
+    /// The replica has these files safely on disk. Segments that have gone meanwhile are passed over. It fails with
     /// `STALE_HOLDERS` if the node has started since `confirmed`, a version that it had reached when it looked.
-    Hold { shard: ShardId, copy: ShardCopy, segments: Vec<(TableId, SegmentId)>, confirmed: Version },
-    /// The copy has lost these files, or they are damaged.
-    Lose { shard: ShardId, copy: ShardCopy, segments: Vec<(TableId, SegmentId)> },
-    /// Makes an incoming copy the shard's last. Fails with `STALE_HOLDERS` if it lacks a segment, such as one that was
-    /// committed while it was being filled.
-    Complete { shard: ShardId, copy: ShardCopy },
-    /// Makes a complete copy the one that queries read.
-    MakeFirst { shard: ShardId, copy: ShardCopy },
-    /// Fails with `STALE_HOLDERS` unless the copy is incoming, or every segment has three other holders (or one on every
-    /// active member). Older snapshots still read the copy: its files are needed until the horizon has passed.
-    Drop { shard: ShardId, copy: ShardCopy },
+    Hold { shard: ShardId, replica: Replica, segments: Vec<(TableId, SegmentId)>, confirmed: Version },
+    /// The replica has lost these files, or they are damaged.
+    Lose { shard: ShardId, replica: Replica, segments: Vec<(TableId, SegmentId)> },
+    /// Marks an incoming replica as complete, and lists it last. Fails with `STALE_HOLDERS` if it lacks a segment, such
+    /// as one that was committed while it was being filled.
+    Complete { shard: ShardId, replica: Replica },
+    /// Makes a complete replica the one that queries read.
+    MakeFirst { shard: ShardId, replica: Replica },
+    /// Fails with `STALE_HOLDERS` unless the replica is incoming, or every segment has three other holders (or one on
+    /// every active member). Older snapshots still read the replica: its files are needed until the horizon has passed.
+    Drop { shard: ShardId, replica: Replica },
     /// Announces where the shard will be split. From then on, a commit of a segment that straddles a cut fails with
     /// `STALE_HOLDERS`. A shard that has cuts keeps them.
     Cut { shard: ShardId, at: Vec<u64> },
-    /// Replaces the shard by one for each range between its cuts, with the same copies and files. Fails with
+    /// Replaces the shard by one for each range between its cuts, with the same replicas and files. Fails with
     /// `STALE_HOLDERS` while a segment straddles a cut.
     Split(ShardId),
-    /// Takes an active member for lost, so that its copies are made again elsewhere.
+    /// Takes an active member for lost, so that its replicas are made again elsewhere.
     GiveUp(NodeId),
     /// A lost member has answered, and is active again.
     TakeBack(NodeId),
-    /// Marks a member, living or dead, as one that should lose its copies and its vote.
+    /// Marks a member, living or dead, as one that should lose its replicas and its vote.
     Drain(NodeId),
-    /// Forgets a member that is not active and has neither a copy nor a vote. Its directory is refused from then on.
+    /// Forgets a member that is not active and has neither a replica nor a vote. Its directory is refused from then on.
     Remove(NodeId),
 }
 

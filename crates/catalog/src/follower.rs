@@ -12,14 +12,14 @@ use crate::{
     Snapshot,
     client::{Client, no_majority},
     directory::Directory,
+    mirror::Mirror,
     protocol::Request,
-    replica::Replica,
     state::feed::Update,
 };
 
-/// Keeps the node's replica up with the latest version that the node has heard of, from whomever.
+/// Brings the node's mirror of the catalog up to the latest version that the node has heard of, from whomever.
 pub struct Follower {
-    pub replica: Mutex<Replica>,
+    pub mirror: Mutex<Mirror>,
     heard_of: watch::Sender<Version>,
     reached: watch::Sender<Version>,
     /// A piece of a large update has come, and more will follow.
@@ -27,16 +27,16 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(replica: Replica) -> Self {
+    pub fn new(mirror: Mirror) -> Self {
         Self {
-            replica: Mutex::new(replica),
+            mirror: Mutex::new(mirror),
             heard_of: watch::Sender::default(),
             reached: watch::Sender::default(),
             got_piece: Notify::new(),
         }
     }
 
-    /// The only task that pulls, so every update answers the replica's present position.
+    /// The only task that pulls, so every update answers the mirror's present position.
     pub async fn run(&self, client: &Client, directory: &Directory) -> Infallible {
         let mut heard_of = self.heard_of.subscribe();
         loop {
@@ -62,7 +62,7 @@ impl Follower {
     async fn pull(&self, client: &Client, through: Version) -> Result<()> {
         let mut renewed = Instant::now();
         loop {
-            let position = self.replica.lock().position();
+            let position = self.mirror.lock().position();
             let through = position.cursor.as_ref().map_or(through, |cursor| cursor.voter_version);
             // Without a lease, an update that takes longer than the horizon lags would start over for ever.
             if let Some(cursor) = position.cursor.as_ref().filter(|_| renewed.elapsed() >= timeouts::RENEW_LEASE_EVERY)
@@ -73,9 +73,9 @@ impl Follower {
             }
             let mut update: Update = client.ask(Request::Pull { position, through }).await?;
             let is_last = update.cursor.is_none();
-            let (store, write) = self.replica.lock().begin(&mut update);
+            let (store, write) = self.mirror.lock().begin(&mut update);
             store.write_aside(write).await;
-            self.replica.lock().finish(update);
+            self.mirror.lock().finish(update);
             if is_last {
                 return Ok(());
             }
@@ -115,7 +115,7 @@ impl Follower {
     }
 
     pub fn latest(&self) -> Arc<Snapshot> {
-        self.replica.lock().latest()
+        self.mirror.lock().latest()
     }
 
     pub fn changes(&self) -> watch::Receiver<Version> {

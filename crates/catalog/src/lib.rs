@@ -3,7 +3,7 @@
 //! It must never know what is in a row.
 //!
 //! Up to five nodes vote in a Raft group (`voter`), which runs the state machine (`state`). Every node, voters too,
-//! keeps a `replica` of the part that it needs, which its `follower` pulls from a voter, and reaches the leader through
+//! keeps a `mirror` of the part that it needs, which its `follower` pulls from a voter, and reaches the leader through
 //! its `client`. Both keep what grows with the tables on disk, in the same layout (`state::rows`).
 //! `node` puts these together, and `Catalog` is the handle on it.
 
@@ -18,10 +18,10 @@ mod holdings;
 mod identity;
 mod incarnation;
 mod member;
+mod mirror;
 mod node;
 mod protocol;
 mod records;
-mod replica;
 mod segment;
 mod slot;
 mod snapshot;
@@ -37,8 +37,8 @@ pub use catalog::{Catalog, Config, Start};
 pub use change::{Change, Step, concurrent_update};
 pub use holdings::{Intent, Pin};
 pub use member::{Member, MemberState};
+pub use mirror::Needed;
 pub use records::Size;
-pub use replica::Needed;
 pub use segment::{IntentId, Segment, SegmentId};
 pub use slot::{Class, Slot, SlotLimits};
 pub use snapshot::Snapshot;

@@ -20,11 +20,11 @@ pub struct Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberState {
     Active,
-    /// It still serves, and its copies are moving away.
+    /// It still serves, and its replicas are moving away.
     Draining,
-    /// It has no vote, and no snapshot reads its copies any more. It may be stopped, and is then forgotten.
+    /// It has no vote, and no snapshot reads its replicas any more. It may be stopped, and is then forgotten.
     Drained,
-    /// It has been down for too long, so its copies are made again elsewhere. It is active again if it returns.
+    /// It has been down for too long, so its replicas are made again elsewhere. It is active again if it returns.
     Lost,
     /// Another node has taken its address, so its disk is taken for lost. It is active again if it ever returns.
     Superseded,

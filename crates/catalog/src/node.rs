@@ -21,8 +21,8 @@ use crate::{
     holdings::Holdings,
     identity::Identity,
     member::Profile,
+    mirror::Mirror,
     protocol::{Answer, Request},
-    replica::Replica,
     voter::Seat,
     watch::BALLAST_BYTES,
 };
@@ -64,7 +64,7 @@ impl Node {
             seat: Seat::new(dir.clone(), transport.clone()),
             transport,
             directory,
-            follower: Follower::new(Replica::new(badge.node, dir.clone())),
+            follower: Follower::new(Mirror::new(badge.node, dir.clone())),
             desk: Desk::new(),
             holdings: Mutex::default(),
             slots,

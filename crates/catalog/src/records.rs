@@ -1,6 +1,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
-use model::{NodeId, SegmentKind, Shard, ShardCopy, ShardId, Version};
+use model::{NodeId, Replica, SegmentKind, Shard, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{Member, Segment, User, member::Started};
@@ -61,14 +61,14 @@ pub struct Placed {
     pub shard: Shard,
     /// The highest key hash in the shard.
     pub last: u64,
-    pub incoming: Vec<ShardCopy>,
+    pub incoming: Vec<Replica>,
     /// Where it will be split, in order.
     pub cuts: Vec<u64>,
 }
 
 impl Placed {
-    pub fn all_copies(&self) -> impl Iterator<Item = &ShardCopy> {
-        self.shard.copies.iter().chain(&self.incoming)
+    pub fn all_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.shard.replicas.iter().chain(&self.incoming)
     }
 }
 
@@ -162,12 +162,13 @@ impl Records {
             || cluster.all(|(_, made)| *made <= one.min(other) || *made > one.max(other))
     }
 
-    /// The node's copies in any version from the horizon on. Some come more than once.
-    pub fn copies_on(&self, node: NodeId) -> impl Iterator<Item = (ShardId, u64)> {
+    /// The node's replicas in any version from the horizon on. Some come more than once.
+    pub fn replicas_on(&self, node: NodeId) -> impl Iterator<Item = (ShardId, u64)> {
         self.entries.values().filter_map(move |record| match record {
-            Some(Record::Shard(placed)) => {
-                placed.all_copies().find(|copy| copy.node == node).map(|copy| (placed.shard.id, copy.generation))
-            }
+            Some(Record::Shard(placed)) => placed
+                .all_replicas()
+                .find(|replica| replica.node == node)
+                .map(|replica| (placed.shard.id, replica.generation)),
             _ => None,
         })
     }
@@ -180,11 +181,11 @@ impl Records {
         }
     }
 
-    /// Whether `copies_on` would name the shard.
-    pub fn has_copy(&self, node: NodeId, shard: ShardId) -> bool {
+    /// Whether `replicas_on` would name the shard.
+    pub fn has_replica(&self, node: NodeId, shard: ShardId) -> bool {
         let mut history = self.entries.range((Key::Shard(shard), Version(0))..=(Key::Shard(shard), Version(u64::MAX)));
         history.any(|(_, record)| {
-            matches!(record, Some(Record::Shard(placed)) if placed.all_copies().any(|copy| copy.node == node))
+            matches!(record, Some(Record::Shard(placed)) if placed.all_replicas().any(|replica| replica.node == node))
         })
     }
 

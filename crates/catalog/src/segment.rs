@@ -1,7 +1,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use model::{Distribution, NodeId, RowIds, SegmentKind, ShardCopy, ShardId, Table, TableId, Version};
+use model::{Distribution, NodeId, Replica, RowIds, SegmentKind, ShardId, Table, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 /// One immutable file of rows or of deletions, as a manifest lists it.
@@ -19,8 +19,8 @@ pub struct Segment {
     pub rows: u64,
     pub bytes: u64,
     pub checksum: u64,
-    /// The copies that are known to have the file on disk. This is the latest knowledge, whatever the snapshot.
-    pub holders: Vec<ShardCopy>,
+    /// The replicas that are known to have the file on disk. This is the latest knowledge, whatever the snapshot.
+    pub holders: Vec<Replica>,
     /// What a scan prunes by. The catalog does not look inside.
     pub summary: Bytes,
 }
@@ -93,7 +93,7 @@ impl Listing {
 pub enum ManifestId {
     /// The segments of all replicated tables, which every node follows.
     Replicated,
-    /// A shard's segments of all hashed tables, which the nodes with a copy of it follow.
+    /// A shard's segments of all hashed tables, which the nodes with a replica of it follow.
     Shard(ShardId),
 }
 

@@ -64,7 +64,8 @@ impl<'a> Failover<'a> {
         self.considered.contains(&node)
     }
 
-    /// The error for an attempt that is still running at the deadline, if it waits for a replica that has not come back.
+    /// The error for an attempt that is still running at the deadline, if it waits for a replica that has not come
+    /// back.
     pub fn overdue(&self, suspected: &[NodeId]) -> Option<Error> {
         let is_awaited = |node| self.failed.contains(node) && !self.avoided.contains(node);
         self.outage.clone().filter(|_| suspected.iter().any(is_awaited))
@@ -75,7 +76,7 @@ impl<'a> Failover<'a> {
         let Failure { error, ran_for, neighbours, suspected, time_left } = failure;
         let Some(culprit) = error.culprit else { return Err(error) };
         // A disk that has no room for a segment that it lacks would fail any statement, however small.
-        if error.state == SqlState::DISK_FULL && !error.is_bad_copy {
+        if error.state == SqlState::DISK_FULL && !error.is_bad_replica {
             let retry = Retry { pause: Duration::ZERO, time_left, is_news: false };
             return if self.spare_full_disk(culprit) { Ok(retry) } else { Err(error) };
         }
@@ -106,7 +107,7 @@ impl<'a> Failover<'a> {
             time_left = time_left.max(LEAST_TIME_FOR_OTHER_REPLICAS);
         }
         // A node says this only after every holder has told it that it lacks the file, so waiting would not help.
-        let is_lost = error.state == SqlState::DATA_CORRUPTED && error.is_bad_copy && (is_exhausted || !is_new);
+        let is_lost = error.state == SqlState::DATA_CORRUPTED && error.is_bad_replica && (is_exhausted || !is_new);
         if is_lost || time_left.is_zero() {
             return Err(self.outage.take().map_or(error.clone(), |outage| outage.with_detail(&error.message)));
         }
@@ -131,8 +132,10 @@ impl<'a> Failover<'a> {
         {
             outage.get_or_insert(error);
             let shards = &self.map.shards;
-            let cut_off = shards.iter().find(|shard| shard.copies.iter().all(|copy| avoided.contains(&copy.node)));
-            let helps = |node: &NodeId| cut_off.is_some_and(|shard| shard.copies.iter().any(|copy| copy.node == *node));
+            let cut_off =
+                shards.iter().find(|shard| shard.replicas.iter().all(|replica| avoided.contains(&replica.node)));
+            let helps =
+                |node: &NodeId| cut_off.is_some_and(|shard| shard.replicas.iter().any(|replica| replica.node == *node));
             avoided.remove(avoided.iter().position(helps).unwrap_or(0));
         }
         outage
@@ -156,7 +159,7 @@ impl<'a> Failover<'a> {
 
 #[cfg(test)]
 mod tests {
-    use model::{Shard, ShardCopy, ShardId};
+    use model::{Replica, Shard, ShardId};
 
     use super::*;
 
@@ -165,7 +168,7 @@ mod tests {
         let shard = |id: u32| Shard {
             id: ShardId(id),
             start: u64::from(id) << 63,
-            copies: (1..=3).map(|replica| ShardCopy { node: NodeId(3 * id + replica), generation: 0 }).collect(),
+            replicas: (1..=3).map(|replica| Replica { node: NodeId(3 * id + replica), generation: 0 }).collect(),
         };
         ShardMap { shards: vec![shard(0), shard(1)] }
     }
@@ -200,7 +203,7 @@ mod tests {
     fn a_shard_whose_replicas_have_all_failed_is_waited_for_until_the_deadline() {
         assert_eq!(
             transcript(silent, &[(1, 4), (2, 4), (3, 4), (1, 4), (4, 4)]),
-            ["16", "12", "8 after a pause", "4 after a pause", "shard 0 has no reachable copy"]
+            ["16", "12", "8 after a pause", "4 after a pause", "shard 0 has no reachable replica"]
         );
     }
 
@@ -214,7 +217,7 @@ mod tests {
 
     #[test]
     fn a_file_that_no_replica_has_is_not_waited_for() {
-        let lost = |node| Error::new(SqlState::DATA_CORRUPTED, "lost").blaming_copy_on(node);
+        let lost = |node| Error::new(SqlState::DATA_CORRUPTED, "lost").blaming_replica_on(node);
         assert_eq!(transcript(lost, &[(1, 0), (2, 0), (3, 0)]), ["20", "20", "lost"]);
     }
 

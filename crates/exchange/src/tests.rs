@@ -16,7 +16,7 @@ use arrow::{
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use memory::{Account, Governor};
 use model::{
-    Assignment, AttemptId, Batches, Column, ColumnId, ExchangeId, NodeId, QueryId, Result, Shard, ShardCopy, ShardId,
+    Assignment, AttemptId, Batches, Column, ColumnId, ExchangeId, NodeId, QueryId, Replica, Result, Shard, ShardId,
     ShardMap, SqlState, Type,
     hash::{key_hashes, remix},
     plan::{Exchange, Nodes, Route},
@@ -49,7 +49,7 @@ fn cluster(count: u32) -> Vec<Node> {
     let shard = |id| Shard {
         id: ShardId(id),
         start: u64::MAX / u64::from(count) * u64::from(id),
-        copies: vec![ShardCopy { node: NodeId(id), generation: 0 }],
+        replicas: vec![Replica { node: NodeId(id), generation: 0 }],
     };
     let assignment = Arc::new(Assignment::new(&ShardMap { shards: (0..count).map(shard).collect() }, &[]).unwrap());
     let node = |id| {

@@ -16,7 +16,7 @@ use statistics::Collector;
 use crate::{
     Answer, Executor, Progress, Terms,
     branch::Branch,
-    local_copies,
+    local_replicas,
     message::{Orders, Up},
     participant::Participant,
     report::{Coverage, Report},
@@ -159,7 +159,7 @@ impl Attempt {
         // Each receiver must get every shard once, whether it reads it or is sent it. One has been counted above.
         let assignment = &self.participant.assignment;
         for (exchange, input) in stage.exchanges().into_iter().filter(|it| it.0.exceptions.holders_read) {
-            let shards = local_copies::shards_below(&self.participant, input, exchange.senders.resolve(assignment))?;
+            let shards = local_replicas::shards_below(&self.participant, input, exchange.senders.resolve(assignment))?;
             (1..exchange.receivers.resolve(assignment).len()).for_each(|_| expected.add_scan(&shards));
         }
         others.sort_unstable();

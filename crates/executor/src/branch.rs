@@ -195,7 +195,7 @@ fn hear(child: NodeId, mut receiver: Receiver) -> BoxStream<'static, Result<Up>>
     })
 }
 
-/// Another copy may have a sound disk, or one with room.
+/// Another replica may have a sound disk, or one with room.
 fn own_up(me: NodeId, error: Error) -> Error {
     match error.state {
         SqlState::IO_ERROR | SqlState::DATA_CORRUPTED | SqlState::DISK_FULL if error.culprit.is_none() => {

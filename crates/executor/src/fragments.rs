@@ -16,7 +16,7 @@ use tracing::Instrument;
 use crate::{
     answer::{Answer, Arriving},
     hold::hold,
-    local_copies,
+    local_replicas,
     message::{Orders, Up},
     participant::Participant,
     pipeline::Pipelines,
@@ -54,7 +54,7 @@ fn start(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'s
         if participant.is_among(&exchange.senders) {
             let ((exchange, columns), lanes) = match exchange.exceptions.holders_read {
                 true => {
-                    (local_copies::addressed(exchange, input), pipelines.for_those_without_copies(exchange, input)?)
+                    (local_replicas::addressed(exchange, input), pipelines.for_those_without_replicas(exchange, input)?)
                 }
                 false => ((exchange.clone(), input.columns.clone()), pipelines.fragment(input)?),
             };

@@ -8,7 +8,7 @@ mod branch;
 mod child;
 mod fragments;
 mod hold;
-mod local_copies;
+mod local_replicas;
 mod message;
 mod padding;
 mod participant;

@@ -106,7 +106,7 @@ impl<'a> Pipelines<'a> {
             Operator::Scan(scan) => self.scan(scan, &plan.columns, filters),
             Operator::Held { id, positions } => self.share(self.held(*id, positions.clone())?),
             Operator::Exchange(exchange) if exchange.exceptions.holders_read => {
-                self.with_own_copies(exchange, &plan.inputs[0])?
+                self.with_own_replicas(exchange, &plan.inputs[0])?
             }
             Operator::Exchange(exchange) => self.share(self.participant.exchanges.receive(exchange, &plan.columns)),
             Operator::Input => {

@@ -177,7 +177,7 @@ impl Campaign {
             let cluster = (first + at) % self.clusters.len();
             // Most ways to send less pay only on large tables, and some only when their rivals are away.
             let size = dice.pick(&[1, 30, 1000, 100_000]);
-            // On two or three nodes, reading local copies would leave the other techniques little to do.
+            // On two or three nodes, reading local replicas would leave the other techniques little to do.
             let rivals = ["local_copies, reduction", "local_copies, early_aggregation, few_receivers"];
             let without = dice.pick(&["none", "none", "local_copies", rivals[0], rivals[1]]);
             let settings = format!(

@@ -36,7 +36,7 @@ pub struct Relation {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Kind {
-    /// `bytes` are those of one copy.
+    /// `bytes` are those of one replica.
     Table { id: TableId, distribution: Distribution, rows: u64, bytes: u64 },
     View {
         text: String,

@@ -24,8 +24,8 @@ pub struct Fields {
     pub context: Option<String>,
     /// The node whose failure caused this. Another attempt that avoids it may succeed.
     pub culprit: Option<NodeId>,
-    /// The culprit's copy of a shard is at fault, and not what the statement asked of the node.
-    pub is_bad_copy: bool,
+    /// The culprit's replica of a shard is at fault, and not what the statement asked of the node.
+    pub is_bad_replica: bool,
 }
 
 impl Error {
@@ -41,7 +41,7 @@ impl Error {
             hint: None,
             context: None,
             culprit: None,
-            is_bad_copy: false,
+            is_bad_replica: false,
         }))
     }
 
@@ -78,8 +78,8 @@ impl Error {
         self
     }
 
-    pub fn blaming_copy_on(mut self, node: NodeId) -> Self {
-        self.0.is_bad_copy = true;
+    pub fn blaming_replica_on(mut self, node: NodeId) -> Self {
+        self.0.is_bad_replica = true;
         self.blaming(node)
     }
 }
@@ -192,7 +192,7 @@ states! {
     INVALID_SCHEMA_NAME = b"3F000",
     /// The write did not happen, and may be tried again.
     SERIALIZATION_FAILURE = b"40001",
-    /// Too few current copies hold a segment. The writer tops them up and commits again.
+    /// Too few current replicas hold a segment. The writer tops them up and commits again.
     STALE_HOLDERS = b"40S01",
     /// Others have deleted rows near the writer's. It compares their vectors with its own, and commits again.
     UNCHECKED_DELETIONS = b"40S02",

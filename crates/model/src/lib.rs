@@ -23,7 +23,7 @@ pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Fun
 pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, ShardId, TableId, Version};
 pub use right::Right;
 pub use row_id::{RowId, RowIds, SegmentKind};
-pub use shard_map::{Assignment, Shard, ShardCopy, ShardMap};
+pub use shard_map::{Assignment, Replica, Shard, ShardMap};
 pub use stats::{ColumnStats, TableStats};
 pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewSource};
 pub use types::{Numeric, Type, schema_of};

@@ -166,8 +166,8 @@ pub struct Exceptions {
     /// Rows with a NULL in their key stay.
     pub nulls_stay: bool,
     pub hot: Hot,
-    /// For a broadcast or a gather of a scan with filters and maps: a receiver that has a copy of a shard computes that
-    /// shard's rows itself, and is not sent them.
+    /// For a broadcast or a gather of a scan with filters and maps: a receiver that has a replica of a shard computes
+    /// that shard's rows itself, and is not sent them.
     pub holders_read: bool,
 }
 

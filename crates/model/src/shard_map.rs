@@ -14,14 +14,14 @@ pub struct Shard {
     pub id: ShardId,
     /// The lowest key hash in the shard. It ends where the next one starts.
     pub start: u64,
-    /// Complete copies. Queries read the first that they can reach.
-    pub copies: Vec<ShardCopy>,
+    /// Complete replicas. Queries read the first that they can reach.
+    pub replicas: Vec<Replica>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShardCopy {
+pub struct Replica {
     pub node: NodeId,
-    /// Tells this copy from an earlier one of the same shard on the same node.
+    /// Tells this replica from an earlier one of the same shard on the same node.
     pub generation: u64,
 }
 
@@ -34,22 +34,23 @@ pub struct Assignment {
     shards: Vec<(ShardId, NodeId)>,
     owners: Vec<NodeId>,
     /// Of all shards, on nodes that are not avoided.
-    copies: usize,
+    replicas: usize,
 }
 
 impl Assignment {
     pub fn new(map: &ShardMap, avoided: &[NodeId]) -> Result<Self> {
-        let owned = |shard: &Shard| match shard.copies.iter().find(|copy| !avoided.contains(&copy.node)) {
-            Some(copy) => Ok((shard.id, copy.node)),
-            None => Err(Error::new(SqlState::NODE_UNAVAILABLE, format!("shard {} has no reachable copy", shard.id))
+        let owned = |shard: &Shard| match shard.replicas.iter().find(|replica| !avoided.contains(&replica.node)) {
+            Some(replica) => Ok((shard.id, replica.node)),
+            None => Err(Error::new(SqlState::NODE_UNAVAILABLE, format!("shard {} has no reachable replica", shard.id))
                 .with_hint("See which nodes are down in shardline.nodes.")),
         };
         let shards = map.shards.iter().map(owned).collect::<Result<Vec<_>>>()?;
         let mut owners: Vec<_> = shards.iter().map(|&(_, owner)| owner).collect();
         owners.sort_unstable();
         owners.dedup();
-        let copies = map.shards.iter().flat_map(|shard| &shard.copies).filter(|it| !avoided.contains(&it.node)).count();
-        Ok(Self { starts: map.shards.iter().map(|shard| shard.start).collect(), shards, owners, copies })
+        let replicas =
+            map.shards.iter().flat_map(|shard| &shard.replicas).filter(|it| !avoided.contains(&it.node)).count();
+        Ok(Self { starts: map.shards.iter().map(|shard| shard.start).collect(), shards, owners, replicas })
     }
 
     /// The position in `shards()` of the shard that holds this key hash.
@@ -64,8 +65,8 @@ impl Assignment {
     }
 
     /// How many nodes could read a shard in this attempt.
-    pub fn mean_copies(&self) -> f64 {
-        self.copies as f64 / self.shards.len().max(1) as f64
+    pub fn mean_replicas(&self) -> f64 {
+        self.replicas as f64 / self.shards.len().max(1) as f64
     }
 
     /// Every node that owns a shard, in order.

@@ -5,7 +5,7 @@ use std::{
 
 use model::NodeId;
 
-use crate::{COPIES, Node};
+use crate::{Node, REPLICAS};
 
 /// No data moves between two nodes whose disks differ by less than a tenth. Reads are evened out for free anyway.
 const UNEVEN_ONE_IN: u64 = 10;
@@ -14,8 +14,8 @@ const UNEVEN_ONE_IN: u64 = 10;
 pub struct Layout {
     ids: Vec<NodeId>,
     domains: Vec<usize>,
-    /// How many copies a shard should have, and over how many domains.
-    copies: usize,
+    /// How many replicas a shard should have, and over how many domains.
+    replicas: usize,
     spread: usize,
     shards: Vec<Placed>,
     /// The share of the hash space that each node stores.
@@ -38,8 +38,8 @@ impl Layout {
         Self {
             ids: nodes.iter().map(|node| node.id).collect(),
             domains,
-            copies: COPIES.min(nodes.len()),
-            spread: COPIES.min(names.len()),
+            replicas: REPLICAS.min(nodes.len()),
+            spread: REPLICAS.min(names.len()),
             shards: Vec::new(),
             loads: vec![0; nodes.len()],
         }
@@ -54,13 +54,13 @@ impl Layout {
         self.shards.iter().map(|shard| shard.holders.iter().map(|&node| self.ids[node]).collect())
     }
 
-    /// Drops surplus copies, and those that leave no room to reach another domain.
+    /// Drops surplus replicas, and those that leave no room to reach another domain.
     pub fn trim(&mut self) {
         for shard in 0..self.shards.len() {
             loop {
                 let holders = &self.shards[shard].holders;
                 let missing_domains = self.spread.saturating_sub(self.domains_of(holders.iter().copied()));
-                if holders.len() + missing_domains <= self.copies {
+                if holders.len() + missing_domains <= self.replicas {
                     break;
                 }
                 let dispensable =
@@ -72,10 +72,10 @@ impl Layout {
         }
     }
 
-    /// Gives each shard the copies that it lacks: in a new domain if there is one, and there on the emptiest node.
+    /// Gives each shard the replicas that it lacks: in a new domain if there is one, and there on the emptiest node.
     pub fn fill(&mut self) {
         let count = self.ids.len();
-        for wanted in 1..=self.copies {
+        for wanted in 1..=self.replicas {
             for shard in 0..self.shards.len() {
                 let holders = &self.shards[shard].holders;
                 if holders.len() >= wanted {
@@ -86,15 +86,16 @@ impl Layout {
                 let candidates = (from..from + count).map(|node| node % count).filter(|node| !holders.contains(node));
                 let node = candidates
                     .min_by_key(|&node| (self.sharing_domain(holders, node) > 0, self.loads[node]))
-                    .expect("there are as many nodes as copies");
+                    .expect("there are as many nodes as replicas");
                 self.loads[node] += self.shards[shard].share;
                 self.shards[shard].holders.push(node);
             }
         }
     }
 
-    /// Moves copies from the fullest nodes to the emptiest. It ends, since every move lowers the sum of squared loads.
-    pub fn balance_copies(&mut self) {
+    /// Moves replicas from the fullest nodes to the emptiest. It ends, since every move lowers the sum of squared
+    /// loads.
+    pub fn balance_replicas(&mut self) {
         while let Some((shard, place, to)) = self.best_move() {
             let Placed { share, holders } = &mut self.shards[shard];
             self.loads[holders[place]] -= *share;
@@ -109,7 +110,7 @@ impl Layout {
         let places = self.shards.iter().enumerate();
         let mut fullest: Vec<_> =
             places.flat_map(|(shard, placed)| (0..placed.holders.len()).map(move |place| (shard, place))).collect();
-        // Among a node's copies the later places go first, which leaves its reads where they are.
+        // Among a node's replicas the later places go first, which leaves its reads where they are.
         fullest.sort_by_key(|&(shard, place)| Reverse((self.loads[self.shards[shard].holders[place]], place)));
         fullest.into_iter().find_map(|(shard, place)| {
             let Placed { share, holders } = &self.shards[shard];
@@ -123,8 +124,8 @@ impl Layout {
         })
     }
 
-    /// Evens out reads by reordering each shard's copies, which moves no data.
-    pub fn balance_first_copies(&mut self) {
+    /// Evens out reads by reordering each shard's replicas, which moves no data.
+    pub fn balance_first_replicas(&mut self) {
         while let Some(chain) = self.best_chain() {
             for (shard, place) in chain {
                 self.shards[shard].holders.swap(0, place);

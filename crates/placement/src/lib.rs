@@ -8,11 +8,11 @@ mod tests;
 mod voters;
 
 use layout::Layout;
-use model::{NodeId, Shard, ShardCopy, ShardId, ShardMap};
+use model::{NodeId, Replica, Shard, ShardId, ShardMap};
 pub use voters::{MAX_VOTERS, choose_voters};
 
-/// Two copies may be lost, and a write needs only two to go on.
-pub const COPIES: usize = 3;
+/// Two replicas may be lost, and a write needs only two to go on.
+pub const REPLICAS: usize = 3;
 
 /// Fewer would leave a failed node's reads to too few others. More would cut loads into smaller files.
 pub const SHARDS_PER_NODE: usize = 4;
@@ -20,22 +20,23 @@ pub const SHARDS_PER_NODE: usize = 4;
 /// A segment is cut into all its pieces at once, and they share one buffer. Further growth splits the pieces again.
 const MOST_PIECES: usize = 32;
 
-/// A node that may be given copies.
+/// A node that may be given replicas.
 #[derive(Clone, Copy, Debug)]
 pub struct Node<'a> {
     pub id: NodeId,
     pub domain: &'a str,
 }
 
-/// A shard whose copies should change.
+/// A shard whose replicas should change.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Move {
     pub shard: ShardId,
-    /// Where its copies should be, the one that queries read first.
+    /// Where its replicas should be, the one that queries read first.
     pub to: Vec<NodeId>,
 }
 
-/// The map for a cluster with no data: equal shards, numbered from `first_id`, and as many first copies on every node.
+/// The map for a cluster with no data: equal shards, numbered from `first_id`, and as many first replicas on every
+/// node.
 pub fn lay_out(nodes: &[Node], first_id: ShardId, generation: u64) -> ShardMap {
     let count = nodes.len() * SHARDS_PER_NODE;
     let mut layout = Layout::new(nodes);
@@ -43,12 +44,12 @@ pub fn lay_out(nodes: &[Node], first_id: ShardId, generation: u64) -> ShardMap {
         layout.push(2, vec![position % nodes.len()]);
     }
     layout.fill();
-    layout.balance_copies();
-    layout.balance_first_copies();
+    layout.balance_replicas();
+    layout.balance_first_replicas();
     let shard = |(position, holders): (usize, Vec<NodeId>)| Shard {
         id: ShardId(first_id.0 + position as u32),
         start: ((position as u128) << 64).div_ceil(count as u128) as u64,
-        copies: holders.into_iter().map(|node| ShardCopy { node, generation }).collect(),
+        replicas: holders.into_iter().map(|node| Replica { node, generation }).collect(),
     };
     ShardMap { shards: layout.holders().enumerate().map(shard).collect() }
 }
@@ -78,7 +79,7 @@ fn widths(map: &ShardMap) -> impl Iterator<Item = (&Shard, u128)> {
     map.shards.iter().zip(ends).map(|(shard, end)| (shard, end - u128::from(shard.start)))
 }
 
-/// The moves that take all copies off other nodes than `nodes`, and give every shard its copies across domains and
+/// The moves that take all replicas off other nodes than `nodes`, and give every shard its replicas across domains and
 /// every node its share, while copying as little as they can.
 pub fn rebalance(map: &ShardMap, nodes: &[Node]) -> Vec<Move> {
     if nodes.is_empty() {
@@ -87,14 +88,14 @@ pub fn rebalance(map: &ShardMap, nodes: &[Node]) -> Vec<Move> {
     let mut layout = Layout::new(nodes);
     for (shard, width) in widths(map) {
         let share = (width >> 32).max(2) as u64;
-        let kept = shard.copies.iter().filter_map(|copy| nodes.iter().position(|node| node.id == copy.node));
+        let kept = shard.replicas.iter().filter_map(|replica| nodes.iter().position(|node| node.id == replica.node));
         layout.push(share, kept.collect());
     }
     layout.trim();
     layout.fill();
-    layout.balance_copies();
-    layout.balance_first_copies();
-    let unchanged = |shard: &Shard, to: &[NodeId]| shard.copies.iter().map(|copy| &copy.node).eq(to);
+    layout.balance_replicas();
+    layout.balance_first_replicas();
+    let unchanged = |shard: &Shard, to: &[NodeId]| shard.replicas.iter().map(|replica| &replica.node).eq(to);
     let moves = map.shards.iter().zip(layout.holders()).filter(|(shard, to)| !unchanged(shard, to));
     moves.map(|(shard, to)| Move { shard: shard.id, to }).collect()
 }

@@ -11,22 +11,22 @@ fn nodes(domains: impl IntoIterator<Item = usize>) -> Vec<Node<'static>> {
     domains.into_iter().zip(1..).map(|(domain, id)| Node { id: NodeId(id), domain: DOMAINS[domain] }).collect()
 }
 
-/// Carries the moves out, and returns how many copies that made.
+/// Carries the moves out, and returns how many replicas that made.
 fn carry_out(map: &mut ShardMap, moves: &[Move]) -> usize {
     let mut copied = 0;
     for Move { shard, to } in moves {
         let shard = map.shards.iter_mut().find(|other| other.id == *shard).unwrap();
-        copied += to.iter().filter(|&&node| shard.copies.iter().all(|copy| copy.node != node)).count();
-        shard.copies = to.iter().map(|&node| ShardCopy { node, generation: 1 }).collect();
+        copied += to.iter().filter(|&&node| shard.replicas.iter().all(|replica| replica.node != node)).count();
+        shard.replicas = to.iter().map(|&node| Replica { node, generation: 1 }).collect();
     }
     copied
 }
 
-/// The least and the most of the first `places` copies that a node has.
+/// The least and the most of the first `places` replicas that a node has.
 fn extremes(map: &ShardMap, nodes: &[Node], places: usize) -> (usize, usize) {
     let mut counts: BTreeMap<_, _> = nodes.iter().map(|node| (node.id, 0)).collect();
-    for copy in map.shards.iter().flat_map(|shard| shard.copies.iter().take(places)) {
-        *counts.get_mut(&copy.node).unwrap() += 1;
+    for replica in map.shards.iter().flat_map(|shard| shard.replicas.iter().take(places)) {
+        *counts.get_mut(&replica.node).unwrap() += 1;
     }
     (*counts.values().min().unwrap(), *counts.values().max().unwrap())
 }
@@ -35,10 +35,10 @@ fn assert_safe(map: &ShardMap, nodes: &[Node]) {
     let all_domains: BTreeSet<_> = nodes.iter().map(|node| node.domain).collect();
     for shard in &map.shards {
         let holders: Vec<_> =
-            nodes.iter().filter(|node| shard.copies.iter().any(|copy| copy.node == node.id)).collect();
-        assert_eq!((holders.len(), shard.copies.len()), (COPIES.min(nodes.len()), holders.len()));
+            nodes.iter().filter(|node| shard.replicas.iter().any(|replica| replica.node == node.id)).collect();
+        assert_eq!((holders.len(), shard.replicas.len()), (REPLICAS.min(nodes.len()), holders.len()));
         let domains: BTreeSet<_> = holders.iter().map(|node| node.domain).collect();
-        assert_eq!(domains.len(), COPIES.min(all_domains.len()));
+        assert_eq!(domains.len(), REPLICAS.min(all_domains.len()));
     }
 }
 
@@ -49,8 +49,8 @@ fn a_fresh_map_is_perfectly_even_at_every_size() {
         let map = lay_out(&nodes, ShardId(0), 1);
         assert_safe(&map, &nodes);
         assert_eq!(extremes(&map, &nodes, 1), (SHARDS_PER_NODE, SHARDS_PER_NODE));
-        let copies = SHARDS_PER_NODE * COPIES.min(count);
-        assert_eq!(extremes(&map, &nodes, COPIES), (copies, copies), "{count} nodes in {domains} domains");
+        let replicas = SHARDS_PER_NODE * REPLICAS.min(count);
+        assert_eq!(extremes(&map, &nodes, REPLICAS), (replicas, replicas), "{count} nodes in {domains} domains");
         for (position, shard) in map.shards.iter().enumerate().skip(1) {
             assert_eq!(range_of(shard.start, map.shards.len()), position);
             assert_eq!(range_of(shard.start - 1, map.shards.len()), position - 1);
@@ -61,8 +61,8 @@ fn a_fresh_map_is_perfectly_even_at_every_size() {
 #[test]
 fn a_failed_nodes_reads_fall_to_several_others() {
     let map = lay_out(&nodes([0; 16]), ShardId(0), 1);
-    let read_by_one = map.shards.iter().filter(|shard| shard.copies[0].node == NodeId(1));
-    let heirs: BTreeSet<_> = read_by_one.map(|shard| shard.copies[1].node).collect();
+    let read_by_one = map.shards.iter().filter(|shard| shard.replicas[0].node == NodeId(1));
+    let heirs: BTreeSet<_> = read_by_one.map(|shard| shard.replicas[1].node).collect();
     assert_eq!(heirs.len(), SHARDS_PER_NODE);
 }
 
@@ -70,14 +70,15 @@ fn a_failed_nodes_reads_fall_to_several_others() {
 fn split(map: &mut ShardMap, nodes: usize) {
     while let cuts @ [_, ..] = &cuts(map, nodes)[..] {
         let pieces = map.shards.iter().zip(cuts).flat_map(|(shard, (_, cuts))| {
-            [&shard.start].into_iter().chain(cuts).map(|&start| (start, shard.copies.clone()))
+            [&shard.start].into_iter().chain(cuts).map(|&start| (start, shard.replicas.clone()))
         });
-        map.shards = pieces.zip(0..).map(|((start, copies), id)| Shard { id: ShardId(id), start, copies }).collect();
+        map.shards =
+            pieces.zip(0..).map(|((start, replicas), id)| Shard { id: ShardId(id), start, replicas }).collect();
     }
 }
 
 #[test]
-fn a_ninth_more_nodes_take_a_tenth_of_the_copies_and_split_nothing() {
+fn a_ninth_more_nodes_take_a_tenth_of_the_replicas_and_split_nothing() {
     let all = nodes((0..445).map(|node| node % 8));
     let mut map = lay_out(&all[..400], ShardId(0), 1);
     assert_eq!(cuts(&map, all.len()), []);
@@ -95,11 +96,11 @@ fn a_cluster_that_grows_to_64_nodes_stays_even_and_copies_little_whatever_the_st
             split(&mut map, count);
             let (nodes, shards) = (&all[..count], map.shards.len());
             let moves = rebalance(&map, nodes);
-            let least = (shards * COPIES * stride).div_ceil(count);
+            let least = (shards * REPLICAS * stride).div_ceil(count);
             assert!(carry_out(&mut map, &moves) * 10 <= least * 12, "{count} nodes by {stride}");
             assert_safe(&map, nodes);
             assert!((3..=8).contains(&(shards / count)), "{shards} shards on {count} nodes");
-            for places in [1, COPIES] {
+            for places in [1, REPLICAS] {
                 let (least, most) = extremes(&map, nodes, places);
                 let even = (shards * places) as f64 / count as f64;
                 assert!(least as f64 >= even * 0.8 && most as f64 <= even * 1.2, "{least}..{most} on {count} nodes");
@@ -140,9 +141,9 @@ proptest! {
         let mut map = lay_out(&after[..before], ShardId(0), 1);
         let moves = rebalance(&map, &after);
         let copied = carry_out(&mut map, &moves);
-        let on_new_nodes = map.shards.iter().flat_map(|shard| &shard.copies).filter(|copy| copy.node.0 as usize > before);
+        let on_new_nodes = map.shards.iter().flat_map(|shard| &shard.replicas).filter(|replica| replica.node.0 as usize > before);
         prop_assert_eq!(copied, on_new_nodes.count());
-        for places in [1, COPIES] {
+        for places in [1, REPLICAS] {
             let (least, most) = extremes(&map, &after, places);
             prop_assert!(most - least <= 1);
         }
@@ -154,7 +155,7 @@ proptest! {
         let mut map = lay_out(&nodes, ShardId(0), 1);
         nodes.remove(lost.index(count));
         let moves = rebalance(&map, &nodes);
-        prop_assert!(carry_out(&mut map, &moves) * 10 <= SHARDS_PER_NODE * COPIES * 12);
+        prop_assert!(carry_out(&mut map, &moves) * 10 <= SHARDS_PER_NODE * REPLICAS * 12);
         let (least, most) = extremes(&map, &nodes, 1);
         prop_assert!(most - least <= 1);
     }

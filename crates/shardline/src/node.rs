@@ -56,7 +56,7 @@ pub struct Arguments {
     /// Threads that run queries [default: the machine's cores]
     #[arg(long, value_name = "T")]
     threads: Option<NonZeroUsize>,
-    /// Nodes that can fail together share a domain, and copies are spread over domains [default: the host's name]
+    /// Nodes that can fail together share a domain, and replicas are spread over domains [default: the host's name]
     #[arg(long, value_name = "NAME")]
     domain: Option<String>,
     /// What the node is called in plans and system tables [default: its --listen address]

@@ -6,10 +6,10 @@ use server::Policy;
 
 use crate::size::Size;
 
-/// How copies and the disk are looked after. The launcher hands these on to its nodes.
+/// How replicas and the disk are looked after. The launcher hands these on to its nodes.
 #[derive(Args, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Upkeep {
-    /// A node that is down for this long has its copies made again elsewhere [default: 300]
+    /// A node that is down for this long has its replicas made again elsewhere [default: 300]
     #[arg(long, value_name = "SECONDS")]
     lost_after: Option<NonZeroU64>,
     /// What a node may move, split or scrub in a second [default: 64MiB]

@@ -6,13 +6,14 @@ use futures::{
     future::join_all,
     stream::{self, FuturesUnordered},
 };
-use model::{Error, Result, SegmentKind, ShardCopy, SqlState, Table, TableId, Version};
+use model::{Error, Replica, Result, SegmentKind, SqlState, Table, TableId, Version};
 use timeouts::Deadline;
 use tokio::time::Instant;
 
 use crate::{Shards, Written, piece::starts, transfer::Request, write::majority_of};
 
-/// Each further try needs a shard to have moved or a holder to have restarted since the last one, or its copies to stay out of reach.
+/// Each further try needs a shard to have moved or a holder to have restarted since the last one, or its replicas to
+/// stay out of reach.
 const COMMIT_TRIES: usize = 8;
 
 /// Each further check needs another transaction to have changed rows among ours while we made the last one.
@@ -49,8 +50,8 @@ impl Shards {
         }
         // The catalog would accept two holders of three, but with only two failure domains they might share one.
         let is_overtaken = |segment: &Segment| {
-            let is_new = |copy: &ShardCopy| copy.generation > read.0 && !segment.holders.contains(copy);
-            latest.shard(segment.shard).is_some_and(|shard| shard.copies.iter().any(is_new))
+            let is_new = |replica: &Replica| replica.generation > read.0 && !segment.holders.contains(replica);
+            latest.shard(segment.shard).is_some_and(|shard| shard.replicas.iter().any(is_new))
                 || has_restarted_holder(segment, read, &latest)
         };
         let mut overtaken: Vec<_> = segments.extract_if(.., |segment| is_overtaken(segment)).collect();
@@ -147,8 +148,8 @@ impl Shards {
         Ok(latest.version())
     }
 
-    /// Has the copies that the shard gained since the write fetch the segment. The open intent keeps the old files.
-    /// A holder that has restarted since version `confirmed` looks again, or is a holder no more.
+    /// Asks the replicas that the shard has gained since the write to fetch the segment. The open intent keeps the old
+    /// files. A holder that has restarted since version `confirmed` looks again, or is a holder no more.
     ///
     /// Unless it `insists`, a segment that has its majority does not wait long for suspects: a lost node is why shards move.
     pub(crate) async fn top_up(
@@ -163,26 +164,29 @@ impl Shards {
         // Those that have restarted are still worth asking for the file.
         let sources = segment.clone();
         segment.holders.retain(|holder| latest.upholds(holder.node, confirmed));
-        let lacking =
-            shard.copies.iter().chain(latest.incoming(segment.shard)).filter(|copy| !segment.holders.contains(copy));
+        let lacking = shard
+            .replicas
+            .iter()
+            .chain(latest.incoming(segment.shard))
+            .filter(|replica| !segment.holders.contains(replica));
         let mut lacking: Vec<_> = lacking.copied().collect();
-        let ask = |&copy: &ShardCopy| {
-            let request = Request::TopUp(sources.clone(), copy);
-            async move { (copy, self.ask(copy.node, &request).await) }
+        let ask = |&replica: &Replica| {
+            let request = Request::TopUp(sources.clone(), replica);
+            async move { (replica, self.ask(replica.node, &request).await) }
         };
         let mut answers: FuturesUnordered<_> = lacking.iter().map(ask).collect();
         // Whether those that answered are enough is for the catalog to say.
         loop {
-            let held = shard.copies.iter().filter(|copy| segment.holders.contains(copy)).count();
-            let may_give_up = !insists && held >= majority_of(&shard.copies);
+            let held = shard.replicas.iter().filter(|replica| segment.holders.contains(replica)).count();
+            let may_give_up = !insists && held >= majority_of(&shard.replicas);
             let next = tokio::select! {
                 biased;
                 next = answers.next() => next,
                 () = self.0.give_up_on(&lacking, Instant::now()), if may_give_up => None,
             };
-            let Some((copy, answer)) = next else { return segment };
-            lacking.retain(|&other| other != copy);
-            segment.holders.extend(answer.is_ok().then_some(copy));
+            let Some((replica, answer)) = next else { return segment };
+            lacking.retain(|&other| other != replica);
+            segment.holders.extend(answer.is_ok().then_some(replica));
         }
     }
 }

@@ -65,9 +65,9 @@ impl Shards {
             if idle_at.replace(tables.version()) == Some(tables.version()) {
                 continue;
             }
-            let copies = self.own_copies(&tables).into_iter().map(|(shard, _)| shard);
+            let replicas = self.own_replicas(&tables).into_iter().map(|(shard, _)| shard);
             let shards: Vec<_> =
-                copies.filter(|shard| self.may_compact(&tables, shard)).map(|shard| shard.id).collect();
+                replicas.filter(|shard| self.may_compact(&tables, shard)).map(|shard| shard.id).collect();
             let mut earlier = std::mem::take(&mut tidy);
             for table in tables.loaded_tables() {
                 let version = tables.segments_version(table);
@@ -92,7 +92,7 @@ impl Shards {
         // The definition must be as new as the segments, which may have a column that was added a moment ago.
         let Some(table) = &latest.table_by_id(table) else { return Ok(false) };
         let mut jobs = Vec::new();
-        for shard in self.own_copies(&latest).into_iter().map(|(shard, _)| shard) {
+        for shard in self.own_replicas(&latest).into_iter().map(|(shard, _)| shard) {
             if self.may_compact(&latest, shard) && !tidy.contains(&shard.id) {
                 match self.find_job(&latest, table, shard.id).await? {
                     Some(job) => jobs.push((shard, job)),
@@ -107,7 +107,7 @@ impl Shards {
         }
         // The pin keeps the files of every job that can still commit.
         let pin = catalog.pin().await?;
-        jobs.retain(|(shard, _)| shard.copies.iter().all(|copy| !pin.down().contains(&copy.node)));
+        jobs.retain(|(shard, _)| shard.replicas.iter().all(|replica| !pin.down().contains(&replica.node)));
         if jobs.is_empty() {
             return Ok(true);
         }
@@ -118,11 +118,12 @@ impl Shards {
             let replaced = || job.segments.iter().chain(&job.vectors);
             self.0
                 .throttle
-                .pass(replaced().map(|segment| segment.bytes).sum::<u64>() * shard.copies.len() as u64, pace)
+                .pass(replaced().map(|segment| segment.bytes).sum::<u64>() * shard.replicas.len() as u64, pace)
                 .await;
             let new = self.rewrite(&latest, table, &job, intent.id()).await?;
-            // A majority is enough for new rows, but old ones must not end up with fewer copies than they had.
-            if new.segments.iter().all(|segment| shard.copies.iter().all(|copy| segment.holders.contains(copy))) {
+            // A majority is enough for new rows, but old ones must not end up with fewer replicas than they had.
+            if new.segments.iter().all(|segment| shard.replicas.iter().all(|replica| segment.holders.contains(replica)))
+            {
                 let ids = replaced().map(|segment| segment.id).collect();
                 removals.push(Change::RemoveSegments { table: table.id, shard: job.shard, ids });
                 written.merge(new);
@@ -132,11 +133,11 @@ impl Shards {
         self.commit(&intent, latest.version(), vec![(table.clone(), written)], removals).await.map(|_| true)
     }
 
-    /// It is the job of the copy that queries read. A shard that is being copied or cut is left alone, or that work
+    /// It is the job of the replica that queries read. A shard that is being copied or cut is left alone, or that work
     /// would have to be done again.
     fn may_compact(&self, snapshot: &Snapshot, shard: &Shard) -> bool {
         let is_still = snapshot.incoming(shard.id).is_empty() && snapshot.cuts(shard.id).is_empty();
-        is_still && shard.copies[0].node == self.0.me
+        is_still && shard.replicas[0].node == self.0.me
     }
 
     async fn find_job(&self, snapshot: &Snapshot, table: &Table, shard: ShardId) -> Result<Option<Job>> {

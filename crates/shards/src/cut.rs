@@ -7,16 +7,15 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use catalog::{Change, IntentId, Segment, SegmentId, Step};
 use futures::{TryStreamExt, future::join_all};
-use model::{Error, Result, SegmentKind, Shard, ShardCopy, SqlState, Table};
+use model::{Error, Replica, Result, SegmentKind, Shard, SqlState, Table};
 use serde::{Deserialize, Serialize};
 use transport::Service;
 
 use crate::{
-    Shards, Written,
-    filler::batches,
-    gate,
+    Shards, Written, gate,
     piece::{Piece, divide},
     place::FileId,
+    repair::batches,
     throttle::Pace,
     transfer::Request,
 };
@@ -39,11 +38,11 @@ impl Shards {
     pub(crate) async fn split_shards(&self, pace: Pace) -> Infallible {
         self.on_every_change("a shard is not split yet", || async {
             let latest = self.0.catalog.latest();
-            let mut copies = self.own_copies(&latest);
+            let mut replicas = self.own_replicas(&latest);
             // If the owner changes meanwhile and both cut, the second's commit finds the segments gone.
-            copies.retain(|(shard, copy)| !latest.cuts(shard.id).is_empty() && shard.copies[0] == *copy);
+            replicas.retain(|(shard, replica)| !latest.cuts(shard.id).is_empty() && shard.replicas[0] == *replica);
             let mut outcome = Ok(());
-            for (shard, _) in copies {
+            for (shard, _) in replicas {
                 outcome = self.split(shard, latest.cuts(shard.id), pace).await.and(outcome);
             }
             outcome
@@ -62,7 +61,7 @@ impl Shards {
 
     async fn replace_by_pieces(&self, segments: Vec<Segment>, cuts: &[u64], pace: Pace) -> Result<()> {
         gate::pass("cut").await;
-        // Old rows must not end up with fewer copies than they had, so a split waits for a node that is down.
+        // Old rows must not end up with fewer replicas than they had, so a split waits for a node that is down.
         let wait = || Err(Error::new(SqlState::NODE_UNAVAILABLE, "a holder cannot take the pieces"));
         let pin = self.0.catalog.pin().await?;
         if segments.iter().flat_map(|segment| &segment.holders).any(|holder| pin.down().contains(&holder.node)) {
@@ -107,7 +106,7 @@ impl Shards {
         let starts = [0].into_iter().chain(cuts.iter().copied().filter(|&cut| segment.straddles(&[cut]))).collect();
         let first_id = SegmentId { intent, writer: self.0.me, number: rand::random() };
         let cut = Cut { table: table.clone(), segment, starts, first_id };
-        let ask = async |&holder: &ShardCopy| {
+        let ask = async |&holder: &Replica| {
             let request = Request::Cut(Box::new(cut.clone()), holder);
             self.0.request(holder.node, self.0.transport.call(holder.node, Service::Shards, &request)).await
         };
@@ -126,26 +125,26 @@ impl Shards {
     }
 
     /// The holder's side of `cut`.
-    pub(crate) async fn cut_here(&self, cut: &Cut, copy: ShardCopy) -> Result<Vec<Segment>> {
+    pub(crate) async fn cut_here(&self, cut: &Cut, replica: Replica) -> Result<Vec<Segment>> {
         let _turn = self.0.cutting.lock().await;
         let mut pieces = Vec::new();
-        for (range, piece) in self.divide_file(cut, copy).await? {
+        for (range, piece) in self.divide_file(cut, replica).await? {
             let id = SegmentId { number: cut.first_id.number.wrapping_add(range as u64), ..cut.first_id };
             let (piece, file) = piece.finish(id, |_| cut.segment.shard)?;
-            pieces.push((Segment { holders: vec![copy], ..piece }, file));
+            pieces.push((Segment { holders: vec![replica], ..piece }, file));
         }
         if pieces.iter().map(|(piece, _)| piece.rows).sum::<u64>() != cut.segment.rows {
             return Err(Error::internal(format!("the pieces of segment {:?} do not add up to it", cut.segment.id)));
         }
-        let persist = async |(piece, file)| self.name(file, FileId::in_copy(&piece, copy)).await.map(|()| piece);
+        let persist = async |(piece, file)| self.name(file, FileId::in_replica(&piece, replica)).await.map(|()| piece);
         join_all(pieces.into_iter().map(persist)).await.into_iter().collect()
     }
 
-    async fn divide_file(&self, cut: &Cut, copy: ShardCopy) -> Result<BTreeMap<usize, Piece>> {
+    async fn divide_file(&self, cut: &Cut, replica: Replica) -> Result<BTreeMap<usize, Piece>> {
         let table = Arc::new(cut.table.clone());
         // The rows of a piece do not follow one another, so it must store their ids.
         let kind = if cut.segment.kind == SegmentKind::Loaded { SegmentKind::Compacted } else { cut.segment.kind };
-        let listed = vec![(FileId::in_copy(&cut.segment, copy), cut.segment.clone())];
+        let listed = vec![(FileId::in_replica(&cut.segment, replica), cut.segment.clone())];
         let mut rows = self.read_stored(listed, &table, kind)?;
 
         let mut reservation = self.0.account.reservation();

@@ -21,10 +21,10 @@ const LEAST_MEMORY_BYTES: usize = 4 << 20;
 /// Files that one write keeps open. It is far above the shards that a node should own.
 const OPEN_FILES: usize = 64;
 
-/// Finished segments on their way to their copies. With more, the write waits.
+/// Finished segments on their way to their replicas. With more, the write waits.
 const SEGMENTS_IN_FLIGHT: usize = 8;
 
-/// One node's part of one write: the segments that it is filling, and those on their way to their copies.
+/// One node's part of one write: the segments that it is filling, and those on their way to their replicas.
 pub(crate) struct Load<'a> {
     shards: &'a Shards,
     snapshot: &'a Arc<Snapshot>,
@@ -133,7 +133,7 @@ impl<'a> Load<'a> {
 
     async fn end_segment(&mut self, slot: Slot) -> Result<()> {
         let Some(piece) = self.pieces.remove(&slot) else { return Ok(()) };
-        self.wait_for_copies(SEGMENTS_IN_FLIGHT - 1).await?;
+        self.wait_for_replicas(SEGMENTS_IN_FLIGHT - 1).await?;
         // A counter would start again after a restart, which an intent can outlive.
         let id = SegmentId { intent: self.intent, writer: self.shards.0.me, number: rand::random() };
         let (segment, file) = piece.finish(id, |hash| self.snapshot.shard_at(hash).id)?;
@@ -141,7 +141,7 @@ impl<'a> Load<'a> {
         Ok(())
     }
 
-    async fn wait_for_copies(&mut self, left_in_flight: usize) -> Result<()> {
+    async fn wait_for_replicas(&mut self, left_in_flight: usize) -> Result<()> {
         while self.copying.len() > left_in_flight
             && let Some(copied) = self.copying.join_next().await
         {
@@ -154,7 +154,7 @@ impl<'a> Load<'a> {
         while let Some((&slot, _)) = self.pieces.first_key_value() {
             self.end_segment(slot).await?;
         }
-        self.wait_for_copies(0).await?;
+        self.wait_for_replicas(0).await?;
         let rows = self.statistics.rows();
         Ok(Written { rows, segments: self.segments, statistics: (rows > 0).then_some(self.statistics) })
     }

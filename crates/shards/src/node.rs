@@ -4,9 +4,7 @@ use catalog::{Catalog, Segment, Snapshot};
 use futures::FutureExt;
 use health::Monitor;
 use memory::{Account, Governor};
-use model::{
-    Batches, Distribution, Error, NodeId, Result, SegmentKind, ShardCopy, ShardId, SqlState, Table, plan::Scan,
-};
+use model::{Batches, Distribution, Error, NodeId, Replica, Result, SegmentKind, ShardId, SqlState, Table, plan::Scan};
 use storage::{Disk, Groups, Repair, ScanRequest, Scanner, SegmentFile};
 use timeouts::{SUSPECT_WAIT, UNWELL_WAIT};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -112,7 +110,8 @@ impl Shards {
         self.0.transport.health().update_quietly(|monitor| monitor.shun(nodes));
     }
 
-    /// Blocks until a write has reached the disk. A full disk passes: giving up its replicas would only fill the others.
+    /// Blocks until a write has reached the disk. A full disk passes: giving up its replicas would only fill the
+    /// others.
     pub fn disk_works(&self) -> bool {
         self.0.disk.probe().map_or_else(|error| error.state != SqlState::IO_ERROR, |()| true)
     }
@@ -149,7 +148,7 @@ impl Shards {
             // Whatever keeps this node from getting the file, another may have it.
             async move {
                 let repaired = shards.repair(file, &segment, Pace::Full).await;
-                repaired.map_err(|error| shards.unreadable(file, &segment, error).blaming_copy_on(shards.0.me))
+                repaired.map_err(|error| shards.unreadable(file, &segment, error).blaming_replica_on(shards.0.me))
             }
             .boxed()
         };
@@ -185,7 +184,7 @@ impl Node {
 
     /// For work that has its majority, and still waits for `others`. It ends once they are all suspects, which they
     /// may become at any time, and have had a moment to show that they are back.
-    pub async fn give_up_on(&self, others: &[ShardCopy], majority_at: Instant) {
+    pub async fn give_up_on(&self, others: &[Replica], majority_at: Instant) {
         sleep_until(majority_at + SUSPECT_WAIT).await;
         let are_shunned = |monitor: &Monitor| others.iter().all(|other| monitor.is_shunned(other.node)).then_some(());
         self.transport.health().until(are_shunned).await;

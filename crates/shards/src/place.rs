@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use catalog::{IntentId, Segment, SegmentId, Snapshot};
-use model::{NodeId, ShardCopy};
+use model::{NodeId, Replica};
 use serde::{Deserialize, Serialize};
 use storage::{Disk, Fingerprint};
 
@@ -18,22 +18,22 @@ pub(crate) struct FileId {
 pub(crate) enum Place {
     /// Each generation has its own folder, so a late delete cannot hit a shard that came back. The shard is not in
     /// the name, so a split touches no file.
-    Copy { generation: u64 },
+    Replica { generation: u64 },
     /// Segments that the node reads but does not keep, as those of replicated tables. They can be fetched again.
     Cache,
 }
 
 impl FileId {
-    pub fn in_copy(segment: &Segment, copy: ShardCopy) -> Self {
-        Self { place: Place::Copy { generation: copy.generation }, segment: segment.id }
+    pub fn in_replica(segment: &Segment, replica: Replica) -> Self {
+        Self { place: Place::Replica { generation: replica.generation }, segment: segment.id }
     }
 
     /// Where `node` has the segment, or should put it.
     pub fn on(node: NodeId, segment: &Segment, snapshot: &Snapshot) -> Self {
-        let is_ours = |copy: &&ShardCopy| copy.node == node;
-        let copy = || snapshot.shard_at(segment.hashes.0).copies.iter().find(is_ours);
-        match segment.holders.iter().find(is_ours).or_else(copy) {
-            Some(&copy) => Self::in_copy(segment, copy),
+        let is_ours = |replica: &&Replica| replica.node == node;
+        let replica = || snapshot.shard_at(segment.hashes.0).replicas.iter().find(is_ours);
+        match segment.holders.iter().find(is_ours).or_else(replica) {
+            Some(&replica) => Self::in_replica(segment, replica),
             None => Self { place: Place::Cache, segment: segment.id },
         }
     }
@@ -42,7 +42,7 @@ impl FileId {
         let SegmentId { intent, writer, number } = self.segment;
         let name = format!("{intent}-{writer}-{number:x}.parquet");
         match self.place {
-            Place::Copy { generation } => disk.path(&generation.to_string(), &name),
+            Place::Replica { generation } => disk.path(&generation.to_string(), &name),
             Place::Cache => disk.path(CACHE_FOLDER, &name),
         }
     }
@@ -51,7 +51,7 @@ impl FileId {
     pub fn parse(folder: &str, name: &str) -> Option<Self> {
         let place = match folder {
             CACHE_FOLDER => Place::Cache,
-            generation => Place::Copy { generation: generation.parse().ok()? },
+            generation => Place::Replica { generation: generation.parse().ok()? },
         };
         let (intent, rest) = name.strip_suffix(".parquet")?.split_once('-')?;
         let (writer, number) = rest.split_once('-')?;

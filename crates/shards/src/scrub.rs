@@ -3,10 +3,10 @@
 use std::{convert::Infallible, time::Duration};
 
 use catalog::{Segment, Step};
-use model::{Error, Result, ShardCopy, SqlState};
+use model::{Error, Replica, Result, SqlState};
 use tokio::time::sleep;
 
-use crate::{Shards, filler::batches, place::FileId, throttle::Pace};
+use crate::{Shards, place::FileId, repair::batches, throttle::Pace};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
@@ -33,20 +33,20 @@ impl Shards {
         }
     }
 
-    /// Only tells the catalog, so that nobody counts on a bad file while the filler fetches it again.
+    /// Only tells the catalog, so that nobody counts on a bad file while repair fetches it again.
     async fn check_files(&self, depth: Depth) -> Result<()> {
         let (catalog, latest) = (&self.0.catalog, self.0.catalog.latest());
-        for (shard, copy) in self.own_copies(&latest) {
-            for batch in batches(catalog.kept_segments(shard.id).filter(|segment| segment.holders.contains(&copy))) {
+        for (shard, replica) in self.own_replicas(&latest) {
+            for batch in batches(catalog.kept_segments(shard.id).filter(|segment| segment.holders.contains(&replica))) {
                 let mut segments = Vec::new();
                 for segment in batch {
-                    if !self.passes(FileId::in_copy(&segment, copy), &segment, depth).await {
+                    if !self.passes(FileId::in_replica(&segment, replica), &segment, depth).await {
                         segments.push((segment.table, segment.id));
                     }
                 }
                 if !segments.is_empty() {
                     tracing::warn!(shard = %shard.id, segments = segments.len(), "the scrub found files missing or damaged");
-                    catalog.take_steps(vec![Step::Lose { shard: shard.id, copy, segments }]).await?;
+                    catalog.take_steps(vec![Step::Lose { shard: shard.id, replica, segments }]).await?;
                 }
                 tokio::task::yield_now().await;
             }
@@ -60,9 +60,9 @@ impl Shards {
         if error.state != SqlState::DATA_CORRUPTED {
             return error;
         }
-        let is_ours = |replica: &&ShardCopy| replica.node == self.0.me && FileId::in_copy(segment, **replica) == file;
-        if let Some(&copy) = segment.holders.iter().find(is_ours) {
-            let lose = Step::Lose { shard: segment.shard, copy, segments: vec![(segment.table, segment.id)] };
+        let is_ours = |replica: &&Replica| replica.node == self.0.me && FileId::in_replica(segment, **replica) == file;
+        if let Some(&replica) = segment.holders.iter().find(is_ours) {
+            let lose = Step::Lose { shard: segment.shard, replica, segments: vec![(segment.table, segment.id)] };
             let catalog = self.0.catalog.clone();
             tokio::spawn(async move { catalog.take_steps(vec![lose]).await });
         }

@@ -1,6 +1,6 @@
 //! Keeping statistics fresh without sending them to every node after every write.
 //!
-//! Each table has a keeper: the first reachable copy of its home shard. Commits report their rows to it, and it adds
+//! Each table has a keeper: the first reachable replica of its home shard. Commits report their rows to it, and it adds
 //! them to the published statistics once they matter. What a keeper has gathered is lost if it crashes, and that is
 //! less than a tenth of the table: statistics decide costs and never answers.
 
@@ -122,8 +122,8 @@ impl Shards {
         let is_material = rows.rows() * MATERIAL_ONE_IN >= latest.rows(table);
         let report = tokio::spawn(async move {
             let _permit = permit;
-            let mut keepers = latest.home_shard(table).copies.clone();
-            keepers.sort_by_cached_key(|copy| shards.0.is_suspect(copy.node));
+            let mut keepers = latest.home_shard(table).replicas.clone();
+            keepers.sort_by_cached_key(|replica| shards.0.is_suspect(replica.node));
             let request = Request::Loaded(table, version, Box::new(rows));
             for keeper in keepers {
                 match shards.ask(keeper.node, &request).await {

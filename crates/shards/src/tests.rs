@@ -125,12 +125,12 @@ impl Cluster {
         self.nodes.iter().position(|shards| shards.0.me == node).unwrap()
     }
 
-    fn path(&self, segment: &Segment, copy: ShardCopy) -> PathBuf {
-        FileId::in_copy(segment, copy).path(&self.nodes[self.position(copy.node)].0.disk)
+    fn path(&self, segment: &Segment, replica: Replica) -> PathBuf {
+        FileId::in_replica(segment, replica).path(&self.nodes[self.position(replica.node)].0.disk)
     }
 
-    fn is_sound(&self, segment: &Segment, copy: ShardCopy) -> bool {
-        storage::Fingerprint::of(&self.path(segment, copy)) == Ok(fingerprint(segment))
+    fn is_sound(&self, segment: &Segment, replica: Replica) -> bool {
+        storage::Fingerprint::of(&self.path(segment, replica)) == Ok(fingerprint(segment))
     }
 
     fn files(&self) -> usize {
@@ -178,7 +178,7 @@ async fn rows_land_in_their_shard_in_order_on_three_disks_and_count_only_once_co
     cluster.assert_holds(2, 0..0).await;
     for segment in cluster.commit(1, write).await {
         assert_eq!(segment.holders.len(), 3);
-        assert!(segment.holders.iter().all(|&copy| cluster.is_sound(&segment, copy)));
+        assert!(segment.holders.iter().all(|&replica| cluster.is_sound(&segment, replica)));
     }
     cluster.sweep().await;
     cluster.assert_holds(3, 0..30_000).await;
@@ -196,13 +196,13 @@ async fn a_lost_or_damaged_file_is_fetched_again_and_with_no_sound_copy_the_scan
     let cluster = Cluster::start(3, hashed()).await;
     let segment = cluster.load(0, 0..1000).await.remove(0);
     let [first, second, third] = segment.holders[..] else { panic!() };
-    let damage = |copy| fs::write(cluster.path(&segment, copy), vec![0; segment.bytes as usize]).unwrap();
+    let damage = |replica| fs::write(cluster.path(&segment, replica), vec![0; segment.bytes as usize]).unwrap();
     for (reader, other) in [(first, second), (first, third), (second, first)] {
         fs::remove_file(cluster.path(&segment, reader)).unwrap();
         damage(other);
-        for copy in [reader, other] {
-            cluster.assert_holds(cluster.position(copy.node), 0..1000).await;
-            assert!(cluster.is_sound(&segment, copy));
+        for replica in [reader, other] {
+            cluster.assert_holds(cluster.position(replica.node), 0..1000).await;
+            assert!(cluster.is_sound(&segment, replica));
         }
     }
     segment.holders.iter().copied().for_each(damage);
@@ -210,7 +210,7 @@ async fn a_lost_or_damaged_file_is_fetched_again_and_with_no_sound_copy_the_scan
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_write_needs_a_majority_of_the_copies_and_names_only_those_that_have_it() {
+async fn a_write_needs_a_majority_of_the_replicas_and_names_only_those_that_have_it() {
     let cluster = Cluster::start(3, hashed()).await;
     let catalog = &cluster.nodes[0].0.catalog;
     let (intent, pin) = (catalog.begin_write().await.unwrap(), catalog.pin().await.unwrap());
@@ -219,7 +219,7 @@ async fn a_write_needs_a_majority_of_the_copies_and_names_only_those_that_have_i
 
     cluster.nodes[2].0.transport.close();
     for segment in write().await.unwrap().segments {
-        assert_eq!(Vec::from_iter(segment.holders.iter().map(|copy| cluster.position(copy.node))), [0, 1]);
+        assert_eq!(Vec::from_iter(segment.holders.iter().map(|replica| cluster.position(replica.node))), [0, 1]);
     }
     // The second node can be reached, but cannot make a file.
     fs::remove_dir_all(cluster.nodes[1].0.disk.path("partial", "")).unwrap();
@@ -228,7 +228,7 @@ async fn a_write_needs_a_majority_of_the_copies_and_names_only_those_that_have_i
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_write_whose_shard_moved_before_its_commit_tops_up_the_new_copies() {
+async fn a_write_whose_shard_moved_before_its_commit_tops_up_the_new_replicas() {
     let cluster = Cluster::start(5, Distribution::Replicated).await;
     let write = cluster.write(0, rows(0..1000, 1)).await.unwrap();
     let segment = write.1.segments[0].clone();
@@ -236,35 +236,35 @@ async fn a_write_whose_shard_moved_before_its_commit_tops_up_the_new_copies() {
     let spare =
         cluster.nodes.iter().map(|shards| shards.0.me).filter(|&node| segment.holders.iter().all(|c| c.node != node));
     for (node, &old) in spare.zip(&segment.holders) {
-        let copy = catalog.take_steps(vec![Step::Begin { shard, node }]).await.unwrap().incoming(shard)[0];
-        catalog.take_steps(vec![Step::Complete { shard, copy }, Step::Drop { shard, copy: old }]).await.unwrap();
+        let replica = catalog.take_steps(vec![Step::Begin { shard, node }]).await.unwrap().incoming(shard)[0];
+        catalog.take_steps(vec![Step::Complete { shard, replica }, Step::Drop { shard, replica: old }]).await.unwrap();
     }
     cluster.sweep().await;
     cluster.commit(0, write).await;
-    let copies = catalog.latest().shard(shard).unwrap().copies.clone();
-    assert_eq!(copies.iter().filter(|copy| !segment.holders.contains(copy)).count(), 2);
-    assert!(copies.iter().all(|&copy| cluster.is_sound(&segment, copy)));
+    let replicas = catalog.latest().shard(shard).unwrap().replicas.clone();
+    assert_eq!(replicas.iter().filter(|replica| !segment.holders.contains(replica)).count(), 2);
+    assert!(replicas.iter().all(|&replica| cluster.is_sound(&segment, replica)));
     cluster.assert_holds(4, 0..1000).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_write_that_one_move_overtook_is_on_all_three_copies_when_it_commits() {
+async fn a_write_that_one_move_overtook_is_on_all_three_replicas_when_it_commits() {
     let cluster = Cluster::start(4, Distribution::Replicated).await;
     let write = cluster.write(0, rows(0..1000, 1)).await.unwrap();
     let segment = write.1.segments[0].clone();
     let (catalog, shard) = (&cluster.nodes[0].0.catalog, segment.shard);
     let mut nodes = cluster.nodes.iter().map(|shards| shards.0.me);
-    let node = nodes.find(|&node| segment.holders.iter().all(|copy| copy.node != node)).unwrap();
-    let copy = catalog.take_steps(vec![Step::Begin { shard, node }]).await.unwrap().incoming(shard)[0];
+    let node = nodes.find(|&node| segment.holders.iter().all(|replica| replica.node != node)).unwrap();
+    let replica = catalog.take_steps(vec![Step::Begin { shard, node }]).await.unwrap().incoming(shard)[0];
     catalog
-        .take_steps(vec![Step::Complete { shard, copy }, Step::Drop { shard, copy: segment.holders[0] }])
+        .take_steps(vec![Step::Complete { shard, replica }, Step::Drop { shard, replica: segment.holders[0] }])
         .await
         .unwrap();
     cluster.nodes[0]
-        .commit(&write.0, Version(copy.generation - 1), vec![(cluster.table.clone(), write.1)], Vec::new())
+        .commit(&write.0, Version(replica.generation - 1), vec![(cluster.table.clone(), write.1)], Vec::new())
         .await
         .unwrap();
-    assert!(cluster.is_sound(&segment, copy));
+    assert!(cluster.is_sound(&segment, replica));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -273,18 +273,18 @@ async fn a_commit_that_was_given_up_stays_failed_when_its_duplicate_arrives() {
     let (intent, mut written) = cluster.write(0, rows(0..1000, 1)).await.unwrap();
     let (catalog, segment) = (&cluster.nodes[0].0.catalog, &mut written.segments[0]);
     let (shard, mut nodes) = (segment.shard, cluster.nodes.iter().map(|shards| shards.0.me));
-    let node = nodes.find(|&node| segment.holders.iter().all(|copy| copy.node != node)).unwrap();
-    let copy = catalog.take_steps(vec![Step::Begin { shard, node }]).await.unwrap().incoming(shard)[0];
+    let node = nodes.find(|&node| segment.holders.iter().all(|replica| replica.node != node)).unwrap();
+    let replica = catalog.take_steps(vec![Step::Begin { shard, node }]).await.unwrap().incoming(shard)[0];
     // One holder does not count yet, and no top-up finds the file.
     segment.holders.iter().for_each(|&holder| fs::remove_file(cluster.path(segment, holder)).unwrap());
-    segment.holders = vec![segment.holders[0], copy];
+    segment.holders = vec![segment.holders[0], replica];
     let duplicate =
         vec![Change::ConfirmedAt(catalog.latest().version()), Change::AddSegments(written.segments.clone())];
     let failed =
         cluster.nodes[0].commit(&intent, cluster.all_started, vec![(cluster.table.clone(), written)], Vec::new()).await;
     assert_eq!(failed.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
 
-    catalog.take_steps(vec![Step::Complete { shard, copy }]).await.unwrap();
+    catalog.take_steps(vec![Step::Complete { shard, replica }]).await.unwrap();
     assert!(catalog.commit(&intent, duplicate).await.is_err());
     cluster.assert_holds(1, 0..0).await;
 }
@@ -317,7 +317,7 @@ async fn all_holders_cut_a_segment_into_the_same_bytes_even_one_whose_file_is_da
     assert_eq!((pieces.len(), pieces.iter().map(|piece| piece.rows).sum()), (4, segment.rows));
     for piece in pieces {
         assert!(!piece.straddles(&cuts) && piece.holders == segment.holders);
-        assert!(piece.holders.iter().all(|&copy| cluster.is_sound(&piece, copy)));
+        assert!(piece.holders.iter().all(|&replica| cluster.is_sound(&piece, replica)));
     }
 }
 

@@ -4,7 +4,7 @@ use std::{fs::File, io::Write, os::unix::fs::FileExt};
 
 use catalog::Segment;
 use health::{Mark, Monitor};
-use model::{Error, NodeId, Result, ShardCopy, SqlState, TableId, Version, hash::range_of};
+use model::{Error, NodeId, Replica, Result, SqlState, TableId, Version, hash::range_of};
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::{Fingerprint, NewFile, open_file};
@@ -30,10 +30,10 @@ pub(crate) enum Request {
     Store(FileId, Fingerprint),
     /// The file's bytes follow the answer.
     Fetch(FileId, Fingerprint, Pace),
-    /// Make the segment durable in this copy of yours, by fetching it from a holder.
-    TopUp(Segment, ShardCopy),
-    /// The answer is a `Result<Vec<Segment>>`: the pieces, which are durable in the copy.
-    Cut(Box<Cut>, ShardCopy),
+    /// Make the segment durable in this replica, which the receiver keeps, by fetching it from a holder.
+    TopUp(Segment, Replica),
+    /// The answer is a `Result<Vec<Segment>>`: the pieces, which are durable in the replica.
+    Cut(Box<Cut>, Replica),
     /// Whether your disk and your threads work.
     Probe,
     /// To the node that keeps a table's statistics: these rows were committed at this version.
@@ -44,8 +44,8 @@ impl Shards {
     pub(crate) async fn serve(&self, mut channel: Channel) {
         let Ok(Some(message)) = channel.recv().await else { return };
         let (request, mut wanted) = (model::decode(&message), None);
-        if let Ok(Request::Cut(cut, copy)) = &request {
-            return drop(channel.send(model::encode(&self.cut_here(cut, *copy).await)).await);
+        if let Ok(Request::Cut(cut, replica)) = &request {
+            return drop(channel.send(model::encode(&self.cut_here(cut, *replica).await)).await);
         }
         let answer = async {
             match request? {
@@ -56,8 +56,8 @@ impl Shards {
                     wanted = Some((open_file(&file.path(&self.0.disk))?, fingerprint.bytes, pace));
                     Ok(())
                 }
-                Request::TopUp(segment, copy) => {
-                    self.repair(FileId::in_copy(&segment, copy), &segment, Pace::Full).await
+                Request::TopUp(segment, replica) => {
+                    self.repair(FileId::in_replica(&segment, replica), &segment, Pace::Full).await
                 }
                 Request::Probe => {
                     let symptom = self.0.transport.health().read(Monitor::symptom);
@@ -80,15 +80,17 @@ impl Shards {
         self.0.request(node, self.0.transport.call(node, Service::Shards, request)).await
     }
 
-    /// Returns once the segment is durable in the copy.
-    pub(crate) async fn store(&self, segment: &Segment, source: &File, copy: ShardCopy) -> Result<()> {
-        self.0.request(copy.node, self.send_to_store(segment, source, copy)).await
+    /// Returns once the segment is durable in the replica.
+    pub(crate) async fn store(&self, segment: &Segment, source: &File, replica: Replica) -> Result<()> {
+        self.0.request(replica.node, self.send_to_store(segment, source, replica)).await
     }
 
-    async fn send_to_store(&self, segment: &Segment, source: &File, copy: ShardCopy) -> Result<()> {
-        let mut channel = self.0.transport.open(copy.node, Service::Shards);
+    async fn send_to_store(&self, segment: &Segment, source: &File, replica: Replica) -> Result<()> {
+        let mut channel = self.0.transport.open(replica.node, Service::Shards);
         let sending = async {
-            channel.send(model::encode(&Request::Store(FileId::in_copy(segment, copy), fingerprint(segment)))).await?;
+            channel
+                .send(model::encode(&Request::Store(FileId::in_replica(segment, replica), fingerprint(segment))))
+                .await?;
             self.send_file(&mut channel, source, segment.bytes, Pace::Full).await
         };
         let sent = sending.await;
@@ -96,7 +98,7 @@ impl Shards {
         let (_, mut answers) = channel.split();
         match answers.recv().await {
             Ok(Some(answer)) => model::decode(&answer)?,
-            ended => sent.and(ended).and(Err(hung_up(copy.node))),
+            ended => sent.and(ended).and(Err(hung_up(replica.node))),
         }
     }
 
@@ -112,7 +114,11 @@ impl Shards {
             // Whoever gave it its name may have failed to make that durable.
             return if file.place == Place::Cache { Ok(()) } else { storage::sync_name(file.path(&self.0.disk)).await };
         }
-        if segment.holders.iter().any(|&copy| copy.node == self.0.me && FileId::in_copy(segment, copy) == file) {
+        if segment
+            .holders
+            .iter()
+            .any(|&replica| replica.node == self.0.me && FileId::in_replica(segment, replica) == file)
+        {
             tracing::warn!(path = %file.path(&self.0.disk).display(), "a segment is missing or damaged: fetching it");
         }
         self.fetch(file, segment, pace, asked).await
@@ -132,10 +138,10 @@ impl Shards {
         sources.rotate_left(first);
         // The shard may have moved since the manifest was read.
         let latest = self.0.catalog.latest();
-        let copies = latest.shard_at(segment.hashes.0).copies.iter();
-        sources.extend(copies.filter(|copy| !segment.holders.contains(copy)));
-        sources.retain(|&copy| copy.node != self.0.me || FileId::in_copy(segment, copy) != file);
-        sources.sort_by_cached_key(|copy| self.0.is_suspect(copy.node));
+        let replicas = latest.shard_at(segment.hashes.0).replicas.iter();
+        sources.extend(replicas.filter(|replica| !segment.holders.contains(replica)));
+        sources.retain(|&replica| replica.node != self.0.me || FileId::in_replica(segment, replica) != file);
+        sources.sort_by_cached_key(|replica| self.0.is_suspect(replica.node));
 
         let mut failures = Vec::new();
         for source in sources {
@@ -163,10 +169,10 @@ impl Shards {
         Err(Error::new(state, message).with_detail(detail.join(" ")).blaming(self.0.me))
     }
 
-    async fn fetch_from(&self, source: ShardCopy, segment: &Segment, pace: Pace) -> Result<NewFile> {
+    async fn fetch_from(&self, source: Replica, segment: &Segment, pace: Pace) -> Result<NewFile> {
         let mut channel = self.0.transport.open(source.node, Service::Shards);
         channel
-            .send(model::encode(&Request::Fetch(FileId::in_copy(segment, source), fingerprint(segment), pace)))
+            .send(model::encode(&Request::Fetch(FileId::in_replica(segment, source), fingerprint(segment), pace)))
             .await?;
         model::decode::<Result<()>>(&channel.recv().await?.ok_or_else(|| hung_up(source.node))?)??;
         self.receive(&mut channel, fingerprint(segment), pace).await

@@ -27,12 +27,13 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// Looking for missing files once would not do: a write may commit after a node has come back without its files.
 const NAMES_EVERY: Duration = Duration::from_secs(20);
 
-/// How a node looks after copies.
+/// How a node looks after replicas.
 #[derive(Clone, Copy, Debug)]
 pub struct Policy {
-    /// A node that is down for this long has its copies made again elsewhere. The catalog's leader's value counts.
+    /// A node that is down for this long has its replicas made again elsewhere. The catalog's leader's value counts.
     pub lost_after: Duration,
-    /// What the node may send and fetch, together, to fill copies. It also bounds what it reads to cut, compact and scrub.
+    /// What the node may send and fetch, together, to repair and move replicas. It also bounds what it reads to cut,
+    /// compact and scrub.
     pub bytes_per_second: u64,
     /// The rest between two readings of all its files.
     pub scrub_every: Duration,
@@ -71,27 +72,27 @@ async fn fill_caches(node: Weak<Node>, mut changes: watch::Receiver<Version>) {
 }
 
 impl Shards {
-    /// Starts to move, split, fill, compact and scrub copies, for as long as the runtime lasts. It returns once the catalog knows
-    /// which files this disk has lost, so that nobody counts on a node that came back with an old one.
+    /// Starts to move, split, repair, compact and scrub replicas, for as long as the runtime lasts. It returns once the
+    /// catalog knows which files this disk has lost, so that nobody counts on a node that came back with an old one.
     ///
     /// What reads or writes whole files runs on `background`.
     pub async fn start_keeping(&self, policy: Policy, background: &Handle) {
         self.scrub_once(Depth::Names).await;
-        tokio::spawn(self.clone().watch_copies(policy));
-        background.spawn(self.clone().work_on_copies(policy));
+        tokio::spawn(self.clone().watch_replicas(policy));
+        background.spawn(self.clone().work_on_replicas(policy));
     }
 
-    async fn watch_copies(self, policy: Policy) -> Infallible {
+    async fn watch_replicas(self, policy: Policy) -> Infallible {
         tokio::select! {
             never = self.move_when_leading(policy.lost_after) => never,
             never = self.scrub(NAMES_EVERY, Depth::Names) => never,
         }
     }
 
-    async fn work_on_copies(self, policy: Policy) -> Infallible {
+    async fn work_on_replicas(self, policy: Policy) -> Infallible {
         let pace = Pace::BytesPerSecond(policy.bytes_per_second);
         tokio::select! {
-            never = self.fill_copies(pace) => never,
+            never = self.repair_replicas(pace) => never,
             never = self.split_shards(pace) => never,
             never = self.compact_shards(pace) => never,
             never = self.scrub(policy.scrub_every, Depth::Checksums(pace)) => never,
@@ -108,7 +109,7 @@ impl Shards {
         // A file that is written after this has an intent or a generation that the answer does not know, and so stays.
         let (needed, disk) = (self.0.catalog.needed().await?, self.0.disk.clone());
         let is_needless = move |file: &FileId| match file.place {
-            Place::Copy { generation } => !needed.segment(generation, file.segment),
+            Place::Replica { generation } => !needed.segment(generation, file.segment),
             Place::Cache => !needed.replicated_segment(file.segment),
         };
         let delete = move || {

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use catalog::{IntentId, Segment, Snapshot};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream::FuturesUnordered};
 use memory::Account;
-use model::{Batches, Error, Result, RowId, RowIds, SegmentKind, ShardCopy, Table};
+use model::{Batches, Error, Replica, Result, RowId, RowIds, SegmentKind, Table};
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::NewFile;
@@ -45,7 +45,7 @@ impl Written {
 }
 
 impl Shards {
-    /// Turns rows into segments that are durable on every reachable copy of their shard, and on at least a majority.
+    /// Turns rows into segments that are durable on every reachable replica of their shard, and on at least a majority.
     /// They count for nothing until `commit`. Rows of one shard keep their order. `input` is as `Sink::Write` says.
     pub async fn write(
         &self,
@@ -64,7 +64,7 @@ impl Shards {
         load.finish().await
     }
 
-    /// Returns the segment with the copies that now hold it.
+    /// Returns the segment with the replicas that now hold it.
     pub(crate) async fn replicate(
         self,
         snapshot: Arc<Snapshot>,
@@ -72,27 +72,27 @@ impl Shards {
         file: NewFile,
     ) -> Result<Segment> {
         let unknown = || Error::internal(format!("version {} has no shard {}", snapshot.version(), segment.shard));
-        let copies = &snapshot.shard(segment.shard).ok_or_else(unknown)?.copies;
-        let majority = majority_of(copies);
-        let mut waiting = [copies, snapshot.incoming(segment.shard)].concat();
-        let (source, ours) = (file.reader()?, waiting.iter().find(|copy| copy.node == self.0.me).copied());
+        let replicas = &snapshot.shard(segment.shard).ok_or_else(unknown)?.replicas;
+        let majority = majority_of(replicas);
+        let mut waiting = [replicas, snapshot.incoming(segment.shard)].concat();
+        let (source, ours) = (file.reader()?, waiting.iter().find(|replica| replica.node == self.0.me).copied());
 
         let mut stores = FuturesUnordered::new();
         match ours {
-            Some(copy) => {
-                stores.push(self.name(file, FileId::in_copy(&segment, copy)).map(move |done| (copy, done)).boxed())
-            }
+            Some(replica) => stores
+                .push(self.name(file, FileId::in_replica(&segment, replica)).map(move |done| (replica, done)).boxed()),
             None => self.name(file, FileId::on(self.0.me, &segment, &snapshot)).await?,
         }
         // Whatever is sent to a node that is unwell may pile up there, so it is asked only if there is no majority without it.
         let is_unwell = |node| self.0.transport.health().read(|monitor| monitor.unwell().contains_key(&node));
-        let mut reserves: Vec<_> = waiting.extract_if(.., |copy| Some(*copy) != ours && is_unwell(copy.node)).collect();
-        let store = |copy| self.store(&segment, &source, copy).map(move |done| (copy, done)).boxed();
-        stores.extend(waiting.iter().copied().filter(|&copy| Some(copy) != ours).map(store));
+        let mut reserves: Vec<_> =
+            waiting.extract_if(.., |replica| Some(*replica) != ours && is_unwell(replica.node)).collect();
+        let store = |replica| self.store(&segment, &source, replica).map(move |done| (replica, done)).boxed();
+        stores.extend(waiting.iter().copied().filter(|&replica| Some(replica) != ours).map(store));
 
         let (mut holders, mut failure, mut majority_at) = (Vec::new(), None, None);
         loop {
-            if holders.iter().chain(&waiting).filter(|copy| copies.contains(copy)).count() < majority {
+            if holders.iter().chain(&waiting).filter(|replica| replicas.contains(replica)).count() < majority {
                 stores.extend(reserves.iter().copied().map(store));
                 waiting.append(&mut reserves);
             }
@@ -104,21 +104,21 @@ impl Shards {
                 },
                 None => stores.next().await,
             };
-            let Some((copy, outcome)) = next else { break };
-            waiting.retain(|&other| other != copy);
+            let Some((replica, outcome)) = next else { break };
+            waiting.retain(|&other| other != replica);
             match outcome {
-                Ok(()) => holders.push(copy),
+                Ok(()) => holders.push(replica),
                 Err(error) => failure = Some(error),
             }
-            if holders.iter().filter(|holder| copies.contains(holder)).count() >= majority {
+            if holders.iter().filter(|holder| replicas.contains(holder)).count() >= majority {
                 majority_at.get_or_insert_with(Instant::now);
             }
         }
         drop(stores);
         match (majority_at, failure) {
             (None, Some(error)) => Err(error.with_detail(format!(
-                "A write needs {majority} of the {} copies of shard {}.",
-                copies.len(),
+                "A write needs {majority} of the {} replicas of shard {}.",
+                replicas.len(),
                 segment.shard
             ))),
             (None, None) => Err(unknown()),
@@ -131,7 +131,7 @@ impl Shards {
     }
 }
 
-/// How many of a shard's copies a write needs.
-pub fn majority_of(copies: &[ShardCopy]) -> usize {
-    copies.len().min(placement::COPIES) / 2 + 1
+/// How many of a shard's replicas a write needs.
+pub fn majority_of(replicas: &[Replica]) -> usize {
+    replicas.len().min(placement::REPLICAS) / 2 + 1
 }

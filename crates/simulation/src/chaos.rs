@@ -32,7 +32,7 @@ const RECOVERY: Duration = Duration::from_secs(15);
 struct Chaos {
     cluster: Cluster,
     history: History,
-    /// The one machine whose disk forgets what was synced: three copies promise no more than that.
+    /// The one machine whose disk forgets what was synced: three replicas promise no more than that.
     forgetful: usize,
     forgetting: Forgetting,
     /// A machine that was cloned from the forgetful one. Whichever of the two takes the other's place has an old disk.

@@ -31,7 +31,7 @@ const TICK: Duration = Duration::from_millis(10);
 /// What a cluster without faults may take for anything. It is virtual, so only a bug can use it up.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
-/// Nodes are given up on early, so that copies are often on the move.
+/// Nodes are given up on early, so that replicas are often on the move.
 const POLICY: Policy =
     Policy { lost_after: Duration::from_secs(20), bytes_per_second: 1 << 20, scrub_every: Duration::from_secs(60) };
 

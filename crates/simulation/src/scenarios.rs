@@ -184,7 +184,7 @@ fn the_minority_side_says_so_and_serves_nothing_stale() {
     });
 }
 
-/// With two copies on the last of nine nodes, the voters keep their majority without them.
+/// With two replicas on the last of nine nodes, the voters keep their majority without them.
 fn holders_of_a_shard(cluster: &mut Cluster) -> Vec<usize> {
     let holders = "SELECT substr(node, 2)::int FROM shardline.shards WHERE shard = (SELECT max(shard) FROM \
         (SELECT shard FROM shardline.shards WHERE node > 'n5' GROUP BY shard HAVING count(*) > 1) s)";
@@ -193,7 +193,7 @@ fn holders_of_a_shard(cluster: &mut Cluster) -> Vec<usize> {
 }
 
 #[test]
-fn a_shard_without_a_reachable_copy_is_named() {
+fn a_shard_without_a_reachable_replica_is_named() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
         let mut scene = Scene::new(seed, root, 9);
         let lost = holders_of_a_shard(&mut scene.cluster);
@@ -202,7 +202,7 @@ fn a_shard_without_a_reachable_copy_is_named() {
             _ => scene.cluster.isolate(&lost),
         }
         let client = scene.cluster.machines_but(&lost)[0];
-        scene.is_refused(History::read, client, "no reachable copy");
+        scene.is_refused(History::read, client, "no reachable replica");
         scene.cluster.heal();
         lost.iter().for_each(|&machine| scene.cluster.start(machine));
         scene.all_serve();
@@ -210,7 +210,7 @@ fn a_shard_without_a_reachable_copy_is_named() {
 }
 
 #[test]
-fn a_copy_and_an_analyze_name_a_shard_without_a_reachable_copy_as_soon() {
+fn a_copy_and_an_analyze_name_a_shard_without_a_reachable_replica_as_soon() {
     Runner::new(0..8).expect_no_failure(|seed, root| {
         let mut cluster = Scene::new(seed, root, 9).cluster;
         let lost = holders_of_a_shard(&mut cluster);
@@ -218,14 +218,17 @@ fn a_copy_and_an_analyze_name_a_shard_without_a_reachable_copy_as_soon() {
         let copy = "SELECT i::bigint, i::bigint AS k FROM generate_series(1, 1000) i; COPY a FROM STDIN";
         let (client, sent) = (cluster.machines_but(&lost)[0], cluster.now());
         let error = cluster.execute(client, [copy, "ANALYZE a"][seed as usize % 2]).unwrap_err();
-        assert!(error.state == SqlState::NODE_UNAVAILABLE && error.message.contains("no reachable copy"), "{error:?}");
+        assert!(
+            error.state == SqlState::NODE_UNAVAILABLE && error.message.contains("no reachable replica"),
+            "{error:?}"
+        );
         assert!(cluster.now() - sent <= LONGEST_REFUSAL, "the error took {:?}", cluster.now() - sent);
     });
 }
 
-/// Each statement that has a slot keeps it while it tries other copies, and the rest wait behind those.
+/// Each statement that has a slot keeps it while it tries other replicas, and the rest wait behind those.
 #[test]
-fn statements_in_the_queue_hear_of_a_shard_without_a_reachable_copy_as_soon() {
+fn statements_in_the_queue_hear_of_a_shard_without_a_reachable_replica_as_soon() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
         let mut cluster = Scene::new(seed, root, 9).cluster;
         let lost = holders_of_a_shard(&mut cluster);
@@ -242,7 +245,7 @@ fn statements_in_the_queue_hear_of_a_shard_without_a_reachable_copy_as_soon() {
         }
         for reply in replies {
             let error = cluster.await_reply(&reply).unwrap_err();
-            assert!(error.message.contains("no reachable copy"), "{error:?}");
+            assert!(error.message.contains("no reachable replica"), "{error:?}");
         }
         // A COPY's own time, without that of the query which makes its rows.
         let times = "SELECT count(*), (1000 * max(seconds))::int FROM shardline.queries WHERE state = 'failed'";

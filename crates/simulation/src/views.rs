@@ -17,7 +17,7 @@ fn the_transaction_that_holds_up_a_drain_and_the_collection_of_files_is_named() 
         };
         let holders = "SELECT concat_ws(' ', node, username, holds_drain_of) FROM shardline.transactions \
             WHERE holds_files AND seconds > 60";
-        let drain = "SELECT state || ' ' || copies::text FROM shardline.nodes WHERE node = 'n4'";
+        let drain = "SELECT state || ' ' || replicas::text FROM shardline.nodes WHERE node = 'n4'";
         cluster.holds_commits.send_replace(true);
         let reader = cluster.submit(2, "BEGIN; SELECT count(*) FROM a; COMMIT");
         cluster.run_for(Duration::from_secs(1));

@@ -2,7 +2,7 @@
 
 import { badge, bar, bytes, figure, h, memory, note, percent, plural, show, table } from "./dom.js";
 
-const COPIES = 3;
+const REPLICAS = 3;
 /** Beyond this many, nodes are small tiles, and only those that need a look get a card. */
 const MOST_CARDS = 12;
 const CARDS_IN_A_ROW = 4;
@@ -15,27 +15,27 @@ const share = (node) => node.resident_bytes / node.budget_bytes || 0;
 const isMember = (node) => node.state !== "replaced" && node.state !== "drained";
 const isAway = (node) => isMember(node) && node.state !== "up" && node.state !== "draining";
 
-/** A row of `copies` counts the `shards` that have so many `ready` copies, which are complete and on a node that is up. */
-function judge(nodes, copies, moves) {
+/** A row of `replicas` counts the `shards` that have so many `ready` replicas, which are complete and on a node that is up. */
+function judge(nodes, replicas, moves) {
   const members = nodes.filter(isMember);
-  const [away, wanted] = [members.filter(isAway), Math.min(COPIES, members.length)];
-  const shards = (holds) => sum(copies.filter((row) => holds(row.ready)), (row) => row.shards);
+  const [away, wanted] = [members.filter(isAway), Math.min(REPLICAS, members.length)];
+  const shards = (holds) => sum(replicas.filter((row) => holds(row.ready)), (row) => row.shards);
   const have = (number) => `${plural(number, "shard has", "shards have")}`;
   const names = away.length <= 3 ? away.map((node) => node.node).join(", ") : `${away.length} nodes`;
   const down = away.length ? `${names} ${away.length === 1 ? "is" : "are"} down. ` : "";
   const [none, one, few] = [shards((it) => it === 0), shards((it) => it === 1), shards((it) => it < wanted)];
   const repairs = sum(moves.filter((move) => move.kind === "repair"), (move) => move.tasks);
-  const damaged = sum(copies, (row) => row.damaged);
+  const damaged = sum(replicas, (row) => row.damaged);
 
   if (damaged) return ["bad", "Some data is lost", `${down}${have(damaged)} files that no node has. shardline.replication names the tables.`];
-  if (none) return ["bad", "Some data is out of reach", `${down}${have(none)} no copy that is up. Queries that need them fail.`];
-  if (one && wanted > 1) return ["bad", "Some data is down to one copy", `${down}${have(one)} one copy left, and cannot be written.`];
-  if (few) return ["warn", "The data is safe, with less to spare", `${down}${have(few)} 2 of 3 copies. Queries and writes go on.`];
-  if (repairs) return ["warn", "The data is safe, and copies are catching up", `${down}${plural(repairs, "copy lacks", "copies lack")} recent writes.`];
-  if (wanted === 1) return ["warn", "The data has one copy", `${down}A cluster needs three nodes to keep three.`];
+  if (none) return ["bad", "Some data is out of reach", `${down}${have(none)} no replica that is up. Queries that need them fail.`];
+  if (one && wanted > 1) return ["bad", "Some data is down to one replica", `${down}${have(one)} one replica left, and cannot be written.`];
+  if (few) return ["warn", "The data is safe, with less to spare", `${down}${have(few)} 2 of 3 replicas. Queries and writes go on.`];
+  if (repairs) return ["warn", "The data is safe, and replicas are catching up", `${down}${plural(repairs, "replica lacks", "replicas lack")} recent writes.`];
+  if (wanted === 1) return ["warn", "The data has one replica", `${down}A cluster needs three nodes to keep three.`];
   const domains = new Set(members.map((node) => node.domain)).size;
   const caveat = domains === 1 ? " All nodes are in one failure domain." : "";
-  return [away.length ? "warn" : "good", "The data is safe", `${down}Every shard has ${wanted} copies.${caveat}`];
+  return [away.length ? "warn" : "good", "The data is safe", `${down}Every shard has ${wanted} replicas.${caveat}`];
 }
 
 function verdict(level, headline, reason, figures = []) {
@@ -43,13 +43,13 @@ function verdict(level, headline, reason, figures = []) {
   show("verdict", h(`div.verdict.${level}`, sign, h("div.words", h("h1", headline), h("p", reason)), figures));
 }
 
-export function showVerdict(nodes, copies, moves) {
+export function showVerdict(nodes, replicas, moves) {
   const up = (nodes) => `${nodes.filter((node) => !isAway(node)).length} / ${nodes.length}`;
   const members = nodes.filter(isMember);
-  verdict(...judge(nodes, copies, moves), [
+  verdict(...judge(nodes, replicas, moves), [
     figure(up(members), "nodes up"),
     figure(up(members.filter((node) => node.is_voter)), "voters up"),
-    figure(sum(copies, (row) => row.shards).toLocaleString("en"), "shards"),
+    figure(sum(replicas, (row) => row.shards).toLocaleString("en"), "shards"),
     figure(sum(moves, (move) => move.tasks).toLocaleString("en"), "moves"),
   ]);
 }
@@ -67,7 +67,7 @@ const level = (node) => (isAway(node) ? "away" : node.reserved_bytes == null ? "
 
 function card(node) {
   const spill = node.spill_bytes > 0 && `${bytes(node.spill_bytes)} spilled`;
-  const facts = [plural(node.copies, "copy", "copies"), node.is_voter && "voter", spill].filter(Boolean);
+  const facts = [plural(node.replicas, "replica"), node.is_voter && "voter", spill].filter(Boolean);
   return h(`div.node.${level(node)}`, { title: `${node.address} in ${node.domain}` },
     h("div.line", h("b", node.node), badge(node.state)),
     node.reason && h("div.line.small", node.reason),
@@ -76,7 +76,7 @@ function card(node) {
 }
 
 function tile(node) {
-  const title = `${node.node}: ${node.state}, ${usage(node)}, ${plural(node.copies, "copy", "copies")}`;
+  const title = `${node.node}: ${node.state}, ${usage(node)}, ${plural(node.replicas, "replica")}`;
   return h(`div.tile.${level(node)}`, { title }, h("i", { style: { height: percent(share(node)) } }));
 }
 
@@ -99,7 +99,7 @@ let mostLeft = new Map();
 
 export function showMoves(moves) {
   document.getElementById("moves-card").hidden = moves.length === 0;
-  const kinds = { copy: "New copies on", repair: "Missed writes for", split: "Splits" };
+  const kinds = { copy: "New replicas on", repair: "Missed writes for", split: "Splits" };
   const what = (move) => `${kinds[move.kind]} ${move.to_node ?? ""}`;
   const left = (move) => move.bytes_total - move.bytes_done;
   mostLeft = new Map(moves.map((move) => [what(move), Math.max(move.bytes_total, mostLeft.get(what(move)) ?? 0)]));

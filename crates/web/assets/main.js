@@ -33,9 +33,9 @@ async function fill(id, draw) {
 
 async function readOverview() {
   const nodes = await ask("views/nodes");
-  const [copies, moves] = [await ask("views/copies"), await ask("views/moves")];
+  const [replicas, moves] = [await ask("views/replicas"), await ask("views/moves")];
   nodeCount = nodes.length;
-  showVerdict(nodes, copies, moves);
+  showVerdict(nodes, replicas, moves);
   showNodes(nodes);
   showMoves(moves);
   await fill("queries", (rows) => showQueries((queries = rows), refresh));

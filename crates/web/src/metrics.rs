@@ -87,18 +87,18 @@ fn memory(out: &mut DescriptorEncoder, node: &Engine) -> fmt::Result {
 fn catalog(out: &mut DescriptorEncoder, node: &Engine) -> fmt::Result {
     let (snapshot, me) = (node.catalog().latest(), node.catalog().me());
     let shards = &snapshot.shard_map().shards;
-    let copies = shards.iter().flat_map(|shard| &shard.copies).filter(|copy| copy.node == me).count();
+    let replicas = shards.iter().flat_map(|shard| &shard.replicas).filter(|replica| replica.node == me).count();
     let incoming = shards.iter().map(|shard| snapshot.incoming(shard.id).len()).sum::<usize>();
     let lost = snapshot.members().iter().filter(|member| member.state == catalog::MemberState::Lost).count();
     let figures = [
         ("catalog_version", "The latest version of the catalog on this node.", snapshot.version().0),
         ("catalog_leader", "1 if this node leads the catalog.", node.catalog().is_leader().into()),
         ("catalog_voter", "1 if this node votes.", snapshot.voters().contains(&me).into()),
-        ("copies", "The complete copies on this node.", copies as u64),
+        ("replicas", "The complete replicas on this node.", replicas as u64),
         ("cluster_nodes", "The nodes that the catalog lists.", snapshot.members().len() as u64),
-        ("cluster_nodes_lost", "Nodes that were down so long that their copies are made again.", lost as u64),
+        ("cluster_nodes_lost", "Nodes that were down so long that their replicas are made again.", lost as u64),
         ("cluster_shards", "The shards in the shard map.", shards.len() as u64),
-        ("cluster_copies_incoming", "Copies that are being made.", incoming as u64),
+        ("cluster_replicas_incoming", "Replicas that are being made.", incoming as u64),
     ];
     figures.into_iter().try_for_each(|(name, help, value)| gauge(out, name, help, value))
 }

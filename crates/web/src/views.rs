@@ -32,7 +32,7 @@ pub fn view(name: &str) -> Option<String> {
         "nodes" => "SELECT n.*, budget_bytes, resident_bytes, reserved_bytes, spill_bytes
             FROM shardline.nodes n LEFT JOIN shardline.memory m ON m.id = n.id ORDER BY length(n.node), n.node"
             .into(),
-        "copies" => "SELECT ready, count(*) AS shards, count(*) FILTER (WHERE is_damaged) AS damaged
+        "replicas" => "SELECT ready, count(*) AS shards, count(*) FILTER (WHERE is_damaged) AS damaged
             FROM (SELECT count(*) FILTER (WHERE state IN ('ready', 'repairing')) AS ready,
                 bool_or(state = 'damaged') AS is_damaged FROM shardline.shards GROUP BY shard) s
             GROUP BY ready"

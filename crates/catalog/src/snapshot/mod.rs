@@ -7,16 +7,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use model::{
-    FullName, NodeId, PUBLIC, Shard, ShardCopy, ShardId, ShardMap, Table, TableId, Version, View, hash::remix,
-};
+use model::{FullName, NodeId, PUBLIC, Replica, Shard, ShardId, ShardMap, Table, TableId, Version, View, hash::remix};
 
 use self::uncommitted::Uncommitted;
 use crate::{
     Member, User,
     member::Started,
+    mirror::{Reader, Store, or_stop},
     records::{Key, Layout, Record, Records, Size},
-    replica::{Reader, Store, or_stop},
     state::{
         objects::{self, Kind, Object, ObjectKey, Objects, Overlay},
         rows::FrozenRows,
@@ -47,7 +45,7 @@ struct Cluster {
     started: BTreeMap<NodeId, Started>,
     voters: Vec<NodeId>,
     layout: Layout,
-    incoming: BTreeMap<ShardId, Vec<ShardCopy>>,
+    incoming: BTreeMap<ShardId, Vec<Replica>>,
     cuts: BTreeMap<ShardId, Vec<u64>>,
     /// Until the first write it is only implied by the members, and is worked out if somebody asks.
     map: OnceLock<Arc<ShardMap>>,
@@ -164,7 +162,7 @@ impl Snapshot {
         self.read(|objects| objects.size(table)).unwrap_or_default()
     }
 
-    /// The size of the table's segments, one copy of each.
+    /// The size of the table's segments, each counted once.
     pub fn bytes(&self, table: TableId) -> u64 {
         self.size(table).bytes
     }
@@ -212,8 +210,8 @@ impl Snapshot {
         positions.get(&id).map(|&position| &shards[position])
     }
 
-    /// Copies that are being filled. Writers send to them too, but they count toward no majority.
-    pub fn incoming(&self, shard: ShardId) -> &[ShardCopy] {
+    /// Replicas that are still fetching their segments. Writers send to them too, but they count toward no majority.
+    pub fn incoming(&self, shard: ShardId) -> &[Replica] {
         self.cluster.incoming.get(&shard).map_or(&[], Vec::as_slice)
     }
 

@@ -1,7 +1,7 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use model::{Error, Result, ShardCopy, ShardId, SqlState, Table, TableId, Version};
-use placement::COPIES;
+use model::{Error, Replica, Result, ShardId, SqlState, Table, TableId, Version};
+use placement::REPLICAS;
 
 use super::{
     Fault, Outcome, State, definitions,
@@ -250,13 +250,13 @@ impl<'base> Commit<'base> {
         Ok(())
     }
 
-    /// Leaves it only the holders that are still copies of its shard.
+    /// Removes the holders that are no longer replicas of the segment's shard.
     fn check_segment(&mut self, segment: &mut Segment) -> Result<()> {
         // Only an open intent keeps a file from being collected, so a commit may name no files but its own.
         if segment.id.intent != self.intent || !self.named.insert((segment.table, segment.id)) {
             return Err(Error::internal(format!("write {} may not add segment {:?}", self.intent, segment.id)));
         }
-        // Rows that were cut up by an earlier layout belong to no shard of this one, whichever copies hold them.
+        // Rows that were cut up by an earlier layout belong to no shard of this one, whichever replicas hold them.
         let laid_out = self.draft.layout(self.base).map_or(0, |layout| layout.generation);
         if segment.holders.iter().any(|holder| holder.generation < laid_out) {
             return Err(conflict("the shards were laid out anew during the write"));
@@ -269,28 +269,29 @@ impl<'base> Commit<'base> {
         if segment.hashes.0 < placed.shard.start || segment.hashes.1 > placed.last {
             return Err(Error::internal(format!("segment {:?} has rows outside shard {}", segment.id, segment.shard)));
         }
-        segment.holders = placed.all_copies().filter(|copy| segment.holders.contains(copy)).copied().collect();
-        let has_restarted = |holder: &mut ShardCopy| !self.draft.upholds(self.base, holder.node, self.confirmed);
-        // A majority is enough for new rows, but old ones must not end up with fewer copies than they had.
+        segment.holders = placed.all_replicas().filter(|replica| segment.holders.contains(replica)).copied().collect();
+        let has_restarted = |holder: &mut Replica| !self.draft.upholds(self.base, holder.node, self.confirmed);
+        // A majority is enough for new rows, but old ones must not end up with fewer replicas than they had.
         if segment.holders.extract_if(.., has_restarted).count() > 0 && self.has_removed {
             return Err(conflict("a node that holds the rewritten rows has restarted"));
         }
-        let copies = &placed.shard.copies;
-        let holding = || copies.iter().filter(|copy| segment.holders.contains(copy));
-        // During a move there are more copies, and two holders could be the old and the new one on the same machine.
-        let is_exposed = copies.len() > COPIES && self.domains(holding()) == 1 && self.domains(copies) >= COPIES;
-        if holding().count() <= copies.len().min(COPIES) / 2 || is_exposed {
+        let replicas = &placed.shard.replicas;
+        let holding = || replicas.iter().filter(|replica| segment.holders.contains(replica));
+        // During a move there are more replicas, and two holders could be the old and the new one on the same machine.
+        let is_exposed =
+            replicas.len() > REPLICAS && self.domains(holding()) == 1 && self.domains(replicas) >= REPLICAS;
+        if holding().count() <= replicas.len().min(REPLICAS) / 2 || is_exposed {
             return Err(Error::new(
                 SqlState::STALE_HOLDERS,
-                format!("too few copies of shard {} hold the new rows", segment.shard),
+                format!("too few replicas of shard {} hold the new rows", segment.shard),
             ));
         }
         Ok(())
     }
 
-    /// How many failure domains the copies are in.
-    fn domains<'a>(&self, copies: impl IntoIterator<Item = &'a ShardCopy>) -> usize {
-        let members = copies.into_iter().filter_map(|copy| self.draft.member(self.base, copy.node));
+    /// How many failure domains the replicas are in.
+    fn domains<'a>(&self, replicas: impl IntoIterator<Item = &'a Replica>) -> usize {
+        let members = replicas.into_iter().filter_map(|replica| self.draft.member(self.base, replica.node));
         members.map(|member| &member.domain).collect::<BTreeSet<_>>().len()
     }
 

@@ -149,10 +149,10 @@ impl State {
         // Every node asks after every write, so the usual answer must not take a look at every shard.
         let mut followed: BTreeSet<_> = if since.is_some_and(|since| records.cluster_is_as_at(since)) {
             let is_still_there =
-                |it: &ManifestId| matches!(*it, ManifestId::Shard(shard) if records.has_copy(node, shard));
+                |it: &ManifestId| matches!(*it, ManifestId::Shard(shard) if records.has_replica(node, shard));
             position.manifests.iter().copied().filter(is_still_there).collect()
         } else {
-            records.copies_on(node).map(|(shard, _)| ManifestId::Shard(shard)).collect()
+            records.replicas_on(node).map(|(shard, _)| ManifestId::Shard(shard)).collect()
         };
         followed.insert(ManifestId::Replicated);
         followed.into_iter().collect()

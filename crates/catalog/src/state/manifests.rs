@@ -7,7 +7,7 @@
 use std::io;
 
 use itertools::Itertools;
-use model::{ShardCopy, ShardId, TableId, Version};
+use model::{Replica, ShardId, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::rows::{ReadRows, Rows, Space};
@@ -24,8 +24,8 @@ pub enum Edit {
     Clear(Vec<ManifestId>, TableId),
     /// Records new holders.
     Rewrite(ManifestId, Listing),
-    /// The copy holds none of the shard's segments any more.
-    Release(ShardId, ShardCopy),
+    /// The replica holds none of the shard's segments any more.
+    Release(ShardId, Replica),
     /// Hands the shard's segments to its children, which are numbered from `first`.
     Split {
         shard: ShardId,
@@ -66,8 +66,10 @@ pub fn edit(rows: &mut Rows, edit: Edit, version: Version) -> io::Result<u64> {
                 rows.visit_mut(&start, &end, |rows, listing| write(rows, manifest, removed(listing)))?;
             }
         }
-        Edit::Release(shard, copy) => visit_shard(rows, shard, |rows, manifest, mut listing| {
-            let Some(place) = listing.segment.holders.iter().position(|&holder| holder == copy) else { return Ok(()) };
+        Edit::Release(shard, replica) => visit_shard(rows, shard, |rows, manifest, mut listing| {
+            let Some(place) = listing.segment.holders.iter().position(|&holder| holder == replica) else {
+                return Ok(());
+            };
             listing.segment.holders.remove(place);
             write(rows, manifest, listing)
         })?,

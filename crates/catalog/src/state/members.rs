@@ -89,13 +89,13 @@ impl State {
         }
     }
 
-    /// A drain ends only when the horizon has passed the node's last copy, so that stopping it fails no query.
+    /// A drain ends only when the horizon has passed the node's last replica, so that stopping it fails no query.
     pub(super) fn end_drains(&mut self, rows: &mut Rows) -> io::Result<()> {
         let (base, mut draft) = (&self.records, Draft::default());
         let is_idle = |member: &&Member| {
             member.state == MemberState::Draining
                 && draft.voters(base).is_none_or(|voters| !voters.contains(&member.id))
-                && base.copies_on(member.id).next().is_none()
+                && base.replicas_on(member.id).next().is_none()
         };
         for member in draft.members(base).filter(is_idle).cloned().collect::<Vec<_>>() {
             draft.put(Key::Member(member.id), Record::Member(Member { state: MemberState::Drained, ..member }));
@@ -107,9 +107,9 @@ impl State {
         let base = &self.records;
         let in_use = draft.member(base, node).is_some_and(|member| member.state == MemberState::Active)
             || draft.voters(base).is_some_and(|voters| voters.contains(&node))
-            || draft.shards(base).flat_map(Placed::all_copies).any(|copy| copy.node == node);
+            || draft.shards(base).flat_map(Placed::all_replicas).any(|replica| replica.node == node);
         if in_use {
-            let message = format!("node {node} is still active, votes or has copies");
+            let message = format!("node {node} is still active, votes or has replicas");
             return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint("Drain it, and wait."));
         }
         draft.remove(base, Key::Member(node));

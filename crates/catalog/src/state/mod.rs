@@ -3,7 +3,6 @@
 //! Each command checks everything before it changes anything, so a refused command leaves no trace.
 
 mod commit;
-mod copies;
 mod definitions;
 mod draft;
 pub mod feed;
@@ -14,6 +13,7 @@ pub mod parts;
 pub mod progress;
 mod quota;
 pub mod removals;
+mod replicas;
 pub mod replication;
 pub mod rows;
 #[cfg(test)]

@@ -16,9 +16,9 @@ pub struct Progress {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Task {
-    /// The node is making a new copy.
+    /// The node is making a new replica.
     Copy(NodeId),
-    /// The node's copy has missed writes, or lost files.
+    /// The node's replica has missed writes, or lost files.
     Repair(NodeId),
     Split,
 }
@@ -28,22 +28,22 @@ impl State {
         let (latest, mut all) = (Draft::default(), Vec::new());
         for placed in latest.shards(&self.records) {
             let shard = placed.shard.id;
-            let copies: Vec<_> = placed.incoming.iter().chain(&placed.shard.copies).collect();
-            let (mut bytes, mut cut_bytes, mut held_bytes) = (0, 0, vec![0; copies.len()]);
+            let replicas: Vec<_> = placed.incoming.iter().chain(&placed.shard.replicas).collect();
+            let (mut bytes, mut cut_bytes, mut held_bytes) = (0, 0, vec![0; replicas.len()]);
             for listing in manifests::present(rows, shard)? {
                 let segment = listing?.1.segment;
                 bytes += segment.bytes;
                 cut_bytes += if segment.straddles(&placed.cuts) { 0 } else { segment.bytes };
-                for (copy, held_bytes) in copies.iter().zip(&mut held_bytes) {
-                    *held_bytes += if segment.holders.contains(copy) { segment.bytes } else { 0 };
+                for (replica, held_bytes) in replicas.iter().zip(&mut held_bytes) {
+                    *held_bytes += if segment.holders.contains(replica) { segment.bytes } else { 0 };
                 }
             }
             let progress = |task, done_bytes| Progress { shard, task, done_bytes, bytes };
-            for (copy, held_bytes) in copies.into_iter().zip(held_bytes) {
-                if placed.incoming.contains(copy) {
-                    all.push(progress(Task::Copy(copy.node), held_bytes));
+            for (replica, held_bytes) in replicas.into_iter().zip(held_bytes) {
+                if placed.incoming.contains(replica) {
+                    all.push(progress(Task::Copy(replica.node), held_bytes));
                 } else if held_bytes < bytes {
-                    all.push(progress(Task::Repair(copy.node), held_bytes));
+                    all.push(progress(Task::Repair(replica.node), held_bytes));
                 }
             }
             if !placed.cuts.is_empty() {

@@ -5,8 +5,8 @@ use std::{
     io,
 };
 
-use model::{NodeId, ShardCopy, ShardId, TableId};
-use placement::COPIES;
+use model::{NodeId, Replica, ShardId, TableId};
+use placement::REPLICAS;
 use serde::{Deserialize, Serialize};
 
 use super::{State, draft::Draft, manifests, rows::ReadRows};
@@ -36,14 +36,14 @@ pub struct Shortfall {
 impl State {
     pub fn replication(&self, rows: &impl ReadRows, down: &[NodeId]) -> io::Result<Replication> {
         let (latest, mut report) = (Draft::default(), Replication::default());
-        let has_its_disk = |replica: &&ShardCopy| {
+        let has_its_disk = |replica: &&Replica| {
             latest.member(&self.records, replica.node).is_some_and(|member| member.state != MemberState::Superseded)
         };
         for placed in latest.shards(&self.records) {
-            let (shard, wanted) = (placed.shard.id, placed.shard.copies.len().min(COPIES));
+            let (shard, wanted) = (placed.shard.id, placed.shard.replicas.len().min(REPLICAS));
             for listing in manifests::present(rows, shard)? {
                 let segment = listing?.1.segment;
-                let lacking = placed.shard.copies.iter().filter(|replica| !segment.holders.contains(replica));
+                let lacking = placed.shard.replicas.iter().filter(|replica| !segment.holders.contains(replica));
                 report.incomplete.extend(lacking.map(|replica| (shard, replica.node)));
                 let holders = segment.holders.iter().filter(has_its_disk);
                 let up = holders.clone().filter(|holder| !down.contains(&holder.node)).count();

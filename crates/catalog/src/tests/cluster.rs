@@ -197,7 +197,7 @@ pub fn segment(intent: IntentId, table: TableId, shard: &Shard) -> Segment {
         rows: 1,
         bytes: 100,
         checksum: 0,
-        holders: shard.copies.clone(),
+        holders: shard.replicas.clone(),
         summary: Bytes::new(),
     }
 }

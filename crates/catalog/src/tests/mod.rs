@@ -40,7 +40,7 @@ async fn many_nodes_join_at_once_and_get_even_shares() {
     assert_eq!(pin.snapshot().members().len(), 40);
     for member in pin.snapshot().members() {
         assert_eq!(
-            pin.snapshot().shard_map().shards.iter().filter(|shard| shard.copies[0].node == member.id).count(),
+            pin.snapshot().shard_map().shards.iter().filter(|shard| shard.replicas[0].node == member.id).count(),
             4
         );
     }
@@ -64,7 +64,7 @@ async fn the_feed_comes_unasked_and_then_serves_without_the_voters() {
             .shard_map()
             .shards
             .iter()
-            .filter(|shard| shard.copies.iter().any(|copy| copy.node == catalog.me()));
+            .filter(|shard| shard.replicas.iter().any(|replica| replica.node == catalog.me()));
         assert_eq!(own.clone().count(), 12);
         for shard in own {
             assert_eq!(catalog.segments(&snapshot, &table, shard.id).await.unwrap().len(), loads);
@@ -91,7 +91,7 @@ async fn files_are_needed_while_a_write_or_a_snapshot_can_use_them() {
     let catalog = cluster.node(0);
     let table = cluster.create_table(0, "orders").await;
     let shard = catalog.latest().shard_map().shards[0].clone();
-    let is_needed = async |id| catalog.needed().await.unwrap().segment(shard.copies[0].generation, id);
+    let is_needed = async |id| catalog.needed().await.unwrap().segment(shard.replicas[0].generation, id);
 
     let (kept, abandoned) = (catalog.begin_write().await.unwrap(), catalog.begin_write().await.unwrap());
     let (committed, orphan) = (segment(kept.id(), table.id, &shard), segment(abandoned.id(), table.id, &shard));

@@ -280,11 +280,13 @@ impl Voter {
 
 /// A superseded member is forgotten once nothing names it.
 fn removals(snapshot: &Snapshot) -> Vec<Step> {
-    let has_copies = |node| {
+    let has_replicas = |node| {
         let shards = snapshot.shard_map().shards.iter();
-        shards.flat_map(|shard| shard.copies.iter().chain(snapshot.incoming(shard.id))).any(|copy| copy.node == node)
+        shards
+            .flat_map(|shard| shard.replicas.iter().chain(snapshot.incoming(shard.id)))
+            .any(|replica| replica.node == node)
     };
     let superseded =
         snapshot.members().iter().filter(|member| member.state == MemberState::Superseded).map(|member| member.id);
-    superseded.filter(|node| !snapshot.voters().contains(node) && !has_copies(*node)).map(Step::Remove).collect()
+    superseded.filter(|node| !snapshot.voters().contains(node) && !has_replicas(*node)).map(Step::Remove).collect()
 }

@@ -122,7 +122,7 @@ impl Traffic {
     }
 
     /// Each receiver has `held_share` of the rows already, and is sent the rest by their owners.
-    pub fn to_those_without_copies(rows: &Estimate, senders: f64, receivers: f64, held_share: f64) -> Self {
+    pub fn to_those_without_replicas(rows: &Estimate, senders: f64, receivers: f64, held_share: f64) -> Self {
         let sent = rows.rows * receivers * (1.0 - held_share);
         let pairs = drawn(senders * receivers, sent);
         let wire_bytes = sent * encoded_row_bytes(rows, sent / pairs.max(1.0)) + pairs * PAIR_BYTES;

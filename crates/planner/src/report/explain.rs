@@ -222,7 +222,7 @@ impl<'a> Explainer<'a> {
                     Hot::Copied(keys) => format!(", {} hot keys go to all", keys.len()),
                 };
                 let nulls = if exceptions.nulls_stay { ", NULLs stay" } else { "" };
-                let holders = if exceptions.holders_read { ", those with a copy read it themselves" } else { "" };
+                let holders = if exceptions.holders_read { ", those with a replica read it themselves" } else { "" };
                 format!(
                     "{kind}: {} -> {nodes} {}{hot}{nulls}{holders}",
                     plan.inputs[0].nodes(),

@@ -1,7 +1,7 @@
 //! The ways to send less. Each can be switched off, to measure what it alone saves and costs.
 
 pub mod fetch;
-pub mod local_copies;
+pub mod local_replicas;
 pub mod once;
 pub mod reduce;
 pub mod shrink;
@@ -27,7 +27,7 @@ pub enum Technique {
     FewReceivers,
     Relays,
     Sampling,
-    LocalCopies,
+    LocalReplicas,
     Thresholds,
 }
 
@@ -45,7 +45,7 @@ const NAMES: [(Technique, &str); 15] = [
     (Technique::FewReceivers, "few_receivers"),
     (Technique::Relays, "relays"),
     (Technique::Sampling, "sampling"),
-    (Technique::LocalCopies, "local_copies"),
+    (Technique::LocalReplicas, "local_copies"),
     (Technique::Thresholds, "thresholds"),
 ];
 

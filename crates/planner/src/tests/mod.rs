@@ -7,7 +7,7 @@ mod simulator;
 
 use std::{collections::HashMap, sync::Arc};
 
-use model::{Assignment, NodeId, Shard, ShardCopy, ShardId, ShardMap, TableId, TableStats};
+use model::{Assignment, NodeId, Replica, Shard, ShardId, ShardMap, TableId, TableStats};
 
 use crate::{Context, Settings};
 
@@ -19,13 +19,13 @@ fn context(nodes: u32, stats: HashMap<TableId, Arc<TableStats>>, memory_bytes: u
     Context { assignment, coordinator: NodeId(1), stats, settings: Settings::default(), memory_bytes, seed: 0 }
 }
 
-fn assignment(nodes: u32, copies: u32) -> Arc<Assignment> {
+fn assignment(nodes: u32, replicas: u32) -> Arc<Assignment> {
     let count = nodes * SHARDS_PER_NODE;
-    let copy = |at: u32| ShardCopy { node: NodeId(at % nodes + 1), generation: 1 };
+    let replica = |at: u32| Replica { node: NodeId(at % nodes + 1), generation: 1 };
     let shard = |at: u32| Shard {
         id: ShardId(at),
         start: u64::MAX / u64::from(count) * u64::from(at),
-        copies: (at..at + copies.min(nodes)).map(copy).collect(),
+        replicas: (at..at + replicas.min(nodes)).map(replica).collect(),
     };
     Assignment::new(&ShardMap { shards: (0..count).map(shard).collect() }, &[]).unwrap().into()
 }

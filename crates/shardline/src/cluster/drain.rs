@@ -29,7 +29,7 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
     let (client, connection) = tokio_postgres::connect(&other.dsn, NoTls).await?;
     tokio::spawn(connection);
 
-    let status = "SELECT state, copies FROM shardline.nodes WHERE node = $1 ORDER BY id DESC LIMIT 1";
+    let status = "SELECT state, replicas FROM shardline.nodes WHERE node = $1 ORDER BY id DESC LIMIT 1";
     let (mut reported, mut holders_listed) = (None, None);
     while let Some(row) = client.query_opt(status, &[&name]).await?.filter(|row| row.get::<_, &str>(0) != "drained") {
         if reported.is_none() {
@@ -40,9 +40,9 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
             client.batch_execute(&format!("DRAIN NODE '{name}'")).await.map_err(refusal)?;
         }
         match row.get::<_, i32>(1) {
-            copies if reported.replace(copies) == Some(copies) => {}
-            0 => println!("{name} has no copies left, and waits for the snapshots that may still read them."),
-            copies => println!("{name} has {copies} copies left."),
+            replicas if reported.replace(replicas) == Some(replicas) => {}
+            0 => println!("{name} has no replicas left, and waits for the snapshots that may still read them."),
+            replicas => println!("{name} has {replicas} replicas left."),
         }
         if reported == Some(0) && holders_listed.is_none_or(|at: Instant| at.elapsed() >= LIST_HOLDERS_EVERY) {
             holders_listed = Some(Instant::now());

@@ -41,7 +41,7 @@ pub enum Command {
         #[arg(long, value_name = "K")]
         nodes: NonZeroUsize,
     },
-    /// Move a node's copies to the others, and then stop it and delete its directory
+    /// Move a node's replicas to the others, and then stop it and delete its directory
     Drain {
         #[arg(long)]
         dir: PathBuf,

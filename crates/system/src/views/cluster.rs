@@ -12,8 +12,8 @@ impl Facts<'_> {
     pub fn shards(&self) -> SystemTable {
         let snapshot = &self.view.snapshot;
         let rows = snapshot.shard_map().shards.iter().flat_map(|shard| {
-            let owner = shard.copies.iter().find(|replica| !self.view.down().contains(&replica.node));
-            let complete = shard.copies.iter().map(|replica| (replica, self.replica_state(shard.id, replica.node)));
+            let owner = shard.replicas.iter().find(|replica| !self.view.down().contains(&replica.node));
+            let complete = shard.replicas.iter().map(|replica| (replica, self.replica_state(shard.id, replica.node)));
             let incoming = snapshot.incoming(shard.id).iter().map(|replica| (replica, "copying"));
             complete.chain(incoming).map(move |(replica, state)| {
                 [
@@ -54,11 +54,11 @@ impl Facts<'_> {
             ("address", Type::Text),
             ("sql_address", Type::Text),
             ("is_voter", Type::Boolean),
-            ("copies", Type::Integer),
+            ("replicas", Type::Integer),
             ("reason", Type::Text),
         ];
         let rows = snapshot.members().iter().map(|member| {
-            let replicas = snapshot.shard_map().shards.iter().flat_map(|shard| &shard.copies);
+            let replicas = snapshot.shard_map().shards.iter().flat_map(|shard| &shard.replicas);
             let verdict = self.view.verdict(member.id);
             let state = match member.state {
                 MemberState::Superseded => "replaced",

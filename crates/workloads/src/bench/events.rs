@@ -118,12 +118,12 @@ impl Timeline {
 
     async fn rebalance(&self, bench: &Bench, launcher: &dyn Launcher) -> Result<()> {
         let (from, client) = (self.started.elapsed(), bench.connect(0).await?);
-        let copies = async || -> Result<HashSet<_>> {
+        let replicas = async || -> Result<HashSet<_>> {
             Ok(HashSet::from_iter(
                 rows(&client, "SELECT shard, node FROM shardline.shards WHERE state <> 'copying'").await?,
             ))
         };
-        let before = copies().await?;
+        let before = replicas().await?;
         launcher.add(bench.dsns.len().div_ceil(9)).await?;
         let (mut still, mut to) = (0, self.started.elapsed());
         while still < STILL_LOOKS && Instant::now() < self.end {
@@ -134,8 +134,8 @@ impl Timeline {
                 (still, to) = (0, self.started.elapsed());
             }
         }
-        let percent = 100.0 * copies().await?.difference(&before).count() as f64 / before.len() as f64;
-        let note = format!("moved {percent:.1}% of the copies{}", if still == 0 { ", and was not done" } else { "" });
+        let percent = 100.0 * replicas().await?.difference(&before).count() as f64 / before.len() as f64;
+        let note = format!("moved {percent:.1}% of the replicas{}", if still == 0 { ", and was not done" } else { "" });
         self.marks.lock().push(Mark { event: Event::Rebalance, from, to, note });
         Ok(())
     }

@@ -23,7 +23,7 @@ fn create_table(id: u32) -> Change {
 fn every_removed_listing_is_kept_and_read_until_the_horizon_passes_it() {
     let mut bench = Bench::new(3);
     let (node, manifest) = (NodeId(1), ManifestId::Shard(bench.shard().id));
-    let [mut eager, mut paused, mut fresh] = [node; 3].map(replica);
+    let [mut eager, mut paused, mut fresh] = [node; 3].map(mirror);
     let mut loaded = Vec::new();
     for round in 0..1000 {
         loaded.push((bench.load(ORDERS), bench.state.records.version));
@@ -33,25 +33,25 @@ fn every_removed_listing_is_kept_and_read_until_the_horizon_passes_it() {
         bench.write(|_| vec![Change::Truncate(ORDERS)]).unwrap();
         bench.pull(node, &mut eager);
     }
-    let generation = bench.shard().copies.iter().find(|copy| copy.node == node).unwrap().generation;
-    let kept = |bench: &Bench, replica: &Replica| {
-        let needed = replica.needed(bench.state.intents().clone());
+    let generation = bench.shard().replicas.iter().find(|replica| replica.node == node).unwrap().generation;
+    let kept = |bench: &Bench, mirror: &Mirror| {
+        let needed = mirror.needed(bench.state.intents().clone());
         loaded.iter().filter(|(segment, _)| needed.segment(generation, segment.id)).count()
     };
-    for replica in [&mut eager, &mut paused, &mut fresh] {
-        bench.pull(node, replica);
+    for mirror in [&mut eager, &mut paused, &mut fresh] {
+        bench.pull(node, mirror);
         for (segment, version) in loaded.iter().step_by(7) {
-            assert_eq!(listed(replica, *version, manifest, ORDERS), std::slice::from_ref(segment));
-            assert_eq!(replica.at(*version).unwrap().rows(ORDERS), 1);
+            assert_eq!(listed(mirror, *version, manifest, ORDERS), std::slice::from_ref(segment));
+            assert_eq!(mirror.at(*version).unwrap().rows(ORDERS), 1);
         }
-        assert_eq!(listed(replica, replica.version(), manifest, ORDERS), []);
-        assert_eq!(kept(&bench, replica), 1000);
+        assert_eq!(listed(mirror, mirror.version(), manifest, ORDERS), []);
+        assert_eq!(kept(&bench, mirror), 1000);
     }
     for (horizon, left) in [(loaded[300].1, 700), (bench.state.records.version, 0)] {
         bench.apply(Command::Collect(horizon)).unwrap();
-        for replica in [&mut eager, &mut paused, &mut fresh] {
-            bench.pull(node, replica);
-            assert_eq!(kept(&bench, replica), left);
+        for mirror in [&mut eager, &mut paused, &mut fresh] {
+            bench.pull(node, mirror);
+            assert_eq!(kept(&bench, mirror), left);
         }
     }
     // What is left is two tables with their two indexes, and one size.
@@ -65,7 +65,7 @@ fn every_removed_listing_is_kept_and_read_until_the_horizon_passes_it() {
 
 #[test]
 fn only_the_newest_statistics_are_kept_and_sent_and_every_version_sees_them() {
-    let (mut bench, mut eager, mut late) = (Bench::new(3), replica(NodeId(1)), replica(NodeId(2)));
+    let (mut bench, mut eager, mut late) = (Bench::new(3), mirror(NodeId(1)), mirror(NodeId(2)));
     let first = bench.state.records.version;
     bench.pull(NodeId(2), &mut late);
     let statistics = |round: u8| Bytes::from(vec![round; 100_000]);
@@ -74,9 +74,9 @@ fn only_the_newest_statistics_are_kept_and_sent_and_every_version_sees_them() {
         bench.pull(NodeId(1), &mut eager);
     }
     assert!(bench.pull(NodeId(2), &mut late) < 101_000);
-    for replica in [&mut eager, &mut late] {
-        for version in first.0..=replica.version().0 {
-            assert!(replica.at(Version(version)).unwrap().stats(ORDERS) == Some(statistics(49)));
+    for mirror in [&mut eager, &mut late] {
+        for version in first.0..=mirror.version().0 {
+            assert!(mirror.at(Version(version)).unwrap().stats(ORDERS) == Some(statistics(49)));
         }
     }
     assert!(State::load(&bench.rows()).unwrap() == bench.state);
@@ -97,13 +97,13 @@ fn a_large_catalog_comes_in_small_pieces_and_without_most_statistics() {
         bench.write(|_| vec![create_table(id), statistics, create_view(&format!("v{id}"), 20_000)]).unwrap();
     }
     bench.collect();
-    let (mut replica, mut pieces) = (replica(NodeId(1)), Vec::new());
-    while replica.version() < bench.state.records.version {
-        pieces.push(bench.pull_piece(NodeId(1), &mut replica));
+    let (mut mirror, mut pieces) = (mirror(NodeId(1)), Vec::new());
+    while mirror.version() < bench.state.records.version {
+        pieces.push(bench.pull_piece(NodeId(1), &mut mirror));
     }
     assert!(pieces.iter().all(|&bytes| bytes < 25_000), "{pieces:?}");
     assert!(pieces.iter().sum::<usize>() < 2_400_000);
-    let latest = replica.latest();
+    let latest = mirror.latest();
     assert_eq!((latest.tables().count(), latest.views().count()), (102, 100));
     let published = (10..110).map(TableId).filter(|&table| latest.stats_version(table).is_some());
     let (lacking, sent): (Vec<_>, Vec<_>) = published.partition(|&table| latest.lacking_stats(table).is_some());
@@ -112,20 +112,20 @@ fn a_large_catalog_comes_in_small_pieces_and_without_most_statistics() {
 
 #[test]
 fn a_snapshot_stays_as_it_was_after_the_horizon_has_passed_it() {
-    let (mut bench, mut replica) = (Bench::new(3), replica(NodeId(1)));
+    let (mut bench, mut mirror) = (Bench::new(3), mirror(NodeId(1)));
     bench.load(ORDERS);
-    bench.pull(NodeId(1), &mut replica);
-    let (old, name) = (replica.latest(), FullName::new("public", "orders"));
+    bench.pull(NodeId(1), &mut mirror);
+    let (old, name) = (mirror.latest(), FullName::new("public", "orders"));
     bench.write(|_| vec![Change::DropTable(ORDERS), Change::CreateTable(table(TableId(9), "orders"))]).unwrap();
-    bench.pull(NodeId(1), &mut replica);
+    bench.pull(NodeId(1), &mut mirror);
     for id in 10..13 {
         bench.collect();
         bench.write(|_| vec![create_table(id)]).unwrap();
-        bench.pull(NodeId(1), &mut replica);
+        bench.pull(NodeId(1), &mut mirror);
     }
-    assert_eq!(refusal(replica.at(old.version())), SqlState::SNAPSHOT_TOO_OLD);
+    assert_eq!(refusal(mirror.at(old.version())), SqlState::SNAPSHOT_TOO_OLD);
     assert_eq!((old.table(&name).unwrap().id, old.rows(ORDERS), old.tables().count()), (ORDERS, 1, 2));
-    assert_eq!((replica.latest().table(&name).unwrap().id, replica.latest().tables().count()), (TableId(9), 5));
+    assert_eq!((mirror.latest().table(&name).unwrap().id, mirror.latest().tables().count()), (TableId(9), 5));
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod splits;
 
 use std::sync::Arc;
 
-use model::{Distribution, NodeId, Result, Shard, ShardCopy, ShardId, SqlState, Table, TableId, Version};
+use model::{Distribution, NodeId, Replica, Result, Shard, ShardId, SqlState, Table, TableId, Version};
 use redb::{Database, WriteTransaction, backends::InMemoryBackend};
 
 use super::{
@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Change, IntentId, MemberState, Segment, SegmentId, Snapshot, Step,
     member::Profile,
-    replica::Replica,
+    mirror::Mirror,
     segment::ManifestId,
     tests::cluster::{segment, table},
 };
@@ -77,7 +77,7 @@ impl Bench {
         self.commit(intent, changes(intent))
     }
 
-    /// Adds a segment to the first shard, on all of its complete copies.
+    /// Adds a segment to the first shard, on all of its complete replicas.
     fn load(&mut self, table: TableId) -> Segment {
         let intent = self.begin();
         let segment = segment(intent, table, &self.shard());
@@ -89,17 +89,17 @@ impl Bench {
         self.apply(Command::Move(vec![step]))
     }
 
-    /// Begins a copy of the first shard on a node that has none.
-    fn begin_copy(&mut self, node: NodeId) -> ShardCopy {
+    /// Begins a replica of the first shard on a node that has none.
+    fn begin_replica(&mut self, node: NodeId) -> Replica {
         let shard = self.shard().id;
         self.step(Step::Begin { shard, node }).unwrap();
         *self.snapshot().incoming(shard).last().unwrap()
     }
 
-    fn fill(&mut self, copy: ShardCopy, segments: &[&Segment]) -> Outcome {
+    fn fill(&mut self, replica: Replica, segments: &[&Segment]) -> Outcome {
         let (shard, segments) = (self.shard().id, segments.iter().map(|segment| (segment.table, segment.id)).collect());
-        self.step(Step::Hold { shard, copy, segments, confirmed: self.state.records.version })?;
-        self.step(Step::Complete { shard, copy })
+        self.step(Step::Hold { shard, replica, segments, confirmed: self.state.records.version })?;
+        self.step(Step::Complete { shard, replica })
     }
 
     fn snapshot(&self) -> Snapshot {
@@ -108,9 +108,9 @@ impl Bench {
 
     /// What a node that starts now sees.
     fn followed(&self) -> Arc<Snapshot> {
-        let mut replica = replica(NodeId(1));
-        self.pull(NodeId(1), &mut replica);
-        replica.latest()
+        let mut mirror = mirror(NodeId(1));
+        self.pull(NodeId(1), &mut mirror);
+        mirror.latest()
     }
 
     fn shard(&self) -> Shard {
@@ -122,28 +122,28 @@ impl Bench {
     }
 
     /// Returns the bytes of all pieces.
-    fn pull(&self, node: NodeId, replica: &mut Replica) -> usize {
-        let mut bytes = self.pull_piece(node, replica);
-        while replica.position().cursor.is_some() {
-            bytes += self.pull_piece(node, replica);
+    fn pull(&self, node: NodeId, mirror: &mut Mirror) -> usize {
+        let mut bytes = self.pull_piece(node, mirror);
+        while mirror.position().cursor.is_some() {
+            bytes += self.pull_piece(node, mirror);
         }
         bytes
     }
 
-    fn pull_piece(&self, node: NodeId, replica: &mut Replica) -> usize {
+    fn pull_piece(&self, node: NodeId, mirror: &mut Mirror) -> usize {
         let message =
-            model::encode(&self.state.update(&self.rows(), node, &replica.position(), self.piece_bytes).unwrap());
+            model::encode(&self.state.update(&self.rows(), node, &mirror.position(), self.piece_bytes).unwrap());
         let mut update: Update = model::decode(&message).unwrap();
-        let (store, write) = replica.begin(&mut update);
+        let (store, write) = mirror.begin(&mut update);
         store.write(write);
-        replica.finish(update);
+        mirror.finish(update);
         message.len()
     }
 
-    fn needs(&self, copy: ShardCopy, id: SegmentId) -> bool {
-        let mut replica = replica(copy.node);
-        self.pull(copy.node, &mut replica);
-        replica.needed(self.state.intents().clone()).segment(copy.generation, id)
+    fn needs(&self, replica: Replica, id: SegmentId) -> bool {
+        let mut mirror = mirror(replica.node);
+        self.pull(replica.node, &mut mirror);
+        mirror.needed(self.state.intents().clone()).segment(replica.generation, id)
     }
 
     fn collect(&mut self) {
@@ -151,12 +151,12 @@ impl Bench {
     }
 }
 
-fn replica(node: NodeId) -> Replica {
-    Replica::new(node, std::env::temp_dir())
+fn mirror(node: NodeId) -> Mirror {
+    Mirror::new(node, std::env::temp_dir())
 }
 
-fn listed(replica: &Replica, version: Version, manifest: ManifestId, table: TableId) -> Vec<Segment> {
-    replica.segments(version, manifest, table).unwrap().expect("it follows its own shards")()
+fn listed(mirror: &Mirror, version: Version, manifest: ManifestId, table: TableId) -> Vec<Segment> {
+    mirror.segments(version, manifest, table).unwrap().expect("it follows its own shards")()
 }
 
 fn profile(port: u16) -> Profile {
@@ -199,7 +199,7 @@ fn rows_cut_up_by_an_earlier_layout_are_refused_even_when_topped_up() {
     let intent = bench.begin();
     assert_eq!(bench.shard().id, earlier.id);
     let mut segment = segment(intent, ORDERS, &earlier);
-    segment.holders.extend(bench.shard().copies);
+    segment.holders.extend(bench.shard().replicas);
     assert_eq!(refusal(bench.commit(intent, add(&segment))), SqlState::SERIALIZATION_FAILURE);
 }
 
@@ -272,21 +272,21 @@ fn of_two_writes_that_replace_a_segment_the_second_fails() {
 fn a_load_that_a_move_overtook_must_top_up() {
     let mut bench = Bench::new(4);
     let (intent, shard) = (bench.begin(), bench.shard());
-    let mut staged = Segment { holders: shard.copies[..2].to_vec(), ..segment(intent, ORDERS, &shard) };
-    let new = bench.begin_copy(NodeId(4));
+    let mut staged = Segment { holders: shard.replicas[..2].to_vec(), ..segment(intent, ORDERS, &shard) };
+    let new = bench.begin_replica(NodeId(4));
     bench.fill(new, &[]).unwrap();
-    bench.step(Step::Drop { shard: shard.id, copy: shard.copies[0] }).unwrap();
+    bench.step(Step::Drop { shard: shard.id, replica: shard.replicas[0] }).unwrap();
     assert_eq!(refusal(bench.commit(intent, add(&staged))), SqlState::STALE_HOLDERS);
     staged.holders.push(new);
     let version = Version(bench.commit(intent, add(&staged)).unwrap());
     assert_eq!(
         bench.segments(version, ManifestId::Shard(shard.id), ORDERS).unwrap()[0].holders,
-        [shard.copies[1], new]
+        [shard.replicas[1], new]
     );
 }
 
 #[test]
-fn a_copy_and_its_successor_in_the_same_domain_are_not_enough_for_a_write() {
+fn a_replica_and_its_successor_in_the_same_domain_are_not_enough_for_a_write() {
     let mut bench = Bench::new(3);
     bench.load(ORDERS);
     bench.join(4, 4).unwrap();
@@ -295,11 +295,11 @@ fn a_copy_and_its_successor_in_the_same_domain_are_not_enough_for_a_write() {
         bench.apply(Command::Return { node: NodeId(node.into()), incarnation: Default::default(), profile }).unwrap();
     }
     let loaded = bench.segments(bench.snapshot().version(), ManifestId::Shard(bench.shard().id), ORDERS).unwrap();
-    let new = bench.begin_copy(NodeId(4));
+    let new = bench.begin_replica(NodeId(4));
     bench.fill(new, &[&loaded[0]]).unwrap();
     let (intent, shard) = (bench.begin(), bench.shard());
     let held_by = |nodes: [u32; 2]| {
-        let holders = shard.copies.iter().filter(|copy| nodes.contains(&copy.node.0)).copied().collect();
+        let holders = shard.replicas.iter().filter(|replica| nodes.contains(&replica.node.0)).copied().collect();
         add(&Segment { holders, ..segment(intent, ORDERS, &shard) })
     };
     assert_eq!(refusal(bench.commit(intent, held_by([1, 4]))), SqlState::STALE_HOLDERS);
@@ -307,52 +307,54 @@ fn a_copy_and_its_successor_in_the_same_domain_are_not_enough_for_a_write() {
 }
 
 #[test]
-fn a_copy_is_complete_only_with_the_loads_that_overtook_it() {
+fn a_replica_is_complete_only_with_the_loads_that_overtook_it() {
     let mut bench = Bench::new(4);
     let before = bench.load(ORDERS);
-    let new = bench.begin_copy(NodeId(4));
+    let new = bench.begin_replica(NodeId(4));
     let during = bench.load(REGIONS);
     assert_eq!(refusal(bench.fill(new, &[&before])), SqlState::STALE_HOLDERS);
-    assert!(bench.step(Step::MakeFirst { shard: before.shard, copy: new }).is_err());
+    assert!(bench.step(Step::MakeFirst { shard: before.shard, replica: new }).is_err());
     bench.fill(new, &[&during]).unwrap();
-    bench.step(Step::MakeFirst { shard: before.shard, copy: new }).unwrap();
-    assert_eq!(bench.shard().copies[0], new);
+    bench.step(Step::MakeFirst { shard: before.shard, replica: new }).unwrap();
+    assert_eq!(bench.shard().replicas[0], new);
 }
 
 #[test]
-fn a_copy_is_dropped_only_when_every_segment_has_three_other_holders() {
+fn a_replica_is_dropped_only_when_every_segment_has_three_other_holders() {
     let mut bench = Bench::new(4);
     let (loaded, shard) = (bench.load(ORDERS), bench.shard());
-    let drop_first = Step::Drop { shard: shard.id, copy: shard.copies[0] };
+    let drop_first = Step::Drop { shard: shard.id, replica: shard.replicas[0] };
     assert_eq!(refusal(bench.step(drop_first.clone())), SqlState::STALE_HOLDERS);
-    let new = bench.begin_copy(NodeId(4));
+    let new = bench.begin_replica(NodeId(4));
     bench.fill(new, &[&loaded]).unwrap();
-    bench.step(Step::Lose { shard: shard.id, copy: shard.copies[1], segments: vec![(ORDERS, loaded.id)] }).unwrap();
+    bench
+        .step(Step::Lose { shard: shard.id, replica: shard.replicas[1], segments: vec![(ORDERS, loaded.id)] })
+        .unwrap();
     assert_eq!(refusal(bench.step(drop_first.clone())), SqlState::STALE_HOLDERS);
-    bench.fill(shard.copies[1], &[&loaded]).unwrap();
+    bench.fill(shard.replicas[1], &[&loaded]).unwrap();
     bench.step(drop_first).unwrap();
 }
 
-/// StarRocks 29530: a shard moved away and back, and a late delete took the only copy.
+/// StarRocks 29530: a shard moved away and back, and a late delete took the only replica.
 #[test]
-fn a_shard_that_comes_back_is_another_copy() {
+fn a_shard_that_comes_back_is_another_replica() {
     let mut bench = Bench::new(4);
     let (loaded, shard) = (bench.load(ORDERS), bench.shard());
-    let (old, away) = (shard.copies[0], bench.begin_copy(NodeId(4)));
+    let (old, away) = (shard.replicas[0], bench.begin_replica(NodeId(4)));
     bench.fill(away, &[&loaded]).unwrap();
-    bench.step(Step::Drop { shard: shard.id, copy: old }).unwrap();
+    bench.step(Step::Drop { shard: shard.id, replica: old }).unwrap();
     assert!(bench.needs(old, loaded.id), "an older snapshot still reads it");
-    let back = bench.begin_copy(old.node);
+    let back = bench.begin_replica(old.node);
     assert!(bench.fill(old, &[&loaded]).is_err());
     bench.fill(back, &[&loaded]).unwrap();
-    bench.step(Step::Drop { shard: shard.id, copy: old }).unwrap();
+    bench.step(Step::Drop { shard: shard.id, replica: old }).unwrap();
     bench.collect();
-    assert!(bench.shard().copies.contains(&back));
+    assert!(bench.shard().replicas.contains(&back));
     assert_eq!((bench.needs(old, loaded.id), bench.needs(back, loaded.id)), (false, true));
 }
 
 #[test]
-fn a_member_is_removed_only_when_drained_of_copies_and_its_vote() {
+fn a_member_is_removed_only_when_drained_of_replicas_and_its_vote() {
     let mut bench = Bench::new(2);
     let loaded = bench.load(ORDERS);
     bench.apply(Command::SetVoters(vec![NodeId(1), NodeId(2)])).unwrap();
@@ -360,8 +362,8 @@ fn a_member_is_removed_only_when_drained_of_copies_and_its_vote() {
     assert!(bench.step(Step::Drain(NodeId(1))).is_err());
     for shard in bench.snapshot().shard_map().shards.clone() {
         assert!(bench.step(Step::Remove(NodeId(2))).is_err());
-        let copy = *shard.copies.iter().find(|copy| copy.node == NodeId(2)).unwrap();
-        bench.step(Step::Drop { shard: shard.id, copy }).unwrap();
+        let replica = *shard.replicas.iter().find(|replica| replica.node == NodeId(2)).unwrap();
+        bench.step(Step::Drop { shard: shard.id, replica }).unwrap();
     }
     assert!(bench.step(Step::Remove(NodeId(2))).is_err());
     bench.apply(Command::SetVoters(vec![NodeId(1)])).unwrap();
@@ -380,8 +382,8 @@ fn a_member_is_removed_only_when_drained_of_copies_and_its_vote() {
 #[test]
 fn a_node_of_400_is_sent_only_its_part_of_a_load_and_a_join() {
     let mut bench = Bench::new(399);
-    let mut replica = replica(NodeId(7));
-    let mut pull_bytes = |bench: &Bench| bench.pull(NodeId(7), &mut replica);
+    let mut mirror = mirror(NodeId(7));
+    let mut pull_bytes = |bench: &Bench| bench.pull(NodeId(7), &mut mirror);
     bench.join(400, 400).unwrap();
     pull_bytes(&bench);
     bench.join(401, 401).unwrap();

@@ -15,22 +15,22 @@ type Contents = BTreeSet<(TableId, ShardId, SegmentId)>;
 struct Run {
     bench: Bench,
     random: StdRng,
-    /// Writes that have staged a segment on the copies as they were then.
+    /// Writes that have staged a segment on the replicas as they were then.
     staged: Vec<Segment>,
     contents: Contents,
     history: BTreeMap<Version, (Contents, Vec<Shard>)>,
-    replicas: Vec<Replica>,
-    /// The files that each copy has been told about and has not deleted.
+    mirrors: Vec<Mirror>,
+    /// The files that each replica has been told about and has not deleted.
     files: BTreeSet<(NodeId, u64, ShardId, SegmentId)>,
     moves: usize,
-    /// For each replica, as they were when it was last up to date.
+    /// For each mirror, as they were when it was last up to date.
     intents: Vec<Intents>,
-    /// How often a replica was left in the middle of an update.
+    /// How often a mirror was left in the middle of an update.
     interrupted: usize,
 }
 
 #[test]
-fn every_replica_shows_every_version_as_it_was_and_no_needed_file_is_deleted() {
+fn every_mirror_shows_every_version_as_it_was_and_no_needed_file_is_deleted() {
     let (mut moves, mut interrupted) = (0, 0);
     for seed in 0..40 {
         let mut run = Run {
@@ -39,7 +39,7 @@ fn every_replica_shows_every_version_as_it_was_and_no_needed_file_is_deleted() {
             staged: Vec::new(),
             contents: Contents::new(),
             history: BTreeMap::new(),
-            replicas: (1..=NODES).map(|node| replica(NodeId(node.into()))).collect(),
+            mirrors: (1..=NODES).map(|node| mirror(NodeId(node.into()))).collect(),
             files: BTreeSet::new(),
             moves: 0,
             intents: vec![Intents::default(); NODES.into()],
@@ -59,7 +59,7 @@ fn every_replica_shows_every_version_as_it_was_and_no_needed_file_is_deleted() {
         moves += run.moves;
         interrupted += run.interrupted;
     }
-    assert!(moves > 100, "only {moves} complete copies were dropped");
+    assert!(moves > 100, "only {moves} complete replicas were dropped");
     assert!(interrupted > 1000, "only {interrupted} updates were interrupted");
 }
 
@@ -68,14 +68,15 @@ impl Run {
         let snapshot = self.bench.snapshot();
         let shard = snapshot.shard_map().shards[..2].choose(&mut self.random).unwrap();
         let table = *[ORDERS, REGIONS].choose(&mut self.random).unwrap();
-        let copies = [&shard.copies, snapshot.incoming(shard.id)].concat();
-        let copy = *copies.choose(&mut self.random).unwrap();
+        let replicas = [&shard.replicas, snapshot.incoming(shard.id)].concat();
+        let replica = *replicas.choose(&mut self.random).unwrap();
         match self.random.random_range(0..40) {
             0..6 => {
-                let holders: Vec<_> = copies.iter().copied().filter(|_| self.random.random_bool(0.85)).collect();
+                let holders: Vec<_> = replicas.iter().copied().filter(|_| self.random.random_bool(0.85)).collect();
                 let segment = Segment { holders, ..segment(self.bench.begin(), table, shard) };
-                self.files
-                    .extend(segment.holders.iter().map(|copy| (copy.node, copy.generation, shard.id, segment.id)));
+                self.files.extend(
+                    segment.holders.iter().map(|replica| (replica.node, replica.generation, shard.id, segment.id)),
+                );
                 self.staged.push(segment);
             }
             6..11 if !self.staged.is_empty() => {
@@ -104,14 +105,14 @@ impl Run {
                 let copied =
                     self.contents.iter().filter(|segment| segment.1 == shard.id && self.random.random_bool(0.95));
                 let segments: Vec<_> = copied.map(|&(table, _, id)| (table, id)).collect();
-                self.files.extend(segments.iter().map(|&(_, id)| (copy.node, copy.generation, shard.id, id)));
-                self.bench.step(Step::Hold { shard: shard.id, copy, segments, confirmed: Version(0) }).unwrap();
+                self.files.extend(segments.iter().map(|&(_, id)| (replica.node, replica.generation, shard.id, id)));
+                self.bench.step(Step::Hold { shard: shard.id, replica, segments, confirmed: Version(0) }).unwrap();
             }
-            27..32 => drop(self.bench.step(Step::Complete { shard: shard.id, copy })),
-            32 => drop(self.bench.step(Step::MakeFirst { shard: shard.id, copy })),
+            27..32 => drop(self.bench.step(Step::Complete { shard: shard.id, replica })),
+            32 => drop(self.bench.step(Step::MakeFirst { shard: shard.id, replica })),
             33..38 => {
-                let is_dropped = self.bench.step(Step::Drop { shard: shard.id, copy }).is_ok();
-                self.moves += usize::from(is_dropped && shard.copies.contains(&copy));
+                let is_dropped = self.bench.step(Step::Drop { shard: shard.id, replica }).is_ok();
+                self.moves += usize::from(is_dropped && shard.replicas.contains(&replica));
             }
             _ => {
                 drop(self.bench.apply(Command::Collect(Version(
@@ -122,35 +123,35 @@ impl Run {
     }
 
     fn pull_and_sweep(&mut self) {
-        let position = self.random.random_range(0..self.replicas.len());
-        let (node, replica) = (NodeId(position as u32 + 1), &mut self.replicas[position]);
-        // The state moves on between the pieces of an update, and the replica is read in the middle of one.
+        let position = self.random.random_range(0..self.mirrors.len());
+        let (node, mirror) = (NodeId(position as u32 + 1), &mut self.mirrors[position]);
+        // The state moves on between the pieces of an update, and the mirror is read in the middle of one.
         let is_whole = self.random.random_bool(0.3);
         if is_whole {
             // The first may only finish an earlier update.
-            self.bench.pull(node, replica);
-            self.bench.pull(node, replica);
+            self.bench.pull(node, mirror);
+            self.bench.pull(node, mirror);
         }
-        self.bench.pull_piece(node, replica);
-        self.interrupted += usize::from(replica.position().cursor.is_some());
+        self.bench.pull_piece(node, mirror);
+        self.interrupted += usize::from(mirror.position().cursor.is_some());
         let (horizon, is_current) =
-            (self.bench.state.records.horizon, replica.version() == self.bench.state.records.version);
-        if is_current && replica.position().cursor.is_none() {
+            (self.bench.state.records.horizon, mirror.version() == self.bench.state.records.version);
+        if is_current && mirror.position().cursor.is_none() {
             self.intents[position] = self.bench.state.intents().clone();
         }
-        for (&version, (contents, shards)) in self.history.range(..=replica.version()).rev().take(12) {
+        for (&version, (contents, shards)) in self.history.range(..=mirror.version()).rev().take(12) {
             if version < horizon {
-                assert!(!is_whole || refusal(replica.at(version)) == SqlState::SNAPSHOT_TOO_OLD);
+                assert!(!is_whole || refusal(mirror.at(version)) == SqlState::SNAPSHOT_TOO_OLD);
                 continue;
             }
-            let snapshot = replica.at(version).unwrap();
+            let snapshot = mirror.at(version).unwrap();
             assert_eq!(&snapshot.shard_map().shards, shards);
             assert_eq!(snapshot.rows(ORDERS) + snapshot.rows(REGIONS), contents.len() as u64);
-            let own = shards.iter().filter(|shard| shard.copies.iter().any(|copy| copy.node == node));
+            let own = shards.iter().filter(|shard| shard.replicas.iter().any(|replica| replica.node == node));
             for (table, manifest) in
                 own.map(|shard| (ORDERS, ManifestId::Shard(shard.id))).chain([(REGIONS, ManifestId::Replicated)])
             {
-                let listed = listed(replica, version, manifest, table);
+                let listed = listed(mirror, version, manifest, table);
                 assert!(!is_whole || listed == self.bench.segments(version, manifest, table).unwrap());
                 let expected = contents.iter().filter(|segment| {
                     segment.0 == table && [ManifestId::Replicated, ManifestId::Shard(segment.1)].contains(&manifest)
@@ -161,25 +162,28 @@ impl Run {
                 );
             }
         }
-        assert!(replica.at(Version(replica.version().0 + 1)).is_err());
+        assert!(mirror.at(Version(mirror.version().0 + 1)).is_err());
         for shard in self.bench.snapshot().shard_map().shards.iter().take(2) {
             let is_unheld = |segment: &Segment| segment.holders.iter().all(|holder| holder.node != node);
             let ids = |segments: &mut dyn Iterator<Item = Segment>| BTreeSet::from_iter(segments.map(|it| it.id));
-            if is_whole && shard.copies.iter().any(|copy| copy.node == node) {
-                assert_eq!(ids(&mut replica.unheld(shard.id)), ids(&mut replica.present(shard.id).filter(is_unheld)));
+            if is_whole && shard.replicas.iter().any(|replica| replica.node == node) {
+                assert_eq!(ids(&mut mirror.unheld(shard.id)), ids(&mut mirror.present(shard.id).filter(is_unheld)));
             }
         }
-        let needed = replica.needed(self.intents[position].clone());
+        let needed = mirror.needed(self.intents[position].clone());
         self.files.retain(|&(holder, generation, _, id)| holder != node || needed.segment(generation, id));
     }
 
-    /// Every version from the horizon on finds each of its segments on two of the copies that it names.
+    /// Every version from the horizon on finds each of its segments on two of the replicas that it names.
     fn check_holders(&self) {
         for (contents, shards) in self.history.range(self.bench.state.records.horizon..).map(|(_, state)| state) {
             for &(_, shard, id) in contents {
-                let copies = &shards.iter().find(|other| other.id == shard).unwrap().copies;
+                let replicas = &shards.iter().find(|other| other.id == shard).unwrap().replicas;
                 assert!(
-                    copies.iter().filter(|copy| self.files.contains(&(copy.node, copy.generation, shard, id))).count()
+                    replicas
+                        .iter()
+                        .filter(|replica| self.files.contains(&(replica.node, replica.generation, shard, id)))
+                        .count()
                         >= 2
                 );
             }

@@ -24,16 +24,16 @@ fn a_holder_that_has_restarted_counts_only_once_it_has_looked_again() {
     let mut bench = Bench::new(3);
     let (intent, shard, before) = (bench.begin(), bench.shard(), bench.version());
     let staged = segment(intent, ORDERS, &shard);
-    let between = Version(bench.start(shard.copies[0].node, 1).unwrap());
-    bench.start(shard.copies[1].node, 1).unwrap();
+    let between = Version(bench.start(shard.replicas[0].node, 1).unwrap());
+    bench.start(shard.replicas[1].node, 1).unwrap();
     assert_eq!(refusal(bench.commit(intent, confirmed_at(before, &staged))), SqlState::STALE_HOLDERS);
     let version = Version(bench.commit(intent, confirmed_at(between, &staged)).unwrap());
     let listed = bench.segments(version, ManifestId::Shard(shard.id), ORDERS).unwrap();
-    assert_eq!(listed[0].holders, [shard.copies[0], shard.copies[2]]);
+    assert_eq!(listed[0].holders, [shard.replicas[0], shard.replicas[2]]);
 
     let hold = |confirmed| Step::Hold {
         shard: shard.id,
-        copy: shard.copies[1],
+        replica: shard.replicas[1],
         segments: vec![(ORDERS, staged.id)],
         confirmed,
     };

@@ -1,4 +1,4 @@
-//! Splits, and the members that copies leave.
+//! Splits, and the members that replicas leave.
 
 use super::*;
 
@@ -28,7 +28,7 @@ fn a_shard_splits_only_when_no_segment_straddles_a_cut_and_every_version_keeps_i
     let children = bench.snapshot().shard_map().shards[..2].to_vec();
     assert_eq!(bench.segments(before, ManifestId::Shard(parent.id), ORDERS).unwrap(), pieces);
     for (child, piece) in children.iter().zip(&pieces) {
-        assert_eq!((child.start, &child.copies), (piece.hashes.0, &parent.copies));
+        assert_eq!((child.start, &child.replicas), (piece.hashes.0, &parent.replicas));
         let listed = bench.segments(after, ManifestId::Shard(child.id), ORDERS).unwrap();
         assert_eq!(listed, [Segment { shard: child.id, ..piece.clone() }]);
     }
@@ -39,10 +39,10 @@ fn a_shard_splits_only_when_no_segment_straddles_a_cut_and_every_version_keeps_i
     bench.commit(late.id.intent, add(&Segment { shard: children[1].id, ..late.clone() })).unwrap();
 
     // The first child leaves a node that keeps the second, under the same generation.
-    let (old, new) = (parent.copies[0], bench.begin_copy(NodeId(4)));
+    let (old, new) = (parent.replicas[0], bench.begin_replica(NodeId(4)));
     assert_eq!(refusal(bench.fill(new, &[&pieces[0]])), SqlState::STALE_HOLDERS);
     bench.fill(new, &[&replicated]).unwrap();
-    bench.step(Step::Drop { shard: children[0].id, copy: old }).unwrap();
+    bench.step(Step::Drop { shard: children[0].id, replica: old }).unwrap();
     let files = [&whole, &pieces[0], &replicated, &pieces[1], &late];
     assert_eq!(files.map(|file| bench.needs(old, file.id)), [true; 5]);
     bench.collect();
@@ -51,14 +51,14 @@ fn a_shard_splits_only_when_no_segment_straddles_a_cut_and_every_version_keeps_i
 }
 
 #[test]
-fn a_lost_node_keeps_its_copies_while_no_other_can_take_them() {
+fn a_lost_node_keeps_its_replicas_while_no_other_can_take_them() {
     let mut bench = Bench::new(3);
     let (loaded, shard) = (bench.load(ORDERS), bench.shard());
-    let drop_lost = Step::Drop { shard: shard.id, copy: shard.copies[0] };
-    bench.step(Step::GiveUp(shard.copies[0].node)).unwrap();
+    let drop_lost = Step::Drop { shard: shard.id, replica: shard.replicas[0] };
+    bench.step(Step::GiveUp(shard.replicas[0].node)).unwrap();
     assert_eq!(refusal(bench.step(drop_lost.clone())), SqlState::STALE_HOLDERS);
     bench.join(4, 4).unwrap();
-    let new = bench.begin_copy(NodeId(4));
+    let new = bench.begin_replica(NodeId(4));
     bench.fill(new, &[&loaded]).unwrap();
     bench.step(drop_lost).unwrap();
 }
@@ -69,8 +69,8 @@ fn a_drain_ends_only_when_no_snapshot_reads_the_node() {
     bench.load(ORDERS);
     let pinned = Version(bench.step(Step::Drain(NodeId(2))).unwrap());
     for shard in bench.snapshot().shard_map().shards.clone() {
-        let copy = *shard.copies.iter().find(|copy| copy.node == NodeId(2)).unwrap();
-        bench.step(Step::Drop { shard: shard.id, copy }).unwrap();
+        let replica = *shard.replicas.iter().find(|replica| replica.node == NodeId(2)).unwrap();
+        bench.step(Step::Drop { shard: shard.id, replica }).unwrap();
     }
     bench.apply(Command::Collect(pinned)).unwrap();
     assert_eq!(bench.snapshot().member(NodeId(2)).unwrap().state, MemberState::Draining);

@@ -26,7 +26,7 @@ const CACHED_SNAPSHOTS: usize = 8;
 ///
 /// Only the records of nodes, shards and users are in memory. What grows with the tables is in the `Store`, whose memory
 /// is fixed.
-pub struct Replica {
+pub struct Mirror {
     me: NodeId,
     dir: PathBuf,
     records: Records,
@@ -50,7 +50,7 @@ struct Arriving {
     cursor: Option<Cursor>,
 }
 
-impl Replica {
+impl Mirror {
     /// A store that outgrows its memory makes a nameless file in `dir`.
     pub fn new(me: NodeId, dir: PathBuf) -> Self {
         let (records, manifests, snapshots, arriving, unfollowed, collected) = Default::default();
@@ -67,7 +67,7 @@ impl Replica {
     }
 
     /// Takes an update, or a piece of one, that answers the present `position()`. Returns what to write to which store,
-    /// which may wait for the disk and so is done without the replica's lock. After that, call `finish`.
+    /// which may wait for the disk and so is done without the mirror's lock. After that, call `finish`.
     pub fn begin(&mut self, update: &mut Update) -> (Arc<Store>, impl FnOnce(&mut Rows) -> io::Result<()> + use<>) {
         if update.afresh {
             self.arriving = Some(Arriving { new_store: Some(Store::new(self.dir.clone())), ..Arriving::default() });

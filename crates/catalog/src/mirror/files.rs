@@ -7,7 +7,7 @@ use model::{NodeId, ShardId, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Replica,
+    Mirror,
     store::{Store, or_stop},
 };
 use crate::{
@@ -59,7 +59,7 @@ fn unheld_key(shard: ShardId, table: TableId, id: SegmentId) -> Vec<u8> {
     Space::Unheld.key([shard.0.into(), table.0.into()].into_iter().chain(id.numbers()))
 }
 
-impl Replica {
+impl Mirror {
     /// The shard's segments that have not been removed, if this node follows it.
     pub fn present(&self, shard: ShardId) -> impl Iterator<Item = Segment> + use<> {
         let (store, version) = (self.store.clone(), self.version());
@@ -92,13 +92,13 @@ impl Replica {
         })
     }
 
-    /// `intents` must be as they were at this replica's version or earlier.
+    /// `intents` must be as they were at this mirror's version or earlier.
     pub fn needed(&self, intents: Intents) -> Needed {
         Needed {
             version: self.version(),
             horizon: self.records.horizon,
             intents,
-            copies: self.records.copies_on(self.me).collect(),
+            replicas: self.records.replicas_on(self.me).collect(),
             last_shard: self.records.last_shard(),
             rows: self.store.rows(),
             _store: self.store.clone(),
@@ -131,19 +131,19 @@ pub struct Needed {
     version: Version,
     horizon: Version,
     intents: Intents,
-    copies: BTreeSet<(ShardId, u64)>,
+    replicas: BTreeSet<(ShardId, u64)>,
     last_shard: Option<ShardId>,
     rows: Arc<FrozenRows>,
     _store: Arc<Store>,
 }
 
 impl Needed {
-    /// Whether a file that this node keeps for its copies of this generation must stay.
+    /// Whether a file that this node keeps for its replicas of this generation must stay.
     pub fn segment(&self, generation: u64, id: SegmentId) -> bool {
-        // A generation is the version that made the copy, so a later one is a copy that we have yet to hear of.
+        // A generation is the version that made the replica, so a later one is a replica that we have yet to hear of.
         let unheard_of = generation > self.version.0;
         // A piece of an update may move a replicated table's listing to the child of a split that we have yet to hear of.
-        let is_ours = |shard| self.copies.contains(&(shard, generation)) || Some(shard) > self.last_shard;
+        let is_ours = |shard| self.replicas.contains(&(shard, generation)) || Some(shard) > self.last_shard;
         unheard_of || !self.intents.is_over(id.intent) || self.shards_of(id).any(is_ours)
     }
 

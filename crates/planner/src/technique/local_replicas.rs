@@ -1,7 +1,7 @@
-//! A node is not sent the rows of a shard that it has a copy of: it reads them itself.
+//! A node is not sent the rows of a shard that it has a replica of: it reads them itself.
 //!
 //! That needs a result that any holder can compute from a shard, and it gives up the broadcast's tree, so it pays only
-//! where three copies are a large part of the nodes.
+//! where three replicas are a large part of the nodes.
 
 use std::sync::Arc;
 
@@ -19,17 +19,18 @@ use crate::{
 };
 
 impl Search<'_> {
-    /// `moved` is a broadcast or a gather to this many nodes. Gives the same rows, from copies if that is cheaper.
+    /// `moved` is a broadcast or a gather to this many nodes. Gives the same rows, from replicas if that is cheaper.
     pub fn sparing_holders(&self, moved: Arc<Candidate>, receivers: f64) -> Arc<Candidate> {
         let Step::Exchange(route, ..) = &moved.step else { return moved };
         let owners = self.owners.len() as f64;
-        let held_share = (self.context.assignment.mean_copies() / owners).min(1.0);
-        let is_allowed = self.uses(Technique::LocalCopies) && self.context.settings.join_strategy == JoinStrategy::Auto;
+        let held_share = (self.context.assignment.mean_replicas() / owners).min(1.0);
+        let is_allowed =
+            self.uses(Technique::LocalReplicas) && self.context.settings.join_strategy == JoinStrategy::Auto;
         if !is_allowed || held_share - 1.0 / owners < 1.0 - WORTH_SHARE {
             return moved;
         }
         let Some((input, table_rows)) = self.read_again(&moved.inputs[0]) else { return moved };
-        let traffic = Traffic::to_those_without_copies(&input.estimate, input.nodes(), receivers, held_share);
+        let traffic = Traffic::to_those_without_replicas(&input.estimate, input.nodes(), receivers, held_share);
         let cost = traffic.cost + cost::work(table_rows * input.nodes() / owners * held_share * receivers, receivers);
         if cost >= (moved.cost - moved.inputs[0].cost) * WORTH_SHARE {
             return moved;
@@ -38,7 +39,7 @@ impl Search<'_> {
         let spared = input.wrapped(Step::Exchange(route.clone(), exceptions, traffic.wire_bytes), cost);
         Arc::new(Candidate {
             partitioning: moved.partitioning.clone(),
-            technique: Some(Technique::LocalCopies),
+            technique: Some(Technique::LocalReplicas),
             ..spared
         })
     }

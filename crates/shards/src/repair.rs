@@ -1,11 +1,11 @@
-//! Fetches what this node's copies lack. A new copy, one that missed writes and one that lost files are all the same:
-//! the catalog lists segments that it is not known to hold.
+//! Repair fetches the segments that this node's replicas lack. A replica may be new, have missed writes or have lost
+//! files. All three look the same: the catalog lists segments that it is not known to hold.
 
 use std::{convert::Infallible, time::Duration};
 
 use catalog::{MemberState, Segment, Snapshot, Step};
 use futures::{StreamExt, stream};
-use model::{Result, Shard, ShardCopy, ShardId};
+use model::{Replica, Result, Shard, ShardId};
 use tokio::time::sleep;
 
 use crate::{Shards, gate, place::FileId, throttle::Pace};
@@ -23,32 +23,34 @@ const BATCH_SEGMENTS: usize = 64;
 const BATCH_BYTES: u64 = 256 << 20;
 
 impl Shards {
-    pub(crate) async fn fill_copies(&self, pace: Pace) -> Infallible {
-        self.on_every_change("a copy is not filled yet", || async {
+    pub(crate) async fn repair_replicas(&self, pace: Pace) -> Infallible {
+        self.on_every_change("a replica still lacks segments", || async {
             let latest = self.0.catalog.latest();
-            let is_there = |copy: &&ShardCopy| {
-                let state = latest.member(copy.node).map(|member| member.state);
+            let is_there = |replica: &&Replica| {
+                let state = latest.member(replica.node).map(|member| member.state);
                 !matches!(state, Some(MemberState::Lost | MemberState::Superseded))
             };
             // The shards that are closest to being lost go first.
-            let mut copies = self.own_copies(&latest);
-            copies.sort_by_key(|(shard, _)| shard.copies.iter().filter(is_there).count());
+            let mut replicas = self.own_replicas(&latest);
+            replicas.sort_by_key(|(shard, _)| shard.replicas.iter().filter(is_there).count());
             let mut outcome = Ok(());
-            for (shard, copy) in copies {
-                outcome = self.fill(shard.id, copy, pace).await.and(outcome);
+            for (shard, replica) in replicas {
+                outcome = self.repair_replica(shard.id, replica, pace).await.and(outcome);
             }
             outcome
         })
         .await
     }
 
-    async fn fill(&self, shard: ShardId, copy: ShardCopy, pace: Pace) -> Result<()> {
+    async fn repair_replica(&self, shard: ShardId, replica: Replica, pace: Pace) -> Result<()> {
         let catalog = &self.0.catalog;
         let (mut outcome, confirmed) = (Ok(()), *catalog.changes().borrow());
         for batch in batches(catalog.unheld_segments(shard)) {
             gate::pass("fetch").await;
             let fetch = |segment: Segment| async move {
-                self.repair(FileId::in_copy(&segment, copy), &segment, pace).await.map(|()| (segment.table, segment.id))
+                self.repair(FileId::in_replica(&segment, replica), &segment, pace)
+                    .await
+                    .map(|()| (segment.table, segment.id))
             };
             let mut segments = Vec::new();
             for fetched in stream::iter(batch).map(fetch).buffer_unordered(FETCHES_AT_ONCE).collect::<Vec<_>>().await {
@@ -56,25 +58,25 @@ impl Shards {
             }
             if !segments.is_empty() {
                 gate::pass("hold").await;
-                catalog.take_steps(vec![Step::Hold { shard, copy, segments, confirmed }]).await?;
+                catalog.take_steps(vec![Step::Hold { shard, replica, segments, confirmed }]).await?;
             }
         }
-        if outcome.is_ok() && catalog.latest().incoming(shard).contains(&copy) {
+        if outcome.is_ok() && catalog.latest().incoming(shard).contains(&replica) {
             gate::pass("complete").await;
-            catalog.take_steps(vec![Step::Complete { shard, copy }]).await?;
+            catalog.take_steps(vec![Step::Complete { shard, replica }]).await?;
         }
         outcome
     }
 
     /// Complete or not.
-    pub(crate) fn own_copies<'a>(&self, snapshot: &'a Snapshot) -> Vec<(&'a Shard, ShardCopy)> {
+    pub(crate) fn own_replicas<'a>(&self, snapshot: &'a Snapshot) -> Vec<(&'a Shard, Replica)> {
         // Without data the map may be only implied, and working it out after every join would be a waste.
         if !snapshot.has_stored_map() {
             return Vec::new();
         }
         let own = |shard: &'a Shard| {
-            let mut copies = shard.copies.iter().chain(snapshot.incoming(shard.id));
-            Some((shard, *copies.find(|copy| copy.node == self.0.me)?))
+            let mut replicas = shard.replicas.iter().chain(snapshot.incoming(shard.id));
+            Some((shard, *replicas.find(|replica| replica.node == self.0.me)?))
         };
         snapshot.shard_map().shards.iter().filter_map(own).collect()
     }

@@ -1,4 +1,4 @@
-//! Says where copies should be. It runs on the catalog's leader, and copies no file itself.
+//! Says where replicas should be. It runs on the catalog's leader, and copies no file itself.
 //!
 //! The catalog refuses every step that would endanger data, so nothing here needs to be right for the data to be safe,
 //! and a new leader carries on from what the catalog shows.
@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 
 use catalog::{Catalog, Member, MemberState, Snapshot, Step};
 use futures::future::join_all;
-use model::{Error, NodeId, Result, Shard, ShardCopy, ShardId, ShardMap};
-use placement::{COPIES, Move};
+use model::{Error, NodeId, Replica, Result, Shard, ShardId, ShardMap};
+use placement::{Move, REPLICAS};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Shards, gate, transfer::Request};
@@ -28,7 +28,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Steps in one entry of the catalog's log, which keeps the state machine busy for milliseconds at most.
 const STEPS_AT_ONCE: usize = 128;
 
-struct Mover<'a> {
+struct Rebalancer<'a> {
     shards: &'a Shards,
     catalog: &'a Catalog,
     lost_after: Duration,
@@ -44,11 +44,11 @@ impl Shards {
         let catalog = &self.0.catalog;
         loop {
             let active = (Vec::new(), Instant::now());
-            let mut mover =
-                Mover { shards: self, catalog, lost_after, down_since: BTreeMap::new(), active, plan: Vec::new() };
+            let mut rebalancer =
+                Rebalancer { shards: self, catalog, lost_after, down_since: BTreeMap::new(), active, plan: Vec::new() };
             while catalog.is_leader() {
                 let before = catalog.latest();
-                let is_busy = mover.round().await.unwrap_or_else(|error| {
+                let is_busy = rebalancer.round().await.unwrap_or_else(|error| {
                     tracing::debug!(%error, "moves are put off");
                     true
                 });
@@ -66,7 +66,7 @@ impl Shards {
     }
 }
 
-impl Mover<'_> {
+impl Rebalancer<'_> {
     /// Returns whether there is work left.
     async fn round(&mut self) -> Result<bool> {
         let pin = self.catalog.pin().await?;
@@ -136,7 +136,7 @@ impl Mover<'_> {
         }
         for shards in endings.chunks(STEPS_AT_ONCE) {
             gate::pass("switch").await;
-            // One shard whose other copies are still catching up must not hold up the rest.
+            // One shard whose other replicas are still catching up must not hold up the rest.
             if self.catalog.take_steps(shards.concat()).await.is_err() {
                 join_all(shards.iter().map(|steps| self.catalog.take_steps(steps.clone()))).await;
             }
@@ -145,17 +145,19 @@ impl Mover<'_> {
     }
 }
 
-/// Counts copies that are being filled as made. During a split it only repairs, since the pieces balance better.
+/// Counts incoming replicas as complete. During a split it only repairs, since the pieces balance better.
 async fn plan(snapshot: Arc<Snapshot>, is_splitting: bool) -> Result<Vec<Move>> {
     let plan = move || {
         let nodes: Vec<_> = snapshot.members().iter().filter_map(Member::placeable).collect();
-        let whole = |shard: &Shard| Shard { copies: [&shard.copies, snapshot.incoming(shard.id)].concat(), ..*shard };
+        let whole =
+            |shard: &Shard| Shard { replicas: [&shard.replicas, snapshot.incoming(shard.id)].concat(), ..*shard };
         let map = ShardMap { shards: snapshot.shard_map().shards.iter().map(whole).collect() };
         let mut moves = placement::rebalance(&map, &nodes);
         if is_splitting {
-            let is_active = |copy: &ShardCopy| nodes.iter().any(|node| node.id == copy.node);
-            let is_hurt =
-                |shard: Shard| shard.copies.len() < COPIES.min(nodes.len()) || !shard.copies.iter().all(is_active);
+            let is_active = |replica: &Replica| nodes.iter().any(|node| node.id == replica.node);
+            let is_hurt = |shard: Shard| {
+                shard.replicas.len() < REPLICAS.min(nodes.len()) || !shard.replicas.iter().all(is_active)
+            };
             moves.retain(|planned| snapshot.shard(planned.shard).map(whole).is_some_and(is_hurt));
         }
         moves
@@ -163,41 +165,42 @@ async fn plan(snapshot: Arc<Snapshot>, is_splitting: bool) -> Result<Vec<Move>> 
     tokio::task::spawn_blocking(plan).await.map_err(Error::internal)
 }
 
-/// The order of the later copies is not worth a step.
+/// Only the first replica's position matters: the order of the others is not worth a step.
 fn is_done(snapshot: &Snapshot, Move { shard, to }: &Move) -> bool {
     snapshot.shard(*shard).is_none_or(|shard| {
-        let is_there = |node: &NodeId| shard.copies.iter().any(|copy| copy.node == *node);
-        shard.copies[0].node == to[0]
+        let is_there = |node: &NodeId| shard.replicas.iter().any(|replica| replica.node == *node);
+        shard.replicas[0].node == to[0]
             && to.iter().all(is_there)
             && snapshot.incoming(shard.id).is_empty()
             && surplus(snapshot, shard, to).is_empty()
     })
 }
 
-/// Begins the copies that are missing, and gives up those being filled that are no longer wanted.
+/// Begins the replicas that are missing, and gives up incoming ones that are no longer wanted.
 fn begin(snapshot: &Snapshot, shard: &Shard, to: &[NodeId]) -> Vec<Step> {
     let (id, incoming): (ShardId, _) = (shard.id, snapshot.incoming(shard.id));
-    let missing = to.iter().filter(|&&node| shard.copies.iter().chain(incoming).all(|copy| copy.node != node));
-    let unwanted = incoming.iter().filter(|copy| !to.contains(&copy.node));
+    let missing = to.iter().filter(|&&node| shard.replicas.iter().chain(incoming).all(|replica| replica.node != node));
+    let unwanted = incoming.iter().filter(|replica| !to.contains(&replica.node));
     missing
         .map(|&node| Step::Begin { shard: id, node })
-        .chain(unwanted.map(|&copy| Step::Drop { shard: id, copy }))
+        .chain(unwanted.map(|&replica| Step::Drop { shard: id, replica }))
         .collect()
 }
 
-/// Once all wanted copies are complete and up, turns the reads to the first and drops the others.
+/// Once all wanted replicas are complete and up, directs reads to the first and drops the others.
 fn end(snapshot: &Snapshot, shard: &Shard, to: &[NodeId], down: &[NodeId]) -> Option<Vec<Step>> {
-    let ready = |node: &NodeId| shard.copies.iter().find(|copy| copy.node == *node && !down.contains(node)).copied();
+    let ready =
+        |node: &NodeId| shard.replicas.iter().find(|replica| replica.node == *node && !down.contains(node)).copied();
     let first = to.iter().map(ready).collect::<Option<Vec<_>>>()?[0];
-    let turn = (first != shard.copies[0]).then_some(Step::MakeFirst { shard: shard.id, copy: first });
-    let drops = surplus(snapshot, shard, to).into_iter().map(|copy| Step::Drop { shard: shard.id, copy });
+    let turn = (first != shard.replicas[0]).then_some(Step::MakeFirst { shard: shard.id, replica: first });
+    let drops = surplus(snapshot, shard, to).into_iter().map(|replica| Step::Drop { shard: shard.id, replica });
     Some(Vec::from_iter(turn.into_iter().chain(drops))).filter(|steps| !steps.is_empty())
 }
 
-/// With too few nodes for all copies, none is surplus while a lost node may yet return.
-fn surplus(snapshot: &Snapshot, shard: &Shard, to: &[NodeId]) -> Vec<ShardCopy> {
-    if to.len() < COPIES && snapshot.members().iter().any(|member| member.state == MemberState::Lost) {
+/// With too few nodes for all replicas, none is surplus while a lost node may yet return.
+fn surplus(snapshot: &Snapshot, shard: &Shard, to: &[NodeId]) -> Vec<Replica> {
+    if to.len() < REPLICAS && snapshot.members().iter().any(|member| member.state == MemberState::Lost) {
         return Vec::new();
     }
-    shard.copies.iter().filter(|copy| !to.contains(&copy.node)).copied().collect()
+    shard.replicas.iter().filter(|replica| !to.contains(&replica.node)).copied().collect()
 }

@@ -1,8 +1,8 @@
 use std::{collections::BTreeMap, io};
 
 use itertools::Itertools;
-use model::{Error, Result, Shard, ShardCopy, ShardId, SqlState, TableId};
-use placement::COPIES;
+use model::{Error, Replica, Result, Shard, ShardId, SqlState, TableId};
+use placement::REPLICAS;
 
 use super::{
     Fault, State,
@@ -51,32 +51,32 @@ impl Moving<'_, '_> {
             Step::Begin { shard, node } => {
                 self.draft.member(&self.state.records, node).ok_or_else(|| no_such_node(node))?;
                 let mut placed = self.shard(shard)?;
-                if placed.all_copies().all(|copy| copy.node != node) {
-                    placed.incoming.push(ShardCopy { node, generation: self.state.next_version().0 });
+                if placed.all_replicas().all(|replica| replica.node != node) {
+                    placed.incoming.push(Replica { node, generation: self.state.next_version().0 });
                     self.put(placed);
                 }
             }
-            Step::Hold { shard, copy, segments, confirmed } => {
-                if !self.draft.upholds(&self.state.records, copy.node, confirmed) {
-                    let message = format!("node {} has restarted since it looked at its files", copy.node);
+            Step::Hold { shard, replica, segments, confirmed } => {
+                if !self.draft.upholds(&self.state.records, replica.node, confirmed) {
+                    let message = format!("node {} has restarted since it looked at its files", replica.node);
                     return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
                 }
-                self.set_holder(shard, copy, segments, true)?
+                self.set_holder(shard, replica, segments, true)?
             }
-            Step::Lose { shard, copy, segments } => self.set_holder(shard, copy, segments, false)?,
-            Step::Complete { shard, copy } => self.complete(shard, copy)?,
-            Step::MakeFirst { shard, copy } => {
+            Step::Lose { shard, replica, segments } => self.set_holder(shard, replica, segments, false)?,
+            Step::Complete { shard, replica } => self.complete(shard, replica)?,
+            Step::MakeFirst { shard, replica } => {
                 let mut placed = self.shard(shard)?;
                 let place = placed
                     .shard
-                    .copies
+                    .replicas
                     .iter()
-                    .position(|&other| other == copy)
-                    .ok_or_else(|| no_such_copy(shard, copy))?;
-                placed.shard.copies[..=place].rotate_right(1);
+                    .position(|&other| other == replica)
+                    .ok_or_else(|| no_such_replica(shard, replica))?;
+                placed.shard.replicas[..=place].rotate_right(1);
                 self.put(placed);
             }
-            Step::Drop { shard, copy } => self.drop_copy(shard, copy)?,
+            Step::Drop { shard, replica } => self.drop_replica(shard, replica)?,
             Step::Cut { shard, at } => self.cut(shard, at)?,
             Step::Split(shard) => self.split(shard)?,
             Step::GiveUp(node) => self.state.turn_member(&mut self.draft, node, MemberState::Active, MemberState::Lost),
@@ -92,59 +92,62 @@ impl Moving<'_, '_> {
     fn set_holder(
         &mut self,
         shard: ShardId,
-        copy: ShardCopy,
+        replica: Replica,
         segments: Vec<(TableId, SegmentId)>,
         holds: bool,
     ) -> Result<(), Fault> {
-        if self.shard(shard)?.all_copies().all(|&other| other != copy) {
-            return Err(no_such_copy(shard, copy).into());
+        if self.shard(shard)?.all_replicas().all(|&other| other != replica) {
+            return Err(no_such_replica(shard, replica).into());
         }
         for (table, id) in segments {
             for manifest in ManifestId::holding(shard) {
                 let found = manifests::find(self.rows, manifest, table, id)?;
                 if let Some(listing) = found.filter(|it| it.segment.shard == shard && it.removed.is_none()) {
-                    self.rewrite(manifest, self.as_rewritten(listing), copy, holds);
+                    self.rewrite(manifest, self.as_rewritten(listing), replica, holds);
                 }
             }
         }
         Ok(())
     }
 
-    fn complete(&mut self, shard: ShardId, copy: ShardCopy) -> Result<(), Fault> {
+    fn complete(&mut self, shard: ShardId, replica: Replica) -> Result<(), Fault> {
         let mut placed = self.shard(shard)?;
-        if placed.shard.copies.contains(&copy) {
+        if placed.shard.replicas.contains(&replica) {
             return Ok(());
         }
-        let place = placed.incoming.iter().position(|&other| other == copy).ok_or_else(|| no_such_copy(shard, copy))?;
-        if self.any_segment(shard, |segment| !segment.holders.contains(&copy))? {
-            let message = format!("the copy of shard {shard} on node {} lacks segments", copy.node);
+        let place = placed
+            .incoming
+            .iter()
+            .position(|&other| other == replica)
+            .ok_or_else(|| no_such_replica(shard, replica))?;
+        if self.any_segment(shard, |segment| !segment.holders.contains(&replica))? {
+            let message = format!("the replica of shard {shard} on node {} lacks segments", replica.node);
             return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
         }
-        placed.shard.copies.push(placed.incoming.remove(place));
+        placed.shard.replicas.push(placed.incoming.remove(place));
         self.put(placed);
         Ok(())
     }
 
-    fn drop_copy(&mut self, shard: ShardId, copy: ShardCopy) -> Result<(), Fault> {
+    fn drop_replica(&mut self, shard: ShardId, replica: Replica) -> Result<(), Fault> {
         let mut placed = self.shard(shard)?;
-        let was_complete = placed.shard.copies.contains(&copy);
-        placed.shard.copies.retain(|&other| other != copy);
-        placed.incoming.retain(|&other| other != copy);
+        let was_complete = placed.shard.replicas.contains(&replica);
+        placed.shard.replicas.retain(|&other| other != replica);
+        placed.incoming.retain(|&other| other != replica);
         if was_complete {
             let those = |state| self.draft.members(&self.state.records).filter(move |member| member.state == state);
             let active: Vec<_> = those(MemberState::Active).map(|member| member.id).collect();
-            // A lost node may return, so losing one is no reason to make do with fewer copies.
-            let wanted = COPIES.min(active.len() + those(MemberState::Lost).count());
-            let staying: Vec<_> = placed.shard.copies.iter().filter(|other| active.contains(&other.node)).collect();
-            let enough =
-                |holders: &[ShardCopy]| staying.iter().filter(|other| holders.contains(other)).count() >= wanted;
-            if !enough(&placed.shard.copies) || self.any_segment(shard, |segment| !enough(&segment.holders))? {
-                let message = format!("shard {shard} cannot spare its copy on node {}", copy.node);
+            // A lost node may return, so losing one is no reason to make do with fewer replicas.
+            let wanted = REPLICAS.min(active.len() + those(MemberState::Lost).count());
+            let staying: Vec<_> = placed.shard.replicas.iter().filter(|other| active.contains(&other.node)).collect();
+            let enough = |holders: &[Replica]| staying.iter().filter(|other| holders.contains(other)).count() >= wanted;
+            if !enough(&placed.shard.replicas) || self.any_segment(shard, |segment| !enough(&segment.holders))? {
+                let message = format!("shard {shard} cannot spare its replica on node {}", replica.node);
                 return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
             }
         }
-        if self.any_segment(shard, |segment| segment.holders.contains(&copy))? {
-            self.draft.edits.push(Edit::Release(shard, copy));
+        if self.any_segment(shard, |segment| segment.holders.contains(&replica))? {
+            self.draft.edits.push(Edit::Release(shard, replica));
         }
         self.put(placed);
         Ok(())
@@ -170,7 +173,7 @@ impl Moving<'_, '_> {
         let first = self.next_shard;
         let lasts = parent.cuts.iter().map(|cut| cut - 1).chain([parent.last]);
         for (&start, last) in [parent.shard.start].iter().chain(&parent.cuts).zip(lasts) {
-            let child = Shard { id: self.next_shard, start, copies: parent.shard.copies.clone() };
+            let child = Shard { id: self.next_shard, start, replicas: parent.shard.replicas.clone() };
             self.next_shard.0 += 1;
             self.put(Placed { shard: child, last, incoming: parent.incoming.clone(), cuts: Vec::new() });
         }
@@ -190,11 +193,11 @@ impl Moving<'_, '_> {
         self.rewritten.get(&(shard, table, id)).map_or(listing, |(_, rewritten)| rewritten.clone())
     }
 
-    fn rewrite(&mut self, manifest: ManifestId, mut listing: Listing, copy: ShardCopy, holds: bool) {
+    fn rewrite(&mut self, manifest: ManifestId, mut listing: Listing, replica: Replica, holds: bool) {
         let segment = &mut listing.segment;
-        if segment.holders.contains(&copy) != holds {
-            segment.holders.retain(|&holder| holder != copy);
-            segment.holders.extend(holds.then_some(copy));
+        if segment.holders.contains(&replica) != holds {
+            segment.holders.retain(|&holder| holder != replica);
+            segment.holders.extend(holds.then_some(replica));
             self.rewritten.insert((segment.shard, segment.table, segment.id), (manifest, listing));
         }
     }
@@ -210,7 +213,8 @@ impl Moving<'_, '_> {
     }
 }
 
-fn no_such_copy(shard: ShardId, copy: ShardCopy) -> Error {
-    let message = format!("shard {shard} has no such copy on node {} (generation {})", copy.node, copy.generation);
+fn no_such_replica(shard: ShardId, replica: Replica) -> Error {
+    let message =
+        format!("shard {shard} has no such replica on node {} (generation {})", replica.node, replica.generation);
     Error::new(SqlState::SERIALIZATION_FAILURE, message)
 }

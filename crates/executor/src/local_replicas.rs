@@ -1,4 +1,5 @@
-//! An exchange whose receivers read for themselves the shards that they have a copy of, and are sent only the others.
+//! An exchange whose receivers read for themselves the shards that they have a replica of, and are sent only the
+//! others.
 //!
 //! Its input is a scan with filters and maps, so it can be run on any shard by any holder. To the `exchange` crate it
 //! is an ordinary one whose rows name their receivers.
@@ -30,7 +31,7 @@ pub fn shards_below(participant: &Participant, input: &Plan, owners: &[NodeId]) 
     match (&input.operator, &input.inputs[..]) {
         (Operator::Scan(scan), _) => Ok(participant.shards_of(scan, owners)),
         (Operator::Filter(_) | Operator::Map(_), [below]) => shards_below(participant, below, owners),
-        _ => Err(Error::internal("only a scan can be read from a copy")),
+        _ => Err(Error::internal("only a scan can be read from a replica")),
     }
 }
 
@@ -39,12 +40,12 @@ fn holders(participant: &Participant, mut shards: Vec<ShardId>) -> Vec<(ShardId,
     shards.sort_unstable();
     let all = participant.snapshot.shard_map().shards.iter().filter(|shard| shards.binary_search(&shard.id).is_ok());
     let is_usable = |node: &NodeId| !participant.terms.avoided.contains(node);
-    all.map(|shard| (shard.id, shard.copies.iter().map(|copy| copy.node).filter(is_usable).collect())).collect()
+    all.map(|shard| (shard.id, shard.replicas.iter().map(|replica| replica.node).filter(is_usable).collect())).collect()
 }
 
 impl Pipelines<'_> {
-    /// The rows of this node's own shards, once for each receiver that has no copy of them.
-    pub fn for_those_without_copies(&mut self, exchange: &Exchange, input: &Plan) -> Result<Vec<Batches>> {
+    /// The rows of this node's own shards, once for each receiver that has no replica of them.
+    pub fn for_those_without_replicas(&mut self, exchange: &Exchange, input: &Plan) -> Result<Vec<Batches>> {
         let participant = self.participant;
         let receivers = exchange.receivers.resolve(&participant.assignment);
         let mut groups = BTreeMap::<Vec<NodeId>, Vec<ShardId>>::new();
@@ -67,8 +68,8 @@ impl Pipelines<'_> {
         Ok(self.share(stream::iter(parts).flatten().boxed()))
     }
 
-    /// All rows of the exchange: those of the shards that this node has a copy of, and those that it is sent.
-    pub fn with_own_copies(&mut self, exchange: &Exchange, input: &Plan) -> Result<Vec<Batches>> {
+    /// All rows of the exchange: those of the shards that this node has a replica of, and those that it is sent.
+    pub fn with_own_replicas(&mut self, exchange: &Exchange, input: &Plan) -> Result<Vec<Batches>> {
         let participant = self.participant;
         let all = shards_below(participant, input, exchange.senders.resolve(&participant.assignment))?;
         let here = holders(participant, all).into_iter().filter(|(_, holders)| holders.contains(&participant.me()));
