@@ -6,6 +6,7 @@ mod hoarding;
 mod logins;
 mod peers;
 mod threads;
+mod widths;
 
 use std::fs;
 

@@ -146,6 +146,7 @@ impl Expr {
     pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
         visit(self);
         if let Self::Call { args, .. } = self {
+            crate::interrupt::poll();
             args.iter().for_each(|arg| arg.walk(visit));
         }
     }

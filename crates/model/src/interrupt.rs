@@ -1,7 +1,7 @@
 //! Stops binding and planning in the middle. They never wait, so dropping a future cannot stop them.
 //!
 //! A short text can be written out to any size, in more ways than can be listed, but each way makes expressions,
-//! columns or plans. Whatever makes one, or compares two calls, calls `poll`. The stop unwinds, which spares every
+//! columns or plans. Whatever makes, compares or traverses them calls `poll`. The stop unwinds, which spares every
 //! rewrite a `Result`: the work holds no lock, and what it has half made is thrown away.
 
 use std::{

@@ -188,6 +188,7 @@ impl Logical {
             columns.extend(more);
             columns
         }
+        crate::interrupt::poll();
         match self {
             Self::Scan { columns, .. } => columns.iter().map(|&(_, column)| column).collect(),
             Self::Shared { columns, .. } => columns.iter().map(|&(_, column)| column).collect(),
@@ -204,6 +205,7 @@ impl Logical {
     }
 
     pub fn inputs(&self) -> Vec<&Logical> {
+        crate::interrupt::poll();
         match self {
             Self::Scan { .. } | Self::Shared { .. } | Self::Values { .. } | Self::Series(_) | Self::Input { .. } => {
                 vec![]

@@ -186,9 +186,12 @@ impl Shards {
     async fn rewrite(&self, snapshot: &Arc<Snapshot>, table: &Table, job: &Job, intent: IntentId) -> Result<Written> {
         let account = &self.0.account;
         let replaced = || job.segments.iter().chain(&job.vectors);
-        let mut load = Load::new(self, snapshot, table, intent, account);
-        let (scan, columns) = scan_for(table, SegmentKind::Compacted);
         let (files, repair) = self.files(self.placed(snapshot, replaced()), table.columns.len());
+        let stored = narrowed(table, self.0.scanner.used_columns(files.clone(), repair.clone()).await?);
+        let mut load = Load::new(self, snapshot, &stored, intent, account);
+        let (mut scan, mut columns) = scan_for(table, SegmentKind::Compacted);
+        scan.columns.drain(stored.columns.len()..table.columns.len());
+        columns.drain(stored.columns.len()..table.columns.len());
         let mut live =
             self.0.scanner.scan(files, ScanRequest::new(&scan, &columns, Vec::new())?, 1, account, repair)?.0.remove(0);
         while let Some(batch) = live.try_next().await? {
@@ -235,4 +238,12 @@ impl Shards {
     ) -> Vec<(FileId, Segment)> {
         segments.into_iter().map(|segment| (FileId::on(self.0.me, segment, snapshot), segment.clone())).collect()
     }
+}
+
+/// The table with only its first `used_columns`, or as many as its key needs. A segment need not store the NULLs after
+/// them, and a column that was added at no cost should not cost a value for each row when the rows are rewritten.
+fn narrowed(table: &Table, used_columns: usize) -> Table {
+    let key = if let Distribution::Hashed(key) = &table.distribution { &key[..] } else { &[] };
+    let width = key.iter().map(|position| position + 1).fold(used_columns, usize::max);
+    Table { columns: table.columns.iter().take(width).cloned().collect(), ..table.clone() }
 }

@@ -10,13 +10,13 @@ use arrow::{array::RecordBatch, buffer::BooleanBuffer, compute::concat_batches};
 use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture};
 use memory::{Account, Cache};
-use model::{BATCH_BYTES, BATCH_ROWS, Batches, Result, RowIds, SegmentKind, SqlState};
+use model::{BATCH_BYTES, BATCH_ROWS, Batches, Expr, Result, RowIds, SegmentKind, SqlState, TableId, plan::Scan};
 
 use crate::{
     Fingerprint, ScanRequest,
     chunk_reader::PageSource,
     group_reader::GroupReader,
-    index::{Bounds, Extent, Index, Summary},
+    index::{Bounds, Extent, Group, Index, Summary},
     open_file,
 };
 
@@ -140,6 +140,20 @@ impl Scanner {
         Ok(lane(Arc::new(Work { deleted: true, ..work }), account.clone()))
     }
 
+    /// How many of the table's first columns it takes to hold every value in these segments. The rest are all NULL.
+    pub async fn used_columns(&self, files: Vec<SegmentFile>, repair: Repair) -> Result<usize> {
+        let nothing = Scan { table: TableId(0), columns: Vec::new(), filter: Expr::TRUE, shards: None };
+        let (work, mut used) = (self.work(files, ScanRequest::new(&nothing, &[], Vec::new())?, repair)?, 0);
+        for source in &work.sources {
+            for Group { chunks, .. } in &work.open_or_repair(source).await?.1.groups {
+                let own = &chunks[..source.file.own_columns(chunks.len())];
+                used = used.max(own.iter().rposition(|chunk| chunk.bounds.has_values).map_or(0, |last| last + 1));
+            }
+            tokio::task::consume_budget().await;
+        }
+        Ok(used)
+    }
+
     fn work(&self, files: Vec<SegmentFile>, request: ScanRequest, repair: Repair) -> Result<Work> {
         let (mut sources, mut vectors, mut groups) = (Vec::new(), Vec::new(), 0);
         for (position, file) in files.into_iter().enumerate() {
@@ -216,6 +230,13 @@ impl Work {
         Ok(Some(if self.deleted { Arc::new(!&*live) } else { live }))
     }
 
+    async fn open_or_repair(&self, source: &Source) -> Result<(PageSource, Arc<Index>)> {
+        match self.open(source) {
+            Ok(opened) => Ok(opened),
+            Err(error) => self.reopen(source, error).await,
+        }
+    }
+
     /// Opens the source again once it is repaired, if `error` says that it is damaged.
     async fn reopen(&self, source: &Source, error: model::Error) -> Result<(PageSource, Arc<Index>)> {
         if error.state != SqlState::DATA_CORRUPTED {
@@ -236,10 +257,7 @@ fn lane(work: Arc<Work>, account: Account) -> Batches {
             let opened = match current.take().filter(|(position, _)| *position == source.position) {
                 Some((_, opened)) => opened,
                 None => {
-                    let opened = match work.open(source) {
-                        Ok(opened) => opened,
-                        Err(error) => work.reopen(source, error).await?,
-                    };
+                    let opened = work.open_or_repair(source).await?;
                     wanted = work.wanted(source, &opened.1, &account).await?;
                     opened
                 }

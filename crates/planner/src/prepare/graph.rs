@@ -327,8 +327,15 @@ impl Lowering<'_> {
             Logical::Filter { input, .. } if has(input) && Graph::can_hold(input) => self.name(input, expr),
             _ => {
                 let column = self.names.column(expression::display(expr, self.names), expr.ty());
-                let input = Box::new(std::mem::replace(side, Logical::Input { columns: vec![] }));
-                *side = Logical::Map { input, exprs: vec![(column, expr.clone())] };
+                let key = (column, expr.clone());
+                // With an operator for each key, the plan's size would be quadratic in their number.
+                *side = match std::mem::replace(side, Logical::Input { columns: vec![] }) {
+                    Logical::Map { input, mut exprs } if reads_only(expr, &input.columns()) => {
+                        exprs.push(key);
+                        Logical::Map { input, exprs }
+                    }
+                    input => Logical::Map { input: Box::new(input), exprs: vec![key] },
+                };
                 column.into()
             }
         }

@@ -1,0 +1,44 @@
+//! Tables and joins with very many columns, which take little text to ask for.
+
+use futures::future::join_all;
+
+use crate::{
+    gauge::Gauge,
+    harness::{Cluster, eventually},
+    memory::{REFERENCE, list, numbers},
+};
+
+#[tokio::test]
+async fn a_compaction_stores_nothing_for_added_columns_until_they_have_values() {
+    let cluster = Cluster::start_with(2, REFERENCE).await;
+    let client = cluster.connect(1).await;
+    let compacted = async || {
+        let deleted = "SELECT deleted_rows FROM shardline.tables WHERE name = 'w'";
+        eventually("the deleted rows are dropped", async || client.row(deleted).await == "0").await;
+    };
+    client.run("CREATE TABLE w AS SELECT x FROM generate_series(1, 60000) x").await;
+    client.run(&format!("ALTER TABLE w {}", list(1500, ",", |at| format!("ADD c{at} bigint")))).await;
+    client.run("DELETE FROM w WHERE x % 2 = 0").await;
+    compacted().await;
+    // A bit for each NULL alone would be 5.6 MB.
+    let stored_bytes: usize = cluster.segments(1).values().map(Vec::len).sum();
+    assert!(stored_bytes < 2 << 20, "{stored_bytes}");
+
+    client.run("UPDATE w SET c7 = x WHERE x IN (1, 3, 7); UPDATE w SET c1499 = x WHERE x = 9").await;
+    client.run("DELETE FROM w WHERE x % 4 = 3 AND x > 3 OR x = 1").await;
+    let totals = "SELECT count(*), sum(c7), sum(c1499), count(c8) FROM w";
+    assert_eq!(client.row(totals).await, "15000|3|9|0");
+    compacted().await;
+    assert_eq!(client.row(totals).await, "15000|3|9|0");
+}
+
+#[tokio::test]
+async fn joins_on_thousands_of_computed_keys_are_answered() {
+    let cluster = Cluster::start_with(2, REFERENCE).await;
+    let gauge = Gauge::start(&cluster);
+    numbers(&cluster, 100).await;
+    let keys = list(2000, " AND ", |at| format!("a.i + {at} = b.i + {at}"));
+    let sql = format!("SELECT count(b.i) FROM t a LEFT JOIN t b ON {keys}");
+    join_all((0..4).map(async |_| assert_eq!(cluster.connect(1).await.row(&sql).await, "100"))).await;
+    gauge.assert_within(128);
+}
