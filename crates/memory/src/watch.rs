@@ -22,8 +22,12 @@ use crate::{
     ceiling::{self, Asked},
 };
 
-/// An alarm may take a lock and read the clock, which costs more than most steps of planning.
+/// For loops whose steps take a few nanoseconds each.
 const STEPS_PER_CHECK: usize = 1024;
+
+/// An alarm may take a lock and read the clock, which costs more than most steps of planning. But one such step may also
+/// take a millisecond, if it compares thousands of columns with each other.
+const POLLS_PER_CHECK: usize = 32;
 
 /// A step that allocates no more than this fits between the ceiling and even the smallest budget, and need not ask first.
 const SMALL_STEP_BYTES: usize = 2 << 20;
@@ -131,10 +135,10 @@ impl Watch {
 
     /// Runs work that never waits. Within it `model::interrupt::poll` is a check too, which stops it by unwinding.
     pub fn run<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        let mut polls = 0;
+        let mut polls = 0_usize;
         let poll = move || {
             polls += 1;
-            if ceiling::has_asked() { check() } else { check_every(polls) }
+            if ceiling::has_asked() || polls.is_multiple_of(POLLS_PER_CHECK) { check() } else { Ok(()) }
         };
         let _turn = Turn::start(self);
         let outcome = self.check().and_then(|()| interrupt::watched(poll, work));

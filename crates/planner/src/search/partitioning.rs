@@ -93,10 +93,11 @@ impl Partitioning {
         !self.key.is_empty() && (0..self.parts()).all(tells)
     }
 
-    /// Whether a row on this `side` that can match by `key` is where that part hashes to.
-    fn follows(&self, part: usize, key: &JoinKey, side: Side) -> bool {
-        let column = column_of(key, side);
-        self.key.iter().any(|it| it.part == part && it.column == column && !(it.padded && key.nulls_match))
+    /// Tells of a join's key whether a row on this `side` that can match by it is where that part hashes to.
+    fn follows(&self, part: usize, side: Side) -> impl Fn(&JoinKey) -> bool {
+        model::interrupt::poll();
+        let columns = self.key.iter().filter(|it| it.part == part).collect_vec();
+        move |key| columns.iter().any(|it| it.column == column_of(key, side) && !(it.padded && key.nulls_match))
     }
 
     /// The columns to shuffle the other side by, so that its rows meet their matches on this `side`.
@@ -106,7 +107,7 @@ impl Partitioning {
 
     /// For each part of the key, the one of a join's `keys` that it follows.
     pub fn meeting_keys(&self, keys: &[JoinKey], side: Side) -> Option<Vec<JoinKey>> {
-        let followed = |part| keys.iter().copied().find(|key| self.follows(part, key, side));
+        let followed = |part| keys.iter().copied().find(self.follows(part, side));
         (0..self.parts()).map(followed).collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty())
     }
 
@@ -142,8 +143,10 @@ impl Partitioning {
 }
 
 fn colocated(kind: JoinKind, keys: &[JoinKey], left: &Partitioning, right: &Partitioning) -> Option<Place> {
-    let paired =
-        |part| keys.iter().any(|key| left.follows(part, key, Side::Left) && right.follows(part, key, Side::Right));
+    let paired = |part| {
+        let (left, right) = (left.follows(part, Side::Left), right.follows(part, Side::Right));
+        keys.iter().any(|key| left(key) && right(key))
+    };
     if left.key.is_empty() || left.parts() != right.parts() || !(0..left.parts()).all(paired) {
         return None;
     }

@@ -1,0 +1,25 @@
+# Tables and joins of thousands of columns
+
+Both problems were found by `shardline fuzz hostile`, on three nodes of 128 MiB on a busy machine.
+
+## A compaction wrote out added columns
+
+**Problem.** Seeds 205009 and 176958842 add over 1,100 columns to a table of 300,000 rows, delete half of the rows and run ANALYZE. The nodes worked on for 4 to 15 s
+after the clients had left, and peaked at 114 to 125 MiB. We first suspected ANALYZE. It was the compaction that the DELETE had set off, which starts one to three seconds later. It made
+170 million NULLs, buffered them and stored a bit for each, for columns that had cost nothing until then.
+
+| Option | |
+|---|---|
+| Have the fuzzer wait for upkeep | Reasoned. The waste is real, and took the memory that queries needed: they failed with 53200. |
+| A cheaper encoding of NULLs | Reasoned. It changes the format, and the arrays would still be made. |
+| **Store only the columns up to the last that has a value** | Readers already take missing columns for NULL, and a segment's index says which chunks have values. The two seeds now stop after 0.05 and 0.10 s, at 41 and 92 MiB. |
+
+One value in the last column brings the whole cost back for the segments that are merged with it. A split still writes all columns.
+
+## A join on 1,600 computed keys
+
+**Problem.** Seed 105198 reached 137 to 149 MiB in three runs of five. The planner gave each key an operator of its own, each of which listed the columns of all below it. The pass that made those
+lists never [polled](321-nothing-runs-unchecked.md), so it went on for a second and tens of megabytes after it had been refused memory.
+
+All keys of a side now share one operator, and listing a plan's columns or walking an expression is a poll. The peak was then 56 MiB, but the stop still took 0.9 s: the test for colocation was cubic
+in the keys, and is now quadratic. Planning also looked for a cancel only at every 1,024th poll, which is seconds when a step takes milliseconds. It now looks at every 32nd.
