@@ -134,10 +134,12 @@ async fn compactions_and_splits_keep_new_columns_and_fail_no_change() {
         "SELECT count(*), count(a), count(b), count(c), (SELECT count(*) FROM t WHERE a IS NULL AND b IS NULL),
         (SELECT count(*) FROM t WHERE a >= 0 OR b >= 0) FROM t";
     assert_eq!(client.row(filled).await, "4000|0|0|0|4000|0");
-    client.run("DELETE FROM t WHERE id % 10 = 0").await;
+    // After a compaction between two of these, too few rows might be deleted to be worth another.
+    client.run("BEGIN; DELETE FROM t WHERE id % 10 = 0").await;
     for part in 1..6 {
         client.run(&format!("UPDATE t SET a = id, b = k, c = 'c' WHERE id % 10 = {part}")).await;
     }
+    client.run("COMMIT").await;
     let deleted = "SELECT deleted_rows FROM shardline.tables WHERE name = 't'";
     eventually("the deleted rows are dropped", async || client.row(deleted).await == "0").await;
     assert_eq!(client.row(filled).await, "3600|2000|2000|2000|1600|2000");
