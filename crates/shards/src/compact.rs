@@ -244,6 +244,6 @@ impl Shards {
 /// them, and a column that was added at no cost should not cost a value for each row when the rows are rewritten.
 fn narrowed(table: &Table, used_columns: usize) -> Table {
     let key = if let Distribution::Hashed(key) = &table.distribution { &key[..] } else { &[] };
-    let width = key.iter().map(|position| position + 1).fold(used_columns, usize::max);
+    let width = key.iter().map(|position| position + 1).fold(used_columns.max(1), usize::max);
     Table { columns: table.columns.iter().take(width).cloned().collect(), ..table.clone() }
 }
