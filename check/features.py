@@ -1,5 +1,5 @@
-"""More clients, beside those of clients.py: other doors, savepoints, cursors, large transactions, schema changes, users
-and cancelling. Their writes are streams like any other, so the same readers and the same verdict watch them."""
+"""More clients, beside those of clients.py: other frontends, savepoints, cursors, large transactions, schema changes,
+users and cancelling. Their writes are streams like any other, so the same readers and the same verdict watch them."""
 
 import argparse
 import itertools
@@ -13,7 +13,7 @@ from contextlib import suppress
 
 import psycopg
 
-import doors
+import frontends
 import ledger
 import workload
 from clients import Clients, connect, execute, in_transaction
@@ -58,21 +58,21 @@ class AllClients(Clients):
     def some_node(self, rng):
         return rng.choice(sorted(dict(self.addresses).items()))
 
-    def send_through(self, door, rng, kind, statements, **fields):
+    def send_through(self, frontend, rng, kind, statements, **fields):
         """As `send`, through Flight SQL or a command."""
         (node, address), start, outcome, opened, statement = self.some_node(rng), now(), "ok", None, None
         try:
-            if door is doors.Flight:
-                opened = door(address, os.environ["PGPASSWORD"], len(statements) > 1)
+            if frontend is frontends.Flight:
+                opened = frontend(address, os.environ["PGPASSWORD"], len(statements) > 1)
             else:
-                opened = door(address, self.binary)
+                opened = frontend(address, self.binary)
             for statement in statements:
                 statement["start"] = now()
                 try:
                     opened.execute(statement)
                 finally:
                     statement["end"] = now()
-        except doors.Refused as error:
+        except frontends.Refused as error:
             may_commit = statement is statements[-1] and statement["sql"] != "ROLLBACK" and not statement.get("has_bad_row")
             outcome = "unknown" if may_commit and not error.is_certain else "failed"
             fields.update(sqlstate=error.sqlstate, error=str(error)[:400])
@@ -98,12 +98,12 @@ class AllClients(Clients):
         if kind == "savepoints":
             return self.send(rng, kind, in_transaction(workload.with_savepoints(rng, stream, orders, items), end), **fields)
         if kind == "flight ingest":
-            return self.send_through(doors.Flight, rng, kind, copies[:1], **fields)
+            return self.send_through(frontends.Flight, rng, kind, copies[:1], **fields)
         if kind == "flight transaction":
             statements = in_transaction([*copies, workload.query("colocated", [stream])], end)
-            return self.send_through(doors.Flight, rng, kind, statements, **fields)
+            return self.send_through(frontends.Flight, rng, kind, statements, **fields)
         has_bad_row = rng.random() < 0.2 and "is_final" not in fields
-        return self.send_through(doors.Command, rng, kind, [{**copies[0], "has_bad_row": has_bad_row}], **fields)
+        return self.send_through(frontends.Command, rng, kind, [{**copies[0], "has_bad_row": has_bad_row}], **fields)
 
     def write_large(self, rng):
         while not self.stopping.is_set():
@@ -154,13 +154,13 @@ class AllClients(Clients):
             held = [*in_transaction([declare, between]), *fetches]
             self.send(rng, kind, held if is_held else in_transaction([declare, between, *fetches]), **fields)
         else:
-            self.send_through(doors.Flight, rng, kind, [self.some_query(rng)], **fields)
+            self.send_through(frontends.Flight, rng, kind, [self.some_query(rng)], **fields)
 
     def back_up(self, rng, **fields):
         statements = [{**workload.query("census"), "sql": "shardline backup"}]
         if "is_final" in fields:
             statements += [{**workload.query(name), "is_restored": True} for name in workload.ALL_QUERIES]
-        self.send_through(doors.Command, rng, "backup", statements, **fields)
+        self.send_through(frontends.Command, rng, "backup", statements, **fields)
 
     def change_user(self, rng, **fields):
         """After each acknowledged change, tries on some node what it should have allowed or forbidden."""
@@ -229,7 +229,7 @@ class AllClients(Clients):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description="Load a fresh cluster whose faults are made by someone else.")
-    parser.add_argument("nodes", nargs="+", metavar="NAME=HOST:PORT", help=f"each also has --flight HOST:{doors.FLIGHT_PORT}")
+    parser.add_argument("nodes", nargs="+", metavar="NAME=HOST:PORT", help=f"each also has --flight HOST:{frontends.FLIGHT_PORT}")
     parser.add_argument("--binary", default="target/release/shardline")
     parser.add_argument("--record", required=True, help="the record's directory")
     parser.add_argument("--seconds", type=float, required=True)

@@ -9,7 +9,7 @@ import threading
 import urllib.error
 import urllib.request
 
-from doors import FLIGHT_PORT
+from frontends import FLIGHT_PORT
 from record import now
 from watch import watch
 

@@ -53,7 +53,7 @@ class Verdicts(unittest.TestCase):
         declare, fetches = cursor([orders], [items], [(0, 4, 1, 1)])
         self.expect("own writes", load(0, inside=[declare, workload.insert("notes", [(0, 1, 1)]), *fetches]))
 
-    def test_a_load_is_whole_through_every_door(self):
+    def test_a_load_is_whole_through_every_frontend(self):
         rows = [(0, 1, 1, 1), (0, 2, 1, 1)]
         for kind in ["binary copy", "flight ingest", "load command", "large"]:
             write = operation(kind, 0, [workload.copy("orders", rows)], "unknown", stream=0)

@@ -90,8 +90,8 @@ async fn a_node_without_a_secret_stays_on_loopback_and_trusts_clients_until_it_h
     cluster.launcher("down").await;
     let (node, dir) = (cluster.node(1), cluster.dir().display());
     let start = format!("node --init {REFERENCE} --data {dir}/fresh");
-    for door in ["listen", "sql", "http", "flight"] {
-        assert!(run(&format!("{start} --{door} 192.0.2.1:9")).await.unwrap_err().contains("--insecure"));
+    for listener in ["listen", "sql", "http", "flight"] {
+        assert!(run(&format!("{start} --{listener} 192.0.2.1:9")).await.unwrap_err().contains("--insecure"));
     }
     assert!(run(&format!("{start} --sql 192.0.2.1:9 --insecure")).await.unwrap_err().contains("cannot listen"));
 

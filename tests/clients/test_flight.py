@@ -1,4 +1,4 @@
-"""Flight SQL's door: passwords, TLS, and clients that no driver would be."""
+"""The Flight SQL frontend: passwords, TLS, and clients that no driver would be."""
 
 import base64
 import contextlib

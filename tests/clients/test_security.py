@@ -1,4 +1,4 @@
-"""The set-up of docs/security.md, seen through every door from an address that is not loopback."""
+"""The set-up of docs/security.md, seen through every frontend from an address that is not loopback."""
 
 import base64
 import json
@@ -22,7 +22,7 @@ HOST = "10.0.0.1"
 VERIFIED = f"host={HOST} port=5433 sslmode=verify-full sslrootcert=node.pem channel_binding=require"
 
 
-def test_every_door_needs_tls_a_password_and_the_right(tmp_path):
+def test_every_frontend_needs_tls_a_password_and_the_right(tmp_path):
     # A network of its own has such an address, and nothing leaves the machine. The nodes end with their namespace.
     alone = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
     if subprocess.run([*alone, "true"]).returncode:
@@ -38,8 +38,8 @@ def start():
     shell(f"""ip link set lo up; ip addr add {HOST}/32 dev lo; {BINARY} secret cluster.secret
         openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=node -addext subjectAltName=IP:{HOST} -out node.pem -keyout node.key""")
     node = f"{BINARY} node --memory 256MiB --threads 2 --secret-file cluster.secret --encrypt --tls-cert node.pem --tls-key node.key"
-    doors = "--sql 0.0.0.0:5433 --http 0.0.0.0:8080 --flight 0.0.0.0:8815"
-    subprocess.Popen(f"{node} --data n1 --listen {HOST}:7433 {doors} --init".split())
+    listeners = "--sql 0.0.0.0:5433 --http 0.0.0.0:8080 --flight 0.0.0.0:8815"
+    subprocess.Popen(f"{node} --data n1 --listen {HOST}:7433 {listeners} --init".split())
     subprocess.Popen(f"{node} --data n2 --listen {HOST}:7434 --sql 5434 --join {HOST}:7433".split())
     while any(socket.socket().connect_ex(("127.0.0.1", port)) for port in (5433, 5434)):
         time.sleep(0.05)

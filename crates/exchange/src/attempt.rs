@@ -22,7 +22,7 @@ use crate::{
     RowCounts,
     inbox::{Inbox, Reader},
     message::{Answer, Head, Message, Payload, ReaderKind, StreamId},
-    node::{Attempts, Node},
+    node::{Attempts, NodeExchanges},
     relay::{self, Tree},
     route,
     rule::Copies,
@@ -47,11 +47,11 @@ impl Attempt {
         Self { traffic, account, assignment, attempts }
     }
 
-    /// Polls each lane in a task of its own, and returns when all rows are queued, or when no receiver wants any more.
+    /// Polls each stream in a task of its own, and returns when all rows are queued or no receiver wants any more.
     /// It finishes whether or not the receivers are reading, by spilling if it must.
-    pub async fn send(&self, exchange: &Exchange, columns: &[Column], lanes: Vec<Batches>) -> Result<RowCounts> {
+    pub async fn send(&self, exchange: &Exchange, columns: &[Column], streams: Vec<Batches>) -> Result<RowCounts> {
         tokio::select! {
-            sent = route::send(&self.traffic, &self.account, &self.assignment, exchange, columns, lanes) => sent,
+            sent = route::send(&self.traffic, &self.account, &self.assignment, exchange, columns, streams) => sent,
             error = self.failed() => Err(error),
         }
     }
@@ -117,7 +117,7 @@ impl Drop for Attempt {
 
 /// The part of an attempt that the network and the attempt's tasks share. It may exist before the attempt does.
 pub(crate) struct Traffic {
-    pub node: Arc<Node>,
+    pub node: Arc<NodeExchanges>,
     pub id: AttemptId,
     pub me: NodeId,
     inboxes: Mutex<HashMap<StreamId, Inbox>>,
@@ -130,7 +130,7 @@ pub(crate) struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(node: Arc<Node>, id: AttemptId) -> Arc<Self> {
+    pub fn new(node: Arc<NodeExchanges>, id: AttemptId) -> Arc<Self> {
         Arc::new(Self {
             me: node.transport.me(),
             node,

@@ -16,7 +16,7 @@ use crate::{
     codec,
     credit::Granter,
     message::{Answer, Message, Payload, StreamId},
-    node::Node,
+    node::NodeExchanges,
 };
 
 /// How long a small batch waits for more rows. A wide shuffle delivers hundreds of frames of a few rows each.
@@ -39,7 +39,7 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(node: &Node) -> Self {
+    pub fn new(node: &NodeExchanges) -> Self {
         Self {
             wire_bytes: 0,
             arrived: VecDeque::new(),

@@ -40,12 +40,12 @@ const WATCHED_RECEIVERS: usize = 8;
 pub struct Exchanges(Arc<Switchboard>);
 
 struct Switchboard {
-    node: Arc<Node>,
+    node: Arc<NodeExchanges>,
     attempts: Arc<Mutex<Attempts>>,
 }
 
 /// What all attempts on a node share.
-pub(crate) struct Node {
+pub(crate) struct NodeExchanges {
     pub transport: Transport,
     /// Holds what is granted or waits in inboxes.
     pub pool: Account,
@@ -66,7 +66,7 @@ pub(crate) struct Attempts {
 impl Exchanges {
     pub fn new(transport: Transport, governor: &Arc<Governor>) -> Self {
         let pool_bytes = (governor.pool_bytes() / POOL_DIVISOR).clamp(POOL_BYTES.0, POOL_BYTES.1);
-        let node = Node {
+        let node = NodeExchanges {
             transport,
             pool: governor.account(),
             watches: Semaphore::new(WATCHED_RECEIVERS),
@@ -91,7 +91,7 @@ impl Exchanges {
     }
 }
 
-impl Node {
+impl NodeExchanges {
     pub fn pool_spare_bytes(&self) -> usize {
         self.pool_bytes.saturating_sub(self.pool.used_bytes())
     }
@@ -99,7 +99,7 @@ impl Node {
 
 impl Attempts {
     /// The attempt's traffic, new if need be, unless it has ended.
-    fn find(&mut self, node: &Arc<Node>, id: AttemptId) -> Option<Arc<Traffic>> {
+    fn find(&mut self, node: &Arc<NodeExchanges>, id: AttemptId) -> Option<Arc<Traffic>> {
         if !self.live.contains_key(&id) && self.ended.contains(&id) {
             return None;
         }

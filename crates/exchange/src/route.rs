@@ -49,14 +49,14 @@ pub async fn send(
     assignment: &Arc<Assignment>,
     exchange: &Exchange,
     columns: &[Column],
-    lanes: Vec<Batches>,
+    streams: Vec<Batches>,
 ) -> Result<RowCounts> {
     let router = Arc::new(Router::new(traffic, account, assignment, exchange, columns)?);
-    let lane_count = lanes.len();
-    run_all(lanes.into_iter().map(|lane| router.clone().drain(lane))).await?;
+    let worker_count = streams.len();
+    run_all(streams.into_iter().map(|stream| router.clone().drain(stream))).await?;
 
     let last = Arc::new(std::mem::replace(&mut *router.buffer.lock(), Buffer::new(account)).sort(router.groups));
-    let tasks = (last.rows.len() / ROWS_WORTH_A_TASK).min(lane_count).min(router.groups).max(1);
+    let tasks = (last.rows.len() / ROWS_WORTH_A_TASK).min(worker_count).min(router.groups).max(1);
     let flush_part = |task| {
         let (router, last) = (router.clone(), last.clone());
         async move { router.flush(&last, (task..router.groups).step_by(tasks)).await }
@@ -129,10 +129,10 @@ impl Router {
         })
     }
 
-    async fn drain(self: Arc<Self>, mut lane: Batches) -> Result<()> {
+    async fn drain(self: Arc<Self>, mut stream: Batches) -> Result<()> {
         let stays_here = matches!(self.rule, Rule::Everyone) && !self.is_relayed && self.receivers == [self.me];
         while self.outbox.is_wanted()
-            && let Some(batch) = lane.try_next().await?
+            && let Some(batch) = stream.try_next().await?
         {
             if batch.num_rows() == 0 {
                 continue;
@@ -142,7 +142,7 @@ impl Router {
             } else if let Some(full) = self.add(batch) {
                 self.flush(&full.sort(self.groups), 0..self.groups).await?;
             }
-            // A lane may always be ready, and the pumps must still get to run.
+            // A stream may always be ready, and the pumps must still get to run.
             tokio::task::yield_now().await;
         }
         Ok(())

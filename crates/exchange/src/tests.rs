@@ -35,7 +35,7 @@ const ATTEMPT: AttemptId = AttemptId { query: QueryId(5), number: 0 };
 /// Over 8 bytes each on the wire, so that this many cannot wait in memory.
 const MANY_ROWS: i64 = 3_000_000;
 
-struct Node {
+struct TestNode {
     transport: Transport,
     governor: Arc<Governor>,
     exchanges: Exchanges,
@@ -45,7 +45,7 @@ struct Node {
 }
 
 /// Node `i` has the id `i`, and one shard.
-fn cluster(count: u32) -> Vec<Node> {
+fn cluster(count: u32) -> Vec<TestNode> {
     let shard = |id| Shard {
         id: ShardId(id),
         start: u64::MAX / u64::from(count) * u64::from(id),
@@ -58,7 +58,7 @@ fn cluster(count: u32) -> Vec<Node> {
         let dir = tempfile::tempdir().unwrap();
         let governor = Governor::new(POOL_BYTES, dir.path().into()).unwrap();
         let (exchanges, account) = (Exchanges::new(transport.clone(), &governor), governor.account());
-        Node { transport, governor, exchanges, account, assignment: assignment.clone(), _dir: dir }
+        TestNode { transport, governor, exchanges, account, assignment: assignment.clone(), _dir: dir }
     };
     let nodes: Vec<_> = (0..count).map(node).collect();
     for node in &nodes {
@@ -67,14 +67,14 @@ fn cluster(count: u32) -> Vec<Node> {
     nodes
 }
 
-impl Node {
+impl TestNode {
     fn attempt(&self) -> Attempt {
         self.exchanges.attempt(ATTEMPT, self.account.clone(), self.assignment.clone())
     }
 }
 
-fn attempts(nodes: &[Node]) -> Vec<Attempt> {
-    nodes.iter().map(Node::attempt).collect()
+fn attempts(nodes: &[TestNode]) -> Vec<Attempt> {
+    nodes.iter().map(TestNode::attempt).collect()
 }
 
 fn among_all(id: u16, route: Route) -> Exchange {
@@ -102,7 +102,7 @@ fn rows(keys: Range<i64>) -> Batches {
     stream::iter(keys.step_by(4096).map(batch)).boxed()
 }
 
-/// Every node sends `each` keys of its own, in two lanes, and then the receivers are told what to expect.
+/// Every node sends `each` keys of its own, in two streams, and then the receivers are told what to expect.
 async fn send_all(attempts: &[Attempt], exchange: &Exchange, each: i64) -> Result<RowCounts> {
     let sends = attempts.iter().zip(0..).map(|(attempt, node)| {
         let (start, middle) = (node * each, node * each + each / 2);
@@ -304,8 +304,8 @@ async fn a_count_that_does_not_agree_is_an_error() {
 async fn rows_without_columns_keep_their_count() {
     let (nodes, exchange) = (cluster(2), gather(0, 0));
     let attempts = attempts(&nodes);
-    let lane = rows(0..100_000).map(|batch| Ok(batch?.project(&[])?)).boxed();
-    let sent = attempts[1].send(&exchange, &[], vec![lane]).await.unwrap();
+    let stream = rows(0..100_000).map(|batch| Ok(batch?.project(&[])?)).boxed();
+    let sent = attempts[1].send(&exchange, &[], vec![stream]).await.unwrap();
     attempts[0].expect(exchange.id, sent.of(NodeId(0)));
     let counts: Vec<_> =
         attempts[0].receive(&exchange, &[]).map_ok(|batch| batch.num_rows()).try_collect().await.unwrap();
@@ -318,7 +318,7 @@ async fn rows_without_columns_keep_their_count() {
 async fn a_broadcast_of_several_frames_is_sorted_as_a_whole() {
     const KEYS: i64 = 400_000;
     let (nodes, exchange) = (cluster(8), among_all(1, Route::Broadcast));
-    let roomy = |node: &Node| Governor::new(8 * POOL_BYTES, node._dir.path().into()).unwrap().account();
+    let roomy = |node: &TestNode| Governor::new(8 * POOL_BYTES, node._dir.path().into()).unwrap().account();
     let attempts: Vec<_> =
         nodes.iter().map(|it| it.exchanges.attempt(ATTEMPT, roomy(it), it.assignment.clone())).collect();
     let reads = join_all(attempts.iter().map(|attempt| attempt.receive(&exchange, &[KEY]).try_collect::<Vec<_>>()));

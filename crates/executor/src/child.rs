@@ -8,7 +8,7 @@ use tracing::{Instrument, Span};
 use transport::{Channel, Receiver, Sender};
 
 use crate::{
-    Node,
+    ExecutorState,
     branch::Branch,
     message::{Down, Orders, Up},
     participant::Participant,
@@ -17,7 +17,7 @@ use crate::{
 /// Such a plan takes about a megabyte and a millisecond to decode.
 const SMALL_ORDERS_BYTES: usize = 64 << 10;
 
-pub async fn serve(node: Arc<Node>, channel: Channel) {
+pub async fn serve(node: Arc<ExecutorState>, channel: Channel) {
     let (mut to_parent, mut from_parent) = channel.split();
     // The branch outlives the report of its failure. Else our children's peers could report the loss of their
     // exchanges first, and hide the cause.
@@ -35,7 +35,7 @@ pub async fn serve(node: Arc<Node>, channel: Channel) {
 }
 
 /// A watched thread may have to wait for memory, which those that serve the trees must never do.
-async fn unpack(node: &Node, packed: &Bytes) -> Result<Orders> {
+async fn unpack(node: &ExecutorState, packed: &Bytes) -> Result<Orders> {
     if Orders::unpacked_bytes(packed) <= SMALL_ORDERS_BYTES {
         return Orders::unpack(packed);
     }
@@ -44,7 +44,7 @@ async fn unpack(node: &Node, packed: &Bytes) -> Result<Orders> {
 }
 
 async fn relay(
-    node: &Arc<Node>,
+    node: &Arc<ExecutorState>,
     branch: &mut Option<Branch>,
     to_parent: &mut Sender,
     from_parent: &mut Receiver,

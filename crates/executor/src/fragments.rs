@@ -52,15 +52,16 @@ fn start(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'s
     }
     for (exchange, input) in orders.stage.exchanges() {
         if participant.is_among(&exchange.senders) {
-            let ((exchange, columns), lanes) = match exchange.exceptions.holders_read {
+            let ((exchange, columns), streams) = match exchange.exceptions.holders_read {
                 true => {
                     (local_replicas::addressed(exchange, input), pipelines.for_those_without_replicas(exchange, input)?)
                 }
                 false => ((exchange.clone(), input.columns.clone()), pipelines.fragment(input)?),
             };
             let participant = participant.clone();
-            let send =
-                async move { Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, lanes).await?)) };
+            let send = async move {
+                Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, streams).await?))
+            };
             tasks.spawn(memory::inherit(send).in_current_span());
         }
     }
@@ -107,7 +108,7 @@ async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Colu
             let (table, intent) =
                 participant.terms.write.as_ref().ok_or_else(|| Error::internal("a write has no intent"))?;
             // A load over hundreds of nodes brings each a few rows at a time, and a write pays by the batch.
-            let rows = operators::even_out(rows, &operators::Context { account: account.clone(), lanes: 1 });
+            let rows = operators::even_out(rows, &operators::Context { account: account.clone(), workers: 1 });
             report.written =
                 participant.node.shards.write(&participant.snapshot, table, *intent, rows, account).await?;
         }

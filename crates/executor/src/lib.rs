@@ -39,9 +39,9 @@ pub use workers::Workers;
 
 /// One for the node. It serves other nodes' queries, and starts this node's own.
 #[derive(Clone)]
-pub struct Executor(Arc<Node>);
+pub struct Executor(Arc<ExecutorState>);
 
-struct Node {
+struct ExecutorState {
     transport: Transport,
     catalog: Catalog,
     shards: Shards,
@@ -50,8 +50,8 @@ struct Node {
     workers: Workers,
     /// For what all answers have decoded ahead of their clients.
     whole_frames: Account,
-    /// How many streams of one operator run side by side.
-    lanes: usize,
+    /// How many tasks run one operator side by side.
+    workers_per_operator: usize,
     participants: Mutex<HashMap<AttemptId, Weak<Participant>>>,
 }
 
@@ -64,9 +64,9 @@ impl Executor {
         exchanges: Exchanges,
         governor: Arc<Governor>,
         workers: Workers,
-        lanes: usize,
+        workers_per_operator: usize,
     ) -> Self {
-        let node = Arc::new(Node {
+        let node = Arc::new(ExecutorState {
             transport,
             whole_frames: governor.account(),
             catalog,
@@ -74,7 +74,7 @@ impl Executor {
             exchanges,
             governor,
             workers,
-            lanes,
+            workers_per_operator,
             participants: Mutex::default(),
         });
         let served = node.clone();

@@ -49,21 +49,21 @@ pub fn join(
     let copies = Arc::new(participant.exchanges.copies(exchange, &plan.inputs[copied].columns)?);
     let mut marked = plan.clone();
     marked.columns.extend([IS_COPY, HAS_MATCH]);
-    for (at, lanes) in inputs.iter_mut().enumerate() {
+    for (at, streams) in inputs.iter_mut().enumerate() {
         marked.inputs[at].columns.push(if at == copied { IS_COPY } else { HAS_MATCH });
-        let mark_lane = |lane: Batches| {
+        let mark_stream = |stream: Batches| {
             let copies = copies.clone();
             let marks = move |batch: &RecordBatch| match at == copied {
                 true => copies.among(batch),
                 false => BooleanBuffer::new_set(batch.num_rows()),
             };
             let mark = move |batch: RecordBatch| with_column(&batch, Arc::new(BooleanArray::new(marks(&batch), None)));
-            lane.map(move |batch| mark(batch?)).boxed()
+            stream.map(move |batch| mark(batch?)).boxed()
         };
-        *lanes = std::mem::take(lanes).into_iter().map(mark_lane).collect();
+        *streams = std::mem::take(streams).into_iter().map(mark_stream).collect();
     }
-    let lanes = operators::run(&marked, inputs, context)?;
-    Ok(lanes.into_iter().map(|lane| lane.map(|batch| without_padded_copies(&batch?)).boxed()).collect())
+    let streams = operators::run(&marked, inputs, context)?;
+    Ok(streams.into_iter().map(|stream| stream.map(|batch| without_padded_copies(&batch?)).boxed()).collect())
 }
 
 fn without_padded_copies(batch: &RecordBatch) -> Result<RecordBatch> {

@@ -9,11 +9,11 @@ use model::{
 use parking_lot::Mutex;
 use timeouts::Deadline;
 
-use crate::{Answer, Node, Progress, Terms};
+use crate::{Answer, ExecutorState, Progress, Terms};
 
 /// What one node keeps for an attempt from one stage to the next. Dropping it frees all of it.
 pub struct Participant {
-    pub node: Arc<Node>,
+    pub node: Arc<ExecutorState>,
     pub terms: Terms,
     pub snapshot: Arc<Snapshot>,
     pub assignment: Arc<Assignment>,
@@ -28,7 +28,7 @@ pub struct Participant {
 
 impl Participant {
     /// The one that an earlier stage made, or else a new one.
-    pub async fn join(node: &Arc<Node>, terms: &Terms) -> Result<Arc<Self>> {
+    pub async fn join(node: &Arc<ExecutorState>, terms: &Terms) -> Result<Arc<Self>> {
         if let Some(known) = node.participants.lock().get(&terms.id).and_then(|known| known.upgrade()) {
             return Ok(known);
         }
@@ -37,7 +37,12 @@ impl Participant {
         Self::new(node, terms.clone(), snapshot, node.governor.account_within(terms.memory_kib))
     }
 
-    pub fn new(node: &Arc<Node>, terms: Terms, snapshot: Arc<Snapshot>, account: Account) -> Result<Arc<Self>> {
+    pub fn new(
+        node: &Arc<ExecutorState>,
+        terms: Terms,
+        snapshot: Arc<Snapshot>,
+        account: Account,
+    ) -> Result<Arc<Self>> {
         let assignment = Arc::new(Assignment::new(snapshot.shard_map(), &terms.avoided)?);
         node.shards.suspect(&terms.avoided);
         let participant = Arc::new(Self {

@@ -53,14 +53,15 @@ impl<'a> Pipelines<'a> {
                 meters.push(Arc::new(Meter { started, rows: 0.into(), micros: 0.into() }));
             });
         }
-        let context = operators::Context { account: participant.account.clone(), lanes: participant.node.lanes };
+        let context =
+            operators::Context { account: participant.account.clone(), workers: participant.node.workers_per_operator };
         Self { participant, orders, context, coverage: Coverage::default(), instead: None, meters, numbers }
     }
 
-    /// The lanes of the fragment whose top operator is `plan`.
+    /// The streams of the fragment whose top operator is `plan`.
     pub fn fragment(&mut self, plan: &Plan) -> Result<Vec<Batches>> {
         self.coverage.fragments += 1;
-        self.lanes(plan, &[])
+        self.streams(plan, &[])
     }
 
     /// The same for the fragment that gives the answer. If it only gathers rows and chooses columns, it decodes none.
@@ -89,7 +90,7 @@ impl<'a> Pipelines<'a> {
     /// The rows of a plan with one scan, which reads these shards. The caller answers for their coverage.
     pub fn on_shards(&mut self, plan: &Plan, shards: Vec<ShardId>) -> Result<Batches> {
         self.instead = Some(shards);
-        Ok(operators::merge(self.lanes(plan, &[])?))
+        Ok(operators::merge(self.streams(plan, &[])?))
     }
 
     pub fn finish(self) -> (Coverage, Vec<Arc<Meter>>) {
@@ -97,9 +98,9 @@ impl<'a> Pipelines<'a> {
     }
 
     /// `filters` come from joins above, which have no use for rows that fail them.
-    fn lanes(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
+    fn streams(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
         memory::check()?;
-        let lanes = match &plan.operator {
+        let streams = match &plan.operator {
             Operator::Scan(scan) if expression::can_swell(&scan.filter) => {
                 self.scan_then_filter(plan, scan, filters)?
             }
@@ -121,10 +122,10 @@ impl<'a> Pipelines<'a> {
             &Operator::Stamp(stamp) => {
                 let me = Expr::Literal(Value::Int(self.participant.me().0.into()), stamp.ty);
                 let map = Plan { operator: Operator::Map(vec![(stamp, me)]), ..plan.clone() };
-                operators::run(&map, vec![self.lanes(&plan.inputs[0], filters)?], &self.context)?
+                operators::run(&map, vec![self.streams(&plan.inputs[0], filters)?], &self.context)?
             }
             Operator::Join(join) if let Some(copied) = padding::copied_side(plan, join) => {
-                let inputs = plan.inputs.iter().map(|input| self.lanes(input, &[])).collect::<Result<_>>()?;
+                let inputs = plan.inputs.iter().map(|input| self.streams(input, &[])).collect::<Result<_>>()?;
                 padding::join(self.participant, plan, copied, inputs, &self.context)?
             }
             Operator::Join(join) => {
@@ -135,27 +136,27 @@ impl<'a> Pipelines<'a> {
                 let for_probe = [if passes { filters } else { &[] }, std::slice::from_ref(&filter)].concat();
                 let (left, right) =
                     if join.build == Side::Left { (&[][..], &*for_probe) } else { (&*for_probe, &[][..]) };
-                let inputs = vec![self.lanes(&plan.inputs[0], left)?, self.lanes(&plan.inputs[1], right)?];
+                let inputs = vec![self.streams(&plan.inputs[0], left)?, self.streams(&plan.inputs[1], right)?];
                 operators::run_join(plan, inputs, &self.context, filter)?
             }
             operator => {
                 let filters = if matches!(operator, Operator::Filter(_) | Operator::Map(_)) { filters } else { &[] };
-                let inputs = plan.inputs.iter().map(|input| self.lanes(input, filters)).collect::<Result<_>>()?;
+                let inputs = plan.inputs.iter().map(|input| self.streams(input, filters)).collect::<Result<_>>()?;
                 operators::run(plan, inputs, &self.context)?
             }
         };
-        let checked = |lane: Batches| {
+        let checked = |stream: Batches| {
             let governor = self.participant.node.governor.clone();
             let check = move |batch| {
                 governor.check();
                 memory::check_room_for(&batch).map(|()| batch)
             };
-            lane.map(move |batch| check(batch?)).boxed()
+            stream.map(move |batch| check(batch?)).boxed()
         };
-        let lanes: Vec<_> = lanes.into_iter().map(checked).collect();
+        let streams: Vec<_> = streams.into_iter().map(checked).collect();
         Ok(match self.numbers.get(&std::ptr::from_ref(plan)) {
-            Some(&number) => lanes.into_iter().map(|lane| self.meters[number].clone().watch(lane)).collect(),
-            None => lanes,
+            Some(&number) => streams.into_iter().map(|stream| self.meters[number].clone().watch(stream)).collect(),
+            None => streams,
         })
     }
 
@@ -166,13 +167,13 @@ impl<'a> Pipelines<'a> {
         let (late, early): (Vec<_>, Vec<_>) = scan.filter.clone().conjuncts().into_iter().partition(is_late);
         let scan = Scan { filter: Expr::all(early), ..scan.clone() };
         let columns: Vec<_> = scan.columns.iter().map(|&(_, column)| column).collect();
-        let lanes = self.scan(&scan, &columns, filters);
+        let streams = self.scan(&scan, &columns, filters);
         let inputs = vec![Plan { operator: Operator::Scan(scan), inputs: Vec::new(), columns }];
         let filter = Plan { operator: Operator::Filter(Expr::all(late)), inputs, columns: plan.columns.clone() };
-        operators::run(&filter, vec![lanes], &self.context)
+        operators::run(&filter, vec![streams], &self.context)
     }
 
-    /// The scan starts when the first of its lanes is polled, by when the joins above know their build sides' keys.
+    /// The scan starts when the first of its streams is polled, by when the joins above know their build sides' keys.
     fn scan(&mut self, scan: &Scan, delivered: &[Column], filters: &[ProbeFilter]) -> Vec<Batches> {
         let shards = self.instead.take().unwrap_or_else(|| {
             let own = self.participant.shards_of(scan, &[self.participant.me()]);
@@ -182,13 +183,13 @@ impl<'a> Pipelines<'a> {
         let progress = self.participant.progress.add_scan(self.participant.snapshot.rows(scan.table));
         let started =
             start_scan(self.participant.clone(), scan.clone(), delivered.to_vec(), shards, filters.to_vec(), progress);
-        let started = started.map_ok(|lanes| Arc::new(Mutex::new(lanes))).boxed().shared();
-        let lane = |_| {
+        let started = started.map_ok(|streams| Arc::new(Mutex::new(streams))).boxed().shared();
+        let worker = |_| {
             let claim =
                 |unclaimed: Arc<Mutex<Vec<Batches>>>| stream::iter(std::iter::from_fn(move || unclaimed.lock().pop()));
             started.clone().map_ok(move |unclaimed| claim(unclaimed).flatten()).try_flatten_stream().boxed()
         };
-        (0..self.context.lanes).map(lane).collect()
+        (0..self.context.workers).map(worker).collect()
     }
 
     fn held(&self, id: HeldId, positions: Vec<usize>) -> Result<Batches> {
@@ -201,9 +202,9 @@ impl<'a> Pipelines<'a> {
         }
     }
 
-    /// Lanes that take turns at one stream.
+    /// Shares one stream among the workers.
     pub fn share(&self, batches: Batches) -> Vec<Batches> {
-        operators::spread(vec![batches], self.context.lanes)
+        operators::spread(vec![batches], self.context.workers)
     }
 }
 
@@ -227,13 +228,15 @@ async fn start_scan(
 ) -> Result<Vec<Batches>> {
     let are_ours = |columns: &[Column]| columns.iter().all(|column| delivered.contains(column));
     let conditions = filters.iter().flat_map(ProbeFilter::conditions).filter(|it| are_ours(&it.columns()));
-    let sieves = filters.iter().rev().filter_map(ProbeFilter::sieve).filter(|(key, _)| are_ours(key)).collect();
+    let runtime_filters =
+        filters.iter().rev().filter_map(ProbeFilter::runtime_filter).filter(|(key, _)| are_ours(key)).collect();
     scan.filter = Expr::all([scan.filter].into_iter().chain(conditions));
     let Participant { node, snapshot, account, .. } = &*participant;
-    let request = shards::ScanRequest::new(&scan, &delivered, sieves)?;
-    let (lanes, groups) = node.shards.scan(snapshot, &scan, request, shards, node.lanes, account).await?;
+    let request = shards::ScanRequest::new(&scan, &delivered, runtime_filters)?;
+    let (streams, groups) =
+        node.shards.scan(snapshot, &scan, request, shards, node.workers_per_operator, account).await?;
     progress.get_or_init(|| groups);
-    Ok(lanes)
+    Ok(streams)
 }
 
 /// Counts what one operator delivers on this node.
@@ -244,9 +247,9 @@ pub struct Meter {
 }
 
 impl Meter {
-    fn watch(self: Arc<Self>, mut lane: Batches) -> Batches {
+    fn watch(self: Arc<Self>, mut stream: Batches) -> Batches {
         let watched = stream::poll_fn(move |context| {
-            let next = lane.poll_next_unpin(context);
+            let next = stream.poll_next_unpin(context);
             if let Poll::Ready(batch) = &next {
                 self.rows.fetch_add(batch.iter().flatten().map(|batch| batch.num_rows() as u64).sum(), Relaxed);
                 self.micros.fetch_max(self.started.elapsed().as_micros() as u64, Relaxed);

@@ -85,7 +85,7 @@ pub fn shape(ty: Type) -> Option<Numeric> {
     Some(Numeric { precision, scale: 0, floating: false })
 }
 
-/// A checked 128-bit product is several times dearer than a widening one, and most values are small.
+/// A checked 128-bit product costs several times as much as a widening one, and most values are small.
 #[inline]
 pub fn checked_mul(a: i128, b: i128) -> Option<i128> {
     match (i64::try_from(a), i64::try_from(b)) {

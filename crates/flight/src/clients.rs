@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use session::{ANYBODY, ClientMemory, DATABASE, Grant, Session, TransactionStatus};
 use tokio::{sync::Notify, time::Instant};
 
-use crate::{FlightDoor, answer::Ticketed, statements::Prepared};
+use crate::{FlightFrontend, answer::Ticketed, statements::Prepared};
 
 /// Drivers log in once on a connection. One that does so more often leaves its oldest session without a connection.
 const SESSIONS_PER_CONNECTION: usize = 4;
@@ -97,11 +97,11 @@ impl Clients {
     /// A call that brings a password or nothing gets the session that the connection has for it.
     pub async fn find(
         &self,
-        door: &FlightDoor,
+        frontend: &FlightFrontend,
         attached: &Attached,
         header: Option<&HeaderValue>,
     ) -> Result<Arc<Client>> {
-        let engine = &door.engine;
+        let engine = &frontend.engine;
         let words = header.and_then(|header| header.to_str().ok()?.split_once(' '));
         let known = attached.sessions.lock().iter().find(|(own, _)| own.as_ref() == header).map(|(_, to)| to.0.clone());
         let client = match (known.filter(|client| self.by_token.lock().contains_key(&client.token)), words) {
@@ -120,7 +120,7 @@ impl Clients {
         };
         let attachment = client.attach();
         if attached.place.get().is_none() {
-            attached.place.set(door.limits.for_connection(&client.user)?).ok();
+            attached.place.set(frontend.limits.for_connection(&client.user)?).ok();
             attached.logged_in.notify_one();
         }
         let mut attached = attached.sessions.lock();

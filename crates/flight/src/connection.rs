@@ -15,7 +15,7 @@ use tokio::{
 use transport::Place;
 
 use crate::{
-    FlightDoor,
+    FlightFrontend,
     clients::Attached,
     grpc::{Incoming, Outgoing, lost},
     service::{self, Call},
@@ -36,30 +36,30 @@ const PROBE_AFTER: Duration = Duration::from_secs(60);
 const TLS_HANDSHAKE: u8 = 22;
 
 /// `place` is the connection's until somebody logs in on it.
-pub async fn serve(door: Arc<FlightDoor>, socket: TcpStream, from: IpAddr, place: Place) -> Result<()> {
+pub async fn serve(frontend: Arc<FlightFrontend>, socket: TcpStream, from: IpAddr, place: Place) -> Result<()> {
     // Dropping it undoes the sessions' transactions.
     let attached = Arc::new(Attached::new(from));
     tokio::select! {
         None = place.hold_for(attached.logged_in.notified()) => Err(lost("nobody logged in")),
-        ended = secure(door, socket, &attached) => ended,
+        ended = secure(frontend, socket, &attached) => ended,
     }
 }
 
-async fn secure(door: Arc<FlightDoor>, socket: TcpStream, attached: &Arc<Attached>) -> Result<()> {
+async fn secure(frontend: Arc<FlightFrontend>, socket: TcpStream, attached: &Arc<Attached>) -> Result<()> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER))?;
-    let Some(tls) = door.tls.clone() else { return converse(door, socket, attached).await };
+    let Some(tls) = frontend.tls.clone() else { return converse(frontend, socket, attached).await };
     let mut first = [0];
     socket.peek(&mut first).await?;
     if first != [TLS_HANDSHAKE] && socket.peer_addr()?.ip().to_canonical().is_loopback() {
-        return converse(door, socket, attached).await;
+        return converse(frontend, socket, attached).await;
     }
     let socket = Box::pin(tls.accept(socket)).await?;
-    Box::pin(converse(door, socket, attached)).await
+    Box::pin(converse(frontend, socket, attached)).await
 }
 
 async fn converse(
-    door: Arc<FlightDoor>,
+    frontend: Arc<FlightFrontend>,
     socket: impl AsyncRead + AsyncWrite + Unpin,
     attached: &Arc<Attached>,
 ) -> Result<()> {
@@ -78,7 +78,7 @@ async fn converse(
                 let Some((request, mut response)) = accepted.transpose().map_err(lost)? else { return Ok(()) };
                 // A call that the client resets no longer counts for HTTP/2, but its task has yet to notice.
                 if calls.len() < 2 * CALLS_PER_CONNECTION as usize {
-                    calls.spawn(call(door.clone(), attached.clone(), request, response));
+                    calls.spawn(call(frontend.clone(), attached.clone(), request, response));
                 } else {
                     response.send_reset(h2::Reason::REFUSED_STREAM);
                 }
@@ -90,7 +90,7 @@ async fn converse(
 }
 
 async fn call(
-    door: Arc<FlightDoor>,
+    frontend: Arc<FlightFrontend>,
     attached: Arc<Attached>,
     request: Request<RecvStream>,
     mut response: SendResponse<Bytes>,
@@ -98,11 +98,11 @@ async fn call(
     let (head, body) = request.into_parts();
     let mut incoming = Incoming::new(body);
     let work = async {
-        let client = door.clients.find(&door, &attached, head.headers.get(AUTHORIZATION)).await?;
-        let place = door.limits.for_call(&client.user).await?;
-        let (threads, door, method) = (&door.session_threads, door.clone(), head.uri);
+        let client = frontend.clients.find(&frontend, &attached, head.headers.get(AUTHORIZATION)).await?;
+        let place = frontend.limits.for_call(&client.user).await?;
+        let (threads, frontend, method) = (&frontend.session_threads, frontend.clone(), head.uri);
         let reply = threads.run(|canceller| async move {
-            let call = Call { door: &door, client: &client, canceller: &canceller };
+            let call = Call { frontend: &frontend, client: &client, canceller: &canceller };
             // Boxed, so that a call that waits for its place holds no room for a running statement.
             Ok((Box::pin(service::reply(call, method.path(), &mut incoming)).await?, place))
         });
@@ -115,15 +115,15 @@ async fn call(
     };
     let (outcome, place) = outcome.map_or_else(|error| (Err(error), None), |(reply, place)| (Ok(reply), Some(place)));
     let token = outcome.as_ref().ok().and_then(|reply| reply.token.as_deref());
-    let Ok(mut outgoing) = Outgoing::start(response, token, place, door.limits.account.clone()) else { return };
+    let Ok(mut outgoing) = Outgoing::start(response, token, place, frontend.limits.account.clone()) else { return };
     let has_rows = outcome.as_ref().is_ok_and(service::Reply::has_rows);
-    let threads = door.session_threads.clone();
+    let threads = frontend.session_threads.clone();
     let send = async move {
         let sent = match outcome {
-            Ok(reply) => reply.send(&mut outgoing, &door.limits.account).await,
+            Ok(reply) => reply.send(&mut outgoing, &frontend.limits.account).await,
             Err(error) => Err(error),
         };
-        outgoing.finish(sent.map_err(|error| door.engine.with_node_names(&error)));
+        outgoing.finish(sent.map_err(|error| frontend.engine.with_node_names(&error)));
         Ok(())
     };
     // After a panic the call has no trailers, which the client takes for an error.

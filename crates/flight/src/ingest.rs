@@ -31,7 +31,7 @@ impl Call<'_> {
         let environment = turn.environment();
         let casts = upload.columns.iter().zip(&copy.columns).map(|((_, from), to)| Cast::new(*from, to, &environment));
         let casts = casts.collect::<Result<Vec<_>>>()?;
-        let (limiter, mut place) = (self.door.engine.limiter(), None);
+        let (limiter, mut place) = (self.frontend.engine.limiter(), None);
         loop {
             match timeout(SLOW_CLIENT, upload.has_more()).await {
                 Err(_) if place.is_some() && !limiter.is_full_of_copies() => continue,

@@ -1,4 +1,4 @@
-//! The Arrow Flight SQL front door. It never knows how a statement runs.
+//! The Arrow Flight SQL frontend. It never knows how a statement runs.
 //!
 //! `connection` accepts calls and `grpc` frames their messages. `service` says what each call does, for the session
 //! that `clients` finds. The message types are `arrow_flight`'s, but the conversation is ours, because it must bound
@@ -32,7 +32,7 @@ use transport::Lobby;
 const CONNECTIONS_PER_STRANGER: usize = 4;
 const LOG_IN_WITHIN: Duration = Duration::from_secs(20);
 
-pub struct FlightDoor {
+pub struct FlightFrontend {
     engine: Arc<Engine>,
     limits: Limits,
     clients: Clients,
@@ -41,7 +41,7 @@ pub struct FlightDoor {
     stopping: CancellationToken,
 }
 
-impl FlightDoor {
+impl FlightFrontend {
     /// With `tls`, only clients on this machine may do without it.
     pub fn new(
         engine: Arc<Engine>,
@@ -71,9 +71,9 @@ impl FlightDoor {
         let lobby = Lobby::new(self.limits.connection_count() / CONNECTIONS_PER_STRANGER, LOG_IN_WITHIN);
         loop {
             let (socket, from) = transport::accept(&listener).await;
-            let (door, place) = (self.clone(), lobby.enter(from).await);
+            let (frontend, place) = (self.clone(), lobby.enter(from).await);
             tokio::spawn(async move {
-                if let Err(error) = connection::serve(door, socket, from, place).await {
+                if let Err(error) = connection::serve(frontend, socket, from, place).await {
                     tracing::debug!(%error, "a Flight connection ended");
                 }
             });

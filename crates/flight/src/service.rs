@@ -17,7 +17,7 @@ use prost::Message;
 use session::{Canceller, ClientMemory, Held, TransactionStatus};
 
 use crate::{
-    FlightDoor,
+    FlightFrontend,
     answer::{Answer, schema_bytes},
     clients::{Client, Turn, handle},
     grpc::{Incoming, Outgoing, frame, violation},
@@ -40,7 +40,7 @@ const SESSION_CLOSED: &[u8] = &[8, 1];
 /// One call of one client.
 #[derive(Clone, Copy)]
 pub struct Call<'a> {
-    pub door: &'a FlightDoor,
+    pub frontend: &'a FlightFrontend,
     pub client: &'a Arc<Client>,
     /// Canceled when the client resets the call, or leaves.
     pub canceller: &'a Canceller,
@@ -51,7 +51,7 @@ impl<'a> Call<'a> {
     pub async fn turn(self, transaction: Option<&[u8]>) -> Result<Turn<'a>> {
         let mut turn = self.client.turn(transaction).await?;
         turn.set_canceller(self.canceller.clone());
-        if self.door.stopping.is_cancelled() && turn.transaction_status() == TransactionStatus::Idle {
+        if self.frontend.stopping.is_cancelled() && turn.transaction_status() == TransactionStatus::Idle {
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, "this node is stopping")
                 .with_hint("Connect to another node: any of them runs any query."));
         }
@@ -177,7 +177,7 @@ async fn act(call: Call<'_>, action: Action) -> Result<Option<Vec<u8>>> {
             };
         }
         "CloseSession" => {
-            call.door.clients.close(call.client);
+            call.frontend.clients.close(call.client);
             // Which undoes its transaction.
             drop(call.client.turn(None).await?);
             return Ok(Some(SESSION_CLOSED.into()));

@@ -217,7 +217,7 @@ impl<'a> Call<'a> {
         if text.contains('\0') {
             return Err(violation("a statement holds a zero byte"));
         }
-        let memory = self.door.engine.limiter().for_statement(text).await?;
+        let memory = self.frontend.engine.limiter().for_statement(text).await?;
         let statements = sql::parse(text)?;
         // A transaction that had no name could be lost with its connection, and what followed would commit by itself.
         let mut commands = statements.iter().filter_map(Parsed::session_command);

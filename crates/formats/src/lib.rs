@@ -1,7 +1,7 @@
 //! Rows in bulk, in the forms that other programs have them: COPY's text, CSV and binary formats, and Arrow.
 //!
-//! A node's doors and the loader share it, so a row means the same whichever way it comes. It never knows where bytes
-//! come from or go to.
+//! A node's frontends and the loader share it, so a row means the same whichever way it comes. It never knows where
+//! bytes come from or go to.
 
 mod cast;
 pub mod columns;

@@ -39,13 +39,13 @@ pub enum Verdict {
 }
 
 /// A connection to Shardline. A query that breaks it does not fail those that follow.
-pub struct Node {
+pub struct NodeClient {
     dsn: String,
     settings: String,
     client: Mutex<Client>,
 }
 
-impl Node {
+impl NodeClient {
     pub async fn connect(dsn: &str, settings: &str) -> Result<Self> {
         let client = connect(dsn).await?;
         // A query that is only abandoned goes on, and may fill the disk with what it spills.

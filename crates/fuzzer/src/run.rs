@@ -8,7 +8,7 @@ use itertools::Itertools;
 use tokio_postgres::Client;
 
 use crate::{
-    answer::{self, Expected, Node, Refusal, Verdict, connect},
+    answer::{self, Expected, NodeClient, Refusal, Verdict, connect},
     dice::Dice,
     generate::{self, Query},
     probe::Probe,
@@ -62,7 +62,7 @@ pub struct Variant {
 /// Connections to PostgreSQL and to every node.
 pub struct Clients {
     pub postgres: Client,
-    pub clusters: Vec<Vec<Node>>,
+    pub clusters: Vec<Vec<NodeClient>>,
 }
 
 impl Campaign {
@@ -124,7 +124,7 @@ impl Campaign {
 
     /// On connections of its own, since each probe sets the time zone.
     async fn probe(&self, seed: u64, tally: &Mutex<Tally>) -> Result<()> {
-        let (postgres, node) = (connect(&self.postgres).await?, Node::connect(&self.clusters[0][0], "").await?);
+        let (postgres, node) = (connect(&self.postgres).await?, NodeClient::connect(&self.clusters[0][0], "").await?);
         postgres.batch_execute(ORACLE_SETTINGS).await?;
         for number in (QUERIES_PER_SEED..QUERIES_PER_SEED + PROBES_PER_SEED).take_while(|_| !self.is_over(tally)) {
             let (probe, client) = (Probe::new(&Dice::new(seed, number, HashSet::new())), node.client().await);
@@ -156,7 +156,7 @@ impl Campaign {
         let set = |setting: &String| setting.split_once('=').map(|(name, value)| format!("SET {name} = '{value}';"));
         let settings: String =
             self.settings.iter().map(set).collect::<Option<_>>().context("a setting is NAME=VALUE")?;
-        let node = async |dsn: &String| Node::connect(dsn, &settings).await;
+        let node = async |dsn: &String| NodeClient::connect(dsn, &settings).await;
         let clusters = try_join_all(self.clusters.iter().map(|nodes| try_join_all(nodes.iter().map(node)))).await?;
         Ok(Clients { postgres, clusters })
     }

@@ -12,7 +12,7 @@ use async_stream::try_stream;
 use futures::StreamExt;
 use model::{Batches, Column, Error, Result, schema_of};
 
-use crate::{cells::Cells, lanes::breathe, limits::Limits};
+use crate::{cells::Cells, limits::Limits, workers::yield_if_due};
 
 /// Rows wait for at most this many later batches, so that a LIMIT above a rare match does not wait for the whole input.
 const MOST_WAITED_BATCHES: usize = 256;
@@ -164,7 +164,7 @@ pub fn even_out(mut input: Batches, limits: &Limits) -> Batches {
                     yield batch;
                 }
             }
-            breathe().await;
+            yield_if_due().await;
         }
         drop(input);
         if waiting.rows > 0 {

@@ -27,7 +27,7 @@ struct Entry {
     link: u32,
 }
 
-/// How codes are spread over some places: buckets, or the bits of a sieve.
+/// How codes are spread over some places: buckets, or the bits of a Bloom filter.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Spread {
     Scattered,

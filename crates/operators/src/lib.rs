@@ -1,17 +1,17 @@
 //! The operators that run within one node: join, aggregation, sort, windows and the small ones between them.
 //!
-//! An operator's input and output are *lanes*: streams that together hold its rows, each polled from its own task.
-//! That is all the parallelism inside a node. Every operator finishes, by spilling, even if it is granted no memory.
+//! An operator's input and output are several streams that together hold its rows. Each is polled by a task of its own,
+//! a *worker*. That is all the parallelism inside a node. Every operator finishes, by spilling, even if it is granted
+//! no memory.
 //!
 //! They never know where rows come from or go to: no tables, no shards, no network.
 
+mod accumulator;
 mod aggregate;
 mod batch;
 mod buckets;
 mod cells;
-mod fold;
 mod join;
-mod lanes;
 mod limits;
 mod partitions;
 mod sort;
@@ -19,6 +19,7 @@ mod streaming;
 #[cfg(test)]
 mod tests;
 mod window;
+mod workers;
 
 use memory::Account;
 use model::{
@@ -28,21 +29,21 @@ use model::{
 
 use crate::limits::Limits;
 pub use crate::{
-    join::{ProbeFilter, Sieve},
-    lanes::{merge, spread},
+    join::{ProbeFilter, RuntimeFilter},
+    workers::{merge, spread},
 };
 
 /// What a query's operators share on one node.
 #[derive(Clone, Debug)]
 pub struct Context {
     pub account: Account,
-    /// How many lanes an operator may deliver when the choice is its own.
-    pub lanes: usize,
+    /// How many streams, one for each worker, an operator may deliver when the choice is its own.
+    pub workers: usize,
 }
 
-/// Starts the operator at the top of `plan`. `inputs` has the lanes of each of the plan's inputs.
+/// Starts the operator at the top of `plan`. `inputs` has the streams of each of the plan's inputs.
 ///
-/// No work is done until a lane is polled. The lanes wait for one another, so all must be polled, or all dropped.
+/// No work is done until a stream is polled. The streams wait for one another, so all must be polled, or all dropped.
 /// There is at least one, and exactly one if the output is ordered. An input may be dropped before its end.
 pub fn run(plan: &Plan, inputs: Vec<Vec<Batches>>, context: &Context) -> Result<Vec<Batches>> {
     run_within(plan, inputs, &Limits::new(context), ProbeFilter::default())
@@ -59,8 +60,8 @@ pub fn run_join(
 }
 
 /// The same rows in the same order, in batches of the usual size.
-pub fn even_out(lane: Batches, context: &Context) -> Batches {
-    batch::even_out(lane, &Limits::new(context))
+pub fn even_out(stream: Batches, context: &Context) -> Batches {
+    batch::even_out(stream, &Limits::new(context))
 }
 
 fn run_within(
@@ -69,8 +70,8 @@ fn run_within(
     limits: &Limits,
     filter: ProbeFilter,
 ) -> Result<Vec<Batches>> {
-    for lanes in inputs.iter_mut().filter(|lanes| lanes.is_empty()) {
-        lanes.push(lanes::empty());
+    for streams in inputs.iter_mut().filter(|streams| streams.is_empty()) {
+        streams.push(workers::empty());
     }
     let take = std::mem::take::<Vec<Batches>>;
     match (&plan.operator, inputs.as_mut_slice()) {

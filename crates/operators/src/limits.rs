@@ -11,7 +11,7 @@ const LEAST_BATCH_BYTES: usize = 64 << 10;
 /// Below this, spilling would partition again and again to save very little.
 const LEAST_FLOOR_BYTES: usize = 256 << 10;
 
-/// A query may have dozens of operators, each with a floor and with batches in flight on every lane.
+/// A query may have dozens of operators, each with a floor and with batches in flight on every worker.
 const SMALL_PARTS_PER_SHARE: usize = 64;
 
 /// Batches that are gathered to be spilled together should still be in the processor's cache when they are cut up.
@@ -21,10 +21,10 @@ const MOST_GATHERED_BYTES: usize = 2 << 20;
 #[derive(Clone, Debug)]
 pub struct Limits {
     pub account: Account,
-    pub lanes: usize,
+    pub workers: usize,
     pub batch_rows: usize,
     pub batch_bytes: usize,
-    /// How much one lane of a join gathers before it spills that by partitions.
+    /// How much one worker of a join gathers before it spills that by partitions.
     pub gathered_bytes: usize,
     /// What it may hold without asking, so that it can finish when every request is refused.
     pub floor_bytes: usize,
@@ -32,14 +32,14 @@ pub struct Limits {
 
 impl Limits {
     pub fn new(context: &Context) -> Self {
-        let lanes = context.lanes.max(1);
-        let part_bytes = context.account.share_bytes() / SMALL_PARTS_PER_SHARE / lanes;
+        let workers = context.workers.max(1);
+        let part_bytes = context.account.share_bytes() / SMALL_PARTS_PER_SHARE / workers;
         // A session that asks for less than the least gets it, and pays in time.
         let limit_bytes = context.account.limit_bytes();
         let batch_bytes = part_bytes.clamp(LEAST_BATCH_BYTES, BATCH_BYTES).min(limit_bytes / 2);
         Self {
             account: context.account.clone(),
-            lanes,
+            workers,
             batch_rows: BATCH_ROWS.min(batch_bytes / 32),
             batch_bytes,
             gathered_bytes: (2 * part_bytes).min(MOST_GATHERED_BYTES),
@@ -47,7 +47,7 @@ impl Limits {
         }
     }
 
-    /// `sharers` is the number of lanes that grow side by side, each with a budget like this one.
+    /// `sharers` is the number of workers that grow side by side, each with a budget like this one.
     pub fn budget(&self, sharers: usize) -> Budget {
         Budget { reservation: self.account.reservation(), floor_bytes: self.floor_bytes, sharers }
     }

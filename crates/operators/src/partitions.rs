@@ -65,7 +65,7 @@ impl Level {
     }
 }
 
-/// Partitions that are being filled, from any number of lanes.
+/// Partitions that are being filled, from any number of workers.
 ///
 /// All share one file and have no write buffers, and their records are chained on disk. So they cost one descriptor and
 /// no memory, however much is spilled.

@@ -13,8 +13,8 @@ use model::{Batches, Column, Error, Expr, Result, SqlState, Value, logical::Seri
 
 use crate::{
     batch::{Projection, even_out, new_batch, schema_for},
-    lanes::{self, breathe, merge},
     limits::Limits,
+    workers::{self, merge, yield_if_due},
 };
 
 pub fn values(plan: &Plan, rows: &[Vec<Value>], limits: &Limits) -> Batches {
@@ -35,7 +35,7 @@ pub fn series(plan: &Plan, Series { column, start, stop, step }: Series, limits:
         while numbers.peek().is_some() {
             let array = Int64Array::from(numbers.by_ref().take(batch_rows).collect::<Vec<_>>());
             yield projection.pick(&[cast(&array, &column.ty.arrow())?], array.len())?;
-            breathe().await;
+            yield_if_due().await;
         }
     }))
 }
@@ -46,7 +46,7 @@ pub fn filter(plan: &Plan, condition: &Expr, input: Vec<Batches>, limits: &Limit
     let kept = in_steps(input, limits, move |batch| {
         Ok((filter_record_batch(&projection.apply(batch)?, &condition.select_at_once(batch)?)?, 0))
     });
-    Ok(kept.into_iter().map(|lane| even_out(lane, limits)).collect())
+    Ok(kept.into_iter().map(|stream| even_out(stream, limits)).collect())
 }
 
 pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
@@ -80,7 +80,7 @@ fn in_steps(
 ) -> Vec<Batches> {
     let compute = Arc::new(compute);
     let target_bytes = (2 * limits.batch_bytes).min(value_limit_bytes() / 2);
-    let lane = |mut input: Batches| -> Batches {
+    let worker = |mut input: Batches| -> Batches {
         let compute = compute.clone();
         Box::pin(try_stream! {
             let mut step_rows = usize::MAX;
@@ -97,30 +97,30 @@ fn in_steps(
                             yield computed;
                         }
                     }
-                    breathe().await;
+                    yield_if_due().await;
                 }
             }
         })
     };
-    input.into_iter().map(lane).collect()
+    input.into_iter().map(worker).collect()
 }
 
-/// Passes every batch of every lane through `change`.
+/// Passes every batch of every stream through `change`.
 pub fn each_batch(
-    lanes: Vec<Batches>,
+    streams: Vec<Batches>,
     change: impl Fn(&RecordBatch) -> Result<RecordBatch> + Send + Sync + 'static,
 ) -> Vec<Batches> {
     let change = Arc::new(change);
-    let lane = |mut input: Batches| -> Batches {
+    let worker = |mut input: Batches| -> Batches {
         let change = change.clone();
         Box::pin(try_stream! {
             while let Some(changed) = input.next().await.map(|batch| change(&batch?)) {
                 yield changed?;
-                breathe().await;
+                yield_if_due().await;
             }
         })
     };
-    lanes.into_iter().map(lane).collect()
+    streams.into_iter().map(worker).collect()
 }
 
 pub fn limit(plan: &Plan, offset: u64, count: Option<u64>, input: Vec<Batches>) -> Result<Batches> {
@@ -131,7 +131,7 @@ pub fn limit(plan: &Plan, offset: u64, count: Option<u64>, input: Vec<Batches>) 
 pub fn cut(mut input: Batches, mut offset: u64, count: Option<u64>) -> Batches {
     let mut wanted = count.unwrap_or(u64::MAX);
     if wanted == 0 {
-        return lanes::empty();
+        return workers::empty();
     }
     Box::pin(try_stream! {
         while let Some(batch) = input.next().await {
@@ -148,17 +148,17 @@ pub fn cut(mut input: Batches, mut offset: u64, count: Option<u64>) -> Batches {
             if kept > 0 {
                 yield batch;
             }
-            breathe().await;
+            yield_if_due().await;
         }
     })
 }
 
-/// Each lane reads its part of one input after another, so that the inputs do not all hold memory at once.
+/// Each worker reads its part of one input after another, so that the inputs do not all hold memory at once.
 pub fn union(inputs: Vec<Vec<Batches>>) -> Vec<Batches> {
     let count = inputs.iter().map(Vec::len).max().unwrap_or(1);
     let mut parts: Vec<Vec<Batches>> = (0..count).map(|_| Vec::new()).collect();
-    for lanes in inputs {
-        parts.iter_mut().zip(lanes).for_each(|(parts, lane)| parts.push(lane));
+    for streams in inputs {
+        parts.iter_mut().zip(streams).for_each(|(parts, stream)| parts.push(stream));
     }
     parts.into_iter().map(|parts| stream::iter(parts).flatten().boxed()).collect()
 }

@@ -1,4 +1,4 @@
-//! One node put together, and the front door through which PostgreSQL clients reach it.
+//! One node put together, and the frontend through which PostgreSQL clients reach it.
 //!
 //! It never knows how a join runs.
 

@@ -13,7 +13,7 @@ use catalog::{Catalog, SlotLimits, Start};
 use coordinator::Coordinator;
 use exchange::Exchanges;
 use executor::{Executor, Workers};
-use flight::FlightDoor;
+use flight::FlightFrontend;
 use memory::{Backstop, Governor};
 use model::{Error, Result, SqlState};
 use session::{Engine, SessionThreads};
@@ -29,7 +29,7 @@ use web::Console;
 
 use crate::{
     Tls,
-    postgres::FrontDoor,
+    postgres::PostgresFrontend,
     probes::{self, Pool},
     stop::Stop,
 };
@@ -61,13 +61,13 @@ const HTTP_BACKLOG: u32 = 128;
 /// A node that has caught up with its cluster, and takes part in other nodes' queries.
 pub struct Node {
     engine: Arc<Engine>,
-    door: Arc<FrontDoor>,
+    postgres: Arc<PostgresFrontend>,
     console: Arc<Console>,
     stop: Stop,
     listener_threads: Handle,
     sql_socket: TcpSocket,
     _http: Option<AbortOnDropHandle<Infallible>>,
-    flight: Arc<FlightDoor>,
+    flight: Arc<FlightFrontend>,
     flight_socket: Option<TcpSocket>,
     _lock: File,
 }
@@ -135,18 +135,24 @@ impl Node {
             tracing::info!("nobody can log in until `shardline admin` has made the first user");
         }
         let flight_tls = tls.as_ref().map(|tls| tls.config(&["h2"]));
-        let flight = Arc::new(FlightDoor::new(
+        let flight = Arc::new(FlightFrontend::new(
             engine.clone(),
             &governor,
             session_threads.clone(),
             flight_tls,
             stop.begun.clone(),
         ));
-        let door =
-            Arc::new(FrontDoor::new(engine.clone(), governor.clone(), threads, session_threads, tls, stop.clone()));
+        let postgres = Arc::new(PostgresFrontend::new(
+            engine.clone(),
+            governor.clone(),
+            threads,
+            session_threads,
+            tls,
+            stop.clone(),
+        ));
         Ok(Self {
             engine,
-            door,
+            postgres,
             console,
             stop,
             listener_threads,
@@ -173,14 +179,14 @@ impl Node {
         let flight_listener = self.flight_socket.map(|socket| listen(socket, SQL_BACKLOG, threads)).transpose()?;
         tracing::info!(sql = %listener.local_addr()?, "serving");
         let mut accepting = JoinSet::new();
-        accepting.spawn_on(self.door.clone().serve(listener), threads);
+        accepting.spawn_on(self.postgres.clone().serve(listener), threads);
         flight_listener.map(|listener| accepting.spawn_on(self.flight.clone().serve(listener), threads));
         tokio::select! {
             Some(ended) = accepting.join_next() => return ended.map_err(Error::internal)?,
             fenced = self.engine.catalog().fenced() => return Err(fenced),
             _ = asked_to_stop => accepting.shutdown().await,
         }
-        self.stop.carry_out(&self.engine, &self.door, &self.flight, grace).await;
+        self.stop.carry_out(&self.engine, &self.postgres, &self.flight, grace).await;
         Ok(())
     }
 }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use flight::FlightDoor;
+use flight::FlightFrontend;
 use session::Engine;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::postgres::FrontDoor;
+use crate::postgres::PostgresFrontend;
 
 /// The node must have had no work for this long. A statement that took its snapshot just before the leader heard of the
 /// stop is still being planned. One that comes later still runs again elsewhere, at once.
@@ -29,17 +29,23 @@ pub struct Stop {
 
 impl Stop {
     /// Returns when the process may end.
-    pub async fn carry_out(&self, engine: &Engine, door: &FrontDoor, flight: &FlightDoor, grace: Duration) {
+    pub async fn carry_out(
+        &self,
+        engine: &Engine,
+        postgres: &PostgresFrontend,
+        flight: &FlightFrontend,
+        grace: Duration,
+    ) {
         tracing::info!(grace_seconds = grace.as_secs(), "stopping");
         self.begun.cancel();
         let catalog = engine.catalog();
         let finish = async {
-            if timeout(grace, quiet(|| engine.is_busy() || door.has_clients() || flight.is_busy())).await.is_err() {
+            if timeout(grace, quiet(|| engine.is_busy() || postgres.has_clients() || flight.is_busy())).await.is_err() {
                 tracing::warn!("the grace is over, and work is still running");
             }
             self.grace_over.cancel();
             let told = async {
-                while door.has_clients() {
+                while postgres.has_clients() {
                     sleep(POLL).await;
                 }
             };

@@ -1,4 +1,4 @@
-//! The certificate that a node shows to clients, at each of its doors.
+//! The certificate that a node shows to clients, at each of its listeners.
 
 use std::{fmt::Display, path::Path, sync::Arc};
 
@@ -33,7 +33,7 @@ impl Tls {
         Ok(Self { config, end_point })
     }
 
-    /// For a door that speaks these protocols, by their ALPN names.
+    /// For a listener that speaks these protocols, by their ALPN names.
     pub fn config(&self, protocols: &[&str]) -> Arc<ServerConfig> {
         let mut config = self.config.clone();
         config.alpn_protocols = protocols.iter().map(|&name| name.into()).collect();

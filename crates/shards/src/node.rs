@@ -74,7 +74,7 @@ impl Shards {
         Ok(Self(node))
     }
 
-    /// The rows of exactly these shards at the snapshot's version, in at most `lanes` lanes, or else an error.
+    /// The rows of exactly these shards at the snapshot's version, in at most `workers` streams, or else an error.
     /// A replicated table is read whole, whatever `shards` is.
     pub async fn scan(
         &self,
@@ -82,7 +82,7 @@ impl Shards {
         scan: &Scan,
         request: ScanRequest,
         mut shards: Vec<ShardId>,
-        lanes: usize,
+        workers: usize,
         account: &Account,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
         let unknown = || Error::internal(format!("version {} has no table {}", snapshot.version(), scan.table));
@@ -102,7 +102,7 @@ impl Shards {
             }
         }
         let (files, repair) = self.files(listed, table.columns.len());
-        self.0.scanner.scan(files, request, lanes, account, repair)
+        self.0.scanner.scan(files, request, workers, account, repair)
     }
 
     /// A statement does without these nodes, so its writes should not wait long for them either.

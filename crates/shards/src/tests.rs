@@ -100,7 +100,7 @@ impl Cluster {
         let id = Column { id: ColumnId(0), ty: Type::BigInt };
         let scan = Scan { table: self.table.id, columns: vec![(0, id)], filter: Expr::TRUE, shards };
         let all = pin.snapshot().shard_map().shards.iter().map(|shard| shard.id).collect();
-        let lanes = self.nodes[node]
+        let streams = self.nodes[node]
             .scan(
                 pin.snapshot(),
                 &scan,
@@ -111,7 +111,7 @@ impl Cluster {
             )
             .await?
             .0;
-        let batches: Vec<_> = stream::iter(lanes).flatten().try_collect().await?;
+        let batches: Vec<_> = stream::iter(streams).flatten().try_collect().await?;
         Ok(batches.iter().flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec()).collect())
     }
 

@@ -88,7 +88,7 @@ impl<'a> GroupReader<'a> {
             return Ok(None);
         }
         for at in 0..self.open.len() {
-            if matches!(&self.open[at].0.check, Check::Sieve(_, rest) if rest.lasts(selection.rows)) {
+            if matches!(&self.open[at].0.check, Check::RuntimeFilter(_, backoff) if backoff.lasts(selection.rows)) {
                 continue;
             }
             selection = Selection::new(range.clone(), Some(self.narrow(at, &selection, source)?));
@@ -129,9 +129,9 @@ impl<'a> GroupReader<'a> {
             (Check::Expr(compiled), Some(picked)) => {
                 Ok(mask_of(all.rows, compiled.select(&batch)?.values().set_indices().map(|at| picked[at])))
             }
-            (Check::Sieve(sieve, rest), picked) => {
-                let passed = sieve(batch.columns());
-                rest.judge(rows.rows, passed.len());
+            (Check::RuntimeFilter(runtime_filter, backoff), picked) => {
+                let passed = runtime_filter(batch.columns());
+                backoff.judge(rows.rows, passed.len());
                 let row = |&at: &u32| picked.map_or(at, |picked| picked[at as usize]);
                 Ok(on_all_rows(mask_of(all.rows, passed.iter().map(row))))
             }

@@ -23,6 +23,6 @@ mod tests;
 
 pub use deletions::{RowSet, row_ids};
 pub use disk::{Disk, Fingerprint, NewFile, damaged, open_file, sync_name};
-pub use request::{ScanRequest, Sieve};
+pub use request::{RuntimeFilter, ScanRequest};
 pub use scan::{Groups, Repair, Scanner, SegmentFile};
 pub use segment_writer::{FinishedSegment, SegmentWriter};

@@ -12,11 +12,13 @@ use crate::{
     prune::{Holds, Test},
 };
 
-/// A sieve that keeps more than one row in this many saves less than it costs, since its join tests the rows again.
+/// A runtime filter that keeps more than one row in this many costs more than it saves, since its join tests the rows
+/// again.
 const USEFUL_ONE_IN: usize = 3;
 
-/// Such a sieve rests for this many rows for each one that it saw. Later rows may be different.
-const REST_TIMES: usize = 32;
+/// After such a batch the filter is skipped for this many times the batch's rows. Then it is tried again, since later
+/// rows may be different.
+const BACKOFF_TIMES: usize = 32;
 
 /// What a scan wants of every row group.
 pub struct ScanRequest {
@@ -28,7 +30,7 @@ pub struct ScanRequest {
 }
 
 /// Given the keys of some rows, it lists in order those that may be of use. A scan is free to deliver others too.
-pub type Sieve = Arc<dyn Fn(&[ArrayRef]) -> Vec<u32> + Send + Sync>;
+pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> Vec<u32> + Send + Sync>;
 
 pub(crate) struct Condition {
     pub check: Check,
@@ -42,16 +44,16 @@ pub(crate) struct Condition {
 
 pub(crate) enum Check {
     Expr(Compiled),
-    Sieve(Sieve, Rest),
+    RuntimeFilter(RuntimeFilter, Backoff),
 }
 
-/// The rows that a sieve will yet let pass unseen.
+/// For how many more rows a runtime filter is skipped.
 #[derive(Default)]
-pub(crate) struct Rest(AtomicUsize);
+pub(crate) struct Backoff(AtomicUsize);
 
 impl ScanRequest {
-    /// The filter must not read the rows' ids. Each sieve comes with its key's columns.
-    pub fn new(scan: &Scan, delivered: &[Column], sieves: Vec<(Vec<Column>, Sieve)>) -> Result<Self> {
+    /// The filter must not read the rows' ids. Each runtime filter comes with its key's columns.
+    pub fn new(scan: &Scan, delivered: &[Column], runtime_filters: Vec<(Vec<Column>, RuntimeFilter)>) -> Result<Self> {
         let find = |column: Column| scan.columns.iter().position(|(_, listed)| listed.id == column.id);
         let indexes = |columns: &[Column]| {
             let unlisted = || Error::internal("a scan uses a column that it does not list");
@@ -73,9 +75,9 @@ impl ScanRequest {
             let (columns, guarded) = (expr.columns(), expression::can_fail(&expr) || expression::is_volatile(&expr));
             conditions.push(condition(Check::Expr(Compiled::new(&expr, &columns)?), test, &columns, guarded)?);
         }
-        for (key, sieve) in sieves {
+        for (key, runtime_filter) in runtime_filters {
             conditions.push(condition(
-                Check::Sieve(sieve, Rest::default()),
+                Check::RuntimeFilter(runtime_filter, Backoff::default()),
                 Test::Constant(Holds::Perhaps),
                 &key,
                 false,
@@ -97,13 +99,13 @@ impl ScanRequest {
     }
 }
 
-impl Rest {
+impl Backoff {
     /// Whether these rows pass unseen.
     pub fn lasts(&self, rows: usize) -> bool {
         self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(rows)).is_ok()
     }
 
     pub fn judge(&self, seen_rows: usize, kept_rows: usize) {
-        self.0.store(if kept_rows * USEFUL_ONE_IN > seen_rows { seen_rows * REST_TIMES } else { 0 }, Relaxed);
+        self.0.store(if kept_rows * USEFUL_ONE_IN > seen_rows { seen_rows * BACKOFF_TIMES } else { 0 }, Relaxed);
     }
 }

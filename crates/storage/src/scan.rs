@@ -26,7 +26,7 @@ const CACHE_ENTRY_BYTES: usize = 200;
 /// Reading a row group at all costs about as much as this many of its rows.
 const LEAST_GROUP_COST_ROWS: usize = 1024;
 
-/// Lanes take turns at row groups that need more than this part of the pool. Only very wide tables have such groups.
+/// Workers take turns at row groups that need more than this part of the pool. Only very wide tables have such groups.
 const LARGE_GROUP_ONE_IN: usize = 4;
 
 /// Reads segments, and remembers their indexes from one scan to the next.
@@ -70,7 +70,7 @@ impl SegmentFile {
 /// Puts a good file in the place of the segment at this position in the scan's list, which was missing or damaged.
 pub type Repair = Arc<dyn Fn(usize) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
-/// What the lanes of one scan share. Each takes the next row group when it is ready for one.
+/// What the workers of one scan share. Each takes the next row group when it is ready for one.
 struct Work {
     scanner: Scanner,
     request: ScanRequest,
@@ -80,7 +80,7 @@ struct Work {
     deleted: bool,
     groups: Arc<Groups>,
     repair: Repair,
-    /// It is held while a lane waits for its consumer, so no consumer may wait for another lane's rows first.
+    /// It is held while a worker waits for its consumer, so no consumer may wait for another worker's rows first.
     large_group: tokio::sync::Mutex<()>,
 }
 
@@ -91,7 +91,7 @@ pub struct Groups {
 }
 
 impl Groups {
-    /// Those that lanes have taken, from 0 to 1.
+    /// Those that workers have taken, from 0 to 1.
     pub fn share_taken(&self) -> f64 {
         if self.all == 0 { 1.0 } else { self.next.load(Relaxed).min(self.all) as f64 / self.all as f64 }
     }
@@ -101,7 +101,7 @@ struct Source {
     position: usize,
     file: SegmentFile,
     index: Extent,
-    /// Lanes that read the segment at the same time work out its live rows once.
+    /// Workers that read the segment at the same time work out its live rows once.
     live: tokio::sync::Mutex<Weak<BooleanBuffer>>,
     /// The numbers that its row groups have among those of all sources.
     groups: std::ops::Range<usize>,
@@ -113,19 +113,20 @@ impl Scanner {
     }
 
     /// The rows of `files` that no deletion vector among them names and that pass the scan's filter, in at least one
-    /// and at most `lanes` lanes.
+    /// and at most `workers` streams.
     pub fn scan(
         &self,
         files: Vec<SegmentFile>,
         request: ScanRequest,
-        lanes: usize,
+        workers: usize,
         account: &Account,
         repair: Repair,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
         let work = Arc::new(self.work(files, request, repair)?);
         let rows: u64 = work.sources.iter().map(|source| source.file.rows).sum();
-        let lanes = (0..lanes.min(rows as usize / BATCH_ROWS).max(1)).map(|_| lane(work.clone(), account.clone()));
-        Ok((lanes.collect(), work.groups.clone()))
+        let streams =
+            (0..workers.min(rows as usize / BATCH_ROWS).max(1)).map(|_| worker(work.clone(), account.clone()));
+        Ok((streams.collect(), work.groups.clone()))
     }
 
     /// As `scan`, but of the rows that are deleted.
@@ -137,7 +138,7 @@ impl Scanner {
         repair: Repair,
     ) -> Result<Batches> {
         let work = self.work(files, request, repair)?;
-        Ok(lane(Arc::new(Work { deleted: true, ..work }), account.clone()))
+        Ok(worker(Arc::new(Work { deleted: true, ..work }), account.clone()))
     }
 
     /// How many of the table's first columns it takes to hold every value in these segments. The rest are all NULL.
@@ -247,7 +248,7 @@ impl Work {
     }
 }
 
-fn lane(work: Arc<Work>, account: Account) -> Batches {
+fn worker(work: Arc<Work>, account: Account) -> Batches {
     let batches = async_stream::try_stream! {
         let mut reservation = account.reservation();
         let mut output = Coalescer::default();
@@ -321,7 +322,7 @@ impl Coalescer {
         // This counts what a slice keeps alive, and each array's overhead.
         let (rows, bytes) = (batch.num_rows(), batch.get_array_memory_size());
         if Self::is_enough(rows, bytes) {
-            // The rows that wait go first, so that one lane keeps the order in which they were loaded.
+            // The rows that wait go first, so that one worker keeps the order in which they were loaded.
             let Some(earlier) = self.take()? else { return Ok(Some(batch)) };
             (self.batches, self.rows, self.bytes) = (vec![batch], rows, bytes);
             return Ok(Some(earlier));

@@ -25,7 +25,7 @@ use crate::{
     page::parquet_type,
 };
 
-/// A row group is what a scan prunes, decodes and hands to a lane at once, so it is one batch.
+/// A row group is what a scan prunes, decodes and hands to a worker at once, so it is one batch.
 const GROUP_ROWS: usize = BATCH_ROWS;
 
 /// A segment is copied and repaired whole, which should take a second or two.

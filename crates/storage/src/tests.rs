@@ -50,7 +50,7 @@ struct Stored {
     sound: Bytes,
     summary: Bytes,
     repairs: Arc<AtomicUsize>,
-    sieves: Vec<(Vec<Column>, Sieve)>,
+    runtime_filters: Vec<(Vec<Column>, RuntimeFilter)>,
 }
 
 impl Stored {
@@ -90,7 +90,7 @@ impl Stored {
             sound,
             summary,
             repairs: Arc::default(),
-            sieves: Vec::new(),
+            runtime_filters: Vec::new(),
         }
     }
 
@@ -102,12 +102,12 @@ impl Stored {
         Expr::from(self.column(position)).compare(comparison, Expr::Literal(value, self.types[position]))
     }
 
-    async fn scan(&self, filter: Expr, positions: &[usize], lanes: usize) -> Result<Vec<RecordBatch>> {
+    async fn scan(&self, filter: Expr, positions: &[usize], workers: usize) -> Result<Vec<RecordBatch>> {
         let delivered: Vec<_> = positions.iter().map(|&position| self.column(position)).collect();
         let read = positions.iter().copied().chain(filter.columns().into_iter().map(|column| column.id.0 as usize));
         let columns = read.map(|position| (position, self.column(position))).collect();
         let scan = Scan { table: TableId(1), columns, filter, shards: None };
-        let request = ScanRequest::new(&scan, &delivered, self.sieves.clone())?;
+        let request = ScanRequest::new(&scan, &delivered, self.runtime_filters.clone())?;
         let fingerprint = Fingerprint { bytes: self.sound.len() as u64, checksum: 0 };
         let rows = self.rows.num_rows() as u64;
         let (kind, ids, hashes) = Default::default();
@@ -127,8 +127,8 @@ impl Stored {
             futures::future::ready(fs::write(&path, &sound).map_err(Error::from)).boxed()
         };
         let account = self.governor.account();
-        let lanes = Scanner::new(1 << 20, &account).scan(vec![file], request, lanes, &account, Arc::new(repair))?.0;
-        Ok(try_join_all(lanes.into_iter().map(|lane| lane.try_collect::<Vec<_>>())).await?.concat())
+        let streams = Scanner::new(1 << 20, &account).scan(vec![file], request, workers, &account, Arc::new(repair))?.0;
+        Ok(try_join_all(streams.into_iter().map(|stream| stream.try_collect::<Vec<_>>())).await?.concat())
     }
 
     /// Compares a scan of all columns with the same filter on the rows that were written.
@@ -280,18 +280,18 @@ async fn a_condition_that_can_fail_sees_only_the_rows_that_the_others_kept() {
 }
 
 #[tokio::test]
-async fn a_sieve_drops_rows_while_it_drops_most_and_rests_while_it_does_not() {
+async fn a_runtime_filter_is_used_while_it_drops_most_rows_and_skipped_while_it_does_not() {
     let value = |at, row| if at == 0 { Value::Int(row as i64) } else { Value::Int(row as i64 % 100) };
     let mut stored = Stored::new(&[Type::BigInt, Type::Integer], 100_000, value).await;
     for (one_in, kept_percent, is_used) in [(7, 100, true), (7, 50, true), (7, 3, true), (2, 100, false)] {
         let seen = Arc::new(AtomicUsize::new(0));
         let counter = seen.clone();
-        let sieve = move |key: &[arrow::array::ArrayRef]| {
+        let runtime_filter = move |key: &[arrow::array::ArrayRef]| {
             counter.fetch_add(key[0].len(), Relaxed);
             let rows = (0..).zip(key[0].as_primitive::<Int64Type>().values());
             rows.filter(|(_, id)| *id % one_in == 0).map(|(row, _)| row).collect()
         };
-        stored.sieves = vec![(vec![stored.column(0)], Arc::new(sieve))];
+        stored.runtime_filters = vec![(vec![stored.column(0)], Arc::new(runtime_filter))];
         let batches = stored.scan(stored.compare(1, Less, Value::Int(kept_percent)), &[0], 1).await.unwrap();
         let mut found: Vec<_> =
             batches.iter().flat_map(|b| b.column(0).as_primitive::<Int64Type>().values().to_vec()).collect();

@@ -140,8 +140,8 @@ async fn partial_aggregate(function: Aggregate, ty: Type, values: &[Value]) -> S
     let account = memory::Governor::new(64 << 20, dir.path().join("spill")).unwrap().account();
     let values = Value::to_array(ty, values);
     let rows = stream::iter([Ok(RecordBatch::try_new(schema_of([ty]), vec![values]).unwrap())]).boxed();
-    let mut lanes = operators::run(&plan, vec![vec![rows]], &operators::Context { account, lanes: 1 }).unwrap();
-    let batch = lanes[0].try_next().await.unwrap().unwrap();
+    let mut streams = operators::run(&plan, vec![vec![rows]], &operators::Context { account, workers: 1 }).unwrap();
+    let batch = streams[0].try_next().await.unwrap().unwrap();
     format!("{function:?} of three values: {:?}\n", Value::from_array(batch.column(0), 0))
 }
 

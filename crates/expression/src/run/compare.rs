@@ -22,9 +22,9 @@ use crate::calendar::DAY_MICROS;
 /// Up to this many values, comparing with each is cheaper than hashing.
 const SHORT_LIST_VALUES: usize = 4;
 
-/// A longer list has a sieve before it, which turns most absent values away with one load.
-const SIEVE_PLACES_PER_VALUE: usize = 32;
-const MOST_SIEVE_PLACES: usize = 32 << 10;
+/// A longer list has a Bloom filter in front, which rejects most absent values with one load.
+const FILTER_PLACES_PER_VALUE: usize = 32;
+const MOST_FILTER_PLACES: usize = 32 << 10;
 
 /// One representation for equal values, in the same Arrow type, which Arrow orders as PostgreSQL does.
 pub fn canonical(array: &ArrayRef) -> ArrayRef {
@@ -170,11 +170,11 @@ fn fixed<T: ArrowPrimitiveType, K: Copy + Eq + Hash + Send + Sync + 'static>(
         return by_value::<T>(move |value| keys.iter().fold(false, |found, &known| found | (known == key(value))));
     }
     let keys: HashSet<_> = keys.into_iter().collect();
-    let (hasher, places) = (keys.hasher().clone(), (keys.len() * SIEVE_PLACES_PER_VALUE).clamp(1, MOST_SIEVE_PLACES));
+    let (hasher, places) = (keys.hasher().clone(), (keys.len() * FILTER_PLACES_PER_VALUE).clamp(1, MOST_FILTER_PLACES));
     let place = move |key: K| range_of(hasher.hash_one(key), places);
-    let mut sieve = vec![false; places];
-    keys.iter().for_each(|&key| sieve[place(key)] = true);
-    by_value::<T>(move |value| sieve[place(key(value))] && keys.contains(&key(value)))
+    let mut bloom_filter = vec![false; places];
+    keys.iter().for_each(|&key| bloom_filter[place(key)] = true);
+    by_value::<T>(move |value| bloom_filter[place(key(value))] && keys.contains(&key(value)))
 }
 
 fn by_value<T: ArrowPrimitiveType>(contains: impl Fn(T::Native) -> bool + Send + Sync + 'static) -> Contains {

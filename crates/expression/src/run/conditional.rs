@@ -9,7 +9,7 @@ use arrow::{
 };
 use model::{Function, Result};
 
-use super::{Node, Rows, Step, take};
+use super::{CompiledNode, Rows, Step, take};
 use crate::{values_bytes, within_limit};
 
 /// Picking out rows costs more for each than a comparison does, so it pays only when this few of them remain.
@@ -24,12 +24,12 @@ struct Truth {
     no: BooleanBuffer,
 }
 
-pub fn select(condition: &Node, rows: &Rows) -> Result<BooleanBuffer> {
+pub fn select(condition: &CompiledNode, rows: &Rows) -> Result<BooleanBuffer> {
     select_among(condition, rows, BooleanBuffer::new_set(rows.count))
 }
 
 /// Unlike the value of an AND, a selection is done with a row at its first NULL.
-fn select_among(condition: &Node, rows: &Rows, open: BooleanBuffer) -> Result<BooleanBuffer> {
+fn select_among(condition: &CompiledNode, rows: &Rows, open: BooleanBuffer) -> Result<BooleanBuffer> {
     match condition.step {
         Step::Call(Function::And, ..) => {
             condition.args.iter().try_fold(open, |open, arg| select_among(arg, rows, open))
@@ -39,7 +39,7 @@ fn select_among(condition: &Node, rows: &Rows, open: BooleanBuffer) -> Result<Bo
 }
 
 /// AND, which one false argument decides, or OR, which one true argument decides.
-pub fn connective(args: &[Node], deciding: bool, rows: &Rows) -> Result<ArrayRef> {
+pub fn connective(args: &[CompiledNode], deciding: bool, rows: &Rows) -> Result<ArrayRef> {
     let mut open = BooleanBuffer::new_set(rows.count);
     let mut all_other = open.clone();
     for arg in args {
@@ -53,7 +53,7 @@ pub fn connective(args: &[Node], deciding: bool, rows: &Rows) -> Result<ArrayRef
     Ok(Arc::new(BooleanArray::new(if deciding { decided } else { open }, known)))
 }
 
-pub fn case(args: &[Node], rows: &Rows) -> Result<ArrayRef> {
+pub fn case(args: &[CompiledNode], rows: &Rows) -> Result<ArrayRef> {
     let mut open = BooleanBuffer::new_set(rows.count);
     let mut pieces = Pieces::new(rows.count);
     for branch in args.chunks(2) {
@@ -67,7 +67,7 @@ pub fn case(args: &[Node], rows: &Rows) -> Result<ArrayRef> {
     pieces.finish()
 }
 
-pub fn coalesce(args: &[Node], rows: &Rows) -> Result<ArrayRef> {
+pub fn coalesce(args: &[CompiledNode], rows: &Rows) -> Result<ArrayRef> {
     let mut open = BooleanBuffer::new_set(rows.count);
     let mut pieces = Pieces::new(rows.count);
     for arg in args {
@@ -77,7 +77,7 @@ pub fn coalesce(args: &[Node], rows: &Rows) -> Result<ArrayRef> {
 }
 
 /// It is right for the `open` rows, and says anything about the others.
-fn truth(condition: &Node, rows: &Rows, open: &BooleanBuffer) -> Result<Truth> {
+fn truth(condition: &CompiledNode, rows: &Rows, open: &BooleanBuffer) -> Result<Truth> {
     let wanted = open.count_set_bits();
     let pick = wanted < rows.count && (condition.can_fail || wanted * PICK_BELOW_ONE_IN < rows.count);
     let array = if pick { condition.evaluate(&rows.among(open))? } else { condition.evaluate(rows)? };
@@ -129,7 +129,7 @@ impl Pieces {
     }
 
     /// Takes the `wanted` rows from `node`, and returns those of them that are not NULL.
-    fn add(&mut self, node: &Node, rows: &Rows, wanted: &BooleanBuffer) -> Result<BooleanBuffer> {
+    fn add(&mut self, node: &CompiledNode, rows: &Rows, wanted: &BooleanBuffer) -> Result<BooleanBuffer> {
         let count = wanted.count_set_bits();
         if count == 0 {
             return Ok(wanted.clone());

@@ -27,11 +27,11 @@ use crate::{builtins, facts, is_beyond_limit, values_bytes, within_limit};
 
 /// An expression that is ready to run.
 #[derive(Clone)]
-pub struct Compiled(Arc<Node>);
+pub struct Compiled(Arc<CompiledNode>);
 
-struct Node {
+struct CompiledNode {
     step: Step,
-    args: Vec<Node>,
+    args: Vec<CompiledNode>,
     ty: Type,
     can_fail: bool,
 }
@@ -54,7 +54,7 @@ struct Rows<'a> {
 
 impl Compiled {
     pub fn new(expr: &Expr, input: &[Column]) -> Result<Self> {
-        Node::new(expr, input).map(|node| Self(Arc::new(node)))
+        CompiledNode::new(expr, input).map(|node| Self(Arc::new(node)))
     }
 
     pub fn evaluate(&self, batch: &RecordBatch) -> Result<ArrayRef> {
@@ -84,12 +84,16 @@ impl Compiled {
 
 /// The value of an expression that reads no column.
 pub fn evaluate_constant(expr: &Expr) -> Result<Value> {
-    let array =
-        Node::new(expr, &[])?.evaluate(&Rows { columns: &[], picks: None, count: 1, held_bytes: &Cell::new(0) })?;
+    let array = CompiledNode::new(expr, &[])?.evaluate(&Rows {
+        columns: &[],
+        picks: None,
+        count: 1,
+        held_bytes: &Cell::new(0),
+    })?;
     Ok(Value::from_array(&array, 0))
 }
 
-impl Node {
+impl CompiledNode {
     fn new(expr: &Expr, input: &[Column]) -> Result<Self> {
         memory::check()?;
         let leaf = |step| Ok(Self { step, args: Vec::new(), ty: expr.ty(), can_fail: false });

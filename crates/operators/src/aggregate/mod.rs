@@ -1,7 +1,7 @@
 //! Hash aggregation.
 //!
-//! Each lane fills a table of its own. What comes out of a table is a batch of *states*: the keys, and each call's
-//! result so far, which is an ordinary value. So merging lanes and merging spilled partitions are both just another
+//! Each worker fills a table of its own. What comes out of a table is a batch of *states*: the keys, and each call's
+//! result so far, which is an ordinary value. So merging the workers' tables or spilled partitions is just another
 //! aggregation, of states.
 
 mod keys;
@@ -25,10 +25,10 @@ use model::{
 use self::{string_agg::Entries, table::Table};
 use crate::{
     batch::{Projection, even_out, new_batch, position, positions},
-    lanes::{Ticket, breathe},
     limits::Limits,
     partitions::{Level, MOST_LEVELS, Partitions},
     streaming::each_batch,
+    workers::{Ticket, yield_if_due},
 };
 
 /// A partial aggregation gives up on a table with this many groups if it has hardly reduced its rows. It waits this
@@ -78,7 +78,7 @@ pub fn run(plan: &Plan, aggregation: &Aggregation, mut input: Vec<Batches>, limi
         }
         projection.pick(&arrays, states.num_rows())
     });
-    Ok(finished.into_iter().map(|lane| even_out(lane, limits)).collect())
+    Ok(finished.into_iter().map(|stream| even_out(stream, limits)).collect())
 }
 
 /// An aggregation in terms of positions in its input.
@@ -123,10 +123,10 @@ struct Task {
     level: Level,
     /// How many tables grow side by side.
     sharers: usize,
-    /// States that wait to be merged: spilled ones, and those that the lanes hand in at the end.
+    /// States that wait to be merged: spilled ones, and those that the workers hand in at the end.
     partitions: Partitions,
     spills: AtomicUsize,
-    /// Of the tables that the lanes end with.
+    /// Of the tables that the workers end with.
     final_groups: AtomicUsize,
     next_to_merge: AtomicUsize,
 }
@@ -140,11 +140,11 @@ impl Task {
 
     fn start(self, inputs: Vec<Batches>) -> Vec<Batches> {
         let task = Arc::new(self);
-        let tickets = Ticket::for_lanes(inputs.len()).into_iter().zip(Ticket::for_lanes(inputs.len()));
-        inputs.into_iter().zip(tickets).map(|(input, tickets)| task.clone().lane(input, tickets)).collect()
+        let tickets = Ticket::for_workers(inputs.len()).into_iter().zip(Ticket::for_workers(inputs.len()));
+        inputs.into_iter().zip(tickets).map(|(input, tickets)| task.clone().worker(input, tickets)).collect()
     }
 
-    fn lane(self: Arc<Self>, input: Batches, (all_read, all_handed_in): (Ticket, Ticket)) -> Batches {
+    fn worker(self: Arc<Self>, input: Batches, (all_read, all_handed_in): (Ticket, Ticket)) -> Batches {
         Box::pin(try_stream! {
             let Self { spec, limits, level, partitions, .. } = &*self;
             let new_table = || Table::new(spec, limits, self.sharers);
@@ -175,7 +175,7 @@ impl Task {
                             if let Some(states) = self.set_aside(states?)? {
                                 yield states;
                             }
-                            breathe().await;
+                            yield_if_due().await;
                         }
                     }
                     table.add(&rows)?;
@@ -198,7 +198,7 @@ impl Task {
                     yield states;
                     continue;
                 }
-                // A few groups are merged by one lane, and many by all.
+                // A few groups are merged by one worker, and many by all.
                 let assigned = match !spilled && final_groups <= limits.batch_rows {
                     true => vec![0; states.num_rows()],
                     false => self.assign(&states),
@@ -210,7 +210,7 @@ impl Task {
                         partitions.spill(&states, &assigned, level.partitions)?;
                     }
                 }
-                breathe().await;
+                yield_if_due().await;
             }
 
             if !all_handed_in.all_arrive().await {
@@ -238,7 +238,7 @@ impl Task {
         self.level.assign(states, &(0..self.spec.keys.len()).collect::<Vec<_>>())
     }
 
-    /// Starts the merge of a partition that no other lane has taken.
+    /// Starts the merge of a partition that no other worker has taken.
     fn next_merge(&self) -> Option<Batches> {
         let untaken = || Some(self.next_to_merge.fetch_add(1, Relaxed)).filter(|&at| at < self.level.partitions);
         let partition =

@@ -1,4 +1,4 @@
-//! One lane's groups, and each call's fold for every group.
+//! One worker's groups, and each call's accumulator for every group.
 
 use std::ops::Range;
 
@@ -10,10 +10,10 @@ use model::{Error, Result, SqlState, Type};
 
 use super::{Call, Spec, keys::Keys};
 use crate::{
+    accumulator::{self, ALLOCATION_BYTES, Accumulator, WithAccumulator},
     batch::{fitting_rows, new_batch},
     buckets::Buckets,
     cells::Cells,
-    fold::{self, ALLOCATION_BYTES, Fold, WithFold},
     limits::{Budget, Limits},
 };
 
@@ -36,7 +36,7 @@ pub struct Table<'a> {
     spec: &'a Spec,
     limits: &'a Limits,
     keys: Keys,
-    folds: Vec<Box<dyn Folds>>,
+    accumulators: Vec<Box<dyn Accumulators>>,
     budget: Budget,
     /// The groups for which every list has room.
     capacity: usize,
@@ -45,8 +45,8 @@ pub struct Table<'a> {
 
 impl<'a> Table<'a> {
     pub fn new(spec: &'a Spec, limits: &'a Limits, sharers: usize) -> Self {
-        let (keys, folds) = (Keys::new(&spec.keys), spec.calls.iter().map(new_folds).collect());
-        Self { spec, limits, keys, folds, budget: limits.budget(sharers), capacity: 0, rows: 0 }
+        let (keys, accumulators) = (Keys::new(&spec.keys), spec.calls.iter().map(new_accumulators).collect());
+        Self { spec, limits, keys, accumulators, budget: limits.budget(sharers), capacity: 0, rows: 0 }
     }
 
     pub fn groups(&self) -> usize {
@@ -68,11 +68,11 @@ impl<'a> Table<'a> {
     }
 
     pub fn group_bytes(&self) -> usize {
-        self.keys.group_bytes() + self.folds.iter().map(|folds| folds.group_bytes()).sum::<usize>()
+        self.keys.group_bytes() + self.accumulators.iter().map(|accumulators| accumulators.group_bytes()).sum::<usize>()
     }
 
     fn held_bytes(&self) -> usize {
-        self.keys.held_bytes() + self.folds.iter().map(|folds| folds.held_bytes()).sum::<usize>()
+        self.keys.held_bytes() + self.accumulators.iter().map(|accumulators| accumulators.held_bytes()).sum::<usize>()
     }
 
     fn needed_capacity(&self, batch: &RecordBatch) -> usize {
@@ -81,7 +81,8 @@ impl<'a> Table<'a> {
 
     /// Reserves all that adding `batch` can take at its peak, if that is granted.
     pub fn try_make_room(&mut self, batch: &RecordBatch) -> bool {
-        let heap_args = self.spec.calls.iter().zip(&self.folds).filter(|(_, folds)| folds.uses_heap());
+        let heap_args =
+            self.spec.calls.iter().zip(&self.accumulators).filter(|(_, accumulators)| accumulators.uses_heap());
         let heap_bytes = |at| 2 * Cells::new(batch.column(at)).varying_bytes() + batch.num_rows() * ALLOCATION_BYTES;
         let bytes = self.held_bytes()
             + self.keys.next_allocations_bytes(batch)
@@ -103,7 +104,7 @@ impl<'a> Table<'a> {
 
     fn grow(&mut self, capacity: usize) {
         self.keys.grow(capacity);
-        self.folds.iter_mut().for_each(|folds| folds.grow(capacity));
+        self.accumulators.iter_mut().for_each(|accumulators| accumulators.grow(capacity));
         self.capacity = capacity;
     }
 
@@ -113,16 +114,16 @@ impl<'a> Table<'a> {
             self.grow(self.needed_capacity(batch));
         }
         let groups = self.keys.groups_of(batch);
-        for (call, folds) in self.spec.calls.iter().zip(&mut self.folds) {
+        for (call, accumulators) in self.spec.calls.iter().zip(&mut self.accumulators) {
             memory::check()?;
-            folds.add(self.keys.groups(), &groups, &argument(call, batch));
+            accumulators.add(self.keys.groups(), &groups, &argument(call, batch));
         }
         self.rows += batch.num_rows();
         let held_bytes = self.held_bytes();
         self.budget.resize(held_bytes + batch.num_rows() * SCRATCH_BYTES_PER_ROW);
         if self.groups() == 1 && held_bytes > ONE_GROUP_BYTES.start {
             let room_bytes = self.limits.account.share_bytes() / 2;
-            if self.folds.iter().map(|folds| folds.heap_bytes(0)).sum::<usize>()
+            if self.accumulators.iter().map(|accumulators| accumulators.heap_bytes(0)).sum::<usize>()
                 > room_bytes.clamp(ONE_GROUP_BYTES.start, ONE_GROUP_BYTES.end)
             {
                 return Err(Error::new(SqlState::OUT_OF_MEMORY, "the result for one group does not fit into memory")
@@ -135,7 +136,7 @@ impl<'a> Table<'a> {
     /// An aggregation without keys has its one group even if it had no rows.
     pub fn ensure_one_group(&mut self) {
         self.keys.ensure_one_group();
-        self.folds.iter_mut().for_each(|folds| folds.resize(1));
+        self.accumulators.iter_mut().for_each(|accumulators| accumulators.resize(1));
     }
 
     pub fn into_states(mut self) -> impl Iterator<Item = Result<RecordBatch>> + Send {
@@ -151,17 +152,18 @@ impl<'a> Table<'a> {
 
     fn fitting_groups(&self, start: usize) -> usize {
         let fixed_bytes = self.group_bytes() - Buckets::ENTRY_BYTES;
-        let varies = self.keys.varies() || self.folds.iter().any(|folds| folds.uses_heap());
+        let varies = self.keys.varies() || self.accumulators.iter().any(|accumulators| accumulators.uses_heap());
         let bytes_of = |group| {
-            let heap_bytes = self.folds.iter().map(|folds| folds.heap_bytes(group));
+            let heap_bytes = self.accumulators.iter().map(|accumulators| accumulators.heap_bytes(group));
             fixed_bytes + self.keys.varying_bytes(group) + heap_bytes.sum::<usize>()
         };
         fitting_rows(start..self.groups(), if varies { usize::MAX } else { fixed_bytes }, bytes_of, self.limits)
     }
 
     fn states(&self, schema: &SchemaRef, groups: Range<usize>) -> Result<RecordBatch> {
-        let calls = self.spec.calls.iter().zip(&self.folds);
-        let results = calls.map(|(call, folds)| memory::check().and(folds.finish(groups.clone(), call.ty)));
+        let calls = self.spec.calls.iter().zip(&self.accumulators);
+        let results =
+            calls.map(|(call, accumulators)| memory::check().and(accumulators.finish(groups.clone(), call.ty)));
         new_batch(schema, self.keys.arrays(groups.clone()).chain(results).collect::<Result<_>>()?, groups.len())
     }
 }
@@ -172,20 +174,20 @@ pub fn states_of_single_rows(spec: &Spec, batch: &RecordBatch) -> Result<RecordB
     let groups: Vec<_> = (0..rows as u32).collect();
     let results = spec.calls.iter().map(|call| {
         memory::check()?;
-        let mut folds = new_folds(call);
-        folds.add(rows, &groups, &argument(call, batch));
-        folds.finish(0..rows, call.ty)
+        let mut accumulators = new_accumulators(call);
+        accumulators.add(rows, &groups, &argument(call, batch));
+        accumulators.finish(0..rows, call.ty)
     });
     let keys = spec.keys.iter().map(|&(at, _)| Ok(batch.column(at).clone()));
     new_batch(&spec.states_schema(), keys.chain(results).collect::<Result<_>>()?, rows)
 }
 
 fn argument(call: &Call, batch: &RecordBatch) -> ArrayRef {
-    call.arg.map_or_else(|| fold::no_argument(batch.num_rows()), |at| batch.column(at).clone())
+    call.arg.map_or_else(|| accumulator::no_argument(batch.num_rows()), |at| batch.column(at).clone())
 }
 
-/// One call's fold for every group, whatever the type of the fold.
-trait Folds: Send + Sync {
+/// One call's accumulator for every group, whatever its type.
+trait Accumulators: Send + Sync {
     fn group_bytes(&self) -> usize;
     fn uses_heap(&self) -> bool;
     fn heap_bytes(&self, group: usize) -> usize;
@@ -196,54 +198,54 @@ trait Folds: Send + Sync {
     fn finish(&self, groups: Range<usize>, ty: Type) -> Result<ArrayRef>;
 }
 
-fn new_folds(call: &Call) -> Box<dyn Folds> {
+fn new_accumulators(call: &Call) -> Box<dyn Accumulators> {
     struct Maker;
-    impl WithFold for Maker {
-        type Made = Box<dyn Folds>;
+    impl WithAccumulator for Maker {
+        type Made = Box<dyn Accumulators>;
 
-        fn with<F: Fold>(self) -> Self::Made {
-            Box::new(FoldList::<F> { folds: Vec::new(), heap_bytes: 0 })
+        fn with<A: Accumulator>(self) -> Self::Made {
+            Box::new(AccumulatorList::<A> { accumulators: Vec::new(), heap_bytes: 0 })
         }
     }
-    fold::choose(call.function, call.ty, Maker)
+    accumulator::choose(call.function, call.ty, Maker)
 }
 
-struct FoldList<F> {
-    folds: Vec<F>,
+struct AccumulatorList<A> {
+    accumulators: Vec<A>,
     heap_bytes: usize,
 }
 
-impl<F: Fold> Folds for FoldList<F> {
+impl<A: Accumulator> Accumulators for AccumulatorList<A> {
     fn group_bytes(&self) -> usize {
-        size_of::<F>()
+        size_of::<A>()
     }
 
     fn uses_heap(&self) -> bool {
-        F::USES_HEAP
+        A::USES_HEAP
     }
 
     fn heap_bytes(&self, group: usize) -> usize {
-        self.folds[group].heap_bytes()
+        self.accumulators[group].heap_bytes()
     }
 
     fn held_bytes(&self) -> usize {
-        self.folds.capacity() * size_of::<F>() + self.heap_bytes
+        self.accumulators.capacity() * size_of::<A>() + self.heap_bytes
     }
 
     fn grow(&mut self, capacity: usize) {
-        self.folds.reserve_exact(capacity - self.folds.len());
+        self.accumulators.reserve_exact(capacity - self.accumulators.len());
     }
 
     fn resize(&mut self, group_count: usize) {
-        self.folds.resize_with(group_count, F::default);
+        self.accumulators.resize_with(group_count, A::default);
     }
 
     fn add(&mut self, group_count: usize, groups: &[u32], arg: &ArrayRef) {
         self.resize(group_count);
-        self.heap_bytes = self.heap_bytes.saturating_add_signed(F::add(&mut self.folds, groups, arg));
+        self.heap_bytes = self.heap_bytes.saturating_add_signed(A::add(&mut self.accumulators, groups, arg));
     }
 
     fn finish(&self, groups: Range<usize>, ty: Type) -> Result<ArrayRef> {
-        F::finish(&self.folds[groups], ty)
+        A::finish(&self.accumulators[groups], ty)
     }
 }

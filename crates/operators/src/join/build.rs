@@ -12,13 +12,13 @@ use model::{Batches, Result};
 use parking_lot::Mutex;
 
 use super::{
-    ProbeFilter, Spilled, Task, codes::KeyRanges, index::index_bytes, shape::Shape, sift::Sifter, table::Table,
+    ProbeFilter, Spilled, Task, codes::KeyRanges, index::index_bytes, shape::Shape, spiller::Spiller, table::Table,
 };
 use crate::{
     batch::compact,
     cells::{Cells, nulls_of},
-    lanes::merge,
     limits::Budget,
+    workers::merge,
 };
 
 /// A table's rows are numbered, and its strings located, by 31 bits.
@@ -37,39 +37,39 @@ pub struct Built {
     pub spilled: Option<Arc<Spilled>>,
 }
 
-/// The lanes spill side by side, and only the rows that stay in memory come together.
-pub async fn read(task: Arc<Task>, lanes: Vec<Batches>, filter: ProbeFilter) -> Result<Built> {
+/// The workers spill side by side, and only the rows that stay in memory come together.
+pub async fn read(task: Arc<Task>, streams: Vec<Batches>, filter: ProbeFilter) -> Result<Built> {
     let Task { shape, limits, level, sharers } = &*task;
     let mut resident = Resident::new(shape, limits.budget(*sharers));
-    let sifter = Sifter::new(&task, &shape.build, 0);
-    let sifted_ranges = Arc::new(Mutex::new(KeyRanges::new(shape)));
-    let sift = |input| {
-        let (task, ranges) = (task.clone(), sifted_ranges.clone());
-        sifter.clone().sift(input, move |batch| {
+    let spiller = Spiller::new(&task, &shape.build, 0);
+    let spilled_ranges = Arc::new(Mutex::new(KeyRanges::new(shape)));
+    let split = |input| {
+        let (task, ranges) = (task.clone(), spilled_ranges.clone());
+        spiller.clone().split(input, move |batch| {
             let of_batch = KeyRanges::of(&task.shape, batch);
             ranges.lock().merge(&of_batch);
             task.assign(batch, &task.shape.build)
         })
     };
-    let hopeful = |lane: Batches| {
+    let hopeful = |stream: Batches| {
         let task = task.clone();
-        lane.map(move |batch| without_hopeless_rows(&task.shape, batch?)).boxed()
+        stream.map(move |batch| without_hopeless_rows(&task.shape, batch?)).boxed()
     };
 
-    let mut input = merge(lanes.into_iter().map(hopeful).map(sift).collect());
+    let mut input = merge(streams.into_iter().map(hopeful).map(split).collect());
     while let Some(batch) = input.next().await {
         let mut batch = batch?;
         resident.ranges.merge(&KeyRanges::of(shape, &batch));
-        // More partitions may have gone to disk since its lane sifted it.
-        if sifter.spilled() > 0 && batch.num_rows() > 0 {
-            batch = sifter.partitions.spill(&batch, &task.assign(&batch, &shape.build), sifter.spilled())?;
+        // More partitions may have gone to disk since its worker split this batch.
+        if spiller.spilled() > 0 && batch.num_rows() > 0 {
+            batch = spiller.partitions.spill(&batch, &task.assign(&batch, &shape.build), spiller.spilled())?;
         }
         resident.push(batch)?;
         while !resident.fits() {
             // A third of the resident partitions go at a time.
-            let kept = (level.partitions - sifter.spilled()) * 2 / 3;
-            sifter.set_spilled(level.partitions - if kept * LEAST_KEPT_DIVISOR < level.partitions { 0 } else { kept });
-            let mut staying = sift(stream::iter(resident.take_batches()).map(Ok).boxed());
+            let kept = (level.partitions - spiller.spilled()) * 2 / 3;
+            spiller.set_spilled(level.partitions - if kept * LEAST_KEPT_DIVISOR < level.partitions { 0 } else { kept });
+            let mut staying = split(stream::iter(resident.take_batches()).map(Ok).boxed());
             while let Some(batch) = staying.next().await {
                 resident.push(batch?)?;
             }
@@ -78,16 +78,16 @@ pub async fn read(task: Arc<Task>, lanes: Vec<Batches>, filter: ProbeFilter) -> 
     drop(input);
     let mut ranges = KeyRanges::new(shape);
     ranges.merge(&resident.ranges);
-    ranges.merge(&sifted_ranges.lock());
-    filter.publish(shape, &ranges, (sifter.spilled() == 0).then_some(&resident.batches));
+    ranges.merge(&spilled_ranges.lock());
+    filter.publish(shape, &ranges, (spiller.spilled() == 0).then_some(&resident.batches));
 
-    let spilled = (sifter.spilled() > 0).then(|| {
-        let (probe, build_rows) = (Sifter::new(&task, &shape.probe, sifter.spilled()), sifter.partitions.rows());
-        Arc::new(Spilled { build: sifter, probe, build_rows: build_rows + resident.rows, next_to_join: 0.into() })
+    let spilled = (spiller.spilled() > 0).then(|| {
+        let (probe, build_rows) = (Spiller::new(&task, &shape.probe, spiller.spilled()), spiller.partitions.rows());
+        Arc::new(Spilled { build: spiller, probe, build_rows: build_rows + resident.rows, next_to_join: 0.into() })
     });
     let table = Arc::new(resident.into_table(shape).await?);
     if spilled.is_none() {
-        filter.publish_sieve(shape, &table);
+        filter.publish_runtime_filter(shape, &table);
     }
     Ok(Built { table, spilled })
 }

@@ -17,11 +17,11 @@ const MOST_LISTED_KEYS: usize = 64;
 #[derive(Clone, Default)]
 pub struct ProbeFilter {
     conditions: Arc<OnceLock<Vec<Expr>>>,
-    sieve: Arc<OnceLock<(Vec<Column>, Sieve)>>,
+    runtime_filter: Arc<OnceLock<(Vec<Column>, RuntimeFilter)>>,
 }
 
 /// From the key columns of some probe rows to the positions of those that may have a match, in order.
-pub type Sieve = Arc<dyn Fn(&[ArrayRef]) -> Vec<u32> + Send + Sync>;
+pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> Vec<u32> + Send + Sync>;
 
 impl ProbeFilter {
     /// Each reads one column of the probe side. There are none until the build side has been read, and none for a join
@@ -32,21 +32,21 @@ impl ProbeFilter {
 
     /// The probe side's key columns, and a cheap test that few rows without a match pass. There is none in the cases
     /// that have no conditions, nor if the build side has spilled.
-    pub fn sieve(&self) -> Option<(Vec<Column>, Sieve)> {
-        self.sieve.get().cloned()
+    pub fn runtime_filter(&self) -> Option<(Vec<Column>, RuntimeFilter)> {
+        self.runtime_filter.get().cloned()
     }
 
-    /// `table` has all of the build side. The sieve does not keep it alive.
-    pub(super) fn publish_sieve(&self, shape: &Shape, table: &Arc<Table>) {
+    /// `table` has all of the build side. The runtime filter does not keep it alive.
+    pub(super) fn publish_runtime_filter(&self, shape: &Shape, table: &Arc<Table>) {
         if shape.probe.role.delivers_unmatched() || shape.probe.keys.is_empty() {
             return;
         }
         let (columns, table) = (shape.probe.keys.iter().map(|&at| shape.probe.columns[at]), Arc::downgrade(table));
-        let sieve = move |keys: &[ArrayRef]| match table.upgrade() {
-            Some(table) => table.sift(&keys.iter().map(expression::canonical).collect::<Vec<_>>()),
+        let runtime_filter = move |keys: &[ArrayRef]| match table.upgrade() {
+            Some(table) => table.possible_matches(&keys.iter().map(expression::canonical).collect::<Vec<_>>()),
             None => (0..keys[0].len() as u32).collect(),
         };
-        self.sieve.get_or_init(|| (columns.collect(), Arc::new(sieve)));
+        self.runtime_filter.get_or_init(|| (columns.collect(), Arc::new(runtime_filter)));
     }
 
     /// `batches` are all of the build side, if that is in memory.

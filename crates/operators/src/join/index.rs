@@ -8,18 +8,18 @@ use model::BATCH_ROWS;
 use super::codes::{Coder, KeyRanges};
 use crate::{
     buckets::{Buckets, NO_CODE, NONE, Spread, has_none, positions_where},
-    lanes::breathe,
+    workers::yield_if_due,
 };
 
 /// This lets 3 to 6% of absent keys through, and none if the keys are at least so dense.
-const MOST_SIEVE_BITS_PER_ROW: usize = 32;
+const MOST_FILTER_BITS_PER_ROW: usize = 32;
 
 /// Codes that keep their order get between half as many buckets and this many.
 const MOST_BUCKETS_PER_ROW: usize = 3;
 
 /// No kind of index takes more.
 const MOST_BYTES_PER_ROW: usize =
-    (MOST_BUCKETS_PER_ROW + 1) * size_of::<u32>() + size_of::<u64>() + MOST_SIEVE_BITS_PER_ROW / 8;
+    (MOST_BUCKETS_PER_ROW + 1) * size_of::<u32>() + size_of::<u64>() + MOST_FILTER_BITS_PER_ROW / 8;
 
 /// An array is used if it is no larger than buckets would be.
 const SPARSEST_ARRAY: usize = 6;
@@ -31,18 +31,18 @@ const MOST_PASSED: usize = 24;
 
 pub struct Index {
     /// Small enough to stay in the cache when the rest does not.
-    sieve: Sieve,
+    filter: BloomFilter,
     firsts: Firsts,
 }
 
-/// A bit that is set for each code, and may be shared with others.
-struct Sieve {
+/// A Bloom filter with one hash function: each code sets one bit, which other codes may share.
+struct BloomFilter {
     spread: Spread,
     words: Vec<u64>,
 }
 
 enum Firsts {
-    /// Whether a code is there is all that a semi join on keys alone asks, and the sieve has a bit for every code.
+    /// Whether a code is there is all that a semi join on keys alone asks, and the filter has a bit for every code.
     Unneeded,
     /// By position. One more element, which is `NONE`, answers for all other codes.
     Array(Vec<u32>),
@@ -89,15 +89,15 @@ impl Index {
         rows: usize,
         ranges: &KeyRanges,
     ) -> (Self, Vec<u32>) {
-        let (sieve_bits, firsts) = match codes as usize {
+        let (filter_bits, firsts) = match codes as usize {
             codes if bits_will_do(rows, codes, ranges) => (codes, Firsts::Unneeded),
             codes if codes <= rows * SPARSEST_ARRAY => (codes, Firsts::Array(vec![NONE; codes + 1])),
             _ => {
                 let buckets = Buckets::unlinked(rows, Spread::in_order(codes, rows * MOST_BUCKETS_PER_ROW));
-                (rows * MOST_SIEVE_BITS_PER_ROW, Firsts::Buckets(buckets))
+                (rows * MOST_FILTER_BITS_PER_ROW, Firsts::Buckets(buckets))
             }
         };
-        let in_order = Self { sieve: Sieve::new(Spread::in_order(codes, sieve_bits)), firsts };
+        let in_order = Self { filter: BloomFilter::new(Spread::in_order(codes, filter_bits)), firsts };
         match in_order.filled(coder, keys, rows).await {
             Some(filled) => filled,
             None => Self::scattered(coder, keys, rows).await,
@@ -106,13 +106,13 @@ impl Index {
 
     /// For any keys, with the chains.
     pub async fn scattered(coder: &Coder, keys: &[ArrayRef], rows: usize) -> (Self, Vec<u32>) {
-        let sieve = Sieve::new((Spread::Scattered, rows * MOST_SIEVE_BITS_PER_ROW));
+        let filter = BloomFilter::new((Spread::Scattered, rows * MOST_FILTER_BITS_PER_ROW));
         let firsts = Firsts::Buckets(Buckets::unlinked(rows, Buckets::scattered_over(rows)));
-        Self { sieve, firsts }.filled(coder, keys, rows).await.expect("only codes in order can crowd")
+        Self { filter, firsts }.filled(coder, keys, rows).await.expect("only codes in order can crowd")
     }
 
     pub fn held_bytes(&self) -> usize {
-        size_of_val(self.sieve.words.as_slice())
+        size_of_val(self.filter.words.as_slice())
             + match &self.firsts {
                 Firsts::Unneeded => 0,
                 Firsts::Array(firsts) => size_of_val(firsts.as_slice()),
@@ -123,10 +123,10 @@ impl Index {
     /// Rows go in from the last, so that a chain leads forward through memory. None if codes in order are too crowded.
     async fn filled(mut self, coder: &Coder, keys: &[ArrayRef], rows: usize) -> Option<(Self, Vec<u32>)> {
         let (mut next, mut all_passed) = (Vec::new(), 0);
-        let can_crowd = self.sieve.spread != Spread::Scattered;
+        let can_crowd = self.filter.spread != Spread::Scattered;
         for range in in_batches(rows).rev() {
             let codes = coder.codes(&sliced(keys, &range), range.len());
-            self.sieve.add(&codes);
+            self.filter.add(&codes);
             let most_passed = (rows - range.start) * MOST_MEAN_PASSED;
             let replaced = match &mut self.firsts {
                 Firsts::Unneeded => Vec::new(),
@@ -148,26 +148,26 @@ impl Index {
                 next.resize(rows, NONE);
                 next[range].copy_from_slice(&replaced);
             }
-            breathe().await;
+            yield_if_due().await;
         }
         Some((self, next))
     }
 
     /// The positions of the codes that may be there.
-    pub fn sift(&self, codes: &[u64]) -> Vec<u32> {
-        let (spread, words) = (self.sieve.spread, self.sieve.words.as_slice());
+    pub fn possible_matches(&self, codes: &[u64]) -> Vec<u32> {
+        let (spread, words) = (self.filter.spread, self.filter.words.as_slice());
         positions_where(codes.iter(), move |&code| {
             let bit = spread.place(code, words.len() * 64);
             words[bit / 64] >> (bit % 64) & 1 == 1
         })
     }
 
-    /// Codes in order, each with its first row. If only keys matter, any row stands for it. With `sifts`, most codes that
-    /// are absent are left out.
-    pub fn find(&self, codes: Vec<u64>, sifts: bool) -> Pairs {
-        let sifted = |codes: Vec<u64>| match sifts {
+    /// Codes in order, each with its first row. If only keys matter, any row stands for it. With `uses_filter`, most
+    /// codes that are absent are left out.
+    pub fn find(&self, codes: Vec<u64>, uses_filter: bool) -> Pairs {
+        let filtered = |codes: Vec<u64>| match uses_filter {
             true => {
-                let probe = self.sift(&codes);
+                let probe = self.possible_matches(&codes);
                 (probe.iter().map(|&row| codes[row as usize]).collect(), probe)
             }
             false => {
@@ -177,23 +177,23 @@ impl Index {
         };
         match &self.firsts {
             Firsts::Unneeded => {
-                let probe = self.sift(&codes);
+                let probe = self.possible_matches(&codes);
                 Pairs { build: vec![0; probe.len()], probe }
             }
             Firsts::Array(firsts) => {
-                let ((codes, probe), firsts): ((Vec<_>, _), _) = (sifted(codes), firsts.as_slice());
+                let ((codes, probe), firsts): ((Vec<_>, _), _) = (filtered(codes), firsts.as_slice());
                 let first = move |&code: &u64| firsts[(code as usize).min(firsts.len() - 1)];
                 Pairs { probe, build: codes.iter().map(first).collect() }
             }
             Firsts::Buckets(buckets) => {
-                let (codes, probe) = sifted(codes);
+                let (codes, probe) = filtered(codes);
                 Pairs { probe, build: buckets.find(&codes) }
             }
         }
     }
 }
 
-impl Sieve {
+impl BloomFilter {
     fn new((spread, bits): (Spread, usize)) -> Self {
         Self { spread, words: vec![0; bits / 64 + 1] }
     }
@@ -253,13 +253,13 @@ mod tests {
         let array = Arc::new(Int64Array::from_iter_values(keys.iter().map(|&key| key as i64)));
         let (coder, codes) = ranges.packed().unwrap();
         let (index, _) = Index::packed(&coder, codes, &[array], keys.len(), &ranges).await;
-        for sifts in [false, true] {
-            let mut found = index.find(keys.iter().flat_map(|&key| [key, key + 1]).collect(), sifts);
+        for uses_filter in [false, true] {
+            let mut found = index.find(keys.iter().flat_map(|&key| [key, key + 1]).collect(), uses_filter);
             found.drop_unmatched();
             let rows = 0..keys.len() as u32;
             assert!(found.build.into_iter().eq(rows.clone()) && found.probe.into_iter().eq(rows.map(|row| 2 * row)));
         }
-        index.sieve.spread != Spread::Scattered
+        index.filter.spread != Spread::Scattered
     }
 
     #[tokio::test]

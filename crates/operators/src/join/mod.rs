@@ -1,6 +1,6 @@
 //! The hash join, for every kind of join and with either side in the table.
 //!
-//! The build side is read first. What fits goes into one table that all lanes probe. What does not is spilled by
+//! The build side is read first. What fits goes into one table that all workers probe. What does not is spilled by
 //! partitions, with the probe rows that belong to it, and each pair of partitions is joined later in the same way.
 //! A pair that partitioning cannot make smaller, because it has one key or no keys, is joined block by block.
 
@@ -11,7 +11,7 @@ mod filter;
 mod index;
 mod probe;
 mod shape;
-mod sift;
+mod spiller;
 mod table;
 
 use std::sync::{
@@ -21,7 +21,7 @@ use std::sync::{
 
 use arrow::array::RecordBatch;
 use async_stream::try_stream;
-pub use filter::{ProbeFilter, Sieve};
+pub use filter::{ProbeFilter, RuntimeFilter};
 use futures::{FutureExt, StreamExt};
 use model::{
     Batches, Result, Type,
@@ -32,14 +32,14 @@ use self::{
     build::Built,
     probe::Probe,
     shape::{Input, Shape},
-    sift::Sifter,
+    spiller::Spiller,
 };
 use crate::{
     batch::even_out,
     cells::{each_integer, is_integer, nulls_of},
-    lanes::{self, Ticket, breathe, spread},
     limits::Limits,
     partitions::{Level, MOST_LEVELS, Partition},
+    workers::{self, Ticket, spread, yield_if_due},
 };
 
 pub fn run(
@@ -50,12 +50,12 @@ pub fn run(
     filter: ProbeFilter,
 ) -> Result<Vec<Batches>> {
     let (build, probe) = if join.build == Side::Left { (left, right) } else { (right, left) };
-    let probe = spread(probe, limits.lanes);
+    let probe = spread(probe, limits.workers);
     let shape = Shape::new(plan, join)?;
     let level = Level::first_of_join(limits, shape.build.columns.len().max(shape.probe.columns.len()));
     let task = Task { shape, limits: limits.clone(), level, sharers: 1 };
-    let build = build.into_iter().map(|lane| even_out(lane, limits)).collect();
-    Ok(task.start(build, probe, filter).into_iter().map(|lane| even_out(lane, limits)).collect())
+    let build = build.into_iter().map(|stream| even_out(stream, limits)).collect();
+    Ok(task.start(build, probe, filter).into_iter().map(|stream| even_out(stream, limits)).collect())
 }
 
 /// The whole join, or the join of one pair of partitions.
@@ -69,8 +69,8 @@ struct Task {
 
 /// The partitions that did not fit: the same ones of each side.
 struct Spilled {
-    build: Arc<Sifter>,
-    probe: Arc<Sifter>,
+    build: Arc<Spiller>,
+    probe: Arc<Spiller>,
     /// The rows of the build side, spilled or not.
     build_rows: usize,
     next_to_join: AtomicUsize,
@@ -78,10 +78,10 @@ struct Spilled {
 
 impl Task {
     fn start(self, build: Vec<Batches>, probe: Vec<Batches>, filter: ProbeFilter) -> Vec<Batches> {
-        let (task, lanes) = (Arc::new(self), probe.len());
+        let (task, workers) = (Arc::new(self), probe.len());
         let built = build::read(task.clone(), build, filter).boxed().shared();
-        let tickets = Ticket::for_lanes(lanes).into_iter().zip(Ticket::for_lanes(lanes));
-        let lane = |(input, (probed, table_freed)): (Batches, (Ticket, Ticket))| -> Batches {
+        let tickets = Ticket::for_workers(workers).into_iter().zip(Ticket::for_workers(workers));
+        let worker = |(input, (probed, table_freed)): (Batches, (Ticket, Ticket))| -> Batches {
             let (task, built) = (task.clone(), built.clone());
             Box::pin(try_stream! {
                 let Built { table, spilled } = built.await?;
@@ -93,7 +93,7 @@ impl Task {
                 let (mut input, mut in_flight) = (even_out(input, limits), limits.account.reservation());
                 if let Some(spilled) = &spilled {
                     let task = task.clone();
-                    input = spilled.probe.clone().sift(input, move |batch| task.assign_probe_rows(batch));
+                    input = spilled.probe.clone().split(input, move |batch| task.assign_probe_rows(batch));
                 }
                 let mut selective = true;
                 while let Some(batch) = input.next().await {
@@ -111,7 +111,7 @@ impl Task {
                 }
                 while let Some(output) = table.next_leftovers(shape, limits)? {
                     yield output;
-                    breathe().await;
+                    yield_if_due().await;
                 }
                 drop(table);
 
@@ -119,14 +119,14 @@ impl Task {
                 if !table_freed.all_arrive().await {
                     return;
                 }
-                while let Some(mut outputs) = task.next_pair(&spilled, lanes) {
+                while let Some(mut outputs) = task.next_pair(&spilled, workers) {
                     while let Some(output) = outputs.next().await {
                         yield output?;
                     }
                 }
             })
         };
-        probe.into_iter().zip(tickets).map(lane).collect()
+        probe.into_iter().zip(tickets).map(worker).collect()
     }
 
     /// A hash would leave gaps in each partition's keys, and then its table could be no array. Remainders do not.
@@ -161,12 +161,12 @@ impl Task {
         assigned
     }
 
-    /// Starts the join of a pair of partitions that no other lane has taken.
-    fn next_pair(&self, spilled: &Spilled, lanes: usize) -> Option<Batches> {
+    /// Starts the join of a pair of partitions that no other worker has taken.
+    fn next_pair(&self, spilled: &Spilled, workers: usize) -> Option<Batches> {
         let partition = Some(spilled.next_to_join.fetch_add(1, Relaxed)).filter(|&at| at < spilled.build.spilled())?;
         let (mut build, mut probe) =
             (spilled.build.partitions.take(partition), spilled.probe.partitions.take(partition));
-        let (mut shape, sharers) = (self.shape.clone(), self.sharers * lanes);
+        let (mut shape, sharers) = (self.shape.clone(), self.sharers * workers);
         if self.divides_keys() {
             shape.key_step = self.level.partitions as u64;
         }
@@ -178,7 +178,7 @@ impl Task {
             (build, probe, shape) = (probe, build, shape.flipped());
         }
         if build.rows() == 0 && !shape.probe.role.delivers_unmatched() {
-            return Some(lanes::empty());
+            return Some(workers::empty());
         }
         let room_bytes = self.limits.budget(sharers).most_bytes();
         let level = self.level.below(needed_bytes(&build), room_bytes);

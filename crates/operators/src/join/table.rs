@@ -18,8 +18,8 @@ use super::{
 use crate::{
     batch::{Widths, canonical_columns, fitting_rows, new_batch},
     buckets::NONE,
-    lanes::breathe,
     limits::{Budget, Limits},
+    workers::yield_if_due,
 };
 
 /// Two of a billion keys share a hash for one seed in twenty.
@@ -85,7 +85,7 @@ impl Table {
     /// The rows of these canonical keys that have a match, in order, each with its first. If only keys matter, any row
     /// stands for that.
     ///
-    /// `selective` carries over from batch to batch whether many keys are absent, which is when the sieve pays.
+    /// `selective` remembers between batches whether many keys are absent. Only then does the Bloom filter pay.
     pub fn find(&self, keys: &[ArrayRef], rows: usize, selective: &mut bool) -> Pairs {
         let mut found = self.index.find(self.coder.codes(keys, rows), *selective);
         forget_unequal(keys, &self.hashed_keys, &mut found);
@@ -95,8 +95,8 @@ impl Table {
     }
 
     /// The rows of these canonical keys that may have a match.
-    pub fn sift(&self, keys: &[ArrayRef]) -> Vec<u32> {
-        self.index.sift(&self.coder.codes(keys, keys[0].len()))
+    pub fn possible_matches(&self, keys: &[ArrayRef]) -> Vec<u32> {
+        self.index.possible_matches(&self.coder.codes(keys, keys[0].len()))
     }
 
     /// The row after `row` that has the same key, or `NONE`.
@@ -112,13 +112,13 @@ impl Table {
 
     #[inline(always)]
     pub fn set_matched(&self, row: u32) {
-        // Reading first keeps the cache line shared among the lanes.
+        // Reading first keeps the cache line shared among the workers.
         if !self.is_matched(row) {
             self.matched[row as usize].store(true, Relaxed);
         }
     }
 
-    /// Once all probing is over: some of the build rows that are delivered by themselves. Lanes share the work.
+    /// Once all probing is over: some of the build rows that are delivered by themselves. Workers share the work.
     pub fn next_leftovers(&self, shape: &Shape, limits: &Limits) -> Result<Option<RecordBatch>> {
         let rows = {
             let mut from = self.leftovers_from.lock();
@@ -145,7 +145,7 @@ async fn put_together(shape: &Shape, batches: Vec<RecordBatch>) -> Result<Record
             true => new_empty_array(&column.ty.arrow()),
             false => concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?,
         });
-        breathe().await;
+        yield_if_due().await;
     }
     new_batch(&shape.build.schema, arrays, rows)
 }
@@ -162,7 +162,7 @@ async fn hash_without_collisions(shape: &Shape, keys: &[ArrayRef], rows: usize) 
             if equal.build != next[range] {
                 continue 'seeds;
             }
-            breathe().await;
+            yield_if_due().await;
         }
         return Ok((coder, index, next));
     }

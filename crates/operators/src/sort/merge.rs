@@ -32,7 +32,7 @@ pub fn merge(mut runs: Vec<Batches>, order: Arc<Order>, limits: Limits) -> Batch
             if cursor.row < cursor.keys.num_rows() {
                 tournament.replay(&cursors);
             } else {
-                let run = std::mem::replace(&mut cursor.run, crate::lanes::empty());
+                let run = std::mem::replace(&mut cursor.run, crate::workers::empty());
                 if let Some(next) = Cursor::next_batch(run, &order, &mut batches).await? {
                     cursors[winner] = next;
                     tournament.replay(&cursors);

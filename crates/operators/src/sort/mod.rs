@@ -1,6 +1,6 @@
 //! Sorting, and keeping only the first rows of an order.
 //!
-//! Each lane sorts as many rows as it may hold into a *run*, which stays in memory or goes to disk. Runs are merged a
+//! Each worker sorts as many rows as it may hold into a *run*, which stays in memory or goes to disk. Runs are merged a
 //! few at a time, and the last few as the output is read.
 
 mod buffer;
@@ -22,9 +22,9 @@ use parking_lot::Mutex;
 use self::{buffer::Buffer, order::Threshold};
 use crate::{
     batch::{Projection, Widths, even_out},
-    lanes::{self, breathe},
     limits::Limits,
     streaming::cut,
+    workers::{self, yield_if_due},
 };
 
 /// A merge holds one batch of each of its runs. Runs come in small batches, so that this many are little together.
@@ -61,20 +61,20 @@ pub fn sorted(
     limits: &Limits,
 ) -> Result<Batches> {
     if order.is_empty() || count == Some(0) {
-        return Ok(cut(lanes::merge(input), 0, count));
+        return Ok(cut(workers::merge(input), 0, count));
     }
     let run_limits = Limits { batch_bytes: limits.batch_bytes / RUN_BATCH_DIVISOR, ..limits.clone() };
     let order = Arc::new(Order::new(order, columns)?);
-    let (lanes, widest_bytes) = (input.len(), AtomicUsize::new(0));
-    let sorter = Arc::new(Sorter { order, count, lanes, limits: limits.clone(), run_limits, widest_bytes });
+    let (workers, widest_bytes) = (input.len(), AtomicUsize::new(0));
+    let sorter = Arc::new(Sorter { order, count, workers, limits: limits.clone(), run_limits, widest_bytes });
     Ok(Box::pin(try_stream! {
         let runs = Arc::new(Mutex::new(Vec::new()));
-        let lane = |input| {
+        let worker = |input| {
             let (sorter, runs) = (sorter.clone(), runs.clone());
             let work = async move { sorter.make_runs(input).await.map(|made| runs.lock().extend(made)) };
             futures::stream::once(work).filter_map(async |done| done.err().map(Err)).boxed()
         };
-        lanes::merge(input.into_iter().map(lane).collect()).next().await.transpose()?;
+        workers::merge(input.into_iter().map(worker).collect()).next().await.transpose()?;
         let mut runs: Vec<Batches> = std::mem::take(&mut runs.lock());
         let fan_in = sorter.fan_in(1);
         while runs.len() > fan_in {
@@ -91,7 +91,7 @@ pub fn sorted(
 struct Sorter {
     order: Arc<Order>,
     count: Option<u64>,
-    lanes: usize,
+    workers: usize,
     limits: Limits,
     run_limits: Limits,
     /// Of any row so far.
@@ -100,7 +100,7 @@ struct Sorter {
 
 impl Sorter {
     async fn make_runs(&self, input: Batches) -> Result<Vec<Batches>> {
-        let new_buffer = || Buffer::new(self.order.clone(), self.limits.budget(self.lanes));
+        let new_buffer = || Buffer::new(self.order.clone(), self.limits.budget(self.workers));
         let (mut input, mut buffer) = (even_out(input, &self.limits), new_buffer());
         // Each run with the number of merges that made it. The numbers never rise along the list.
         let mut runs: Vec<(u32, Spool)> = Vec::new();
@@ -127,7 +127,7 @@ impl Sorter {
             let sorted = std::mem::replace(&mut buffer, new_buffer()).into_sorted(&self.run_limits);
             runs.push((0, self.store(cut(sorted, 0, self.count), !fits).await?));
             // Runs of one size are merged as soon as there are enough, which bounds the open files.
-            let fan_in = self.fan_in(self.lanes);
+            let fan_in = self.fan_in(self.workers);
             while let Some(first) = runs.len().checked_sub(fan_in).filter(|&at| runs[at].0 == runs[runs.len() - 1].0) {
                 let merges = runs[first].0 + 1;
                 let alike = runs.drain(first..).map(|(_, run)| run.finish().read()).collect();
@@ -159,7 +159,7 @@ impl Sorter {
         }
         while let Some(batch) = sorted.next().await {
             run.push(batch?)?;
-            breathe().await;
+            yield_if_due().await;
         }
         Ok(run)
     }

@@ -9,7 +9,7 @@ proptest! {
     #![proptest_config(cases(300))]
 
     #[test]
-    fn an_aggregation_equals_folding_each_group(seed: u64) {
+    fn an_aggregation_equals_aggregating_each_group(seed: u64) {
         let mut case = Case::new(seed);
         let key_types = case.types(3);
         let mut input = case.relation(&[&key_types[..], &TYPES].concat(), 400);
@@ -54,13 +54,13 @@ fn group_by(input: &Relation, keys: &[Column], calls: &[AggregateCall]) -> Relat
     let mut groups: BTreeMap<Row, Vec<&Row>> = keys.is_empty().then(Default::default).into_iter().collect();
     input.project(keys).into_iter().zip(&input.rows).for_each(|(key, row)| groups.entry(key).or_default().push(row));
     let row = |(key, rows): (Row, Vec<&Row>)| {
-        key.into_iter().chain(calls.iter().map(|call| fold(input, call, &rows))).collect()
+        key.into_iter().chain(calls.iter().map(|call| naive_aggregate(input, call, &rows))).collect()
     };
     let columns = keys.iter().copied().chain(calls.iter().map(|call| call.output)).collect();
     Relation { columns, rows: groups.into_iter().map(row).collect() }
 }
 
-pub(super) fn fold(input: &Relation, call: &AggregateCall, rows: &[&Row]) -> Value {
+pub(super) fn naive_aggregate(input: &Relation, call: &AggregateCall, rows: &[&Row]) -> Value {
     let Some(arg) = call.args.first().map(|&arg| input.at(arg)) else { return Value::Int(rows.len() as i64) };
     let mut rows: Vec<_> = rows.iter().filter(|row| row[arg] != Value::Null).collect();
     rows.sort_by(|a, b| input.compare(&call.order, a, b));
@@ -94,7 +94,7 @@ fn aggregate_all(
     function: Aggregate,
     [from, to]: [Type; 2],
     values: &[Value],
-    lanes: &[usize],
+    workers: &[usize],
     check: impl Fn(Result<Value>),
 ) {
     let mut case = Case::new(0);
@@ -104,7 +104,7 @@ fn aggregate_all(
     let calls = vec![AggregateCall { function, args: input.columns.clone(), order: Vec::new(), output }];
     let plan =
         plan(Operator::Aggregate(Aggregation { keys: vec![], calls, partial: false }), [&input.columns[..]], &[output]);
-    case.run(&plan, &[&input], lanes, |rows| check(rows.map(|rows| rows[0][0].clone())));
+    case.run(&plan, &[&input], workers, |rows| check(rows.map(|rows| rows[0][0].clone())));
 }
 
 #[test]

@@ -104,9 +104,9 @@ fn simple_join(kind: JoinKind, build: &[i64], probe: Vec<Batches>, filter: Probe
         keys: vec![JoinKey { left, right, nulls_match: false }],
         residual: Expr::TRUE,
     };
-    let context = Context { account: Governor::new(1 << 30, std::env::temp_dir()).unwrap().account(), lanes: 1 };
+    let context = Context { account: Governor::new(1 << 30, std::env::temp_dir()).unwrap().account(), workers: 1 };
     let plan = plan(Operator::Join(join), [&[left][..], &[right]], &[left]);
-    crate::run_join(&plan, vec![probe, case.lanes(&build, 1)], &context, filter).unwrap()
+    crate::run_join(&plan, vec![probe, case.streams(&build, 1)], &context, filter).unwrap()
 }
 
 fn failing() -> Batches {
@@ -124,8 +124,9 @@ async fn with_nothing_to_match_the_probe_side_is_read_only_if_its_rows_are_deliv
 }
 
 #[tokio::test]
-async fn when_one_lane_fails_no_other_delivers_build_rows_as_unmatched() {
-    let outputs = simple_join(JoinKind::Full, &[1, 2], vec![crate::lanes::empty(), failing()], ProbeFilter::default());
+async fn when_one_worker_fails_no_other_delivers_build_rows_as_unmatched() {
+    let outputs =
+        simple_join(JoinKind::Full, &[1, 2], vec![crate::workers::empty(), failing()], ProbeFilter::default());
     let items: Vec<_> = stream::select_all(outputs).collect().await;
     assert!(matches!(items[..], [Err(_)]), "{items:?}");
 }
@@ -137,9 +138,12 @@ async fn the_filter_is_ready_when_the_probe_side_is_first_polled() {
         let (sender, conditions) = tokio::sync::oneshot::channel();
         let seen = filter.clone();
         let keys = Value::to_array(Type::BigInt, &(0..20).map(Value::Int).collect::<Vec<_>>());
-        let sifted = expected.iter().map(|&row| row as u32).collect::<Vec<_>>();
+        let passing = expected.iter().map(|&row| row as u32).collect::<Vec<_>>();
         let look = async move {
-            assert_eq!(seen.sieve().map(|(_, sieve)| sieve(&[keys])), (kind == JoinKind::Inner).then_some(sifted));
+            assert_eq!(
+                seen.runtime_filter().map(|(_, test)| test(&[keys])),
+                (kind == JoinKind::Inner).then_some(passing)
+            );
             sender.send(seen.conditions())
         };
         let probe = stream::once(look).filter_map(async |_| None).boxed();

@@ -56,7 +56,7 @@ fn assert_runs_bounded(start: impl Fn(&Context) -> Result<Vec<Batches>> + Sync, 
         // The allocator keeps a peak for each thread, so each run has a new one.
         let measure = || {
             let account = Governor::new(pool_bytes, std::env::temp_dir()).unwrap().account();
-            let outputs = start(&Context { account: account.clone(), lanes: 1 }).unwrap();
+            let outputs = start(&Context { account: account.clone(), workers: 1 }).unwrap();
             let count = crate::merge(outputs).try_fold(0, async |rows, batch| {
                 assert!(memory::batch_bytes(&batch) <= 2 * BATCH_BYTES);
                 Ok(rows + batch.num_rows())

@@ -1,4 +1,5 @@
-//! Every operator against a naive reference, on random rows: with ample memory, little and none, on one lane and several.
+//! Every operator against a naive reference, on random rows: with ample memory, little and none, on one worker
+//! and several.
 
 mod aggregate;
 mod join;
@@ -127,35 +128,35 @@ impl Case {
     }
 
     /// Slices of any size, dealt out at random.
-    fn lanes(&mut self, relation: &Relation, count: usize) -> Vec<Batches> {
+    fn streams(&mut self, relation: &Relation, count: usize) -> Vec<Batches> {
         let (all, mut start) = (relation.batch(), 0);
-        let mut lanes = vec![Vec::new(); count];
+        let mut streams = vec![Vec::new(); count];
         while start < all.num_rows() {
             let rows = self.pick(&[0, 1, 3, 20, 20, 90]).min(all.num_rows() - start);
-            lanes[self.rng.random_range(0..count)].push(Ok(all.slice(start, rows)));
+            streams[self.rng.random_range(0..count)].push(Ok(all.slice(start, rows)));
             start += rows;
         }
-        lanes.into_iter().map(|batches| stream::iter(batches).boxed()).collect()
+        streams.into_iter().map(|batches| stream::iter(batches).boxed()).collect()
     }
 
     /// Runs the operator under every setting, and passes each result to `check`.
-    fn run(&mut self, plan: &Plan, inputs: &[&Relation], lane_counts: &[usize], check: impl Fn(Result<Vec<Row>>)) {
+    fn run(&mut self, plan: &Plan, inputs: &[&Relation], worker_counts: &[usize], check: impl Fn(Result<Vec<Row>>)) {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(3).build().unwrap();
-        for (pool_bytes, &lanes) in
-            [1 << 30, 40_000, 0].into_iter().flat_map(|pool| lane_counts.iter().map(move |n| (pool, n)))
+        for (pool_bytes, &workers) in
+            [1 << 30, 40_000, 0].into_iter().flat_map(|pool| worker_counts.iter().map(move |n| (pool, n)))
         {
             let governor = Governor::new(pool_bytes, std::env::temp_dir()).unwrap();
             let (batch_rows, batch_bytes) = (self.pick(&[5, 16, 200]), self.pick(&[600, 1 << 20]));
             let gathered_bytes = self.pick(&[0, 5000, 2 << 20]);
             let limits = Limits {
                 account: governor.account(),
-                lanes,
+                workers,
                 batch_rows,
                 batch_bytes,
                 gathered_bytes,
                 floor_bytes: 3000,
             };
-            let inputs = inputs.iter().map(|input| self.lanes(input, lanes)).collect();
+            let inputs = inputs.iter().map(|input| self.streams(input, workers)).collect();
             let outputs = crate::run_within(plan, inputs, &limits, ProbeFilter::default()).unwrap();
             let batches: Result<Vec<_>> = runtime.block_on(crate::merge(outputs).try_collect());
             let succeeded = batches.is_ok();

@@ -23,7 +23,7 @@ proptest! {
     }
 
     #[test]
-    fn filter_map_and_limit_keep_the_order_of_a_lane(seed: u64) {
+    fn filter_map_and_limit_keep_the_order_of_a_stream(seed: u64) {
         let mut case = Case::new(seed);
         let input = case.relation(&[Type::SmallInt, Type::Text], 500);
         let condition = Expr::from(input.columns[0]).compare(Comparison::Greater, Expr::Literal(Value::Int(0), Type::SmallInt));
@@ -66,21 +66,21 @@ fn a_series_stops_at_its_end_or_at_that_of_the_integers() {
 }
 
 #[tokio::test]
-async fn a_limit_ends_the_tasks_of_its_endless_lanes() {
+async fn a_limit_ends_the_tasks_of_its_endless_streams() {
     let batch = Relation { columns: vec![], rows: vec![vec![]; 10] }.batch();
     let (alive, mut all_dropped) = tokio::sync::mpsc::channel::<()>(1);
     let endless = |alive| stream::repeat(Ok(batch.clone())).inspect(move |_| _ = &alive).boxed();
-    let lanes = [alive.clone(), alive].map(endless).into();
-    let mut limited = crate::streaming::cut(crate::merge(lanes), 0, Some(5));
+    let streams = [alive.clone(), alive].map(endless).into();
+    let mut limited = crate::streaming::cut(crate::merge(streams), 0, Some(5));
     assert_eq!(limited.next().await.unwrap().unwrap().num_rows(), 5);
     assert_eq!(all_dropped.recv().await, None);
 }
 
 #[tokio::test]
-async fn a_panic_in_a_lane_is_an_error_and_not_the_end_of_its_rows() {
+async fn a_panic_in_a_worker_is_an_error_and_not_the_end_of_its_rows() {
     for others in 0..2 {
         let panicking = stream::poll_fn(|_| panic!("a bug")).boxed();
-        let lanes = (0..others).map(|_| crate::lanes::empty()).chain([panicking]).collect();
-        assert_eq!(crate::merge(lanes).try_collect::<Vec<_>>().await.unwrap_err().state, SqlState::INTERNAL_ERROR);
+        let streams = (0..others).map(|_| crate::workers::empty()).chain([panicking]).collect();
+        assert_eq!(crate::merge(streams).try_collect::<Vec<_>>().await.unwrap_err().state, SqlState::INTERNAL_ERROR);
     }
 }

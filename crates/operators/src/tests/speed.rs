@@ -49,13 +49,13 @@ async fn time(name: &str, plan: &Plan, inputs: &[&[RecordBatch]], pool_bytes: us
     let mut best = f64::MAX;
     let account = Governor::new(pool_bytes, std::env::temp_dir()).unwrap().account();
     for _ in 0..3 {
-        let lane = |(batches, input): (&&[RecordBatch], &Plan)| {
+        let worker = |(batches, input): (&&[RecordBatch], &Plan)| {
             let kept: Vec<_> = (0..input.columns.len()).collect();
             vec![stream::iter(batches.iter().map(|batch| Ok(batch.project(&kept)?)).collect::<Vec<_>>()).boxed()]
         };
-        let lanes = inputs.iter().zip(&plan.inputs).map(lane).collect();
+        let streams = inputs.iter().zip(&plan.inputs).map(worker).collect();
         let started = thread_seconds();
-        let outputs = crate::run(plan, lanes, &Context { account: account.clone(), lanes: 1 }).unwrap();
+        let outputs = crate::run(plan, streams, &Context { account: account.clone(), workers: 1 }).unwrap();
         crate::merge(outputs).try_for_each(async |_| Ok(())).await.unwrap();
         best = best.min(thread_seconds() - started);
     }

@@ -87,7 +87,7 @@ fn evaluate(input: &Relation, order: &[SortKey], call: &WindowCall, rows: &[&Row
     let through = groups.iter().filter(|&&group| group <= groups[current]).count();
     let arg = |row: Option<&&Row>, at: usize| Some(row?[input.at(*call.args.get(at)?)].clone());
     match call.function {
-        WindowFunction::Aggregate(function) => Some(fold(
+        WindowFunction::Aggregate(function) => Some(naive_aggregate(
             input,
             &AggregateCall { function, args: call.args.clone(), order: vec![], output: call.output },
             &frame,

@@ -15,9 +15,9 @@ use model::{Batches, Column, Result, SortKey, logical::Window, plan::Plan};
 use self::{call::Call, frame::Places, tape::Tape};
 use crate::{
     batch::{Projection, positions},
-    lanes::breathe,
     limits::Limits,
     sort,
+    workers::yield_if_due,
 };
 
 /// However many calls there are, their blocks together are no larger than so many ordinary batches.
@@ -54,7 +54,7 @@ pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -
                     arrays.push(call.evaluate(&rows, &places.current).await?);
                 }
                 yield projection.pick(&arrays, rows.num_rows())?;
-                breathe().await;
+                yield_if_due().await;
             }
         }
     }))

@@ -8,7 +8,7 @@ use memory::Reservation;
 use model::{Aggregate, Error, Result, SqlState, Type};
 
 use super::tape::{Cursor, Tape};
-use crate::fold::{self, Fold, WithFold};
+use crate::accumulator::{self, Accumulator, WithAccumulator};
 
 /// A frame's text may always be this long, and may never be longer than PostgreSQL's values.
 const TEXT_BYTES: Range<usize> = 4 << 20..1 << 30;
@@ -18,14 +18,14 @@ pub trait Sliding: Send + Sync {
     fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>>;
 }
 
-pub fn folds(tape: &Tape, function: Aggregate, column: usize, ty: Type) -> Box<dyn Sliding + '_> {
+pub fn aggregate(tape: &Tape, function: Aggregate, column: usize, ty: Type) -> Box<dyn Sliding + '_> {
     struct Maker<'a>(&'a Tape, usize, Type);
-    impl<'a> WithFold for Maker<'a> {
+    impl<'a> WithAccumulator for Maker<'a> {
         type Made = Box<dyn Sliding + 'a>;
 
-        fn with<F: Fold>(self) -> Self::Made {
+        fn with<A: Accumulator>(self) -> Self::Made {
             let Self(tape, column, ty) = self;
-            Box::new(TwoStacks::<F> {
+            Box::new(TwoStacks::<A> {
                 ty,
                 front: Singles::new(tape, column),
                 back: Singles::new(tape, column),
@@ -33,39 +33,39 @@ pub fn folds(tape: &Tape, function: Aggregate, column: usize, ty: Type) -> Box<d
                 near_end: 0,
                 far: Vec::new(),
                 middle: 0,
-                tail: F::default(),
+                tail: A::default(),
                 end: 0,
             })
         }
     }
-    fold::choose(function, ty, Maker(tape, column, ty))
+    accumulator::choose(function, ty, Maker(tape, column, ty))
 }
 
 /// Nothing is ever subtracted, so this serves minimums and floats as well as counts.
 ///
-/// A frame is split at `middle`. The rows after it are folded as they enter. Those before it were folded backwards, so
-/// that the fold from any row to the middle is at hand. When the start passes the middle, the middle jumps to the end.
-/// To bound memory, only the block that has the start keeps a fold for each row; later blocks keep one each.
-struct TwoStacks<'a, F> {
+/// A frame is split at `middle`. The rows after it are merged as they enter. Those before it were merged backwards, so
+/// that the aggregate from any row to the middle is at hand. When the start passes the middle, the middle jumps to the
+/// end. To bound memory, only the block that has the start keeps an accumulator for each row; later ones keep one each.
+struct TwoStacks<'a, A> {
     ty: Type,
-    front: Singles<'a, F>,
-    back: Singles<'a, F>,
+    front: Singles<'a, A>,
+    back: Singles<'a, A>,
     /// From each of the rows before `near_end` to the middle, the last row first.
-    near: Vec<F>,
+    near: Vec<A>,
     near_end: u64,
     /// From the end of each block to the middle, with that end, the last block first.
-    far: Vec<(u64, F)>,
+    far: Vec<(u64, A)>,
     middle: u64,
     /// From the middle to `end`.
-    tail: F,
+    tail: A,
     end: u64,
 }
 
-impl<F: Fold> TwoStacks<'_, F> {
+impl<A: Accumulator> TwoStacks<'_, A> {
     async fn move_middle(&mut self, start: u64) -> Result<()> {
-        (self.middle, self.near_end, self.tail) = (self.end, start, F::default());
+        (self.middle, self.near_end, self.tail) = (self.end, start, A::default());
         self.far.clear();
-        let (mut block_end, mut rest) = (self.middle, F::default());
+        let (mut block_end, mut rest) = (self.middle, A::default());
         loop {
             self.far.push((block_end, rest.clone()));
             if self.front.cursor.rows.contains(&start) && block_end <= self.front.cursor.rows.end {
@@ -76,7 +76,7 @@ impl<F: Fold> TwoStacks<'_, F> {
             if block_start <= start {
                 return Ok(());
             }
-            let mut block = F::default();
+            let mut block = A::default();
             self.front.of(block_start..block_end).iter().for_each(|single| block.merge(single));
             block.merge(&rest);
             (block_end, rest) = (block_start, block);
@@ -84,29 +84,29 @@ impl<F: Fold> TwoStacks<'_, F> {
     }
 
     async fn enter_block(&mut self, start: u64) -> Result<()> {
-        let mut rest = F::default();
+        let mut rest = A::default();
         while self.near_end <= start {
             (self.near_end, rest) = self.far.pop().expect("the blocks reach to the middle");
         }
         self.front.load(start).await?;
         self.near.clear();
         for single in self.front.of(start..self.near_end).iter().rev() {
-            let mut fold = single.clone();
-            fold.merge(&rest);
-            rest = fold.clone();
-            self.near.push(fold);
+            let mut accumulator = single.clone();
+            accumulator.merge(&rest);
+            rest = accumulator.clone();
+            self.near.push(accumulator);
         }
         Ok(())
     }
 }
 
-impl<F: Fold> Sliding for TwoStacks<'_, F> {
+impl<A: Accumulator> Sliding for TwoStacks<'_, A> {
     fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
         let work = async move {
             let mut results = Vec::with_capacity(frames.len());
             for &Range { start, end } in frames {
                 if start >= self.end {
-                    (self.middle, self.end, self.tail) = (start, start, F::default());
+                    (self.middle, self.end, self.tail) = (start, start, A::default());
                 } else if start > self.middle {
                     self.move_middle(start).await?;
                 }
@@ -129,39 +129,41 @@ impl<F: Fold> Sliding for TwoStacks<'_, F> {
                 result.merge(&self.tail);
                 results.push(result);
             }
-            F::finish(&results, self.ty)
+            A::finish(&results, self.ty)
         };
         work.boxed()
     }
 }
 
-/// The fold of each single row of one block.
-struct Singles<'a, F> {
+/// The accumulator of each single row of one block.
+struct Singles<'a, A> {
     cursor: Cursor<'a>,
-    folds: Vec<F>,
+    accumulators: Vec<A>,
     reservation: Reservation,
 }
 
-impl<'a, F: Fold> Singles<'a, F> {
+impl<'a, A: Accumulator> Singles<'a, A> {
     fn new(tape: &'a Tape, column: usize) -> Self {
-        Self { cursor: Cursor::new(tape, column), folds: Vec::new(), reservation: tape.account().reservation() }
+        Self { cursor: Cursor::new(tape, column), accumulators: Vec::new(), reservation: tape.account().reservation() }
     }
 
     async fn load(&mut self, row: u64) -> Result<()> {
         if !self.cursor.rows.contains(&row) {
             self.cursor.load(row).await?;
             let array = &self.cursor.array;
-            self.folds.clear();
-            F::each(array, 0.., |at, single| self.folds.push(if array.is_valid(at) { single } else { F::default() }));
-            // As many folds again are made from these.
-            let heap_bytes: usize = self.folds.iter().map(F::heap_bytes).sum();
-            self.reservation.resize(2 * self.folds.capacity() * size_of::<F>() + heap_bytes);
+            self.accumulators.clear();
+            A::each(array, 0.., |at, single| {
+                self.accumulators.push(if array.is_valid(at) { single } else { A::default() })
+            });
+            // As many accumulators again are made from these.
+            let heap_bytes: usize = self.accumulators.iter().map(A::heap_bytes).sum();
+            self.reservation.resize(2 * self.accumulators.capacity() * size_of::<A>() + heap_bytes);
         }
         Ok(())
     }
 
-    fn of(&self, rows: Range<u64>) -> &[F] {
-        &self.folds[self.cursor.index(rows.start)..self.cursor.index(rows.end)]
+    fn of(&self, rows: Range<u64>) -> &[A] {
+        &self.accumulators[self.cursor.index(rows.start)..self.cursor.index(rows.end)]
     }
 }
 

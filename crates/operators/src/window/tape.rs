@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 
 use crate::{
     batch::{Widths, canonical_columns, even_out, new_batch},
-    lanes::breathe,
     limits::Limits,
+    workers::yield_if_due,
 };
 
 /// The cursors of different calls are mostly near one another, so few blocks spare most reads.
@@ -163,7 +163,7 @@ impl<'a> Cursor<'a> {
             self.array =
                 take(block.column(self.column), &UInt32Array::from_iter_values(0..block.num_rows() as u32), None)?;
             self.reservation.resize(self.array.get_buffer_memory_size());
-            breathe().await;
+            yield_if_due().await;
         }
         Ok(())
     }

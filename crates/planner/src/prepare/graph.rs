@@ -16,7 +16,7 @@ use model::{
 
 use crate::prepare::{
     conditions::{becomes_null, equality, is_movable, join_key, reads_only, substitute},
-    tree::{Grouping, Lowering, Node},
+    tree::{Grouping, LogicalNode, Lowering},
 };
 
 /// Relations of one graph, one bit for each.
@@ -40,7 +40,7 @@ pub struct Graph {
 }
 
 pub struct Relation {
-    pub node: Node,
+    pub node: LogicalNode,
     pub attachment: Option<Attachment>,
     /// The columns that come into being with it: its own, and a mark.
     columns: Vec<Column>,

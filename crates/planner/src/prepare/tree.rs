@@ -20,7 +20,7 @@ use crate::{
     },
 };
 
-pub struct Node {
+pub struct LogicalNode {
     pub kind: Kind,
     /// Exactly what the operators above it read.
     pub columns: Vec<Column>,
@@ -34,17 +34,17 @@ pub enum Kind {
     Values(Vec<Vec<Value>>),
     Series(Series),
     Input(Vec<Column>),
-    Filter(Box<Node>, Expr),
-    Map(Box<Node>, Vec<(Column, Expr)>),
+    Filter(Box<LogicalNode>, Expr),
+    Map(Box<LogicalNode>, Vec<(Column, Expr)>),
     Joins(Graph),
-    Aggregate(Box<Node>, Arc<Grouping>),
-    Window(Box<Node>, Window),
+    Aggregate(Box<LogicalNode>, Arc<Grouping>),
+    Window(Box<LogicalNode>, Window),
     Limit(Limit),
     /// Each input comes with the columns that become the delivered ones.
-    Union(Vec<(Node, Vec<Column>)>),
+    Union(Vec<(LogicalNode, Vec<Column>)>),
 }
 
-impl Node {
+impl LogicalNode {
     /// Whether its rows are the groups of an aggregation.
     pub fn is_grouped(&self) -> bool {
         match &self.kind {
@@ -62,7 +62,7 @@ impl Node {
             Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Aggregate(input, _) | Kind::Window(input, _) => {
                 input.scans()
             }
-            Kind::Limit(limit) => limit.inputs.iter().flat_map(Node::scans).collect(),
+            Kind::Limit(limit) => limit.inputs.iter().flat_map(LogicalNode::scans).collect(),
             Kind::Joins(graph) => graph.relations.iter().flat_map(|relation| relation.node.scans()).collect(),
             Kind::Union(inputs) => inputs.iter().flat_map(|(input, _)| input.scans()).collect(),
         }
@@ -71,9 +71,9 @@ impl Node {
 
 pub struct Limit {
     /// Ways to compute its input, any one of which will do.
-    pub inputs: Vec<Node>,
+    pub inputs: Vec<LogicalNode>,
     /// The same for those rows of its input that pass a threshold, with a number that no other trial has.
-    pub trial: Option<(usize, Vec<Node>)>,
+    pub trial: Option<(usize, Vec<LogicalNode>)>,
     pub order: Vec<SortKey>,
     pub offset: u64,
     pub count: Option<u64>,
@@ -123,7 +123,7 @@ impl Grouping {
     }
 }
 
-/// Turns normalized `Logical`s into `Node`s, readers before the shared results that they read.
+/// Turns normalized `Logical`s into `LogicalNode`s, readers before the shared results that they read.
 pub struct Lowering<'a> {
     pub names: &'a mut Names,
     pub stats: &'a HashMap<TableId, Arc<TableStats>>,
@@ -146,7 +146,7 @@ pub struct Readers {
 
 impl Lowering<'_> {
     /// Of the `wanted` columns, the node delivers those that `logical` has.
-    pub fn lower(&mut self, logical: Logical, wanted: &[Column]) -> Node {
+    pub fn lower(&mut self, logical: Logical, wanted: &[Column]) -> LogicalNode {
         let mut columns = logical.columns();
         columns.retain(|column| wanted.contains(column));
         let and = |more: Vec<Column>| columns.iter().copied().chain(more).collect_vec();
@@ -202,7 +202,7 @@ impl Lowering<'_> {
                 Kind::Union(inputs.into_iter().map(lower).collect())
             }
         };
-        Node { kind, columns }
+        LogicalNode { kind, columns }
     }
 
     /// Gives `limit` its inputs.
@@ -230,7 +230,7 @@ impl Lowering<'_> {
 
     /// A condition that can fail, or is volatile, gets an operator of its own, so that it sees only the rows that
     /// passed those before it.
-    fn filter(&mut self, input: Logical, mut conditions: Vec<Expr>, columns: Vec<Column>) -> Node {
+    fn filter(&mut self, input: Logical, mut conditions: Vec<Expr>, columns: Vec<Column>) -> LogicalNode {
         let (input, now) = match conditions.iter().rposition(|condition| !is_movable(condition)) {
             Some(last) => {
                 let now = conditions.remove(last);
@@ -238,13 +238,13 @@ impl Lowering<'_> {
             }
             None if conditions.is_empty() => return self.lower(input, &columns),
             None => match input {
-                Logical::Scan { .. } => return Node { kind: self.scan(input, conditions, &columns), columns },
+                Logical::Scan { .. } => return LogicalNode { kind: self.scan(input, conditions, &columns), columns },
                 _ => (input, Expr::all(conditions)),
             },
         };
         if is_movable(&now) && Graph::can_hold(&input) {
             let filter = Logical::Filter { input: Box::new(input), condition: now };
-            return Node { kind: Kind::Joins(self.graph(filter, &columns)), columns };
+            return LogicalNode { kind: Kind::Joins(self.graph(filter, &columns)), columns };
         }
         let input = self.lower(input, &[columns.clone(), now.columns()].concat());
         if let Kind::Shared(index, sources) = &input.kind
@@ -254,7 +254,7 @@ impl Lowering<'_> {
             let renames = input.columns.iter().zip(sources).map(|(&own, &source)| (own, source.into())).collect_vec();
             *filter = substitute(&now, &renames);
         }
-        Node { kind: Kind::Filter(Box::new(input), now), columns }
+        LogicalNode { kind: Kind::Filter(Box::new(input), now), columns }
     }
 
     fn scan(&self, scan: Logical, mut filter: Vec<Expr>, delivered: &[Column]) -> Kind {

@@ -296,7 +296,7 @@ impl<'a> Explainer<'a> {
             .filter_map(|it| if let Step::Exchange(route, ..) = &it.arrival()?.step { Some(route) } else { None });
         let strategy = match routes.collect_vec()[..] {
             [Route::Broadcast] => "broadcast",
-            [Route::ToNode(_)] => "fetched",
+            [Route::ToNode(_)] => "lookup",
             [Route::Gather, ..] => "gathered",
             [_] => "shuffle one side",
             [_, _] => "shuffle both sides",

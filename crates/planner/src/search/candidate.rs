@@ -200,9 +200,9 @@ impl Candidate {
     }
 }
 
-/// The cheapest plans of one result, one for each partitioning, cheapest first. A dearer one is kept because its
-/// partitioning may spare a later join, grouping or window its exchange. Keys that nothing above reads are no longer
-/// delivered, so only partitionings that may be of use differ.
+/// The cheapest plans of one result, one for each partitioning, cheapest first. A more expensive one is kept because
+/// its partitioning may spare a later join, grouping or window its exchange. Keys that nothing above reads are no
+/// longer delivered, so only partitionings that may be of use differ.
 #[derive(Clone, Default)]
 pub struct Choices(Vec<Arc<Candidate>>);
 

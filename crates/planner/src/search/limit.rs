@@ -8,7 +8,7 @@ use model::{Column, plan::Operator};
 use crate::{
     Technique,
     costing::estimate::Estimate,
-    prepare::tree::{Limit, Node},
+    prepare::tree::{Limit, LogicalNode},
     search::{
         Search,
         candidate::{Candidate, Choices},
@@ -18,7 +18,7 @@ use crate::{
 
 impl Search<'_> {
     /// The plans of `limit` over any one of `inputs`, and the rows that it has to choose from.
-    pub fn limit_of(&self, inputs: &[Node], limit: &Limit, columns: &[Column]) -> (Choices, f64) {
+    pub fn limit_of(&self, inputs: &[LogicalNode], limit: &Limit, columns: &[Column]) -> (Choices, f64) {
         let inputs = inputs.iter().map(|input| self.plan(input, &Learned::default())).collect_vec();
         let plain = inputs[0].iter().map(|input| self.limit(input, limit, columns));
         let late = inputs[1..].iter().flat_map(Choices::iter).map(|input| self.limit(input, limit, columns));

@@ -32,7 +32,7 @@ use crate::{
         estimate::{ColumnEstimate, Estimate},
         selectivity,
     },
-    prepare::tree::{Kind, Node, Scan},
+    prepare::tree::{Kind, LogicalNode, Scan},
     stages::{held::Knowledge, learned::Learned},
     technique::once::Twin,
 };
@@ -63,9 +63,9 @@ pub struct Spare {
 }
 
 impl Search<'_> {
-    pub fn plan(&self, node: &Node, learned: &Learned) -> Choices {
+    pub fn plan(&self, node: &LogicalNode, learned: &Learned) -> Choices {
         let (columns, nothing) = (&node.columns, &Learned::default());
-        let each = |input: &Node, learned: &Learned, step: &dyn Fn(&Arc<Candidate>) -> Arc<Candidate>| {
+        let each = |input: &LogicalNode, learned: &Learned, step: &dyn Fn(&Arc<Candidate>) -> Arc<Candidate>| {
             self.plan(input, learned).iter().map(step).collect()
         };
         let only = |candidate: Candidate| [Arc::new(candidate).project(columns, vec![])].into_iter().collect();
@@ -189,7 +189,7 @@ impl Search<'_> {
     }
 
     /// The result of `Origin::Shared(index)`: what was held, or else a checkpoint above its best plan.
-    pub fn plan_shared(&self, index: usize, node: &Node) -> Arc<Candidate> {
+    pub fn plan_shared(&self, index: usize, node: &LogicalNode) -> Arc<Candidate> {
         let origin = Origin::Shared(index);
         match self.knowledge.held(origin) {
             Some(held) => held.candidate.clone(),
@@ -217,8 +217,9 @@ impl Search<'_> {
     }
 
     /// Inputs that rest on the owners stay there, and the others join them.
-    fn union(&self, inputs: &[(Node, Vec<Column>)], columns: &[Column]) -> Candidate {
-        let best = |(node, own): &(Node, Vec<Column>)| self.plan(node, &Learned::default()).best().project(own, vec![]);
+    fn union(&self, inputs: &[(LogicalNode, Vec<Column>)], columns: &[Column]) -> Candidate {
+        let best =
+            |(node, own): &(LogicalNode, Vec<Column>)| self.plan(node, &Learned::default()).best().project(own, vec![]);
         let mut inputs = inputs.iter().map(best).collect_vec();
         let on_owners = |input: &Arc<Candidate>| matches!(input.partitioning.place, Place::Owners(_));
         let everywhere = Place::Owners(self.owners.clone());

@@ -105,8 +105,8 @@ impl<'a> Pair<'a> {
                 }
             }
             let settings = &self.search.context.settings;
-            if has_keys && may_replicate(kind, side) && settings.is_free() && settings.uses(Technique::Fetching) {
-                self.fetch(choices, side);
+            if has_keys && may_replicate(kind, side) && settings.is_free() && settings.uses(Technique::LookupJoin) {
+                self.lookup_join(choices, side);
             }
         }
         if shuffles {

@@ -21,7 +21,7 @@ use crate::{
     prepare::{
         conditions::{equality, is_movable, substitute},
         graph::{Graph, Set},
-        tree::Node,
+        tree::LogicalNode,
     },
     search::{
         Search,
@@ -107,7 +107,7 @@ impl Search<'_> {
     }
 
     /// The plans keep the columns' estimates from the `whole` relation, or the joins above would count its reduction twice.
-    pub fn plan_reduced(&self, node: &Node, learned: &Learned, whole: &Estimate) -> Choices {
+    pub fn plan_reduced(&self, node: &LogicalNode, learned: &Learned, whole: &Estimate) -> Choices {
         let like_whole = |it: &Arc<Candidate>| {
             let estimate = Estimate { columns: whole.columns.clone(), ..it.estimate };
             Arc::new(Candidate { estimate, ..Candidate::clone(it) })

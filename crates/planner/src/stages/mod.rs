@@ -24,7 +24,7 @@ use crate::{
     prepare::{
         conditions::any,
         normalize::normalize,
-        tree::{Lowering, Node},
+        tree::{LogicalNode, Lowering},
     },
     report::{
         explain::{self, Explainer},
@@ -44,8 +44,8 @@ const SCANNED_ROW: f64 = 0.25;
 /// Plans one attempt at a query, a stage at a time.
 pub struct Planner {
     /// Those that nothing reads are left out.
-    shared: Vec<Option<Node>>,
-    root: Node,
+    shared: Vec<Option<LogicalNode>>,
+    root: LogicalNode,
     output: Vec<Column>,
     order: Vec<SortKey>,
     names: Names,
@@ -110,7 +110,7 @@ impl Planner {
         };
         let mut shared: Vec<_> = shared.into_iter().enumerate().rev().map(lower).collect();
         shared.reverse();
-        let scans = shared.iter().flatten().chain([&root]).flat_map(Node::scans).collect_vec();
+        let scans = shared.iter().flatten().chain([&root]).flat_map(LogicalNode::scans).collect_vec();
         let mut knowledge = Knowledge::new(CommonValues::new(scale));
         for scan in &scans {
             for &(position, column) in &scan.columns {

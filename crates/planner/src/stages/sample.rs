@@ -1,5 +1,5 @@
-//! A large side is never held for measuring. Where a dear join rests on its size or on its keys, its scan is first run
-//! on a few shards, which tells how many rows its filter keeps and which keys are hot.
+//! A large side is never held for measuring. Where an expensive join depends on its size or keys, its scan is first
+//! run on a few shards, which tells how many rows its filter keeps and which keys are hot.
 
 use std::sync::Arc;
 
@@ -64,14 +64,14 @@ impl Knowledge {
     /// The samples that may change `plan`. In a stage that runs anyway, they cost next to nothing.
     pub fn next_samples(&mut self, plan: &Candidate, runs_anyway: bool, context: &Context) -> Vec<Sample> {
         let stages = if runs_anyway { SHUFFLE_STAGES } else { LATER_SHUFFLE_STAGES };
-        let dear_bytes = stages * STAGE_BYTES * context.assignment.owners().len() as f64;
+        let expensive_bytes = stages * STAGE_BYTES * context.assignment.owners().len() as f64;
         let (mut scans, mut keys) = (vec![], vec![]);
         plan.walk(&mut |join| {
             for input in
                 join.inputs.iter().filter(|_| matches!(join.step, Step::Join(..))).filter_map(|it| it.arrival())
             {
                 let Step::Exchange(route, _, bytes) = &input.step else { continue };
-                if *bytes > dear_bytes {
+                if *bytes > expensive_bytes {
                     streamed_scans(join, &mut scans);
                     if let Route::ToShards(key) | Route::Spread(key) = route {
                         keys.extend(key.iter().filter(|_| !input.inputs[0].any(&Candidate::is_aggregate)));

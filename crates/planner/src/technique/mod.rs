@@ -1,7 +1,7 @@
 //! The ways to send less. Each can be switched off, to measure what it alone saves and costs.
 
-pub mod fetch;
 pub mod local_replicas;
+pub mod lookup_join;
 pub mod once;
 pub mod reduce;
 pub mod shrink;
@@ -20,7 +20,7 @@ pub enum Technique {
     LateColumns,
     PassedKeys,
     SharedFilters,
-    Fetching,
+    LookupJoin,
     BroadcastOnce,
     HotKeys,
     NullKeys,
@@ -38,7 +38,7 @@ const NAMES: [(Technique, &str); 15] = [
     (Technique::LateColumns, "late_columns"),
     (Technique::PassedKeys, "passed_keys"),
     (Technique::SharedFilters, "shared_filters"),
-    (Technique::Fetching, "fetching"),
+    (Technique::LookupJoin, "fetching"),
     (Technique::BroadcastOnce, "broadcast_once"),
     (Technique::HotKeys, "hot_keys"),
     (Technique::NullKeys, "null_keys"),

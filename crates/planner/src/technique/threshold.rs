@@ -13,7 +13,7 @@ use crate::{
     prepare::{
         conditions::{any, is_movable},
         source::Source,
-        tree::{Kind, Limit, Lowering, Node},
+        tree::{Kind, Limit, LogicalNode, Lowering},
     },
     search::{
         Search,
@@ -87,7 +87,7 @@ impl Search<'_> {
     }
 }
 
-fn is_scan(node: &Node) -> bool {
+fn is_scan(node: &LogicalNode) -> bool {
     match &node.kind {
         Kind::Map(input, _) => is_scan(input),
         kind => matches!(kind, Kind::Scan(_)),

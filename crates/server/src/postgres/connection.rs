@@ -92,7 +92,7 @@ impl Connection {
     async fn answer_until_terminated(&mut self) -> Result<()> {
         self.ready().await?;
         loop {
-            let stop = &self.admission.door.stop;
+            let stop = &self.admission.frontend.stop;
             let stopped = if std::mem::take(&mut self.idle) { &stop.begun } else { &stop.grace_over };
             // A driver would take an error before its Sync was answered for that of the COMMIT.
             let has_committed = self.completed.as_deref() == Some("COMMIT");
@@ -143,7 +143,7 @@ impl Connection {
             return Err(error);
         }
         if [SqlState::QUERY_CANCELED, SqlState::ADMIN_SHUTDOWN].contains(&error.state)
-            && self.admission.door.stop.grace_over.is_cancelled()
+            && self.admission.frontend.stop.grace_over.is_cancelled()
         {
             return Err(stopping());
         }
@@ -152,7 +152,7 @@ impl Connection {
         }
         self.session.fail();
         self.send_completed()?;
-        self.wire.send_error(&self.admission.door.engine.with_node_names(&error))
+        self.wire.send_error(&self.admission.frontend.engine.with_node_names(&error))
     }
 
     async fn commit_and_ready(&mut self) -> Result<()> {
@@ -220,7 +220,7 @@ impl Connection {
 
     /// The memory is for as long as the statements are kept.
     pub(super) async fn read(&mut self, text: &str) -> Result<(Vec<Parsed>, (Reservation, Held))> {
-        let (canceller, limiter) = (self.session.canceller(), self.admission.door.engine.limiter());
+        let (canceller, limiter) = (self.session.canceller(), self.admission.frontend.engine.limiter());
         let memory = Box::pin(self.wire.while_connected(canceller.guard(None, limiter.for_statement(text)))).await?;
         // The text is left out, since it could hold a password.
         let statements = sql::parse(text)
@@ -269,8 +269,8 @@ impl Connection {
             Outcome::Done { tag: "INSERT", rows: Some(rows) } => format!("INSERT 0 {rows}"),
             Outcome::Done { tag, rows: Some(rows) } => format!("{tag} {rows}"),
             Outcome::CopyIn(mut copy) => {
-                let door = &self.admission.door;
-                let _place = copy::receive(&mut self.wire, &mut copy, time_zone, door).await?;
+                let frontend = &self.admission.frontend;
+                let _place = copy::receive(&mut self.wire, &mut copy, time_zone, frontend).await?;
                 format!("COPY {}", self.wire.while_connected(self.session.finish_copy(copy)).await?)
             }
         };

@@ -44,18 +44,18 @@ const SPARE_SESSIONS_PER_USER: usize = 2;
 /// A connection that has not logged in keeps its place for no longer than this.
 const STARTUP_WAIT: Duration = Duration::from_secs(30);
 
-pub struct FrontDoor {
+pub struct PostgresFrontend {
     engine: Arc<Engine>,
     governor: Arc<Governor>,
     threads: usize,
     session_threads: SessionThreads,
     places: Quota,
     sessions: Mutex<HashMap<CancelKey, Arc<Interrupts>>>,
-    tls: Option<DoorTls>,
+    tls: Option<FrontendTls>,
     stop: Stop,
 }
 
-struct DoorTls {
+struct FrontendTls {
     acceptor: TlsAcceptor,
     end_point: Option<Vec<u8>>,
 }
@@ -63,7 +63,7 @@ struct DoorTls {
 /// What a client must present to cancel a session's statement. The protocol calls the first half a process id.
 type CancelKey = (i32, i32);
 
-impl FrontDoor {
+impl PostgresFrontend {
     pub fn new(
         engine: Arc<Engine>,
         governor: Arc<Governor>,
@@ -72,7 +72,7 @@ impl FrontDoor {
         tls: Option<Tls>,
         stop: Stop,
     ) -> Self {
-        let tls = tls.map(|tls| DoorTls { acceptor: tls.config(&["postgresql"]).into(), end_point: tls.end_point });
+        let tls = tls.map(|tls| FrontendTls { acceptor: tls.config(&["postgresql"]).into(), end_point: tls.end_point });
         let session_bytes = if tls.is_some() { TLS_SESSION_BYTES } else { SESSION_BYTES };
         let common = governor.pool_bytes() / SESSIONS_POOL_DIVISOR / session_bytes;
         let places = Quota::new(QuotaLimits { common, spare: SPARE_SESSIONS, spare_per_user: SPARE_SESSIONS_PER_USER });
@@ -84,13 +84,13 @@ impl FrontDoor {
         let lobby = Lobby::new(self.places.limits().common, STARTUP_WAIT);
         loop {
             let (socket, from) = transport::accept(&listener).await;
-            let (door, place) = (self.clone(), lobby.enter(from).await);
+            let (frontend, place) = (self.clone(), lobby.enter(from).await);
             tokio::spawn(async move {
-                let greeting = Box::pin(startup::greet(door.clone(), socket, from));
+                let greeting = Box::pin(startup::greet(frontend.clone(), socket, from));
                 let Some(connection) = place.hold_for(greeting).await.flatten().map(Box::new) else { return };
                 let interrupts = connection.interrupts();
                 // What a client has sent ahead is not started once it has left.
-                let session = AbortOnDropHandle::new(door.session_threads.0.spawn(connection.converse()));
+                let session = AbortOnDropHandle::new(frontend.session_threads.0.spawn(connection.converse()));
                 tokio::select! {
                     _ = session => {}
                     () = interrupts.watch_for_hangup() => {}
@@ -110,7 +110,7 @@ impl FrontDoor {
         })?;
         let key = (rand::random_range(1..i32::MAX), rand::random());
         self.sessions.lock().insert(key, interrupts.clone());
-        Ok(Admission { door: self, key, interrupts, _place })
+        Ok(Admission { frontend: self, key, interrupts, _place })
     }
 
     fn cancel(&self, key: CancelKey) {
@@ -122,7 +122,7 @@ impl FrontDoor {
 
 /// A session's place on the node.
 struct Admission {
-    door: Arc<FrontDoor>,
+    frontend: Arc<PostgresFrontend>,
     key: CancelKey,
     interrupts: Arc<Interrupts>,
     _place: Grant,
@@ -130,6 +130,6 @@ struct Admission {
 
 impl Drop for Admission {
     fn drop(&mut self) {
-        self.door.sessions.lock().remove(&self.key);
+        self.frontend.sessions.lock().remove(&self.key);
     }
 }

@@ -11,7 +11,9 @@ use pgwire::messages::{
 use session::{Canceller, Session};
 use tokio::net::TcpStream;
 
-use super::{Admission, FrontDoor, connection::Connection, interrupts::Interrupts, scram, socket::Stream, wire::Wire};
+use super::{
+    Admission, PostgresFrontend, connection::Connection, interrupts::Interrupts, scram, socket::Stream, wire::Wire,
+};
 
 /// A client may ask for GSSAPI and then for TLS before it gets to the point.
 const OPENING_MESSAGES: usize = 3;
@@ -19,11 +21,11 @@ const OPENING_MESSAGES: usize = 3;
 const PROTOCOL_3_0: i32 = 3 << 16;
 
 /// None if the client was refused, or only came to cancel another connection's statement.
-pub async fn greet(door: Arc<FrontDoor>, socket: TcpStream, from: IpAddr) -> Option<Connection> {
+pub async fn greet(frontend: Arc<PostgresFrontend>, socket: TcpStream, from: IpAddr) -> Option<Connection> {
     let stream = Stream::new(socket);
-    let mut wire = Wire::new(stream.clone(), door.governor.pool_bytes());
-    let interrupts = Arc::new(Interrupts::new(stream, Canceller::under(&door.stop.grace_over)));
-    match negotiate(door, &mut wire, interrupts, from).await {
+    let mut wire = Wire::new(stream.clone(), frontend.governor.pool_bytes());
+    let interrupts = Arc::new(Interrupts::new(stream, Canceller::under(&frontend.stop.grace_over)));
+    match negotiate(frontend, &mut wire, interrupts, from).await {
         Ok(opened) => opened.map(|(session, admission)| Connection::new(wire, session, admission)),
         Err(error) => {
             wire.close(&error).await;
@@ -33,7 +35,7 @@ pub async fn greet(door: Arc<FrontDoor>, socket: TcpStream, from: IpAddr) -> Opt
 }
 
 async fn negotiate(
-    door: Arc<FrontDoor>,
+    frontend: Arc<PostgresFrontend>,
     wire: &mut Wire,
     interrupts: Arc<Interrupts>,
     from: IpAddr,
@@ -41,7 +43,7 @@ async fn negotiate(
     for _ in 0..OPENING_MESSAGES {
         match wire.receive_opening().await? {
             Request::SslNegotiation(Negotiation::PostgresSsl(_))
-                if let Some(tls) = door.tls.as_ref().filter(|_| !wire.socket.is_encrypted()) =>
+                if let Some(tls) = frontend.tls.as_ref().filter(|_| !wire.socket.is_encrypted()) =>
             {
                 wire.start_tls(&tls.acceptor).await?
             }
@@ -53,11 +55,13 @@ async fn negotiate(
             // It needs no TLS, since libpq before version 17 cannot use any for it.
             Request::CancelRequest(request) => {
                 if let Some(secret) = request.secret_key.as_i32() {
-                    door.cancel((request.pid, secret));
+                    frontend.cancel((request.pid, secret));
                 }
                 return Ok(None);
             }
-            Request::Startup(startup) => return open_session(door, wire, interrupts, &startup, from).await.map(Some),
+            Request::Startup(startup) => {
+                return open_session(frontend, wire, interrupts, &startup, from).await.map(Some);
+            }
             _ => break,
         }
     }
@@ -65,13 +69,13 @@ async fn negotiate(
 }
 
 async fn open_session(
-    door: Arc<FrontDoor>,
+    frontend: Arc<PostgresFrontend>,
     wire: &mut Wire,
     interrupts: Arc<Interrupts>,
     startup: &Startup,
     from: IpAddr,
 ) -> Result<(Session, Admission)> {
-    if door.tls.is_some() && !wire.socket.is_encrypted() && !from.to_canonical().is_loopback() {
+    if frontend.tls.is_some() && !wire.socket.is_encrypted() && !from.to_canonical().is_loopback() {
         return Err(Error::new(SqlState::INVALID_AUTHORIZATION, "connections from other machines must use TLS")
             .with_hint("Connect with sslmode=verify-full."));
     }
@@ -83,13 +87,15 @@ async fn open_session(
     }
     let user = parameter("user").ok_or_else(|| wire.violation("the startup message names no user"))?;
     let database = parameter("database").unwrap_or(user);
-    let mut session = match door.engine.authenticator().challenge(user).await {
+    let mut session = match frontend.engine.authenticator().challenge(user).await {
         Some(challenge) => {
-            let tls = door.tls.as_ref().filter(|_| wire.socket.is_encrypted());
+            let tls = frontend.tls.as_ref().filter(|_| wire.socket.is_encrypted());
             let end_point = tls.and_then(|tls| tls.end_point.as_deref());
-            door.engine.session_of(scram::log_in(wire, &door.engine, challenge, end_point, from).await?, database)
+            frontend
+                .engine
+                .session_of(scram::log_in(wire, &frontend.engine, challenge, end_point, from).await?, database)
         }
-        None => door.engine.session(user, database),
+        None => frontend.engine.session(user, database),
     };
 
     let mut settings = settings_in_options(parameter("options").unwrap_or(""))?;
@@ -99,7 +105,7 @@ async fn open_session(
         session.set(&name, &value)?;
     }
 
-    let admission = door.admit(&session, interrupts)?;
+    let admission = frontend.admit(&session, interrupts)?;
     session.backend_pid = admission.key.0;
     wire.end_opening(session.memory().clone());
     wire.send(Authentication::Ok)?;

@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{FrontDoor, wire::Wire};
+use super::{PostgresFrontend, wire::Wire};
 
 /// Beyond a few parsers, the one task that reads the socket and finds the line ends cannot keep them fed.
 const PARSER_LIMIT: usize = 4;
@@ -31,24 +31,24 @@ const CHUNK_BYTES: usize = 3 * BATCH_BYTES;
 const SLOW_CLIENT: Duration = Duration::from_secs(1);
 
 /// Pushes all of the client's rows into `copy`. Gives its place on the node, which it needs until they are written.
-pub async fn receive<'door>(
+pub async fn receive<'frontend>(
     wire: &mut Wire,
     copy: &mut CopyIn,
     time_zone: TimeZone,
-    door: &'door FrontDoor,
-) -> Result<SemaphorePermit<'door>> {
+    frontend: &'frontend PostgresFrontend,
+) -> Result<SemaphorePermit<'frontend>> {
     let binary = copy.options.format == CopyFormat::Binary;
     wire.send(CopyInResponse::new(binary.into(), copy.columns.len() as i16, vec![binary.into(); copy.columns.len()]))?;
     wire.flush().await?;
 
     // A client that has yet to send anything takes nobody's place.
-    let (mut request, mut place) = await_rows(wire, door).await?;
+    let (mut request, mut place) = await_rows(wire, frontend).await?;
     let mut patience = SLOW_CLIENT;
 
     let mut memory = wire.memory().account().reservation();
     memory.resize(CHUNK_BYTES);
     let mut parsers = 1;
-    while parsers < door.threads.min(PARSER_LIMIT) && memory.try_grow(CHUNK_BYTES) {
+    while parsers < frontend.threads.min(PARSER_LIMIT) && memory.try_grow(CHUNK_BYTES) {
         parsers += 1;
     }
     let mut lines: Box<dyn Cutter> = match binary {
@@ -84,7 +84,7 @@ pub async fn receive<'door>(
                 break request?;
             }
             patience = SLOW_CLIENT;
-            if door.engine.limiter().is_full_of_copies() {
+            if frontend.engine.limiter().is_full_of_copies() {
                 load.parse(lines.cut_short());
                 load.deliver_down_to(0).await?;
                 load.copy.drain().await;
@@ -92,7 +92,7 @@ pub async fn receive<'door>(
                 memory.resize(0);
                 wire.shrink_input();
                 let _line = wire.memory().hold(lines.unfinished_bytes(), "the unfinished line of a COPY")?;
-                (request, place) = await_rows(wire, door).await?;
+                (request, place) = await_rows(wire, frontend).await?;
                 memory.resize(parsers * CHUNK_BYTES);
                 break request;
             }
@@ -102,11 +102,14 @@ pub async fn receive<'door>(
     load.deliver_down_to(0).await.map(|()| place)
 }
 
-async fn await_rows<'door>(wire: &mut Wire, door: &'door FrontDoor) -> Result<(Request, SemaphorePermit<'door>)> {
+async fn await_rows<'frontend>(
+    wire: &mut Wire,
+    frontend: &'frontend PostgresFrontend,
+) -> Result<(Request, SemaphorePermit<'frontend>)> {
     loop {
         match wire.receive().await? {
             Request::Flush(_) | Request::Sync(_) => {}
-            request => return Ok((request, wire.while_connected(door.engine.limiter().for_copy()).await?)),
+            request => return Ok((request, wire.while_connected(frontend.engine.limiter().for_copy()).await?)),
         }
     }
 }

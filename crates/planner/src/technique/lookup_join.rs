@@ -1,4 +1,5 @@
-//! Fetching: each node asks for the rows that its own keys need, and its own rows stay where they are.
+//! The lookup join, `fetching` in `shardline.without`: each node asks for the rows that its own keys need, and its own
+//! rows stay where they are.
 //!
 //! That pays where a broadcast would send every node mostly rows that it has no use for, and a shuffle would move wide
 //! rows or lose a partitioning. The keys go out stamped with their node, are joined where the other side lives, and the
@@ -30,13 +31,13 @@ use crate::{
 /// A node that needs more than this share of a side's keys does better with a broadcast.
 const MAX_NEEDED_SHARE: f64 = 0.25;
 
-/// Fetching handles each asking row several times over, and waits for two exchanges. Keys that weigh more than this
-/// share of their rows save too little for that (journal/147).
+/// A lookup join handles each asking row several times over, and waits for two exchanges. Keys that weigh more than
+/// this share of their rows save too little for that (journal/147).
 const MAX_KEYS_SHARE: f64 = 0.5;
 
 impl Pair<'_> {
-    /// Adds the joins in which the nodes of the other side fetch from `side`.
-    pub fn fetch(&self, choices: &mut Choices, side: Side) {
+    /// Adds the joins in which the nodes of the other side look up their keys in `side`.
+    pub fn lookup_join(&self, choices: &mut Choices, side: Side) {
         let (search, other) = (self.search, opposite(side));
         let (Some(asker), keys) = (self.group(other).choices.cheapest(false), self.key_columns(other)) else { return };
         let is_home = |it: &&Arc<Candidate>| it.partitioning.meeting_key(&self.join.keys, side).is_some();
@@ -95,7 +96,7 @@ impl Pair<'_> {
         let columns = home.estimate.columns.iter().copied().chain([asks.estimate.of(stamp)]).collect();
         let rows = (asked * home.rows() * self.matching.pairs).max(1.0);
         let found = search.join(&Arc::new(join), &asks, home, Estimate { rows, most_rows: f64::INFINITY, columns })?;
-        Some(search.send_back(&Arc::new(found), stamp, asker.nodes()).using(Technique::Fetching))
+        Some(search.send_back(&Arc::new(found), stamp, asker.nodes()).using(Technique::LookupJoin))
     }
 }
 

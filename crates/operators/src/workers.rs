@@ -1,4 +1,4 @@
-//! Joining lanes, splitting them, and making them wait for one another.
+//! Merging the streams of several workers, spreading one among them, and making workers wait for one another.
 
 use std::{
     cell::Cell,
@@ -17,23 +17,23 @@ use tokio::{
 
 /// A thread works this long before other tasks get their turn. It bounds the wait for a cancel, and what a heavy query
 /// adds to each step of a short one.
-const TURN: Duration = Duration::from_millis(1);
+const TIME_SLICE: Duration = Duration::from_millis(1);
 
-/// One stream of all the lanes' rows, which ends at the first error. Several lanes are each polled in a task that dies
-/// with the stream. A panic becomes an error.
-pub fn merge(lanes: Vec<Batches>) -> Batches {
-    let mut lanes: Vec<_> = lanes.into_iter().map(catch_panics).collect();
-    if lanes.len() == 1 {
-        return lanes.remove(0);
+/// One stream of all the rows, which ends at the first error. Several streams are each polled in a task that dies with
+/// the merged one. A panic becomes an error.
+pub fn merge(streams: Vec<Batches>) -> Batches {
+    let mut streams: Vec<_> = streams.into_iter().map(catch_panics).collect();
+    if streams.len() == 1 {
+        return streams.remove(0);
     }
     Box::pin(stream! {
-        // Each lane also holds the batch that it waits to send.
+        // Each worker also holds the batch that it waits to send.
         let (sender, mut receiver) = mpsc::channel(1);
         let mut tasks = JoinSet::new();
-        for mut lane in lanes {
+        for mut stream in streams {
             let sender = sender.clone();
             let forward = async move {
-                while let Some(batch) = lane.next().await {
+                while let Some(batch) = stream.next().await {
                     if sender.send(batch).await.is_err() {
                         break;
                     }
@@ -61,8 +61,8 @@ pub fn merge(lanes: Vec<Batches>) -> Batches {
     })
 }
 
-fn catch_panics(lane: Batches) -> Batches {
-    let caught = AssertUnwindSafe(lane).catch_unwind().map(|item| {
+fn catch_panics(stream: Batches) -> Batches {
+    let caught = AssertUnwindSafe(stream).catch_unwind().map(|item| {
         item.unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
             Err(Error::internal(format!("an operator panicked: {}", text.unwrap_or("no message"))))
@@ -75,32 +75,32 @@ pub fn empty() -> Batches {
     stream::empty().boxed()
 }
 
-/// Deals the batches of a single lane out to `count` lanes, each batch to whichever asks first.
-pub fn spread(mut lanes: Vec<Batches>, count: usize) -> Vec<Batches> {
-    if lanes.len() != 1 || count <= 1 {
-        return lanes;
+/// Deals the batches of a single stream out to `count` workers, each batch to whichever asks first.
+pub fn spread(mut streams: Vec<Batches>, count: usize) -> Vec<Batches> {
+    if streams.len() != 1 || count <= 1 {
+        return streams;
     }
-    let shared = Arc::new(Mutex::new(lanes.remove(0).fuse()));
-    let lane = |_| {
+    let shared = Arc::new(Mutex::new(streams.remove(0).fuse()));
+    let worker = |_| {
         let next = |shared: Arc<Mutex<stream::Fuse<Batches>>>| async move {
             let batch = shared.lock().await.next().await?;
             Some((batch, shared))
         };
         stream::unfold(shared.clone(), next).boxed()
     };
-    (0..count).map(lane).collect()
+    (0..count).map(worker).collect()
 }
 
-/// Lets other tasks run if this thread's turn is over. Every loop over batches calls it.
-pub async fn breathe() {
-    thread_local!(static TURN_STARTED: Cell<Instant> = Cell::new(Instant::now()));
-    if TURN_STARTED.get().elapsed() >= TURN {
-        TURN_STARTED.set(Instant::now());
+/// Lets other tasks run if this thread has used up its time slice. Every loop over batches calls it.
+pub async fn yield_if_due() {
+    thread_local!(static SLICE_STARTED: Cell<Instant> = Cell::new(Instant::now()));
+    if SLICE_STARTED.get().elapsed() >= TIME_SLICE {
+        SLICE_STARTED.set(Instant::now());
         tokio::task::yield_now().await;
     }
 }
 
-/// One lane's place at a barrier. Dropping it unused breaks the barrier.
+/// One worker's place at a barrier. Dropping it unused breaks the barrier.
 pub struct Ticket {
     barrier: watch::Sender<Barrier>,
     used: bool,
@@ -112,12 +112,12 @@ struct Barrier {
 }
 
 impl Ticket {
-    pub fn for_lanes(count: usize) -> Vec<Self> {
+    pub fn for_workers(count: usize) -> Vec<Self> {
         let barrier = watch::Sender::new(Barrier { missing: count, broken: false });
         (0..count).map(|_| Self { barrier: barrier.clone(), used: false }).collect()
     }
 
-    /// Waits for the other lanes. False if one has failed: that lane reports the error, and the others must deliver
+    /// Waits for the other workers. False if one has failed: that worker reports the error, and the others must deliver
     /// nothing that depends on having seen all rows.
     #[must_use]
     pub async fn all_arrive(mut self) -> bool {

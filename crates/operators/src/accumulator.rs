@@ -9,34 +9,34 @@ use model::{Aggregate, Error, Float, Result, SqlState, Type, Value, hash::interv
 use crate::cells::{CellStore, Cells, each_integer, is_integer, nulls_of};
 
 /// The default value stands for no rows. Merging never fails: an overflow is remembered, and raised by `finish`.
-pub trait Fold: Clone + Default + Send + Sync + 'static {
+pub trait Accumulator: Clone + Default + Send + Sync + 'static {
     /// Whether `heap_bytes` can be above zero.
     const USES_HEAP: bool = false;
 
-    /// Calls `visit` with the fold of each single row, NULL or not, and with that row's element of `beside`.
+    /// Calls `visit` with the accumulator of each single row, NULL or not, and with that row's element of `beside`.
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, visit: impl FnMut(B, Self));
 
     fn merge(&mut self, later: &Self);
 
-    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef>;
+    fn finish(accumulators: &[Self], ty: Type) -> Result<ArrayRef>;
 
     fn heap_bytes(&self) -> usize {
         0
     }
 
-    /// Merges each row of `arg` into the fold of its group, and returns by how much the folds' heap bytes grew.
-    fn add(folds: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
+    /// Merges each row of `arg` into the accumulator of its group, and returns by how much their heap bytes grew.
+    fn add(accumulators: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
         match nulls_of(arg) {
             // A copy stays in registers.
-            None if let [only] = folds => {
+            None if let [only] = accumulators => {
                 let mut copy = only.clone();
                 Self::each(arg, 0..groups.len(), |_, one| copy.merge(&one));
                 *only = copy;
             }
-            None => Self::each(arg, groups.iter(), |&group, one| folds[group as usize].merge(&one)),
+            None => Self::each(arg, groups.iter(), |&group, one| accumulators[group as usize].merge(&one)),
             Some(nulls) => Self::each(arg, groups.iter().zip(nulls), |(&group, valid), one| {
                 if valid {
-                    folds[group as usize].merge(&one);
+                    accumulators[group as usize].merge(&one);
                 }
             }),
         }
@@ -44,16 +44,16 @@ pub trait Fold: Clone + Default + Send + Sync + 'static {
     }
 }
 
-/// Makes something that is generic over the fold.
-pub trait WithFold {
+/// Makes something that is generic over the accumulator.
+pub trait WithAccumulator {
     type Made;
 
-    fn with<F: Fold>(self) -> Self::Made;
+    fn with<A: Accumulator>(self) -> Self::Made;
 }
 
 /// `ty` is the type of the result.
-pub fn choose<W: WithFold>(function: Aggregate, ty: Type, maker: W) -> W::Made {
-    fn extreme<W: WithFold, const GREATEST: bool>(ty: Type, maker: W) -> W::Made {
+pub fn choose<W: WithAccumulator>(function: Aggregate, ty: Type, maker: W) -> W::Made {
+    fn extreme<W: WithAccumulator, const GREATEST: bool>(ty: Type, maker: W) -> W::Made {
         match ty {
             _ if is_integer(ty) => maker.with::<Extreme<i64, GREATEST>>(),
             Type::Numeric(_) => maker.with::<Extreme<i128, GREATEST>>(),
@@ -86,7 +86,7 @@ pub fn no_argument(rows: usize) -> ArrayRef {
 #[derive(Clone, Default)]
 struct Count<const OF_COUNTS: bool>(i64);
 
-impl<const OF_COUNTS: bool> Fold for Count<OF_COUNTS> {
+impl<const OF_COUNTS: bool> Accumulator for Count<OF_COUNTS> {
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
         match OF_COUNTS {
             true => each_integer(arg, beside, |b, count| visit(b, Self(count))),
@@ -98,10 +98,10 @@ impl<const OF_COUNTS: bool> Fold for Count<OF_COUNTS> {
         self.0 = if OF_COUNTS { self.0.saturating_add(later.0) } else { self.0 + later.0 };
     }
 
-    fn finish(folds: &[Self], _: Type) -> Result<ArrayRef> {
-        match folds.iter().any(|fold| fold.0 == i64::MAX) {
+    fn finish(accumulators: &[Self], _: Type) -> Result<ArrayRef> {
+        match accumulators.iter().any(|it| it.0 == i64::MAX) {
             true => Err(out_of_range("bigint out of range")),
-            false => Ok(Arc::new(Int64Array::from_iter_values(folds.iter().map(|fold| fold.0)))),
+            false => Ok(Arc::new(Int64Array::from_iter_values(accumulators.iter().map(|it| it.0)))),
         }
     }
 }
@@ -115,7 +115,7 @@ struct ExactSum {
     any: bool,
 }
 
-impl Fold for ExactSum {
+impl Accumulator for ExactSum {
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
         let one = |sum| Self { sum, carries: 0, any: true };
         match arg.as_primitive_opt::<Decimal128Type>() {
@@ -136,7 +136,7 @@ impl Fold for ExactSum {
         self.any |= later.any;
     }
 
-    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef> {
+    fn finish(accumulators: &[Self], ty: Type) -> Result<ArrayRef> {
         let (range, overflow) = match ty {
             Type::Numeric(numeric) => {
                 let greatest = 10_i128.pow(numeric.precision.into()) - 1;
@@ -144,11 +144,11 @@ impl Fold for ExactSum {
             }
             _ => (i64::MIN.into()..=i64::MAX.into(), "bigint out of range"),
         };
-        if folds.iter().any(|fold| fold.carries != 0 || !range.contains(&{ fold.sum })) {
+        if accumulators.iter().any(|it| it.carries != 0 || !range.contains(&{ it.sum })) {
             return Err(out_of_range(overflow));
         }
-        let nulls = folds.iter().any(|fold| !fold.any).then(|| folds.iter().map(|fold| fold.any).collect());
-        let sums = folds.iter().map(|fold| fold.sum);
+        let nulls = accumulators.iter().any(|it| !it.any).then(|| accumulators.iter().map(|it| it.any).collect());
+        let sums = accumulators.iter().map(|it| it.sum);
         Ok(match ty {
             Type::Numeric(_) => Arc::new(Decimal128Array::new(sums.collect(), nulls).with_data_type(ty.arrow())),
             _ => Arc::new(Int64Array::new(sums.map(|sum| sum as i64).collect(), nulls)),
@@ -163,7 +163,7 @@ struct FloatSum<const REAL: bool> {
     overflowed: bool,
 }
 
-impl<const REAL: bool> Fold for FloatSum<REAL> {
+impl<const REAL: bool> Accumulator for FloatSum<REAL> {
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
         Float::each(arg, beside, |b, value| visit(b, Self { sum: Some(value.0), overflowed: false }));
     }
@@ -180,10 +180,10 @@ impl<const REAL: bool> Fold for FloatSum<REAL> {
         self.sum = Some(sum);
     }
 
-    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef> {
-        match folds.iter().any(|fold| fold.overflowed) {
+    fn finish(accumulators: &[Self], ty: Type) -> Result<ArrayRef> {
+        match accumulators.iter().any(|it| it.overflowed) {
             true => Err(out_of_range("value out of range: overflow")),
-            false => Ok(array_of(ty, folds.iter().map(|fold| fold.sum.map(Float)))),
+            false => Ok(array_of(ty, accumulators.iter().map(|it| it.sum.map(Float)))),
         }
     }
 }
@@ -192,7 +192,7 @@ impl<const REAL: bool> Fold for FloatSum<REAL> {
 #[derive(Clone, Default)]
 struct IntervalSum(Option<(i128, i128, i128)>);
 
-impl Fold for IntervalSum {
+impl Accumulator for IntervalSum {
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
         Interval::each(arg, beside, |b, Interval(value)| {
             visit(b, Self(Some((value.months.into(), value.days.into(), value.nanoseconds.into()))));
@@ -206,18 +206,18 @@ impl Fold for IntervalSum {
         }
     }
 
-    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef> {
+    fn finish(accumulators: &[Self], ty: Type) -> Result<ArrayRef> {
         let narrow = |(months, days, nanos): (i128, i128, i128)| -> Result<_, std::num::TryFromIntError> {
             Ok(Interval(IntervalMonthDayNano::new(months.try_into()?, days.try_into()?, nanos.try_into()?)))
         };
-        match folds.iter().map(|fold| fold.0.map(narrow).transpose()).collect::<Result<Vec<_>, _>>() {
+        match accumulators.iter().map(|it| it.0.map(narrow).transpose()).collect::<Result<Vec<_>, _>>() {
             Ok(sums) => Ok(array_of(ty, sums.into_iter())),
             Err(_) => Err(Error::new(SqlState::DATETIME_OVERFLOW, "interval out of range")),
         }
     }
 }
 
-impl Fold for Moments {
+impl Accumulator for Moments {
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
         match arg.as_binary_opt::<i32>() {
             Some(states) => beside.zip(states).for_each(|(b, it)| visit(b, Self::from_bytes(it.unwrap_or_default()))),
@@ -229,15 +229,15 @@ impl Fold for Moments {
         self.add(later);
     }
 
-    fn finish(folds: &[Self], _: Type) -> Result<ArrayRef> {
-        match folds.iter().any(Self::has_overflowed) {
+    fn finish(accumulators: &[Self], _: Type) -> Result<ArrayRef> {
+        match accumulators.iter().any(Self::has_overflowed) {
             true => Err(out_of_range("value out of range: overflow")),
-            false => Ok(Arc::new(folds.iter().map(|fold| fold.to_bytes()).collect::<BinaryArray>())),
+            false => Ok(Arc::new(accumulators.iter().map(|it| it.to_bytes()).collect::<BinaryArray>())),
         }
     }
 }
 
-impl Fold for PowerSums {
+impl Accumulator for PowerSums {
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
         match (arg.as_binary_opt::<i32>(), arg.data_type()) {
             (Some(states), _) => {
@@ -252,8 +252,8 @@ impl Fold for PowerSums {
         self.add(later);
     }
 
-    fn finish(folds: &[Self], _: Type) -> Result<ArrayRef> {
-        Ok(Arc::new(folds.iter().map(|fold| fold.to_bytes()).collect::<BinaryArray>()))
+    fn finish(accumulators: &[Self], _: Type) -> Result<ArrayRef> {
+        Ok(Arc::new(accumulators.iter().map(|it| it.to_bytes()).collect::<BinaryArray>()))
     }
 }
 
@@ -342,7 +342,7 @@ impl<T, const GREATEST: bool> Default for Extreme<T, GREATEST> {
     }
 }
 
-impl<T: Scalar, const GREATEST: bool> Fold for Extreme<T, GREATEST> {
+impl<T: Scalar, const GREATEST: bool> Accumulator for Extreme<T, GREATEST> {
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
         T::each(arg, beside, |b, value| visit(b, Self(Some(value))));
     }
@@ -355,8 +355,8 @@ impl<T: Scalar, const GREATEST: bool> Fold for Extreme<T, GREATEST> {
         }
     }
 
-    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef> {
-        Ok(array_of(ty, folds.iter().map(|fold| fold.0)))
+    fn finish(accumulators: &[Self], ty: Type) -> Result<ArrayRef> {
+        Ok(array_of(ty, accumulators.iter().map(|it| it.0)))
     }
 }
 
@@ -370,7 +370,7 @@ impl<const GREATEST: bool> ExtremeBytes<GREATEST> {
     }
 }
 
-impl<const GREATEST: bool> Fold for ExtremeBytes<GREATEST> {
+impl<const GREATEST: bool> Accumulator for ExtremeBytes<GREATEST> {
     const USES_HEAP: bool = true;
 
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
@@ -384,20 +384,20 @@ impl<const GREATEST: bool> Fold for ExtremeBytes<GREATEST> {
         }
     }
 
-    fn finish(folds: &[Self], ty: Type) -> Result<ArrayRef> {
+    fn finish(accumulators: &[Self], ty: Type) -> Result<ArrayRef> {
         let mut cells = CellStore::new(ty);
-        folds.iter().for_each(|fold| cells.push(fold.0.as_deref()));
-        cells.array(0..folds.len())
+        accumulators.iter().for_each(|accumulator| cells.push(accumulator.0.as_deref()));
+        cells.array(0..accumulators.len())
     }
 
     fn heap_bytes(&self) -> usize {
         self.0.as_ref().map_or(0, |value| value.len() + ALLOCATION_BYTES)
     }
 
-    fn add(folds: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
-        add_cells(folds, groups, arg, |fold, value| {
-            if fold.is_beaten_by(value) {
-                fold.0 = Some(value.into());
+    fn add(accumulators: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
+        add_cells(accumulators, groups, arg, |accumulator, value| {
+            if accumulator.is_beaten_by(value) {
+                accumulator.0 = Some(value.into());
             }
         })
     }
@@ -407,7 +407,7 @@ impl<const GREATEST: bool> Fold for ExtremeBytes<GREATEST> {
 #[derive(Clone, Default)]
 struct Concatenation(Vec<u8>);
 
-impl Fold for Concatenation {
+impl Accumulator for Concatenation {
     const USES_HEAP: bool = true;
 
     fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
@@ -419,29 +419,34 @@ impl Fold for Concatenation {
         self.0.extend(&later.0);
     }
 
-    fn finish(folds: &[Self], _: Type) -> Result<ArrayRef> {
-        Ok(Arc::new(BinaryArray::from_iter_values(folds.iter().map(|fold| &fold.0))))
+    fn finish(accumulators: &[Self], _: Type) -> Result<ArrayRef> {
+        Ok(Arc::new(BinaryArray::from_iter_values(accumulators.iter().map(|accumulator| &accumulator.0))))
     }
 
     fn heap_bytes(&self) -> usize {
         self.0.capacity()
     }
 
-    fn add(folds: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
-        add_cells(folds, groups, arg, |fold, value| fold.0.extend(value))
+    fn add(accumulators: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
+        add_cells(accumulators, groups, arg, |accumulator, value| accumulator.0.extend(value))
     }
 }
 
 /// Reference counts, and what the allocator rounds up.
 pub const ALLOCATION_BYTES: usize = 24;
 
-fn add_cells<F: Fold>(folds: &mut [F], groups: &[u32], arg: &ArrayRef, add: impl Fn(&mut F, &[u8])) -> isize {
+fn add_cells<A: Accumulator>(
+    accumulators: &mut [A],
+    groups: &[u32],
+    arg: &ArrayRef,
+    add: impl Fn(&mut A, &[u8]),
+) -> isize {
     let (cells, nulls, mut grown_bytes) = (Cells::new(arg), nulls_of(arg), 0);
     for (row, &group) in groups.iter().enumerate().filter(|(row, _)| nulls.is_none_or(|nulls| nulls.is_valid(*row))) {
-        let fold = &mut folds[group as usize];
-        grown_bytes -= fold.heap_bytes() as isize;
-        add(fold, cells.get(row));
-        grown_bytes += fold.heap_bytes() as isize;
+        let accumulator = &mut accumulators[group as usize];
+        grown_bytes -= accumulator.heap_bytes() as isize;
+        add(accumulator, cells.get(row));
+        grown_bytes += accumulator.heap_bytes() as isize;
     }
     grown_bytes
 }

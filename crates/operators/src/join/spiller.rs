@@ -1,4 +1,4 @@
-//! Parting one side's rows into those that go to disk and those that are joined now.
+//! Splitting one side's rows into those that go to disk and those that are joined now.
 
 use std::sync::{
     Arc,
@@ -11,7 +11,7 @@ use futures::StreamExt;
 use model::{Batches, Result};
 
 use super::{Task, shape::Input};
-use crate::{lanes::breathe, limits::Limits, partitions::Partitions};
+use crate::{limits::Limits, partitions::Partitions, workers::yield_if_due};
 
 /// Rows wait for at most this many later batches, so that a LIMIT above does not wait for the whole input.
 const MOST_GATHERED_BATCHES: usize = 64;
@@ -19,15 +19,15 @@ const MOST_GATHERED_BATCHES: usize = 64;
 /// Its partition, and its place in that partition's list.
 const SCRATCH_BYTES_PER_ROW: usize = 5;
 
-/// One side's partitions, of which the first so many are on disk. All lanes share it.
-pub struct Sifter {
+/// One side's partitions, of which the first so many are on disk. All workers share it.
+pub struct Spiller {
     pub partitions: Partitions,
     /// It only grows, and not at all once the table is made.
     spilled: AtomicUsize,
     limits: Limits,
 }
 
-impl Sifter {
+impl Spiller {
     pub fn new(task: &Task, side: &Input, spilled: usize) -> Arc<Self> {
         let partitions = Partitions::new(side.schema.clone(), task.level, &task.limits);
         Arc::new(Self { partitions, spilled: spilled.into(), limits: task.limits.clone() })
@@ -37,7 +37,7 @@ impl Sifter {
         self.spilled.load(Relaxed)
     }
 
-    /// Rows that have passed already must be sifted again.
+    /// Rows that were kept in memory so far must go through `split` again.
     pub fn set_spilled(&self, count: usize) {
         self.spilled.store(count, Relaxed);
     }
@@ -45,7 +45,7 @@ impl Sifter {
     /// The rows that stay in memory. `assign` gives each row's partition, and sees every row that may be spilled.
     ///
     /// A record costs the same calls however few rows it has, so many batches are gathered before they are cut up.
-    pub fn sift(
+    pub fn split(
         self: Arc<Self>,
         mut input: Batches,
         assign: impl Fn(&RecordBatch) -> Vec<u8> + Send + 'static,
@@ -67,7 +67,7 @@ impl Sifter {
                 if bytes >= self.limits.gathered_bytes || batches.len() >= MOST_GATHERED_BATCHES {
                     bytes = 0;
                     yield self.spill(std::mem::take(&mut batches), std::mem::take(&mut assigned))?;
-                    breathe().await;
+                    yield_if_due().await;
                 }
             }
             drop(input);
