@@ -169,3 +169,16 @@ async fn a_long_column_that_is_selected_hundreds_of_times() {
     }
     target.assert_unharmed().await;
 }
+
+#[tokio::test]
+async fn syntax_trees_that_are_far_larger_than_their_text() {
+    let target = Target::start().await;
+    let client = target.cluster.connect(1).await;
+    // The first is refused by its estimate, and the second by what it takes.
+    for script in ["SELECT 1;".repeat(9000), format!("{}TABLE t{};", "(".repeat(9), ")".repeat(9)).repeat(2000)] {
+        let state = client.state(&script).await;
+        assert!(state == "54001" || state == "53200", "{state} for {script:.30}");
+    }
+    client.run(&"SELECT 1;".repeat(1000)).await;
+    target.assert_unharmed().await;
+}

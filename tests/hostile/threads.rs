@@ -9,7 +9,7 @@ use crate::{
     harness::{Client, Cluster, eventually, patiently, refusal},
     memory::{list, numbers},
     monitoring::status,
-    raw_client::{BIND, EXECUTE, RawClient, framed},
+    raw_client::{BIND, EXECUTE, RawClient, SYNC, framed},
 };
 
 /// Constants that take longer to fold than any test waits, in one synchronous call.
@@ -119,4 +119,31 @@ async fn a_long_pipeline_of_quick_statements_ends_with_its_client() {
     eventually("no more of them start", is_over).await;
     // One read brings about 180 of them.
     assert!(count().await.parse::<u32>().unwrap() < 150);
+}
+
+#[tokio::test]
+async fn a_timeout_counts_the_wait_for_a_thread_and_not_the_wait_for_the_client() {
+    const TIMEOUT: &[u8] = b"QSET statement_timeout = 1500\0";
+    let longer_than_timeout = || tokio::time::sleep(std::time::Duration::from_secs(2));
+    let (cluster, observer) = start().await;
+    let (mut early, mut late) = (RawClient::connect(&cluster).await, RawClient::connect(&cluster).await);
+    let mut in_transaction = RawClient::connect(&cluster).await;
+    for client in [&mut early, &mut late, &mut in_transaction] {
+        client.ask(&[TIMEOUT]).await;
+    }
+    in_transaction.ask(&[b"QBEGIN\0"]).await;
+    late.0.write_all(&framed(b"P\0SELECT 1\0\0\0")).await.unwrap();
+    let (hog, sql) = (cluster.connect(1).await, endless());
+    let others = async {
+        until_running(&observer).await;
+        early.0.write_all(&framed(b"QSELECT 1\0")).await.unwrap();
+        in_transaction.0.write_all(&framed(b"QROLLBACK\0")).await.unwrap();
+        longer_than_timeout().await;
+        hog.cancel_token().cancel_query(NoTls).await.unwrap();
+    };
+    assert_eq!(refusal(tokio::join!(patiently(hog.simple_query(&sql)), others).0).code().code(), "57014");
+    assert_eq!(early.ask(&[]).await, "E:57014 Z:I");
+    assert_eq!(early.ask(&[b"QSELECT 1\0"]).await, "T D:1 C:SELECT 1 Z:I");
+    assert_eq!(in_transaction.ask(&[]).await, "C:ROLLBACK Z:I");
+    assert_eq!(late.ask(&[BIND, EXECUTE, SYNC]).await, "1 2 D:1 C:SELECT 1 Z:I");
 }

@@ -95,14 +95,14 @@ async fn call(
     request: Request<RecvStream>,
     mut response: SendResponse<Bytes>,
 ) {
-    let (head, body) = request.into_parts();
+    let ((head, body), arrived) = (request.into_parts(), tokio::time::Instant::now());
     let mut incoming = Incoming::new(body);
     let work = async {
         let client = frontend.clients.find(&frontend, &attached, head.headers.get(AUTHORIZATION)).await?;
         let place = frontend.limits.for_call(&client.user).await?;
         let (threads, frontend, method) = (&frontend.session_threads, frontend.clone(), head.uri);
         let reply = threads.run(|canceller| async move {
-            let call = Call { frontend: &frontend, client: &client, canceller: &canceller };
+            let call = Call { frontend: &frontend, client: &client, canceller: &canceller, arrived };
             // Boxed, so that a call that waits for its place holds no room for a running statement.
             Ok((Box::pin(service::reply(call, method.path(), &mut incoming)).await?, place))
         });

@@ -19,7 +19,7 @@ impl Call<'_> {
     /// All of it is one transaction, so a table that is replaced is never seen missing or half full.
     pub async fn ingest(self, command: &CommandStatementIngest, upload: &mut Upload<'_>) -> Result<i64> {
         let mut turn = self.turn(command.transaction_id.as_deref()).await?;
-        let (statements, memory) = self.read(&script(command, &upload.columns)?).await?;
+        let (statements, memory) = self.read(&mut turn, &script(command, &upload.columns)?).await?;
         let mut last = None;
         turn.start_batch();
         for statement in statements {

@@ -15,6 +15,7 @@ use memory::Account;
 use model::{Error, Result, SqlState};
 use prost::Message;
 use session::{Canceller, ClientMemory, Held, TransactionStatus};
+use tokio::time::Instant;
 
 use crate::{
     FlightFrontend,
@@ -44,6 +45,8 @@ pub struct Call<'a> {
     pub client: &'a Arc<Client>,
     /// Canceled when the client resets the call, or leaves.
     pub canceller: &'a Canceller,
+    /// When the listener saw it. Its first statement's timeout counts from then.
+    pub arrived: Instant,
 }
 
 impl<'a> Call<'a> {
@@ -51,6 +54,7 @@ impl<'a> Call<'a> {
     pub async fn turn(self, transaction: Option<&[u8]>) -> Result<Turn<'a>> {
         let mut turn = self.client.turn(transaction).await?;
         turn.set_canceller(self.canceller.clone());
+        turn.set_arrival(Some(self.arrived));
         if self.frontend.stopping.is_cancelled() && turn.transaction_status() == TransactionStatus::Idle {
             return Err(Error::new(SqlState::ADMIN_SHUTDOWN, "this node is stopping")
                 .with_hint("Connect to another node: any of them runs any query."));

@@ -72,6 +72,8 @@ impl<'a> Call<'a> {
     pub async fn run_for_each_row(self, name: &[u8], upload: &mut Upload<'_>) -> Result<i64> {
         let (prepared, mut turn) = self.turn_of(name).await?;
         let mut changed = 0;
+        // Each row's statement arrives with that row.
+        turn.set_arrival(None);
         if upload.columns.is_empty() {
             upload.no_rows().await?;
             changed = self.execute(&mut turn, &prepared.text, &[]).await?.changed();
@@ -190,14 +192,14 @@ impl<'a> Call<'a> {
 
     /// A script cannot be described: its later statements may need what the earlier ones make.
     async fn describe(self, session: &mut Session, text: &str) -> Result<Option<Description>> {
-        match &self.read(text).await? {
+        match &self.read(session, text).await? {
             (statements, _memory) if statements.len() == 1 => session.inspect(&statements[0], &[]).await.map(Some),
             _ => Ok(None),
         }
     }
 
     async fn execute(self, session: &mut Session, text: &str, parameters: &[(Value, Type)]) -> Result<Ran> {
-        let (statements, _memory) = self.read(text).await?;
+        let (statements, _memory) = self.read(session, text).await?;
         let mut ran = Ran::Changed(-1);
         for statement in statements {
             session.start_batch();
@@ -213,12 +215,11 @@ impl<'a> Call<'a> {
     }
 
     /// The reservation is for as long as the statements are kept.
-    pub async fn read(self, text: &str) -> Result<(Vec<Parsed>, Reservation)> {
+    pub async fn read(self, session: &mut Session, text: &str) -> Result<(Vec<Parsed>, Reservation)> {
         if text.contains('\0') {
             return Err(violation("a statement holds a zero byte"));
         }
-        let memory = self.frontend.engine.limiter().for_statement(text).await?;
-        let statements = sql::parse(text)?;
+        let (statements, memory) = session.parse(text).await?;
         // A transaction that had no name could be lost with its connection, and what followed would commit by itself.
         let mut commands = statements.iter().filter_map(Parsed::session_command);
         if commands.any(|it| matches!(it, SessionCommand::Begin(_) | SessionCommand::Commit | SessionCommand::Rollback))

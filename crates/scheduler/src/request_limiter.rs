@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use memory::{Account, Governor, Reservation};
 use model::{Error, Result, SqlState};
+use sql::Parsed;
 use tokio::{
     sync::{Mutex, Semaphore, SemaphorePermit},
     time::{sleep, timeout},
@@ -58,10 +59,9 @@ impl RequestLimiter {
     /// Waits until there is memory to parse and plan `text`.
     pub async fn for_statement(&self, text: &str) -> Result<Reservation> {
         let (governor, mut reservation) = (self.account.governor(), self.account.reservation());
-        let (bytes, most_bytes) = (sql::memory_needed(text), governor.pool_bytes() / 100 * STATEMENTS_POOL_PERCENT);
+        let (bytes, most_bytes) = (sql::memory_needed(text), self.most_statement_bytes());
         if bytes > most_bytes {
-            return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too long for this node's memory")
-                .with_hint("Load many rows or keys into a table with COPY, or give the nodes more memory."));
+            return Err(too_long());
         }
         let wait = async {
             let in_line = if bytes > SMALL_STATEMENT_BYTES { Some(self.line.lock().await) } else { None };
@@ -72,6 +72,28 @@ impl RequestLimiter {
         };
         timeout(PATIENCE, wait).await.map_err(|_| busy("this node has no memory for another statement just now"))?;
         Ok(reservation)
+    }
+
+    /// Parses until `check` fails. `reservation` is from `for_statement`, which only estimates. So the syntax trees are
+    /// charged as they are allocated, and it grows to what they took.
+    pub fn parse(
+        &self,
+        text: &str,
+        reservation: &mut Reservation,
+        check: impl Fn() -> Result<()> + Send + 'static,
+    ) -> Result<Vec<Parsed>> {
+        let most_bytes = self.most_statement_bytes();
+        let alarm = move |held_bytes| if held_bytes > most_bytes { Err(too_long()) } else { check() };
+        let watch = self.account.governor().account().watch_with(alarm);
+        let statements = watch.run(|| sql::parse(text))?;
+        if watch.held_bytes() > reservation.bytes().max(SMALL_STATEMENT_BYTES) {
+            reservation.resize(watch.held_bytes());
+        }
+        Ok(statements)
+    }
+
+    fn most_statement_bytes(&self) -> usize {
+        self.account.governor().pool_bytes() / 100 * STATEMENTS_POOL_PERCENT
     }
 
     /// Runs `gather` once there is a place.
@@ -94,6 +116,11 @@ impl RequestLimiter {
         let place = timeout(PATIENCE, self.copies.acquire()).await;
         place.map_err(|_| busy("this node is receiving too many COPY statements"))?.map_err(Error::internal)
     }
+}
+
+fn too_long() -> Error {
+    Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too long for this node's memory")
+        .with_hint("Load many rows or keys into a table with COPY, or give the nodes more memory.")
 }
 
 fn busy(message: &str) -> Error {

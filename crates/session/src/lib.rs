@@ -6,6 +6,7 @@
 //!
 //! It never knows how a plan runs, or the client's wire protocol.
 
+mod arrival;
 mod cursors;
 mod engine;
 mod open;

@@ -26,16 +26,18 @@ const SETTINGS_COPIES: usize = 4;
 
 /// One client connection: its settings and its transaction. Dropping it, or a call in progress, undoes its work.
 pub struct Session {
-    engine: Arc<Engine>,
+    pub(crate) engine: Arc<Engine>,
     login: Login,
     database: String,
-    settings: Settings,
+    pub(crate) settings: Settings,
     /// As they were given at connection time, which is what RESET goes back to.
     startup: Settings,
     block: Block,
     transaction: UserTransaction,
     cursors: Cursors,
     canceller: Canceller,
+    /// When the next statement arrived, if its frontend has said so.
+    pub(crate) arrived: Option<Instant>,
     memory: ClientMemory,
     settings_memory: Held,
     is_hidden: bool,
@@ -76,6 +78,7 @@ impl Session {
             transaction: UserTransaction::default(),
             cursors: Cursors::default(),
             canceller: Canceller::default(),
+            arrived: None,
             is_hidden: false,
             backend_pid: 0,
         }
@@ -189,11 +192,9 @@ impl Session {
     }
 
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
-        Deadline::default()
-            .within(self.run(parsed, parameters))
-            .await
-            .and_then(|outcome| outcome.counted(&self.memory))
-            .inspect_err(|_| self.fail())
+        let outcome = Deadline::default().within(self.run(parsed, parameters)).await;
+        self.arrived = None;
+        outcome.and_then(|outcome| outcome.counted(&self.memory)).inspect_err(|_| self.fail())
     }
 
     /// Saves the rows of a COPY, and gives their number. To undo it instead, drop it and call `fail`.
@@ -429,7 +430,7 @@ impl Session {
             memory_kib: self.settings.query_memory_kib,
             canceller: self.canceller.child(),
             tracker: Default::default(),
-            deadline: self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
+            deadline: self.times_out_at(),
         }
     }
 

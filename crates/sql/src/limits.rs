@@ -17,6 +17,9 @@ pub const BYTES_PER_TOKEN: usize = 1000;
 pub const BYTES_PER_INSERT_TOKEN: usize = 300;
 pub const BYTES_PER_TEXT_BYTE: usize = 16;
 
+/// Beside its tokens. `sqlparser`'s nodes for a query have room for every clause of every dialect.
+pub const BYTES_PER_QUERY: usize = 16 << 10;
+
 /// `sqlparser` makes a token of every blank, and of every character that is not a letter, in a list that grows by copying.
 pub const BYTES_PER_RAW_TOKEN: usize = 140;
 

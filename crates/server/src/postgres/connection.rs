@@ -1,8 +1,4 @@
-use std::{
-    collections::VecDeque,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use memory::Reservation;
 use model::{Error, Result, SqlState, Type, Value};
@@ -13,6 +9,7 @@ use pgwire::messages::{
 };
 use session::{Held, Outcome, Session, TransactionStatus};
 use sql::{Parsed, SessionCommand};
+use tokio::time::Instant;
 
 use super::{
     Admission, copy,
@@ -91,7 +88,10 @@ impl Connection {
 
     async fn answer_until_terminated(&mut self) -> Result<()> {
         self.ready().await?;
+        // A statement's time runs from the end of the one before, except while the client has sent nothing more.
+        let (mut arrived, mut last_took) = (Instant::now(), Duration::ZERO);
         loop {
+            let silent_before = self.admission.interrupts.silent_for();
             let stop = &self.admission.frontend.stop;
             let stopped = if std::mem::take(&mut self.idle) { &stop.begun } else { &stop.grace_over };
             // A driver would take an error before its Sync was answered for that of the COMMIT.
@@ -101,10 +101,18 @@ impl Connection {
                 () = stopped.cancelled(), if !has_committed => return Err(stopping()),
                 next = self.admission.interrupts.next(self.wire.receive()) => next,
             };
+            arrived += self.admission.interrupts.silent_for() - silent_before;
             self.session.set_canceller(canceller);
+            self.session.set_arrival(Some(arrived));
+            // Not before the read, or the time until the session's next turn would count against an idle client.
+            if std::mem::take(&mut last_took) >= TURN {
+                tokio::task::yield_now().await;
+            }
             // A read brings hundreds of short messages, and each may ask for much.
             tokio::task::consume_budget().await;
             let started = Instant::now();
+            let ends_statement =
+                matches!(request, Ok(Request::Query(_) | Request::Execute(_) | Request::Sync(_)) | Err(_));
             let outcome = match request {
                 Ok(Request::Terminate(_)) => return Ok(()),
                 Ok(Request::Sync(_)) => self.commit_and_ready().await,
@@ -131,8 +139,10 @@ impl Connection {
             } else if self.wire.is_full() {
                 self.wire.flush().await?;
             }
-            if started.elapsed() >= TURN {
-                tokio::task::yield_now().await;
+            let now = Instant::now();
+            last_took = now - started;
+            if ends_statement {
+                arrived = now;
             }
         }
     }
@@ -220,11 +230,7 @@ impl Connection {
 
     /// The memory is for as long as the statements are kept.
     pub(super) async fn read(&mut self, text: &str) -> Result<(Vec<Parsed>, (Reservation, Held))> {
-        let (canceller, limiter) = (self.session.canceller(), self.admission.frontend.engine.limiter());
-        let memory = Box::pin(self.wire.while_connected(canceller.guard(None, limiter.for_statement(text)))).await?;
-        // The text is left out, since it could hold a password.
-        let statements = sql::parse(text)
-            .inspect_err(|error| tracing::warn!(state = ?error.state, "a statement was not understood"))?;
+        let (statements, memory) = Box::pin(self.wire.while_connected(self.session.parse(text))).await?;
         self.wire.release_message();
         // A short text has reserved nothing. But these are kept while the client reads, or does not.
         let lingers =

@@ -1,6 +1,6 @@
 //! How the listener's threads stop a connection's statement, even while every session thread is busy.
 
-use std::{future::poll_fn, pin::pin};
+use std::{future::poll_fn, pin::pin, time::Duration};
 
 use parking_lot::Mutex;
 use session::Canceller;
@@ -39,6 +39,11 @@ impl Interrupts {
     pub async fn watch_for_hangup(&self) {
         self.stream.hung_up().await;
         self.connection.cancel();
+    }
+
+    /// As `Stream::silent_for`.
+    pub fn silent_for(&self) -> Duration {
+        self.stream.silent_for()
     }
 
     /// Forgets the cancel requests so far. One that comes late for this request must not hit the next.

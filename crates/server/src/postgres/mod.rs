@@ -9,6 +9,7 @@ mod output;
 mod rows;
 mod scram;
 mod shape;
+mod silence;
 mod socket;
 mod startup;
 mod types;

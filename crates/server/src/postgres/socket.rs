@@ -18,6 +18,8 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
+use super::silence::Silence;
+
 /// All that a client may send until it has logged in: a handshake of TLS, a startup message and its proof.
 const OPENING_BYTES: u64 = 16 << 10;
 
@@ -68,7 +70,7 @@ impl Socket {
             Self::Tls(tls) => tls.get_ref().0,
             Self::Gone => return,
         };
-        tcp.writer().0.set_nodelay(!more_follows).ok();
+        tcp.writer().tcp.set_nodelay(!more_follows).ok();
     }
 
     pub async fn read_buf(&mut self, input: &mut impl BufMut) -> io::Result<usize> {
@@ -97,25 +99,34 @@ impl Socket {
 
 /// A TCP connection that a session reads and writes while the listener watches it.
 #[derive(Clone)]
-pub struct Stream(Arc<TcpStream>);
+pub struct Stream {
+    tcp: Arc<TcpStream>,
+    silence: Arc<Silence>,
+}
 
 impl Stream {
     pub fn new(tcp: TcpStream) -> Self {
         // Output is already gathered into whole answers.
         tcp.set_nodelay(true).ok();
         SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER)).ok();
-        Self(Arc::new(tcp))
+        Self { tcp: Arc::new(tcp), silence: Arc::default() }
+    }
+
+    /// For how long, in all, the client has had nothing for a reader that wanted more. The reader's wait for a thread
+    /// afterwards is not part of it.
+    pub fn silent_for(&self) -> Duration {
+        self.silence.total()
     }
 
     pub fn has_unread_bytes(&self) -> bool {
-        SockRef::from(&*self.0).peek(&mut [MaybeUninit::uninit()]).is_ok_and(|bytes| bytes > 0)
+        SockRef::from(&*self.tcp).peek(&mut [MaybeUninit::uninit()]).is_ok_and(|bytes| bytes > 0)
     }
 
     /// Completes when the client has closed its end, even if what it sent before is unread. Only Linux tells.
     pub async fn hung_up(&self) {
         // The socket is not registered for urgent data, so of this interest only the end of the stream remains.
         #[cfg(target_os = "linux")]
-        if self.0.ready(tokio::io::Interest::PRIORITY).await.is_ok_and(|ready| ready.is_read_closed()) {
+        if self.tcp.ready(tokio::io::Interest::PRIORITY).await.is_ok_and(|ready| ready.is_read_closed()) {
             return;
         }
         std::future::pending().await
@@ -125,8 +136,8 @@ impl Stream {
 impl AsyncRead for Stream {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         loop {
-            ready!(self.0.poll_read_ready(context))?;
-            match self.0.try_read_buf(buffer) {
+            ready!(self.silence.measure(context, |context| self.tcp.poll_read_ready(context)))?;
+            match self.tcp.try_read_buf(buffer) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 read => return Poll::Ready(read.map(drop)),
             }
@@ -137,8 +148,8 @@ impl AsyncRead for Stream {
 impl AsyncWrite for Stream {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         loop {
-            ready!(self.0.poll_write_ready(context))?;
-            match self.0.try_write(bytes) {
+            ready!(self.tcp.poll_write_ready(context))?;
+            match self.tcp.try_write(bytes) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 written => return Poll::Ready(written),
             }
@@ -150,7 +161,7 @@ impl AsyncWrite for Stream {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        Poll::Ready(SockRef::from(&*self.0).shutdown(Shutdown::Write))
+        Poll::Ready(SockRef::from(&*self.tcp).shutdown(Shutdown::Write))
     }
 }
 

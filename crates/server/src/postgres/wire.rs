@@ -202,10 +202,10 @@ impl Wire {
         }
         if matches!(self.last_type, MESSAGE_TYPE_BYTE_QUERY | MESSAGE_TYPE_BYTE_PARSE) {
             // pgwire would silently replace bytes that are not UTF-8, and we would store the replacement.
-            for text in frame[HEADER_BYTES..].split(|&byte| byte == 0).take(2) {
-                let invalid = || Error::new(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"");
-                str::from_utf8(text).map_err(|_| invalid())?;
-            }
+            let body = &frame[HEADER_BYTES..];
+            let texts = &body[..memchr::memchr_iter(0, body).nth(1).unwrap_or(body.len())];
+            let invalid = || Error::new(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"");
+            str::from_utf8(texts).map_err(|_| invalid())?;
         }
         let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);

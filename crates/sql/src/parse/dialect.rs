@@ -125,6 +125,7 @@ impl Dialect for Postgres {
             return Some(Err(ParserError::RecursionLimitExceeded));
         };
         self.tries_left.set(tries_left);
+        model::interrupt::poll();
         if is_at_disguised_query(parser) {
             return Some(parser.parse_query().map(Expr::Subquery));
         }

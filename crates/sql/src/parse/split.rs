@@ -1,8 +1,8 @@
 //! Finds where statements end without making tokens, so that a long script or INSERT is never all tokens at once.
 
 use crate::limits::{
-    BYTES_PER_INSERT_TOKEN, BYTES_PER_RAW_TOKEN, BYTES_PER_TEXT_BYTE, BYTES_PER_TOKEN, MAX_PIECE_BYTES,
-    ROWS_PIECE_BYTES,
+    BYTES_PER_INSERT_TOKEN, BYTES_PER_QUERY, BYTES_PER_RAW_TOKEN, BYTES_PER_TEXT_BYTE, BYTES_PER_TOKEN,
+    MAX_PIECE_BYTES, ROWS_PIECE_BYTES,
 };
 
 pub struct StatementText<'a> {
@@ -68,6 +68,9 @@ pub fn memory_needed(text: &str) -> usize {
                 (is_insert, token_bytes) = (token.eq_ignore_ascii_case(b"insert"), BYTES_PER_TOKEN);
             } else if is_insert && token.eq_ignore_ascii_case(b"values") {
                 token_bytes = BYTES_PER_INSERT_TOKEN;
+            }
+            if token.eq_ignore_ascii_case(b"select") || token.eq_ignore_ascii_case(b"values") {
+                bytes += BYTES_PER_QUERY;
             }
             (starts_statement, bytes) = (token == b";", bytes + token_bytes);
         }

@@ -24,6 +24,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     if text.len() > MAX_PIECE_BYTES {
         return Err(too_complex(format!("Its text is longer than {MAX_PIECE_BYTES} bytes.")));
     }
+    model::interrupt::poll();
     let mut raw = Tokenizer::new(&Postgres::default(), text)
         .tokenize_with_location()
         .map_err(|error| Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {error}")))?;

@@ -1,0 +1,46 @@
+//! A statement from its arrival to its syntax tree.
+//!
+//! `statement_timeout` counts all of that: the waits for a thread and for memory, and the parsing. If it began later, each
+//! statement of a crowd would get its whole time after those before it had used up theirs.
+
+use memory::Reservation;
+use model::{Result, SqlState};
+use sql::Parsed;
+use tokio::time::Instant;
+
+use crate::Session;
+
+/// A text this short is parsed however late it is. It takes microseconds, and may be a ROLLBACK or a SET, which have no timeout.
+const ALWAYS_PARSED_BYTES: usize = 1024;
+
+impl Session {
+    /// It applies to the next statement that is executed. Without it, a statement's time counts from its `parse`, or else
+    /// from its start.
+    pub fn set_arrival(&mut self, arrived: Option<Instant>) {
+        self.arrived = arrived;
+    }
+
+    /// Waits until the node has memory for the statements. The reservation is for as long as they are kept.
+    pub fn parse<'a>(&mut self, text: &'a str) -> impl Future<Output = Result<(Vec<Parsed>, Reservation)>> + use<'a> {
+        self.arrived.get_or_insert_with(Instant::now);
+        let deadline = match text.len() <= ALWAYS_PARSED_BYTES {
+            true => self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
+            false => self.times_out_at(),
+        };
+        let (engine, canceller) = (self.engine.clone(), self.canceller());
+        async move {
+            canceller.check(deadline)?;
+            let mut memory = canceller.guard(deadline, engine.limiter().for_statement(text)).await?;
+            let statements = engine.limiter().parse(text, &mut memory, move || canceller.check(deadline));
+            if let Some(error) = statements.as_ref().err().filter(|error| error.state != SqlState::QUERY_CANCELED) {
+                // The text is left out, since it could hold a password.
+                tracing::warn!(state = ?error.state, "a statement was not understood");
+            }
+            Ok((statements?, memory))
+        }
+    }
+
+    pub(crate) fn times_out_at(&self) -> Option<Instant> {
+        self.settings.statement_timeout.map(|timeout| self.arrived.unwrap_or_else(Instant::now) + timeout)
+    }
+}
