@@ -78,6 +78,23 @@ async fn parameters_that_are_null_take_memory_too() {
 }
 
 #[tokio::test]
+async fn long_lists_of_parameters_are_counted_while_they_wait() {
+    let target = Target::start().await;
+    let (count, most) = (u16::MAX.to_be_bytes(), usize::from(u16::MAX));
+    let parse = [&b"P\0SELECT $1\0"[..], &count, &25_u32.to_be_bytes().repeat(most)].concat();
+    let bind = [&b"B\0none\0\0\0"[..], &count, &[0xff; 4].repeat(most), b"\0\0"].concat();
+    let messages = [&parse, SYNC, &bind, SYNC, &bind, SYNC].map(framed).concat();
+    let send = async |mut client: RawClient| {
+        patiently(client.0.write_all(&messages)).await.unwrap();
+        client.ask(&[]).await;
+        client.ask(&[]).await;
+        assert_eq!(client.ask(&[]).await, "E:26000 Z:I");
+    };
+    join_all(raw_clients(&target.cluster, 300).await.into_iter().map(send)).await;
+    target.assert_unharmed().await;
+}
+
+#[tokio::test]
 async fn whatever_sessions_keep_is_refused_in_time_and_comes_back() {
     let target = Target::start().await;
     let (long, wide) = ("x".repeat(100_000), list(1000, ", ", |at| format!("column_number_{at} int")));

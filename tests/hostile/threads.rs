@@ -147,3 +147,21 @@ async fn a_timeout_counts_the_wait_for_a_thread_and_not_the_wait_for_the_client(
     assert_eq!(in_transaction.ask(&[]).await, "C:ROLLBACK Z:I");
     assert_eq!(late.ask(&[BIND, EXECUTE, SYNC]).await, "1 2 D:1 C:SELECT 1 Z:I");
 }
+
+/// That is what makes the socket of a client that has left reset the connection.
+#[tokio::test]
+async fn a_flood_that_needs_no_reply_gets_one_even_if_the_socket_runs_dry_in_between() {
+    let cluster = Cluster::start_with(1, "--threads 1").await;
+    let mut client = RawClient::connect(&cluster).await.0;
+    let (mut reader, mut writer) = client.split();
+    let flood = async {
+        loop {
+            writer.write_all(&framed(b"d").repeat(1000)).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        kind = patiently(reader.read_u8()) => assert_eq!(kind.unwrap(), b'S'),
+        () = flood => {}
+    }
+}

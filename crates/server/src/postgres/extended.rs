@@ -103,6 +103,9 @@ impl Connection {
             return Err(Error::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
         }
 
+        // These wait with the statement, long after the message's own room has been given back.
+        let waiting_bytes = name.len() + type_oids.len() * (size_of::<u32>() + size_of::<Option<Type>>());
+        let mut memory = self.session.memory().hold(waiting_bytes, "another prepared statement")?;
         let declared = type_oids.iter().map(|&oid| types::declared(oid)).collect::<Result<Vec<_>>>()?;
         let (statements, _memory) = self.read(&text).await?;
         let (types, columns) = match &statements[..] {
@@ -125,8 +128,8 @@ impl Connection {
 
         let columns_bytes: usize = columns.iter().flatten().map(|column| size_of_val(column) + column.0.len()).sum();
         let bytes = ENTRY_BYTES + name.len() + text.len() + size_of_val(&parameters[..]) + columns_bytes;
-        let _memory = self.session.memory().hold(bytes, "another prepared statement")?;
-        self.prepared.statements.insert(name, Arc::new(Statement { text, parameters, columns, _memory }));
+        memory.resize(bytes, "another prepared statement")?;
+        self.prepared.statements.insert(name, Arc::new(Statement { text, parameters, columns, _memory: memory }));
         self.wire.send(ParseComplete::new())
     }
 

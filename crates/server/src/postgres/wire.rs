@@ -9,7 +9,7 @@ use model::{Error, Result, SqlState};
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion,
     copy::{CopyData, MESSAGE_TYPE_BYTE_COPY_DATA},
-    extendedquery::MESSAGE_TYPE_BYTE_PARSE,
+    extendedquery::{MESSAGE_TYPE_BYTE_BIND, MESSAGE_TYPE_BYTE_PARSE},
     response::{ErrorResponse, SslResponse},
     simplequery::MESSAGE_TYPE_BYTE_QUERY,
     startup::{MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY, ParameterStatus},
@@ -61,7 +61,8 @@ pub struct Wire {
     pub output: Output,
     /// The last flush was in the middle of an answer.
     more_follows: bool,
-    /// While the last read has found plenty: since when nothing has been sent.
+    /// From a read that finds plenty until all that was read has been answered: since when nothing has been sent. A short
+    /// read does not end it, since a socket with a small window runs dry again and again.
     behind_since: Option<Instant>,
     /// What is still to come of a CopyData message.
     copy_bytes_left: usize,
@@ -229,8 +230,10 @@ impl Wire {
         if bytes > READ_BYTES {
             // Long messages leave free pages behind, which only the backstop gives back in time.
             self.memory().account().governor().check();
-            // The bytes as they arrive, and their decoded copy.
-            self.message_room = Some(self.memory().for_message(2 * bytes).await?);
+            // The bytes as they arrive, their decoded copy, and the list of a Bind's parameters, which may each be a mere length.
+            let parameters = if self.last_type == MESSAGE_TYPE_BYTE_BIND { bytes / size_of::<i32>() } else { 0 };
+            let list_bytes = parameters.min(u16::MAX.into()) * size_of::<Option<Bytes>>();
+            self.message_room = Some(self.memory().for_message(2 * bytes + list_bytes).await?);
         }
         Ok(())
     }
@@ -271,7 +274,7 @@ impl Wire {
         match self.socket.read_buf(&mut (&mut self.input).limit(room_bytes)).await {
             Ok(0) => Err(self.lost(io::ErrorKind::UnexpectedEof.into())),
             Ok(bytes) => {
-                self.behind_since = (bytes >= READ_BYTES).then(|| self.behind_since.unwrap_or_else(Instant::now));
+                self.behind_since = self.behind_since.or_else(|| (bytes >= READ_BYTES).then(Instant::now));
                 Ok(())
             }
             Err(error) => Err(self.lost(error)),
