@@ -147,6 +147,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [325](325-threads-for-clients.md) Clients' work gets threads of its own
 - [326](326-what-clients-hold.md) One quota for what clients make a node hold
 - [327](327-guesses-and-the-log.md) Slowing guessed passwords, and limiting the log
+- [328](328-timeouts-in-a-crowd.md) A timeout counts from the statement's arrival
+- [329](329-slots-behind-busy-threads.md) Slots that wait behind a node's busy threads
 
 **Files and backups**
 - [225](225-one-connection-for-a-load.md) A load converts on many threads, and sends on one connection

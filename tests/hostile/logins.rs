@@ -76,3 +76,20 @@ async fn a_flood_of_errors_is_counted_in_the_log_and_hides_no_other_line() {
     eventually("every line is written or counted", async || written() + dropped() == ERRORS).await;
     assert!(written() < ERRORS / 2 && log(&cluster).contains("nowhere"));
 }
+
+#[tokio::test]
+async fn floods_of_several_kinds_write_little_more_than_one() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, started) = (RawClient::connect(&cluster).await, std::time::Instant::now());
+    let padding = "a".repeat(200);
+    let kinds = ["x".into(), format!("SELECT * FROM {padding}")];
+    let messages = kinds.map(|sql: String| framed(format!("Q{sql}\0").as_bytes())).concat();
+    for _ in 0..2000 {
+        client.0.write_all(&messages).await.unwrap();
+        for _ in 0..2 {
+            client.ask(&[]).await;
+        }
+    }
+    let most_bytes = (192 << 10) + (6 << 10) * (started.elapsed().as_secs() as usize + 1);
+    assert!(log(&cluster).len() < most_bytes, "{}", log(&cluster).len());
+}

@@ -165,3 +165,28 @@ async fn a_flood_that_needs_no_reply_gets_one_even_if_the_socket_runs_dry_in_bet
         () = flood => {}
     }
 }
+
+#[tokio::test]
+async fn statements_behind_the_busy_thread_do_not_keep_the_cluster_s_slots() {
+    let (cluster, observer) = start().await;
+    let (mut hog, mut crowd) = (RawClient::connect(&cluster).await, Vec::new());
+    for _ in 0..150 {
+        crowd.push(RawClient::connect(&cluster).await);
+    }
+    for client in &mut crowd {
+        client.0.write_all(&framed(b"QSELECT sum(length(md5(repeat('x', 20000 + i)))) FROM t\0")).await.unwrap();
+    }
+    // By the first answer the others have their slots, or wait for them.
+    futures::future::select_all(crowd.iter().map(|client| Box::pin(async { client.0.peek(&mut [0]).await })))
+        .await
+        .0
+        .unwrap();
+    hog.0.write_all(&framed(format!("Q{}\0", endless()).as_bytes())).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_eq!(observer.row("SELECT count(*) FROM t").await, "1000");
+    assert!(hog.0.try_read(&mut [0]).is_err(), "the thread was not busy for long enough");
+    drop(hog);
+    for client in &mut crowd {
+        assert_eq!(client.ask(&[]).await, "T D:32000 C:SELECT 1 Z:I");
+    }
+}

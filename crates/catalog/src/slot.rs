@@ -2,12 +2,20 @@
 //!
 //! A claim is a channel to the leader, and closing it gives the slot back, so a dead node's slots free themselves.
 //! A short query usually needs no claim, because its pin came with a slot on loan.
+//!
+//! Clients can keep all of a node's session threads busy, and the statements behind them then neither use a slot nor give it
+//! back. So a claim is kept on the transport's thread, which drops it when its statement does not react.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
+use futures::FutureExt;
 use model::{Error, NodeId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::sleep};
@@ -24,6 +32,13 @@ const RECLAIM_PAUSE: Duration = Duration::from_millis(50);
 
 /// How often a claim makes sure that it is still before the leader.
 const LEADER_CHECK_EVERY: Duration = Duration::from_millis(200);
+
+/// A slot that its statement has not taken by then goes to the next. The statement queues again, and is given twice as long,
+/// so that it gets to run however busy its node is.
+const FIRST_TAKEN_WITHIN: Duration = Duration::from_millis(250);
+
+/// A short statement that has not given way by then no longer counts. It still gives way when it gets to run.
+const GIVES_WAY_WITHIN: Duration = Duration::from_secs(2);
 
 /// Dropping it gives it back. Slots only bound the load: no answer's correctness rests on them.
 pub struct Slot {
@@ -76,11 +91,20 @@ impl Slot {
     }
 
     pub(crate) async fn wait_for(node: Arc<Node>, class: Class, gives_way: bool) -> Result<Self> {
-        let (tell, outcome) = oneshot::channel();
-        let wanted_back = CancellationToken::new();
-        let keeper = Keeper { node, class, gives_way, waiter: Some(tell), wanted_back: wanted_back.clone() };
-        let slot = Self { class, wanted_back, _keeper: AbortOnDropHandle::new(tokio::spawn(keeper.run())) };
-        outcome.await.map_err(Error::internal)?.map(|()| slot)
+        let mut taken_within = FIRST_TAKEN_WITHIN;
+        loop {
+            let ((tell, granted), (statement, outcome)) = (oneshot::channel(), oneshot::channel());
+            let (wanted_back, is_settled) = (CancellationToken::new(), Arc::<AtomicBool>::default());
+            let keeper =
+                Keeper { node: node.clone(), class, gives_way, waiter: Some(tell), wanted_back: wanted_back.clone() };
+            let offer = Offer { granted, statement, taken_within, is_settled: is_settled.clone() };
+            let slot = Self { class, wanted_back, _keeper: keeper.start(Some(offer)) };
+            outcome.await.map_err(Error::internal)??;
+            if !is_settled.swap(true, Relaxed) {
+                return Ok(slot);
+            }
+            taken_within *= 2;
+        }
     }
 }
 
@@ -98,7 +122,7 @@ impl Loan {
         let keeper = tokio::spawn(async move {
             sleep(LOAN_LASTS).await;
             drop(self);
-            keeper.run().await;
+            keeper.start(None).await.ok();
         });
         Slot { class, wanted_back, _keeper: AbortOnDropHandle::new(keeper) }
     }
@@ -120,7 +144,50 @@ struct Keeper {
     wanted_back: CancellationToken,
 }
 
+/// How a slot gets to the statement that waits for it.
+struct Offer {
+    granted: oneshot::Receiver<Result<()>>,
+    statement: oneshot::Sender<Result<()>>,
+    taken_within: Duration,
+    /// Set by the statement when it takes the slot, or by the offer when it lapses, whichever is first.
+    is_settled: Arc<AtomicBool>,
+}
+
+impl Offer {
+    /// Returns whether the statement has taken the slot.
+    async fn make(self) -> bool {
+        let outcome = self.granted.await.unwrap_or_else(|ended| Err(Error::internal(ended)));
+        if self.statement.send(outcome).is_ok() {
+            sleep(self.taken_within).await;
+        }
+        self.is_settled.swap(true, Relaxed)
+    }
+}
+
 impl Keeper {
+    /// There is no offer if the statement has the slot already.
+    fn start(self, offer: Option<Offer>) -> AbortOnDropHandle<()> {
+        let (io, class, wanted_back) = (self.node.transport.io_runtime(), self.class, self.wanted_back.clone());
+        let in_use = async move {
+            if let Some(offer) = offer
+                && !offer.make().await
+            {
+                return;
+            }
+            wanted_back.cancelled().await;
+            // A heavy load first ends its segments, which takes as long as it takes.
+            if class == Class::Short { sleep(GIVES_WAY_WITHIN).await } else { pending().await }
+        };
+        AbortOnDropHandle::new(io.spawn(async move {
+            tokio::select! {
+                biased;
+                // After a refusal the offer has still to pass it on.
+                () = self.run().then(|()| pending()) => {}
+                () = in_use => {}
+            }
+        }))
+    }
+
     async fn run(mut self) {
         loop {
             if let Some(leader) = self.node.client.leader() {

@@ -11,10 +11,12 @@ use std::{
 use tracing::{Level, Metadata, callsite::Identifier};
 use tracing_subscriber::fmt::MakeWriter;
 
-/// Each place in the code may log this much at once, and from then on `BYTES_PER_SECOND`. A flood of one kind of line
-/// thus hides no other kind. Levels below `info` are not limited: whoever turns them on wants all.
-const BURST_BYTES: f64 = (128 << 10) as f64;
-const BYTES_PER_SECOND: f64 = (4 << 10) as f64;
+/// What each place in the code may log, so that a flood of one kind of line hides no other kind. Levels below `info` are not
+/// limited: whoever turns them on wants all.
+const EACH_PLACE: Allowance = Allowance { burst_bytes: 8 << 10, bytes_per_second: 512 };
+
+/// What all places share beyond that, so that a flood which is logged in many places writes little more than one.
+const ALL_PLACES: Allowance = Allowance { burst_bytes: 128 << 10, bytes_per_second: 4 << 10 };
 
 /// What may wait to be written.
 const QUEUE_BYTES: usize = 1 << 20;
@@ -46,8 +48,8 @@ struct State {
     queued_lines: u64,
     written_lines: u64,
     is_stuck: bool,
-    /// The bytes that each place had left, and when.
-    buckets: HashMap<Identifier, (f64, Instant)>,
+    buckets: HashMap<Identifier, Bucket>,
+    shared_bucket: Bucket,
     /// By module, since the last report.
     dropped: HashMap<String, u64>,
     report_at: Option<Instant>,
@@ -113,12 +115,27 @@ impl Log {
 impl State {
     fn allows(&mut self, source: &Source, bytes: usize) -> bool {
         let Some(place) = &source.limited_place else { return true };
-        let now = Instant::now();
-        let (left, at) = self.buckets.entry(place.clone()).or_insert((BURST_BYTES, now));
-        (*left, *at) = (BURST_BYTES.min(*left + (now - *at).as_secs_f64() * BYTES_PER_SECOND), now);
-        let fits = bytes as f64 <= *left;
+        self.buckets.entry(place.clone()).or_default().take(bytes, EACH_PLACE)
+            || self.shared_bucket.take(bytes, ALL_PLACES)
+    }
+}
+
+struct Allowance {
+    burst_bytes: u32,
+    bytes_per_second: u32,
+}
+
+/// A token bucket, kept as the time at which it will be full again.
+#[derive(Default)]
+struct Bucket(Option<Instant>);
+
+impl Bucket {
+    fn take(&mut self, bytes: usize, Allowance { burst_bytes, bytes_per_second }: Allowance) -> bool {
+        let (now, time_for) = (Instant::now(), |bytes| Duration::from_secs_f64(bytes / f64::from(bytes_per_second)));
+        let full_at = self.0.map_or(now, |at| at.max(now)) + time_for(bytes as f64);
+        let fits = full_at <= now + time_for(burst_bytes.into());
         if fits {
-            *left -= bytes as f64;
+            self.0 = Some(full_at);
         }
         fits
     }
