@@ -44,7 +44,7 @@ async fn queued_and_running_queries_are_seen_and_canceled_from_another_node() {
     let cancel = async {
         let kinds =
             format!("SELECT DISTINCT state, waiting_for, stage, queued_seconds > 0 OR stage = 1 {endless} ORDER BY 1");
-        let expected = ["queued|a turn among the heavy statements|0|t", "running|NULL|1|t"];
+        let expected = ["queued|an admission ticket for heavy statements|0|t", "running|NULL|1|t"];
         let all_begun = async || watcher.rows(&format!("SELECT id {endless}")).await.len() == QUERIES;
         eventually("some run and the rest wait", async || all_begun().await && watcher.rows(&kinds).await == expected)
             .await;

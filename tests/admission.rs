@@ -1,4 +1,4 @@
-//! Who runs and who waits. A node of `REFERENCE` size has two heavy slots and eight short ones for the cluster.
+//! Who runs and who waits. A node of `REFERENCE` size has two heavy tickets and eight short ones for the cluster.
 
 use std::pin::pin;
 
@@ -55,7 +55,7 @@ async fn three_hundred_connections_firing_at_once_all_get_their_answer() {
 }
 
 #[tokio::test]
-async fn short_queries_pass_heavy_ones_and_a_dead_coordinator_s_slots_come_back() {
+async fn short_queries_pass_heavy_ones_and_a_dead_coordinator_s_tickets_come_back() {
     let cluster = Cluster::start_with(3, REFERENCE).await;
     numbers(&cluster, 1000).await;
     // The founder leads the catalog, so its death also makes the queue move to another node.

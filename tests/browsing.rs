@@ -10,7 +10,7 @@ use nix::{
 
 use crate::{
     gauge::{Gauge, MIB, anonymous_bytes},
-    harness::{Cluster, Node, eventually},
+    harness::{Cluster, NodeEntry, eventually},
     memory::{REFERENCE, list, numbers},
 };
 
@@ -18,10 +18,10 @@ const TABLES: &str = "SELECT count(*) FROM information_schema.tables";
 const ENDLESS: &str = "SELECT count(*) FROM pg_proc a, pg_proc b, pg_proc c WHERE a.oid + b.oid < c.oid";
 
 /// The node's children.
-fn clerks(node: &Node) -> Vec<Node> {
+fn clerks(node: &NodeEntry) -> Vec<NodeEntry> {
     let threads = fs::read_dir(format!("/proc/{}/task", node.pid)).unwrap().flatten();
     let lists: Vec<_> = threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))).collect();
-    lists.join(" ").split_whitespace().map(|pid| Node { pid: pid.parse().unwrap(), ..node.clone() }).collect()
+    lists.join(" ").split_whitespace().map(|pid| NodeEntry { pid: pid.parse().unwrap(), ..node.clone() }).collect()
 }
 
 #[tokio::test]

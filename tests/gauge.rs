@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use crate::harness::{Cluster, Node};
+use crate::harness::{Cluster, NodeEntry};
 
 pub const MIB: u64 = 1 << 20;
 
@@ -41,29 +41,29 @@ impl Gauge {
     }
 }
 
-pub fn anonymous_bytes(node: &Node) -> u64 {
+pub fn anonymous_bytes(node: &NodeEntry) -> u64 {
     status_bytes(node, "RssAnon:")
 }
 
 /// The CPU time of all its threads, in the kernel's ticks of 10 ms.
-pub fn cpu_ticks(node: &Node) -> u64 {
+pub fn cpu_ticks(node: &NodeEntry) -> u64 {
     let stat = fs::read_to_string(format!("/proc/{}/stat", node.pid)).unwrap();
     let fields = stat.rsplit_once(')').unwrap().1.split_whitespace();
     fields.skip(11).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
 }
 
 /// Spill files have no names, but the kernel remembers the directory in which they were made.
-pub fn spill_files(node: &Node) -> usize {
+pub fn spill_files(node: &NodeEntry) -> usize {
     let spill = node.data.join("spill");
     open_files(node).iter().filter(|file| file.starts_with(spill.to_str().unwrap())).count()
 }
 
-pub fn open_files(node: &Node) -> Vec<String> {
+pub fn open_files(node: &NodeEntry) -> Vec<String> {
     let files = fs::read_dir(format!("/proc/{}/fd", node.pid)).into_iter().flatten().flatten();
     files.filter_map(|file| Some(fs::read_link(file.path()).ok()?.display().to_string())).collect()
 }
 
-fn status_bytes(node: &Node, field: &str) -> u64 {
+fn status_bytes(node: &NodeEntry, field: &str) -> u64 {
     let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap_or_default();
     let kib = status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next()?.parse::<u64>().ok());
     kib.unwrap_or(0) << 10

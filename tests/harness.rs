@@ -34,7 +34,7 @@ pub struct Cluster {
 
 /// A node's entry in `cluster.json`.
 #[derive(Clone, Debug, Deserialize)]
-pub struct Node {
+pub struct NodeEntry {
     pub name: String,
     pub pid: i32,
     pub dsn: String,
@@ -91,13 +91,13 @@ impl Cluster {
         if status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&stderr).into()) }
     }
 
-    pub fn nodes(&self) -> Vec<Node> {
+    pub fn nodes(&self) -> Vec<NodeEntry> {
         let Ok(text) = fs::read(self.dir().join("cluster.json")) else { return Vec::new() };
         let mut layout: serde_json::Value = serde_json::from_slice(&text).unwrap();
         serde_json::from_value(layout["nodes"].take()).unwrap()
     }
 
-    pub fn node(&self, number: usize) -> Node {
+    pub fn node(&self, number: usize) -> NodeEntry {
         self.nodes().swap_remove(number - 1)
     }
 
@@ -123,7 +123,7 @@ impl Cluster {
 
     /// Waits until some node is held at the step, and gives its number.
     pub async fn held_at(&self, step: &str) -> usize {
-        let is_held = |node: &Node| self.dir().join("gates").join(format!("{step}.{}", node.pid)).exists();
+        let is_held = |node: &NodeEntry| self.dir().join("gates").join(format!("{step}.{}", node.pid)).exists();
         eventually(&format!("a node comes to {step}"), async || self.nodes().iter().any(is_held)).await;
         self.nodes().iter().position(is_held).unwrap() + 1
     }

@@ -56,7 +56,7 @@ async fn a_node_with_a_stuck_pool_of_threads_is_left_out_until_it_works_again() 
 }
 
 #[tokio::test]
-async fn the_slots_that_an_unwell_node_holds_go_to_others() {
+async fn the_tickets_that_an_unwell_node_holds_go_to_others() {
     let mut cluster = Cluster::unstarted();
     cluster.preload(include_str!("preload/hangs.rs"));
     cluster.launcher(&format!("up --port 0 --nodes 3 {REFERENCE}")).await;

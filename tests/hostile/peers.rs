@@ -19,7 +19,7 @@ const NONCE: &[u8] = b"sixteen  letters";
 const OPEN: u64 = 0;
 const PART: u64 = 2;
 const LAST_MESSAGE: u64 = 4;
-const POST: u64 = 9;
+const ONE_WAY: u64 = 9;
 const PING: u64 = 11;
 
 /// Raft, the catalog, joining and heartbeats are left out: there, garbage that happens to parse is a member's order.
@@ -112,8 +112,8 @@ async fn a_member_that_has_gone_mad_harms_no_other() {
         let calls = (0..8).flat_map(|at| call(2 * at, service, &message(&mut dice))).collect();
         let bytes = match round % 6 {
             0 => garbage(&mut dice, 2000),
-            1 => mutate(&mut dice, &[call(0, 6, &[]), frame(PING, 0, &[]), frame(POST, 0, &[1; 30])].concat()),
-            2 => (0..20).flat_map(|_| frame(POST, 0, &garbage(&mut dice, 60))).collect(),
+            1 => mutate(&mut dice, &[call(0, 6, &[]), frame(PING, 0, &[]), frame(ONE_WAY, 0, &[1; 30])].concat()),
+            2 => (0..20).flat_map(|_| frame(ONE_WAY, 0, &garbage(&mut dice, 60))).collect(),
             3 => (0..20).flat_map(|_| frame(dice.random_range(1..13), 0, &garbage(&mut dice, 6))).collect(),
             _ => calls,
         };

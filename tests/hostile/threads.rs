@@ -167,7 +167,7 @@ async fn a_flood_that_needs_no_reply_gets_one_even_if_the_socket_runs_dry_in_bet
 }
 
 #[tokio::test]
-async fn statements_behind_the_busy_thread_do_not_keep_the_cluster_s_slots() {
+async fn statements_behind_the_busy_thread_do_not_keep_the_cluster_s_tickets() {
     let (cluster, observer) = start().await;
     let (mut hog, mut crowd) = (RawClient::connect(&cluster).await, Vec::new());
     for _ in 0..150 {
@@ -176,7 +176,7 @@ async fn statements_behind_the_busy_thread_do_not_keep_the_cluster_s_slots() {
     for client in &mut crowd {
         client.0.write_all(&framed(b"QSELECT sum(length(md5(repeat('x', 20000 + i)))) FROM t\0")).await.unwrap();
     }
-    // By the first answer the others have their slots, or wait for them.
+    // By the first answer the others have their tickets, or wait for them.
     futures::future::select_all(crowd.iter().map(|client| Box::pin(async { client.0.peek(&mut [0]).await })))
         .await
         .0

@@ -25,7 +25,7 @@ pub struct Login {
     /// None if it was taken on trust, which lasts while the cluster needs no passwords.
     user: Option<Arc<User>>,
     /// The users may have changed unheard. Then no password is known to be wrong, and one that was right may be void.
-    is_doubtful: bool,
+    may_be_stale: bool,
 }
 
 /// What a client must prove that it knows. It looks the same whether or not there is such a user.
@@ -119,11 +119,11 @@ impl Authenticator {
 
     /// For a frontend that speaks SCRAM. None if no password is needed.
     pub async fn challenge(&self, name: &str) -> Option<Challenge> {
-        let is_doubtful = !self.refresh_users().await;
+        let may_be_stale = !self.refresh_users().await;
         let snapshot = self.catalog.latest();
         let (user, decoy) = (snapshot.user(name).cloned(), password::decoy(self.catalog.cluster(), name));
         let verifier = user.as_ref().map_or(decoy, |user| user.verifier.clone());
-        let login = Login { name: name.into(), user, is_doubtful };
+        let login = Login { name: name.into(), user, may_be_stale };
         self.needs_password_at(&snapshot).then_some(Challenge { login, verifier })
     }
 
@@ -156,7 +156,7 @@ impl Challenge {
 impl Login {
     /// Takes the client's word for who it is. It has no rights on a cluster that needs passwords.
     pub fn on_trust(name: &str) -> Self {
-        Self { name: name.into(), user: None, is_doubtful: false }
+        Self { name: name.into(), user: None, may_be_stale: false }
     }
 
     pub fn name(&self) -> &str {
@@ -171,7 +171,7 @@ impl Login {
         let right = match (&self.user, snapshot.user(name)) {
             (None, _) if !authenticator.needs_password_at(&snapshot) => Right::Admin,
             (None, _) => return Err(void("this cluster now needs a password".into()).with_hint("Connect again.")),
-            (Some(then), Some(now)) if self.is_doubtful && then.verifier != now.verifier => {
+            (Some(then), Some(now)) if self.may_be_stale && then.verifier != now.verifier => {
                 return Err(void(format!("the password of \"{name}\" has changed")).with_hint("Connect again."));
             }
             (Some(then), Some(now)) if then.id == now.id => now.right,
@@ -186,7 +186,7 @@ impl Login {
     }
 
     fn refusal(&self) -> Error {
-        if self.is_doubtful {
+        if self.may_be_stale {
             return Error::new(SqlState::NODE_UNAVAILABLE, "the catalog cannot be reached to check the password")
                 .with_detail("It is not one that this node last knew.")
                 .with_hint("Try again, or connect to another node.");

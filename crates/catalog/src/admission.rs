@@ -12,7 +12,7 @@ use crate::{
     Start, User,
     identity::{Badge, Identity, sync_parent},
     member::Profile,
-    node::Node,
+    node::CatalogNode,
     protocol::Request,
     state::Command,
 };
@@ -104,7 +104,7 @@ async fn knock(transport: &Transport, address: SocketAddr, knock: &Knock) -> Res
     transport.call_address(address, Service::Join, knock).await
 }
 
-impl Node {
+impl CatalogNode {
     /// Tells the catalog that this node is back, and waits until its feed includes every commit before that.
     ///
     /// It greets the others all that time: a first pull from a voter with an old disk may name only voters that are gone.
@@ -197,7 +197,7 @@ impl Node {
 
     /// A node with an empty disk normally becomes a new member, which takes a majority. If there is none without the voter
     /// that it used to be, as of two voters, or of three that all restart, it would wait for itself for ever. So it gets
-    /// that voter's id instead: an empty disk is only the oldest possible copy, and the floor makes those safe.
+    /// that voter's id instead: an empty disk is only the oldest possible copy, and the vote fence makes those safe.
     async fn missed_voter_at(&self, address: SocketAddr) -> Option<NodeId> {
         let voters = self.directory.voter_addresses(false).into_iter();
         let voter = voters.filter_map(|(voter, listed)| (listed == address).then_some(voter)).max()?;

@@ -11,22 +11,22 @@ use transport::{Health, Transport};
 use crate::{
     Change, Deletions, Intent, IntentId, Needed, Pin, Progress, Replication, Segment, Snapshot, Step,
     incarnation::fenced,
-    node::Node,
+    node::CatalogNode,
     protocol::{Pinned, Request, Writes},
     segment::ManifestId,
-    slot::{Class, Loan, Slot, SlotLimits},
     state::{
         Command,
         objects::{self, ObjectKey},
         parts,
         rows::Rows,
     },
+    ticket::{Class, Loan, Ticket, TicketLimits},
 };
 
 /// A node's handle on the catalog. A call that needs the voters fails when the caller's `Deadline` passes.
 #[derive(Clone)]
 pub struct Catalog {
-    node: Arc<Node>,
+    node: Arc<CatalogNode>,
     _closes_with_the_last_handle: Arc<DropGuard>,
 }
 
@@ -41,7 +41,7 @@ pub struct Config {
     pub sql_address: SocketAddr,
     pub domain: String,
     /// They hold for the whole cluster while this node leads it.
-    pub slots: SlotLimits,
+    pub tickets: TicketLimits,
 }
 
 /// What to do with an empty directory. A node that has been in a cluster goes back to it either way.
@@ -68,7 +68,7 @@ impl Catalog {
         let guard = closed.clone().drop_guard();
         let transport = config.transport.clone();
         let started =
-            transport.io_runtime().spawn(closed.clone().run_until_cancelled_owned(Node::start(config, closed)));
+            transport.io_runtime().spawn(closed.clone().run_until_cancelled_owned(CatalogNode::start(config, closed)));
         let node = tokio::select! {
             started = started => started.map_err(Error::internal)?.expect("only this function can cancel it")?,
             () = transport.fenced() => return Err(fenced(transport.me())),
@@ -85,7 +85,7 @@ impl Catalog {
     /// Stops answering and voting. Nothing is lost if the process ends without this.
     pub async fn close(&self) {
         self.node.closed.cancel();
-        self.node.seat.leave().await;
+        self.node.membership.leave().await;
     }
 
     /// Until this, or for ten seconds, pins list a node that has just opened its catalog as slow.
@@ -115,7 +115,7 @@ impl Catalog {
 
     /// For work that one node should do at a time. Two may believe it for a while, so nothing's safety may rest on it.
     pub fn is_leader(&self) -> bool {
-        self.node.seat.voter().is_some_and(|voter| voter.is_leader() && !voter.has_lost_majority())
+        self.node.membership.voter().is_some_and(|voter| voter.is_leader() && !voter.has_lost_majority())
     }
 
     /// One small round trip to the leader, which checks with a majority that it still leads, and writes nothing.
@@ -123,17 +123,18 @@ impl Catalog {
         self.pin_at(self.node.client.ask(Request::Pin { loans: None }).await?).await
     }
 
-    /// The same round trip also brings a short slot, unless those are scarce.
-    pub async fn pin_with_slot(&self) -> Result<(Pin, Option<Slot>)> {
+    /// The same round trip also brings an admission ticket for a short statement, unless those are scarce.
+    pub async fn pin_with_ticket(&self) -> Result<(Pin, Option<Ticket>)> {
         let (loan, others) = Loan::new(self.node.clone());
         let pinned: Pinned = self.node.client.ask(Request::Pin { loans: Some(others) }).await?;
-        let slot = pinned.slot_lent.then(|| loan.into_slot());
-        Ok((self.pin_at(pinned).await?, slot))
+        let ticket = pinned.ticket_lent.then(|| loan.into_ticket());
+        Ok((self.pin_at(pinned).await?, ticket))
     }
 
-    /// Waits in the cluster's queue. Hold no other slot meanwhile. `gives_way` promises to heed `Slot::wanted_back`.
-    pub async fn slot(&self, class: Class, gives_way: bool) -> Result<Slot> {
-        Slot::wait_for(self.node.clone(), class, gives_way).await
+    /// Waits in the cluster's queue. Hold no other ticket meanwhile. `gives_way` promises to heed
+    /// `Ticket::wanted_back`.
+    pub async fn ticket(&self, class: Class, gives_way: bool) -> Result<Ticket> {
+        Ticket::wait_for(self.node.clone(), class, gives_way).await
     }
 
     async fn pin_at(&self, Pinned { version, verdicts, .. }: Pinned) -> Result<Pin> {
@@ -277,10 +278,10 @@ impl Catalog {
 
     /// Which of this node's files must stay.
     pub async fn needed(&self) -> Result<Needed> {
-        let Writes { version, horizon, intents } = self.node.client.ask(Request::Writes).await?;
+        let Writes { version, gc_watermark, intents } = self.node.client.ask(Request::Writes).await?;
         self.node.follower.reach(version).await?;
         let mut mirror = self.node.follower.mirror.lock();
-        mirror.forget_below(horizon);
+        mirror.forget_below(gc_watermark);
         Ok(mirror.needed(intents))
     }
 
@@ -319,12 +320,12 @@ fn unknown_outcome() -> Error {
 impl Catalog {
     /// Whether this node's own voter, and not just its mirror, has the version.
     pub(crate) async fn own_state_reaches(&self, version: Version) -> bool {
-        let Some(voter) = self.node.seat.voter() else { return false };
+        let Some(voter) = self.node.membership.voter() else { return false };
         voter.reach(version).await.is_some()
     }
 
     /// The positions in Raft's log that this node's disk still has.
     pub(crate) fn kept_log(&self) -> std::ops::RangeInclusive<u64> {
-        self.node.seat.voter().expect("it votes").kept_log()
+        self.node.membership.voter().expect("it votes").kept_log()
     }
 }

@@ -85,7 +85,8 @@ pub enum Step {
     /// Makes a complete replica the one that queries read.
     MakeFirst { shard: ShardId, replica: Replica },
     /// Fails with `STALE_HOLDERS` unless the replica is incoming, or every segment has three other holders (or one on
-    /// every active member). Older snapshots still read the replica: its files are needed until the horizon has passed.
+    /// every active member). Older snapshots still read the replica: its files are needed until the GC watermark has
+    /// passed.
     Drop { shard: ShardId, replica: Replica },
     /// Announces where the shard will be split. From then on, a commit of a segment that straddles a cut fails with
     /// `STALE_HOLDERS`. A shard that has cuts keeps them.

@@ -9,13 +9,13 @@ use tokio::time::{Instant, sleep, timeout};
 use transport::{Service, Transport};
 
 use crate::{
-    desk::SMALL_REQUEST_BYTES,
     directory::Directory,
     protocol::{Answer, Request},
+    request_limiter::SMALL_REQUEST_BYTES,
 };
 
-/// What a voter gets that is known to be silent. The others go on naming it as their leader until they have a new one.
-const DOUBTED_TIMEOUT: Duration = Duration::from_millis(200);
+/// The wait for a suspected voter. The others go on naming it as their leader until they have a new one.
+const SUSPECTED_VOTER_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A node whose voter was behind or busy reads from another for this long. If it stayed, all nodes would end up with the
 /// leader, which is never behind. Coming back to a voter that is still cut off costs a second.
@@ -90,16 +90,16 @@ impl Client {
     }
 
     async fn call(&self, voter: NodeId, request: &Request) -> Option<Answer> {
-        let doubted = async {
-            sleep(DOUBTED_TIMEOUT).await;
+        let suspected = async {
+            sleep(SUSPECTED_VOTER_TIMEOUT).await;
             while !self.transport.health().is_suspected(voter) {
-                sleep(DOUBTED_TIMEOUT).await;
+                sleep(SUSPECTED_VOTER_TIMEOUT).await;
             }
         };
         tokio::select! {
             biased;
             answer = self.send(voter, request) => answer.ok().flatten(),
-            _ = timeout(timeouts::VOTER_ANSWER, doubted) => None,
+            _ = timeout(timeouts::VOTER_ANSWER, suspected) => None,
         }
     }
 

@@ -64,7 +64,7 @@ impl Follower {
         loop {
             let position = self.mirror.lock().position();
             let through = position.cursor.as_ref().map_or(through, |cursor| cursor.voter_version);
-            // Without a lease, an update that takes longer than the horizon lags would start over for ever.
+            // Without a lease, an update that takes longer than the lag of the GC watermark would start over for ever.
             if let Some(cursor) = position.cursor.as_ref().filter(|_| renewed.elapsed() >= timeouts::RENEW_LEASE_EVERY)
             {
                 let renewal = Request::Renew { oldest_pin: Some(cursor.oldest_needed()), intents: Vec::new() };

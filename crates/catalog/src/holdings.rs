@@ -7,7 +7,7 @@ use std::{
 use health::Verdict;
 use model::{NodeId, Version};
 
-use crate::{IntentId, Member, MemberState, Snapshot, node::Node, protocol::Request, state::Command};
+use crate::{IntentId, Member, MemberState, Snapshot, node::CatalogNode, protocol::Request, state::Command};
 
 /// A snapshot that includes every write acknowledged before it was asked for. Its files stay until this is dropped.
 pub struct Pin {
@@ -15,13 +15,13 @@ pub struct Pin {
     down: Vec<NodeId>,
     slow: Vec<NodeId>,
     verdicts: BTreeMap<NodeId, Verdict>,
-    node: Arc<Node>,
+    node: Arc<CatalogNode>,
 }
 
 /// A write under way. Its files are not collected while it is open. Dropping it before its commit aborts it.
 pub struct Intent {
     id: IntentId,
-    node: Arc<Node>,
+    node: Arc<CatalogNode>,
 }
 
 /// The pins and intents whose leases this node renews.
@@ -40,7 +40,7 @@ impl Holdings {
 }
 
 impl Pin {
-    pub(crate) fn new(node: Arc<Node>, snapshot: Arc<Snapshot>, verdicts: BTreeMap<NodeId, Verdict>) -> Self {
+    pub(crate) fn new(node: Arc<CatalogNode>, snapshot: Arc<Snapshot>, verdicts: BTreeMap<NodeId, Verdict>) -> Self {
         *node.holdings.lock().pins.entry(snapshot.version()).or_default() += 1;
         let (mut down, slow): (Vec<_>, _) = verdicts.keys().partition(|node| verdicts[node].is_out_of_service());
         let is_gone = |member: &&Member| matches!(member.state, MemberState::Lost | MemberState::Superseded);
@@ -80,7 +80,7 @@ impl Drop for Pin {
 }
 
 impl Intent {
-    pub(crate) fn new(node: Arc<Node>, id: IntentId) -> Self {
+    pub(crate) fn new(node: Arc<CatalogNode>, id: IntentId) -> Self {
         node.holdings.lock().intents.insert(id);
         Self { id, node }
     }

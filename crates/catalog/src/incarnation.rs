@@ -11,17 +11,17 @@ use futures::future::join_all;
 use model::{Error, Incarnation, NodeId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
-use crate::{node::Node, protocol::Request};
+use crate::{node::CatalogNode, protocol::Request};
 
 const HINT: &str = "Never run two copies of one directory. To move a node, stop it first. To add a node, give it an \
                     empty directory. This directory is left as it is.";
 
-impl Node {
+impl CatalogNode {
     /// Chooses an incarnation, once the leader or enough voters have told this process of the earlier ones.
     pub async fn incarnate(&self) -> Result<Incarnation> {
         tokio::select! {
             latest = self.insist(Request::LatestIncarnation) => self.transport.fence(self.id, latest?),
-            () = self.seat.await_witnesses() => {}
+            () = self.membership.await_witnesses() => {}
         }
         // The wait may have ended because a partition has healed, with the earlier process on the other side.
         if self.transport.latest_incarnation(self.id) != Incarnation::default() {

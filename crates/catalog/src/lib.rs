@@ -11,7 +11,6 @@ mod admission;
 mod catalog;
 mod change;
 mod client;
-mod desk;
 mod directory;
 mod follower;
 mod holdings;
@@ -22,12 +21,13 @@ mod mirror;
 mod node;
 mod protocol;
 mod records;
+mod request_limiter;
 mod segment;
-mod slot;
 mod snapshot;
 mod state;
 #[cfg(test)]
 mod tests;
+mod ticket;
 mod user;
 mod voter;
 mod watch;
@@ -40,11 +40,11 @@ pub use member::{Member, MemberState};
 pub use mirror::Needed;
 pub use records::Size;
 pub use segment::{IntentId, Segment, SegmentId};
-pub use slot::{Class, Slot, SlotLimits};
 pub use snapshot::Snapshot;
 pub use state::{
     progress::{Progress, Task},
     removals::Deletions,
     replication::{Replication, Shortfall},
 };
+pub use ticket::{Class, Ticket, TicketLimits};
 pub use user::{User, UserChange, Verifier, no_such_user};

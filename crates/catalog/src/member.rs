@@ -65,7 +65,7 @@ impl Member {
     }
 
     /// The member as placement sees it, unless it should be given nothing.
-    pub fn placeable(&self) -> Option<placement::Node<'_>> {
-        (self.state == MemberState::Active).then_some(placement::Node { id: self.id, domain: &self.domain })
+    pub fn placeable(&self) -> Option<placement::EligibleNode<'_>> {
+        (self.state == MemberState::Active).then_some(placement::EligibleNode { id: self.id, domain: &self.domain })
     }
 }

@@ -13,9 +13,8 @@ use tokio_util::sync::CancellationToken;
 use transport::{Channel, Service, Transport};
 
 use crate::{
-    Config, MemberState, SlotLimits, Snapshot, admission,
+    Config, MemberState, Snapshot, TicketLimits, admission,
     client::Client,
-    desk::Desk,
     directory::Directory,
     follower::Follower,
     holdings::Holdings,
@@ -23,15 +22,16 @@ use crate::{
     member::Profile,
     mirror::Mirror,
     protocol::{Answer, Request},
-    voter::Seat,
+    request_limiter::RequestLimiter,
+    voter::Membership,
     watch::BALLAST_BYTES,
 };
 
 /// A node that should vote waits at most this long until it can, and then serves queries all the same.
-const SEATING_TIMEOUT: Duration = Duration::from_secs(10);
+const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// All that the catalog is on one node. Its tasks run on the transport's thread, so none waits behind a join.
-pub struct Node {
+pub struct CatalogNode {
     pub id: NodeId,
     pub cluster: u128,
     pub profile: Profile,
@@ -39,19 +39,19 @@ pub struct Node {
     pub directory: Arc<Directory>,
     pub client: Client,
     pub follower: Follower,
-    pub seat: Seat,
-    desk: Desk,
+    pub membership: Membership,
+    request_limiter: RequestLimiter,
     pub holdings: Mutex<Holdings>,
-    pub slots: SlotLimits,
-    /// Slots that came with pins and are in use, or were just asked for.
+    pub tickets: TicketLimits,
+    /// Tickets that came with pins and are in use, or were just asked for.
     pub loans: AtomicUsize,
     pub closed: CancellationToken,
 }
 
-impl Node {
+impl CatalogNode {
     /// Runs on the transport's runtime. Everything that it starts ends when `closed` is cancelled.
     pub async fn start(config: Config, closed: CancellationToken) -> Result<Arc<Self>> {
-        let Config { dir, transport, start, name, address, sql_address, domain, slots } = config;
+        let Config { dir, transport, start, name, address, sql_address, domain, tickets } = config;
         let profile = Profile { name, address, sql_address, domain };
         let (mut identity, badge) = admission::identify(&dir, &transport, &start, &profile).await?;
         let directory = Arc::new(Directory::new(badge.node, transport.clone(), &identity.voters));
@@ -61,13 +61,13 @@ impl Node {
             cluster: badge.cluster,
             profile,
             client: Client::new(badge.node, transport.clone(), directory.clone()),
-            seat: Seat::new(dir.clone(), transport.clone()),
+            membership: Membership::new(dir.clone(), transport.clone()),
             transport,
             directory,
             follower: Follower::new(Mirror::new(badge.node, dir.clone())),
-            desk: Desk::new(),
+            request_limiter: RequestLimiter::new(),
             holdings: Mutex::default(),
-            slots,
+            tickets,
             loans: AtomicUsize::new(0),
             closed,
         });
@@ -80,8 +80,8 @@ impl Node {
         let (this, founding) = (node.clone(), identity.founding);
         tokio::spawn(async move {
             tokio::select! {
-                () = this.closed.cancelled() => this.seat.leave().await,
-                never = this.seat.run(&this, founding) => match never {},
+                () = this.closed.cancelled() => this.membership.leave().await,
+                never = this.membership.run(&this, founding) => match never {},
                 never = this.follower.run(&this.client, &this.directory) => match never {},
             }
         });
@@ -102,7 +102,7 @@ impl Node {
                 this.save_voters(identity, dir)
             )
         }));
-        let _ = timeout(SEATING_TIMEOUT, node.await_seat()).await;
+        let _ = timeout(MEMBERSHIP_TIMEOUT, node.await_membership()).await;
         Ok(node)
     }
 
@@ -119,12 +119,12 @@ impl Node {
         });
         let node = Arc::downgrade(self);
         self.transport.serve(Service::Raft, move |from, channel| {
-            let served = while_open(node.clone(), async move |node| node.seat.serve(&node, from, channel).await);
+            let served = while_open(node.clone(), async move |node| node.membership.serve(&node, from, channel).await);
             async { drop(served.await) }
         });
         let node = Arc::downgrade(self);
-        self.transport.serve(Service::Slots, move |from, channel| {
-            let served = while_open(node.clone(), async move |node| match node.seat.voter() {
+        self.transport.serve(Service::Tickets, move |from, channel| {
+            let served = while_open(node.clone(), async move |node| match node.membership.voter() {
                 Some(voter) => voter.serve_claim(&node, from, channel).await,
                 None => Ok(()),
             });
@@ -140,15 +140,15 @@ impl Node {
         let (sender, mut receiver) = channel.split();
         let Some(first) = receiver.recv().await? else { return Ok(()) };
         let reach = |version| async move {
-            let Some(voter) = self.seat.voter() else { return true };
+            let Some(voter) = self.membership.voter() else { return true };
             voter.reach(version).await.is_some()
         };
         let answer = |request| async move { Ok(Box::pin(self.answer(from, request)).await) };
-        sender.send_last(self.desk.serve(first, receiver.recv(), reach, answer).await).await
+        sender.send_last(self.request_limiter.serve(first, receiver.recv(), reach, answer).await).await
     }
 
     async fn answer(&self, from: NodeId, request: Request) -> Answer {
-        match (request, self.seat.voter()) {
+        match (request, self.membership.voter()) {
             (Request::Compare(version), _) => {
                 self.follower.announce(version);
                 Answer::done(&self.follower.version())
@@ -209,7 +209,7 @@ impl Node {
 
     /// Whoever sees this node up may stop the next. So it first takes its vote, if it is due one, and catches up.
     /// If its disk was emptied, the voter that it used to be must be gone too, or the next would make two empty ones.
-    async fn await_seat(&self) {
+    async fn await_membership(&self) {
         let mut changes = self.follower.changes();
         let has_old_vote = |snapshot: &Snapshot| {
             let mut voters = snapshot.voters().iter().filter_map(|&voter| snapshot.member(voter));
@@ -221,7 +221,7 @@ impl Node {
         loop {
             let snapshot = self.follower.latest();
             if snapshot.voters().contains(&self.id) {
-                return self.seat.await_version(snapshot.version()).await;
+                return self.membership.await_version(snapshot.version()).await;
             }
             let is_active = snapshot.member(self.id).is_some_and(|me| me.state == MemberState::Active);
             if !is_active || snapshot.voters().len() >= placement::MAX_VOTERS {
@@ -233,8 +233,8 @@ impl Node {
 }
 
 async fn while_open<T, F: Future<Output = Result<T>>>(
-    node: Weak<Node>,
-    work: impl FnOnce(Arc<Node>) -> F,
+    node: Weak<CatalogNode>,
+    work: impl FnOnce(Arc<CatalogNode>) -> F,
 ) -> Result<T> {
     let closed = || Error::new(SqlState::NODE_UNAVAILABLE, "the node is shutting down");
     let node = node.upgrade().ok_or_else(closed)?;

@@ -17,8 +17,8 @@ use crate::{
 /// Every request may be sent twice. At worst that wastes an id.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
-    /// To the leader, for `Pinned`. It is the one call that a short query makes. With the number of slots that the node
-    /// still has on loan, it asks for another.
+    /// To the leader, for `Pinned`. It is the one call that a short query makes. With the number of tickets that the
+    /// node still has on loan, it asks for another.
     Pin { loans: Option<usize> },
     /// To the leader, for the command's outcome.
     Propose(Command),
@@ -68,13 +68,13 @@ pub enum Answer {
 pub struct Pinned {
     pub version: Version,
     pub verdicts: BTreeMap<NodeId, Verdict>,
-    pub slot_lent: bool,
+    pub ticket_lent: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Writes {
     pub version: Version,
-    pub horizon: Version,
+    pub gc_watermark: Version,
     pub intents: Intents,
 }
 

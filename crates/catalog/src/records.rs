@@ -5,23 +5,24 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Member, Segment, User, member::Started};
 
-/// What every node keeps in memory of the catalog: the nodes, shards and users, at every version from the horizon on.
+/// What every node keeps in memory of the catalog: the nodes, shards and users, at every version from the GC watermark
+/// on.
 ///
 /// Nothing is changed in place: a change is an entry under a later version. So the feed is just the entries after a
 /// node's version, and a move costs the other nodes one entry, not a shard map.
 #[derive(Debug, Default)]
 pub struct Records {
     entries: BTreeMap<(Key, Version), Option<Record>>,
-    /// The entries are complete from `horizon` through `version`.
+    /// The entries are complete from `gc_watermark` through `version`.
     pub version: Version,
-    pub horizon: Version,
+    pub gc_watermark: Version,
     /// No entry about nodes and shards is later. They are nearly all of the entries, and a write changes none of them.
     cluster_changed: Version,
 }
 
 impl PartialEq for Records {
     fn eq(&self, other: &Self) -> bool {
-        (&self.entries, self.version, self.horizon) == (&other.entries, other.version, other.horizon)
+        (&self.entries, self.version, self.gc_watermark) == (&other.entries, other.version, other.gc_watermark)
     }
 }
 
@@ -162,7 +163,7 @@ impl Records {
             || cluster.all(|(_, made)| *made <= one.min(other) || *made > one.max(other))
     }
 
-    /// The node's replicas in any version from the horizon on. Some come more than once.
+    /// The node's replicas in any version from the GC watermark on. Some come more than once.
     pub fn replicas_on(&self, node: NodeId) -> impl Iterator<Item = (ShardId, u64)> {
         self.entries.values().filter_map(move |record| match record {
             Some(Record::Shard(placed)) => placed
@@ -189,14 +190,14 @@ impl Records {
         })
     }
 
-    /// Raises the horizon, and returns the entries that only earlier versions needed.
-    pub fn forget_below(&mut self, horizon: Version) -> Vec<(Key, Version)> {
+    /// Raises the GC watermark, and returns the entries that only earlier versions needed.
+    pub fn forget_below(&mut self, gc_watermark: Version) -> Vec<(Key, Version)> {
         let mut forgotten = Vec::new();
-        if horizon <= self.horizon {
+        if gc_watermark <= self.gc_watermark {
             return forgotten;
         }
-        self.horizon = horizon;
-        let mut entries = self.entries.iter().filter(|((_, made), _)| *made <= horizon).peekable();
+        self.gc_watermark = gc_watermark;
+        let mut entries = self.entries.iter().filter(|((_, made), _)| *made <= gc_watermark).peekable();
         while let Some((entry, record)) = entries.next() {
             if record.is_none() || entries.peek().is_some_and(|((next, _), _)| *next == entry.0) {
                 forgotten.push(entry.clone());

@@ -11,14 +11,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     MemberState,
-    node::Node,
+    node::CatalogNode,
     protocol::{Answer, Request},
 };
 
 /// Enough to tell a link of 20 Mbit/s from one of 200 behind a shaper that lets a burst pass.
 pub const BALLAST_BYTES: usize = 512 << 10;
 
-impl Node {
+impl CatalogNode {
     /// The members form a ring in which each watches the next that answers. So a failure is noticed, and a missed
     /// announcement made up for, while no node's idle traffic grows with the cluster.
     pub async fn watch_neighbour(&self) -> Infallible {
@@ -67,7 +67,7 @@ impl Node {
 
     /// Nothing's safety rests on this: if it fails, the stop costs what a crash does.
     pub async fn give_notice(&self) {
-        if let Some(voter) = self.seat.voter().filter(|voter| voter.is_leader()) {
+        if let Some(voter) = self.membership.voter().filter(|voter| voter.is_leader()) {
             let _ = timeout(NOTICE_TIMEOUT, voter.hand_over(self)).await;
         }
         self.testify(vec![Evidence::Stopping], NOTICE_TIMEOUT).await;

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use catalog::{Class, Slot};
+use catalog::{Class, Ticket};
 use executor::{Attempt, Finished, Terms};
 use memory::Account;
 use model::{
@@ -48,7 +48,7 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(scope: Scope, view: View, lent: Option<Slot>, id: QueryId) -> Self {
+    pub fn new(scope: Scope, view: View, lent: Option<Ticket>, id: QueryId) -> Self {
         let account = scope.node.governor.account_within(scope.memory_kib);
         let ticket = AdmissionTicket::new(scope.node.catalog.clone(), scope.node.workers, lent, &view.snapshot);
         Self {
@@ -164,7 +164,7 @@ impl Run {
                 let (wanted_back, planned) = {
                     let mut admitted = pin!(self.wait_for_ticket(planned.0.rows_per_node(), false));
                     match tokio::time::timeout(PLAN_KEPT, &mut admitted).await {
-                        Ok(slot) => (slot?.wanted_back(), Some(planned)),
+                        Ok(ticket) => (ticket?.wanted_back(), Some(planned)),
                         Err(_) => {
                             drop(planned);
                             (admitted.await?.wanted_back(), None)
@@ -195,8 +195,8 @@ impl Run {
         }
     }
 
-    /// Waits in the cluster's queue, unless the statement has a slot of the class that so many rows need.
-    pub(crate) async fn wait_for_ticket(&mut self, rows_per_node: f64, can_pause: bool) -> Result<&Slot> {
+    /// Waits in the cluster's queue, unless the statement has a ticket of the class that so many rows need.
+    pub(crate) async fn wait_for_ticket(&mut self, rows_per_node: f64, can_pause: bool) -> Result<&Ticket> {
         let class = self.ticket.class_for(rows_per_node);
         tracing::debug!(rows_per_node, ?class, "a statement wants its ticket");
         if self.ticket.holds(class) {

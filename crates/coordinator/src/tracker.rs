@@ -129,8 +129,8 @@ impl Wait {
     pub fn reason(self) -> &'static str {
         match self {
             Self::Snapshot => "a snapshot from the catalog's leader",
-            Self::ShortQueue => "a turn among the short statements",
-            Self::HeavyQueue => "a turn among the heavy statements",
+            Self::ShortQueue => "an admission ticket for short statements",
+            Self::HeavyQueue => "an admission ticket for heavy statements",
             Self::Client => "rows from the client",
             Self::Replicas => "a failed node to come back",
         }

@@ -1,6 +1,6 @@
 use std::{sync::Arc, time::SystemTime};
 
-use catalog::{Change, Intent, IntentId, Pin, Segment, Slot, Snapshot};
+use catalog::{Change, Intent, IntentId, Pin, Segment, Snapshot, Ticket};
 use memory::{Account, Reservation};
 use model::{Error, NodeId, Result, SqlState, Table, TableColumn, TableId};
 use scheduler::{ClientMemory, Held};
@@ -102,9 +102,9 @@ impl Transaction {
         self.started_micros.unwrap_or_else(now_micros)
     }
 
-    /// Takes the snapshot if this is the first statement. A slot that comes with it is the statement's, so that an
+    /// Takes the snapshot if this is the first statement. A ticket that comes with it is the statement's, so that an
     /// idle transaction holds none.
-    pub async fn view(&mut self, node: &Coordinator, writes: bool) -> Result<(View, Option<Slot>)> {
+    pub async fn view(&mut self, node: &Coordinator, writes: bool) -> Result<(View, Option<Ticket>)> {
         if writes && self.read_only == Some(true) {
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
         }
@@ -114,8 +114,8 @@ impl Transaction {
         }
         let mut lent = None;
         if self.pin.is_none() {
-            let (pin, slot) = node.catalog.pin_with_slot().await?;
-            (self.pin, lent) = (Some(Arc::new(pin)), slot);
+            let (pin, ticket) = node.catalog.pin_with_ticket().await?;
+            (self.pin, lent) = (Some(Arc::new(pin)), ticket);
         }
         Ok((self.peek(node).await?, lent))
     }

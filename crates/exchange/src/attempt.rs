@@ -147,7 +147,7 @@ impl Traffic {
         MutexGuard::map(self.inboxes.lock(), |all| all.entry(stream).or_insert_with(|| Inbox::new(&self.node)))
     }
 
-    /// Takes a post of `wire_bytes` from another node.
+    /// Takes a one-way message of `wire_bytes` from another node.
     pub fn receive(&self, from: NodeId, stream: StreamId, message: Message, frame: Payload, wire_bytes: usize) {
         if let Message::Eager | Message::Granted = message {
             let (cost_bytes, mut inbox) = (frame.cost_bytes(), self.inbox(stream));

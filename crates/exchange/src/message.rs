@@ -5,7 +5,7 @@ use bytes::Bytes;
 use model::{AttemptId, ExchangeId};
 use serde::{Deserialize, Serialize};
 
-/// The start of every post. A frame's encoded rows follow it.
+/// The start of every one-way message. A frame's encoded rows follow it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Head {
     pub attempt: AttemptId,

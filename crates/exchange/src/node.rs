@@ -1,4 +1,4 @@
-//! A node's exchanges: the credit pool, and finding the attempt that a post belongs to.
+//! A node's exchanges: the credit pool, and finding the attempt that a one-way message belongs to.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -11,7 +11,7 @@ use memory::{Account, Governor};
 use model::{Assignment, AttemptId, Error, NodeId, SqlState};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Semaphore};
-use transport::{PostHandler, Transport};
+use transport::{OneWayHandler, Transport};
 
 use crate::{
     attempt::{Attempt, Traffic},
@@ -58,7 +58,7 @@ pub(crate) struct NodeExchanges {
 #[derive(Default)]
 pub(crate) struct Attempts {
     live: HashMap<AttemptId, Arc<Traffic>>,
-    /// The live ones whose plan has not come, oldest first, each with the cost of its posts.
+    /// The live ones whose plan has not come, oldest first, each with the cost of its messages.
     early: Vec<(AttemptId, usize)>,
     ended: VecDeque<AttemptId>,
 }
@@ -74,7 +74,7 @@ impl Exchanges {
             pool_bytes,
         };
         let switchboard = Arc::new(Switchboard { node: Arc::new(node), attempts: Arc::default() });
-        switchboard.node.transport.serve_posts(Arc::<Switchboard>::downgrade(&switchboard));
+        switchboard.node.transport.serve_one_way(Arc::<Switchboard>::downgrade(&switchboard));
         Self(switchboard)
     }
 
@@ -123,7 +123,7 @@ impl Attempts {
 }
 
 impl Switchboard {
-    fn traffic_for_post(&self, id: AttemptId, cost_bytes: usize) -> Option<Arc<Traffic>> {
+    fn traffic_for_message(&self, id: AttemptId, cost_bytes: usize) -> Option<Arc<Traffic>> {
         let mut attempts = self.attempts.lock();
         let known = attempts.live.contains_key(&id);
         let traffic = attempts.find(&self.node, id)?;
@@ -147,14 +147,14 @@ impl Switchboard {
     }
 }
 
-impl PostHandler for Switchboard {
-    fn receive(&self, from: NodeId, post: Bytes) {
-        let Ok((head, rest)) = postcard::take_from_bytes::<Head>(&post) else {
+impl OneWayHandler for Switchboard {
+    fn receive(&self, from: NodeId, received: Bytes) {
+        let Ok((head, rest)) = postcard::take_from_bytes::<Head>(&received) else {
             return self.lost(from, &Error::new(SqlState::PROTOCOL_VIOLATION, "a frame is garbled").blaming(from));
         };
-        let frame = Payload::Frame(post.slice_ref(rest));
-        match (self.traffic_for_post(head.attempt, frame.cost_bytes()), head.message) {
-            (Some(traffic), message) => traffic.receive(from, head.stream, message, frame, post.len()),
+        let frame = Payload::Frame(received.slice_ref(rest));
+        match (self.traffic_for_message(head.attempt, frame.cost_bytes()), head.message) {
+            (Some(traffic), message) => traffic.receive(from, head.stream, message, frame, received.len()),
             (None, Message::Ask { .. }) => {
                 let close = Head { message: Message::Answer(Answer::Close), ..head };
                 // If this fails, so does the sender's end of the connection.

@@ -220,7 +220,8 @@ impl Outbox {
         };
         match payload {
             Payload::Frame(frame) if pair.to != self.traffic.me => {
-                self.traffic.node.transport.link(pair.to).post(&self.traffic.head(pair.stream, message), frame).await?;
+                let link = self.traffic.node.transport.link(pair.to);
+                link.send_one_way(&self.traffic.head(pair.stream, message), frame).await?;
             }
             local => self.traffic.inbox(pair.stream).arrived(local, parcel.cost_bytes, message),
         }

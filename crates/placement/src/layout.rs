@@ -5,7 +5,7 @@ use std::{
 
 use model::NodeId;
 
-use crate::{Node, REPLICAS};
+use crate::{EligibleNode, REPLICAS};
 
 /// No data moves between two nodes whose disks differ by less than a tenth. Reads are evened out for free anyway.
 const UNEVEN_ONE_IN: u64 = 10;
@@ -28,7 +28,7 @@ struct Placed {
 }
 
 impl Layout {
-    pub fn new(nodes: &[Node]) -> Self {
+    pub fn new(nodes: &[EligibleNode]) -> Self {
         let mut names = BTreeMap::new();
         let mut domains = Vec::new();
         for node in nodes {

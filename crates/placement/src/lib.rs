@@ -22,7 +22,7 @@ const MOST_PIECES: usize = 32;
 
 /// A node that may be given replicas.
 #[derive(Clone, Copy, Debug)]
-pub struct Node<'a> {
+pub struct EligibleNode<'a> {
     pub id: NodeId,
     pub domain: &'a str,
 }
@@ -37,7 +37,7 @@ pub struct Move {
 
 /// The map for a cluster with no data: equal shards, numbered from `first_id`, and as many first replicas on every
 /// node.
-pub fn lay_out(nodes: &[Node], first_id: ShardId, generation: u64) -> ShardMap {
+pub fn lay_out(nodes: &[EligibleNode], first_id: ShardId, generation: u64) -> ShardMap {
     let count = nodes.len() * SHARDS_PER_NODE;
     let mut layout = Layout::new(nodes);
     for position in 0..count {
@@ -81,7 +81,7 @@ fn widths(map: &ShardMap) -> impl Iterator<Item = (&Shard, u128)> {
 
 /// The moves that take all replicas off other nodes than `nodes`, and give every shard its replicas across domains and
 /// every node its share, while copying as little as they can.
-pub fn rebalance(map: &ShardMap, nodes: &[Node]) -> Vec<Move> {
+pub fn rebalance(map: &ShardMap, nodes: &[EligibleNode]) -> Vec<Move> {
     if nodes.is_empty() {
         return Vec::new();
     }

@@ -7,8 +7,8 @@ use super::*;
 
 const DOMAINS: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
 
-fn nodes(domains: impl IntoIterator<Item = usize>) -> Vec<Node<'static>> {
-    domains.into_iter().zip(1..).map(|(domain, id)| Node { id: NodeId(id), domain: DOMAINS[domain] }).collect()
+fn nodes(domains: impl IntoIterator<Item = usize>) -> Vec<EligibleNode<'static>> {
+    domains.into_iter().zip(1..).map(|(domain, id)| EligibleNode { id: NodeId(id), domain: DOMAINS[domain] }).collect()
 }
 
 /// Carries the moves out, and returns how many replicas that made.
@@ -23,7 +23,7 @@ fn carry_out(map: &mut ShardMap, moves: &[Move]) -> usize {
 }
 
 /// The least and the most of the first `places` replicas that a node has.
-fn extremes(map: &ShardMap, nodes: &[Node], places: usize) -> (usize, usize) {
+fn extremes(map: &ShardMap, nodes: &[EligibleNode], places: usize) -> (usize, usize) {
     let mut counts: BTreeMap<_, _> = nodes.iter().map(|node| (node.id, 0)).collect();
     for replica in map.shards.iter().flat_map(|shard| shard.replicas.iter().take(places)) {
         *counts.get_mut(&replica.node).unwrap() += 1;
@@ -31,7 +31,7 @@ fn extremes(map: &ShardMap, nodes: &[Node], places: usize) -> (usize, usize) {
     (*counts.values().min().unwrap(), *counts.values().max().unwrap())
 }
 
-fn assert_safe(map: &ShardMap, nodes: &[Node]) {
+fn assert_safe(map: &ShardMap, nodes: &[EligibleNode]) {
     let all_domains: BTreeSet<_> = nodes.iter().map(|node| node.domain).collect();
     for shard in &map.shards {
         let holders: Vec<_> =
@@ -165,7 +165,7 @@ proptest! {
         let nodes = nodes(domains);
         let voters = choose_voters(&nodes, &current.into_iter().map(NodeId).collect());
         prop_assert_eq!(voters.len(), MAX_VOTERS.min(nodes.len()));
-        let domains = |nodes: Vec<&Node>| nodes.iter().map(|node| node.domain).collect::<BTreeSet<_>>().len();
+        let domains = |nodes: Vec<&EligibleNode>| nodes.iter().map(|node| node.domain).collect::<BTreeSet<_>>().len();
         let voting = nodes.iter().filter(|node| voters.contains(&node.id)).collect();
         prop_assert_eq!(domains(voting), MAX_VOTERS.min(domains(nodes.iter().collect())));
         prop_assert_eq!(choose_voters(&nodes, &voters), voters);

@@ -2,16 +2,16 @@ use std::collections::BTreeSet;
 
 use model::NodeId;
 
-use crate::Node;
+use crate::EligibleNode;
 
 /// With five, a voter can restart while another is down, although a restarted voter needs three others to vouch for it.
 pub const MAX_VOTERS: usize = 5;
 
 /// The voters among `nodes`: as evenly over domains as can be, and otherwise those that vote already.
-pub fn choose_voters(nodes: &[Node], current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-    let mut chosen: Vec<&Node> = Vec::new();
+pub fn choose_voters(nodes: &[EligibleNode], current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    let mut chosen: Vec<&EligibleNode> = Vec::new();
     while chosen.len() < MAX_VOTERS {
-        let crowding = |node: &Node| chosen.iter().filter(|voter| voter.domain == node.domain).count();
+        let crowding = |node: &EligibleNode| chosen.iter().filter(|voter| voter.domain == node.domain).count();
         let others = nodes.iter().filter(|node| chosen.iter().all(|voter| voter.id != node.id));
         match others.min_by_key(|node| (crowding(node), !current.contains(&node.id), node.id)) {
             Some(node) => chosen.push(node),

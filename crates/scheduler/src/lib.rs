@@ -1,7 +1,7 @@
 //! Who may use how much, and who waits: statements in the cluster's queue, and clients' requests on one node.
 //!
 //! - An `AdmissionTicket` is a statement's place among those that run. The queue itself is kept by the catalog's leader,
-//!   which lends a slot together with a snapshot, so that a short query needs only one call.
+//!   which lends a ticket together with a snapshot, so that a short query needs only one call.
 //! - The `RequestLimiter` bounds what a node takes in before the cluster has admitted it.
 //! - A `Quota` is shared so that no user can shut the others out. `ClientMemory` is the one for what sessions keep.
 //!

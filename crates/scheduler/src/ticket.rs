@@ -1,19 +1,19 @@
 use std::sync::Arc;
 
-use catalog::{Catalog, Class, Slot, Snapshot};
+use catalog::{Catalog, Class, Snapshot, Ticket};
 use model::{Assignment, Error, Result};
 use timeouts::{Deadline, QUEUE_CHECK_EVERY, RETRY_PAUSE};
 
 /// A statement is short if no thread is expected to handle more rows than this, which takes some tens of milliseconds.
 const SHORT_ROWS_PER_WORKER: f64 = 1_000_000.0;
 
-/// One statement's permission to run, which is a slot of the catalog's leader.
-/// It waits before its first stage, and so while it holds nothing on any other node.
+/// One statement's permission to run, kept across its attempts: it holds, or waits for, a `Ticket` from the catalog's
+/// leader. It waits before its first stage, and so while it holds nothing on any other node.
 pub struct AdmissionTicket {
     catalog: Catalog,
     /// The threads that run queries on a node.
     workers: usize,
-    slot: Option<Slot>,
+    granted: Option<Ticket>,
     /// Whatever its plan says, it has shown that it is not short.
     overstayed: bool,
     /// The statement waits in vain while a shard of this snapshot has no replica. None if it reads no table.
@@ -21,9 +21,9 @@ pub struct AdmissionTicket {
 }
 
 impl AdmissionTicket {
-    /// `lent` is the slot that came with the statement's snapshot, if any.
-    pub fn new(catalog: Catalog, workers: usize, lent: Option<Slot>, snapshot: &Arc<Snapshot>) -> Self {
-        Self { catalog, workers, slot: lent, overstayed: false, needs: Some(snapshot.clone()) }
+    /// `lent` is the ticket that came with the statement's snapshot, if any.
+    pub fn new(catalog: Catalog, workers: usize, lent: Option<Ticket>, snapshot: &Arc<Snapshot>) -> Self {
+        Self { catalog, workers, granted: lent, overstayed: false, needs: Some(snapshot.clone()) }
     }
 
     pub fn class_for(&self, rows_per_node: f64) -> Class {
@@ -33,36 +33,36 @@ impl AdmissionTicket {
 
     /// Whether `wait` would return at once.
     pub fn holds(&self, class: Class) -> bool {
-        self.slot.as_ref().is_some_and(|slot| slot.class() == class)
+        self.granted.as_ref().is_some_and(|ticket| ticket.class() == class)
     }
 
     /// A short statement gives way when it is asked to, and a heavy one only if it `can_pause`.
-    pub async fn wait(&mut self, class: Class, can_pause: bool) -> Result<&Slot> {
-        let held = self.slot.take().filter(|slot| slot.class() == class);
-        let slot = match held {
-            Some(slot) => slot,
+    pub async fn wait(&mut self, class: Class, can_pause: bool) -> Result<&Ticket> {
+        let held = self.granted.take().filter(|ticket| ticket.class() == class);
+        let ticket = match held {
+            Some(ticket) => ticket,
             None => tokio::select! {
                 biased;
-                slot = self.catalog.slot(class, class == Class::Short || can_pause) => slot?,
+                ticket = self.catalog.ticket(class, class == Class::Short || can_pause) => ticket?,
                 error = Box::pin(stalled_in_queue(&self.catalog, self.needs.as_deref())) => return Err(error),
             },
         };
-        Ok(self.slot.insert(slot))
+        Ok(self.granted.insert(ticket))
     }
 
     /// For a statement that may wait long before it has any work.
     pub fn release(&mut self) {
-        self.slot = None;
+        self.granted = None;
     }
 
-    /// Gives the slot back. The next will be among the heavy statements.
+    /// Gives the ticket back. The next will be among the heavy statements.
     pub fn give_way(&mut self) {
-        (self.slot, self.overstayed) = (None, true);
+        (self.granted, self.overstayed) = (None, true);
     }
 }
 
 /// Returns when the statement's deadline passes in the queue. Waiting there is progress for as long as the cluster can
-/// serve the statement. During an outage it is not: those ahead keep their slots until their own deadlines, and those
+/// serve the statement. During an outage it is not: those ahead keep their tickets until their own deadlines, and those
 /// behind would hear of it one batch after the other.
 async fn stalled_in_queue(catalog: &Catalog, needs: Option<&Snapshot>) -> Error {
     let (deadline, mut outage) = (Deadline::current(), None);

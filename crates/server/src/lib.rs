@@ -13,7 +13,7 @@ pub use admin::appoint_admin;
 pub use catalog::Start;
 pub use executor::Workers;
 pub use model::Error;
-pub use node::{ClientThreads, Config, Node, assemble};
+pub use node::{ClientThreads, Config, Server, assemble};
 pub use probes::Pool;
 pub use shards::Policy;
 pub use tls::Tls;

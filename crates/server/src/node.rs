@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use catalog::{Catalog, SlotLimits, Start};
+use catalog::{Catalog, Start, TicketLimits};
 use coordinator::Coordinator;
 use exchange::Exchanges;
 use executor::{Executor, Workers};
@@ -46,11 +46,11 @@ const VALUES_PER_BUDGET: usize = 64;
 
 /// The pool has this much, on each thread, for one heavy statement and its share of the short ones. Each can finish
 /// in far less, by spilling.
-const HEAVY_SLOT_BYTES: usize = 16 << 20;
-const SHORT_SLOTS_PER_HEAVY: usize = 4;
+const HEAVY_TICKET_BYTES: usize = 16 << 20;
+const SHORT_TICKETS_PER_HEAVY: usize = 4;
 
 /// With fewer, one endless query would stop all other heavy ones. More would only share the same cores.
-const HEAVY_SLOTS: (usize, usize) = (2, 16);
+const HEAVY_TICKETS: (usize, usize) = (2, 16);
 
 /// Clients that may wait to be accepted: all of a large team, reconnecting at once.
 const SQL_BACKLOG: u32 = 1024;
@@ -59,7 +59,7 @@ const SQL_BACKLOG: u32 = 1024;
 const HTTP_BACKLOG: u32 = 128;
 
 /// A node that has caught up with its cluster, and takes part in other nodes' queries.
-pub struct Node {
+pub struct Server {
     engine: Arc<Engine>,
     postgres: Arc<PostgresFrontend>,
     console: Arc<Console>,
@@ -110,7 +110,7 @@ pub struct ClientThreads {
     pub session: Handle,
 }
 
-impl Node {
+impl Server {
     /// Waits for as long as a majority of the catalog's voters is down.
     pub async fn start(config: Config, client_threads: ClientThreads) -> Result<Self> {
         let Config { ref name, ref data_dir, address, sql_address, memory_bytes, threads, .. } = config;
@@ -217,10 +217,10 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
     }
     transport.limit_messages(memory_bytes / MESSAGES_BUDGET_DIVISOR);
     expression::set_value_limit(memory_bytes / VALUES_PER_BUDGET);
-    let slots = slot_limits(governor.pool_bytes(), threads);
+    let tickets = ticket_limits(governor.pool_bytes(), threads);
     let dir = data_dir.join("catalog");
     let catalog =
-        catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, slots };
+        catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, tickets };
     let catalog = Catalog::open(catalog).await?;
     let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
     probes::start(&transport, &shards, pools);
@@ -260,9 +260,9 @@ fn listen(socket: TcpSocket, backlog: u32, threads: &Handle) -> io::Result<TcpLi
     socket.listen(backlog)
 }
 
-fn slot_limits(pool_bytes: usize, threads: usize) -> SlotLimits {
-    let heavy = (pool_bytes / threads / HEAVY_SLOT_BYTES).clamp(HEAVY_SLOTS.0, HEAVY_SLOTS.1);
-    SlotLimits { short: SHORT_SLOTS_PER_HEAVY * heavy, heavy }
+fn ticket_limits(pool_bytes: usize, threads: usize) -> TicketLimits {
+    let heavy = (pool_bytes / threads / HEAVY_TICKET_BYTES).clamp(HEAVY_TICKETS.0, HEAVY_TICKETS.1);
+    TicketLimits { short: SHORT_TICKETS_PER_HEAVY * heavy, heavy }
 }
 
 /// Two processes on one directory would vote twice as one node. The lock ends with the process, however it ends.

@@ -63,21 +63,21 @@ impl Request {
         let mut record = history.begin(caller, parsed.text());
         let bound = async {
             let view = transaction.view(engine, caller, parsed.writes());
-            let (view, mut slot) = scope.tracker.waiting(Wait::Snapshot, view).await?;
+            let (view, mut ticket) = scope.tracker.waiting(Wait::Snapshot, view).await?;
             transaction.require(engine, login, parsed.right())?;
-            Ok((system::bind(&engine.system, caller, &view, parsed, parameters, &mut slot).await, view, slot))
+            Ok((system::bind(&engine.system, caller, &view, parsed, parameters, &mut ticket).await, view, ticket))
         };
-        let (bound, view, slot) = bound.await.inspect_err(|error| record.end(Some(error)))?;
+        let (bound, view, ticket) = bound.await.inspect_err(|error| record.end(Some(error)))?;
         let (statement, _reading) = match bound {
             Ok((bound, reading)) => (bound.statement, reading),
             Err(refusal) => {
-                drop(slot);
+                drop(ticket);
                 let answer = self.ask_pg_catalog(&view, parsed, parameters, refusal).await;
                 record.end(answer.as_ref().err());
                 return answer.map(|answer| Outcome::Rows { columns: answer.columns, batches: answer.batches });
             }
         };
-        let mut run = Run::new(scope.clone(), view, slot, record.id());
+        let mut run = Run::new(scope.clone(), view, ticket, record.id());
         run.part = parsed.part();
         let is_fingerprinted = !matches!(statement, Statement::AlterTable(_)) && run.part.is_none();
         let span = tracing::warn_span!("statement", query = %record.id());

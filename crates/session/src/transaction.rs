@@ -1,5 +1,5 @@
 use access::Login;
-use catalog::Slot;
+use catalog::Ticket;
 use coordinator::{Transaction, View};
 use model::{Result, Right};
 use system::{Caller, Listing};
@@ -18,7 +18,7 @@ pub struct UserTransaction {
 
 impl UserTransaction {
     /// As `Transaction::view`.
-    pub async fn view(&mut self, engine: &Engine, caller: &Caller, writes: bool) -> Result<(View, Option<Slot>)> {
+    pub async fn view(&mut self, engine: &Engine, caller: &Caller, writes: bool) -> Result<(View, Option<Ticket>)> {
         let view = self.work.view(&engine.coordinator, writes).await;
         if let (None, Some(snapshot)) = (&self.listing, self.work.pinned()) {
             self.listing = Some(engine.system.transactions.list(&caller.environment, snapshot.clone()));

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
-use server::{ClientThreads, Config, Node, Start};
+use server::{ClientThreads, Config, Server, Start};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{allocator, logging::Logging, machine, runtimes::Runtimes, security::Security, size::Size, upkeep::Upkeep};
@@ -114,7 +114,7 @@ async fn serve_until_stopped(
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let serve = async {
         let node = tokio::select! {
-            node = Node::start(config, client_threads) => node?,
+            node = Server::start(config, client_threads) => node?,
             _ = terminate.recv() => return Ok(()),
         };
         node.log_statements_slower_than(slow_after);

@@ -25,9 +25,9 @@ const INDEX_CACHE_ONE_IN: usize = 16;
 
 /// The segments on this node's disk, and the way to those on others.
 #[derive(Clone)]
-pub struct Shards(pub(crate) Arc<Node>);
+pub struct Shards(pub(crate) Arc<StorageNode>);
 
-pub(crate) struct Node {
+pub(crate) struct StorageNode {
     pub me: NodeId,
     pub catalog: Catalog,
     pub transport: Transport,
@@ -48,7 +48,7 @@ impl Shards {
     /// `dir` is for segments alone. Serving and upkeep run on the caller's runtime, until the last clone is dropped.
     pub async fn open(dir: PathBuf, catalog: Catalog, transport: Transport, governor: &Arc<Governor>) -> Result<Self> {
         let account = governor.account();
-        let node = Arc::new(Node {
+        let node = Arc::new(StorageNode {
             me: catalog.me(),
             catalog,
             transport,
@@ -156,7 +156,7 @@ impl Shards {
     }
 }
 
-impl Node {
+impl StorageNode {
     pub fn is_suspect(&self, node: NodeId) -> bool {
         self.transport.health().read(|monitor| monitor.is_shunned(node))
     }

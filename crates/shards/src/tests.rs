@@ -54,7 +54,7 @@ impl Cluster {
                 address,
                 sql_address: address,
                 domain: "here".into(),
-                slots: catalog::SlotLimits { short: 2, heavy: 1 },
+                tickets: catalog::TicketLimits { short: 2, heavy: 1 },
             });
             let segments = dir.path().join(&name).join("segments");
             nodes.push(Shards::open(segments, catalog.await.unwrap(), transport, &governor).await.unwrap());

@@ -12,7 +12,7 @@ use tokio::{runtime::Handle, sync::watch, time::sleep};
 
 use crate::{
     Shards,
-    node::Node,
+    node::StorageNode,
     place::{FileId, Place},
     scrub::Depth,
     throttle::Pace,
@@ -39,7 +39,7 @@ pub struct Policy {
     pub scrub_every: Duration,
 }
 
-pub(crate) fn start(node: &Arc<Node>) {
+pub(crate) fn start(node: &Arc<StorageNode>) {
     tokio::spawn(fill_caches(Arc::downgrade(node), node.catalog.changes()));
     let node = Arc::downgrade(node);
     tokio::spawn(async move {
@@ -55,7 +55,7 @@ pub(crate) fn start(node: &Arc<Node>) {
 }
 
 /// Fetches replicated tables' segments as their commits arrive, so that a query finds them there.
-async fn fill_caches(node: Weak<Node>, mut changes: watch::Receiver<Version>) {
+async fn fill_caches(node: Weak<StorageNode>, mut changes: watch::Receiver<Version>) {
     let mut filled = HashMap::new();
     loop {
         changes.mark_unchanged();

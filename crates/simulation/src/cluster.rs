@@ -62,7 +62,7 @@ pub struct Cluster {
 #[derive(Default)]
 struct Machine {
     dir: PathBuf,
-    node: Option<Node>,
+    node: Option<SimulatedNode>,
     /// How far its steady clock has jumped ahead.
     leap: Duration,
     wall_clock_start: Duration,
@@ -71,7 +71,7 @@ struct Machine {
     restart_at: Option<Duration>,
 }
 
-struct Node {
+struct SimulatedNode {
     process: Process,
     transport: Transport,
     engine: Arc<OnceLock<Arc<Engine>>>,
@@ -199,7 +199,7 @@ impl Cluster {
                 Err(error) => assert!(is_leaving && error.message.contains("was removed"), "n{machine}: {error}"),
             }
         });
-        let node = Node {
+        let node = SimulatedNode {
             process,
             transport,
             engine,
@@ -233,7 +233,7 @@ impl Cluster {
 
     fn stop(&mut self, machine: usize, loses_power: bool) {
         self.machines[machine - 1].restart_at = None;
-        if let Some(Node { transport, engine, .. }) = self.machines[machine - 1].node.take() {
+        if let Some(SimulatedNode { transport, engine, .. }) = self.machines[machine - 1].node.take() {
             std::mem::forget((transport, engine));
         }
         self.network().close_all(machine);
@@ -459,7 +459,7 @@ impl Cluster {
     }
 
     fn run_if_due(&mut self, machine: usize, now: Duration) {
-        let is_due = |node: &Node| !node.is_paused && node.due.min(node.disk_due.unwrap_or(node.due)) <= now;
+        let is_due = |node: &SimulatedNode| !node.is_paused && node.due.min(node.disk_due.unwrap_or(node.due)) <= now;
         if !self.machines[machine - 1].node.as_ref().is_some_and(is_due) {
             return;
         }

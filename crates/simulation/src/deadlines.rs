@@ -45,20 +45,20 @@ fn a_commit_whose_calls_each_wait_for_the_catalog_is_answered_in_time() {
     });
 }
 
-/// Claims more slots of the class than there are, so that statements queue until `time` is over.
+/// Claims more tickets of the class than there are, so that statements queue until `time` is over.
 async fn fill_queue(node: &Engine, class: Class, time: Duration) {
     let hold = async || {
-        let _slot = node.catalog().slot(class, class == Class::Short).await;
+        let _ticket = node.catalog().ticket(class, class == Class::Short).await;
         sleep(time).await;
     };
     let _ = timeout(time, join_all((0..100).map(|_| hold()))).await;
 }
 
-/// Leaves one short slot free for a moment. Whoever takes it is the latest holder, and must give way if it overstays.
-async fn crowd_short_slots(node: Arc<Engine>) {
+/// Leaves one short ticket free for a moment. Whoever takes it is the latest holder, and must give way if it overstays.
+async fn crowd_short_tickets(node: Arc<Engine>) {
     let mut held = Vec::new();
-    while let Ok(slot) = timeout(Duration::from_millis(100), node.catalog().slot(Class::Short, true)).await {
-        held.push(slot);
+    while let Ok(ticket) = timeout(Duration::from_millis(100), node.catalog().ticket(Class::Short, true)).await {
+        held.push(ticket);
     }
     held.pop();
     sleep(Duration::from_secs(3)).await;
@@ -71,7 +71,7 @@ fn a_statement_that_fails_queues_and_fails_again_goes_on_while_replicas_remain()
         let mut scene = Scene::new(seed, root, 7);
         let Scene { cluster, history } = &mut scene;
         cluster.spawn_on(1, async |node| fill_queue(&node, Class::Heavy, 3 * timeouts::STALL_LIMIT).await);
-        cluster.spawn_on(1, crowd_short_slots);
+        cluster.spawn_on(1, crowd_short_tickets);
         cluster.run_for(Duration::from_secs(1));
         cluster.set_paused(6, true);
         let read = history.read(cluster, 2);

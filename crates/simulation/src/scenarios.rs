@@ -137,7 +137,7 @@ fn a_node_that_cannot_send_costs_a_short_delay() {
 fn a_node_that_cannot_hear_costs_a_short_delay() {
     let fault = |seed, root: &Path| one_node_fails(seed, root, |c, node| c.cut(&c.machines(), &[node]));
     Runner::new(0..8).expect_no_failure(fault);
-    // In this one a statement once waited for its slot until the deaf leader hung up.
+    // In this one a statement once waited for its ticket until the deaf leader hung up.
     Runner::new(89..90).expect_no_failure(fault);
 }
 
@@ -226,7 +226,7 @@ fn a_copy_and_an_analyze_name_a_shard_without_a_reachable_replica_as_soon() {
     });
 }
 
-/// Each statement that has a slot keeps it while it tries other replicas, and the rest wait behind those.
+/// Each statement that has a ticket keeps it while it tries other replicas, and the rest wait behind those.
 #[test]
 fn statements_in_the_queue_hear_of_a_shard_without_a_reachable_replica_as_soon() {
     Runner::new(0..4).expect_no_failure(|seed, root| {

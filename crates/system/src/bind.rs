@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use catalog::Slot;
+use catalog::Ticket;
 use coordinator::View;
 use model::{FullName, Result, Table, TableId};
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ pub async fn bind(
     view: &View,
     parsed: &Parsed,
     parameters: Parameters<'_>,
-    slot: &mut Option<Slot>,
+    ticket: &mut Option<Ticket>,
 ) -> Result<(Bound, Option<Reading>)> {
     let (scope, peers) = (&caller.scope, &system.peers);
     let mut names = Visible::new(view);
@@ -66,8 +66,8 @@ pub async fn bind(
     };
     let reading = match ["queries", "advice", "transactions"].iter().any(|name| named.contains(*name)) {
         true => {
-            // This may take seconds, for which other statements can have the slot.
-            *slot = None;
+            // This may take seconds, for which other statements can have the ticket.
+            *ticket = None;
             Some(system.limiter.for_history(ask).await?)
         }
         false => ask.await.map(|()| None)?,

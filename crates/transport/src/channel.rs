@@ -13,7 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
     Service,
-    connection::{Connection, Room, State},
+    connection::{Connection, SendPermit, State},
     frame::{Frame, Kind, MAX_PAYLOAD_BYTES, Violation},
 };
 
@@ -83,7 +83,7 @@ impl Sender {
             let length = rest.len().min(MAX_PAYLOAD_BYTES);
             let cost = length + FRAME_COST_BYTES;
             poll_fn(|context| end.poll_window(context, cost)).await?;
-            let room = if end.service.is_bulk() { Some(end.connection.room(cost).await?) } else { None };
+            let permit = if end.service.is_bulk() { Some(end.connection.send_permit(cost).await?) } else { None };
 
             let payload = rest.split_to(length);
             let kind = if rest.is_empty() { last_kind } else { Kind::Part };
@@ -92,7 +92,7 @@ impl Sender {
             let flow = end.flow(&mut state);
             flow.window_bytes -= cost;
             flow.sending &= kind != Kind::LastMessage;
-            end.send(&mut state, Frame::new(kind, end.id, payload), room);
+            end.send(&mut state, Frame::new(kind, end.id, payload), permit);
         }
         Ok(())
     }
@@ -230,10 +230,10 @@ impl End {
     }
 
     /// All of a channel's frames but `Window` take the same queue, which keeps them in order.
-    fn send(&self, state: &mut State, frame: Frame, room: Option<Room>) {
+    fn send(&self, state: &mut State, frame: Frame, permit: Option<SendPermit>) {
         self.announce(state);
         if self.service.is_bulk() {
-            self.connection.send_data(state, frame, room);
+            self.connection.send_data(state, frame, permit);
         } else {
             self.connection.send_control(state, frame);
         }

@@ -13,12 +13,12 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::{
-    Carrier, Channel, Delivery, MAX_POST_BYTES, Service, UNIDENTIFIED,
+    Carrier, Channel, Delivery, MAX_ONE_WAY_BYTES, Service, UNIDENTIFIED,
     channel::Flow,
     frame::{Frame, Kind, Violation},
     incarnation::{Ends, Incarnations},
     liveness::{Action, Liveness},
-    node::Node,
+    node::TransportNode,
 };
 
 /// Data that may wait for one socket. It is a small part of the node's limit, so a slow peer holds up only its own.
@@ -44,7 +44,7 @@ pub struct Connection {
     pub changed: Notify,
     pub state: Mutex<State>,
     pub unfinished: Arc<Semaphore>,
-    node: Weak<Node>,
+    node: Weak<TransportNode>,
     incarnations: Arc<Incarnations>,
     unsent: Arc<Semaphore>,
     node_unsent: Arc<Semaphore>,
@@ -66,21 +66,21 @@ pub struct State {
     /// The dialer's channels are even and the other end's are odd.
     next_channel: u64,
     control: VecDeque<Frame>,
-    data: VecDeque<(Frame, Option<Room>)>,
-    partial_post: Vec<u8>,
+    data: VecDeque<(Frame, Option<SendPermit>)>,
+    partial_one_way: Vec<u8>,
     liveness: Liveness,
     /// If this is a probe: the silent connection that it asks about.
     probing_for: Option<Weak<Connection>>,
 }
 
 /// A share of the socket's and the node's limits on unsent data.
-pub struct Room(#[expect(dead_code, reason = "held to be dropped")] [OwnedSemaphorePermit; 2]);
+pub struct SendPermit(#[expect(dead_code, reason = "held to be dropped")] [OwnedSemaphorePermit; 2]);
 
 /// Bytes for one write.
 #[derive(Default)]
 pub struct Output {
     pub bytes: Vec<u8>,
-    rooms: Vec<Room>,
+    permits: Vec<SendPermit>,
 }
 
 impl State {
@@ -94,7 +94,7 @@ impl State {
 }
 
 impl Connection {
-    pub fn new(node: &Arc<Node>, peer: NodeId, urgent: bool, dialed: bool) -> Arc<Self> {
+    pub fn new(node: &Arc<TransportNode>, peer: NodeId, urgent: bool, dialed: bool) -> Arc<Self> {
         Arc::new(Self {
             peer,
             urgent,
@@ -118,11 +118,11 @@ impl Connection {
     }
 
     /// Waits until `bytes` more of data may be queued.
-    pub async fn room(&self, bytes: usize) -> Result<Room> {
+    pub async fn send_permit(&self, bytes: usize) -> Result<SendPermit> {
         let bytes = bytes.min(UNSENT_BYTES) as u32;
         let failed = |_| self.state.lock().failure.clone().unwrap_or_else(|| self.error("the connection is closed"));
         let socket = self.unsent.clone().acquire_many_owned(bytes).await.map_err(failed)?;
-        Ok(Room([socket, self.node_unsent.clone().acquire_many_owned(bytes).await.map_err(failed)?]))
+        Ok(SendPermit([socket, self.node_unsent.clone().acquire_many_owned(bytes).await.map_err(failed)?]))
     }
 
     pub fn send_control(&self, state: &mut State, frame: Frame) {
@@ -132,9 +132,9 @@ impl Connection {
         }
     }
 
-    pub fn send_data(&self, state: &mut State, frame: Frame, room: Option<Room>) {
+    pub fn send_data(&self, state: &mut State, frame: Frame, permit: Option<SendPermit>) {
         if state.failure.is_none() {
-            state.data.push_back((frame, room));
+            state.data.push_back((frame, permit));
             self.changed.notify_one();
         }
     }
@@ -144,7 +144,7 @@ impl Connection {
         let mut state = self.state.lock();
         while output.bytes.len() < WRITE_BYTES {
             let control = state.control.pop_front().map(|frame| (frame, None));
-            let Some((frame, room)) = control.or_else(|| state.data.pop_front()) else {
+            let Some((frame, permit)) = control.or_else(|| state.data.pop_front()) else {
                 state.control.shrink_to(IDLE_CAPACITY);
                 state.data.shrink_to(IDLE_CAPACITY);
                 break;
@@ -153,7 +153,7 @@ impl Connection {
                 introduction.write(&mut output.bytes);
             }
             frame.write(&mut output.bytes);
-            output.rooms.extend(room);
+            output.permits.extend(permit);
             state.liveness.spoke();
             state.may_be_undelivered = true;
         }
@@ -161,7 +161,7 @@ impl Connection {
     }
 
     /// Handles the whole frames at the start of `input` and returns the rest. It never waits: whatever a peer may send
-    /// has room already, by a channel's window or by the rules of the posts' handler.
+    /// has room already, by a channel's window or by the rules of the handler of one-way messages.
     pub fn receive<'a>(self: &Arc<Self>, mut input: &'a [u8]) -> Result<&'a [u8], Violation> {
         let node = self.node.upgrade().ok_or("this node is stopping")?;
         while let Some(frame) = Frame::read(&mut input)? {
@@ -173,7 +173,7 @@ impl Connection {
         Ok(input)
     }
 
-    fn handle(self: &Arc<Self>, node: &Node, frame: Frame) -> Result<(), Violation> {
+    fn handle(self: &Arc<Self>, node: &TransportNode, frame: Frame) -> Result<(), Violation> {
         let mut state = self.state.lock();
         if state.ends.is_ignored {
             return Ok(());
@@ -213,17 +213,21 @@ impl Connection {
                     }
                 }
             }
-            Kind::PostPart | Kind::Post if state.partial_post.len() + frame.payload.len() > MAX_POST_BYTES => {
-                return Err("it sent a post that is too long");
+            Kind::OneWayPart | Kind::OneWay
+                if state.partial_one_way.len() + frame.payload.len() > MAX_ONE_WAY_BYTES =>
+            {
+                return Err("it sent a one-way message that is too long");
             }
-            Kind::PostPart => state.partial_post.extend_from_slice(&frame.payload),
-            Kind::Post | Kind::Note => {
-                let mut post = frame.payload;
-                if frame.kind == Kind::Post && !state.partial_post.is_empty() {
-                    post = [&std::mem::take(&mut state.partial_post)[..], &post].concat().into();
+            Kind::OneWayPart => state.partial_one_way.extend_from_slice(&frame.payload),
+            Kind::OneWay | Kind::Note => {
+                let mut message = frame.payload;
+                if frame.kind == Kind::OneWay && !state.partial_one_way.is_empty() {
+                    message = [&std::mem::take(&mut state.partial_one_way)[..], &message].concat().into();
                 }
                 drop(state);
-                node.post_handler().ok_or("it posted before this node was ready")?.receive(self.peer, post);
+                node.one_way_handler()
+                    .ok_or("it sent a one-way message before this node was ready")?
+                    .receive(self.peer, message);
             }
             // Frames for a channel that was dropped here may still have been on their way.
             _ => return state.channels.get_mut(&frame.channel).map_or(Ok(()), |flow| flow.receive(frame)),
@@ -302,13 +306,13 @@ impl Connection {
     /// Ends the connection and all that depends on it. Whatever was sent on it may be lost.
     pub fn fail(&self, why: impl Display) {
         let error = self.error(why);
-        let may_have_posts = {
+        let may_have_one_way = {
             let mut state = self.state.lock();
             if state.failure.is_some() {
                 return;
             }
             state.failure = Some(error.clone());
-            (state.control, state.data, state.partial_post) = Default::default();
+            (state.control, state.data, state.partial_one_way) = Default::default();
             state.channels.values_mut().for_each(Flow::wake);
             !self.urgent && self.peer != UNIDENTIFIED && !state.ends.is_ignored
         };
@@ -317,7 +321,7 @@ impl Connection {
         tracing::debug!(%error, "a connection ended");
         let Some(node) = self.node.upgrade() else { return };
         node.forget(self);
-        if let Some(handler) = node.post_handler().filter(|_| may_have_posts) {
+        if let Some(handler) = node.one_way_handler().filter(|_| may_have_one_way) {
             handler.lost(self.peer, &error);
         }
     }

@@ -18,7 +18,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{UNIDENTIFIED, connection::Connection, node::Node, relay};
+use crate::{UNIDENTIFIED, connection::Connection, node::TransportNode, relay};
 
 /// Nodes that are asked to probe a peer in one search. One may be down itself, and the next search asks others.
 const RELAYS_ASKED: usize = 3;
@@ -57,7 +57,7 @@ impl Detours {
     }
 }
 
-impl Node {
+impl TransportNode {
     /// Looks for the best way to the connection's peer, in the background.
     pub fn check_link(self: &Arc<Self>, connection: &Arc<Connection>) {
         self.raise_alarm(connection.peer, Arc::downgrade(connection));
@@ -129,7 +129,11 @@ impl Node {
 }
 
 /// Lasts while the peer has a relay, or keeps giving reason to look for one.
-async fn look_after(node: Weak<Node>, peer: NodeId, mut alarms: watch::Receiver<Weak<Connection>>) -> Option<()> {
+async fn look_after(
+    node: Weak<TransportNode>,
+    peer: NodeId,
+    mut alarms: watch::Receiver<Weak<Connection>>,
+) -> Option<()> {
     let mut rest = timeouts::DETOUR_SEARCH_REST_FIRST;
     for round in 0.. {
         sleep(timeouts::DETOUR_SEARCH_DELAY).await;
@@ -158,7 +162,7 @@ async fn look_after(node: Weak<Node>, peer: NodeId, mut alarms: watch::Receiver<
 }
 
 /// None if this node is stopping.
-async fn search(node: &Weak<Node>, peer: NodeId, witness: &Weak<Connection>, round: u64) -> Option<Route> {
+async fn search(node: &Weak<TransportNode>, peer: NodeId, witness: &Weak<Connection>, round: u64) -> Option<Route> {
     // A link that is merely crowded may lose our probe, and let another through.
     let is_back = || witness.upgrade().is_some_and(|connection| connection.is_answering_directly());
     if is_back() {

@@ -34,9 +34,9 @@ pub enum Kind {
     Stop,
     /// The payload is how many bytes of the channel's window were read.
     Window,
-    PostPart,
-    Post,
-    /// A small post that may pass others, even between their pieces.
+    OneWayPart,
+    OneWay,
+    /// A small one-way message that may pass others, even between their pieces.
     Note,
     Ping,
     Pong,
@@ -46,7 +46,7 @@ pub enum Kind {
 
 const KINDS: [Kind; 14] = {
     use Kind::*;
-    [Open, Refuse, Part, Message, LastMessage, Finish, Stop, Window, PostPart, Post, Note, Ping, Pong, Incarnation]
+    [Open, Refuse, Part, Message, LastMessage, Finish, Stop, Window, OneWayPart, OneWay, Note, Ping, Pong, Incarnation]
 };
 const KIND_BITS: u32 = 4;
 const _: () = assert!(KINDS.len() < 1 << KIND_BITS, "the last kind is kept for refusing another version");

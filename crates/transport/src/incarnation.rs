@@ -13,7 +13,7 @@ use crate::{
     Transport, UNIDENTIFIED,
     connection::{Connection, State},
     frame::{Frame, Kind, Violation},
-    node::Node,
+    node::TransportNode,
 };
 
 /// The channel field of a `Kind::Incarnation` frame says whose it is.
@@ -97,7 +97,7 @@ impl Incarnations {
     }
 }
 
-impl Node {
+impl TransportNode {
     fn fence(&self, node: NodeId, incarnation: Incarnation) {
         {
             let mut latest = self.incarnations.latest.lock();
@@ -122,7 +122,7 @@ impl Node {
 }
 
 impl Connection {
-    pub(crate) fn hear_of_incarnation(&self, node: &Node, frame: &Frame) -> Result<(), Violation> {
+    pub(crate) fn hear_of_incarnation(&self, node: &TransportNode, frame: &Frame) -> Result<(), Violation> {
         let named = model::decode(&frame.payload).ok().filter(|_| self.peer != UNIDENTIFIED);
         let incarnation: Incarnation = named.ok_or("it named no incarnation")?;
         if frame.channel != OF_SENDER {

@@ -1,4 +1,4 @@
-//! How nodes reach each other: channels, calls and posts over TCP.
+//! How nodes reach each other: channels, calls and one-way messages over TCP.
 //!
 //! A pair of nodes shares one connection, opened on demand, and has a second one for Raft. If both dial at the same
 //! moment they keep both connections, because agreeing on one would cost a round trip. All sockets are served by one
@@ -18,8 +18,8 @@ mod incarnation;
 mod liveness;
 mod lobby;
 mod node;
+mod one_way;
 mod pipe;
-mod post;
 mod proof;
 #[cfg(test)]
 mod proof_tests;
@@ -35,8 +35,8 @@ pub use channel::{Channel, Receiver, Sender};
 pub use frame::sample_frames;
 pub use lobby::{Lobby, Place, accept};
 pub use node::Transport;
+pub use one_way::{Link, MAX_ONE_WAY_BYTES, OneWayHandler, Watch};
 pub use pipe::Pipe;
-pub use post::{Link, MAX_POST_BYTES, PostHandler, Watch};
 pub use proof::Secret;
 pub use tls::crypto_provider;
 pub use version::WIRE;
@@ -62,8 +62,8 @@ pub enum Service {
     /// Catalog traffic that must not wait behind data, such as leases. It shares Raft's connection.
     Heartbeat,
     History,
-    /// Claims on the slots that statements run in. It shares Raft's connection too.
-    Slots,
+    /// Statements' claims to admission tickets. It shares Raft's connection too.
+    Tickets,
     /// The transport's own: it carries connections between two other nodes whose link is lost.
     Relay,
 }
@@ -77,12 +77,12 @@ impl Service {
         Self::Query,
         Self::Heartbeat,
         Self::History,
-        Self::Slots,
+        Self::Tickets,
         Self::Relay,
     ];
 
     fn is_urgent(self) -> bool {
-        matches!(self, Self::Raft | Self::Heartbeat | Self::Slots)
+        matches!(self, Self::Raft | Self::Heartbeat | Self::Tickets)
     }
 
     fn is_bulk(self) -> bool {

@@ -120,7 +120,7 @@ mod tests {
     }
 
     #[test]
-    fn a_steady_stream_is_answered_but_occasional_posts_are_not() {
+    fn a_steady_stream_is_answered_but_occasional_one_way_messages_are_not() {
         assert_eq!(transcript("pipipipi"), " . ! . !");
         assert_eq!(transcript("hihihihi"), " . . . .");
     }

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use crate::{
-    Channel, Health, Link, PostHandler, Secret, Service, UNIDENTIFIED, WIRE,
+    Channel, Health, Link, OneWayHandler, Secret, Service, UNIDENTIFIED, WIRE,
     carrier::lossy_peers,
     connection::Connection,
     detour::Detours,
@@ -33,9 +33,9 @@ const CROSSING_TIME: Duration = Duration::from_secs(2);
 
 /// A handle on the node's network. The I/O thread and all connections end with the last handle, or with `close`.
 #[derive(Clone)]
-pub struct Transport(pub(crate) Arc<Node>);
+pub struct Transport(pub(crate) Arc<TransportNode>);
 
-pub(crate) struct Node {
+pub(crate) struct TransportNode {
     pub unsent: Arc<Semaphore>,
     /// Room for the messages that have arrived in part.
     pub unfinished: Arc<Semaphore>,
@@ -67,7 +67,7 @@ struct State {
 #[derive(Default)]
 struct Handlers {
     services: HashMap<Service, Handler>,
-    posts: Option<Weak<dyn PostHandler>>,
+    one_way: Option<Weak<dyn OneWayHandler>>,
 }
 
 type Handler = Arc<dyn Fn(NodeId, Channel) + Send + Sync>;
@@ -100,7 +100,7 @@ impl Transport {
         running: oneshot::Sender<()>,
         secret: Option<Arc<Secret>>,
     ) -> Self {
-        let node = Arc::new(Node {
+        let node = Arc::new(TransportNode {
             unsent: Arc::new(Semaphore::new(NODE_UNSENT_BYTES)),
             unfinished: Arc::new(Semaphore::new(Semaphore::MAX_PERMITS)),
             health: Health::default(),
@@ -202,8 +202,8 @@ impl Transport {
         Link(self.0.connection(to, false))
     }
 
-    pub fn serve_posts(&self, handler: Weak<dyn PostHandler>) {
-        self.0.handlers.lock().posts = Some(handler);
+    pub fn serve_one_way(&self, handler: Weak<dyn OneWayHandler>) {
+        self.0.handlers.lock().one_way = Some(handler);
     }
 
     /// Leaves the network for good, as a crash would, however many handles are left.
@@ -212,7 +212,7 @@ impl Transport {
     }
 }
 
-impl Node {
+impl TransportNode {
     pub fn me(&self) -> NodeId {
         self.state.lock().me
     }
@@ -244,8 +244,8 @@ impl Node {
         self.handlers.lock().services.get(&service).cloned()
     }
 
-    pub fn post_handler(&self) -> Option<Arc<dyn PostHandler>> {
-        self.handlers.lock().posts.as_ref()?.upgrade()
+    pub fn one_way_handler(&self) -> Option<Arc<dyn OneWayHandler>> {
+        self.handlers.lock().one_way.as_ref()?.upgrade()
     }
 
     fn connection(self: &Arc<Self>, to: NodeId, urgent: bool) -> Arc<Connection> {
@@ -346,14 +346,14 @@ impl Node {
     }
 }
 
-impl Drop for Node {
+impl Drop for TransportNode {
     fn drop(&mut self) {
         self.close();
     }
 }
 
 /// One timer for all connections.
-async fn tick(node: Weak<Node>) {
+async fn tick(node: Weak<TransportNode>) {
     let mut ticks = tokio::time::interval(timeouts::CONNECTION_TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for turn in 0_u64.. {

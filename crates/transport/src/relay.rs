@@ -23,7 +23,7 @@ use crate::{
     Channel, Receiver, Sender, Service,
     connection::{Connection, Output},
     frame::Hello,
-    node::Node,
+    node::TransportNode,
 };
 
 /// Tunnels that one node carries for others. A stalled one holds two windows of a channel, so this bounds their memory.
@@ -44,24 +44,24 @@ enum Request {
 }
 
 /// Whether `peer` answers: through the node at `address` if `may_forward`, and otherwise at that address itself.
-pub async fn probe(node: &Weak<Node>, address: SocketAddr, peer: NodeId, may_forward: bool) -> bool {
+pub async fn probe(node: &Weak<TransportNode>, address: SocketAddr, peer: NodeId, may_forward: bool) -> bool {
     let Ok(mut channel) = open(node, address, Request::Probe { peer, may_forward }).await else { return false };
     matches!(channel.recv().await, Ok(Some(_)))
 }
 
 /// Tells `peer` to come through the node at `relay` too. If this is lost, it finds that out by itself.
-pub async fn announce(node: Weak<Node>, relay: SocketAddr, peer: NodeId) -> Option<()> {
+pub async fn announce(node: Weak<TransportNode>, relay: SocketAddr, peer: NodeId) -> Option<()> {
     let from = node.upgrade()?.me();
     tell(&node, relay, Request::Announce { from, to: peer, relay: None }).await
 }
 
 /// Keeps the channel until the other end has read it.
-async fn tell(node: &Weak<Node>, address: SocketAddr, request: Request) -> Option<()> {
+async fn tell(node: &Weak<TransportNode>, address: SocketAddr, request: Request) -> Option<()> {
     open(node, address, request).await.ok()?.recv().await.ok().map(drop)
 }
 
 /// Carries a new connection's bytes through the node at `relay`, until it ends.
-pub async fn dial(node: Weak<Node>, relay: SocketAddr, hello: Hello, connection: Arc<Connection>) {
+pub async fn dial(node: Weak<TransportNode>, relay: SocketAddr, hello: Hello, connection: Arc<Connection>) {
     let dialing = async {
         let (mut channel, mut greeting) = (open(&node, relay, Request::Forward(hello.to)).await?, Vec::new());
         hello.write(&mut greeting);
@@ -73,7 +73,7 @@ pub async fn dial(node: Weak<Node>, relay: SocketAddr, hello: Hello, connection:
 }
 
 /// Any failure just closes the channel, which is all that the other end needs to know.
-pub async fn serve(node: Weak<Node>, mut channel: Channel) -> Option<()> {
+pub async fn serve(node: Weak<TransportNode>, mut channel: Channel) -> Option<()> {
     match model::decode(&channel.recv().await.ok()??).ok()? {
         Request::Probe { peer, may_forward } => {
             if peer != node.upgrade()?.me() {
@@ -113,7 +113,7 @@ pub async fn serve(node: Weak<Node>, mut channel: Channel) -> Option<()> {
     }
 }
 
-async fn open(node: &Weak<Node>, address: SocketAddr, request: Request) -> Result<Channel> {
+async fn open(node: &Weak<TransportNode>, address: SocketAddr, request: Request) -> Result<Channel> {
     let mut channel = node.upgrade().ok_or_else(closed)?.open_address(address, Service::Relay);
     channel.send(model::encode(&request)).await?;
     Ok(channel)

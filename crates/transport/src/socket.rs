@@ -18,7 +18,7 @@ use crate::{
     Lobby, Secret, WIRE,
     connection::{Connection, Output},
     frame::Hello,
-    node::Node,
+    node::TransportNode,
     proof::Proven,
     tls::{RECORD_BYTES, Seal},
     version::OtherVersion,
@@ -51,7 +51,7 @@ pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
     Ok(socket.into())
 }
 
-pub async fn accept_all(listener: std::net::TcpListener, node: Weak<Node>) -> io::Result<()> {
+pub async fn accept_all(listener: std::net::TcpListener, node: Weak<TransportNode>) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
     let lobby = Lobby::new(MAX_GREETINGS, timeouts::HANDSHAKE);
     loop {
@@ -67,7 +67,7 @@ pub async fn accept_all(listener: std::net::TcpListener, node: Weak<Node>) -> io
     }
 }
 
-async fn greet(mut stream: TcpStream, node: Weak<Node>) -> Option<(Arc<Connection>, Proven)> {
+async fn greet(mut stream: TcpStream, node: Weak<TransportNode>) -> Option<(Arc<Connection>, Proven)> {
     tune(SockRef::from(&stream)).ok()?;
     let secret = node.upgrade()?.secret.clone();
     let (hello, proven) = match secret {

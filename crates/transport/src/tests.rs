@@ -12,7 +12,7 @@ use bytes::Bytes;
 use model::{Error, NodeId, Result, SqlState};
 use tokio::{io::AsyncReadExt, net::TcpListener, sync::mpsc, time::sleep};
 
-use crate::{Channel, PostHandler, Service, Transport, UNIDENTIFIED, channel::WINDOW_BYTES};
+use crate::{Channel, OneWayHandler, Service, Transport, UNIDENTIFIED, channel::WINDOW_BYTES};
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
@@ -172,30 +172,30 @@ async fn a_node_that_was_stalled_itself_blames_nobody() {
 
 struct Lengths(mpsc::Sender<usize>);
 
-impl PostHandler for Lengths {
-    fn receive(&self, _: NodeId, post: Bytes) {
-        self.0.try_send(post.len()).unwrap();
+impl OneWayHandler for Lengths {
+    fn receive(&self, _: NodeId, message: Bytes) {
+        self.0.try_send(message.len()).unwrap();
     }
 
     fn lost(&self, _: NodeId, _: &Error) {}
 }
 
 #[tokio::test]
-async fn unsent_posts_are_capped_and_a_note_passes_them() {
-    const POST_BYTES: usize = 100 << 10;
+async fn unsent_one_way_messages_are_capped_and_a_note_passes_them() {
+    const MESSAGE_BYTES: usize = 100 << 10;
     let (a, b) = pair();
     let (lengths, mut received) = mpsc::channel(8);
-    let handler: Arc<dyn PostHandler> = Arc::new(Lengths(lengths));
-    b.serve_posts(Arc::downgrade(&handler));
+    let handler: Arc<dyn OneWayHandler> = Arc::new(Lengths(lengths));
+    b.serve_one_way(Arc::downgrade(&handler));
     let (resume, resumed) = std::sync::mpsc::sync_channel::<()>(0);
     a.io_runtime().spawn(async move { resumed.recv() });
 
     let link = a.link(B);
-    let post = || tokio::time::timeout(Duration::ZERO, link.post(b"head", vec![0; POST_BYTES - 4].into()));
-    assert_eq!([post().await.is_ok(), post().await.is_ok(), post().await.is_ok()], [true, true, false]);
+    let send = || tokio::time::timeout(Duration::ZERO, link.send_one_way(b"head", vec![0; MESSAGE_BYTES - 4].into()));
+    assert_eq!([send().await.is_ok(), send().await.is_ok(), send().await.is_ok()], [true, true, false]);
     link.note("note".into()).unwrap();
     drop(resume);
-    for length in [4, POST_BYTES, POST_BYTES] {
+    for length in [4, MESSAGE_BYTES, MESSAGE_BYTES] {
         assert_eq!(received.recv().await, Some(length));
     }
 }

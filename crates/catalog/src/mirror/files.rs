@@ -96,7 +96,7 @@ impl Mirror {
     pub fn needed(&self, intents: Intents) -> Needed {
         Needed {
             version: self.version(),
-            horizon: self.records.horizon,
+            gc_watermark: self.records.gc_watermark,
             intents,
             replicas: self.records.replicas_on(self.me).collect(),
             last_shard: self.records.last_shard(),
@@ -129,7 +129,7 @@ fn in_batches<Row: serde::de::DeserializeOwned, T>(
 /// While it is kept, the store reuses no page, and so its file grows with the feed.
 pub struct Needed {
     version: Version,
-    horizon: Version,
+    gc_watermark: Version,
     intents: Intents,
     replicas: BTreeSet<(ShardId, u64)>,
     last_shard: Option<ShardId>,
@@ -156,6 +156,6 @@ impl Needed {
     fn shards_of(&self, id: SegmentId) -> impl Iterator<Item = ShardId> {
         let prefix = Space::File.key(id.numbers());
         let files = or_stop(self.rows.scan::<File>(prefix.clone(), &prefix)).map(|row| or_stop(row).1);
-        files.filter(|file| file.removed.is_none_or(|removed| removed > self.horizon)).map(|file| file.shard)
+        files.filter(|file| file.removed.is_none_or(|removed| removed > self.gc_watermark)).map(|file| file.shard)
     }
 }

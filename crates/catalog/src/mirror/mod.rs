@@ -22,7 +22,7 @@ use crate::{
 /// The queries that run at one time use a few recent versions. Another is made again from the records.
 const CACHED_SNAPSHOTS: usize = 8;
 
-/// The part of the catalog that one node follows, at every version from the horizon through the feed's.
+/// The part of the catalog that one node follows, at every version from the GC watermark through the feed's.
 ///
 /// Only the records of nodes, shards and users are in memory. What grows with the tables is in the `Store`, whose memory
 /// is fixed.
@@ -34,7 +34,8 @@ pub struct Mirror {
     store: Arc<Store>,
     snapshots: VecDeque<Arc<Snapshot>>,
     arriving: Option<Arriving>,
-    /// What the store still has, and loses with the next update: manifests, and versions from this one to the horizon.
+    /// What the store still has, and loses with the next update: manifests, and versions from this one to the GC
+    /// watermark.
     unfollowed: Vec<ManifestId>,
     collected: Version,
 }
@@ -46,7 +47,7 @@ struct Arriving {
     /// For an update that replaces everything.
     new_store: Option<Arc<Store>>,
     entries: Vec<Entry>,
-    horizon: Version,
+    gc_watermark: Version,
     cursor: Option<Cursor>,
 }
 
@@ -75,7 +76,7 @@ impl Mirror {
         let new_store = self.arriving.as_ref().and_then(|arriving| arriving.new_store.clone());
         let (mut unfollowed, mut collect) = (Vec::new(), None);
         if new_store.is_none() {
-            let unread = self.records.horizon.min(self.store.oldest_reader().unwrap_or(self.records.horizon));
+            let unread = self.records.gc_watermark.min(self.store.oldest_reader().unwrap_or(self.records.gc_watermark));
             collect = (unread > self.collected).then_some(unread);
             (unfollowed, self.collected) = (mem::take(&mut self.unfollowed), unread.max(self.collected));
         }
@@ -83,9 +84,9 @@ impl Mirror {
         let listings: Vec<_> = update.manifests.iter_mut().map(|(id, listings)| (*id, mem::take(listings))).collect();
         let write = move |rows: &mut Rows| {
             unfollowed.into_iter().try_for_each(|manifest| manifests::forget(rows, manifest, files::unindex))?;
-            if let Some(horizon) = collect {
-                objects::forget_below(rows, horizon)?;
-                manifests::forget_below(rows, horizon, files::unindex)?;
+            if let Some(gc_watermark) = collect {
+                objects::forget_below(rows, gc_watermark)?;
+                manifests::forget_below(rows, gc_watermark, files::unindex)?;
             }
             entries.into_iter().try_for_each(|entry| objects::write(rows, entry))?;
             for (manifest, listings) in listings {
@@ -99,7 +100,7 @@ impl Mirror {
     pub fn finish(&mut self, update: Update) {
         let mut arriving = self.arriving.take().unwrap_or_default();
         arriving.entries.extend(update.entries);
-        arriving.horizon = arriving.horizon.max(update.horizon);
+        arriving.gc_watermark = arriving.gc_watermark.max(update.gc_watermark);
         if update.cursor.is_some() {
             self.arriving = Some(Arriving { cursor: update.cursor, ..arriving });
             return;
@@ -112,12 +113,12 @@ impl Mirror {
         self.records.version = update.version;
         let followed = mem::replace(&mut self.manifests, update.manifests.into_iter().map(|(id, _)| id).collect());
         self.unfollowed.extend(followed.into_iter().filter(|manifest| !self.manifests.contains(manifest)));
-        self.forget_below(arriving.horizon);
+        self.forget_below(arriving.gc_watermark);
     }
 
-    pub fn forget_below(&mut self, horizon: Version) {
-        self.records.forget_below(horizon);
-        self.snapshots.retain(|snapshot| snapshot.version() >= horizon);
+    pub fn forget_below(&mut self, gc_watermark: Version) {
+        self.records.forget_below(gc_watermark);
+        self.snapshots.retain(|snapshot| snapshot.version() >= gc_watermark);
     }
 
     /// Having heard nothing of a version never counts as "nothing has changed".
@@ -125,7 +126,7 @@ impl Mirror {
         if version > self.version() {
             return Err(Error::internal(format!("the feed has not reached version {version}")));
         }
-        if version < self.records.horizon { Err(too_old(version)) } else { Ok(()) }
+        if version < self.records.gc_watermark { Err(too_old(version)) } else { Ok(()) }
     }
 
     pub fn at(&mut self, version: Version) -> Result<Arc<Snapshot>> {
@@ -141,7 +142,7 @@ impl Mirror {
     }
 
     pub fn latest(&mut self) -> Arc<Snapshot> {
-        self.at(self.version()).expect("the horizon never passes the latest version")
+        self.at(self.version()).expect("the GC watermark never passes the latest version")
     }
 
     /// Gives the way to read them, which needs no lock. None if this node does not follow the manifest.

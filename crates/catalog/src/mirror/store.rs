@@ -21,7 +21,7 @@ pub struct Store {
     readers: Mutex<BTreeMap<Version, usize>>,
 }
 
-/// While it lasts, the store keeps what its version sees, even below the horizon. So a snapshot never changes.
+/// While it lasts, the store keeps what its version sees, even below the GC watermark. So a snapshot never changes.
 pub struct Reader {
     store: Arc<Store>,
     version: Version,

@@ -54,7 +54,7 @@ struct Cluster {
 }
 
 impl Snapshot {
-    /// `neighbour` is any other snapshot that is not below the horizon.
+    /// `neighbour` is any other snapshot that is not below the GC watermark.
     pub(crate) fn new(records: &Records, version: Version, neighbour: Option<&Snapshot>) -> Self {
         let cluster = match neighbour.filter(|other| records.same_cluster(other.version, version)) {
             Some(other) => other.cluster.clone(),

@@ -296,7 +296,7 @@ impl<'base> Commit<'base> {
     }
 
     fn delete_rows(&mut self, rows: &Rows, vectors: Vec<Segment>, checked: Version) -> Result<(), Fault> {
-        if checked < self.base.horizon {
+        if checked < self.base.gc_watermark {
             return Err(too_old(checked).into());
         }
         vectors.iter().try_for_each(|vector| self.add_segment(rows, vector.clone()))?;

@@ -41,8 +41,8 @@ pub struct Position {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Update {
     pub version: Version,
-    pub horizon: Version,
-    /// The node was behind the horizon, so this piece and those that follow replace all that it has.
+    pub gc_watermark: Version,
+    /// The node was behind the GC watermark, so this piece and those that follow replace all that it has.
     pub afresh: bool,
     /// All are in the first piece.
     pub entries: Vec<Entry>,
@@ -80,7 +80,7 @@ enum Source {
 }
 
 impl Cursor {
-    /// The update has to start over if the horizon passes this.
+    /// The update has to start over if the GC watermark passes this.
     pub fn oldest_needed(&self) -> Version {
         self.since.unwrap_or(self.version)
     }
@@ -110,11 +110,11 @@ impl State {
         piece_bytes: usize,
     ) -> io::Result<Update> {
         let records = &self.records;
-        let mut update = Update { horizon: records.horizon, ..Update::default() };
-        let cursor = position.cursor.clone().filter(|cursor| cursor.oldest_needed() >= records.horizon);
+        let mut update = Update { gc_watermark: records.gc_watermark, ..Update::default() };
+        let cursor = position.cursor.clone().filter(|cursor| cursor.oldest_needed() >= records.gc_watermark);
         let cursor = cursor.unwrap_or_else(|| {
             // What the node has of an update that it cannot finish must go too.
-            update.afresh = position.version < records.horizon || position.cursor.is_some();
+            update.afresh = position.version < records.gc_watermark || position.cursor.is_some();
             let since = (!update.afresh).then_some(position.version);
             update.entries = records.after(since.unwrap_or_default()).collect();
             Cursor {
@@ -166,7 +166,7 @@ impl State {
         manifest: ManifestId,
         table: TableId,
     ) -> io::Result<Result<Vec<Segment>>> {
-        if version < self.records.horizon {
+        if version < self.records.gc_watermark {
             return Ok(Err(too_old(version)));
         }
         manifests::seen_at(rows, manifest, table, version).map(Ok)

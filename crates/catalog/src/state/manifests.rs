@@ -156,17 +156,17 @@ pub fn present(
     Ok(hashed?.chain(replicated?).filter_ok(move |(_, listing)| listing.segment.shard == shard))
 }
 
-/// Erases the listings that only versions below `horizon` saw, and tells `erased` of each.
+/// Erases the listings that only versions below `gc_watermark` saw, and tells `erased` of each.
 pub fn forget_below(
     rows: &mut Rows,
-    horizon: Version,
+    gc_watermark: Version,
     mut erased: impl FnMut(&mut Rows, ManifestId, &Listing) -> io::Result<()>,
 ) -> io::Result<()> {
     let mut start = Space::Touch.key([]);
     loop {
         let Some(first) = rows.scan::<Touch>(Space::Touch.key([]), &start)?.next() else { return Ok(()) };
         let manifest = first?.1.manifest;
-        let end = Space::Touch.key([manifest.number(), horizon.0 + 1]);
+        let end = Space::Touch.key([manifest.number(), gc_watermark.0 + 1]);
         rows.visit_mut(&Space::Touch.key([manifest.number()]), &end, |rows, touch: Touch| {
             rows.erase(&touch.key())?;
             let row = key(Space::RemovedListing, manifest, touch.table, touch.id);

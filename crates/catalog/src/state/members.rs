@@ -89,7 +89,7 @@ impl State {
         }
     }
 
-    /// A drain ends only when the horizon has passed the node's last replica, so that stopping it fails no query.
+    /// A drain ends only when the GC watermark has passed the node's last replica, so that stopping it fails no query.
     pub(super) fn end_drains(&mut self, rows: &mut Rows) -> io::Result<()> {
         let (base, mut draft) = (&self.records, Draft::default());
         let is_idle = |member: &&Member| {

@@ -51,7 +51,7 @@ struct Ledger {
     last_table: u32,
     next_shard: ShardId,
     intents: Intents,
-    /// How many segments any version from the horizon on can see.
+    /// How many segments any version from the GC watermark on can see.
     listings: u64,
     usage: Usage,
 }
@@ -90,7 +90,7 @@ pub enum Command {
     },
     Abort(Vec<IntentId>),
     Move(Vec<Step>),
-    /// Raises the horizon, and forgets all that only earlier versions saw.
+    /// Raises the GC watermark, and forgets all that only earlier versions saw.
     Collect(Version),
     /// Keeps one part of a large commit until its intent ends.
     KeepPart(Part),
@@ -110,8 +110,8 @@ enum Fault {
 impl State {
     pub fn load(rows: &impl ReadRows) -> io::Result<Self> {
         let mut state = Self::default();
-        if let Some((ledger, version, horizon)) = rows.read(&Space::Ledger.key([]))? {
-            (state.ledger, state.records.version, state.records.horizon) = (ledger, version, horizon);
+        if let Some((ledger, version, gc_watermark)) = rows.read(&Space::Ledger.key([]))? {
+            (state.ledger, state.records.version, state.records.gc_watermark) = (ledger, version, gc_watermark);
         }
         for row in rows.scan(Space::Record.key([]), &Space::Record.key([]))? {
             state.records.insert(row?.1);
@@ -126,7 +126,7 @@ impl State {
     /// After an `Err` neither the state nor the rows may be used again.
     pub fn apply(&mut self, rows: &mut Rows, command: Command) -> io::Result<Outcome> {
         let outcome = Fault::sort(self.run(rows, command))?;
-        rows.write(&Space::Ledger.key([]), &(&self.ledger, self.records.version, self.records.horizon))?;
+        rows.write(&Space::Ledger.key([]), &(&self.ledger, self.records.version, self.records.gc_watermark))?;
         Ok(outcome)
     }
 
@@ -149,7 +149,7 @@ impl State {
             Command::Appoint(user) => self.appoint(rows, user)?,
             Command::Abort(intents) => self.abort(rows, intents)?,
             Command::Move(steps) => self.take_steps(rows, steps)?,
-            Command::Collect(horizon) => self.collect(rows, horizon)?,
+            Command::Collect(gc_watermark) => self.collect(rows, gc_watermark)?,
         }
         Ok(self.records.version.0)
     }
@@ -181,16 +181,16 @@ impl State {
         Ok(())
     }
 
-    fn collect(&mut self, rows: &mut Rows, horizon: Version) -> io::Result<()> {
-        for entry in self.records.forget_below(horizon.min(self.records.version)) {
+    fn collect(&mut self, rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
+        for entry in self.records.forget_below(gc_watermark.min(self.records.version)) {
             rows.erase(&record_key(&entry))?;
         }
-        objects::forget_below(rows, self.records.horizon)?;
-        manifests::forget_below(rows, self.records.horizon, |_, _, _| {
+        objects::forget_below(rows, self.records.gc_watermark)?;
+        manifests::forget_below(rows, self.records.gc_watermark, |_, _, _| {
             self.ledger.listings -= 1;
             Ok(())
         })?;
-        removals::forget_below(rows, self.records.horizon)?;
+        removals::forget_below(rows, self.records.gc_watermark)?;
         self.end_drains(rows)
     }
 }

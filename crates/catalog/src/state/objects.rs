@@ -141,9 +141,9 @@ pub fn last_known(rows: &impl ReadRows, id: TableId) -> io::Result<Option<Arc<Ta
     Ok(None)
 }
 
-/// Erases the entries that only versions below `horizon` saw.
-pub fn forget_below(rows: &mut Rows, horizon: Version) -> io::Result<()> {
-    let (prefix, end) = (Space::ObjectChange.key([]), Space::ObjectChange.key([horizon.0 + 1]));
+/// Erases the entries that only versions below `gc_watermark` saw.
+pub fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
+    let (prefix, end) = (Space::ObjectChange.key([]), Space::ObjectChange.key([gc_watermark.0 + 1]));
     rows.visit_mut(&prefix, &end, |rows, (key, version): (ObjectKey, Version)| {
         let is_gone = matches!(rows.read::<ObjectEntry>(&key.row(version))?, Some((.., None)));
         let first = if is_gone { key.row(version) } else { successor(&key.row(version)) };

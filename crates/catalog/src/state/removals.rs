@@ -1,4 +1,4 @@
-//! Which rows each version above the horizon took away, so that two transactions cannot both change one.
+//! Which rows each version above the GC watermark took away, so that two transactions cannot both change one.
 //!
 //! It is apart from the manifests because it must outlast compaction, and knows nothing of moves and splits.
 
@@ -35,11 +35,11 @@ pub fn record(rows: &mut Rows, version: Version, removals: &[Removal]) -> io::Re
     if removals.is_empty() { Ok(()) } else { rows.write(&Space::Removal.key([version.0]), &(version, removals)) }
 }
 
-pub fn forget_below(rows: &mut Rows, horizon: Version) -> io::Result<()> {
-    rows.erase_between(&Space::Removal.key([]), &Space::Removal.key([horizon.0 + 1]))
+pub fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
+    rows.erase_between(&Space::Removal.key([]), &Space::Removal.key([gc_watermark.0 + 1]))
 }
 
-/// `version` must not be below the horizon.
+/// `version` must not be below the GC watermark.
 pub fn after(rows: &impl ReadRows, version: Version) -> io::Result<impl Iterator<Item = io::Result<Removal>>> {
     let start = Space::Removal.key([version.0 + 1]);
     let versions = rows.scan::<(Version, Vec<Removal>)>(Space::Removal.key([]), &start)?;
@@ -50,7 +50,7 @@ impl State {
     /// The deletion vectors that transactions have committed since `version`. If they are more than a piece of the feed,
     /// it is only those of the first few commits.
     pub fn deletions_after(&self, rows: &impl ReadRows, version: Version) -> io::Result<Result<Deletions>> {
-        if version < self.records.horizon {
+        if version < self.records.gc_watermark {
             return Ok(Err(too_old(version)));
         }
         let (mut vectors, mut bytes) = (Vec::new(), 0);

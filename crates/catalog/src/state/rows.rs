@@ -25,7 +25,7 @@ pub enum Space {
     Record = 2,
     /// Manifest, table, segment: a listing that has not been removed.
     Listing = 3,
-    /// Manifest, version, table, segment: this version changed this listing. Kept above the horizon, for the feed.
+    /// Manifest, version, table, segment: this version changed this listing. Kept above the GC watermark, for the feed.
     Touch = 4,
     /// Intent.
     Outcome = 5,
@@ -41,7 +41,7 @@ pub enum Space {
     ListingRemoval = 10,
     /// An object's key, and the version with its bits inverted.
     Object = 11,
-    /// Version, an object's key: this version changed this object. Kept above the horizon, for the feed.
+    /// Version, an object's key: this version changed this object. Kept above the GC watermark, for the feed.
     ObjectChange = 12,
     /// Table.
     Statistics = 13,

@@ -73,7 +73,7 @@ impl Cluster {
             address,
             sql_address: address,
             domain: "here".into(),
-            slots: crate::SlotLimits { short: 2, heavy: 1 },
+            tickets: crate::TicketLimits { short: 2, heavy: 1 },
         }
     }
 

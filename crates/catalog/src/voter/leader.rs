@@ -13,11 +13,11 @@ use tokio::time::{sleep, timeout};
 use transport::Channel;
 
 use super::{Voter, leases::Leases, queue::Queue};
-use crate::{Member, MemberState, Snapshot, Step, node::Node, slot::Word, state::Command};
+use crate::{Member, MemberState, Snapshot, Step, node::CatalogNode, state::Command, ticket::Word};
 
 const TICK: Duration = timeouts::LEADER_TICK;
 
-/// Raising the horizon is a write to the log, so it waits until this many ticks have passed since the last time.
+/// Raising the GC watermark is a write to the log, so it waits until this many ticks have passed since the last time.
 const COLLECT_EVERY_TICKS: usize = 10;
 
 /// After telling the nodes of a version, the leader rests this long for each, so that a stream of small commits or of
@@ -45,7 +45,7 @@ pub struct Office {
 
 impl Voter {
     /// Returns only when Raft has stopped.
-    pub(super) async fn lead_when_elected(&self, node: &Node) -> Result<()> {
+    pub(super) async fn lead_when_elected(&self, node: &CatalogNode) -> Result<()> {
         let mut role = self.raft.server_metrics();
         let term = || {
             let role = self.raft.server_metrics().borrow_watched().clone();
@@ -67,9 +67,9 @@ impl Voter {
         }
     }
 
-    async fn lead(&self, node: &Node) -> Infallible {
+    async fn lead(&self, node: &CatalogNode) -> Infallible {
         tracing::info!("this node leads the catalog");
-        self.office.lock().queue.open(node.slots);
+        self.office.lock().queue.open(node.tickets);
         tokio::select! {
             never = self.end_leases() => never,
             never = self.announce_versions(node) => never,
@@ -79,7 +79,7 @@ impl Voter {
     }
 
     /// Makes the voter that has the most of the log, of those that answer, are fit and stay, the leader.
-    pub async fn hand_over(&self, node: &Node) {
+    pub async fn hand_over(&self, node: &CatalogNode) {
         let verdicts = self.office.lock().judge.verdicts();
         let is_fit =
             |voter: &NodeId| matches!(verdicts.get(voter), None | Some(Verdict::Straggler | Verdict::Starting));
@@ -97,7 +97,7 @@ impl Voter {
     }
 
     /// Lasts as long as the claim does, or this node's term.
-    pub async fn serve_claim(&self, node: &Node, from: NodeId, channel: Channel) -> Result<()> {
+    pub async fn serve_claim(&self, node: &CatalogNode, from: NodeId, channel: Channel) -> Result<()> {
         let (mut sender, mut receiver) = channel.split();
         let Some(claim) = receiver.recv().await?.filter(|_| self.is_leader()) else { return Ok(()) };
         let mut word = self.office.lock().queue.claim(model::decode(&claim)?);
@@ -110,7 +110,7 @@ impl Voter {
                 }
                 Ok(())
             };
-            // The statement of a node that is unwell may never end. It may run on, but its slot goes to the next.
+            // The statement of a node that is unwell may never end. It may run on, but its ticket goes to the next.
             let is_forfeit = async {
                 let _ = granted.wait_for(|word| *word != Word::Wait).await;
                 node.transport.health().until_unwell(|unwell, _| *unwell == from).await
@@ -155,8 +155,8 @@ impl Voter {
                 self.office.lock().leases = Leases::default();
             } else if !lapsed.intents.is_empty() {
                 self.propose(Command::Abort(lapsed.intents)).await;
-            } else if lapsed.horizon > applied.horizon && ticks >= COLLECT_EVERY_TICKS {
-                self.propose(Command::Collect(lapsed.horizon)).await;
+            } else if lapsed.gc_watermark > applied.gc_watermark && ticks >= COLLECT_EVERY_TICKS {
+                self.propose(Command::Collect(lapsed.gc_watermark)).await;
                 ticks = 0;
             }
             self.office.lock().queue.tick();
@@ -167,7 +167,7 @@ impl Voter {
 
     /// Tells every node that there is a new version, which it then pulls from one of the voters. No channel stays open
     /// for this, since an open channel costs pings.
-    async fn announce_versions(&self, node: &Node) -> Infallible {
+    async fn announce_versions(&self, node: &CatalogNode) -> Infallible {
         let mut changes = node.follower.changes();
         loop {
             changes.mark_unchanged();
@@ -191,7 +191,7 @@ impl Voter {
         }
     }
 
-    async fn keep_voters(&self, node: &Node) -> Infallible {
+    async fn keep_voters(&self, node: &CatalogNode) -> Infallible {
         let mut changes = node.follower.changes();
         loop {
             changes.mark_unchanged();

@@ -8,8 +8,8 @@ const LEASE_TICKS: usize = timeouts::ticks(timeouts::LEASE, timeouts::LEADER_TIC
 
 /// Who still needs old versions and open intents. Only the leader knows, and a new leader starts by waiting one lease.
 ///
-/// Safety never rests on this. A lease that ends too soon makes a query fail below the horizon, or a commit find its
-/// intent aborted. It counts ticks, not time, so neither a pause of the leader nor a jump of its clock ends one.
+/// Safety never rests on this. A lease that ends too soon makes a query fail below the GC watermark, or a commit find
+/// its intent aborted. It counts ticks, not time, so neither a pause of the leader nor a jump of its clock ends one.
 #[derive(Default)]
 pub struct Leases {
     /// For each recent tick, the oldest version that was handed out or renewed during it. So a pin costs no entry and
@@ -22,7 +22,7 @@ pub struct Leases {
 #[derive(Debug, PartialEq)]
 pub struct Lapsed {
     /// No lease covers a version below this.
-    pub horizon: Version,
+    pub gc_watermark: Version,
     pub intents: Vec<IntentId>,
 }
 
@@ -38,16 +38,16 @@ impl Leases {
 
     pub fn tick(&mut self, latest: Version, open: &BTreeSet<IntentId>) -> Lapsed {
         self.oldest.push_back(latest);
-        let mut horizon = Version(0);
+        let mut gc_watermark = Version(0);
         if self.oldest.len() > LEASE_TICKS {
-            horizon = self.oldest.iter().copied().fold(latest, Version::min);
+            gc_watermark = self.oldest.iter().copied().fold(latest, Version::min);
             self.oldest.pop_front();
         }
         self.silent =
             open.iter().map(|intent| (*intent, self.silent.get(intent).map_or(0, |ticks| ticks + 1))).collect();
         let intents =
             self.silent.iter().filter(|(_, ticks)| **ticks >= LEASE_TICKS).map(|(intent, _)| *intent).collect();
-        Lapsed { horizon, intents }
+        Lapsed { gc_watermark, intents }
     }
 }
 
@@ -56,19 +56,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_horizon_stays_a_lease_behind_and_below_renewed_pins() {
+    fn the_gc_watermark_stays_a_lease_behind_and_below_renewed_pins() {
         let mut leases = Leases::default();
-        let mut horizons = Vec::new();
+        let mut gc_watermarks = Vec::new();
         for tick in 1..=100 {
-            horizons.push(leases.tick(Version(tick), &BTreeSet::new()).horizon.0);
+            gc_watermarks.push(leases.tick(Version(tick), &BTreeSet::new()).gc_watermark.0);
             if tick % 5 == 0 && (15..=50).contains(&tick) {
                 leases.renew(Some(Version(10)), &[]);
             }
         }
-        assert_eq!(horizons[..30], [0; 30]);
-        assert_eq!(horizons[30..40], [1, 2, 3, 4, 5, 6, 7, 8, 9, 10]);
-        assert_eq!(horizons[40..80], [10; 40]);
-        assert_eq!(horizons[80], 51);
+        assert_eq!(gc_watermarks[..30], [0; 30]);
+        assert_eq!(gc_watermarks[30..40], [1, 2, 3, 4, 5, 6, 7, 8, 9, 10]);
+        assert_eq!(gc_watermarks[40..80], [10; 40]);
+        assert_eq!(gc_watermarks[80], 51);
     }
 
     #[test]

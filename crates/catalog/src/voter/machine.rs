@@ -47,7 +47,7 @@ pub struct Machine {
 #[derive(Clone, Debug, Default)]
 pub struct Applied {
     pub version: Version,
-    pub horizon: Version,
+    pub gc_watermark: Version,
     pub intents: Intents,
     /// The size of the log entries that this process has applied.
     pub log_bytes: usize,
@@ -199,7 +199,7 @@ impl Applied {
     fn of(state: &State) -> Self {
         Self {
             version: state.records.version,
-            horizon: state.records.horizon,
+            gc_watermark: state.records.gc_watermark,
             intents: state.intents().clone(),
             log_bytes: 0,
         }

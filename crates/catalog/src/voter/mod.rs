@@ -1,26 +1,26 @@
 //! The part of the catalog that only the few voters run: Raft, the state on disk, and the leader's duties.
 
 mod disk;
-mod floor;
 mod leader;
 mod leases;
 mod log;
 mod machine;
+mod membership;
 mod network;
 mod queue;
 mod register;
-mod seat;
 mod verdicts;
+mod vote_fence;
 
 use std::sync::Arc;
 
 use health::Evidence;
+pub use membership::Membership;
 use model::{Error, NodeId, Result, Version};
 use openraft::{EmptyNode, ReadPolicy, SnapshotPolicy, async_runtime::WatchReceiver, type_config::alias};
 use parking_lot::Mutex;
-pub use seat::Seat;
 
-use self::{floor::Floor, leader::Office, machine::Machine};
+use self::{leader::Office, machine::Machine, vote_fence::VoteFence};
 use crate::{
     protocol::{Answer, Pinned, Request, Writes},
     state::{Command, Outcome, feed::PIECE_BYTES, objects},
@@ -47,7 +47,7 @@ fn raft_config() -> openraft::Config {
         election_timeout_min: timeouts::ELECTION_TIMEOUT_MIN.as_millis() as u64,
         election_timeout_max: timeouts::ELECTION_TIMEOUT_MAX.as_millis() as u64,
         enable_pre_vote: Some(true),
-        // Elections start once the log has reached the floor, and that goes for a former leader too.
+        // Elections start once the log has reached the vote fence, and that goes for a former leader too.
         enable_elect: false,
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(true),
@@ -65,7 +65,7 @@ fn raft_config() -> openraft::Config {
 pub struct Voter {
     raft: Raft,
     machine: Machine,
-    floor: Arc<Mutex<Floor>>,
+    vote_fence: Arc<Mutex<VoteFence>>,
     office: Mutex<Office>,
 }
 
@@ -115,12 +115,12 @@ impl Voter {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
                 let version = self.machine.applied().borrow().version;
                 let mut office = self.office.lock();
-                let slot_lent = loans.is_some_and(|in_use| office.queue.lend(from, in_use));
+                let ticket_lent = loans.is_some_and(|in_use| office.queue.lend(from, in_use));
                 // Logins and health checks pin too, and strangers must not be able to clear a slow node of its blame.
                 if loans.is_some() {
                     office.judge.count_statement();
                 }
-                Answer::done(&Pinned { version, verdicts: office.judge.verdicts(), slot_lent })
+                Answer::done(&Pinned { version, verdicts: office.judge.verdicts(), ticket_lent })
             }
             Request::LatestIncarnation => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
@@ -129,7 +129,11 @@ impl Voter {
             Request::Writes => {
                 // Any applied state will do, however stale: an intent that is over stays over.
                 let applied = self.machine.applied().borrow().clone();
-                Answer::done(&Writes { version: applied.version, horizon: applied.horizon, intents: applied.intents })
+                Answer::done(&Writes {
+                    version: applied.version,
+                    gc_watermark: applied.gc_watermark,
+                    intents: applied.intents,
+                })
             }
             Request::Propose(command) => {
                 let returning = if let Command::Return { node, .. } = command { Some(node) } else { None };

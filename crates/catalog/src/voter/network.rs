@@ -23,9 +23,9 @@ use transport::{Channel, Service, Transport};
 use super::{
     LogId, Progress, Types, Vote,
     disk::blocking,
-    floor::Floor,
     machine::{Image, Piece},
     register::{Incarnations, Register},
+    vote_fence::VoteFence,
 };
 use crate::state::rows::decode;
 
@@ -75,7 +75,7 @@ impl From<AppendResult<Types>> for Appended {
 #[derive(Clone)]
 pub struct Network {
     pub transport: Transport,
-    pub floor: Arc<Mutex<Floor>>,
+    pub vote_fence: Arc<Mutex<VoteFence>>,
     pub register: Register,
 }
 
@@ -115,8 +115,8 @@ impl Peer {
         request: VoteRequest<Types>,
         message: impl FnOnce(VoteRequest<Types>) -> Message,
     ) -> Result<VoteResponse<Types>> {
-        // A candidate has voted for itself, so the floor applies to it too.
-        if !self.network.floor.lock().allows(&request.vote, request.last_log_id) {
+        // A candidate has voted for itself, so the vote fence applies to it too.
+        if !self.network.vote_fence.lock().allows(&request.vote, request.last_log_id) {
             return Err(Error::internal(
                 "this voter may have forgotten entries, and cannot lead before it has caught up",
             ));

@@ -3,7 +3,7 @@ use std::collections::VecDeque;
 use model::NodeId;
 use tokio::sync::watch;
 
-use crate::slot::{Claim, Class, SlotLimits, Word};
+use crate::ticket::{Claim, Class, TicketLimits, Word};
 
 /// Statements of one class that may wait, in the whole cluster. Each costs the leader a channel and a task.
 pub const MAX_WAITING: usize = if cfg!(test) { 4 } else { 1000 };
@@ -18,32 +18,32 @@ const OVERSTAY_TICKS: usize = 4;
 /// all again would only add to the crowd.
 const CROWDED_OVERSTAY_TICKS: usize = 30;
 
-/// Who may run, and who is next. Each class has its own slots, and is served in the order of arrival.
+/// Who may run, and who is next. Each class has its own admission tickets, and is served in the order of arrival.
 ///
-/// A statement holds one slot or waits for one, never both, and a slot is good on every node. So nobody waits for
+/// A statement holds one ticket or waits for one, never both, and a ticket is good on every node. So nobody waits for
 /// something that a waiter holds. Only the leader knows the queue: its successor hears from holders and waiters again.
 #[derive(Default)]
 pub struct Queue {
     short: Line,
     heavy: Line,
-    /// Short slots that went out with pins, and their ages in ticks. They are never given back, since that would
+    /// Short tickets that went out with pins, and their ages in ticks. They are never given back, since that would
     /// cost every short query a message: the node's next pin says how many it still uses.
     loans: Vec<(NodeId, usize)>,
 }
 
 #[derive(Default)]
 struct Line {
-    slots: usize,
+    tickets: usize,
     /// Of these, how many may go to those that give way. Among heavy statements they are the loads, which may last for hours.
-    giving_slots: usize,
-    holders: Vec<Ticket>,
-    waiting: VecDeque<Ticket>,
+    giving_tickets: usize,
+    holders: Vec<Claimant>,
+    waiting: VecDeque<Claimant>,
     /// How many ticks ago a holder last ended by itself.
     still_ticks: usize,
 }
 
-/// It ends when the receiver of `word` is dropped.
-struct Ticket {
+/// A statement that holds a ticket or waits for one. It ends when the receiver of `word` is dropped.
+struct Claimant {
     word: watch::Sender<Word>,
     gives_way: bool,
     held_ticks: usize,
@@ -51,13 +51,13 @@ struct Ticket {
 
 impl Queue {
     /// Until this is called, nothing is granted.
-    pub fn open(&mut self, limits: SlotLimits) {
-        (self.short.slots, self.heavy.slots) = (limits.short, limits.heavy);
-        (self.short.giving_slots, self.heavy.giving_slots) = (limits.short, limits.heavy.div_ceil(2));
+    pub fn open(&mut self, limits: TicketLimits) {
+        (self.short.tickets, self.heavy.tickets) = (limits.short, limits.heavy);
+        (self.short.giving_tickets, self.heavy.giving_tickets) = (limits.short, limits.heavy.div_ceil(2));
         self.advance();
     }
 
-    /// At most half of the short slots are lent, so loans that are no longer used never hold up the line.
+    /// At most half of the short tickets are lent, so loans that are no longer used never hold up the line.
     pub fn lend(&mut self, node: NodeId, loans_in_use: usize) -> bool {
         let mut ended = self.loans.iter().filter(|loan| loan.0 == node).count().saturating_sub(loans_in_use);
         self.loans.retain(|loan| {
@@ -66,8 +66,8 @@ impl Queue {
             !is_ended
         });
         self.advance();
-        let Line { slots, holders, .. } = &self.short;
-        let lent = self.loans.len() < slots / 2 && self.loans.len() + holders.len() < *slots;
+        let Line { tickets, holders, .. } = &self.short;
+        let lent = self.loans.len() < tickets / 2 && self.loans.len() + holders.len() < *tickets;
         self.loans.extend(lent.then_some((node, 0)));
         lent
     }
@@ -76,13 +76,13 @@ impl Queue {
     pub fn claim(&mut self, Claim { class, gives_way, held }: Claim) -> watch::Receiver<Word> {
         let line = if class == Class::Short { &mut self.short } else { &mut self.heavy };
         let (word, heard) = watch::channel(Word::Wait);
-        let ticket = Ticket { word, gives_way, held_ticks: 0 };
+        let claimant = Claimant { word, gives_way, held_ticks: 0 };
         if held {
-            line.holders.push(ticket);
+            line.holders.push(claimant);
         } else if line.waiting.len() < MAX_WAITING {
-            line.waiting.push_back(ticket);
+            line.waiting.push_back(claimant);
         } else {
-            ticket.word.send_replace(Word::Full);
+            claimant.word.send_replace(Word::Full);
         }
         self.advance();
         heard
@@ -99,38 +99,39 @@ impl Queue {
             *ticks < LOAN_TICKS
         });
         self.advance();
-        self.short.tick(self.short.slots / 2, true);
-        self.heavy.tick(self.heavy.giving_slots / 2, false);
+        self.short.tick(self.short.tickets / 2, true);
+        self.heavy.tick(self.heavy.giving_tickets / 2, false);
     }
 }
 
 impl Line {
     fn advance(&mut self, lent: usize) {
-        for ended in self.holders.extract_if(.., |ticket| ticket.word.is_closed()) {
+        for ended in self.holders.extract_if(.., |claimant| claimant.word.is_closed()) {
             if ended.gives_way && *ended.word.borrow() == Word::Granted {
                 self.still_ticks = 0;
             }
         }
-        self.waiting.retain(|ticket| !ticket.word.is_closed());
-        while self.holders.len() + lent < self.slots {
-            let is_full = self.holders.iter().filter(|ticket| ticket.gives_way).count() >= self.giving_slots;
-            let next = self.waiting.iter().position(|ticket| !(ticket.gives_way && is_full));
-            let Some(ticket) = next.and_then(|at| self.waiting.remove(at)) else { return };
-            ticket.word.send_replace(Word::Granted);
-            self.holders.push(ticket);
+        self.waiting.retain(|claimant| !claimant.word.is_closed());
+        while self.holders.len() + lent < self.tickets {
+            let is_full = self.holders.iter().filter(|claimant| claimant.gives_way).count() >= self.giving_tickets;
+            let next = self.waiting.iter().position(|claimant| !(claimant.gives_way && is_full));
+            let Some(claimant) = next.and_then(|at| self.waiting.remove(at)) else { return };
+            claimant.word.send_replace(Word::Granted);
+            self.holders.push(claimant);
         }
     }
 
-    /// While others that give way wait, `spared` of those that overstay keep their slots. The latest give way, as they
-    /// lose the least.
+    /// While others that give way wait, `spared` of those that overstay keep their tickets. The latest give way, as
+    /// they lose the least.
     fn tick(&mut self, spared: usize, may_be_crowded: bool) {
-        self.holders.iter_mut().for_each(|ticket| ticket.held_ticks += 1);
+        self.holders.iter_mut().for_each(|claimant| claimant.held_ticks += 1);
         self.still_ticks += 1;
         let is_moving = may_be_crowded && self.still_ticks < OVERSTAY_TICKS;
         let limit = if is_moving { CROWDED_OVERSTAY_TICKS } else { OVERSTAY_TICKS };
-        let overstaying = self.holders.iter().filter(|ticket| ticket.gives_way && ticket.held_ticks >= limit);
-        for ticket in overstaying.skip(spared).take(self.waiting.iter().filter(|ticket| ticket.gives_way).count()) {
-            ticket.word.send_replace(Word::GiveWay);
+        let overstaying = self.holders.iter().filter(|claimant| claimant.gives_way && claimant.held_ticks >= limit);
+        for claimant in overstaying.skip(spared).take(self.waiting.iter().filter(|claimant| claimant.gives_way).count())
+        {
+            claimant.word.send_replace(Word::GiveWay);
         }
     }
 }
@@ -142,7 +143,7 @@ mod tests {
 
     fn queue() -> Queue {
         let mut queue = Queue::default();
-        queue.open(SlotLimits { short: 4, heavy: 2 });
+        queue.open(TicketLimits { short: 4, heavy: 2 });
         queue
     }
 
@@ -188,7 +189,7 @@ mod tests {
     }
 
     #[test]
-    fn slow_short_statements_keep_their_slots_while_the_line_moves() {
+    fn slow_short_statements_keep_their_tickets_while_the_line_moves() {
         let mut queue = queue();
         let (slow, mut passing) = (claim(&mut queue, Class::Short, 3), claim(&mut queue, Class::Short, 4));
         (0..3).for_each(|_| {
@@ -202,7 +203,7 @@ mod tests {
     }
 
     #[test]
-    fn loads_leave_half_of_the_heavy_slots_to_queries_and_give_way_only_to_each_other() {
+    fn loads_leave_half_of_the_heavy_tickets_to_queries_and_give_way_only_to_each_other() {
         let mut queue = queue();
         let load = |queue: &mut Queue| queue.claim(Claim { class: Class::Heavy, gives_way: true, held: false });
         let (mut loads, mut queries) = (vec![load(&mut queue)], claim(&mut queue, Class::Heavy, 2));
@@ -216,7 +217,7 @@ mod tests {
     }
 
     #[test]
-    fn a_new_leader_counts_the_slots_that_the_last_one_granted() {
+    fn a_new_leader_counts_the_tickets_that_the_last_one_granted() {
         let mut queue = queue();
         let _held = [(); 3].map(|()| queue.claim(Claim { class: Class::Heavy, gives_way: false, held: true }));
         assert_eq!(words(&claim(&mut queue, Class::Heavy, 1)), [Wait]);

@@ -3,9 +3,10 @@
 //! The log cannot hold it, since after a restart of all nodes there is no leader until the voters have started. Instead:
 //!
 //! 1. A witness records the asker's incarnation, durably, before it testifies. So the witnesses that give a voter its
-//!    floor, who meet every majority, all ignore its earlier processes.
+//!    vote fence, who meet every majority, all ignore its earlier processes.
 //! 2. A leader counts acknowledgments itself, so it must know too. The present one is a witness, or is deposed
-//!    (`floor::fence`). A later one needs a witness's vote, which goes only to a candidate that knows all it knows.
+//!    (`vote_fence::fencing_vote`). A later one needs a witness's vote, which goes only to a candidate that knows all
+//!    it knows.
 //! 3. Testimony carries the whole record, so a witness that loses its disk learns it again from its own witnesses.
 //!
 //! This is the crash vector of Michael et al., "Recovering Shared Objects Without Stable Storage", DISC 2017.

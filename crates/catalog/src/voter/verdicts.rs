@@ -12,12 +12,12 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::{Voter, leader::CONCURRENT_CALLS};
 use crate::{
-    node::Node,
+    node::CatalogNode,
     protocol::{Answer, Request},
 };
 
 impl Voter {
-    pub(super) async fn judge_nodes(&self, node: &Node) -> Infallible {
+    pub(super) async fn judge_nodes(&self, node: &CatalogNode) -> Infallible {
         self.office.lock().judge = node.transport.health().read(|monitor| Judge::succeeding(monitor.unwell()));
         tokio::select! {
             never = self.tick_judge(node) => never,
@@ -26,7 +26,7 @@ impl Voter {
         }
     }
 
-    async fn tick_judge(&self, node: &Node) -> Infallible {
+    async fn tick_judge(&self, node: &CatalogNode) -> Infallible {
         let (mut ticks, mut actions) = (interval(JUDGE_TICK), FuturesUnordered::new());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
@@ -43,7 +43,7 @@ impl Voter {
         }
     }
 
-    async fn act(&self, node: &Node, action: Action) {
+    async fn act(&self, node: &CatalogNode, action: Action) {
         match action {
             Action::Check(suspect) => {
                 let has_answered = node.compare_with(suspect).await;
@@ -65,7 +65,7 @@ impl Voter {
     }
 
     /// One after the other, so that no node hears an earlier one after a later.
-    async fn send_bulletins(&self, node: &Node) -> Infallible {
+    async fn send_bulletins(&self, node: &CatalogNode) -> Infallible {
         loop {
             sleep(JUDGE_TICK).await;
             let Some(mut bulletin) = self.office.lock().judge.take_bulletin() else { continue };
@@ -78,7 +78,7 @@ impl Voter {
         }
     }
 
-    async fn spread(&self, node: &Node, bulletin: Bulletin) {
+    async fn spread(&self, node: &CatalogNode, bulletin: Bulletin) {
         let verdicts = self.office.lock().judge.verdicts();
         let listens = |id: &NodeId| verdicts.get(id) != Some(&Verdict::Down) && !bulletin.silent.contains(id);
         let listeners: Vec<_> = node.follower.latest().members().iter().map(|it| it.id).filter(listens).collect();
@@ -88,7 +88,7 @@ impl Voter {
     }
 
     /// If Raft itself is waiting for the disk, this fails. But then its heartbeats stop too, and the others elect a leader.
-    async fn resign_when_unfit(&self, node: &Node) -> Infallible {
+    async fn resign_when_unfit(&self, node: &CatalogNode) -> Infallible {
         loop {
             sleep(JUDGE_TICK).await;
             let verdict = self.office.lock().judge.verdicts().remove(&node.id);
@@ -101,7 +101,7 @@ impl Voter {
     }
 }
 
-async fn call<T: DeserializeOwned>(node: &Node, to: NodeId, request: &Request, patience: Duration) -> Option<T> {
+async fn call<T: DeserializeOwned>(node: &CatalogNode, to: NodeId, request: &Request, patience: Duration) -> Option<T> {
     match timeout(patience, node.transport.call(to, request.service(), request)).await {
         Ok(Ok(Answer::Done(answer))) => model::decode(&answer).ok(),
         _ => None,

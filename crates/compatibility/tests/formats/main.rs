@@ -13,7 +13,7 @@ const NOT_BETWEEN_NODES: [&str; 5] = ["fuzzer/", "introspection/", "loader/", "s
 
 /// What these files declare is sent and not stored. Whatever else the catalog serializes is taken to be stored.
 const CATALOG_MESSAGES: [&str; 4] =
-    ["catalog/src/admission.rs", "catalog/src/protocol.rs", "catalog/src/slot.rs", "catalog/src/voter/network.rs"];
+    ["catalog/src/admission.rs", "catalog/src/protocol.rs", "catalog/src/ticket.rs", "catalog/src/voter/network.rs"];
 
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")

@@ -20,7 +20,7 @@ fn create_table(id: u32) -> Change {
 }
 
 #[test]
-fn every_removed_listing_is_kept_and_read_until_the_horizon_passes_it() {
+fn every_removed_listing_is_kept_and_read_until_the_gc_watermark_passes_it() {
     let mut bench = Bench::new(3);
     let (node, manifest) = (NodeId(1), ManifestId::Shard(bench.shard().id));
     let [mut eager, mut paused, mut fresh] = [node; 3].map(mirror);
@@ -47,8 +47,8 @@ fn every_removed_listing_is_kept_and_read_until_the_horizon_passes_it() {
         assert_eq!(listed(mirror, mirror.version(), manifest, ORDERS), []);
         assert_eq!(kept(&bench, mirror), 1000);
     }
-    for (horizon, left) in [(loaded[300].1, 700), (bench.state.records.version, 0)] {
-        bench.apply(Command::Collect(horizon)).unwrap();
+    for (gc_watermark, left) in [(loaded[300].1, 700), (bench.state.records.version, 0)] {
+        bench.apply(Command::Collect(gc_watermark)).unwrap();
         for mirror in [&mut eager, &mut paused, &mut fresh] {
             bench.pull(node, mirror);
             assert_eq!(kept(&bench, mirror), left);
@@ -111,7 +111,7 @@ fn a_large_catalog_comes_in_small_pieces_and_without_most_statistics() {
 }
 
 #[test]
-fn a_snapshot_stays_as_it_was_after_the_horizon_has_passed_it() {
+fn a_snapshot_stays_as_it_was_after_the_gc_watermark_has_passed_it() {
     let (mut bench, mut mirror) = (Bench::new(3), mirror(NodeId(1)));
     bench.load(ORDERS);
     bench.pull(NodeId(1), &mut mirror);

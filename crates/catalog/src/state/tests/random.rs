@@ -134,13 +134,13 @@ impl Run {
         }
         self.bench.pull_piece(node, mirror);
         self.interrupted += usize::from(mirror.position().cursor.is_some());
-        let (horizon, is_current) =
-            (self.bench.state.records.horizon, mirror.version() == self.bench.state.records.version);
+        let (gc_watermark, is_current) =
+            (self.bench.state.records.gc_watermark, mirror.version() == self.bench.state.records.version);
         if is_current && mirror.position().cursor.is_none() {
             self.intents[position] = self.bench.state.intents().clone();
         }
         for (&version, (contents, shards)) in self.history.range(..=mirror.version()).rev().take(12) {
-            if version < horizon {
+            if version < gc_watermark {
                 assert!(!is_whole || refusal(mirror.at(version)) == SqlState::SNAPSHOT_TOO_OLD);
                 continue;
             }
@@ -174,9 +174,9 @@ impl Run {
         self.files.retain(|&(holder, generation, _, id)| holder != node || needed.segment(generation, id));
     }
 
-    /// Every version from the horizon on finds each of its segments on two of the replicas that it names.
+    /// Every version from the GC watermark on finds each of its segments on two of the replicas that it names.
     fn check_holders(&self) {
-        for (contents, shards) in self.history.range(self.bench.state.records.horizon..).map(|(_, state)| state) {
+        for (contents, shards) in self.history.range(self.bench.state.records.gc_watermark..).map(|(_, state)| state) {
             for &(_, shard, id) in contents {
                 let replicas = &shards.iter().find(|other| other.id == shard).unwrap().replicas;
                 assert!(

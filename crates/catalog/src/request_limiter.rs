@@ -11,10 +11,10 @@ use tokio::{
 
 use crate::protocol::{Answer, Request};
 
-/// Answers up to this size need no room, which spares the feed of small writes the counting.
+/// Answers up to this size do not count against `UNSENT_BYTES`, so the feed of small writes never waits for it.
 const SMALL_ANSWER_BYTES: usize = 16 << 10;
 
-/// A longer request is announced by an empty message, and not read before its turn. Shorter ones pass it.
+/// A longer request is announced by an empty message, and not read until it has a permit. Shorter ones pass it.
 pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
 
 /// Large proposals that are in Raft at once, where each takes several times its size. The others wait with their
@@ -31,10 +31,10 @@ const UNSENT_BYTES: usize = 8 << 20;
 /// No answer counts for more, so that one node that has stopped reading does not hold up the others.
 const LARGEST_SHARE_BYTES: usize = UNSENT_BYTES / 2;
 
-/// A read that gets no turn in this time is sent to another voter.
+/// A read that gets no permit in this time is sent to another voter.
 const READ_WAIT: Duration = Duration::from_secs(2);
 
-pub struct Desk {
+pub struct RequestLimiter {
     proposals: Semaphore,
     reads: Semaphore,
     unsent: Arc<Semaphore>,
@@ -43,17 +43,17 @@ pub struct Desk {
 /// Counts against `UNSENT_BYTES` until the transport has dropped its last piece.
 struct Unsent {
     message: Bytes,
-    _room: OwnedSemaphorePermit,
+    _share: OwnedSemaphorePermit,
 }
 
-impl Desk {
+impl RequestLimiter {
     pub fn new() -> Self {
         let unsent = Arc::new(Semaphore::new(UNSENT_BYTES));
         Self { proposals: Semaphore::new(PROPOSALS), reads: Semaphore::new(READS), unsent }
     }
 
     /// Takes a call's first message and the way to its second, and gives the answer as it is on the wire. A read takes
-    /// its turn only once `reach` has waited for its version, so it holds up no read that could be answered now.
+    /// its permit only once `reach` has waited for its version, so it holds up no read that could be answered now.
     pub async fn serve<R: Future<Output = bool>, F: Future<Output = Result<Answer>>>(
         &self,
         first: Bytes,
@@ -62,7 +62,7 @@ impl Desk {
         answer: impl FnOnce(Request) -> F,
     ) -> Bytes {
         let served = async {
-            let (_turn, message) = match first.is_empty() {
+            let (_permit, message) = match first.is_empty() {
                 true => (self.proposals.acquire().await.ok(), second.await.ok()??),
                 false => (None, first),
             };
@@ -83,13 +83,13 @@ impl Desk {
     }
 
     async fn read(&self, answer: impl Future<Output = Result<Answer>>) -> Option<Bytes> {
-        let _turn = timeout(READ_WAIT, self.reads.acquire()).await.ok()?;
+        let _permit = timeout(READ_WAIT, self.reads.acquire()).await.ok()?;
         let message = model::encode(&answer.await);
         if message.len() <= SMALL_ANSWER_BYTES {
             return Some(message);
         }
-        let room = self.unsent.clone().acquire_many_owned(message.len().min(LARGEST_SHARE_BYTES) as u32).await.ok()?;
-        Some(Bytes::from_owner(Unsent { message, _room: room }))
+        let share = self.unsent.clone().acquire_many_owned(message.len().min(LARGEST_SHARE_BYTES) as u32).await.ok()?;
+        Some(Bytes::from_owner(Unsent { message, _share: share }))
     }
 }
 
@@ -115,14 +115,14 @@ mod tests {
     }
 
     async fn answer_all(answer_bytes: usize, most_bytes: usize) {
-        let (desk, made) = (Desk::new(), &Cell::new(0));
+        let (limiter, made) = (RequestLimiter::new(), &Cell::new(0));
         let request = model::encode(&Request::Deletions { after: Version(0), through: Version(0) });
         let answer = |_| async move {
             made.set(made.get() + 1);
             Ok(Answer::Done(vec![0; answer_bytes].into()))
         };
         let mut calls: FuturesUnordered<_> = (0..100_000_000 / answer_bytes)
-            .map(|_| tokio::task::unconstrained(desk.serve(request.clone(), pending(), |_| async { true }, answer)))
+            .map(|_| tokio::task::unconstrained(limiter.serve(request.clone(), pending(), |_| async { true }, answer)))
             .collect();
         let unsent: Vec<_> = std::iter::from_fn(|| calls.next().now_or_never().flatten()).collect();
         assert!(made.get() * answer_bytes < most_bytes, "{} answers are in memory", made.get());
@@ -131,20 +131,20 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn large_requests_are_read_in_turns_and_small_ones_pass_them() {
-        let (desk, read) = (Desk::new(), Cell::new(0));
+    async fn large_requests_are_read_a_few_at_a_time_and_small_ones_pass_them() {
+        let (limiter, read) = (RequestLimiter::new(), Cell::new(0));
         let request = model::encode(&Request::Writes);
         let large = |_| {
             let second = async {
                 read.set(read.get() + 1);
                 Ok(Some(request.clone()))
             };
-            desk.serve(Bytes::new(), second, |_| pending(), |_| pending())
+            limiter.serve(Bytes::new(), second, |_| pending(), |_| pending())
         };
         let mut calls: FuturesUnordered<_> = (0..20).map(large).collect();
         assert!(calls.next().now_or_never().is_none());
         assert_eq!(read.get(), PROPOSALS);
-        let small = desk.serve(request.clone(), pending(), |_| pending(), |_| async { Ok(Answer::done(&())) });
+        let small = limiter.serve(request.clone(), pending(), |_| pending(), |_| async { Ok(Answer::done(&())) });
         assert!(small.now_or_never().is_some());
     }
 }

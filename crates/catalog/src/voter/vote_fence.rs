@@ -1,6 +1,6 @@
 //! A voter cannot tell that its disk was rolled back to an old copy. Were it to vote as if it had never seen what it
 //! forgot, it could help elect a leader that lacks a committed entry. So at every start it first asks the other voters
-//! how far things had come, and never goes below that.
+//! how far things had come. That is its *vote fence*: it votes for no candidate whose term or log is behind it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,7 +23,7 @@ pub struct Testimony {
 
 /// At least as high as every vote and entry that this voter helped to a majority before it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Floor {
+pub struct VoteFence {
     pub vote: Option<Vote>,
     pub last_log: Option<LogId>,
 }
@@ -65,7 +65,7 @@ pub fn latest_voters<'a>(own: &'a Testimony, others: &'a BTreeMap<NodeId, Testim
 /// A leader that did not testify may hold this voter's forgotten acknowledgment of an entry that no witness has yet, and
 /// commit the entry later with the help of one of them. So with a voter silent, a witness counts only once it has promised
 /// itself to a node that did testify, and therefore turns every earlier leader away.
-pub fn fence(me: NodeId, own: &Testimony, others: &BTreeMap<NodeId, Testimony>) -> Option<Vote> {
+pub fn fencing_vote(me: NodeId, own: &Testimony, others: &BTreeMap<NodeId, Testimony>) -> Option<Vote> {
     let highest = others.values().chain([own]).filter_map(|testimony| Some(testimony.vote?.leader_id)).max()?;
     let fence = match highest.node_id == me || others.contains_key(&highest.node_id) {
         true => Vote::new(highest.term, highest.node_id),
@@ -83,7 +83,7 @@ pub fn fence(me: NodeId, own: &Testimony, others: &BTreeMap<NodeId, Testimony>) 
     (!latest_voters(own, others).membership().get_joint_config().iter().all(is_safe)).then_some(fence)
 }
 
-impl Floor {
+impl VoteFence {
     /// None unless the others who testified meet every majority that this node can have been part of.
     pub fn learn(me: NodeId, own: &Testimony, others: &BTreeMap<NodeId, Testimony>) -> Option<Self> {
         let is_met = |voters: &BTreeSet<NodeId>| {
@@ -93,9 +93,10 @@ impl Floor {
             let blanks_count = voters.iter().filter(|&&voter| is_blank(voter)).count() <= 1;
             let is_witness = |voter| others.contains_key(&voter) && (blanks_count || !is_blank(voter));
             let silent = voters.iter().filter(|&&voter| voter != me && !is_witness(voter)).count();
-            // With two empty disks we know who forgot. To doubt this disk too would be to wait for witnesses that do not exist.
-            let is_doubted = voters.contains(&me) && (blanks_count || is_blank(me));
-            silent == 0 || silent + usize::from(is_doubted) <= voters.len() / 2
+            // With two empty disks we know who forgot. To suspect this disk too would be to wait for witnesses that do
+            // not exist.
+            let is_suspected = voters.contains(&me) && (blanks_count || is_blank(me));
+            silent == 0 || silent + usize::from(is_suspected) <= voters.len() / 2
         };
         let configurations = latest_voters(own, others).membership().get_joint_config();
         // A leader that has just given up its vote may have the longest log. It cannot stand, so nobody could reach that.
@@ -114,7 +115,7 @@ impl Floor {
 
     /// Whether this node may vote for a candidate, which may be itself.
     pub fn allows(&self, vote: &Vote, last_log: Option<LogId>) -> bool {
-        self.vote.is_none_or(|floor| vote.leader_id.term > floor.leader_id.term) && last_log >= self.last_log
+        self.vote.is_none_or(|vote_fence| vote.leader_id.term > vote_fence.leader_id.term) && last_log >= self.last_log
     }
 }
 
@@ -142,7 +143,7 @@ mod tests {
     /// A majority has accepted entry 200 from the leader of term 3, and then node 0, one of them, is rolled back to the
     /// first term. Goes through every such majority and every set of voters that node 0 can reach when it starts, and counts the
     /// cases in which a candidate without the entry, or the deposed leader of term 2, finds a majority.
-    fn accidents(count: u32, obeys_floor: bool) -> usize {
+    fn accidents(count: u32, obeys_vote_fence: bool) -> usize {
         let all = (1 << count) - 1;
         let mut accidents = 0;
         for knowing in (0..=all).filter(|set: &u32| set & 1 == 1 && set.count_ones() > count / 2) {
@@ -153,22 +154,24 @@ mod tests {
             };
             for reached in (0..=all).step_by(2) {
                 let others = nodes(reached).map(|node| (node, disk(node))).collect();
-                let floor = if obeys_floor {
-                    Floor::learn(NodeId(0), &disk(NodeId(0)), &others)
+                let vote_fence = if obeys_vote_fence {
+                    VoteFence::learn(NodeId(0), &disk(NodeId(0)), &others)
                 } else {
-                    Some(Floor::default())
+                    Some(VoteFence::default())
                 };
-                let Some(floor) = floor else { continue };
+                let Some(vote_fence) = vote_fence else { continue };
                 let is_majority =
                     |agree: &dyn Fn(NodeId) -> bool| nodes(all).filter(|&node| agree(node)).count() as u32 > count / 2;
                 for log in [entry(1, 100), entry(2, 150)] {
                     let grants = |node| {
-                        disk(node).last_log <= log && (node != NodeId(0) || floor.allows(&Vote::new(4, NodeId(1)), log))
+                        disk(node).last_log <= log
+                            && (node != NodeId(0) || vote_fence.allows(&Vote::new(4, NodeId(1)), log))
                     };
                     accidents += usize::from(is_majority(&grants));
                 }
-                let vote =
-                    |node| floor.raised(disk(node).vote).filter(|_| node == NodeId(0)).or(disk(node).vote).unwrap();
+                let vote = |node| {
+                    vote_fence.raised(disk(node).vote).filter(|_| node == NodeId(0)).or(disk(node).vote).unwrap()
+                };
                 accidents += usize::from(is_majority(&|node| vote(node).leader_id.term <= 2));
             }
         }
@@ -188,7 +191,8 @@ mod tests {
         let needed = |count: u32| {
             let own = testimony((1 << count) - 1, 1, 100);
             (0..count).find(|&others| {
-                Floor::learn(NodeId(0), &own, &(1..=others).map(|node| (NodeId(node), own.clone())).collect()).is_some()
+                VoteFence::learn(NodeId(0), &own, &(1..=others).map(|node| (NodeId(node), own.clone())).collect())
+                    .is_some()
             })
         };
         assert_eq!([1, 2, 3, 4, 5].map(needed), [0, 1, 2, 2, 3].map(Some));
@@ -197,21 +201,22 @@ mod tests {
     #[test]
     fn a_disk_from_a_smaller_cluster_must_ask_the_present_voters() {
         let others = BTreeMap::from([(NodeId(1), testimony(0b11111, 2, 200))]);
-        assert_eq!(Floor::learn(NodeId(0), &testimony(0b11, 1, 100), &others), None);
+        assert_eq!(VoteFence::learn(NodeId(0), &testimony(0b11, 1, 100), &others), None);
     }
 
     #[test]
-    fn the_log_of_a_node_without_a_vote_sets_no_floor() {
+    fn the_log_of_a_node_without_a_vote_sets_no_vote_fence() {
         let others = [(1, 100), (2, 101), (3, 107)].map(|(node, index)| (NodeId(node), testimony(0b111, 2, index)));
-        let floor = Floor::learn(NodeId(0), &testimony(0b111, 2, 100), &others.into()).unwrap();
-        assert_eq!(floor.last_log, entry(2, 101));
+        let vote_fence = VoteFence::learn(NodeId(0), &testimony(0b111, 2, 100), &others.into()).unwrap();
+        assert_eq!(vote_fence.last_log, entry(2, 101));
     }
 
     #[test]
     fn a_voter_never_votes_again_in_a_term_that_it_may_have_voted_in() {
-        let floor = Floor { vote: Some(Vote::new(7, NodeId(1))), last_log: None };
+        let vote_fence = VoteFence { vote: Some(Vote::new(7, NodeId(1))), last_log: None };
         assert!(
-            !floor.allows(&Vote::new(7, NodeId(2)), entry(6, 1)) && floor.allows(&Vote::new(8, NodeId(2)), entry(6, 1))
+            !vote_fence.allows(&Vote::new(7, NodeId(2)), entry(6, 1))
+                && vote_fence.allows(&Vote::new(8, NodeId(2)), entry(6, 1))
         );
     }
 }

@@ -1,10 +1,10 @@
-//! A statement's leave to use memory on every node, which the leader grants.
+//! Admission tickets. A ticket lets a statement use memory on every node, and the leader grants it.
 //!
-//! A claim is a channel to the leader, and closing it gives the slot back, so a dead node's slots free themselves.
-//! A short query usually needs no claim, because its pin came with a slot on loan.
+//! A claim is a channel to the leader, and closing it gives the ticket back, so a dead node's tickets free themselves.
+//! A short query usually needs no claim, because its pin came with a ticket on loan.
 //!
-//! Clients can keep all of a node's session threads busy, and the statements behind them then neither use a slot nor give it
-//! back. So a claim is kept on the transport's thread, which drops it when its statement does not react.
+//! Clients can keep all of a node's session threads busy, and the statements behind them then neither use a ticket nor
+//! give it back. So a claim is kept on the transport's thread, which drops it when its statement does not react.
 
 use std::{
     future::pending,
@@ -22,7 +22,7 @@ use tokio::{sync::oneshot, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use transport::{Channel, Service};
 
-use crate::{node::Node, protocol::Request};
+use crate::{node::CatalogNode, protocol::Request};
 
 /// A borrower that is still running after this long makes a claim, before the leader forgets the loan.
 const LOAN_LASTS: Duration = Duration::from_secs(1);
@@ -33,15 +33,16 @@ const RECLAIM_PAUSE: Duration = Duration::from_millis(50);
 /// How often a claim makes sure that it is still before the leader.
 const LEADER_CHECK_EVERY: Duration = Duration::from_millis(200);
 
-/// A slot that its statement has not taken by then goes to the next. The statement queues again, and is given twice as long,
-/// so that it gets to run however busy its node is.
+/// A ticket that its statement has not taken by then goes to the next. The statement queues again, and is given twice
+/// as long, so that it gets to run however busy its node is.
 const FIRST_TAKEN_WITHIN: Duration = Duration::from_millis(250);
 
 /// A short statement that has not given way by then no longer counts. It still gives way when it gets to run.
 const GIVES_WAY_WITHIN: Duration = Duration::from_secs(2);
 
-/// Dropping it gives it back. Slots only bound the load: no answer's correctness rests on them.
-pub struct Slot {
+/// An admission ticket, which is given back when it is dropped. Tickets only bound the load: no answer's correctness
+/// rests on them.
+pub struct Ticket {
     class: Class,
     wanted_back: CancellationToken,
     _keeper: AbortOnDropHandle<()>,
@@ -55,7 +56,7 @@ pub enum Class {
 
 /// How many statements may run at once in the whole cluster.
 #[derive(Clone, Copy, Debug)]
-pub struct SlotLimits {
+pub struct TicketLimits {
     pub short: usize,
     pub heavy: usize,
 }
@@ -78,9 +79,9 @@ pub enum Word {
 }
 
 /// Counts as one of this node's loans, from before the pin is asked for.
-pub struct Loan(Arc<Node>);
+pub struct Loan(Arc<CatalogNode>);
 
-impl Slot {
+impl Ticket {
     pub fn class(&self) -> Class {
         self.class
     }
@@ -90,7 +91,7 @@ impl Slot {
         self.wanted_back.clone().cancelled_owned()
     }
 
-    pub(crate) async fn wait_for(node: Arc<Node>, class: Class, gives_way: bool) -> Result<Self> {
+    pub(crate) async fn wait_for(node: Arc<CatalogNode>, class: Class, gives_way: bool) -> Result<Self> {
         let mut taken_within = FIRST_TAKEN_WITHIN;
         loop {
             let ((tell, granted), (statement, outcome)) = (oneshot::channel(), oneshot::channel());
@@ -98,10 +99,10 @@ impl Slot {
             let keeper =
                 Keeper { node: node.clone(), class, gives_way, waiter: Some(tell), wanted_back: wanted_back.clone() };
             let offer = Offer { granted, statement, taken_within, is_settled: is_settled.clone() };
-            let slot = Self { class, wanted_back, _keeper: keeper.start(Some(offer)) };
+            let ticket = Self { class, wanted_back, _keeper: keeper.start(Some(offer)) };
             outcome.await.map_err(Error::internal)??;
             if !is_settled.swap(true, Relaxed) {
-                return Ok(slot);
+                return Ok(ticket);
             }
             taken_within *= 2;
         }
@@ -110,12 +111,12 @@ impl Slot {
 
 impl Loan {
     /// With the number of the node's other loans.
-    pub fn new(node: Arc<Node>) -> (Self, usize) {
+    pub fn new(node: Arc<CatalogNode>) -> (Self, usize) {
         let others = node.loans.fetch_add(1, Relaxed);
         (Self(node), others)
     }
 
-    pub fn into_slot(self) -> Slot {
+    pub fn into_ticket(self) -> Ticket {
         let (class, wanted_back) = (Class::Short, CancellationToken::new());
         let keeper =
             Keeper { node: self.0.clone(), class, gives_way: true, waiter: None, wanted_back: wanted_back.clone() };
@@ -124,7 +125,7 @@ impl Loan {
             drop(self);
             keeper.start(None).await.ok();
         });
-        Slot { class, wanted_back, _keeper: AbortOnDropHandle::new(keeper) }
+        Ticket { class, wanted_back, _keeper: AbortOnDropHandle::new(keeper) }
     }
 }
 
@@ -136,25 +137,25 @@ impl Drop for Loan {
 
 /// Keeps a claim before whichever node leads.
 struct Keeper {
-    node: Arc<Node>,
+    node: Arc<CatalogNode>,
     class: Class,
     gives_way: bool,
-    /// Until the slot is granted.
+    /// Until the ticket is granted.
     waiter: Option<oneshot::Sender<Result<()>>>,
     wanted_back: CancellationToken,
 }
 
-/// How a slot gets to the statement that waits for it.
+/// How a ticket gets to the statement that waits for it.
 struct Offer {
     granted: oneshot::Receiver<Result<()>>,
     statement: oneshot::Sender<Result<()>>,
     taken_within: Duration,
-    /// Set by the statement when it takes the slot, or by the offer when it lapses, whichever is first.
+    /// Set by the statement when it takes the ticket, or by the offer when it lapses, whichever is first.
     is_settled: Arc<AtomicBool>,
 }
 
 impl Offer {
-    /// Returns whether the statement has taken the slot.
+    /// Returns whether the statement has taken the ticket.
     async fn make(self) -> bool {
         let outcome = self.granted.await.unwrap_or_else(|ended| Err(Error::internal(ended)));
         if self.statement.send(outcome).is_ok() {
@@ -165,7 +166,7 @@ impl Offer {
 }
 
 impl Keeper {
-    /// There is no offer if the statement has the slot already.
+    /// There is no offer if the statement has the ticket already.
     fn start(self, offer: Option<Offer>) -> AbortOnDropHandle<()> {
         let (io, class, wanted_back) = (self.node.transport.io_runtime(), self.class, self.wanted_back.clone());
         let in_use = async move {
@@ -191,7 +192,7 @@ impl Keeper {
     async fn run(mut self) {
         loop {
             if let Some(leader) = self.node.client.leader() {
-                let channel = self.node.transport.open(leader, Service::Slots);
+                let channel = self.node.transport.open(leader, Service::Tickets);
                 let replaced = replaced(self.node.clone(), leader);
                 tokio::select! {
                     biased;
@@ -238,7 +239,7 @@ impl Keeper {
 }
 
 /// A deposed leader that cannot hear goes on talking, so its connection may outlive its term by seconds.
-async fn replaced(node: Arc<Node>, leader: NodeId) {
+async fn replaced(node: Arc<CatalogNode>, leader: NodeId) {
     while node.client.leader().is_none_or(|latest| latest == leader) {
         sleep(LEADER_CHECK_EVERY).await;
     }

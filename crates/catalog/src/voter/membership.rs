@@ -22,19 +22,19 @@ use transport::{Channel, Transport};
 use super::{
     Raft, Vote, Voter,
     disk::{Disk, blocking},
-    floor::{Floor, Testimony, fence, latest_voters},
     log::Log,
     machine::Machine,
     network::{Appended, Ballot, Message, Network, receive, receive_image},
     raft_config,
     register::Register,
+    vote_fence::{Testimony, VoteFence, fencing_vote, latest_voters},
 };
-use crate::{Snapshot, node::Node};
+use crate::{Snapshot, node::CatalogNode};
 
 const FILE: &str = "voter.redb";
 
 /// How long a voter is given to testify. All are waited for that long, even when fewer would do: one that holds the
-/// only other copy of an entry still on its way to a majority makes the floor safer.
+/// only other copy of an entry still on its way to a majority makes the vote fence safer.
 const TESTIMONY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The pause between rounds of asking, and between looks at the running Raft.
@@ -43,8 +43,8 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// The pause before a voter whose disk failed tries again.
 const RECOVER_AFTER: Duration = Duration::from_secs(5);
 
-/// Every node's place in the Raft group. It stays empty, and costs nothing, until a leader calls on the node.
-pub struct Seat {
+/// This node's membership of the Raft group. Every node has one, which is idle and costs nothing until a leader calls.
+pub struct Membership {
     dir: PathBuf,
     disk: Mutex<Option<Disk>>,
     voter: watch::Sender<Option<Arc<Voter>>>,
@@ -55,7 +55,7 @@ pub struct Seat {
     has_witnesses: watch::Sender<bool>,
 }
 
-impl Seat {
+impl Membership {
     pub fn new(dir: PathBuf, transport: Transport) -> Self {
         let (disk, voter, called, has_witnesses) = Default::default();
         Self { dir, disk, voter, called, register: Register::new(transport), has_witnesses }
@@ -71,26 +71,26 @@ impl Seat {
 
     /// Waits until Raft runs here and has applied the version.
     pub async fn await_version(&self, version: Version) {
-        let mut seated = self.voter.subscribe();
+        let mut running = self.voter.subscribe();
         loop {
-            let voter = seated.borrow_and_update().clone();
+            let voter = running.borrow_and_update().clone();
             match voter {
                 Some(voter) if voter.reach(version).await.is_some() => return,
                 Some(_) => {}
-                None => drop(seated.changed().await),
+                None => drop(running.changed().await),
             }
         }
     }
 
     /// Runs Raft whenever this node has a part in it.
-    pub async fn run(&self, node: &Node, founding: bool) -> Infallible {
+    pub async fn run(&self, node: &CatalogNode, founding: bool) -> Infallible {
         let mut wanted = founding || self.dir.join(FILE).exists();
         loop {
             let mut called = self.called.subscribe();
             while !wanted && called.borrow_and_update().is_none() {
                 let _ = called.changed().await;
             }
-            let result = self.sit(node, founding).await;
+            let result = self.take_part(node, founding).await;
             self.leave().await;
             self.called.send_replace(None);
             wanted = result.is_err();
@@ -108,7 +108,7 @@ impl Seat {
         self.disk.lock().take();
     }
 
-    async fn sit(&self, node: &Node, founding: bool) -> Result<()> {
+    async fn take_part(&self, node: &CatalogNode, founding: bool) -> Result<()> {
         let path = self.dir.join(FILE);
         let disk = blocking(move || Disk::open(&path)).await?;
         self.register.load(disk.clone()).await?;
@@ -121,14 +121,14 @@ impl Seat {
         let own = self.testify().await?;
         let founding = founding && own.last_log.is_none();
         let network =
-            Network { transport: node.transport.clone(), floor: Arc::default(), register: self.register.clone() };
+            Network { transport: node.transport.clone(), vote_fence: Arc::default(), register: self.register.clone() };
         if !founding {
             if own.voters.voter_ids().eq([node.id]) {
                 sleep(timeouts::LONE_VOTER_LISTENS_FOR).await;
             }
             let mut logged = Instant::now();
-            let floor = loop {
-                // Only witnesses that have recorded this process's incarnation give it a floor.
+            let vote_fence = loop {
+                // Only witnesses that have recorded this process's incarnation give it a vote fence.
                 let is_recorded = node.transport.incarnation().is_some();
                 let (own, others) = tokio::select! {
                     heard = self.hear_witnesses(node, &network) => heard?,
@@ -138,13 +138,13 @@ impl Seat {
                     logged = Instant::now();
                     tracing::info!(%own, others = summary(&others), "this voter waits for more witnesses");
                 }
-                match (Floor::learn(node.id, &own, &others), fence(node.id, &own, &others)) {
+                match (VoteFence::learn(node.id, &own, &others), fencing_vote(node.id, &own, &others)) {
                     (Some(_), _) if !is_recorded => {
                         self.has_witnesses.send_replace(true);
                         node.transport.incarnated().await;
                         continue;
                     }
-                    (Some(floor), None) => break floor,
+                    (Some(vote_fence), None) => break vote_fence,
                     (Some(_), Some(vote)) => {
                         let ask = async |&witness| network.peer(witness).call(Message::Fence(vote)).await;
                         let answers = timeout(TESTIMONY_TIMEOUT, join_all(others.keys().map(ask))).await;
@@ -158,14 +158,14 @@ impl Seat {
                 sleep(PAUSE).await;
             };
             self.register.save(log.0.clone()).await?;
-            raise_vote(&mut log, floor.vote).await?;
-            *network.floor.lock() = floor;
+            raise_vote(&mut log, vote_fence.vote).await?;
+            *network.vote_fence.lock() = vote_fence;
         }
 
         let raft = Raft::new(node.id, Arc::new(raft_config()), network.clone(), log, machine.clone())
             .await
             .map_err(Error::internal)?;
-        let voter = Arc::new(Voter { raft, machine, floor: network.floor.clone(), office: Mutex::default() });
+        let voter = Arc::new(Voter { raft, machine, vote_fence: network.vote_fence.clone(), office: Mutex::default() });
         self.voter.send_replace(Some(voter.clone()));
         if founding {
             voter.raft.initialize(BTreeSet::from([node.id])).await.map_err(Error::internal)?;
@@ -179,12 +179,12 @@ impl Seat {
     }
 
     /// Returns when the node has no part in Raft any more, or Raft has failed.
-    async fn watch_over(&self, node: &Node, voter: &Voter, network: &Network) -> Result<()> {
+    async fn watch_over(&self, node: &CatalogNode, voter: &Voter, network: &Network) -> Result<()> {
         let started = Instant::now();
         let mut learned = started;
         loop {
             let last_log = voter.raft.data_metrics().borrow_watched().last_log;
-            let may_stand = last_log >= voter.floor.lock().last_log;
+            let may_stand = last_log >= voter.vote_fence.lock().last_log;
             voter.raft.runtime_config().elect(may_stand);
             voter.raft.metrics().borrow_watched().running_state.clone().map_err(Error::internal)?;
             if may_stand && !voter.is_leader() && voter.raft.voter_ids().eq([node.id]) {
@@ -202,16 +202,18 @@ impl Seat {
             if !voter.is_leader() && called.max(learned).elapsed() > timeouts::RELEARN_VOTE_FENCE_AFTER {
                 // Only the word of others may lower it.
                 let (own, others) = self.hear_witnesses(node, network).await?;
-                if let Some(floor) = Floor::learn(node.id, &own, &others).filter(|floor| floor.vote.is_some()) {
-                    voter.floor.lock().last_log = floor.last_log;
-                    // Voters whose floor is in a later term refuse a candidate without naming that term. If this one has
-                    // the longest log, nobody else may stand, so it must catch up with the term by itself.
-                    if let Some(vote) = floor.raised(own.vote) {
+                if let Some(vote_fence) =
+                    VoteFence::learn(node.id, &own, &others).filter(|vote_fence| vote_fence.vote.is_some())
+                {
+                    voter.vote_fence.lock().last_log = vote_fence.last_log;
+                    // Voters whose vote fence is in a later term refuse a candidate without naming that term. If this
+                    // one has the longest log, nobody else may stand, so it must catch up with the term by itself.
+                    if let Some(vote) = vote_fence.raised(own.vote) {
                         voter.raft.vote(VoteRequest::new(vote, last_log)).await.map_err(Error::internal)?;
                     }
                 }
-                let floor = voter.floor.lock().last_log.map(tracing::field::display);
-                tracing::info!(%own, floor, others = summary(&others), "no leader calls");
+                let vote_fence = voter.vote_fence.lock().last_log.map(tracing::field::display);
+                tracing::info!(%own, vote_fence, others = summary(&others), "no leader calls");
                 learned = Instant::now();
             }
             sleep(PAUSE).await;
@@ -219,7 +221,11 @@ impl Seat {
     }
 
     /// Asks every voter that it knows of, and every further one that their answers name.
-    async fn hear_witnesses(&self, node: &Node, network: &Network) -> Result<(Testimony, BTreeMap<NodeId, Testimony>)> {
+    async fn hear_witnesses(
+        &self,
+        node: &CatalogNode,
+        network: &Network,
+    ) -> Result<(Testimony, BTreeMap<NodeId, Testimony>)> {
         let is_recording = node.transport.incarnation().is_some();
         self.register.note(node.id);
         let own = self.testify().await?;
@@ -252,14 +258,14 @@ impl Seat {
                     others.insert(voter, testimony);
                 }
                 // This round only tells of earlier incarnations, so it need not wait for a silent voter.
-                if !is_recording && Floor::learn(node.id, &own, &others).is_some() {
+                if !is_recording && VoteFence::learn(node.id, &own, &others).is_some() {
                     return Ok((own, others));
                 }
             }
         }
     }
 
-    /// A seat without a disk keeps its record in memory, and saves it before it votes.
+    /// A node that has no voter database yet keeps its record in memory, and saves it before it votes.
     async fn testify(&self) -> Result<Testimony> {
         let disk = self.disk.lock().clone();
         match disk {
@@ -273,7 +279,7 @@ impl Seat {
     }
 
     /// Answers another voter's messages, one after the other.
-    pub async fn serve(&self, node: &Node, from: NodeId, mut channel: Channel) -> Result<()> {
+    pub async fn serve(&self, node: &CatalogNode, from: NodeId, mut channel: Channel) -> Result<()> {
         loop {
             let message = receive(&mut channel).await?;
             let answer = self.answer(node, from, message, &mut channel).await;
@@ -281,7 +287,7 @@ impl Seat {
         }
     }
 
-    async fn answer(&self, node: &Node, from: NodeId, message: Message, channel: &mut Channel) -> Result<Bytes> {
+    async fn answer(&self, node: &CatalogNode, from: NodeId, message: Message, channel: &mut Channel) -> Result<Bytes> {
         match message {
             Message::Testify(incarnations) => {
                 self.register.learn(&incarnations);
@@ -347,25 +353,25 @@ impl Seat {
             self.called.send_replace(Some((candidate, Instant::now())));
             return Err(not_ready());
         };
-        let allowed = voter.floor.lock().allows(&request.vote, request.last_log_id);
+        let allowed = voter.vote_fence.lock().allows(&request.vote, request.last_log_id);
         if allowed {
             Ok(voter)
         } else {
-            Err(Error::new(SqlState::NODE_UNAVAILABLE, "the candidate is behind this voter's floor"))
+            Err(Error::new(SqlState::NODE_UNAVAILABLE, "the candidate is behind this voter's vote fence"))
         }
     }
 }
 
 /// Only while Raft is not running.
 async fn raise_vote(log: &mut Log, vote: Option<Vote>) -> Result<()> {
-    if let Some(vote) = (Floor { vote, last_log: None }).raised(log.read_vote().await?) {
+    if let Some(vote) = (VoteFence { vote, last_log: None }).raised(log.read_vote().await?) {
         log.save_vote(&vote).await?;
     }
     Ok(())
 }
 
 /// A voter follows the feed like any node, from itself.
-async fn pass_on_versions(node: &Node, voter: &Voter) {
+async fn pass_on_versions(node: &CatalogNode, voter: &Voter) {
     let mut applied = voter.machine.applied();
     while applied.changed().await.is_ok() {
         node.follower.announce(applied.borrow_and_update().version);
