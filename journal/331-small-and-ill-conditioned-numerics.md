@@ -35,5 +35,5 @@ The plain rule would have broken three ordinary things, so each has an exception
 - `round(x::numeric, 2)` of a float that is 5e-17 from cancellation. What is rounded further at once may underflow. That is decided when the expression
   is folded, after binding, so that it still matches its `GROUP BY` key.
 - `(share - avg(share)) / avg(share)` where the two are equal but were rounded differently. An operand within 100 units of its last place counts as noise.
-  That leaves a hole, which docs/sql.md names: a stored `numeric` below 10^-16 can still be divided to zero.
+  That left a hole: a stored `numeric` below 10^-16 could still be divided to zero. [333](333-which-small-numerics-are-noise.md) closes it.
 - A constant is one value, so it can simply have the scale that it needs.

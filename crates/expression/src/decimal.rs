@@ -3,7 +3,7 @@
 use std::fmt;
 
 use arrow::datatypes::i256;
-use model::{Error, Numeric, Result, SqlState, Type};
+use model::{Accuracy, Error, Numeric, Result, SqlState, Type};
 
 use crate::{
     formats::digits::write_padded,
@@ -19,8 +19,9 @@ pub const NARROW_DIGITS: u8 = 18;
 /// PostgreSQL keeps 16 however small the result is. To ask for those would refuse ordinary ratios such as 1 / 3000.
 const LEAST_SIGNIFICANT_DIGITS: u8 = 6;
 
-/// Subtracting two rounded results that should be equal can leave this many of the last digits.
-const RESIDUE_DIGITS: u8 = 2;
+/// Subtracting two rounded results that should be equal can leave two of the last digits. They are four once the
+/// difference is made a percentage, as in `100 * (new - old) / old`.
+const RESIDUE_DIGITS: u8 = 4;
 
 const POWERS: [i128; MAX_DIGITS as usize + 1] = {
     let mut powers = [1; MAX_DIGITS as usize + 1];
@@ -52,12 +53,14 @@ pub fn fits(digits: i128, precision: u8) -> bool {
 /// Whether a result with these digits is an error unless it is exact.
 #[inline]
 pub fn is_faint(digits: i128, of: Numeric) -> bool {
-    of.floating && fits(digits, LEAST_SIGNIFICANT_DIGITS - 1)
+    of.is_floating() && fits(digits, LEAST_SIGNIFICANT_DIGITS - 1)
 }
 
-/// Whether an operand may be nothing but an earlier rounding's error. Zero is then as good a result as any.
+/// Whether an operand may be nothing but the errors of rounded terms that cancelled. Zero is then as good a result as any.
 pub fn is_residue(digits: i128, of: Numeric) -> bool {
-    of.floating && (LEAST_FLOATING_SCALE..=MOST_FLOATING_SCALE).contains(&of.scale) && fits(digits, RESIDUE_DIGITS)
+    of.accuracy == Accuracy::Cancelling
+        && (LEAST_FLOATING_SCALE..=MOST_FLOATING_SCALE).contains(&of.scale)
+        && fits(digits, RESIDUE_DIGITS)
 }
 
 pub fn underflow() -> Error {
@@ -82,7 +85,7 @@ pub fn shape(ty: Type) -> Option<Numeric> {
         Type::BigInt => 19,
         _ => return None,
     };
-    Some(Numeric { precision, scale: 0, floating: false })
+    Some(Numeric { precision, scale: 0, accuracy: Accuracy::Declared })
 }
 
 /// A checked 128-bit product costs several times as much as a widening one, and most values are small.
@@ -146,7 +149,7 @@ impl Decimal {
     /// A declared scale rounds, as in PostgreSQL. A scale of our own choosing must not.
     #[inline]
     pub fn assigned_to(self, to: Numeric) -> Option<i128> {
-        if to.floating { self.exactly_as(to) } else { self.rounded_to(to) }
+        if to.is_floating() { self.exactly_as(to) } else { self.rounded_to(to) }
     }
 
     /// Whether rounding it to a scale of our own choosing would leave too little of it.
@@ -277,7 +280,7 @@ impl fmt::Display for Decimal {
 pub fn from_float(value: f64, significant: usize, to: Numeric) -> Result<i128> {
     let text = format!("{value:.*e}", significant - 1);
     let written = crate::formats::Written::parse(text.as_bytes())?;
-    match written.assigned_to(Numeric { floating: false, ..to })? {
+    match written.assigned_to(Numeric { accuracy: Accuracy::Declared, ..to })? {
         digits if is_faint(digits, to) && written.assigned_to(to).is_err() => Err(underflow()),
         digits => Ok(digits),
     }

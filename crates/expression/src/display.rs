@@ -110,7 +110,9 @@ fn symbol(comparison: Comparison) -> &'static str {
 
 fn type_name(ty: Type) -> String {
     match ty {
-        Type::Numeric(numeric) if !numeric.floating => format!("numeric({}, {})", numeric.precision, numeric.scale),
+        Type::Numeric(numeric) if !numeric.is_floating() => {
+            format!("numeric({}, {})", numeric.precision, numeric.scale)
+        }
         Type::Varchar(Some(limit)) => format!("varchar({limit})"),
         Type::Timestamp => "timestamp".into(),
         Type::TimestampTz => "timestamptz".into(),

@@ -1,6 +1,6 @@
 //! Simplifications that keep an expression's value and its type.
 
-use model::{Comparison, Expr, Function, Type, Value};
+use model::{Accuracy, Comparison, Expr, Function, Type, Value};
 
 use crate::{builtins, decimal, evaluate_constant, facts, text_bytes, typing::is_text};
 
@@ -31,7 +31,7 @@ fn hides_small_values(function: Function, args: &[Expr], ty: Type) -> bool {
         Function::Builtin(id) => matches!(builtins::get(id).name(), "round" | "trunc"),
         other => other == Function::Cast,
     };
-    cuts && decimal::shape(ty).is_some_and(|to| !to.floating && to.scale < from.scale)
+    cuts && decimal::shape(ty).is_some_and(|to| !to.is_floating() && to.scale < from.scale)
 }
 
 /// Lets the terms of `expr` round to their scale as to a declared one, so that `round(x::numeric, 2)` takes any float.
@@ -39,7 +39,9 @@ fn allow_underflow(expr: &mut Expr) {
     use Function::{Add, Case, Coalesce, Negate, Subtract};
     let Expr::Call { function, args, ty: Type::Numeric(numeric) } = expr else { return };
     // A text with too many places must stay an error, or it would be rounded twice.
-    numeric.floating &= *function == Function::Cast && is_text(args[0].ty());
+    if !(*function == Function::Cast && is_text(args[0].ty())) {
+        numeric.accuracy = Accuracy::Declared;
+    }
     if matches!(function, Add | Subtract | Negate | Case | Coalesce) {
         args.iter_mut().for_each(allow_underflow);
     }

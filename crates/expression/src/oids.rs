@@ -1,6 +1,6 @@
 //! Our types under the numbers by which PostgreSQL's catalog and its clients know them.
 
-use model::{Numeric, Type};
+use model::{Accuracy, Numeric, Type};
 
 use crate::ANY_NUMERIC;
 
@@ -50,7 +50,7 @@ pub fn length(ty: Type) -> i16 {
 pub fn modifier(ty: Type) -> i32 {
     match ty {
         Type::Varchar(Some(length)) => length as i32 + MODIFIER_OFFSET,
-        Type::Numeric(Numeric { precision, scale, floating: false }) => {
+        Type::Numeric(Numeric { precision, scale, accuracy: Accuracy::Declared }) => {
             (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_OFFSET
         }
         _ => -1,

@@ -34,13 +34,43 @@ pub enum Type {
 pub struct Numeric {
     pub precision: u8,
     pub scale: u8,
-    /// The scale is our choice and not the user's, as for a quotient, so trailing zeros are not printed.
-    pub floating: bool,
+    pub accuracy: Accuracy,
+}
+
+/// How far the last digits of a numeric can be trusted, from most to least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Accuracy {
+    /// Exact, at a scale that follows from what the user wrote.
+    Declared,
+    /// Exact, at a scale of our choosing, as is a `numeric` with no precision.
+    Exact,
+    /// Rounded to a scale of our choosing, as is a quotient. It has several significant digits, or else is exact.
+    Rounded,
+    /// Computed from a sum or a difference of rounded values. If those cancel, only their rounding errors are left.
+    Cancelling,
+}
+
+impl Accuracy {
+    /// That of a sum or a difference, whose least accurate term has this one.
+    pub fn of_sum(self) -> Self {
+        if self == Self::Rounded { Self::Cancelling } else { self }
+    }
+}
+
+impl Numeric {
+    /// Whether the scale is our choice and not the user's, so that trailing zeros are not printed.
+    pub fn is_floating(self) -> bool {
+        self.accuracy != Accuracy::Declared
+    }
+
+    pub fn is_exact(self) -> bool {
+        self.accuracy <= Accuracy::Exact
+    }
 }
 
 impl Type {
     pub const fn numeric(precision: u8, scale: u8) -> Self {
-        Self::Numeric(Numeric { precision, scale, floating: false })
+        Self::Numeric(Numeric { precision, scale, accuracy: Accuracy::Declared })
     }
 
     pub fn arrow(self) -> DataType {

@@ -1,7 +1,7 @@
 //! Tables and views, written back as the statements that make them.
 
 use itertools::Itertools;
-use model::{Distribution, FullName, Numeric, PUBLIC, Table, TableColumn, Type, View, ViewSource};
+use model::{Accuracy, Distribution, FullName, Numeric, PUBLIC, Table, TableColumn, Type, View, ViewSource};
 
 /// `name` and `distribution` are SQL already.
 pub fn create_table(name: &str, columns: &[TableColumn], distribution: &str) -> String {
@@ -46,7 +46,9 @@ pub fn create_view(view: &View, now: impl Fn(&ViewSource) -> Option<(FullName, V
 /// The type with its length, or its precision and scale.
 pub fn declaration(ty: Type) -> String {
     match ty {
-        Type::Numeric(Numeric { precision, scale, floating: false }) => format!("numeric({precision},{scale})"),
+        Type::Numeric(Numeric { precision, scale, accuracy: Accuracy::Declared }) => {
+            format!("numeric({precision},{scale})")
+        }
         Type::Varchar(Some(length)) => format!("varchar({length})"),
         Type::Unknown => Type::Text.to_string(),
         other => other.to_string(),

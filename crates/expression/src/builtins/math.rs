@@ -2,7 +2,7 @@
 
 use std::f64::consts::PI;
 
-use model::{Error, Expr, Result, SqlState, Type, Value};
+use model::{Accuracy, Error, Expr, Result, SqlState, Type, Value};
 
 use super::{Builtin, fallible, kinds::*, total};
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The scale of numeric results that have no exact value.
-const INEXACT: model::Numeric = model::Numeric { precision: MAX_DIGITS, scale: 18, floating: true };
+const INEXACT: model::Numeric = model::Numeric { precision: MAX_DIGITS, scale: 18, accuracy: Accuracy::Rounded };
 
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
@@ -82,11 +82,11 @@ pub const ALL: &[Builtin] = &[
     fallible!("div", (x: Numeric, y: Numeric) -> Numeric, Decimal::new(exact(x.whole_quotient(divisor(y)?))?, 0))
         .returning(|_| Type::numeric(MAX_DIGITS, 0)),
     fallible!("sqrt", (x: Numeric) -> Numeric, square_root(x)?).returning(root_type),
-    fallible!("^ power pow", (x: Numeric, y: Numeric) -> Numeric, decimal_power(x, y)?),
-    fallible!("exp", (x: Numeric) -> Numeric, Fraction::exp(x)),
-    fallible!("ln", (x: Numeric) -> Numeric, Fraction::ln(positive_decimal(x)?)),
-    fallible!("log log10", (x: Numeric) -> Numeric, Fraction::log10(positive_decimal(x)?)),
-    fallible!("log", (base: Numeric, x: Numeric) -> Numeric, logarithm(base, x)?),
+    fallible!("^ power pow", (x: Numeric, y: Numeric) -> Numeric, decimal_power(x, y)?).returning(inexact),
+    fallible!("exp", (x: Numeric) -> Numeric, Fraction::exp(x)).returning(inexact),
+    fallible!("ln", (x: Numeric) -> Numeric, Fraction::ln(positive_decimal(x)?)).returning(inexact),
+    fallible!("log log10", (x: Numeric) -> Numeric, Fraction::log10(positive_decimal(x)?)).returning(inexact),
+    fallible!("log", (base: Numeric, x: Numeric) -> Numeric, logarithm(base, x)?).returning(inexact),
     fallible!("width_bucket", (x: Numeric, low: Numeric, high: Numeric, count: Int) -> Int, bucket(x, low, high, count)?),
 ];
 
@@ -152,13 +152,19 @@ fn shape(expr: &Expr) -> model::Numeric {
     decimal::shape(expr.ty()).unwrap_or(INEXACT)
 }
 
+fn inexact(_: &[Expr]) -> Type {
+    Type::Numeric(INEXACT)
+}
+
 /// Rounding may carry into one more digit. Only a constant number of places can become the type's scale.
 fn cut_type(args: &[Expr]) -> Type {
     let from = shape(&args[0]);
     Type::Numeric(match args.get(1) {
-        None => sized(whole(from) + 1, 0, false),
-        Some(&Expr::Literal(Value::Int(places @ ..=38), _)) => sized(whole(from) + 1, places.max(0) as u8, false),
-        Some(_) => sized(whole(from) + 1, from.scale, true),
+        None => sized(whole(from) + 1, 0, Accuracy::Declared),
+        Some(&Expr::Literal(Value::Int(places @ ..=38), _)) => {
+            sized(whole(from) + 1, places.max(0) as u8, Accuracy::Declared)
+        }
+        Some(_) => sized(whole(from) + 1, from.scale, Accuracy::Exact),
     })
 }
 
@@ -167,7 +173,7 @@ fn root_scale(scale: u8) -> u8 {
 }
 
 fn root_type(args: &[Expr]) -> Type {
-    Type::Numeric(sized(whole(shape(&args[0])) / 2 + 1, root_scale(shape(&args[0]).scale), true))
+    Type::Numeric(sized(whole(shape(&args[0])) / 2 + 1, root_scale(shape(&args[0]).scale), Accuracy::Rounded))
 }
 
 fn square_root(x: Decimal) -> Result<Fraction> {

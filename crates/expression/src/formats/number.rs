@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use model::{Error, Numeric, Result, SqlState, Type};
+use model::{Accuracy, Error, Numeric, Result, SqlState, Type};
 
 use super::{invalid, invalid_binary, put};
 use crate::{
@@ -118,7 +118,7 @@ impl<'a> Written<'a> {
     pub fn exact(&self) -> Result<Decimal> {
         let written_scale = (self.fraction.len() as i64 - self.exponent).clamp(0, MAX_DIGITS.into()) as u8;
         let at = |scale| {
-            let digits = self.assigned_to(Numeric { precision: MAX_DIGITS, scale, floating: true }).ok()?;
+            let digits = self.assigned_to(Numeric { precision: MAX_DIGITS, scale, accuracy: Accuracy::Exact }).ok()?;
             Some(Decimal::new(digits, scale))
         };
         (0..=written_scale).rev().find_map(at).ok_or_else(decimal::overflow)
@@ -137,7 +137,7 @@ impl<'a> Written<'a> {
             let push = |size: i128, digit| size.checked_mul(10)?.checked_add(i128::from(digit));
             digits.by_ref().take(kept).try_fold(0, push).ok_or_else(decimal::overflow)?
         };
-        if to.floating && digits.clone().any(|digit| digit != 0) {
+        if to.is_floating() && digits.clone().any(|digit| digit != 0) {
             let message = format!("a numeric with no declared scale holds {} digits after the point", to.scale);
             return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message).with_hint("Declare numeric(p, s)."));
         }

@@ -107,5 +107,5 @@ impl ColumnWriter {
 
 fn shown(digits: i128, numeric: Numeric) -> Decimal {
     let value = Decimal::new(digits, numeric.scale);
-    if numeric.floating { value.trimmed() } else { value }
+    if numeric.is_floating() { value.trimmed() } else { value }
 }

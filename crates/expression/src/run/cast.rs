@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{array::*, compute, datatypes::*};
-use model::{Error, Numeric, Result, Type};
+use model::{Accuracy, Error, Numeric, Result, Type};
 
 use super::kernel::{Fault, map};
 use crate::{
@@ -104,7 +104,7 @@ fn from_numeric(array: &ArrayRef, from: Numeric, to: Type) -> Result<ArrayRef> {
         },
         Type::Numeric(numeric) => {
             // The last digits of a quotient were rounded already, so it may lose some.
-            let rounding = Numeric { floating: numeric.floating && !from.floating, ..numeric };
+            let rounding = if from.is_exact() { numeric } else { Numeric { accuracy: Accuracy::Declared, ..numeric } };
             map::<Decimal128Type, Decimal128Type>(array, to, |digits| match value(digits).assigned_to(rounding) {
                 None => Err(Fault::Overflow),
                 Some(kept)

@@ -63,7 +63,7 @@ fn answer(sql: &str, layout: fn(usize) -> bool, expected: &str, environment: &En
     let theirs = expected.strip_prefix("numeric [").and_then(|rest| rest.strip_suffix(']')?.parse::<f64>().ok());
     match (ty, theirs, text.parse::<f64>()) {
         (Type::Numeric(numeric), Some(theirs), Ok(ours))
-            if numeric.floating && (ours - theirs).abs() <= theirs.abs() * FLOATING_TOLERANCE =>
+            if numeric.is_floating() && (ours - theirs).abs() <= theirs.abs() * FLOATING_TOLERANCE =>
         {
             expected.into()
         }

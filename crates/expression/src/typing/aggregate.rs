@@ -1,6 +1,6 @@
 //! The types of sums, and the last step of the aggregates that are made from simpler ones.
 
-use model::{Expr, Numeric, Result, Type, Value};
+use model::{Accuracy, Expr, Numeric, Result, Type, Value};
 
 use super::{call, numeric, undefined};
 use crate::{
@@ -24,7 +24,9 @@ pub fn sum_type(input: Type) -> Result<Type> {
     match input {
         Type::SmallInt | Type::Integer => Ok(Type::BigInt),
         Type::BigInt => Ok(Type::numeric(MAX_DIGITS, 0)),
-        Type::Numeric(numeric) => Ok(Type::Numeric(Numeric { precision: MAX_DIGITS, ..numeric })),
+        Type::Numeric(numeric) => {
+            Ok(Type::Numeric(Numeric { precision: MAX_DIGITS, accuracy: numeric.accuracy.of_sum(), ..numeric }))
+        }
         Type::Real | Type::Double | Type::Interval => Ok(input),
         _ => Err(undefined("sum", &[input])),
     }
@@ -55,7 +57,11 @@ pub fn spread(kind: Spread, state: Expr, input: Type) -> Result<Expr> {
         let scale = MAX_DIGITS.saturating_sub(2 * whole_digits).max(LEAST_VARIANCE_SCALE);
         (
             builtins::EXACT_VARIANCE,
-            numeric::sized(2 * whole_digits, scale.min(numeric::MOST_FLOATING_SCALE + 2 * values.scale), true),
+            numeric::sized(
+                2 * whole_digits,
+                scale.min(numeric::MOST_FLOATING_SCALE + 2 * values.scale),
+                Accuracy::Rounded,
+            ),
         )
     } else {
         (builtins::EXACT_DEVIATION, numeric::quotient(whole_digits, [values; 2]))

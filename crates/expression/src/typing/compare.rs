@@ -1,6 +1,6 @@
 //! Brings the two sides of a comparison to one Arrow form, without changing its answer.
 
-use model::{Comparison, Expr, Function, Result, Type, Value};
+use model::{Accuracy, Comparison, Expr, Function, Result, Type, Value};
 
 use super::{
     coerce::{implicit, operand_type},
@@ -71,7 +71,7 @@ fn narrowed(literal: &Expr, to: Type, environment: &Environment) -> Option<Expr>
 fn at_one_scale(sides: [Expr; 2], environment: &Environment) -> Result<[Expr; 2]> {
     let shapes = sides.each_ref().map(|side| decimal::shape(side.ty()).expect("both sides are numerics"));
     let [a, b] = shapes;
-    let common = sized(whole(a).max(whole(b)), a.scale.max(b.scale), false);
+    let common = sized(whole(a).max(whole(b)), a.scale.max(b.scale), Accuracy::Declared);
     let [left, right] = sides.map(|side| match decimal::shape(side.ty()) {
         Some(own) if (own.precision, own.scale) == (common.precision, common.scale) => Ok(side),
         Some(own) if numeric::holds(common, own) => implicit(side, Type::Numeric(common), environment),

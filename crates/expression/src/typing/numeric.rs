@@ -1,10 +1,10 @@
 //! The precision and scale of numeric results.
 //!
 //! A scale belongs to the type, not to the value. Sums, differences, products and remainders of declared numerics
-//! are exact and have PostgreSQL's scale. A quotient, and whatever is computed from one, is `floating`: it is
-//! rounded to a scale of our choosing.
+//! are exact and have PostgreSQL's scale. A quotient, and whatever is computed from one, is rounded to a scale
+//! of our choosing. The type says so in its `Accuracy`.
 
-use model::{Error, Expr, Function, Numeric, Result, Type, Value};
+use model::{Accuracy, Error, Expr, Function, Numeric, Result, Type, Value};
 
 use super::implicit;
 use crate::{
@@ -23,7 +23,7 @@ pub const MOST_FLOATING_SCALE: u8 = 20;
 
 /// `numeric` with no precision. An explicit cast of an integer or a numeric to it keeps the value's own scale.
 pub const ANY_NUMERIC: Type =
-    Type::Numeric(Numeric { precision: MAX_DIGITS, scale: LEAST_FLOATING_SCALE, floating: true });
+    Type::Numeric(Numeric { precision: MAX_DIGITS, scale: LEAST_FLOATING_SCALE, accuracy: Accuracy::Exact });
 
 /// An integer, bigint or numeric. It may have a sign.
 pub fn number_literal(text: &str) -> Result<Expr> {
@@ -86,25 +86,25 @@ pub fn always_fits(function: Function, left: Numeric, right: Numeric, result: Nu
     }
 }
 
-pub fn sized(whole_digits: u8, scale: u8, floating: bool) -> Numeric {
-    Numeric { precision: (whole_digits + scale).clamp(1, MAX_DIGITS), scale, floating }
+pub fn sized(whole_digits: u8, scale: u8, accuracy: Accuracy) -> Numeric {
+    Numeric { precision: (whole_digits + scale).clamp(1, MAX_DIGITS), scale, accuracy }
 }
 
-/// The scale of a rounded result. It never drops digits of a declared operand.
+/// The scale of a rounded result. It never drops digits of an exact operand.
 fn floating_scale(whole_digits: u8, operands: [Numeric; 2]) -> u8 {
     let room = MAX_DIGITS.saturating_sub(whole_digits).clamp(LEAST_FLOATING_SCALE, MOST_FLOATING_SCALE);
-    operands.iter().filter(|operand| !operand.floating).map(|operand| operand.scale).fold(room, u8::max)
+    operands.iter().filter(|operand| operand.is_exact()).map(|operand| operand.scale).fold(room, u8::max)
 }
 
 /// A type for the values of both.
 pub fn common(a: Numeric, b: Numeric) -> Numeric {
     let whole_digits = whole(a).max(whole(b));
     let scale = a.scale.max(b.scale).min(floating_scale(whole_digits, [a, b]));
-    if a == b { a } else { sized(whole_digits, scale, a.floating || b.floating) }
+    if a == b { a } else { sized(whole_digits, scale, a.accuracy.max(b.accuracy)) }
 }
 
 pub fn quotient(whole_digits: u8, operands: [Numeric; 2]) -> Numeric {
-    sized(whole_digits, floating_scale(whole_digits, operands), true)
+    sized(whole_digits, floating_scale(whole_digits, operands), operands[0].accuracy.max(Accuracy::Rounded))
 }
 
 /// Both arguments are numerics.
@@ -112,20 +112,23 @@ pub fn arithmetic(function: Function, args: Vec<Expr>) -> Result<Expr> {
     let (Type::Numeric(a), Type::Numeric(b)) = (args[0].ty(), args[1].ty()) else {
         return Err(Error::internal("numeric arithmetic on another type"));
     };
-    let floating = a.floating || b.floating;
+    let accuracy = a.accuracy.max(b.accuracy);
     let result = match function {
-        Function::Add | Function::Subtract => sized(whole(a).max(whole(b)) + 1, common(a, b).scale, floating),
+        Function::Add | Function::Subtract => sized(whole(a).max(whole(b)) + 1, common(a, b).scale, accuracy.of_sum()),
         Function::Multiply => match (whole(a) + whole(b), a.scale + b.scale) {
-            (digits, scale) if floating => sized(digits, scale.min(floating_scale(digits, [a, b])), true),
-            (digits, scale) if scale <= MAX_DIGITS => sized(digits, scale, false),
+            (digits, scale) if accuracy != Accuracy::Declared => match floating_scale(digits, [a, b]) {
+                kept if kept < scale => sized(digits, kept, accuracy.max(Accuracy::Rounded)),
+                _ => sized(digits, scale, accuracy),
+            },
+            (digits, scale) if scale <= MAX_DIGITS => sized(digits, scale, accuracy),
             _ => return Err(Error::unsupported("a product with more than 38 digits after the point")),
         },
         Function::Divide => {
             // Dividing by a number below one adds digits before the point, unless a constant says that it is not.
             let shrinks = literal_value(&args[1]).is_some_and(|divisor| !decimal::fits(divisor.digits, divisor.scale));
-            quotient(whole(a) + if shrinks { 0 } else { b.scale }, [a, Numeric { floating: true, ..b }])
+            quotient(whole(a) + if shrinks { 0 } else { b.scale }, [a, Numeric { accuracy: Accuracy::Rounded, ..b }])
         }
-        _ => sized(whole(a).min(whole(b)), a.scale.max(b.scale), floating),
+        _ => sized(whole(a).min(whole(b)), a.scale.max(b.scale), accuracy.of_sum()),
     };
     Ok(rescued(Expr::call(function, args, Type::Numeric(result))))
 }
@@ -135,8 +138,9 @@ pub fn arithmetic(function: Function, args: Vec<Expr>) -> Result<Expr> {
 pub fn rescued(call: Expr) -> Expr {
     /// What PostgreSQL keeps of a rounded result.
     const SIGNIFICANT_DIGITS: u8 = 16;
-    let Expr::Call { function, args, ty: Type::Numeric(Numeric { floating: true, .. }) } = &call else { return call };
-    if !call.columns().is_empty()
+    let Expr::Call { function, args, ty: Type::Numeric(result) } = &call else { return call };
+    if !result.is_floating()
+        || !call.columns().is_empty()
         || is_volatile(&call)
         || evaluate_constant(&call).err().is_none_or(|error| error.message != decimal::underflow().message)
     {
@@ -148,7 +152,11 @@ pub fn rescued(call: Expr) -> Expr {
         _ => MAX_DIGITS,
     }
     .min(MAX_DIGITS);
-    let finest = match evaluate_constant(&Expr::call(*function, args.clone(), Type::Numeric(sized(0, scale, true)))) {
+    let finest = match evaluate_constant(&Expr::call(
+        *function,
+        args.clone(),
+        Type::Numeric(sized(0, scale, Accuracy::Rounded)),
+    )) {
         Ok(Value::Numeric(digits)) => Some(Decimal::new(digits, scale)),
         _ => None,
     };
