@@ -28,7 +28,6 @@ A statement still gets no *answer* while all session threads work for statements
   that ran under no watch, so it is now charged as it allocates, and stops at a cancel.
 - 450 clients sent Bind messages of 65,535 parameters and reached 132 MiB, and 156 once a session could yield between reading a message and handling it. A parameter of 4 bytes takes 32 when decoded.
   That is now in the message's grant, and a Parse's types are counted while it waits: 67 MiB.
-- A flood of empty CopyData went on for 3.4 to 4.6 s after its clients had left. The probe of [entry 325](325-threads-for-clients.md) was sent only after 250 ms without a short read, and a socket with a small window
-  runs dry far more often. It now stops after 20 ms.
+- A flood of empty CopyData went on after its clients had left: see [entry 329](329-behind-busy-threads.md).
 - 300 clients once made three nodes log 1.7 MB. We did not repeat that attack. By reading, each place in the code had a burst of 128 KiB, and one failing statement is logged in several.
   The places now share that burst, and keep 8 KiB each, so that a flood still hides nothing.

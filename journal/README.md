@@ -149,7 +149,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [326](326-what-clients-hold.md) One quota for what clients make a node hold
 - [327](327-guesses-and-the-log.md) Slowing guessed passwords, and limiting the log
 - [328](328-timeouts-in-a-crowd.md) A timeout counts from the statement's arrival
-- [329](329-slots-behind-busy-threads.md) Slots that wait behind a node's busy threads
+- [329](329-behind-busy-threads.md) Clients that leave, and tickets that wait, behind a node's busy threads
 
 **Files and backups**
 - [225](225-one-connection-for-a-load.md) A load converts on many threads, and sends on one connection

@@ -49,6 +49,10 @@ impl RawClient {
         }
         let mut replies = Vec::new();
         while let Some((kind, body)) = self.reply().await {
+            // A probe, which comes whenever the node is slow to read a long request.
+            if kind == b'S' && body.starts_with(b"server_encoding") {
+                continue;
+            }
             let mut fields = body.split(|&byte| byte == 0);
             let shown = match kind {
                 b'D' => &body[6..],

@@ -82,16 +82,19 @@ async fn long_lists_of_parameters_are_counted_while_they_wait() {
     let target = Target::start().await;
     let (count, most) = (u16::MAX.to_be_bytes(), usize::from(u16::MAX));
     let parse = [&b"P\0SELECT $1\0"[..], &count, &25_u32.to_be_bytes().repeat(most)].concat();
-    let bind = [&b"B\0none\0\0\0"[..], &count, &[0xff; 4].repeat(most), b"\0\0"].concat();
-    let messages = [&parse, SYNC, &bind, SYNC, &bind, SYNC].map(framed).concat();
+    let bind = [&b"B\0\0\0\0"[..], &count, &b"\0\0\0\x011".repeat(most), b"\0\0"].concat();
+    let messages = [&parse, &bind, SYNC].map(framed).concat().repeat(3);
     let send = async |mut client: RawClient| {
         patiently(client.0.write_all(&messages)).await.unwrap();
-        client.ask(&[]).await;
-        client.ask(&[]).await;
-        assert_eq!(client.ask(&[]).await, "E:26000 Z:I");
+        for _ in 0..3 {
+            let replies = client.ask(&[]).await;
+            assert!(replies == "1 2 Z:I" || replies.ends_with("E:53200 Z:I"), "{replies}");
+        }
     };
     join_all(raw_clients(&target.cluster, 300).await.into_iter().map(send)).await;
-    target.assert_unharmed().await;
+    target.assert_serves().await;
+    // Uncounted, they take the node to the backstop, and sometimes over its budget.
+    target.gauge.assert_within(96);
 }
 
 #[tokio::test]

@@ -81,18 +81,20 @@ async fn the_node_notices_that_the_client_has_left_and_that_it_is_to_stop() {
 #[tokio::test]
 async fn the_node_notices_a_client_that_leaves_with_more_unsent_than_the_socket_holds() {
     let (cluster, observer) = start().await;
-    let mut client = RawClient::connect(&cluster).await.0;
-    client
-        .write_all(&framed(b"QSELECT length(max(i::text)) FROM generate_series(1, 1000000000000) i\0"))
-        .await
-        .unwrap();
-    until_running(&observer).await;
-    // With anything unread, closing would reset the connection at once.
-    let (syncs, mut unread) = (framed(b"S").repeat(1 << 20), [0; 1000]);
-    while client.try_write(&syncs).is_ok() {}
-    while client.try_read(&mut unread).is_ok() {}
-    drop(client);
-    eventually("it ends", async || states(&observer).await == ["canceled"]).await;
+    // The first is stopped while it runs, and the second while its session's thread is busy with it.
+    for (at, sql) in
+        ["SELECT length(max(i::text)) FROM generate_series(1, 1000000000000) i", &endless()].iter().enumerate()
+    {
+        let mut client = RawClient::connect(&cluster).await.0;
+        client.write_all(&framed(format!("Q{sql}\0").as_bytes())).await.unwrap();
+        until_running(&observer).await;
+        // With anything unread, closing would reset the connection at once.
+        let (syncs, mut unread) = (framed(b"S").repeat(1 << 20), [0; 1000]);
+        while client.try_write(&syncs).is_ok() {}
+        while client.try_read(&mut unread).is_ok() {}
+        drop(client);
+        eventually("it ends", async || states(&observer).await == vec!["canceled"; at + 1]).await;
+    }
 }
 
 #[tokio::test]
@@ -146,24 +148,6 @@ async fn a_timeout_counts_the_wait_for_a_thread_and_not_the_wait_for_the_client(
     assert_eq!(early.ask(&[b"QSELECT 1\0"]).await, "T D:1 C:SELECT 1 Z:I");
     assert_eq!(in_transaction.ask(&[]).await, "C:ROLLBACK Z:I");
     assert_eq!(late.ask(&[BIND, EXECUTE, SYNC]).await, "1 2 D:1 C:SELECT 1 Z:I");
-}
-
-/// That is what makes the socket of a client that has left reset the connection.
-#[tokio::test]
-async fn a_flood_that_needs_no_reply_gets_one_even_if_the_socket_runs_dry_in_between() {
-    let cluster = Cluster::start_with(1, "--threads 1").await;
-    let mut client = RawClient::connect(&cluster).await.0;
-    let (mut reader, mut writer) = client.split();
-    let flood = async {
-        loop {
-            writer.write_all(&framed(b"d").repeat(1000)).await.unwrap();
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-        }
-    };
-    tokio::select! {
-        kind = patiently(reader.read_u8()) => assert_eq!(kind.unwrap(), b'S'),
-        () = flood => {}
-    }
 }
 
 #[tokio::test]

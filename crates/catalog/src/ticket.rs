@@ -2,20 +2,12 @@
 //!
 //! A claim is a channel to the leader, and closing it gives the ticket back, so a dead node's tickets free themselves.
 //! A short query usually needs no claim, because its pin came with a ticket on loan.
-//!
-//! Clients can keep all of a node's session threads busy, and the statements behind them then neither use a ticket nor
-//! give it back. So a claim is kept on the transport's thread, which drops it when its statement does not react.
 
 use std::{
-    future::pending,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use futures::FutureExt;
 use model::{Error, NodeId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::sleep};
@@ -32,13 +24,6 @@ const RECLAIM_PAUSE: Duration = Duration::from_millis(50);
 
 /// How often a claim makes sure that it is still before the leader.
 const LEADER_CHECK_EVERY: Duration = Duration::from_millis(200);
-
-/// A ticket that its statement has not taken by then goes to the next. The statement queues again, and is given twice
-/// as long, so that it gets to run however busy its node is.
-const FIRST_TAKEN_WITHIN: Duration = Duration::from_millis(250);
-
-/// A short statement that has not given way by then no longer counts. It still gives way when it gets to run.
-const GIVES_WAY_WITHIN: Duration = Duration::from_secs(2);
 
 /// An admission ticket, which is given back when it is dropped. Tickets only bound the load: no answer's correctness
 /// rests on them.
@@ -92,20 +77,11 @@ impl Ticket {
     }
 
     pub(crate) async fn wait_for(node: Arc<CatalogNode>, class: Class, gives_way: bool) -> Result<Self> {
-        let mut taken_within = FIRST_TAKEN_WITHIN;
-        loop {
-            let ((tell, granted), (statement, outcome)) = (oneshot::channel(), oneshot::channel());
-            let (wanted_back, is_settled) = (CancellationToken::new(), Arc::<AtomicBool>::default());
-            let keeper =
-                Keeper { node: node.clone(), class, gives_way, waiter: Some(tell), wanted_back: wanted_back.clone() };
-            let offer = Offer { granted, statement, taken_within, is_settled: is_settled.clone() };
-            let ticket = Self { class, wanted_back, _keeper: keeper.start(Some(offer)) };
-            outcome.await.map_err(Error::internal)??;
-            if !is_settled.swap(true, Relaxed) {
-                return Ok(ticket);
-            }
-            taken_within *= 2;
-        }
+        let (tell, outcome) = oneshot::channel();
+        let wanted_back = CancellationToken::new();
+        let keeper = Keeper { node, class, gives_way, waiter: Some(tell), wanted_back: wanted_back.clone() };
+        let ticket = Self { class, wanted_back, _keeper: AbortOnDropHandle::new(tokio::spawn(keeper.run())) };
+        outcome.await.map_err(Error::internal)?.map(|()| ticket)
     }
 }
 
@@ -123,7 +99,7 @@ impl Loan {
         let keeper = tokio::spawn(async move {
             sleep(LOAN_LASTS).await;
             drop(self);
-            keeper.start(None).await.ok();
+            keeper.run().await;
         });
         Ticket { class, wanted_back, _keeper: AbortOnDropHandle::new(keeper) }
     }
@@ -145,50 +121,7 @@ struct Keeper {
     wanted_back: CancellationToken,
 }
 
-/// How a ticket gets to the statement that waits for it.
-struct Offer {
-    granted: oneshot::Receiver<Result<()>>,
-    statement: oneshot::Sender<Result<()>>,
-    taken_within: Duration,
-    /// Set by the statement when it takes the ticket, or by the offer when it lapses, whichever is first.
-    is_settled: Arc<AtomicBool>,
-}
-
-impl Offer {
-    /// Returns whether the statement has taken the ticket.
-    async fn make(self) -> bool {
-        let outcome = self.granted.await.unwrap_or_else(|ended| Err(Error::internal(ended)));
-        if self.statement.send(outcome).is_ok() {
-            sleep(self.taken_within).await;
-        }
-        self.is_settled.swap(true, Relaxed)
-    }
-}
-
 impl Keeper {
-    /// There is no offer if the statement has the ticket already.
-    fn start(self, offer: Option<Offer>) -> AbortOnDropHandle<()> {
-        let (io, class, wanted_back) = (self.node.transport.io_runtime(), self.class, self.wanted_back.clone());
-        let in_use = async move {
-            if let Some(offer) = offer
-                && !offer.make().await
-            {
-                return;
-            }
-            wanted_back.cancelled().await;
-            // A heavy load first ends its segments, which takes as long as it takes.
-            if class == Class::Short { sleep(GIVES_WAY_WITHIN).await } else { pending().await }
-        };
-        AbortOnDropHandle::new(io.spawn(async move {
-            tokio::select! {
-                biased;
-                // After a refusal the offer has still to pass it on.
-                () = self.run().then(|()| pending()) => {}
-                () = in_use => {}
-            }
-        }))
-    }
-
     async fn run(mut self) {
         loop {
             if let Some(leader) = self.node.client.leader() {

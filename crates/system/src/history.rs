@@ -190,6 +190,10 @@ impl Record {
     }
 
     pub fn end(&mut self, error: Option<&Error>) {
+        // Work that never waits is not dropped, but fails at its next check.
+        if error.is_some_and(|error| error.state == SqlState::QUERY_CANCELED) {
+            return self.history.close(self.id, State::Canceled);
+        }
         let error = error.map(|error| with_node_names(error, &self.catalog.latest()).to_string());
         self.history.close(self.id, error.map_or(State::Done, |error| State::Failed(shortened(&error))));
     }

@@ -5,10 +5,11 @@ use std::{future::poll_fn, pin::pin, time::Duration};
 use parking_lot::Mutex;
 use session::Canceller;
 
-use super::socket::Stream;
+use super::socket::{Socket, Stream};
 
 pub struct Interrupts {
     stream: Stream,
+    socket: Socket,
     /// For all that the connection will ever run.
     connection: Canceller,
     state: Mutex<State>,
@@ -19,11 +20,14 @@ struct State {
     request: Canceller,
     /// All that has been read is dealt with, and the session waits for more.
     is_waiting: bool,
+    /// The client has been told that it is logged in.
+    has_begun: bool,
 }
 
 impl Interrupts {
-    pub fn new(stream: Stream, connection: Canceller) -> Self {
-        Self { stream, state: Mutex::new(State { request: connection.child(), is_waiting: false }), connection }
+    pub fn new(stream: Stream, socket: Socket, connection: Canceller) -> Self {
+        let state = State { request: connection.child(), is_waiting: false, has_begun: false };
+        Self { stream, socket, state: Mutex::new(state), connection }
     }
 
     /// A cancel request does nothing to an idle session. But it does apply to a statement that is still in the socket,
@@ -41,6 +45,18 @@ impl Interrupts {
         self.connection.cancel();
     }
 
+    /// A client that leaves with input still unsent cannot tell us: its kernel goes on sending, and the end comes last. But
+    /// it answers any byte of ours with a reset. So a client that is ahead of its session is sent something.
+    pub fn probe_if_ahead(&self) {
+        let is_at_work = {
+            let state = self.state.lock();
+            state.has_begun && !state.is_waiting
+        };
+        if is_at_work && self.stream.has_backlog() && self.socket.probe().is_err() {
+            self.connection.cancel();
+        }
+    }
+
     /// As `Stream::silent_for`.
     pub fn silent_for(&self) -> Duration {
         self.stream.silent_for()
@@ -48,7 +64,8 @@ impl Interrupts {
 
     /// Forgets the cancel requests so far. One that comes late for this request must not hit the next.
     pub fn end_request(&self) {
-        *self.state.lock() = State { request: self.connection.child(), is_waiting: true };
+        let mut state = self.state.lock();
+        (state.request, state.is_waiting) = (self.connection.child(), true);
     }
 
     /// Waits for the client's next message, and gives the canceller for what it asks.
@@ -58,7 +75,7 @@ impl Interrupts {
             self.state.lock().is_waiting = false;
             let received = receive.as_mut().poll(context);
             let mut state = self.state.lock();
-            state.is_waiting = received.is_pending();
+            (state.is_waiting, state.has_begun) = (received.is_pending(), true);
             if state.is_waiting && !self.has_pending_cancel(&state) {
                 state.request = self.connection.child();
             }

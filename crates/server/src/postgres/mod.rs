@@ -45,6 +45,9 @@ const SPARE_SESSIONS_PER_USER: usize = 2;
 /// A connection that has not logged in keeps its place for no longer than this.
 const STARTUP_WAIT: Duration = Duration::from_secs(30);
 
+/// How often a client that has sent far ahead is asked whether it is still there.
+const PROBE_EVERY: Duration = Duration::from_millis(250);
+
 pub struct PostgresFrontend {
     engine: Arc<Engine>,
     governor: Arc<Governor>,
@@ -83,6 +86,7 @@ impl PostgresFrontend {
     /// Clients log in on the runtime on which this runs, which then watches them while their sessions run elsewhere.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
         let lobby = Lobby::new(self.places.limits().common, STARTUP_WAIT);
+        let _probes = AbortOnDropHandle::new(tokio::spawn(self.clone().probe_clients()));
         loop {
             let (socket, from) = transport::accept(&listener).await;
             let (frontend, place) = (self.clone(), lobby.enter(from).await);
@@ -97,6 +101,20 @@ impl PostgresFrontend {
                     () = interrupts.watch_for_hangup() => {}
                 }
             });
+        }
+    }
+
+    async fn probe_clients(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(PROBE_EVERY).await;
+            let sessions: Vec<_> = self.sessions.lock().values().cloned().collect();
+            for session in sessions {
+                // A task that has used up its budget can write to no socket.
+                while !tokio::task::coop::has_budget_remaining() {
+                    tokio::task::yield_now().await;
+                }
+                session.probe_if_ahead();
+            }
         }
     }
 

@@ -54,6 +54,9 @@ impl Output {
         {
             self.sent_bytes += written?;
         }
+        if self.sent_bytes == self.buffer.len() && self.backlog.is_none() {
+            socket.flush().now_or_never().transpose()?;
+        }
         if self.sent_bytes == self.buffer.len() || self.spill(memory).is_ok() {
             self.clear();
             return Ok(());

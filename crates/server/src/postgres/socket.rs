@@ -1,19 +1,22 @@
 //! A client's connection, with or without TLS.
 
 use std::{
+    future::poll_fn,
     io,
     mem::MaybeUninit,
     net::Shutdown,
-    pin::Pin,
+    pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
 
 use bytes::BufMut;
+use futures::FutureExt;
+use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join, ReadBuf, Take},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, Join, ReadBuf, Take},
     net::TcpStream,
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
@@ -29,9 +32,27 @@ const TLS_UNSENT_BYTES: usize = 16 << 10;
 /// A client whose machine has died would otherwise keep its place, its transaction and its statement for ever.
 const PROBE_AFTER: Duration = Duration::from_secs(60);
 
+/// Far less than any socket holds when it is full, and more than most statements.
+const BACKLOG_BYTES: usize = 4 << 10;
+
 type Tcp = Join<Take<Stream>, Stream>;
 
-pub enum Socket {
+/// A ParameterStatus that changes nothing. The protocol allows it at any time.
+const PROBE: &[u8] = b"S\0\0\0\x19server_encoding\0UTF8\0";
+
+/// The session reads and writes it, and the listener may put a probe between two messages. Neither waits with the lock.
+#[derive(Clone)]
+pub struct Socket(Arc<Mutex<Shared>>);
+
+struct Shared {
+    layer: Layer,
+    /// From the end of a flush to the next write. Nobody is then waiting to write, so a probe takes nobody's wake.
+    is_between_messages: bool,
+    /// What the socket has not taken of a probe. It goes before anything else.
+    unsent_probe: &'static [u8],
+}
+
+enum Layer {
     Plain(Tcp),
     Tls(Box<TlsStream<Tcp>>),
     /// Its handshake has not ended, or has failed.
@@ -40,59 +61,108 @@ pub enum Socket {
 
 impl Socket {
     pub fn new(stream: Stream) -> Self {
-        Self::Plain(tokio::io::join(stream.clone().take(OPENING_BYTES), stream))
+        let layer = Layer::Plain(tokio::io::join(stream.clone().take(OPENING_BYTES), stream));
+        Self(Arc::new(Mutex::new(Shared { layer, is_between_messages: false, unsent_probe: &[] })))
     }
 
     pub async fn start_tls(&mut self, acceptor: &TlsAcceptor) -> io::Result<()> {
-        let Self::Plain(tcp) = std::mem::replace(self, Self::Gone) else { return Err(gone()) };
+        let Layer::Plain(tcp) = std::mem::replace(&mut self.0.lock().layer, Layer::Gone) else { return Err(gone()) };
         let handshake = acceptor.accept_with(tcp, |tls| tls.set_buffer_limit(Some(TLS_UNSENT_BYTES)));
-        *self = Self::Tls(Box::new(Box::pin(handshake).await?));
+        let tls = Box::new(Box::pin(handshake).await?);
+        self.0.lock().layer = Layer::Tls(tls);
         Ok(())
     }
 
     pub fn is_encrypted(&self) -> bool {
-        matches!(self, Self::Tls(_))
+        matches!(self.0.lock().layer, Layer::Tls(_))
     }
 
     /// The client has logged in, and may send as much as it likes.
     pub fn end_opening(&mut self) {
-        match self {
-            Self::Plain(tcp) => tcp.reader_mut().set_limit(u64::MAX),
-            Self::Tls(tls) => tls.get_mut().0.reader_mut().set_limit(u64::MAX),
-            Self::Gone => {}
+        if let Some(tcp) = self.0.lock().layer.tcp() {
+            tcp.reader_mut().set_limit(u64::MAX);
         }
     }
 
     /// While more is to come, the kernel gathers our small writes into full packets. Ending that sends what it has.
     pub fn set_more_follows(&self, more_follows: bool) {
-        let tcp = match self {
-            Self::Plain(tcp) => tcp,
-            Self::Tls(tls) => tls.get_ref().0,
-            Self::Gone => return,
-        };
-        tcp.writer().tcp.set_nodelay(!more_follows).ok();
+        if let Some(tcp) = self.0.lock().layer.tcp() {
+            tcp.writer().tcp.set_nodelay(!more_follows).ok();
+        }
     }
 
     pub async fn read_buf(&mut self, input: &mut impl BufMut) -> io::Result<usize> {
-        match self {
-            Self::Plain(tcp) => tcp.read_buf(input).await,
-            Self::Tls(tls) => tls.read_buf(input).await,
-            Self::Gone => Err(gone()),
-        }
+        poll_fn(|context| match &mut self.0.lock().layer {
+            Layer::Plain(tcp) => pin!(tcp.read_buf(input)).poll(context),
+            Layer::Tls(tls) => pin!(tls.read_buf(input)).poll(context),
+            Layer::Gone => Poll::Ready(Err(gone())),
+        })
+        .await
     }
 
     pub async fn write(&mut self, output: &[u8]) -> io::Result<usize> {
+        poll_fn(|context| {
+            let mut shared = self.0.lock();
+            shared.is_between_messages = false;
+            ready!(shared.poll_probe_written(context))?;
+            shared.layer.writer()?.poll_write(context, output)
+        })
+        .await
+    }
+
+    /// Only whole messages may have been written.
+    pub async fn flush(&mut self) -> io::Result<()> {
+        poll_fn(|context| {
+            let mut shared = self.0.lock();
+            let flushed = shared.poll_flush(context);
+            shared.is_between_messages = flushed.is_ready();
+            flushed
+        })
+        .await
+    }
+
+    /// Sends a message that means nothing, unless the session is in the middle of sending. It never waits.
+    pub fn probe(&self) -> io::Result<()> {
+        let mut shared = self.0.lock();
+        if !shared.is_between_messages {
+            return Ok(());
+        }
+        if shared.unsent_probe.is_empty() {
+            shared.unsent_probe = PROBE;
+        }
+        poll_fn(|context| shared.poll_flush(context)).now_or_never().unwrap_or(Ok(()))
+    }
+}
+
+impl Shared {
+    fn poll_probe_written(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while !self.unsent_probe.is_empty() {
+            let written = ready!(self.layer.writer()?.poll_write(context, self.unsent_probe))?;
+            self.unsent_probe = self.unsent_probe.get(written..).filter(|_| written > 0).ok_or_else(gone)?;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_flush(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_probe_written(context))?;
+        self.layer.writer().map_or(Poll::Ready(Ok(())), |writer| writer.poll_flush(context))
+    }
+}
+
+impl Layer {
+    fn tcp(&mut self) -> Option<&mut Tcp> {
         match self {
-            Self::Plain(tcp) => tcp.write(output).await,
-            Self::Tls(tls) => tls.write(output).await,
-            Self::Gone => Err(gone()),
+            Self::Plain(tcp) => Some(tcp),
+            Self::Tls(tls) => Some(tls.get_mut().0),
+            Self::Gone => None,
         }
     }
 
-    pub async fn flush(&mut self) -> io::Result<()> {
+    fn writer(&mut self) -> io::Result<Pin<&mut (dyn AsyncWrite + Unpin)>> {
         match self {
-            Self::Tls(tls) => tls.flush().await,
-            Self::Plain(_) | Self::Gone => Ok(()),
+            Self::Plain(tcp) => Ok(Pin::new(tcp)),
+            Self::Tls(tls) => Ok(Pin::new(tls)),
+            Self::Gone => Err(gone()),
         }
     }
 }
@@ -119,7 +189,16 @@ impl Stream {
     }
 
     pub fn has_unread_bytes(&self) -> bool {
-        SockRef::from(&*self.tcp).peek(&mut [MaybeUninit::uninit()]).is_ok_and(|bytes| bytes > 0)
+        self.has_unread::<1>()
+    }
+
+    /// Whether so much is unread that more, and the end of the stream, may be waiting at the client's side.
+    pub fn has_backlog(&self) -> bool {
+        self.has_unread::<BACKLOG_BYTES>()
+    }
+
+    fn has_unread<const BYTES: usize>(&self) -> bool {
+        SockRef::from(&*self.tcp).peek(&mut [MaybeUninit::uninit(); BYTES]).is_ok_and(|bytes| bytes == BYTES)
     }
 
     /// Completes when the client has closed its end, even if what it sent before is unread. Only Linux tells.

@@ -24,7 +24,8 @@ const PROTOCOL_3_0: i32 = 3 << 16;
 pub async fn greet(frontend: Arc<PostgresFrontend>, socket: TcpStream, from: IpAddr) -> Option<Connection> {
     let stream = Stream::new(socket);
     let mut wire = Wire::new(stream.clone(), frontend.governor.pool_bytes());
-    let interrupts = Arc::new(Interrupts::new(stream, Canceller::under(&frontend.stop.grace_over)));
+    let interrupts =
+        Arc::new(Interrupts::new(stream, wire.socket.clone(), Canceller::under(&frontend.stop.grace_over)));
     match negotiate(frontend, &mut wire, interrupts, from).await {
         Ok(opened) => opened.map(|(session, admission)| Connection::new(wire, session, admission)),
         Err(error) => {

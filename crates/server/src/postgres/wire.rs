@@ -1,10 +1,6 @@
-use std::{
-    io,
-    time::{Duration, Instant},
-};
+use std::io;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use futures::FutureExt;
 use model::{Error, Result, SqlState};
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion,
@@ -12,7 +8,7 @@ use pgwire::messages::{
     extendedquery::{MESSAGE_TYPE_BYTE_BIND, MESSAGE_TYPE_BYTE_PARSE},
     response::{ErrorResponse, SslResponse},
     simplequery::MESSAGE_TYPE_BYTE_QUERY,
-    startup::{MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY, ParameterStatus},
+    startup::MESSAGE_TYPE_BYTE_PASSWORD_MESSAGE_FAMILY,
 };
 use session::{ClientMemory, MessageGrant};
 use tokio_rustls::TlsAcceptor;
@@ -31,10 +27,6 @@ const READ_BYTES: usize = 4 << 10;
 
 /// A COPY's data is read in pieces of up to this size, however large its messages are.
 const COPY_PIECE_BYTES: usize = 64 << 10;
-
-/// A client that leaves with input still unsent cannot tell us: its kernel goes on sending, and the end comes last. But it
-/// answers any byte of ours with a reset. So a client that is ahead of us is sent something this often.
-const PROBE_EVERY: Duration = Duration::from_millis(250);
 
 /// One message may be this part of the pool. A statement's syntax tree is many times the size of its text.
 const MESSAGE_POOL_DIVISOR: usize = 32;
@@ -61,9 +53,6 @@ pub struct Wire {
     pub output: Output,
     /// The last flush was in the middle of an answer.
     more_follows: bool,
-    /// From a read that finds plenty until all that was read has been answered: since when nothing has been sent. A short
-    /// read does not end it, since a socket with a small window runs dry again and again.
-    behind_since: Option<Instant>,
     /// What is still to come of a CopyData message.
     copy_bytes_left: usize,
     /// The type of the last message, even if it was refused.
@@ -83,7 +72,6 @@ impl Wire {
             input: BytesMut::new(),
             output: Output::default(),
             more_follows: false,
-            behind_since: None,
             copy_bytes_left: 0,
             last_type: 0,
             broken: false,
@@ -170,9 +158,6 @@ impl Wire {
 
     async fn receive_in_reads_of(&mut self, read_bytes: usize) -> Result<Request> {
         self.release_message();
-        if self.behind_since.is_some_and(|since| since.elapsed() >= PROBE_EVERY) {
-            self.probe()?;
-        }
         if self.copy_bytes_left > 0 {
             return self.copy_piece(read_bytes).await;
         }
@@ -273,21 +258,9 @@ impl Wire {
         }
         match self.socket.read_buf(&mut (&mut self.input).limit(room_bytes)).await {
             Ok(0) => Err(self.lost(io::ErrorKind::UnexpectedEof.into())),
-            Ok(bytes) => {
-                self.behind_since = self.behind_since.or_else(|| (bytes >= READ_BYTES).then(Instant::now));
-                Ok(())
-            }
+            Ok(_) => Ok(()),
             Err(error) => Err(self.lost(error)),
         }
-    }
-
-    /// Sends what there is, or else a message that is allowed at any time and changes nothing. It never waits.
-    fn probe(&mut self) -> Result<()> {
-        self.behind_since = self.behind_since.map(|_| Instant::now());
-        if self.output.buffer.is_empty() && self.memory.is_some() {
-            self.send(ParameterStatus::new("server_encoding".into(), "UTF8".into()))?;
-        }
-        self.output.write_to(&mut self.socket).now_or_never().unwrap_or(Ok(())).map_err(|error| self.lost(error))
     }
 
     /// Runs `work`, and drops it if the client goes away first.
@@ -296,10 +269,7 @@ impl Wire {
             while self.input.len() < READ_BYTES {
                 self.read(READ_BYTES).await?;
             }
-            loop {
-                tokio::time::sleep(PROBE_EVERY).await;
-                self.probe()?;
-            }
+            std::future::pending().await
         };
         tokio::select! {
             biased;
@@ -358,9 +328,6 @@ impl Wire {
             self.socket.set_more_follows(more_follows);
         }
         self.release_message();
-        if !self.output.buffer.is_empty() {
-            self.behind_since = self.behind_since.filter(|_| !self.input.is_empty()).map(|_| Instant::now());
-        }
         if self.output.is_large() {
             self.set_aside()?;
         }
