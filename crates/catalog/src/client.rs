@@ -1,4 +1,4 @@
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use model::{Error, NodeId, Result, SqlState};
@@ -14,7 +14,8 @@ use crate::{
     request_limiter::SMALL_REQUEST_BYTES,
 };
 
-/// The wait for a suspected voter. The others go on naming it as their leader until they have a new one.
+/// How long a suspected voter is waited for before the others are asked. They go on naming it as their leader until
+/// they have a new one. Its call stays open meanwhile, since it may be merely slow, and stay the leader.
 const SUSPECTED_VOTER_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A node whose voter was behind or busy reads from another for this long. If it stayed, all nodes would end up with the
@@ -52,7 +53,7 @@ impl Client {
         if self.detour_began.lock().take_if(|began| began.elapsed() >= DETOUR).is_some() {
             *self.source.lock() = None;
         }
-        let mut pause = timeouts::CATALOG_RETRY_FIRST;
+        let (mut pause, mut open_calls) = (timeouts::CATALOG_RETRY_FIRST, BTreeMap::new());
         loop {
             let mut untried = self.candidates(*answered.lock(), any_voter);
             let mut tried = Vec::new();
@@ -61,7 +62,17 @@ impl Client {
                     continue;
                 }
                 tried.push(voter);
-                let result = match self.call(voter, &request).await {
+                let new_call = || Box::pin(timeout(timeouts::VOTER_ANSWER, self.send(voter, &request)));
+                let mut call = open_calls.remove(&voter).unwrap_or_else(new_call);
+                let answer = tokio::select! {
+                    biased;
+                    answer = &mut call => answer.ok().and_then(Result::ok).flatten(),
+                    () = self.until_suspected(voter) => {
+                        open_calls.insert(voter, call);
+                        None
+                    }
+                };
+                let result = match answer {
                     Some(Answer::Done(bytes)) => model::decode(&bytes),
                     Some(Answer::Refused(error)) => Err(error),
                     Some(Answer::AskAnother { leader }) => {
@@ -89,17 +100,10 @@ impl Client {
         }
     }
 
-    async fn call(&self, voter: NodeId, request: &Request) -> Option<Answer> {
-        let suspected = async {
+    async fn until_suspected(&self, voter: NodeId) {
+        sleep(SUSPECTED_VOTER_TIMEOUT).await;
+        while !self.transport.health().is_suspected(voter) {
             sleep(SUSPECTED_VOTER_TIMEOUT).await;
-            while !self.transport.health().is_suspected(voter) {
-                sleep(SUSPECTED_VOTER_TIMEOUT).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            answer = self.send(voter, request) => answer.ok().flatten(),
-            _ = timeout(timeouts::VOTER_ANSWER, suspected) => None,
         }
     }
 
@@ -142,8 +146,9 @@ pub fn no_majority() -> Error {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
+    use health::{Ailment, Bulletin, Resource};
     use model::Version;
 
     use super::*;
@@ -174,5 +179,33 @@ mod tests {
         is_behind.store(false, Relaxed);
         sleep(DETOUR).await;
         assert_eq!(source().await.unwrap(), "own");
+    }
+
+    #[tokio::test]
+    async fn a_slow_leader_that_is_unwell_and_has_no_successor_is_asked_once_and_heard() {
+        let [leader, other, me] = [1, 2, 4].map(|id| {
+            let transport = Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+            transport.identify(1, NodeId(id));
+            transport
+        });
+        let calls = Arc::new(AtomicUsize::new(0));
+        let counted = calls.clone();
+        leader.serve_calls(Service::Catalog, move |_, _: Request| {
+            counted.fetch_add(1, Relaxed);
+            async {
+                sleep(4 * SUSPECTED_VOTER_TIMEOUT).await;
+                Ok(Answer::done(&()))
+            }
+        });
+        other.serve_calls(Service::Catalog, |_, _: Request| async {
+            Ok(Answer::AskAnother { leader: Some(NodeId(1)) })
+        });
+        let bulletin =
+            Bulletin { unwell: vec![(leader.me(), Ailment::Stalled(Resource::Disk))], ..Bulletin::default() };
+        me.health().update(|monitor| monitor.hear(NodeId(4), bulletin));
+        let voters = [&leader, &other].map(|voter| (voter.me(), voter.local_address()));
+        let client = Client::new(me.me(), me.clone(), Arc::new(Directory::new(me.me(), me, &voters)));
+        client.ask::<()>(Request::Writes).await.unwrap();
+        assert_eq!(calls.load(Relaxed), 1);
     }
 }
