@@ -91,6 +91,11 @@ impl Request {
         }
     }
 
+    /// Whether the answer takes time in proportion to the number of segments in the cluster.
+    pub fn is_scan(&self) -> bool {
+        matches!(self, Self::Progress(_) | Self::Replication { .. })
+    }
+
     /// What is small and urgent takes the connection on which no data is ever queued.
     pub fn service(&self) -> Service {
         match self {

@@ -24,6 +24,9 @@ const PROPOSALS: usize = 2;
 /// Answers that are being made at once: one for each thread that reads the disk.
 const READS: usize = 2;
 
+/// Reports on all segments take long, so they have a permit of their own and hold up no node's feed.
+const SCANS: usize = 1;
+
 /// Large answers that may wait for the network. Without a limit, every node that pulls has its own copy of the same
 /// statistics waiting here.
 const UNSENT_BYTES: usize = 8 << 20;
@@ -37,6 +40,7 @@ const READ_WAIT: Duration = Duration::from_secs(2);
 pub struct RequestLimiter {
     proposals: Semaphore,
     reads: Semaphore,
+    scans: Semaphore,
     unsent: Arc<Semaphore>,
 }
 
@@ -49,7 +53,12 @@ struct Unsent {
 impl RequestLimiter {
     pub fn new() -> Self {
         let unsent = Arc::new(Semaphore::new(UNSENT_BYTES));
-        Self { proposals: Semaphore::new(PROPOSALS), reads: Semaphore::new(READS), unsent }
+        Self {
+            proposals: Semaphore::new(PROPOSALS),
+            reads: Semaphore::new(READS),
+            scans: Semaphore::new(SCANS),
+            unsent,
+        }
     }
 
     /// Takes a call's first message and the way to its second, and gives the answer as it is on the wire. A read takes
@@ -70,7 +79,10 @@ impl RequestLimiter {
             drop(message);
             match request {
                 Ok(request) => match request.needed_version() {
-                    Some(version) if reach(version).await => self.read(answer(request)).await,
+                    Some(version) if reach(version).await => {
+                        let permits = if request.is_scan() { &self.scans } else { &self.reads };
+                        self.read(permits, answer(request)).await
+                    }
                     Some(_) => None,
                     None => Some(model::encode(&answer(request).await)),
                 },
@@ -82,8 +94,8 @@ impl RequestLimiter {
         served.unwrap_or_else(|| model::encode(&Result::<_>::Ok(Answer::AskAnother { leader: None })))
     }
 
-    async fn read(&self, answer: impl Future<Output = Result<Answer>>) -> Option<Bytes> {
-        let _permit = timeout(READ_WAIT, self.reads.acquire()).await.ok()?;
+    async fn read(&self, permits: &Semaphore, answer: impl Future<Output = Result<Answer>>) -> Option<Bytes> {
+        let _permit = timeout(READ_WAIT, permits.acquire()).await.ok()?;
         let message = model::encode(&answer.await);
         if message.len() <= SMALL_ANSWER_BYTES {
             return Some(message);
@@ -146,5 +158,16 @@ mod tests {
         assert_eq!(read.get(), PROPOSALS);
         let small = limiter.serve(request.clone(), pending(), |_| pending(), |_| async { Ok(Answer::done(&())) });
         assert!(small.now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn other_reads_pass_reports_on_all_segments() {
+        let (limiter, report) = (RequestLimiter::new(), model::encode(&Request::Progress(Version(0))));
+        let report = |_| limiter.serve(report.clone(), pending(), |_| async { true }, |_| pending());
+        let mut reports: FuturesUnordered<_> = (0..20).map(report).collect();
+        assert!(reports.next().now_or_never().is_none());
+        let read = model::encode(&Request::Deletions { after: Version(0), through: Version(0) });
+        let read = limiter.serve(read, pending(), |_| async { true }, |_| async { Ok(Answer::done(&())) });
+        assert!(read.now_or_never().is_some());
     }
 }

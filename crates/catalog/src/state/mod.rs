@@ -6,6 +6,7 @@ mod commit;
 mod definitions;
 mod draft;
 pub mod feed;
+pub mod inventory;
 pub mod manifests;
 mod members;
 pub mod objects;

@@ -3,7 +3,7 @@ use std::io;
 use model::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::{State, draft::Draft, manifests, rows::ReadRows};
+use super::{inventory::Inventory, manifests, rows::ReadRows};
 
 /// How far some work on a shard has come.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,10 +23,10 @@ pub enum Task {
     Split,
 }
 
-impl State {
+impl Inventory {
     pub fn progress(&self, rows: &impl ReadRows) -> io::Result<Vec<Progress>> {
-        let (latest, mut all) = (Draft::default(), Vec::new());
-        for placed in latest.shards(&self.records) {
+        let mut all = Vec::new();
+        for placed in &self.shards {
             let shard = placed.shard.id;
             let replicas: Vec<_> = placed.incoming.iter().chain(&placed.shard.replicas).collect();
             let (mut bytes, mut cut_bytes, mut held_bytes) = (0, 0, vec![0; replicas.len()]);

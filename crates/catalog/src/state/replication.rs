@@ -9,8 +9,7 @@ use model::{NodeId, Replica, ShardId, TableId};
 use placement::REPLICAS;
 use serde::{Deserialize, Serialize};
 
-use super::{State, draft::Draft, manifests, rows::ReadRows};
-use crate::MemberState;
+use super::{inventory::Inventory, manifests, rows::ReadRows};
 
 /// It lists only what falls short, so on a sound cluster it is empty.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,13 +32,11 @@ pub struct Shortfall {
     pub under_replicated: u64,
 }
 
-impl State {
+impl Inventory {
     pub fn replication(&self, rows: &impl ReadRows, down: &[NodeId]) -> io::Result<Replication> {
-        let (latest, mut report) = (Draft::default(), Replication::default());
-        let has_its_disk = |replica: &&Replica| {
-            latest.member(&self.records, replica.node).is_some_and(|member| member.state != MemberState::Superseded)
-        };
-        for placed in latest.shards(&self.records) {
+        let mut report = Replication::default();
+        let has_its_disk = |replica: &&Replica| self.nodes_with_disks.contains(&replica.node);
+        for placed in &self.shards {
             let (shard, wanted) = (placed.shard.id, placed.shard.replicas.len().min(REPLICAS));
             for listing in manifests::present(rows, shard)? {
                 let segment = listing?.1.segment;

@@ -10,7 +10,7 @@ use openraft::{
 };
 use parking_lot::RwLock;
 use redb::Durability;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 
 use super::{
     LogEntry, Progress, Types,
@@ -18,6 +18,7 @@ use super::{
 };
 use crate::state::{
     Command, Intents, Outcome, State,
+    inventory::Inventory,
     rows::{FrozenRows, ROWS, ReadRows, Rows, Space},
 };
 
@@ -41,6 +42,8 @@ pub struct Machine {
     /// None after a failed write, when it may be ahead of the disk.
     state: Arc<RwLock<Option<State>>>,
     applied: watch::Sender<Applied>,
+    /// Held for each `scan`.
+    scanning: Arc<Mutex<()>>,
 }
 
 /// What the I/O thread needs to know of the state, which it must never wait for.
@@ -56,7 +59,8 @@ pub struct Applied {
 impl Machine {
     pub fn open(disk: Disk) -> io::Result<Self> {
         let state = State::load(&disk.rows()?)?;
-        Ok(Self { disk, applied: watch::Sender::new(Applied::of(&state)), state: Arc::new(RwLock::new(Some(state))) })
+        let applied = watch::Sender::new(Applied::of(&state));
+        Ok(Self { disk, applied, state: Arc::new(RwLock::new(Some(state))), scanning: Arc::default() })
     }
 
     pub fn applied(&self) -> watch::Receiver<Applied> {
@@ -70,6 +74,22 @@ impl Machine {
     ) -> io::Result<T> {
         let this = self.clone();
         blocking(move || work(this.state.read().as_ref().ok_or_else(broken)?, &this.disk.rows()?)).await
+    }
+
+    /// As `read`, for work that goes through all listings. Commits go on meanwhile. They need one of the two threads
+    /// that may wait for the disk, so scans take turns, and a scan keeps its turn even if its caller gives up.
+    pub async fn scan<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Inventory, &FrozenRows) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (this, turn) = (self.clone(), self.scanning.clone().lock_owned().await);
+        blocking(move || {
+            let (_turn, state) = (turn, this.state.read());
+            let (inventory, rows) = (state.as_ref().ok_or_else(broken)?.inventory(), this.disk.rows()?);
+            drop(state);
+            work(&inventory, &rows)
+        })
+        .await
     }
 
     async fn write<T: Send + 'static>(
@@ -208,4 +228,31 @@ impl Applied {
 
 fn broken() -> io::Error {
     io::Error::other("an earlier write to the catalog's disk failed")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, time::Duration};
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[test]
+    fn commands_are_applied_while_scans_last_and_their_callers_give_up() {
+        let dir = tempfile::tempdir().unwrap();
+        let machine = Machine::open(Disk::open(&dir.path().join("voter.redb")).unwrap()).unwrap();
+        let transport = transport::Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        transport.io_runtime().block_on(async {
+            let mut scans = Vec::new();
+            for _ in 0..3 {
+                let (running, ended) = mpsc::sync_channel::<()>(0);
+                let scan = machine.scan(move |_, _| Ok(ended.recv()));
+                assert!(timeout(Duration::from_millis(100), scan).await.is_err());
+                scans.push(running);
+            }
+            let apply = machine.write(Durability::None, |state, rows| state.apply(rows, Command::ReserveTableId));
+            assert_eq!(timeout(Duration::from_secs(30), apply).await.expect("it is held up").unwrap(), Ok(1));
+        });
+    }
 }

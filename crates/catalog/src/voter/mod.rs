@@ -100,11 +100,11 @@ impl Voter {
             }
             Request::Progress(version) => {
                 self.reach(version).await?;
-                Answer::done(&self.machine.read(|state, rows| state.progress(rows)).await.ok()?)
+                Answer::done(&self.machine.scan(|inventory, rows| inventory.progress(rows)).await.ok()?)
             }
             Request::Replication { version, down } => {
                 self.reach(version).await?;
-                Answer::done(&self.machine.read(move |state, rows| state.replication(rows, &down)).await.ok()?)
+                Answer::done(&self.machine.scan(move |inventory, rows| inventory.replication(rows, &down)).await.ok()?)
             }
             Request::Deletions { after, through } => {
                 self.reach(through).await?;
