@@ -1,4 +1,7 @@
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use catalog::{Catalog, Segment, Snapshot};
 use futures::FutureExt;
@@ -40,6 +43,8 @@ pub(crate) struct StorageNode {
     pub cutting: tokio::sync::Mutex<()>,
     /// Each write that is running holds a clone.
     pub writing: Arc<()>,
+    /// Whether this process has told the catalog which files its disk has lost.
+    pub has_reported_losses: AtomicBool,
     pub account: Account,
     pub scanner: Scanner,
 }
@@ -59,6 +64,7 @@ impl Shards {
             throttle: Throttle::default(),
             cutting: Default::default(),
             writing: Arc::default(),
+            has_reported_losses: AtomicBool::new(false),
             account,
         });
         let weak = Arc::downgrade(&node);

@@ -1,9 +1,14 @@
 //! Says where replicas should be. It runs on the catalog's leader, and copies no file itself.
 //!
-//! The catalog refuses every step that would endanger data, so nothing here needs to be right for the data to be safe,
-//! and a new leader carries on from what the catalog shows.
+//! The catalog refuses every step that, as far as it knows, would endanger data. So a plan need not be right for the data
+//! to be safe, and a new leader carries on from what the catalog shows.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 
 use catalog::{Catalog, Member, MemberState, Snapshot, Step};
 use futures::future::join_all;
@@ -112,10 +117,9 @@ impl Rebalancer<'_> {
         let this = &*self;
         let judge = async |&Member { id, state, .. }: &Member| {
             let is_long_down = this.down_since.get(&id).is_some_and(|since| since.elapsed() >= this.lost_after);
-            let works = async || timeout(ANSWER_TIMEOUT, this.shards.ask(id, &Request::Probe)).await == Ok(Ok(()));
             match state {
-                MemberState::Active if is_long_down && !works().await => Some(Step::GiveUp(id)),
-                MemberState::Lost if works().await => Some(Step::TakeBack(id)),
+                MemberState::Active if is_long_down && !this.works(id).await => Some(Step::GiveUp(id)),
+                MemberState::Lost if this.works(id).await => Some(Step::TakeBack(id)),
                 MemberState::Drained if down.contains(&id) => Some(Step::Remove(id)),
                 _ => None,
             }
@@ -123,21 +127,31 @@ impl Rebalancer<'_> {
         join_all(snapshot.members().iter().map(judge)).await.into_iter().flatten().collect()
     }
 
+    async fn works(&self, node: NodeId) -> bool {
+        timeout(ANSWER_TIMEOUT, self.shards.ask(node, &Request::Probe)).await == Ok(Ok(()))
+    }
+
     async fn carry_out(&self, snapshot: &Snapshot, down: &[NodeId]) -> Result<()> {
         let (mut beginnings, mut endings) = (Vec::new(), Vec::new());
         for planned in &self.plan {
             let Some(shard) = snapshot.shard(planned.shard) else { continue };
             beginnings.extend(begin(snapshot, shard, &planned.to));
-            endings.extend(end(snapshot, shard, &planned.to, down));
+            endings.extend(end(snapshot, shard, &planned.to, down).map(|steps| (&planned.to, steps)));
         }
         for steps in beginnings.chunks(STEPS_AT_ONCE) {
             gate::pass("begin").await;
             self.catalog.take_steps(steps.to_vec()).await?;
         }
-        for shards in endings.chunks(STEPS_AT_ONCE) {
+        for endings in endings.chunks(STEPS_AT_ONCE) {
             gate::pass("switch").await;
+            // The catalog counts on the files of a node that has come back with an old disk, until it reports them lost.
+            let staying: BTreeSet<_> = endings.iter().flat_map(|(to, _)| to.iter().copied()).collect();
+            let probes = staying.into_iter().map(async |node| self.works(node).await.then_some(node));
+            let working: BTreeSet<_> = join_all(probes).await.into_iter().flatten().collect();
+            let is_safe = |to: &[NodeId]| to.iter().all(|node| working.contains(node));
+            let shards: Vec<_> = endings.iter().filter(|(to, _)| is_safe(to)).map(|(_, steps)| steps.clone()).collect();
             // One shard whose other replicas are still catching up must not hold up the rest.
-            if self.catalog.take_steps(shards.concat()).await.is_err() {
+            if !shards.is_empty() && self.catalog.take_steps(shards.concat()).await.is_err() {
                 join_all(shards.iter().map(|steps| self.catalog.take_steps(steps.clone()))).await;
             }
         }

@@ -268,6 +268,32 @@ async fn a_write_that_one_move_overtook_is_on_all_three_replicas_when_it_commits
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_drops_no_replica_on_the_word_of_a_node_that_has_yet_to_look_for_its_files() {
+    let cluster = Cluster::start(4, hashed()).await;
+    let (catalog, [returned, leaving]) = (&cluster.nodes[0].0.catalog, [2, 3].map(|at| cluster.nodes[at].0.me));
+    let on = |segment: &Segment, node| segment.holders.iter().copied().find(|holder| holder.node == node);
+    let is_on_both = |segment: &Segment| on(segment, returned).and(on(segment, leaving)).is_some();
+    let segment = cluster.load(0, 0..2000).await.into_iter().find(is_on_both).unwrap();
+    let lost = on(&segment, returned).unwrap();
+    fs::remove_file(cluster.path(&segment, lost)).unwrap();
+
+    let (never, runtime) = (Duration::from_secs(3600), tokio::runtime::Handle::current());
+    let policy = crate::Policy { lost_after: never, bytes_per_second: 1 << 30, scrub_every: never };
+    for at in [0, 1, 3] {
+        cluster.nodes[at].start_keeping(policy, &runtime).await;
+    }
+    catalog.take_steps(vec![Step::Drain(leaving)]).await.unwrap();
+    let nodes = || Vec::from_iter(catalog.latest().shard(segment.shard).unwrap().replicas.iter().map(|it| it.node));
+    eventually(async || nodes().iter().filter(|&&node| node != leaving).count() == 3).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(nodes().contains(&leaving), "only two copies are left");
+
+    cluster.nodes[2].start_keeping(policy, &runtime).await;
+    eventually(async || !nodes().contains(&leaving)).await;
+    assert!(cluster.is_sound(&segment, lost));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_commit_that_was_given_up_stays_failed_when_its_duplicate_arrives() {
     let cluster = Cluster::start(4, Distribution::Replicated).await;
     let (intent, mut written) = cluster.write(0, rows(0..1000, 1)).await.unwrap();

@@ -1,6 +1,6 @@
 //! Files on their way between nodes. A file gets its name only once all of it has arrived and matches its checksum.
 
-use std::{fs::File, io::Write, os::unix::fs::FileExt};
+use std::{fs::File, io::Write, os::unix::fs::FileExt, sync::atomic::Ordering};
 
 use catalog::Segment;
 use health::{Mark, Monitor};
@@ -34,7 +34,7 @@ pub(crate) enum Request {
     TopUp(Segment, Replica),
     /// The answer is a `Result<Vec<Segment>>`: the pieces, which are durable in the replica.
     Cut(Box<Cut>, Replica),
-    /// Whether your disk and your threads work.
+    /// Whether your disk and your threads work, and the catalog knows which files you lost before you started.
     Probe,
     /// To the node that keeps a table's statistics: these rows were committed at this version.
     Loaded(TableId, Version, Box<Collector>),
@@ -58,6 +58,9 @@ impl Shards {
                 }
                 Request::TopUp(segment, replica) => {
                     self.repair(FileId::in_replica(&segment, replica), &segment, Pace::Full).await
+                }
+                Request::Probe if !self.0.has_reported_losses.load(Ordering::SeqCst) => {
+                    Err(Error::new(SqlState::NODE_UNAVAILABLE, "the node is still looking for lost files"))
                 }
                 Request::Probe => {
                     let symptom = self.0.transport.health().read(Monitor::symptom);

@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     convert::Infallible,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering},
     time::Duration,
 };
 
@@ -78,6 +78,7 @@ impl Shards {
     /// What reads or writes whole files runs on `background`.
     pub async fn start_keeping(&self, policy: Policy, background: &Handle) {
         self.scrub_once(Depth::Names).await;
+        self.0.has_reported_losses.store(true, Ordering::SeqCst);
         tokio::spawn(self.clone().watch_replicas(policy));
         background.spawn(self.clone().work_on_replicas(policy));
     }
