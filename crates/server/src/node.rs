@@ -216,6 +216,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
         None => governor.limit_spill_by_free_space(),
     }
     transport.limit_messages(memory_bytes / MESSAGES_BUDGET_DIVISOR);
+    transport.count_tunnels_in(governor.account());
     expression::set_value_limit(memory_bytes / VALUES_PER_BUDGET);
     let tickets = ticket_limits(governor.pool_bytes(), threads);
     let dir = data_dir.join("catalog");

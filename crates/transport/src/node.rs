@@ -3,10 +3,11 @@
 use std::{
     collections::HashMap,
     net::SocketAddr,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
+use memory::Account;
 use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::{
@@ -44,6 +45,7 @@ pub(crate) struct TransportNode {
     pub detours: Detours,
     /// Room for the connections that this node relays for others.
     pub tunnels: Arc<Semaphore>,
+    pub tunnel_account: OnceLock<Account>,
     pub secret: Option<Arc<Secret>>,
     address: SocketAddr,
     pub io: Handle,
@@ -107,6 +109,7 @@ impl Transport {
             incarnations: Arc::default(),
             detours: Detours::new(),
             tunnels: Arc::new(Semaphore::new(relay::MAX_TUNNELS)),
+            tunnel_account: OnceLock::new(),
             secret,
             address,
             io,
@@ -136,6 +139,11 @@ impl Transport {
     /// For all messages together that have arrived in part. The one that exceeds it ends its connection. Call it once.
     pub fn limit_messages(&self, bytes: usize) {
         self.0.unfinished.forget_permits(Semaphore::MAX_PERMITS - bytes);
+    }
+
+    /// Where the buffers of the connections that this node relays for others are reserved. Call it once.
+    pub fn count_tunnels_in(&self, account: Account) {
+        self.0.tunnel_account.get_or_init(|| account);
     }
 
     pub fn has_secret(&self) -> bool {

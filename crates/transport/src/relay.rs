@@ -15,20 +15,24 @@ use std::{
 };
 
 use bytes::Bytes;
+use memory::Account;
 use model::{Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::{
     Channel, Receiver, Sender, Service,
+    channel::WINDOW_BYTES,
     connection::{Connection, Output},
     frame::Hello,
     node::TransportNode,
 };
 
-/// Tunnels that one node carries for others. A stalled one holds two windows of a channel, so this bounds their memory.
-/// A lost link needs up to four.
+/// Tunnels that one node carries for others. A lost link needs up to four.
 pub const MAX_TUNNELS: usize = 16;
+
+/// Each direction of a tunnel holds two windows of a channel when it stalls.
+const TUNNEL_BYTES: usize = 4 * WINDOW_BYTES;
 
 /// The first message of a channel to `Service::Relay`.
 #[derive(Serialize, Deserialize)]
@@ -85,6 +89,9 @@ pub async fn serve(node: Weak<TransportNode>, mut channel: Channel) -> Option<()
         }
         Request::Forward(peer) => {
             let _room = node.upgrade()?.tunnels.clone().try_acquire_owned().ok()?;
+            // It is taken even from a full pool: statements can spill, but the two nodes may have no other way.
+            let mut buffers = node.upgrade()?.tunnel_account.get().map(Account::reservation);
+            buffers.iter_mut().for_each(|buffers| buffers.resize(TUNNEL_BYTES));
             let address = node.upgrade()?.address_of(peer)?;
             let (to_peer, from_peer) = open(&node, address, Request::Accept).await.ok()?.split();
             let (to_dialer, from_dialer) = channel.split();
@@ -168,4 +175,34 @@ async fn pump(tunnel: Channel, connection: &Arc<Connection>) -> Result<Infallibl
 
 fn closed() -> Error {
     Error::internal("the connection through a relay is closed")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use memory::Governor;
+    use tokio::{net::TcpListener, time::sleep};
+
+    use super::*;
+    use crate::Transport;
+
+    #[tokio::test]
+    async fn a_tunnel_is_counted_in_the_memory_of_its_relay_while_it_lasts() {
+        let [dialer, relay] = [(); 2].map(|()| Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap());
+        let (dir, peer) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let governor = Governor::new(8 << 20, dir.path().join("spill")).unwrap();
+        relay.count_tunnels_in(governor.account());
+        relay.set_address(NodeId(3), peer.local_addr().unwrap());
+        let tunnel = open(&Arc::downgrade(&dialer.0), relay.local_address(), Request::Forward(NodeId(3))).await;
+        let _leg = peer.accept().await.unwrap();
+        assert_eq!(governor.used_bytes(), TUNNEL_BYTES);
+        drop(tunnel);
+        let released = async {
+            while governor.used_bytes() > 0 {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(Duration::from_secs(30), released).await.unwrap();
+    }
 }
