@@ -29,7 +29,7 @@ The writer has such holders look again, and fetch what they lack, as it does for
 | Repair and moves report fetched files, and the report can arrive after a restart | It carries a version too, and is refused. A move completes only on reports that were accepted. |
 | Restoring a backup | It is an ordinary transaction. |
 
-Dropping the old replica of a move can still rely on a node between its start and its report of lost files. That leaves two copies, as losing the disk a moment later would, and repair makes the third.
+Dropping the old replica of a move could still rely on a node between its start and its report of lost files, until [entry 318](318-where-the-pieces-meet.md).
 
 ## How we know
 

@@ -39,5 +39,5 @@ Now all are asked together, and the present one is kept if it answers as well.
 
 ## What is left
 - The return to the direct link ends the tunnels, so statements that are using them start again. Letting them drain would need to know that no one-way message is in flight.
-- A node carries at most 16 tunnels, which is about four lost links. Their buffers are not reserved from the governor: up to 0.5 MiB for each direction that is stalled.
+- A node carries at most 16 tunnels, which is about four lost links. Their buffers, up to 0.5 MiB for each direction that is stalled, were not reserved from the governor until [entry 318](318-where-the-pieces-meet.md).
 - It was not run on a large cluster, or with a whole rack's links lost.

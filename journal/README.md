@@ -85,6 +85,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [310](310-one-judge-of-health.md) One judge of health, and progress as evidence
 - [315](315-one-deadline.md) One deadline for a statement
 - [316](316-one-lost-link.md) Going around one lost link
+- [318](318-where-the-pieces-meet.md) Where fencing, health, deadlines and the catalog's pieces meet
 
 **Four hundred nodes**
 - [140](140-cpu-at-400-nodes.md) Where the CPU goes on 400 nodes
