@@ -4,7 +4,7 @@ use futures::future::join_all;
 
 use crate::{
     gauge::Gauge,
-    harness::{Cluster, eventually},
+    harness::{Cluster, eventually, patiently, refusal},
     memory::{REFERENCE, list, numbers},
 };
 
@@ -41,4 +41,20 @@ async fn joins_on_thousands_of_computed_keys_are_answered() {
     let sql = format!("SELECT count(b.i) FROM t a LEFT JOIN t b ON {keys}");
     join_all((0..4).map(async |_| assert_eq!(cluster.connect(1).await.row(&sql).await, "100"))).await;
     gauge.assert_within(128);
+}
+
+#[tokio::test]
+async fn a_crowd_of_plans_with_hundreds_of_operators_stops_at_the_ceiling() {
+    let cluster = Cluster::start_with(2, "--memory 128MiB --threads 4").await;
+    let gauge = Gauge::start(&cluster);
+    numbers(&cluster, 3).await;
+    let ranks = list(268, ",", |at| format!("rank() OVER (PARTITION BY i % {} ORDER BY i)", at + 1));
+    let sql = format!("SELECT {ranks} FROM t ORDER BY 1 LIMIT 1");
+    let ask = async |_| match patiently(cluster.connect(1).await.simple_query(&sql)).await {
+        Ok(_) => {}
+        failed => assert_eq!(refusal(failed).code().code(), "53200"),
+    };
+    join_all((0..32).map(ask)).await;
+    // The ceiling is at 118.
+    gauge.assert_within(121);
 }

@@ -242,7 +242,7 @@ impl Run {
             if let Some(part) = self.part {
                 part::restrict(&mut stage, part, self.view.snapshot.shard_map());
             }
-            self.scope.tracker.stage_starts(planner.outline());
+            self.scope.tracker.stage_starts(memory::interruptible(|| planner.outline())?);
             let mut finished = attempt.run(&stage).await?;
             self.totals.nodes = self.totals.nodes.max(finished.nodes);
             self.totals.wire_bytes += finished.wire_bytes;

@@ -73,7 +73,8 @@ impl Attempt {
         let started = Instant::now();
         let mut held = self.held_read_by(stage)?;
         held.extend(self.freed.drain(..).map(|id| (id, Nodes::Listed(Vec::new()))));
-        let orders = Orders { terms: self.participant.terms.clone(), stage: stage.clone(), held };
+        let orders =
+            Orders { terms: self.participant.terms.clone(), stage: memory::interruptible(|| stage.clone())?, held };
         let (others, expected) = self.survey(stage)?;
         let packed = if others.is_empty() { Default::default() } else { orders.pack()? };
 

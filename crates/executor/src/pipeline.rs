@@ -145,13 +145,19 @@ impl<'a> Pipelines<'a> {
                 operators::run(plan, inputs, &self.context)?
             }
         };
-        let checked = |stream: Batches| {
+        // A deep plan allocates as this recursion returns, and again as the first poll descends through it.
+        memory::check()?;
+        let checked = |mut stream: Batches| {
             let governor = self.participant.node.governor.clone();
             let check = move |batch| {
                 governor.check();
                 memory::check_room_for(&batch).map(|()| batch)
             };
-            stream.map(move |batch| check(batch?)).boxed()
+            stream::poll_fn(move |context| {
+                memory::check()?;
+                stream.poll_next_unpin(context).map(|next| next.map(|batch| check(batch?)))
+            })
+            .boxed()
         };
         let streams: Vec<_> = streams.into_iter().map(checked).collect();
         Ok(match self.numbers.get(&std::ptr::from_ref(plan)) {

@@ -19,7 +19,9 @@ pub use governor::{Account, Governor, Reservation};
 pub use loan::Loan;
 pub use spill_file::{Extent, SpillFile};
 pub use spool::{Spool, Spooled};
-pub use watch::{StopOnDrop, Watch, check, check_every, check_room, check_room_for, inherit, observe_turns};
+pub use watch::{
+    StopOnDrop, Watch, check, check_every, check_room, check_room_for, inherit, interruptible, observe_turns,
+};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},

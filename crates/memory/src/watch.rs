@@ -103,6 +103,14 @@ pub fn check_room_for(batch: &RecordBatch) -> Result<()> {
     check_room(COPIES_PER_STEP * batch_bytes(batch))
 }
 
+/// `Watch::run` for the statement that this thread works for, if any. It is for long steps that poll but never check.
+pub fn interruptible<T>(work: impl FnOnce() -> T) -> Result<T> {
+    match CURRENT.with_borrow(Clone::clone) {
+        Some(watch) => watch.run(|| Ok(work())),
+        None => Ok(work()),
+    }
+}
+
 /// Makes a future that is about to be spawned work for the same statement as its caller.
 pub fn inherit<T, F: Future<Output = Result<T>>>(work: F) -> impl Future<Output = Result<T>> {
     poll_for(CURRENT.with_borrow(Clone::clone), work)

@@ -8,7 +8,12 @@ use crate::{Type, Value};
 pub enum Expr {
     Column(Column),
     Literal(Value, Type),
-    Call { function: Function, args: Vec<Expr>, ty: Type },
+    Call {
+        function: Function,
+        #[serde(deserialize_with = "crate::interrupt::decoded")]
+        args: Vec<Expr>,
+        ty: Type,
+    },
 }
 
 /// Names one column within a query, whichever operators it passes through.

@@ -9,6 +9,8 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
 };
 
+use serde::{Deserialize, Deserializer};
+
 use crate::{Error, Result};
 
 type Watcher = Box<dyn FnMut() -> Result<()>>;
@@ -30,4 +32,15 @@ pub fn poll() {
     if let Some(Err(error)) = WATCHER.with_borrow_mut(|watcher| watcher.as_mut().map(|watcher| watcher())) {
         resume_unwind(Box::new(error));
     }
+}
+
+/// A copy that polls for each item.
+pub(crate) fn cloned<T: Clone>(items: &[T]) -> Vec<T> {
+    items.iter().inspect(|_| poll()).cloned().collect()
+}
+
+/// For a field of a plan's recursive types, so that decoding a plan polls as making it does.
+pub(crate) fn decoded<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {
+    poll();
+    T::deserialize(deserializer)
 }

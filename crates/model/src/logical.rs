@@ -21,7 +21,7 @@ pub struct Query {
     pub names: Names,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Debug, PartialEq)]
 pub enum Logical {
     /// `columns` pairs a position in the table with the column that it becomes.
     Scan {
@@ -162,8 +162,14 @@ pub enum Bound {
 }
 
 /// Makes a query's columns, and remembers what EXPLAIN calls them.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Names(Vec<String>);
+
+impl Clone for Names {
+    fn clone(&self) -> Self {
+        Self(crate::interrupt::cloned(&self.0))
+    }
+}
 
 impl Names {
     pub fn column(&mut self, name: impl Into<String>, ty: Type) -> Column {
@@ -178,6 +184,37 @@ impl Names {
 
     pub fn of(&self, column: Column) -> &str {
         &self.0[column.id.0 as usize]
+    }
+}
+
+impl Clone for Logical {
+    fn clone(&self) -> Self {
+        let copy = match self {
+            Self::Scan { table, alias, columns } => {
+                Self::Scan { table: table.clone(), alias: alias.clone(), columns: columns.clone() }
+            }
+            Self::Shared { index, columns } => Self::Shared { index: *index, columns: columns.clone() },
+            Self::Values { columns, rows } => {
+                Self::Values { columns: columns.clone(), rows: crate::interrupt::cloned(rows) }
+            }
+            Self::Series(series) => Self::Series(*series),
+            Self::Input { columns } => Self::Input { columns: columns.clone() },
+            Self::Filter { input, condition } => Self::Filter { input: input.clone(), condition: condition.clone() },
+            Self::Map { input, exprs } => Self::Map { input: input.clone(), exprs: exprs.clone() },
+            Self::Join { kind, left, right, on } => {
+                Self::Join { kind: *kind, left: left.clone(), right: right.clone(), on: on.clone() }
+            }
+            Self::Aggregate { input, keys, calls } => {
+                Self::Aggregate { input: input.clone(), keys: keys.clone(), calls: calls.clone() }
+            }
+            Self::Window { input, window } => Self::Window { input: input.clone(), window: window.clone() },
+            Self::Limit { input, order, offset, count } => {
+                Self::Limit { input: input.clone(), order: order.clone(), offset: *offset, count: *count }
+            }
+            Self::Union { inputs, columns } => Self::Union { inputs: inputs.clone(), columns: columns.clone() },
+        };
+        crate::interrupt::poll();
+        copy
     }
 }
 

@@ -72,13 +72,23 @@ impl Nodes {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub operator: Operator,
     pub inputs: Vec<Plan>,
     /// What it delivers, in order: any choice of the columns that the operator has or makes. There may be none, and
     /// one may appear twice.
+    #[serde(deserialize_with = "crate::interrupt::decoded")]
     pub columns: Vec<Column>,
+}
+
+impl Clone for Plan {
+    fn clone(&self) -> Self {
+        // The inputs come first, so that no deep plan grows all the way down without a poll.
+        let inputs = self.inputs.clone();
+        crate::interrupt::poll();
+        Self { operator: self.operator.clone(), inputs, columns: self.columns.clone() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
