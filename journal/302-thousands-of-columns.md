@@ -23,3 +23,17 @@ lists never [polled](321-nothing-runs-unchecked.md), so it went on for a second 
 
 All keys of a side now share one operator, and listing a plan's columns or walking an expression is a poll. The peak was then 56 MiB, but the stop still took 0.9 s: the test for colocation was cubic
 in the keys, and is now quadratic. Planning also looked for a cancel only at every 1,024th poll, which is seconds when a step takes milliseconds. It now looks at every 32nd.
+
+## Plans of hundreds of operators
+
+**Problem.** No breach yet, but 268 window functions, or 273 lateral subqueries, from 4 to 16 clients reached 124 and 125 MiB, where the ceiling is 118. We guessed at the threads' stacks, which
+turned out to hold 4 MB in all and are counted. Printing what each refused thread had allocated since its last check showed three steps:
+
+| step | between two checks | now |
+|---|---|---|
+| building a fragment's operators, which checked only on the way down the plan | 13 MB | it checks on the way up too |
+| the first poll, which descends through all operators before any batch is checked | 12 MB | each operator's stream checks when it is polled |
+| copying the query for the planner | 7 MB | copying a logical plan polls |
+
+By reading, copying a stage and decoding it on another node were of the same kind, and poll too. 32 clients with the windows reached 123 to 124 MiB in three runs before, and 118 in six after.
+We did not lower the ceiling instead (reasoned): these steps grow with the plan, so no margin would cover them, and honest sorts of long values need 110 MiB.
