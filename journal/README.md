@@ -56,6 +56,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [331](331-small-and-ill-conditioned-numerics.md) Numerics that are too small, and variances that are ill-conditioned
 - [332](332-probes.md) Probes: searching for wrong answers one expression at a time
 - [333](333-which-small-numerics-are-noise.md) Which small numerics are noise
+- [334](334-one-table-and-no-descriptors.md) Describing one table, and a node without file descriptors
 
 **Moving shards**
 - [100](100-moves.md) Who moves a shard

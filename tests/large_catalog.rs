@@ -3,6 +3,7 @@
 use futures::future::join_all;
 
 use crate::{
+    files::tool,
     gauge::{Gauge, MIB, anonymous_bytes},
     harness::{Client, Cluster, eventually},
     memory::{REFERENCE, SMALLEST, list},
@@ -64,6 +65,12 @@ async fn works_through_restarts(options: &str, budget_mib: u64, tables: usize, v
         assert_right_or_refused(&client, definitions, tables + views).await;
         client.run("CREATE TABLE new AS SELECT * FROM t1; DROP TABLE new").await;
     }
+    for arguments in
+        [&["export", "t1", "t1.csv"][..], &["load", "t2", "t1.csv"], &["load", "new", "t1.csv", "--create"]]
+    {
+        tool(&cluster, arguments).await.unwrap();
+    }
+    assert_eq!(cluster.connect(2).await.row("SELECT (SELECT count(*) FROM t2), count(*) FROM new").await, "4000|2000");
     gauge.assert_within(budget_mib);
 }
 

@@ -1,7 +1,7 @@
 //! What happens when a node runs out of something for reasons that are not its own.
 #![cfg(target_os = "linux")]
 
-use std::fs;
+use std::{fs, process::Command};
 
 use futures::TryStreamExt;
 
@@ -77,6 +77,23 @@ async fn a_query_spills_on_other_replicas_when_one_disk_is_full() {
     assert_eq!(client.row(groups).await, "100000");
     let attempts = format!("SELECT attempts FROM shardline.queries WHERE query = '{groups}' AND bytes_spilled > 0");
     assert_eq!(client.row(&attempts).await, "2");
+}
+
+#[tokio::test]
+async fn statements_do_without_a_node_that_is_out_of_file_descriptors() {
+    let cluster = start(4).await;
+    let client = numbers(&cluster, 100_000).await;
+    let contents = "SELECT count(*), sum(i) FROM t WHERE s = md5(i::text)";
+    // The nodes connect to each other now, so that it is a file that cannot be opened later.
+    client.run("CREATE TABLE copy AS SELECT * FROM t DISTRIBUTED BY (s)").await;
+    let limit = Command::new("prlimit").args(["--nofile=3:", &format!("--pid={}", cluster.node(2).pid)]).status();
+    assert!(limit.unwrap().success());
+
+    assert_eq!(client.row(contents).await, "100000|5000050000");
+    assert_eq!(client.row(&format!("SELECT attempts FROM shardline.queries WHERE query = '{contents}'")).await, "2");
+    client.run("INSERT INTO t SELECT * FROM copy").await;
+    client.run("INSERT INTO t SELECT 0, 0, md5('0') FROM generate_series(1, 10)").await;
+    assert_eq!(client.row(contents).await, "200010|10000100000");
 }
 
 /// Disks tend to fill together. Three that are full from spilling would mean that the query is too large.

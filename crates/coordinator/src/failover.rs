@@ -7,8 +7,9 @@ use std::{collections::BTreeSet, time::Duration};
 use model::{Assignment, Error, NodeId, Result, ShardMap, SqlState};
 use timeouts::{FAILURE_NOTICED_WITHIN, LEAST_TIME_FOR_OTHER_REPLICAS, LONG_ATTEMPT, RETRY_PAUSE, STALL_LIMIT};
 
-/// When one more disk than this is full, it is the statement that is too large, and fewer nodes would not help it.
-const FULL_DISKS_SPARED: usize = 2;
+/// When one more node than this is out of disk space or of file descriptors, it is the statement that is too large, and
+/// fewer nodes would not help it.
+const EXHAUSTED_NODES_SPARED: usize = 2;
 
 pub struct Failover<'a> {
     map: &'a ShardMap,
@@ -20,7 +21,7 @@ pub struct Failover<'a> {
     failed: BTreeSet<NodeId>,
     /// All that have ever failed an attempt. Each can extend the deadline only once, so every statement ends.
     culprits: BTreeSet<NodeId>,
-    full_disks: usize,
+    exhausted_nodes: usize,
     /// Names a shard whose replicas have all failed.
     outage: Option<Error>,
 }
@@ -50,7 +51,7 @@ impl<'a> Failover<'a> {
     /// `unwell` are avoided as far as can be. The last of them are the least likely to work.
     pub fn new(map: &'a ShardMap, unwell: impl IntoIterator<Item = NodeId>) -> Self {
         let (avoided, considered, failed, culprits) = Default::default();
-        let mut failover = Self { map, avoided, considered, failed, culprits, full_disks: 0, outage: None };
+        let mut failover = Self { map, avoided, considered, failed, culprits, exhausted_nodes: 0, outage: None };
         unwell.into_iter().for_each(|node| failover.avoid(node));
         failover.make_do();
         failover
@@ -76,9 +77,9 @@ impl<'a> Failover<'a> {
         let Failure { error, ran_for, neighbours, suspected, time_left } = failure;
         let Some(culprit) = error.culprit else { return Err(error) };
         // A disk that has no room for a segment that it lacks would fail any statement, however small.
-        if error.state == SqlState::DISK_FULL && !error.is_bad_replica {
+        if matches!(error.state, SqlState::DISK_FULL | SqlState::INSUFFICIENT_RESOURCES) && !error.is_bad_replica {
             let retry = Retry { pause: Duration::ZERO, time_left, is_news: false };
-            return if self.spare_full_disk(culprit) { Ok(retry) } else { Err(error) };
+            return if self.spare_exhausted(culprit) { Ok(retry) } else { Err(error) };
         }
 
         let is_new = self.culprits.insert(culprit);
@@ -142,12 +143,12 @@ impl<'a> Failover<'a> {
     }
 
     /// Whether the next attempt can do without `node`. Nobody else hears of it: the node is well, and serves all that fits.
-    fn spare_full_disk(&mut self, node: NodeId) -> bool {
+    fn spare_exhausted(&mut self, node: NodeId) -> bool {
         let is_new = !self.avoided.contains(&node);
-        self.full_disks += 1;
+        self.exhausted_nodes += 1;
         self.avoided.push(node);
         self.make_do();
-        is_new && self.full_disks <= FULL_DISKS_SPARED && self.avoided.contains(&node)
+        is_new && self.exhausted_nodes <= EXHAUSTED_NODES_SPARED && self.avoided.contains(&node)
     }
 
     fn avoid(&mut self, node: NodeId) {

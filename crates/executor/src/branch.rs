@@ -195,11 +195,14 @@ fn hear(child: NodeId, mut receiver: Receiver) -> BoxStream<'static, Result<Up>>
     })
 }
 
-/// Another replica may have a sound disk, or one with room.
+/// Another replica may have a sound disk, or one with room, or file descriptors to spare.
 fn own_up(me: NodeId, error: Error) -> Error {
     match error.state {
         SqlState::IO_ERROR | SqlState::DATA_CORRUPTED | SqlState::DISK_FULL if error.culprit.is_none() => {
             error.with_context(format!("on the disk of node {me}")).blaming(me)
+        }
+        SqlState::INSUFFICIENT_RESOURCES if error.culprit.is_none() => {
+            error.with_context(format!("on node {me}")).blaming(me)
         }
         _ => error,
     }

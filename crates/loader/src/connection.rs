@@ -164,12 +164,8 @@ impl Connection {
 
     /// `name` is as it would be written in SQL.
     pub async fn relation(&self, name: &str) -> Result<Option<Relation>> {
-        let sql = format!(
-            "SELECT n.nspname, c.relname, a.attnotnull FROM pg_catalog.pg_class c \
-             JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid \
-             WHERE c.oid = to_regclass({}) AND a.attnum > 0 ORDER BY a.attnum",
-            literal(name)
-        );
+        let sql =
+            format!("SELECT schema, relation, not_null FROM shardline.columns_of({}) ORDER BY position", literal(name));
         let rows = self.rows(&sql).await?;
         let Some([schema, name, _]) = rows.first() else { return Ok(None) };
         let name = FullName::new(schema, name);

@@ -143,10 +143,16 @@ impl Binder<'_> {
         alias: &Option<ast::TableAlias>,
         to_left: &Scope,
     ) -> Result<Relation> {
-        let name = built_in(name)?;
-        refuse(&[(name != "generate_series", &format!("the function {name} in FROM"))])?;
+        let written = Name::new(name)?;
+        let describes = written.schema.as_deref() == Some("shardline") && written.name == "columns_of";
+        let name = if describes { written.name } else { built_in(name)? };
+        refuse(&[(!describes && name != "generate_series", &format!("the function {name} in FROM"))])?;
         let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
         let label = alias.as_ref().map_or(name, |alias| identifier(&alias.name));
+        if describes {
+            let (plan, fields) = self.columns_of(&label, &args)?;
+            return self.labelled(plan, fields, label, alias);
+        }
         let (plan, column, falling) = self.series(&label, args)?;
         let relation = self.labelled(plan, vec![Field { name: label.clone(), column }], label, alias)?;
         Ok(Relation { order: RowOrder::as_generated(column, falling), ..relation })

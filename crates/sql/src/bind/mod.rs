@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod alter;
+mod columns_of;
 mod comparison;
 mod deferred;
 mod definition;

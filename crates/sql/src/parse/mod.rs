@@ -22,7 +22,7 @@ pub use alter::Action;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
 use model::{Error, Result, Right, TableColumn};
 pub use modify::Modify;
-pub use names::{names_in_list, quote_name};
+pub use names::{names_in_list, quote_name, relation_name};
 pub use reader::{Name, identifier};
 pub use split::memory_needed;
 use sqlparser::ast;

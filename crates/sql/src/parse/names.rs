@@ -3,7 +3,12 @@
 use model::Result;
 use sqlparser::keywords::{ALL_KEYWORDS, ALL_KEYWORDS_INDEX, RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
 
-use super::reader::read_all;
+use super::reader::{Name, read_all};
+
+/// Reads the name of a table or a view that is given as text.
+pub fn relation_name(text: &str) -> Result<Name> {
+    read_all(text, |reader| reader.name())
+}
 
 /// Reads the value of `search_path`.
 pub fn names_in_list(text: &str) -> Result<Vec<String>> {
