@@ -19,3 +19,11 @@ thread, and had them drop a claim that its statement did not heed. Only then did
 
 With 400 short statements and one endless fold on one node, a count on another node took 1.7 s before the change and 1.8 s after it. The stuck node is soon judged unwell, and the leader
 already takes back the tickets of such a node. The change was removed, and its test stays.
+
+## Three more from the fuzzer
+
+- **The console's clients** (seeds 1400347, 1300760) sent megabytes of requests and left, and the node went on with their first. hyper reads no further once it has a request. We now read for it, and
+  take a client that sends 32 KiB for gone: a connection carries one request, without a body. These seeds breach only after other attacks have left statements to advise on, so a test shows it instead.
+- **A timeout did not cover the sending of rows** (1400755), and a `COPY` with a long `NULL` writes a small result out to a gigabyte. It now does, as in PostgreSQL.
+- **A node was judged unwell while its sessions made progress** (1000861: 64 statements that each bind for a fraction of a second). Tokio publishes a thread's busy time only after 61 tasks, so the probe saw none.
+  Session threads now do that after every task. A node whose session threads are all in one statement each for over four seconds is still unwell, and stays so for some seconds afterwards.

@@ -20,7 +20,7 @@ fn log(cluster: &Cluster) -> String {
     fs::read_to_string(cluster.node(1).log).unwrap()
 }
 
-async fn console_login(cluster: &Cluster, user: &str, password: &str) -> (u16, String) {
+pub async fn console_login(cluster: &Cluster, user: &str, password: &str) -> (u16, String) {
     let credentials = BASE64_STANDARD.encode(format!("{user}:{password}"));
     ask(&cluster.node(1).http, "POST /api/login", &format!("authorization: Basic {credentials}\r\n")).await
 }

@@ -174,3 +174,53 @@ async fn statements_behind_the_busy_thread_do_not_keep_the_cluster_s_tickets() {
         assert_eq!(client.ask(&[]).await, "T D:32000 C:SELECT 1 Z:I");
     }
 }
+
+#[tokio::test]
+async fn a_timeout_ends_the_sending_of_an_answer() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB").await;
+    let mut client = RawClient::connect(&cluster).await;
+    client.ask(&[b"QSET statement_timeout = 1000\0"]).await;
+    // A small result that is written out to 300 MB.
+    let (nulls, null) = (list(100, ",", |_| "NULL::int".into()), "x".repeat(1000));
+    let sql = format!("QCOPY (SELECT {nulls} FROM generate_series(1, 3000)) TO STDOUT (NULL '{null}')\0");
+    client.0.write_all(&framed(sql.as_bytes())).await.unwrap();
+    assert_eq!(client.reply().await.unwrap().0, b'H');
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let mut last = b'd';
+    while last == b'd' {
+        last = client.reply().await.unwrap().0;
+    }
+    assert_eq!(last, b'E');
+    assert_eq!(client.ask(&[]).await, "Z:I");
+}
+
+#[tokio::test]
+async fn the_console_does_not_wait_for_a_client_that_sends_far_more_than_a_request() {
+    let (cluster, observer) = start().await;
+    let (address, mut hog) = (cluster.node(1).http, RawClient::connect(&cluster).await.0);
+    let token = super::logins::console_login(&cluster, "shardline", &cluster.password()).await.1.replace('"', "");
+    hog.write_all(&framed(format!("Q{}\0", endless()).as_bytes())).await.unwrap();
+    until_running(&observer).await;
+    let request = format!("GET /api/views/advice HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\r\n");
+    let mut client = tokio::net::TcpStream::connect(&address).await.unwrap();
+    client.write_all(request.repeat(400).as_bytes()).await.unwrap();
+    // It would otherwise be told, ten seconds later, that there is no answer.
+    assert!(patiently(client.read_u8()).await.is_err());
+}
+
+#[tokio::test]
+async fn a_long_line_of_statements_that_are_slow_to_bind_does_not_make_the_node_unwell() {
+    let (cluster, observer) = start().await;
+    let mut crowd = Vec::new();
+    for _ in 0..150 {
+        crowd.push(RawClient::connect(&cluster).await);
+    }
+    let sql = framed(b"QSELECT generate_series(timestamp '2000-01-01', '2001-01-01', '1 microsecond')\0");
+    for client in &mut crowd {
+        client.0.write_all(&sql).await.unwrap();
+    }
+    for _ in 0..12 {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        assert_eq!(observer.row("SELECT count(*) FROM shardline.nodes WHERE state = 'up'").await, "3");
+    }
+}

@@ -95,8 +95,8 @@ impl ClientMemory {
     }
 
     /// For encoding an answer, whose statement has ended. A row can be of any length, and is encoded whole.
-    pub fn watch(&self) -> Watch {
-        self.account().governor().account().watch()
+    pub fn watch_with(&self, alarm: impl FnMut(usize) -> Result<()> + Send + 'static) -> Watch {
+        self.account().governor().account().watch_with(alarm)
     }
 
     pub fn message_limit_bytes(&self) -> usize {

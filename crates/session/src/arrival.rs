@@ -1,6 +1,6 @@
-//! A statement from its arrival to its syntax tree.
+//! A statement before and after its execution: from its arrival to its syntax tree, and the sending of its answer.
 //!
-//! `statement_timeout` counts all of that: the waits for a thread and for memory, and the parsing. If it began later, each
+//! `statement_timeout` counts all of that: the waits for a thread and for memory, the parsing and the sending. If it began later, each
 //! statement of a crowd would get its whole time after those before it had used up theirs.
 
 use memory::Reservation;
@@ -40,7 +40,19 @@ impl Session {
         }
     }
 
-    pub(crate) fn times_out_at(&self) -> Option<Instant> {
+    /// Runs the sending of an answer until it is canceled, or the deadline of its statement passes.
+    pub fn while_answering<T, Sending: Future<Output = Result<T>>>(
+        &self,
+        deadline: Option<Instant>,
+        sending: Sending,
+    ) -> impl Future<Output = Result<T>> + use<T, Sending> {
+        let (canceller, alarm) = (self.canceller(), self.canceller());
+        let sending = self.memory().watch_with(move |_| alarm.check(deadline)).over(sending);
+        async move { canceller.guard(deadline, sending).await }
+    }
+
+    /// Of the next statement.
+    pub fn times_out_at(&self) -> Option<Instant> {
         self.settings.statement_timeout.map(|timeout| self.arrived.unwrap_or_else(Instant::now) + timeout)
     }
 }

@@ -72,7 +72,8 @@ impl Runtimes {
         Ok(Self {
             control: builder("control").enable_io().build()?,
             listener: builder("listener").worker_threads(threads.div_ceil(THREADS_PER_LISTENER)).enable_io().build()?,
-            session: builder("session").enable_io().build()?,
+            // A task may plan for a second. Only between intervals does tokio fire timers and show the probes its progress.
+            session: builder("session").event_interval(1).enable_io().build()?,
             short: workers("short", 0)?,
             heavy: workers("heavy", HEAVY_NICENESS)?,
         })

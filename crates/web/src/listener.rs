@@ -14,9 +14,9 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    time::timeout,
+    time::{sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tokio_util::task::AbortOnDropHandle;
@@ -26,6 +26,12 @@ const CONNECTIONS: usize = 64;
 
 /// For a request's line and headers. No request has a body, and none is ever read.
 const HEAD_BYTES: usize = 16 << 10;
+
+/// A client that sends more counts as gone, since the end of its stream could hide behind that.
+const MOST_SENT_BYTES: usize = 2 * HEAD_BYTES;
+
+/// A client that counts as gone is still given an answer that is ready this soon, such as a refusal.
+const LAST_WORD: Duration = Duration::from_millis(100);
 
 /// How long a connection may be idle, or take over its request.
 const HEAD_WAIT: Duration = Duration::from_secs(10);
@@ -78,5 +84,15 @@ async fn answer(socket: impl AsyncRead + AsyncWrite + Unpin, from: IpAddr, route
         request.extensions_mut().insert(from);
         routes.call(request)
     });
-    http.serve_connection(TokioIo::new(socket), with_address).await.ok()
+    // hyper stops reading once it has a request, and would not see the end of a stream that has more before it.
+    let ((mut reader, writer), (head, mut for_head)) = (tokio::io::split(socket), tokio::io::duplex(MOST_SENT_BYTES));
+    let until_gone = async {
+        tokio::io::copy(&mut (&mut reader).take(MOST_SENT_BYTES as u64), &mut for_head).await.ok();
+        sleep(LAST_WORD).await;
+    };
+    tokio::select! {
+        biased;
+        served = http.serve_connection(TokioIo::new(tokio::io::join(head, writer)), with_address) => served.ok(),
+        () = until_gone => None,
+    }
 }

@@ -213,6 +213,7 @@ impl Connection {
         }
         while let Some(statement) = statements.pop_front() {
             self.send_completed()?;
+            let deadline = self.session.times_out_at();
             if let Some(mut answer) = Box::pin(self.execute(&statement, &[], Formats::TEXT)).await? {
                 // The client may take its time over the rows.
                 drop(statement);
@@ -220,7 +221,7 @@ impl Connection {
                     drop(memory.take());
                 }
                 self.wire.send(types::row_description(&std::mem::take(&mut answer.columns), &Formats::TEXT))?;
-                self.send_rows(&mut answer.cursor, None).await?;
+                self.send_rows(&mut answer.cursor, None, deadline).await?;
             } else if self.wire.is_full() {
                 self.wire.flush().await?;
             }
@@ -240,11 +241,13 @@ impl Connection {
     }
 
     /// An answer is complete before its first row is sent, but the client may still decide that it has seen enough.
-    pub(super) async fn send_rows(&mut self, cursor: &mut Cursor, limit: Option<u64>) -> Result<()> {
-        self.session
-            .canceller()
-            .guard(None, self.session.memory().watch().over(cursor.send(&mut self.wire, limit)))
-            .await
+    pub(super) async fn send_rows(
+        &mut self,
+        cursor: &mut Cursor,
+        limit: Option<u64>,
+        deadline: Option<Instant>,
+    ) -> Result<()> {
+        self.session.while_answering(deadline, cursor.send(&mut self.wire, limit)).await
     }
 
     /// Runs a statement. One that has no rows is left in `completed`.
@@ -255,15 +258,13 @@ impl Connection {
         formats: Formats,
     ) -> Result<Option<Answer>> {
         self.session.start_batch();
+        let deadline = self.session.times_out_at();
         let outcome = self.wire.while_connected(self.session.execute(statement, parameters)).await?;
         let time_zone = self.session.environment().time_zone;
         let tag = match outcome {
             Outcome::Rows { columns, batches } if let Some(options) = statement.copy_to() => {
                 let send = copy::send(&mut self.wire, options, &columns, batches, time_zone);
-                format!(
-                    "COPY {}",
-                    self.session.canceller().guard(None, self.session.memory().watch().over(send)).await?
-                )
+                format!("COPY {}", self.session.while_answering(deadline, send).await?)
             }
             Outcome::Rows { columns, batches } => {
                 let tag = rows_tag(statement);

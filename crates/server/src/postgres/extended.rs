@@ -205,6 +205,7 @@ impl Connection {
             self.session.check_not_failed()?;
         }
         let mut portal = self.prepared.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
+        let deadline = self.session.times_out_at();
         match portal.progress {
             Progress::NotRun => {
                 portal.progress = self.run(&portal.statement, &portal.parameters, portal.formats.clone()).await?
@@ -218,7 +219,7 @@ impl Connection {
             }
         }
         if let Progress::Rows(cursor) = &mut portal.progress {
-            self.send_rows(cursor, u64::try_from(execute.max_rows).ok().filter(|&rows| rows > 0)).await?;
+            self.send_rows(cursor, u64::try_from(execute.max_rows).ok().filter(|&rows| rows > 0), deadline).await?;
         }
         self.prepared.portals.insert(name, portal);
         Ok(())

@@ -74,6 +74,9 @@ pub async fn send_batch(
     let columns: Vec<_> =
         batch.columns().iter().zip(types).map(|(array, &ty)| ColumnWriter::new(array, ty, time_zone)).collect();
     for row in 0..rows {
+        if wire.is_full() {
+            memory::check()?;
+        }
         match (wire.is_full(), &held) {
             (true, Some(_)) => wire.flush_part().await?,
             (true, None) => wire.set_aside()?,
