@@ -190,3 +190,23 @@ async fn a_table_of_the_most_columns_is_analyzed() {
     client.run("ANALYZE w").await;
     gauge.assert_within(128);
 }
+
+#[tokio::test]
+async fn groups_of_string_agg_that_nearly_fill_a_node_are_answered_or_refused() {
+    let cluster = Cluster::start_with(2, REFERENCE).await;
+    let gauge = Gauge::start(&cluster);
+    let client = numbers(&cluster, 1000).await;
+    // The entries are far smaller than any list of their parts.
+    let tiny = "SELECT length(string_agg('a', '')) FROM generate_series(1, 1200000) x";
+    assert_eq!(client.row(tiny).await, "1200000");
+    let ask = async |width: usize| {
+        let sql = format!(
+            "SELECT length(string_agg(repeat('a', {width}), ',' ORDER BY x)) FROM generate_series(1, 300000) x GROUP BY x % 5"
+        );
+        let outcome = outcome(&cluster.connect(1).await, &sql).await;
+        assert!(outcome == "ok" || outcome == "53200", "{outcome} for {width}");
+    };
+    join_all([100, 200, 300, 450, 600, 875].map(ask)).await;
+    assert_recovers(&cluster).await;
+    gauge.assert_within(128);
+}

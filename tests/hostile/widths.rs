@@ -55,6 +55,6 @@ async fn a_crowd_of_plans_with_hundreds_of_operators_stops_at_the_ceiling() {
         failed => assert_eq!(refusal(failed).code().code(), "53200"),
     };
     join_all((0..32).map(ask)).await;
-    // The ceiling is at 118.
-    gauge.assert_within(121);
+    // The ceiling is at 113.
+    gauge.assert_within(116);
 }

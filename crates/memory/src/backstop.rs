@@ -25,10 +25,10 @@ const CANCEL_EVERY: Duration = Duration::from_millis(100);
 const SPILL_PERCENT: usize = 80;
 
 /// Above this part of the budget, spilling has not helped.
-const CANCEL_PERCENT: usize = 88;
+const CANCEL_PERCENT: usize = 85;
 
 /// No statement may take the process above this part. The rest is for what one thread allocates between two checks.
-const CEILING_PERCENT: usize = 92;
+const CEILING_PERCENT: usize = 88;
 
 /// So much more is withheld than is needed, or every small rise would make the allocator give up its free pages.
 const MARGIN_PERCENT: usize = 5;

@@ -6,7 +6,10 @@ use arrow::{array::*, datatypes::*};
 use expression::{Moments, PowerSums};
 use model::{Aggregate, Error, Float, Result, SqlState, Type, Value, hash::interval_nanos};
 
-use crate::cells::{CellStore, Cells, each_integer, is_integer, nulls_of};
+use crate::{
+    cells::{CellStore, Cells, each_integer, is_integer, nulls_of},
+    concatenation::Concatenation,
+};
 
 /// The default value stands for no rows. Merging never fails: an overflow is remembered, and raised by `finish`.
 pub trait Accumulator: Clone + Default + Send + Sync + 'static {
@@ -403,39 +406,10 @@ impl<const GREATEST: bool> Accumulator for ExtremeBytes<GREATEST> {
     }
 }
 
-/// All values, one after another.
-#[derive(Clone, Default)]
-struct Concatenation(Vec<u8>);
-
-impl Accumulator for Concatenation {
-    const USES_HEAP: bool = true;
-
-    fn each<B>(arg: &ArrayRef, beside: impl Iterator<Item = B>, mut visit: impl FnMut(B, Self)) {
-        let cells = Cells::new(arg);
-        beside.zip(0..arg.len()).for_each(|(b, row)| visit(b, Self(cells.get(row).into())));
-    }
-
-    fn merge(&mut self, later: &Self) {
-        self.0.extend(&later.0);
-    }
-
-    fn finish(accumulators: &[Self], _: Type) -> Result<ArrayRef> {
-        Ok(Arc::new(BinaryArray::from_iter_values(accumulators.iter().map(|accumulator| &accumulator.0))))
-    }
-
-    fn heap_bytes(&self) -> usize {
-        self.0.capacity()
-    }
-
-    fn add(accumulators: &mut [Self], groups: &[u32], arg: &ArrayRef) -> isize {
-        add_cells(accumulators, groups, arg, |accumulator, value| accumulator.0.extend(value))
-    }
-}
-
 /// Reference counts, and what the allocator rounds up.
 pub const ALLOCATION_BYTES: usize = 24;
 
-fn add_cells<A: Accumulator>(
+pub(crate) fn add_cells<A: Accumulator>(
     accumulators: &mut [A],
     groups: &[u32],
     arg: &ArrayRef,

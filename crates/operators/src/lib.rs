@@ -11,6 +11,7 @@ mod aggregate;
 mod batch;
 mod buckets;
 mod cells;
+mod concatenation;
 mod join;
 mod limits;
 mod partitions;

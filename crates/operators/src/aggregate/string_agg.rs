@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryArray, BinaryBuilder, RecordBatch, StringArray};
+use arrow::{
+    array::{Array, ArrayRef, AsArray, BinaryBuilder, RecordBatch, StringArray},
+    buffer::OffsetBuffer,
+};
 use model::{AggregateCall, Column, Result};
 
 use crate::{batch::position, cells::Cells, sort::Order};
@@ -42,21 +45,41 @@ impl Entries {
 
 /// Each group's text.
 pub fn finish(states: &ArrayRef) -> Result<ArrayRef> {
-    // A group's text is put together, and then copied into the array.
-    memory::check_room(2 * expression::values_bytes(states))?;
-    let joined = |state: Option<&[u8]>| {
-        let mut rest = state?;
-        let mut next_part = || {
-            let (length, after) = rest.split_first_chunk()?;
-            let part;
-            (part, rest) = after.split_at(u32::from_ne_bytes(*length) as usize);
-            Some(part)
-        };
-        let mut entries: Vec<_> = std::iter::from_fn(|| Some([next_part()?, next_part()?, next_part()?])).collect();
-        entries.sort_by_key(|[key, ..]| *key);
-        let parts = entries.iter().flat_map(|&[_, separator, text]| [separator, text]);
-        (!entries.is_empty()).then(|| parts.skip(1).flatten().copied().collect::<Vec<u8>>())
+    let states = states.as_binary::<i32>();
+    let starts_of = |state| std::iter::successors(Some(0), move |&at| Some(entry_at(state, at)?.1));
+    let (mut most_entries, mut text_bytes) = (0, 0);
+    for state in states.iter().flatten() {
+        let entries = starts_of(state).filter_map(|at| entry_at(state, at));
+        let count = entries.inspect(|([_, separator, text], _)| text_bytes += separator.len() + text.len()).count();
+        most_entries = most_entries.max(count);
+    }
+    // Entries are sorted by their starts, which take a fraction of what their three slices would. The sort has a copy.
+    memory::check_room(text_bytes + 2 * most_entries * size_of::<u32>())?;
+    let (mut bytes, mut starts) = (Vec::with_capacity(text_bytes), Vec::with_capacity(most_entries));
+    let mut lengths = Vec::with_capacity(states.len());
+    for state in states.iter().map(Option::unwrap_or_default) {
+        let parts = |&at: &u32| entry_at(state, at).map_or([&[][..]; 3], |(parts, _)| parts);
+        starts.clear();
+        starts.extend(starts_of(state).take_while(|&at| (at as usize) < state.len()));
+        starts.sort_by_key(|at| parts(at)[0]);
+        let before = bytes.len();
+        let pieces = starts.iter().map(parts).flat_map(|[_, separator, text]| [separator, text]);
+        pieces.skip(1).for_each(|piece| bytes.extend_from_slice(piece));
+        lengths.push(bytes.len() - before);
+    }
+    let nulls = states.iter().map(|state| state.is_some_and(|state| !state.is_empty())).collect();
+    Ok(Arc::new(StringArray::try_new(OffsetBuffer::from_lengths(lengths), bytes.into(), Some(nulls))?))
+}
+
+/// The key, separator and text of the entry that starts there, and where the next one starts.
+fn entry_at(state: &[u8], start: u32) -> Option<([&[u8]; 3], u32)> {
+    let mut rest = &state[start as usize..];
+    let mut next_part = || {
+        let (length, after) = rest.split_first_chunk()?;
+        let part;
+        (part, rest) = after.split_at(u32::from_ne_bytes(*length) as usize);
+        Some(part)
     };
-    let texts: BinaryArray = states.as_binary::<i32>().iter().map(joined).collect();
-    Ok(Arc::new(StringArray::try_from_binary(texts)?))
+    let parts = [next_part()?, next_part()?, next_part()?];
+    Some((parts, (state.len() - rest.len()) as u32))
 }
