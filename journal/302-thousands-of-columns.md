@@ -37,3 +37,14 @@ turned out to hold 4 MB in all and are counted. Printing what each refused threa
 
 By reading, copying a stage and decoding it on another node were of the same kind, and poll too. 32 clients with the windows reached 123 to 124 MiB in three runs before, and 118 in six after.
 We did not lower the ceiling instead (reasoned): these steps grow with the plan, so no margin would cover them, and honest sorts of long values need 110 MiB.
+
+## Large groups of `string_agg`, and more slack
+
+**Problem.** Seeds 1100534 and 1200600 reached 135 and 132 MiB on a quiet machine. On our busy one they stayed at 110, so the causes are from reading. A group's buffer doubled without asking ahead,
+which copies it whole after a refusal and leaves half of it untouched and uncounted. Its copy into a batch did not ask either. And the final sort listed each entry in 48 bytes, where an entry may have 13.
+
+A large group now grows by a quarter, each of these steps asks first, and the sort keeps four bytes for an entry. Touching every allocation at once would close the hole of spare capacity everywhere, but
+it would make all spare capacity resident, on large nodes too (reasoned). So that hole remains for other vectors.
+
+Since steps like these keep turning up, we lowered the limits after all: the largest statement is canceled at 85% of the budget, and the ceiling is at 88%. A node of 128 MiB has 15 MiB above the ceiling,
+and had 10. The tests of long values and wide tables are still answered.
