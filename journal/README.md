@@ -69,6 +69,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [112](112-statements-that-grow.md) Statements that grow while they are planned
 - [320](320-charged-at-allocation.md) Memory is charged where it is allocated
 - [321](321-nothing-runs-unchecked.md) Functions that can be stopped, and threads that leave their pool
+- [340](340-the-hostile-fuzzer.md) A fuzzer that judges what a statement costs
 - [302](302-thousands-of-columns.md) What the hostile fuzzer found in tables and joins of thousands of columns
 - [190](190-spilling-narrow-rows.md) What spilling costs a join of narrow rows
 
