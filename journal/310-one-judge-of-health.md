@@ -80,3 +80,13 @@ An idle node now syncs its disk every two seconds. What that costs 1,000 nodes o
 - The rule for stragglers at first quarantined two of 400 when an overload *began*, since four complaints are four times one. The peers' count now gets one added.
 - With a hung disk, the first reason given is often "its control threads are stuck", because those threads write the segments that arrive.
   It becomes "its disk hangs" within two seconds.
+
+## The pool that we forgot
+
+An independent check stopped the two blocking threads of one follower's transport runtime, and for 28 s no node answered a statement. We suspected Raft of
+waiting for that voter, which was wrong: the leader went on. Those threads write the catalog's files, and had no probe. Once the node's mirror has outgrown
+memory it cannot advance without them, so every stage sent there waited for its version until the statement's deadline, and the error blamed nobody.
+With a small catalog the same fault cost a second, which is why we had not seen it.
+
+The pool is now probed, as `catalog`. And whatever keeps a node from a stage's version, it gives up after 10 s without progress and names itself, so the
+statement goes to other replicas. That alone would have cost every statement 10 s, and the probe alone misses one stuck thread of the two.

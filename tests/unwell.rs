@@ -56,6 +56,12 @@ async fn a_node_with_a_stuck_pool_of_threads_is_left_out_until_it_works_again() 
 }
 
 #[tokio::test]
+async fn a_node_whose_catalog_threads_are_stuck_is_left_out_until_it_works_again() {
+    let stuck = |victim| clients_go_on_without(victim, "catalog-stuck", "its catalog threads are stuck", "catalog");
+    join_all([1, 2].map(stuck)).await;
+}
+
+#[tokio::test]
 async fn the_tickets_that_an_unwell_node_holds_go_to_others() {
     let mut cluster = Cluster::unstarted();
     cluster.preload(include_str!("preload/hangs.rs"));

@@ -3,11 +3,11 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use catalog::Snapshot;
 use memory::{Account, Spooled};
 use model::{
-    Assignment, Batches, HeldId, NodeId, Result, ShardId,
+    Assignment, Batches, HeldId, NodeId, Result, ShardId, SqlState,
     plan::{Nodes, Scan},
 };
 use parking_lot::Mutex;
-use timeouts::Deadline;
+use timeouts::{Deadline, STAGE_CATCH_UP};
 
 use crate::{Answer, ExecutorState, Progress, Terms};
 
@@ -32,8 +32,13 @@ impl Participant {
         if let Some(known) = node.participants.lock().get(&terms.id).and_then(|known| known.upgrade()) {
             return Ok(known);
         }
-        let deadline = Deadline::with_left(Duration::from_secs(terms.seconds_left.into()));
-        let snapshot = deadline.within(node.catalog.at(terms.version)).await?.with_uncommitted(&terms.uncommitted)?;
+        // The coordinator has this version, so a node that cannot get it is at fault, and other replicas will do better.
+        let deadline = Deadline::with_left(STAGE_CATCH_UP.min(Duration::from_secs(terms.seconds_left.into())));
+        let snapshot = deadline.within(node.catalog.at(terms.version)).await.map_err(|error| match error.state {
+            SqlState::NODE_UNAVAILABLE => error.blaming(node.catalog.me()),
+            _ => error,
+        })?;
+        let snapshot = snapshot.with_uncommitted(&terms.uncommitted)?;
         Self::new(node, terms.clone(), snapshot, node.governor.account_within(terms.memory_kib))
     }
 

@@ -8,6 +8,7 @@ use shards::Shards;
 use timeouts::{CONNECTION_TICK, PROBE_EVERY};
 use tokio::{
     runtime::Handle,
+    task::spawn_blocking,
     time::{sleep, timeout},
 };
 use transport::{Health, Transport};
@@ -19,6 +20,7 @@ pub type Pool = (&'static str, Handle);
 pub fn start(transport: &Transport, shards: &Shards, pools: Vec<Pool>) {
     let (io, health) = (transport.io_runtime(), transport.health());
     io.spawn(probe_disk(health.clone(), shards.clone(), Handle::current()));
+    io.spawn(probe_catalog(health.clone()));
     pools.into_iter().for_each(|pool| drop(io.spawn(probe_pool(health.clone(), pool))));
 }
 
@@ -31,6 +33,18 @@ async fn probe_disk(health: Health, shards: Shards, runtime: Handle) -> Infallib
         let works = runtime.spawn_blocking(move || shards.disk_works()).await.unwrap_or(false);
         health.update_quietly(|monitor| monitor.probe_ended(&Resource::Disk, !works));
         sleep(std::mem::replace(&mut pause, PROBE_EVERY)).await;
+    }
+}
+
+/// The catalog's files are read and written on the blocking threads of the transport's runtime. Without them a node
+/// learns of no new version, and every stage that it is sent waits for one.
+async fn probe_catalog(health: Health) -> Infallible {
+    let resource = Resource::Threads("catalog".into());
+    loop {
+        health.update_quietly(|monitor| monitor.probe_waits(&resource));
+        let outcome = spawn_blocking(|| ()).await;
+        health.update_quietly(|monitor| monitor.probe_ended(&resource, outcome.is_err()));
+        sleep(PROBE_EVERY).await;
     }
 }
 

@@ -257,6 +257,10 @@ pub const VOTER_ANSWER: Duration = seconds(8);
 /// A voter hears of a commit a moment after the leader. One that takes longer is cut off, and the asker tries another.
 pub const VOTER_CATCH_UP: Duration = seconds(1);
 
+/// A node that is sent a stage, and gets no nearer to its version in this time, leaves the work to other replicas.
+/// Each piece of a large update that does arrive gives it `STALL_LIMIT` for the next.
+pub const STAGE_CATCH_UP: Duration = seconds(10);
+
 /// The pause after every voter was tried starts short, for a change of leaders that is nearly done, and doubles.
 pub const CATALOG_RETRY_FIRST: Duration = millis(10);
 pub const CATALOG_RETRY_LONGEST: Duration = millis(250);
@@ -310,6 +314,9 @@ const _: () = {
     // A request outlasts a deposed leader, a silent voter and an election, and its error still comes in time.
     assert!(fits(&[VOTER_ANSWER, SILENCE_LIMIT, ELECTION], STALL_LIMIT));
     assert!(fits(&[VOTER_CATCH_UP], VOTER_ANSWER));
+    // A stage outlasts one voter that does not answer, and its wait is not taken for work.
+    assert!(fits(&[VOTER_ANSWER, VOTER_CATCH_UP], STAGE_CATCH_UP));
+    assert!(fits(&[STAGE_CATCH_UP, DEADLINE_TICK], LONG_ATTEMPT));
     assert!(fits(&[STALL_LIMIT, FAILURE_NOTICED_WITHIN, FAILURE_NOTICED_WITHIN], PROMISED_ERROR));
 
     assert!(fits(&[SILENCE_LIMIT, CONNECTION_TICK], FAILURE_NOTICED_WITHIN));
