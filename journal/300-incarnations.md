@@ -57,6 +57,10 @@ supervisor that restarts after two seconds. We took parts of the rule out:
   things, so the heir could be refused, and the test of rolling restarts waited for an election. The handover now carries the leader's record.
 - The incarnation was first a field of the member's record, which a test of the feed's bytes refused. It is now a record of its own.
 - Review found that a candidate sent what it knew *at each request*, when it could already have counted the fenced process's vote.
+- When a node moved and its old machine was switched off, all statements stalled for 15 s (3 of 3 runs). It looked as if the leader did not know the new address, but all nodes did.
+  Each had dialed the old one just before the greeting. That connection was silent, but the probes that ask whether a silent peer lives went to the *new* address, were answered, and
+  excused it until the dial timed out. Now a connection that is unanswered ends within a tick if its peer has another address than it dialed, and its late timeout blames nobody. Ending
+  all connections at a change of address (only reasoned) would let a clone's greeting break the original's. The longest wait in that run fell from 16 s to 2 s.
 
 ## The price, and what is not covered
 

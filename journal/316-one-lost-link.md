@@ -37,6 +37,11 @@ statement took 5.61 s. Now the first to find it tells the other, through the rel
 The present relay was asked first and alone, since changing relays ends connections. When the relay itself lost power, waiting for it made a statement take 5.16 s.
 Now all are asked together, and the present one is kept if it answers as well.
 
+Probes were a few bytes long. A link that lost only packets over 1,000 bytes passed them and got no detour, and statements on it failed. Now each probe of a search, and its
+answer, carries 1,600 bytes of padding: more than one Ethernet packet. Both directions are padded, or the end whose own large packets arrive would end the other's detour.
+That alone changed nothing, as its test showed: the small probes of the silent connection were answered, and that called the search off. Now they do so only once, so this detour
+begins after 5 s and not 3. The pings that decide whether a node is down stay small, since they are many. So a node *all* of whose links lose large packets is still not gone around.
+
 ## What is left
 - The return to the direct link ends the tunnels, so statements that are using them start again. Letting them drain would need to know that no one-way message is in flight.
 - A node carries at most 16 tunnels, which is about four lost links. Their buffers, up to 0.5 MiB for each direction that is stalled, were not reserved from the governor until [entry 318](318-where-the-pieces-meet.md).

@@ -38,6 +38,12 @@ impl Channel {
         }
     }
 
+    /// Puts bytes that the peer ignores in front of whatever is sent next.
+    pub(crate) fn pad(&self, padding: Bytes) {
+        let connection = &self.sender.end.connection;
+        connection.send_control(&mut connection.state.lock(), Frame::new(Kind::Ping, 0, padding));
+    }
+
     /// See [`Sender::send`].
     pub async fn send(&mut self, message: Bytes) -> Result<()> {
         self.sender.send(message).await

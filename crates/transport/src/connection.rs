@@ -4,6 +4,7 @@ use std::{
     collections::{HashMap, VecDeque},
     fmt::Display,
     io::{self, ErrorKind},
+    net::SocketAddr,
     sync::{Arc, Weak},
     time::Instant,
 };
@@ -62,6 +63,8 @@ pub struct State {
     pub ends: Ends,
     /// Its bytes go through a third node.
     pub is_relayed: bool,
+    /// Where the peer was when this end dialed it.
+    pub dialed_at: Option<SocketAddr>,
     has_heard: bool,
     /// The dialer's channels are even and the other end's are odd.
     next_channel: u64,
@@ -88,8 +91,9 @@ impl State {
         !self.control.is_empty() || !self.data.is_empty()
     }
 
-    fn is_owed_a_pong(&self) -> bool {
-        self.failure.is_none() && self.liveness.has_pinged()
+    /// A dial may time out long after its connection was given up. That says nothing of the peer as it is now.
+    fn is_end_by_silence(&self, has_timed_out: bool) -> bool {
+        self.failure.is_none() && (has_timed_out || self.liveness.has_pinged())
     }
 }
 
@@ -244,7 +248,7 @@ impl Connection {
     /// Whether it shows that the link to the peer works.
     pub fn is_answering_directly(&self) -> bool {
         let state = self.state.lock();
-        !state.is_relayed && state.failure.is_none() && !state.liveness.has_pinged()
+        !state.is_relayed && state.failure.is_none() && state.liveness.shows_a_working_link()
     }
 
     pub fn delivery(&self) -> Delivery {
@@ -261,6 +265,15 @@ impl Connection {
         if action == Some(Action::GiveUp) || state.control.len() > MAX_CONTROL_FRAMES {
             drop(state);
             return self.break_off(io::Error::new(ErrorKind::TimedOut, "it does not answer"));
+        }
+        // Probes go to the peer's new address. Their answers would excuse this connection, which leads nowhere.
+        let is_in_doubt = !state.has_heard || action == Some(Action::Probe);
+        if let Some(dialed_at) = state.dialed_at.filter(|_| is_in_doubt) {
+            drop(state);
+            if self.node.upgrade().and_then(|node| node.address_of(self.peer)).is_some_and(|now| now != dialed_at) {
+                return self.fail("it has moved to another address");
+            }
+            state = self.state.lock();
         }
         match action {
             Some(Action::Ping) => self.send_control(&mut state, Frame::empty(Kind::Ping, 0)),
@@ -289,8 +302,8 @@ impl Connection {
     pub fn break_off(self: &Arc<Self>, why: io::Error) {
         // A node that cannot hear us may hang up before we do, with our ping unanswered.
         let is_ignored = self.state.lock().ends.is_ignored;
-        let was_silent = matches!(why.kind(), ErrorKind::TimedOut | ErrorKind::HostUnreachable)
-            || self.state.lock().is_owed_a_pong();
+        let has_timed_out = matches!(why.kind(), ErrorKind::TimedOut | ErrorKind::HostUnreachable);
+        let was_silent = self.state.lock().is_end_by_silence(has_timed_out);
         if let Some(node) = self.node.upgrade().filter(|_| was_silent && !is_ignored && self.peer != UNIDENTIFIED) {
             node.health.update(|monitor| monitor.found_silent(self.peer));
         }

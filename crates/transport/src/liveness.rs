@@ -54,6 +54,11 @@ impl Liveness {
         self.silent_ticks >= PING_AFTER_TICKS
     }
 
+    /// One answered probe speaks for the link. If the silence outlasts it, perhaps only small packets get through.
+    pub fn shows_a_working_link(&self) -> bool {
+        !self.has_pinged() && self.excuses <= 1
+    }
+
     pub fn spoke(&mut self) {
         (self.streaming, self.unanswered_ticks) = (false, 0);
     }

@@ -176,7 +176,7 @@ impl Transport {
         &self.0.health
     }
 
-    /// Where the next connection to `node` goes.
+    /// Where the next connection to `node` goes. Those to an earlier address end soon, unless they are answered.
     pub fn set_address(&self, node: NodeId, address: SocketAddr) {
         self.0.state.lock().addresses.insert(node, address);
     }
@@ -300,6 +300,7 @@ impl TransportNode {
         let from = if connection.peer == UNIDENTIFIED { UNIDENTIFIED } else { state.me };
         let hello = Hello { version: WIRE.version, cluster: state.cluster, from, to, urgent: connection.urgent };
         state.all.push(connection.clone());
+        connection.state.lock().dialed_at = Some(address).filter(|_| connection.peer != UNIDENTIFIED);
         match self.detours.relay_to(connection.peer) {
             Some((_, relay)) => {
                 connection.state.lock().is_relayed = true;

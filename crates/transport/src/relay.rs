@@ -34,10 +34,13 @@ pub const MAX_TUNNELS: usize = 16;
 /// Each direction of a tunnel holds two windows of a channel when it stalls.
 const TUNNEL_BYTES: usize = 4 * WINDOW_BYTES;
 
+/// A probe and its answer are each longer than an Ethernet packet, so that a link which loses only large packets fails it.
+static PROBE_PADDING: Bytes = Bytes::from_static(&[0; 1600]);
+
 /// The first message of a channel to `Service::Relay`.
 #[derive(Serialize, Deserialize)]
 enum Request {
-    /// Answer with an empty message if you are this node, or could open a tunnel to it.
+    /// Answer with any message if you are this node, or could open a tunnel to it.
     Probe { peer: NodeId, may_forward: bool },
     /// Pass what follows to this node, and its answers back.
     Forward(NodeId),
@@ -85,7 +88,7 @@ pub async fn serve(node: Weak<TransportNode>, mut channel: Channel) -> Option<()
                 let address = node.upgrade()?.address_of(peer).filter(|_| may_forward && has_room)?;
                 timeout(timeouts::RELAYED_PROBE, probe(&node, address, peer, false)).await.ok()?.then_some(())?;
             }
-            channel.split().0.send_last(Bytes::new()).await.ok()
+            channel.split().0.send_last(PROBE_PADDING.clone()).await.ok()
         }
         Request::Forward(peer) => {
             let _room = node.upgrade()?.tunnels.clone().try_acquire_owned().ok()?;
@@ -122,6 +125,9 @@ pub async fn serve(node: Weak<TransportNode>, mut channel: Channel) -> Option<()
 
 async fn open(node: &Weak<TransportNode>, address: SocketAddr, request: Request) -> Result<Channel> {
     let mut channel = node.upgrade().ok_or_else(closed)?.open_address(address, Service::Relay);
+    if matches!(request, Request::Probe { .. }) {
+        channel.pad(PROBE_PADDING.clone());
+    }
     channel.send(model::encode(&request)).await?;
     Ok(channel)
 }

@@ -10,7 +10,12 @@ use std::{
 
 use bytes::Bytes;
 use model::{Error, NodeId, Result, SqlState};
-use tokio::{io::AsyncReadExt, net::TcpListener, sync::mpsc, time::sleep};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 
 use crate::{Channel, OneWayHandler, Service, Transport, UNIDENTIFIED, channel::WINDOW_BYTES};
 
@@ -80,7 +85,7 @@ async fn a_peer_whose_link_refuses_is_reached_through_another_node() {
             sleep(Duration::from_millis(50)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(60), is_reached).await.unwrap();
+    timeout(Duration::from_secs(60), is_reached).await.unwrap();
     // Several windows, both ways at once.
     let large = Bytes::from_iter((0..5 * WINDOW_BYTES).map(|at| (at % 251) as u8));
     let echo = async || a.call::<_, (NodeId, Bytes)>(B, Service::Shards, &large).await == Ok((A, large.clone()));
@@ -191,7 +196,7 @@ async fn unsent_one_way_messages_are_capped_and_a_note_passes_them() {
     a.io_runtime().spawn(async move { resumed.recv() });
 
     let link = a.link(B);
-    let send = || tokio::time::timeout(Duration::ZERO, link.send_one_way(b"head", vec![0; MESSAGE_BYTES - 4].into()));
+    let send = || timeout(Duration::ZERO, link.send_one_way(b"head", vec![0; MESSAGE_BYTES - 4].into()));
     assert_eq!([send().await.is_ok(), send().await.is_ok(), send().await.is_ok()], [true, true, false]);
     link.note("note".into()).unwrap();
     drop(resume);
@@ -212,9 +217,57 @@ async fn a_stalled_connection_to_a_living_peer_is_waited_for() {
             let stall = std::mem::take(&mut stall);
             tokio::spawn(async move {
                 sleep(stall).await;
-                tokio::io::copy_bidirectional(&mut near, &mut tokio::net::TcpStream::connect(peer).await?).await
+                tokio::io::copy_bidirectional(&mut near, &mut TcpStream::connect(peer).await?).await
             });
         }
     });
     assert!(divide(&a, B, 1).await.is_ok());
+}
+
+/// The old machine is switched off, so it neither answers nor refuses. The new one answers every probe.
+#[tokio::test]
+async fn a_connection_to_where_a_peer_was_is_given_up_and_the_peer_is_not_blamed() {
+    let (a, b) = (node(7, A), node(7, B));
+    let switched_off = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    a.set_address(B, switched_off.local_addr().unwrap());
+    let mut channel = a.open(B, Service::Query);
+    channel.send(Bytes::new()).await.unwrap();
+    a.set_address(B, b.local_address());
+    let error = timeout(timeouts::PROMISED_DELAY, channel.recv()).await.expect("it still waits").unwrap_err();
+    assert!(error.message.contains("moved"), "{error}");
+    assert!(!a.health().is_suspected(B));
+    assert_eq!(divide(&a, B, 4).await, Ok((A, 25)));
+}
+
+/// As TCP does when a packet is too large for the path: nothing arrives from that packet on.
+async fn copy_until_longer(limit: usize, mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) {
+    let mut packet = vec![0; 64 << 10];
+    while let Ok(length @ 1..) = from.read(&mut packet).await {
+        if length > limit {
+            return drop(tokio::io::copy(&mut from, &mut tokio::io::sink()).await);
+        }
+        drop(to.write_all(&packet[..length]).await);
+    }
+}
+
+#[tokio::test]
+async fn a_link_that_loses_only_large_packets_in_either_direction_is_gone_around() {
+    for (limit_out, limit_back) in [(1000, usize::MAX), (usize::MAX, 1000)] {
+        let (a, b, relay) = (node(7, A), node(7, B), node(7, NodeId(3)));
+        b.serve_calls(Service::Shards, async |_, bytes: Bytes| Ok(bytes));
+        let (link, peer) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), b.local_address());
+        a.set_address(B, link.local_addr().unwrap());
+        a.set_address(relay.me(), relay.local_address());
+        relay.set_address(B, peer);
+        tokio::spawn(async move {
+            while let (Ok((near, _)), Ok(far)) = (link.accept().await, TcpStream::connect(peer).await) {
+                let ((from_near, to_near), (from_far, to_far)) = (near.into_split(), far.into_split());
+                tokio::spawn(copy_until_longer(limit_out, from_near, to_far));
+                tokio::spawn(copy_until_longer(limit_back, from_far, to_near));
+            }
+        });
+        let large = Bytes::from(vec![1; 5000]);
+        let is_echoed = async { while a.call(B, Service::Shards, &large).await != Ok(large.clone()) {} };
+        timeout(timeouts::STALL_LIMIT, is_echoed).await.expect("no detour was taken");
+    }
 }
