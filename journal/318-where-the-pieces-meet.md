@@ -36,6 +36,21 @@ So a reader can still keep one thread of each voter busy, and a report that take
 
 Each tunnel now reserves the 1 MiB that it can hold, so up to 16 MiB. It is never refused: statements can spill, but the two nodes may have no other way to each other.
 
+## A shard whose disks were all replaced
+
+An outside test emptied all three holders of a shard. A query then waited 20 s for 58000, and no table at all could be written until the one with the lost rows was dropped.
+The shard's new replicas could never fetch the lost segments, so they never became complete, and no attempt had an owner for the shard.
+
+| option | |
+|---|---|
+| Forget the lost segments | Queries would silently miss rows. |
+| Replace the old replicas by the new ones | The disks may merely not have been mounted. A node that came back with one would find no replica of its own, and delete the last copy. |
+| Let statements use incomplete replicas in this case | Owners, writers and the commit would each need the exception. |
+| **A replica is complete if it lacks only segments that no disk has** | Chosen. The rule for dropping a replica is unchanged, so the old ones stay listed until the lost rows are dropped or come back. |
+
+On seven real nodes the query now gives XX001 in 0.3 s, and another table is written in 0.2 s. A fetch takes a replaced node for one that lacks the file, and not for one that cannot be reached. That makes the error XX001. Meanwhile the shard is neither compacted nor split,
+and the rebalancer goes on proposing drops that are refused, a few log entries a second.
+
 ## Suspicions that were wrong
 
 - That a relayed connection escapes fencing. It goes through the same code as a socket, frame by frame.

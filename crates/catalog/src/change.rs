@@ -80,7 +80,7 @@ pub enum Step {
     /// The replica has lost these files, or they are damaged.
     Lose { shard: ShardId, replica: Replica, segments: Vec<(TableId, SegmentId)> },
     /// Marks an incoming replica as complete, and lists it last. Fails with `STALE_HOLDERS` if it lacks a segment, such
-    /// as one that was committed while it was being filled.
+    /// as one that was committed while it was being filled. A segment that no disk has any more does not count.
     Complete { shard: ShardId, replica: Replica },
     /// Makes a complete replica the one that queries read.
     MakeFirst { shard: ShardId, replica: Replica },

@@ -5,7 +5,7 @@ use std::{convert::Infallible, time::Duration};
 
 use catalog::{MemberState, Segment, Snapshot, Step};
 use futures::{StreamExt, stream};
-use model::{Replica, Result, Shard, ShardId};
+use model::{Replica, Result, Shard, ShardId, SqlState};
 use tokio::time::sleep;
 
 use crate::{Shards, gate, place::FileId, throttle::Pace};
@@ -45,6 +45,7 @@ impl Shards {
     async fn repair_replica(&self, shard: ShardId, replica: Replica, pace: Pace) -> Result<()> {
         let catalog = &self.0.catalog;
         let (mut outcome, confirmed) = (Ok(()), *catalog.changes().borrow());
+        let mut lacks_only_lost = true;
         for batch in batches(catalog.unheld_segments(shard)) {
             gate::pass("fetch").await;
             let fetch = |segment: Segment| async move {
@@ -54,6 +55,7 @@ impl Shards {
             };
             let mut segments = Vec::new();
             for fetched in stream::iter(batch).map(fetch).buffer_unordered(FETCHES_AT_ONCE).collect::<Vec<_>>().await {
+                lacks_only_lost &= fetched.as_ref().err().is_none_or(|error| error.state == SqlState::DATA_CORRUPTED);
                 outcome = fetched.map(|segment| segments.push(segment)).and(outcome);
             }
             if !segments.is_empty() {
@@ -61,7 +63,7 @@ impl Shards {
                 catalog.take_steps(vec![Step::Hold { shard, replica, segments, confirmed }]).await?;
             }
         }
-        if outcome.is_ok() && catalog.latest().incoming(shard).contains(&replica) {
+        if lacks_only_lost && catalog.latest().incoming(shard).contains(&replica) {
             gate::pass("complete").await;
             catalog.take_steps(vec![Step::Complete { shard, replica }]).await?;
         }

@@ -2,7 +2,7 @@
 
 use std::{fs::File, io::Write, os::unix::fs::FileExt, sync::atomic::Ordering};
 
-use catalog::Segment;
+use catalog::{MemberState, Segment};
 use health::{Mark, Monitor};
 use model::{Error, NodeId, Replica, Result, SqlState, TableId, Version, hash::range_of};
 use serde::{Deserialize, Serialize};
@@ -148,6 +148,10 @@ impl Shards {
 
         let mut failures = Vec::new();
         for source in sources {
+            if latest.member(source.node).is_some_and(|member| member.state == MemberState::Superseded) {
+                failures.push((source.node, Error::new(SqlState::DATA_CORRUPTED, "its disk has been replaced")));
+                continue;
+            }
             // Else every fetch in the queue would spend seconds on finding out what the one before it just did.
             if self.0.transport.health().read(|monitor| monitor.has_failed_since(source.node, asked)) {
                 failures.push((source.node, Error::unreachable(source.node, "it has just failed another request")));

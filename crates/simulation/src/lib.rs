@@ -24,6 +24,7 @@ mod history;
 mod hung_disks;
 mod links;
 mod logins;
+mod lost_data;
 mod network;
 mod process;
 mod restarts;

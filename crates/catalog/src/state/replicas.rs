@@ -120,7 +120,15 @@ impl Moving<'_, '_> {
             .iter()
             .position(|&other| other == replica)
             .ok_or_else(|| no_such_replica(shard, replica))?;
-        if self.any_segment(shard, |segment| !segment.holders.contains(&replica))? {
+        // A segment that is lost must not keep the shard from serving all others. It stays listed, so reading it fails, and
+        // the old replicas cannot be dropped, so a disk that returns brings it back.
+        let has_its_disk = |holder: &Replica| {
+            let member = self.draft.member(&self.state.records, holder.node);
+            member.is_some_and(|member| member.state != MemberState::Superseded)
+        };
+        let is_owed =
+            |segment: &Segment| !segment.holders.contains(&replica) && segment.holders.iter().any(has_its_disk);
+        if self.any_segment(shard, is_owed)? {
             let message = format!("the replica of shard {shard} on node {} lacks segments", replica.node);
             return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
         }

@@ -1,0 +1,55 @@
+//! All nodes of one shard come back with empty disks.
+
+use std::time::Duration;
+
+use model::{SqlState, Value};
+use timeouts::{LEASE, PROMISED_DELAY};
+
+use crate::{cluster::Cluster, runner::Runner};
+
+#[test]
+fn a_lost_shard_fails_only_the_tables_that_had_rows_there_and_an_old_disk_brings_them_back() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 7);
+        let create = |name| format!("CREATE TABLE {name} AS SELECT n FROM generate_series(1, 2000) n");
+        let (sum, whole) = (|name| format!("SELECT sum(n)::bigint FROM {name}"), [[Value::Int(2_001_000)]]);
+        cluster.execute(1, &create("old")).unwrap();
+        // The voters must keep their majority.
+        let holders = "SELECT substr(node, 2)::int FROM shardline.shards WHERE shard = (SELECT shard FROM shardline.shards \
+            JOIN shardline.nodes USING (node) GROUP BY shard ORDER BY count(*) FILTER (WHERE is_voter), shard LIMIT 1)";
+        let number = |value| if let Value::Int(number) = value { number as usize } else { panic!() };
+        let holders: Vec<_> = cluster.execute(1, holders).unwrap().concat().into_iter().map(number).collect();
+        let (client, old_disk) = (cluster.machines_but(&holders)[0], cluster.copy_disk(holders[0]));
+        holders.iter().for_each(|&machine| cluster.cut_power(machine));
+        for &machine in &holders {
+            cluster.wipe(machine);
+            cluster.start(machine);
+        }
+        cluster.await_all_up();
+        cluster.run_for(Duration::from_secs(10));
+
+        let sent = cluster.now();
+        let error = cluster.execute(client, &sum("old")).unwrap_err();
+        assert!(error.state == SqlState::DATA_CORRUPTED && error.message.contains("public.old"), "{error:?}");
+        cluster.execute(client, &create("new")).unwrap();
+        assert_eq!(cluster.execute(client, &sum("new")).unwrap(), whole);
+        assert!(cluster.now() - sent < PROMISED_DELAY, "it took {:?}", cluster.now() - sent);
+        let report = cluster.execute(client, "SELECT name FROM shardline.replication WHERE state = 'lost'");
+        assert_eq!(report.unwrap(), [[Value::Text("old".into())]]);
+
+        cluster.run_for(2 * LEASE);
+        if seed % 2 == 0 {
+            cluster.execute(client, "DROP TABLE old").unwrap();
+        } else {
+            let machine = cluster.add_machine();
+            cluster.restore_disk(machine, &old_disk);
+            cluster.start(machine);
+            cluster.await_all_up();
+            assert_eq!(cluster.execute(client, &sum("old")).unwrap(), whole);
+        }
+        cluster.run_for(LEASE);
+        let left = "SELECT node FROM shardline.nodes WHERE state <> 'up' UNION SELECT name FROM shardline.replication";
+        assert_eq!(cluster.execute(client, left).unwrap(), Vec::<Vec<Value>>::new());
+        assert_eq!(cluster.execute(client, &sum("new")).unwrap(), whole);
+    });
+}
