@@ -67,6 +67,8 @@ impl Location {
         let shown = text.trim_end_matches('/').to_owned();
         if let Some(rest) = text.strip_prefix("s3://") {
             let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+            // The library's HTTP client takes the process's provider. This fails only if there is one already.
+            transport::crypto_provider().install_default().ok();
             let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
             let endpoint = builder.get_config_value(&object_store::aws::AmazonS3ConfigKey::Endpoint);
             if endpoint.is_some_and(|url| url.starts_with("http://")) {
