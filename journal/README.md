@@ -71,6 +71,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [321](321-nothing-runs-unchecked.md) Functions that can be stopped, and threads that leave their pool
 - [340](340-the-hostile-fuzzer.md) A fuzzer that judges what a statement costs
 - [341](341-what-holding-costs.md) What it costs to hold under hostile clients and new faults
+- [342](342-the-check-with-new-faults.md) The independent check, with new kinds of faults
 - [302](302-thousands-of-columns.md) What the hostile fuzzer found in tables and joins of thousands of columns
 - [190](190-spilling-narrow-rows.md) What spilling costs a join of narrow rows
 
