@@ -20,8 +20,6 @@ use tempfile::TempDir;
 use tokio::process::Command;
 use tokio_postgres::{NoTls, SimpleQueryMessage, error::DbError};
 
-const BINARY: &str = env!("CARGO_BIN_EXE_shardline");
-
 /// No test asserts how long anything takes. This only keeps one that hangs from hanging for ever.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -163,7 +161,7 @@ impl Drop for Cluster {
                 eprintln!("--- the log of {} ---\n{}", node.name, fs::read_to_string(node.log).unwrap_or_default());
             }
         }
-        std::process::Command::new(BINARY).args(["cluster", "down", "--dir"]).arg(self.dir()).output().ok();
+        std::process::Command::new(binary()).args(["cluster", "down", "--dir"]).arg(self.dir()).output().ok();
     }
 }
 
@@ -174,8 +172,13 @@ fn has_unpaused_thread(pid: i32) -> bool {
     states.any(|status| !["State:\tT", "State:\tZ"].iter().any(|state| status.contains(state)))
 }
 
+/// This build, unless `TEST_BINARY` names another: that shows whether a new test fails without its fix.
+fn binary() -> PathBuf {
+    std::env::var_os("TEST_BINARY").unwrap_or(env!("CARGO_BIN_EXE_shardline").into()).into()
+}
+
 pub fn shardline() -> Command {
-    let mut command = Command::new(BINARY);
+    let mut command = Command::new(binary());
     command.kill_on_drop(true);
     command
 }

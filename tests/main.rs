@@ -18,6 +18,8 @@ mod files;
 mod gauge;
 mod harness;
 mod hostile;
+#[allow(dead_code)]
+mod known_bug;
 mod large_catalog;
 mod launcher;
 mod memory;

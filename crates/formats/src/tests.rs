@@ -15,6 +15,8 @@ fn text() -> CopyOptions {
 
 /// Reads rows of two text columns, shown as `a|b`, from `input` cut into pieces of this size.
 fn read_in_pieces(options: &CopyOptions, input: &[u8], piece_bytes: usize) -> Result<Vec<String>> {
+    // The limit belongs to the process and errors quote it, so all tests set the same one before they read.
+    expression::set_value_limit(8 << 20);
     let columns = ["a", "b"].map(|name| TableColumn { name: name.into(), ty: Type::Text, not_null: false }).into();
     let parser = Parser {
         origin: "COPY t".into(),
@@ -128,7 +130,6 @@ fn a_bad_line_is_named_by_its_number() {
 
 #[test]
 fn an_unclosed_quote_cannot_swallow_memory() {
-    expression::set_value_limit(8 << 20);
     let input = format!("1,2\n\"{}", "3,4\n".repeat(4 << 20));
     let error = read_in_pieces(&csv(), input.as_bytes(), 1 << 16).unwrap_err();
     assert_eq!((error.state, error.message.starts_with("line 2 ")), (SqlState::PROGRAM_LIMIT_EXCEEDED, true));
