@@ -4,11 +4,10 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt, future::join_all, stream::FuturesUnordered};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::{
     gauge::Gauge,
-    harness::{Client, Cluster, Joins, eventually, patiently, refusal},
+    harness::{Client, Cluster, Joins, allow_many_files, eventually, patiently, refusal},
     memory::{REFERENCE, numbers},
 };
 
@@ -143,8 +142,7 @@ async fn idle_transactions_and_stalled_loads_starve_nobody_and_lose_no_row() {
 
 #[tokio::test]
 async fn a_full_queue_refuses_heavy_statements_and_lets_short_ones_run() {
-    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
-    setrlimit(Resource::RLIMIT_NOFILE, most_files.min(10_000), most_files).unwrap();
+    allow_many_files();
     let cluster = Cluster::start_with(4, REFERENCE).await;
     let gauge = Gauge::start(&cluster);
     let client = numbers(&cluster, 1000).await;

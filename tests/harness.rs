@@ -12,7 +12,10 @@ use std::{
 use bytes::Bytes;
 use futures::SinkExt;
 use nix::{
-    sys::signal::{Signal, kill},
+    sys::{
+        resource::{Resource, getrlimit, setrlimit},
+        signal::{Signal, kill},
+    },
     unistd::Pid,
 };
 use serde::Deserialize;
@@ -28,6 +31,8 @@ pub struct Cluster {
     dir: TempDir,
     /// A library that nodes load when they are started.
     preload: Option<PathBuf>,
+    /// More of their environment.
+    pub variables: Vec<(&'static str, &'static str)>,
 }
 
 /// A node's entry in `cluster.json`.
@@ -55,7 +60,7 @@ impl Cluster {
     }
 
     pub fn unstarted() -> Self {
-        Self { dir: TempDir::with_prefix("shardline-").unwrap(), preload: None }
+        Self { dir: TempDir::with_prefix("shardline-").unwrap(), preload: None, variables: Vec::new() }
     }
 
     /// Builds a library from this source, which nodes will load when they are started.
@@ -84,6 +89,7 @@ impl Cluster {
         let mut command = shardline();
         command.arg("cluster").args(arguments.split_whitespace()).arg("--dir").arg(self.dir());
         command.env("SHARDLINE_GATES", self.dir().join("gates"));
+        command.envs(self.variables.iter().copied());
         command.envs(self.preload.iter().map(|library| ("LD_PRELOAD", library)));
         let Output { status, stderr, .. } = command.output().await.unwrap();
         if status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&stderr).into()) }
@@ -163,6 +169,12 @@ impl Drop for Cluster {
         }
         std::process::Command::new(binary()).args(["cluster", "down", "--dir"]).arg(self.dir()).output().ok();
     }
+}
+
+/// The limit belongs to the process, so every test that raises it raises it to the same value.
+pub fn allow_many_files() {
+    let most_files = getrlimit(Resource::RLIMIT_NOFILE).unwrap().1;
+    setrlimit(Resource::RLIMIT_NOFILE, most_files.min(1 << 16), most_files).unwrap();
 }
 
 /// Only Linux tells.

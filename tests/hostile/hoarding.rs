@@ -61,6 +61,24 @@ async fn readers_that_stall_all_at_once_get_their_rows_in_the_end() {
 }
 
 #[tokio::test]
+async fn readers_that_stall_in_long_rows_keep_their_connections_when_the_spill_quota_is_used_up() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB --threads 1 --spill 1MiB").await;
+    let (gauge, mut clients) = (Gauge::start(&cluster), raw_clients(&cluster, 40).await);
+    for client in &mut clients {
+        // Each quote is doubled, and no socket holds three such rows.
+        let copy =
+            b"QCOPY (SELECT repeat('\"', 1900000 - n::int) FROM generate_series(1, 3) n) TO STDOUT (FORMAT csv)\0";
+        client.0.write_all(&framed(copy)).await.unwrap();
+        patiently(client.0.peek(&mut [0])).await.unwrap();
+    }
+    for client in &mut clients {
+        let replies = client.ask(&[]).await;
+        assert!(replies.ends_with(" Z:I"), "{replies}");
+    }
+    gauge.assert_within(128);
+}
+
+#[tokio::test]
 async fn parameters_that_are_null_take_memory_too() {
     let target = Target::start().await;
     let count = 16_000_u16.to_be_bytes();
@@ -75,6 +93,45 @@ async fn parameters_that_are_null_take_memory_too() {
     assert!(replies[299].ends_with("E:53200 Z:E"), "{}", replies[299]);
     assert_serves_others(&target).await;
     target.assert_unharmed().await;
+}
+
+#[tokio::test]
+async fn a_portal_is_refused_before_its_parameters_are_made_on_each_of_many_threads() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB --threads 16").await;
+    let (gauge, count, most) = (Gauge::start(&cluster), u16::MAX.to_be_bytes(), usize::from(u16::MAX));
+    let parse = [&b"Ps\0SHOW timezone\0"[..], &count, &25_u32.to_be_bytes().repeat(most)].concat();
+    let bind = |at| [format!("Bp{at}\0s\0\0\0").as_bytes(), &count, &[0xff; 4].repeat(most), b"\0\0"].concat();
+    let mut clients = raw_clients(&cluster, 16).await;
+    for client in &mut clients {
+        client.ask(&[b"QBEGIN\0"]).await;
+        assert_eq!(client.ask(&[&parse, SYNC]).await, "1 Z:T");
+    }
+    let messages: Vec<_> = (0..30).flat_map(|at| [framed(&bind(at)), framed(SYNC)].concat()).collect();
+    let send = async |mut client: RawClient| {
+        patiently(client.0.write_all(&messages)).await.unwrap();
+        for _ in 0..30 {
+            let replies = client.ask(&[]).await;
+            assert!(replies.starts_with("2 Z:") || replies == "E:53200 Z:E", "{replies}");
+        }
+        client
+    };
+    join_all(clients.into_iter().map(send)).await;
+    // The two quotas come to 34 MiB.
+    gauge.assert_within(70);
+}
+
+#[tokio::test]
+async fn a_long_parameter_is_not_cut_into_the_words_of_a_date() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB --threads 8").await;
+    let (gauge, words) = (Gauge::start(&cluster), "1 ".repeat(1_000_000));
+    let bind = [&b"B\0\0\0\0\0\x01"[..], &(words.len() as u32).to_be_bytes(), words.as_bytes(), b"\0\0"].concat();
+    let send = async |(mut client, ty): (RawClient, &str)| {
+        let parse = format!("P\0SELECT $1::{ty}\0\0\0");
+        assert_eq!(client.ask(&[parse.as_bytes(), &bind, SYNC]).await, "1 E:22007 Z:I");
+    };
+    let types = ["timestamptz", "date", "interval"].into_iter().cycle();
+    join_all(raw_clients(&cluster, 24).await.into_iter().zip(types).map(send)).await;
+    gauge.assert_within(70);
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 mod clients;
 mod expressions;
 mod hoarding;
+mod keys;
 mod logins;
 mod peers;
 mod threads;
@@ -10,7 +11,6 @@ mod widths;
 
 use std::fs;
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
@@ -19,7 +19,7 @@ use tokio::{
 
 use crate::{
     gauge::Gauge,
-    harness::{Cluster, Joins, patiently},
+    harness::{Cluster, Joins, allow_many_files, patiently},
     memory::{REFERENCE, numbers},
     security::certificate,
 };
@@ -32,8 +32,7 @@ struct Target {
 
 impl Target {
     async fn start() -> Self {
-        let most_files = getrlimit(Resource::RLIMIT_NOFILE).unwrap().1;
-        setrlimit(Resource::RLIMIT_NOFILE, most_files.min(1 << 16), most_files).unwrap();
+        allow_many_files();
         let cluster = Cluster::unstarted();
         let tls = certificate(cluster.dir());
         cluster.launcher(&format!("up --port 0 --nodes 2 {REFERENCE} {tls}")).await;

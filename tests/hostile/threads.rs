@@ -224,3 +224,30 @@ async fn a_long_line_of_statements_that_are_slow_to_bind_does_not_make_the_node_
         assert_eq!(observer.row("SELECT count(*) FROM shardline.nodes WHERE state = 'up'").await, "3");
     }
 }
+
+/// The probe is what ends the flood of a client that has left. A socket with a small window is empty most of the time.
+#[tokio::test]
+async fn a_client_that_sends_much_and_asks_for_no_reply_is_probed_though_its_socket_is_empty() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    for message in [b"H", b"d"] {
+        client.0.write_all(&framed(message).repeat(150)).await.unwrap();
+        assert_eq!(client.reply().await.unwrap().0, b'S');
+    }
+    assert_eq!(client.ask(&[b"QSELECT 1\0"]).await, "T D:1 C:SELECT 1 Z:I");
+}
+
+#[tokio::test]
+async fn a_statement_that_is_stopped_in_the_middle_of_a_long_row_sends_its_error_after_that_row() {
+    let cluster = Cluster::start_with(1, "--memory 2GiB").await;
+    let mut client = RawClient::connect(&cluster).await;
+    let sql = b"QCOPY (SELECT repeat('x', 15000000 + i) FROM generate_series(1, 3) i) TO STDOUT\0";
+    for _ in 0..5 {
+        client.0.write_all(&framed(sql)).await.unwrap();
+        assert_eq!(client.reply().await.unwrap().0, b'H');
+        // The socket has taken the start of a row, and the node is putting the rest on disk.
+        client.cancel().await;
+        let replies = client.ask(&[]).await;
+        assert!(replies.ends_with("d E:57014 Z:I"), "{replies}");
+    }
+}

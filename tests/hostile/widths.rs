@@ -58,3 +58,32 @@ async fn a_crowd_of_plans_with_hundreds_of_operators_stops_at_the_ceiling() {
     // The ceiling is at 113.
     gauge.assert_within(116);
 }
+
+/// A long step breaks the budget only if it begins at the ceiling, so this looks at the steps and not at the peak.
+#[tokio::test]
+async fn no_step_between_two_checks_is_longer_than_the_room_above_a_small_node_s_ceiling() {
+    let mut cluster = Cluster::unstarted();
+    cluster.variables.push(("SHARDLINE_TRACE_STEPS", "15MiB"));
+    // The budget is larger, so that none of them is refused before it gets that far.
+    cluster.launcher("up --port 0 --nodes 3 --memory 256MiB --threads 2").await;
+    let client = numbers(&cluster, 300_000).await;
+    client.run("SET statement_timeout = 3000").await;
+    for sql in [
+        format!(
+            "SELECT count(*) FROM t a FULL JOIN t b ON {}",
+            list(3987, " AND ", |at| format!("a.i + {at} = b.i + {at}"))
+        ),
+        format!("SELECT count(*) FROM t GROUP BY ROLLUP ({})", list(4000, ",", |at| format!("i + {at}"))),
+        format!("SELECT count(*) FROM {}", list(8, ",", |at| format!("generate_series(1, 1000000) g{at}"))),
+        format!("SELECT {} FROM generate_series(1, 2000) i", list(1600, ",", |at| format!("i + {at}"))),
+        format!("WITH {} SELECT 1", list(2000, ",", |at| format!("t{at} AS (SELECT * FROM t)"))),
+        format!("SELECT 1{}+ 1", " ".repeat(250_000)),
+    ] {
+        if let Err(error) = patiently(client.simple_query(&sql)).await {
+            assert!(["57014", "54001", "53200"].contains(&error.code().unwrap().code()), "{error:?}");
+        }
+        for log in cluster.nodes().iter().map(|node| std::fs::read_to_string(&node.log).unwrap()) {
+            assert_eq!(log.lines().find(|line| line.starts_with("a long step")), None, "{sql:.60}");
+        }
+    }
+}

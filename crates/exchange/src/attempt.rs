@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     RowCounts,
+    credit::ATTEMPT_EAGER_BYTES,
     inbox::{Inbox, Reader},
     message::{Answer, Head, Message, Payload, ReaderKind, StreamId},
     node::{Attempts, NodeExchanges},
@@ -123,6 +124,8 @@ pub(crate) struct Traffic {
     inboxes: Mutex<HashMap<StreamId, Inbox>>,
     /// Our asks that are not answered yet, by stream and receiver.
     asks: Mutex<HashMap<(StreamId, NodeId), oneshot::Sender<Answer>>>,
+    /// What may still be sent to each receiver unasked.
+    eager_bytes: Mutex<HashMap<NodeId, usize>>,
     /// The nodes whose loss fails the attempt.
     peers: Mutex<HashSet<NodeId>>,
     failure: OnceLock<Error>,
@@ -137,6 +140,7 @@ impl Traffic {
             id,
             inboxes: Mutex::default(),
             asks: Mutex::default(),
+            eager_bytes: Mutex::default(),
             peers: Mutex::default(),
             failure: OnceLock::new(),
             stopped: CancellationToken::new(),
@@ -145,6 +149,10 @@ impl Traffic {
 
     pub fn inbox(&self, stream: StreamId) -> MappedMutexGuard<'_, Inbox> {
         MutexGuard::map(self.inboxes.lock(), |all| all.entry(stream).or_insert_with(|| Inbox::new(&self.node)))
+    }
+
+    pub fn eager_bytes(&self, to: NodeId) -> MappedMutexGuard<'_, usize> {
+        MutexGuard::map(self.eager_bytes.lock(), |all| all.entry(to).or_insert(ATTEMPT_EAGER_BYTES))
     }
 
     /// Takes a one-way message of `wire_bytes` from another node.

@@ -13,6 +13,10 @@ use tokio::time::Instant;
 /// beyond which the four packets of an ask and a grant add less than a tenth.
 const EAGER_BYTES: usize = 1 << 20;
 
+/// What all exchanges of an attempt together may send to one receiver unasked. A stage starts all of its senders at once,
+/// however few of them are being read.
+pub const ATTEMPT_EAGER_BYTES: usize = 4 << 20;
+
 /// One ask covers this much, or one larger frame. Smaller asks would share the pool more finely and cost more packets.
 const ASK_BYTES: usize = 256 << 10;
 
@@ -26,6 +30,7 @@ const LEAST_WINDOW_BYTES: usize = 256 << 10;
 /// One sender's side, towards one receiver.
 #[derive(Debug)]
 pub struct Asker {
+    senders: usize,
     eager_bytes: usize,
     asked_frames: usize,
     granted_frames: usize,
@@ -45,18 +50,21 @@ pub enum Step {
 
 impl Asker {
     pub fn new(senders: usize) -> Self {
-        Self { eager_bytes: (EAGER_BYTES / senders.max(1)).min(ASK_BYTES), asked_frames: 0, granted_frames: 0 }
+        let senders = senders.max(1);
+        Self { senders, eager_bytes: (EAGER_BYTES / senders).min(ASK_BYTES), asked_frames: 0, granted_frames: 0 }
     }
 
-    /// What to do next, given the costs of the waiting frames in order.
-    pub fn step(&mut self, mut waiting: impl Iterator<Item = usize>) -> Step {
+    /// What to do next, given the costs of the waiting frames in order. `attempt_bytes` is what is left of
+    /// `ATTEMPT_EAGER_BYTES` for this receiver. Senders do not know of each other, so each counts as if all sent the same.
+    pub fn step(&mut self, mut waiting: impl Iterator<Item = usize>, attempt_bytes: &mut usize) -> Step {
         let Some(mut bytes) = waiting.next().filter(|_| self.asked_frames == 0) else { return Step::Wait };
         if self.granted_frames > 0 {
             self.granted_frames -= 1;
             return Step::SendGranted;
         }
-        if bytes <= self.eager_bytes {
+        if bytes <= self.eager_bytes && bytes * self.senders <= *attempt_bytes {
             self.eager_bytes -= bytes;
+            *attempt_bytes -= bytes * self.senders;
             return Step::SendEager;
         }
         self.asked_frames = 1;
@@ -149,12 +157,13 @@ mod tests {
     fn transcript(senders: usize, frames_kib: &[usize]) -> String {
         let (mut asker, mut waiting, mut lines) =
             (Asker::new(senders), VecDeque::from(frames_kib.to_vec()), Vec::new());
+        let mut attempt_bytes = ATTEMPT_EAGER_BYTES;
         loop {
-            lines.push(match asker.step(waiting.iter().map(|kib| kib << 10)) {
+            lines.push(match asker.step(waiting.iter().map(|kib| kib << 10), &mut attempt_bytes) {
                 Step::SendEager => format!("eager {}", waiting.pop_front().unwrap()),
                 Step::SendGranted => format!("send {}", waiting.pop_front().unwrap()),
                 Step::Ask { bytes } => {
-                    assert_eq!(asker.step(waiting.iter().copied()), Step::Wait);
+                    assert_eq!(asker.step(waiting.iter().copied(), &mut attempt_bytes), Step::Wait);
                     asker.granted();
                     format!("ask {}", bytes >> 10)
                 }
@@ -174,6 +183,13 @@ mod tests {
     fn beyond_its_allowance_a_sender_asks_for_exactly_what_it_has() {
         assert_eq!(transcript(400, &[2, 2, 1]), "eager 2, ask 3, send 2, send 1");
         assert_eq!(transcript(400, &[200, 50, 900, 9]), "ask 250, send 200, send 50, ask 900, send 900, ask 9, send 9");
+    }
+
+    #[test]
+    fn the_exchanges_of_an_attempt_share_one_allowance() {
+        let mut attempt_bytes = ATTEMPT_EAGER_BYTES;
+        let steps = (0..280).map(|_| Asker::new(16).step([64 << 10].into_iter(), &mut attempt_bytes));
+        assert_eq!(steps.filter(|step| *step == Step::SendEager).count(), 4);
     }
 
     #[test]

@@ -181,7 +181,8 @@ impl Outbox {
         loop {
             let step = {
                 let queue = &mut *pair.queue.lock();
-                let step = queue.asker.step(queue.parcels.iter().map(|parcel| parcel.cost_bytes));
+                let costs = queue.parcels.iter().map(|parcel| parcel.cost_bytes);
+                let step = queue.asker.step(costs, &mut self.traffic.eager_bytes(pair.to));
                 queue.pumping = step != Step::Wait;
                 step
             };

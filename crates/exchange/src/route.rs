@@ -30,6 +30,9 @@ use crate::{
     rule::{self, DROPPED, Rule},
 };
 
+/// Cutting a frame takes a position for each row, so even rows of one boolean count as this much.
+const LEAST_ROW_BYTES: usize = 4;
+
 /// The rows of one frame take about this much in memory. Both ends hold one frame beyond their reservations.
 pub const FRAME_ROWS_BYTES: usize = 1 << 20;
 
@@ -273,7 +276,7 @@ impl Buffer {
             }
         }
         let bytes: usize = self.batches.iter().map(memory::batch_bytes).sum();
-        let row_bytes = bytes.div_ceil(self.groups.iter().map(Vec::len).sum::<usize>().max(1));
+        let row_bytes = bytes.div_ceil(self.groups.iter().map(Vec::len).sum::<usize>().max(1)).max(LEAST_ROW_BYTES);
         Sorted { buffer: self, rows, starts, row_bytes }
     }
 }

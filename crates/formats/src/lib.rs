@@ -17,5 +17,5 @@ pub use cast::{Cast, in_column};
 pub use encoder::{Encoder, write_tuple};
 pub use fields::{Field, Fields};
 pub use lines::{Chunk, Cutter, Lines};
-pub use parser::Parser;
+pub use parser::{Parser, chunk_rows};
 pub use tuples::{BINARY_HEADER, Tuples};

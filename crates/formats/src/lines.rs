@@ -23,6 +23,7 @@ pub struct Lines {
     /// The end marker has been seen, and the rest is ignored.
     ended: bool,
     has_end_marker: bool,
+    most_rows: usize,
 }
 
 /// Finds the rows in one of COPY's formats.
@@ -70,7 +71,12 @@ impl Lines {
             in_header: options.header,
             ended: false,
             has_end_marker: true,
+            most_rows: BATCH_ROWS,
         }
+    }
+
+    pub fn with_most_rows(self, most_rows: usize) -> Self {
+        Self { most_rows, ..self }
     }
 
     /// A file ends where its bytes do, so a line `\.` is a row like any other.
@@ -156,7 +162,7 @@ impl Cutter for Lines {
         while !self.ended {
             let Some(newline) = self.find_newline() else { break };
             self.end_line(newline, newline + 1);
-            if self.lines.len() == BATCH_ROWS || self.start >= BATCH_BYTES {
+            if self.lines.len() == self.most_rows || self.start >= BATCH_BYTES {
                 return Ok(Some(self.cut()));
             }
         }

@@ -1,6 +1,6 @@
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use expression::{ColumnBuilder, TimeZone};
-use model::{Error, Result, SqlState, TableColumn, schema_of};
+use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, TableColumn, schema_of};
 use sql::{CopyFormat, CopyOptions};
 
 use crate::{
@@ -98,6 +98,12 @@ impl Parser {
         builder.append_null();
         Ok(())
     }
+}
+
+/// The most rows of a chunk. The bytes of its text do not bound its batch, since an empty field takes its type's full width.
+pub fn chunk_rows(columns: &[TableColumn]) -> usize {
+    let width_bytes = |column: &TableColumn| column.ty.arrow().primitive_width().unwrap_or(size_of::<i128>());
+    (BATCH_BYTES / columns.iter().map(width_bytes).sum::<usize>().max(1)).clamp(1, BATCH_ROWS)
 }
 
 fn quote(bytes: &[u8]) -> String {

@@ -28,6 +28,7 @@ pub struct Tuples {
     start: usize,
     rows_before: usize,
     place: Place,
+    most_rows: usize,
 }
 
 #[derive(PartialEq)]
@@ -40,7 +41,20 @@ enum Place {
 impl Tuples {
     pub fn new(table: &str, columns: usize) -> Self {
         let (buffer, rows) = Default::default();
-        Self { table: table.into(), columns, buffer, rows, start: 0, rows_before: 0, place: Place::Header }
+        Self {
+            table: table.into(),
+            columns,
+            buffer,
+            rows,
+            start: 0,
+            rows_before: 0,
+            place: Place::Header,
+            most_rows: BATCH_ROWS,
+        }
+    }
+
+    pub fn with_most_rows(self, most_rows: usize) -> Self {
+        Self { most_rows, ..self }
     }
 
     /// Passes over the header, a row or the end marker, if all of it has come.
@@ -82,7 +96,7 @@ impl Cutter for Tuples {
 
     fn next_chunk(&mut self) -> Result<Option<Chunk>> {
         while self.advance().map_err(|error| self.placed(error))? {
-            if self.rows.len() == BATCH_ROWS || self.start >= BATCH_BYTES {
+            if self.rows.len() == self.most_rows || self.start >= BATCH_BYTES {
                 return Ok(Some(self.cut()));
             }
         }

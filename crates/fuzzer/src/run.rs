@@ -67,11 +67,19 @@ pub struct Clients {
 
 impl Campaign {
     pub async fn run(&self) -> Result<Tally> {
+        self.check_oracle().await?;
         let tally = Mutex::new(Tally::default());
         let seeds = stream::iter(self.first_seed..).take_while(|_| std::future::ready(!self.is_over(&tally)));
         let run = async |seed| self.run_seed(seed, &tally).await.with_context(|| format!("seed {seed}"));
         seeds.map(run).buffer_unordered(self.jobs).try_collect::<()>().await?;
         Ok(tally.into_inner()?)
+    }
+
+    async fn check_oracle(&self) -> Result<()> {
+        let row = connect(&self.postgres).await?.query_one("SELECT right('abc', -2147483647 - 1)", &[]).await?;
+        let advice = "this PostgreSQL gives a wrong answer to right('abc', -2147483648): install 15.20 or later";
+        anyhow::ensure!(row.get::<_, &str>(0).is_empty(), advice);
+        Ok(())
     }
 
     fn is_over(&self, tally: &Mutex<Tally>) -> bool {

@@ -17,8 +17,14 @@ use std::{
     time::{Duration, Instant},
 };
 
+use crate::long_steps;
+
 /// A thread may grow by this much without asking. Touching so much memory takes a hundred times as long as asking.
 const QUANTUM_BYTES: isize = 256 << 10;
+
+/// It also asks after allocating this much, whatever it has freed. Pages that were freed stay resident, and serve only
+/// allocations of a similar size, so a thread that replaces many small blocks by large ones makes the process grow.
+const TURNOVER_BYTES: isize = 1 << 20;
 
 /// The kernel's figure is read again after this time, since threads that work for no statement allocate too.
 const READING_LASTS: Duration = Duration::from_millis(1);
@@ -52,10 +58,14 @@ struct Thread {
     grown_bytes: Cell<isize>,
     /// It must ask before `grown_bytes` passes this.
     allowed_bytes: Cell<isize>,
+    /// And before this falls below zero. Freeing adds nothing to it.
+    turnover_left_bytes: Cell<isize>,
     is_watched: Cell<bool>,
     /// Its part of the ceiling's `promised_bytes`.
     promised_bytes: Cell<usize>,
     outcome: Cell<Asked>,
+    /// The present step has been reported as long.
+    is_traced: Cell<bool>,
 }
 
 /// What came of a thread's requests for room since its last check.
@@ -72,9 +82,11 @@ thread_local! {
         Thread {
             grown_bytes: Cell::new(0),
             allowed_bytes: Cell::new(QUANTUM_BYTES),
+            turnover_left_bytes: Cell::new(TURNOVER_BYTES),
             is_watched: Cell::new(false),
             promised_bytes: Cell::new(0),
             outcome: Cell::new(Asked::Never),
+            is_traced: Cell::new(false),
         }
     };
 }
@@ -85,7 +97,9 @@ pub fn allocating(bytes: usize) {
     THREAD.with(|thread| {
         let grown_bytes = thread.grown_bytes.get().wrapping_add_unsigned(bytes);
         thread.grown_bytes.set(grown_bytes);
-        if grown_bytes > thread.allowed_bytes.get() {
+        let turnover_left_bytes = thread.turnover_left_bytes.get().wrapping_sub_unsigned(bytes);
+        thread.turnover_left_bytes.set(turnover_left_bytes);
+        if grown_bytes > thread.allowed_bytes.get() || turnover_left_bytes < 0 {
             thread.ask(bytes);
         }
     });
@@ -111,6 +125,7 @@ pub(crate) fn ask_ahead(bytes: usize) -> bool {
     THREAD.with(|thread| {
         thread.ask(bytes);
         thread.allowed_bytes.update(|allowed| allowed.saturating_add_unsigned(bytes));
+        thread.turnover_left_bytes.update(|left| left.saturating_add_unsigned(bytes));
         thread.outcome.get() != Asked::Refused
     })
 }
@@ -119,6 +134,16 @@ impl Thread {
     #[cold]
     fn ask(&self, bytes: usize) {
         self.allowed_bytes.set(self.grown_bytes.get().saturating_add(QUANTUM_BYTES));
+        self.turnover_left_bytes.set(TURNOVER_BYTES);
+        if self.is_watched.get() && long_steps::is_traced(self.grown_bytes.get()) && !self.is_traced.replace(true) {
+            // The report allocates too, and must neither ask nor be charged.
+            let (grown_bytes, allowed_bytes) = (self.grown_bytes.get(), self.allowed_bytes.replace(isize::MAX));
+            self.turnover_left_bytes.set(isize::MAX);
+            long_steps::trace(grown_bytes);
+            self.turnover_left_bytes.set(TURNOVER_BYTES);
+            self.grown_bytes.set(grown_bytes);
+            self.allowed_bytes.set(allowed_bytes);
+        }
         if !self.is_watched.get() || self.outcome.get() == Asked::Refused {
             return;
         }
@@ -149,6 +174,7 @@ pub(crate) fn take_growth() -> (isize, Asked) {
     THREAD.with(|thread| {
         let (grown_bytes, outcome) = (thread.grown_bytes.take(), thread.outcome.get());
         thread.allowed_bytes.set(thread.allowed_bytes.get().saturating_sub(grown_bytes).min(QUANTUM_BYTES));
+        thread.is_traced.set(false);
         if outcome == Asked::Granted {
             thread.outcome.set(Asked::Never);
             thread.end_promise();
@@ -242,6 +268,14 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+
+    #[test]
+    fn a_thread_that_frees_as_much_as_it_allocates_asks_all_the_same() {
+        set_watched(true);
+        freed(50 << 20);
+        let steps_to_ask = std::iter::repeat_with(|| allocating(1 << 10)).take(50 << 10).position(|()| has_asked());
+        assert_eq!(steps_to_ask, Some(1 << 10));
+    }
 
     #[test]
     fn what_is_promised_counts_until_it_is_resident_and_threads_pass_the_ceiling_one_at_a_time() {

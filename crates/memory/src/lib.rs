@@ -7,6 +7,7 @@ mod cache;
 mod ceiling;
 mod governor;
 mod loan;
+mod long_steps;
 pub mod record;
 mod spill_file;
 mod spool;
@@ -17,6 +18,7 @@ pub use cache::Cache;
 pub use ceiling::{allocating, freed, transferred};
 pub use governor::{Account, Governor, Reservation};
 pub use loan::Loan;
+pub use long_steps::trace_steps_over;
 pub use spill_file::{Extent, SpillFile};
 pub use spool::{Spool, Spooled};
 pub use watch::{

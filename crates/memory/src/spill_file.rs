@@ -68,10 +68,25 @@ impl SpillFile {
     }
 
     pub fn append(&mut self, piece: &[u8]) -> Result<Extent> {
-        let extent = Extent { offset: self.bytes, bytes: piece.len() as u64 };
-        let fits = self.disk.try_use(extent.bytes) || {
+        self.use_quota(piece.len() as u64)?;
+        self.write(piece)
+    }
+
+    /// For the rest of a row that a client has begun to receive, in whose middle no error can be sent.
+    pub fn append_beyond_quota(&mut self, piece: &[u8]) -> Result<Extent> {
+        self.disk.used_bytes.fetch_add(piece.len() as u64, Relaxed);
+        self.write(piece)
+    }
+
+    /// Fails if the quota has been passed.
+    pub fn check_quota(&self) -> Result<()> {
+        self.use_quota(0)
+    }
+
+    fn use_quota(&self, bytes: u64) -> Result<()> {
+        let fits = self.disk.try_use(bytes) || {
             self.disk.refresh_quota()?;
-            self.disk.try_use(extent.bytes)
+            self.disk.try_use(bytes)
         };
         if !fits {
             let quota_bytes = self.disk.quota_bytes.load(Relaxed);
@@ -81,6 +96,11 @@ impl SpillFile {
             )
             .with_hint("Make the query's joins, groups or sorts smaller, run it later, or add nodes."));
         }
+        Ok(())
+    }
+
+    fn write(&mut self, piece: &[u8]) -> Result<Extent> {
+        let extent = Extent { offset: self.bytes, bytes: piece.len() as u64 };
         self.bytes += extent.bytes;
         self.account_spilled_bytes.fetch_add(extent.bytes, Relaxed);
         self.file.write_all_at(piece, extent.offset)?;
@@ -90,6 +110,11 @@ impl SpillFile {
     /// The buffer is aligned for any Arrow array.
     pub fn read(&self, extent: Extent) -> Result<Buffer> {
         crate::check_room(extent.bytes as usize)?;
+        self.read_even_if_stopped(extent)
+    }
+
+    /// For a small piece that must be read although its statement has been stopped.
+    pub fn read_even_if_stopped(&self, extent: Extent) -> Result<Buffer> {
         let mut piece = MutableBuffer::from_len_zeroed(extent.bytes as usize);
         self.file.read_exact_at(&mut piece, extent.offset)?;
         Ok(piece.into())

@@ -47,6 +47,7 @@ impl Spool {
 
     /// A batch with no rows is left out.
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        crate::check()?;
         if batch.num_rows() == 0 {
             return Ok(());
         }

@@ -35,6 +35,10 @@ const SMALL_STEP_BYTES: usize = 2 << 20;
 /// An encoder, for one, sorts the rows into a copy, and compresses that into a buffer that doubles as it grows.
 const COPIES_PER_STEP: usize = 3;
 
+/// A step also makes hashes and positions for the rows, however narrow they are, and some arrays for each column.
+const SCRATCH_BYTES_PER_ROW: usize = 16;
+const SCRATCH_BYTES_PER_COLUMN: usize = 1 << 10;
+
 /// A statement's work on one node, on however many threads.
 #[derive(Clone)]
 pub struct Watch(pub(crate) Arc<State>);
@@ -100,7 +104,8 @@ pub fn check_room(bytes: usize) -> Result<()> {
 /// `check_room` for whatever an operator, an encoder or a spill does with a batch. A row cannot be cut, so a batch of one
 /// row may be of any size.
 pub fn check_room_for(batch: &RecordBatch) -> Result<()> {
-    check_room(COPIES_PER_STEP * batch_bytes(batch))
+    let scratch_bytes = SCRATCH_BYTES_PER_ROW * batch.num_rows() + SCRATCH_BYTES_PER_COLUMN * batch.num_columns();
+    check_room(COPIES_PER_STEP * batch_bytes(batch) + scratch_bytes)
 }
 
 /// `Watch::run` for the statement that this thread works for, if any. It is for long steps that poll but never check.

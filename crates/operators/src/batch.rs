@@ -1,12 +1,12 @@
 //! Making batches, choosing their columns, and keeping them near one size.
 
-use std::ops::Range;
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array},
     buffer::OffsetBuffer,
     compute::concat_batches,
-    datatypes::SchemaRef,
+    datatypes::{DataType, SchemaRef},
 };
 use async_stream::try_stream;
 use futures::StreamExt;
@@ -37,7 +37,22 @@ pub fn positions(columns: &[Column], wanted: &[Column]) -> Result<Vec<usize>> {
 
 /// These columns of `batch`, with one representation for equal values.
 pub fn canonical_columns(batch: &RecordBatch, positions: &[usize]) -> Vec<ArrayRef> {
-    positions.iter().map(|&at| expression::canonical(batch.column(at))).collect()
+    canonical_arrays(positions.iter().map(|&at| batch.column(at)))
+}
+
+/// An array is copied at most once, however many keys name it.
+pub fn canonical_arrays<'a>(arrays: impl IntoIterator<Item = &'a ArrayRef>) -> Vec<ArrayRef> {
+    let mut copies = HashMap::new();
+    let canonical = |array: &ArrayRef| match is_copied(array.data_type()) {
+        true => copies.entry(Arc::as_ptr(array).cast::<()>()).or_insert_with(|| expression::canonical(array)).clone(),
+        false => array.clone(),
+    };
+    arrays.into_iter().map(canonical).collect()
+}
+
+/// Whether the canonical form of such an array is a copy.
+pub fn is_copied(ty: &DataType) -> bool {
+    ty.is_floating() || matches!(ty, DataType::Interval(_))
 }
 
 pub fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {

@@ -3,6 +3,8 @@
 
 use std::{
     alloc::{GlobalAlloc, Layout},
+    cell::Cell,
+    ffi::CStr,
     ptr::null_mut,
 };
 
@@ -66,4 +68,37 @@ pub fn backstop(budget_bytes: usize) -> Option<Backstop> {
 fn release_free_pages() {
     // Arena 4096 stands for all of them.
     unsafe { tikv_jemalloc_sys::mallctl(c"arena.4096.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
+}
+
+/// For a thread that is about to sleep. The blocks in its cache and the used part of its stack stay resident for as long as it
+/// does, and no other thread can give them back. So it does, if it has allocated and freed more than this since the last time.
+#[expect(unsafe_code, reason = "the safe wrapper has no call for this; it reads and writes none of our memory")]
+pub fn release_thread_memory(after_bytes: usize) {
+    thread_local!(static RELEASED_AT_BYTES: Cell<u64> = const { Cell::new(0) });
+    let moved_bytes = counter(c"thread.allocated") + counter(c"thread.deallocated");
+    if moved_bytes - RELEASED_AT_BYTES.get() > after_bytes as u64 {
+        RELEASED_AT_BYTES.set(moved_bytes);
+        unsafe { tikv_jemalloc_sys::mallctl(c"thread.tcache.flush".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
+        release_stack();
+    }
+}
+
+#[expect(unsafe_code, reason = "jemalloc is told the size of what it may write")]
+fn counter(name: &CStr) -> u64 {
+    let (mut value, mut size) = (0_u64, size_of::<u64>());
+    unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), (&raw mut value).cast(), &raw mut size, null_mut(), 0) };
+    value
+}
+
+#[expect(unsafe_code, reason = "the pages are this thread's own, and no frame is in them")]
+fn release_stack() {
+    /// A multiple of every page size, and far more than this function and a signal handler use below `here`.
+    const MARGIN_BYTES: usize = 64 << 10;
+    let Some(left_bytes) = stacker::remaining_stack() else { return };
+    let here = (&raw const left_bytes).addr();
+    let start = (here - left_bytes + MARGIN_BYTES).next_multiple_of(MARGIN_BYTES);
+    let end = (here - MARGIN_BYTES) / MARGIN_BYTES * MARGIN_BYTES;
+    if start < end {
+        unsafe { libc::madvise(std::ptr::without_provenance_mut(start), end - start, libc::MADV_DONTNEED) };
+    }
 }

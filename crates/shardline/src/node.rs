@@ -14,6 +14,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{allocator, logging::Logging, machine, runtimes::Runtimes, security::Security, size::Size, upkeep::Upkeep};
 
+/// Each of `--threads` is four threads, whose stacks, caches and batches in progress nobody reserves.
+const BYTES_PER_THREAD: usize = 8 << 20;
+
 /// Below this, an idle node and its fixed buffers leave nothing for a query.
 pub const LEAST_MEMORY: Size = Size(64 << 20);
 
@@ -53,7 +56,10 @@ pub struct Arguments {
     /// The most memory that the process may use [default: three quarters of the machine's, or the container's]
     #[arg(long, value_name = "SIZE", value_parser = budget)]
     memory: Option<Size>,
-    /// Threads that run queries [default: the machine's cores]
+    /// For tests: report whatever allocates more than this between two checks of a statement
+    #[arg(long, hide = true, env = "SHARDLINE_TRACE_STEPS", value_name = "SIZE")]
+    trace_steps: Option<Size>,
+    /// Threads that run queries [default: the machine's cores]. At most one is run for each 8 MiB of --memory
     #[arg(long, value_name = "T")]
     threads: Option<NonZeroUsize>,
     /// Nodes that can fail together share a domain, and replicas are spread over domains [default: the host's name]
@@ -79,8 +85,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let memory_bytes = arguments.memory.map_or_else(|| machine::memory().0 / 4 * 3, |size| size.0);
     ensure!(memory_bytes >= LEAST_MEMORY.0, "a node needs at least {LEAST_MEMORY}");
     let listening = [Some(arguments.listen), Some(arguments.sql), arguments.http, arguments.flight];
-    let threads = arguments.threads.map_or_else(machine::cores, usize::from);
-    let runtimes = Runtimes::start(threads)?;
+    let threads = arguments.threads.map_or_else(machine::cores, usize::from).min(memory_bytes / BYTES_PER_THREAD);
+    if arguments.threads.is_some_and(|asked| asked.get() > threads) {
+        tracing::warn!("this node's memory allows only {threads} threads, so it runs no more");
+    }
+    arguments.trace_steps.inspect(|size| memory::trace_steps_over(size.0));
+    let runtimes = Runtimes::start(threads, memory_bytes)?;
     let config = Config {
         name: arguments.name.unwrap_or_else(|| arguments.listen.to_string()),
         data_dir: arguments.data,

@@ -11,7 +11,7 @@ use std::{io, time::Duration};
 use server::{ClientThreads, Pool, Workers};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::long_turns::leave_pool;
+use crate::{allocator::release_thread_memory, long_turns::leave_pool};
 
 /// Added to the process's own niceness, this leaves heavy work a tenth of a core that a short statement wants too.
 /// More gained nothing, and other programs on the machine take precedence by the same measure.
@@ -32,6 +32,13 @@ const STACK_BYTES: usize = 16 << 20;
 /// A listener's only bulk work is moving Flight's bytes, which costs a fraction of encoding them.
 const THREADS_PER_LISTENER: usize = 4;
 
+/// The sleeping threads of each group may keep about this part of the budget in their caches.
+const IDLE_DIVISOR: usize = 64;
+
+/// A session's task may plan for a second, and only after so many tasks does tokio fire timers and show the probes its
+/// progress. It then also wakes a task that has yielded, ahead of its queue. So with 1, that task would never give way.
+const SESSION_EVENT_INTERVAL: u32 = 2;
+
 pub struct Runtimes {
     /// The stages' trees, other nodes' calls, and signals.
     control: Runtime,
@@ -45,7 +52,8 @@ pub struct Runtimes {
 }
 
 impl Runtimes {
-    pub fn start(threads: usize) -> io::Result<Self> {
+    pub fn start(threads: usize, memory_bytes: usize) -> io::Result<Self> {
+        let kept_bytes = memory_bytes / IDLE_DIVISOR / threads;
         let builder = |name| {
             let mut builder = Builder::new_multi_thread();
             builder
@@ -54,6 +62,7 @@ impl Runtimes {
                 .thread_keep_alive(BLOCKING_THREAD_IDLE)
                 .thread_stack_size(STACK_BYTES)
                 .thread_name(name)
+                .on_thread_park(move || release_thread_memory(kept_bytes))
                 .enable_time();
             builder
         };
@@ -72,8 +81,7 @@ impl Runtimes {
         Ok(Self {
             control: builder("control").enable_io().build()?,
             listener: builder("listener").worker_threads(threads.div_ceil(THREADS_PER_LISTENER)).enable_io().build()?,
-            // A task may plan for a second. Only between intervals does tokio fire timers and show the probes its progress.
-            session: builder("session").event_interval(1).enable_io().build()?,
+            session: builder("session").event_interval(SESSION_EVENT_INTERVAL).enable_io().build()?,
             short: workers("short", 0)?,
             heavy: workers("heavy", HEAVY_NICENESS)?,
         })
@@ -115,5 +123,33 @@ fn nicer_by(steps: i32) -> impl Fn() {
         if cfg!(target_os = "linux") {
             unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, ours + steps) };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    };
+
+    use super::*;
+
+    #[test]
+    fn sessions_that_yield_take_turns() {
+        const SESSIONS: usize = 8;
+        let runtimes = Runtimes::start(1, 128 << 20).unwrap();
+        let turns = Arc::new([const { AtomicU64::new(0) }; SESSIONS]);
+        let session = |own: usize, turns: Arc<[AtomicU64; SESSIONS]>| async move {
+            while turns[own].fetch_add(1, Relaxed) < 1000 {
+                tokio::task::yield_now().await;
+            }
+            turns.iter().all(|turns| turns.load(Relaxed) > 1)
+        };
+        let all = async move {
+            let sessions = (0..SESSIONS).map(|own| tokio::spawn(session(own, turns.clone())));
+            futures::future::try_join_all(sessions).await.unwrap()
+        };
+        assert_eq!(runtimes.session.block_on(runtimes.session.spawn(all)).unwrap(), [true; SESSIONS]);
     }
 }

@@ -14,6 +14,7 @@ struct Amount {
 }
 
 pub fn read_interval(field: &[u8]) -> Result<Interval> {
+    super::check_length(field, Type::Interval)?;
     let text = String::from_utf8_lossy(field.trim_ascii());
     let lower = text.to_ascii_lowercase();
     let (body, ago) = lower.strip_suffix("ago").map_or((lower.as_str(), false), |body| (body, true));

@@ -67,6 +67,12 @@ fn relative_time(field: &[u8], ty: Type, environment: &Environment) -> Option<i6
     }
 }
 
+/// A free-form date or interval is cut into words, which take many times their text. PostgreSQL reads 256 bytes at most.
+fn check_length(field: &[u8], ty: Type) -> Result<()> {
+    const MOST_BYTES: usize = 1024;
+    if field.trim_ascii().len() <= MOST_BYTES { Ok(()) } else { Err(invalid(field, ty)) }
+}
+
 fn invalid(field: &[u8], ty: Type) -> Error {
     let state = match ty {
         Type::Date | Type::Timestamp | Type::TimestampTz | Type::Interval => SqlState::INVALID_DATETIME_FORMAT,

@@ -41,7 +41,8 @@ impl Moment {
     }
 
     fn parse_slowly(field: &[u8], ty: Type) -> Result<Self> {
-        let text = String::from_utf8_lossy(field);
+        super::check_length(field, ty)?;
+        let text = String::from_utf8_lossy(field.trim_ascii());
         match text.trim().to_ascii_lowercase().as_str() {
             "epoch" => Ok(Self { zone: Some(TimeZone::default()), ..Self::default() }),
             word @ ("infinity" | "-infinity" | "now" | "today" | "tomorrow" | "yesterday") => {

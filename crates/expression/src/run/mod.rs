@@ -124,6 +124,8 @@ impl CompiledNode {
         let before_bytes = rows.held_bytes.get();
         let array = self.compute(rows)?;
         if !self.args.is_empty() || rows.picks.is_some() {
+            // Nested calls do all of their work as the recursion returns.
+            memory::check()?;
             rows.held_bytes.set(before_bytes + values_bytes(&array));
             // Two values of the greatest size can be compared.
             within_limit(rows.held_bytes.get() / 2)?;

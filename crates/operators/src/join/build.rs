@@ -12,7 +12,12 @@ use model::{Batches, Result};
 use parking_lot::Mutex;
 
 use super::{
-    ProbeFilter, Spilled, Task, codes::KeyRanges, index::index_bytes, shape::Shape, spiller::Spiller, table::Table,
+    ProbeFilter, Spilled, Task,
+    codes::KeyRanges,
+    index::index_bytes,
+    shape::Shape,
+    spiller::Spiller,
+    table::{Table, copied_row_bytes},
 };
 use crate::{
     batch::compact,
@@ -113,12 +118,21 @@ pub struct Resident {
     rows: usize,
     held_bytes: usize,
     column_bytes: Vec<usize>,
+    copied_row_bytes: usize,
 }
 
 impl Resident {
     pub fn new(shape: &Shape, budget: Budget) -> Self {
         let column_bytes = vec![0; shape.build.columns.len()];
-        Self { ranges: KeyRanges::new(shape), batches: Vec::new(), budget, rows: 0, held_bytes: 0, column_bytes }
+        Self {
+            ranges: KeyRanges::new(shape),
+            batches: Vec::new(),
+            budget,
+            rows: 0,
+            held_bytes: 0,
+            column_bytes,
+            copied_row_bytes: copied_row_bytes(shape),
+        }
     }
 
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
@@ -150,10 +164,11 @@ impl Resident {
         self.rows.max(largest_column_bytes) < MOST_PER_TABLE && self.budget.try_resize(self.peak_bytes())
     }
 
-    /// Columns are put together one at a time, and the index is made after that.
+    /// Columns are put together one at a time, and the copies of the keys and the index are made after that.
     fn peak_bytes(&self) -> usize {
         let largest_column_bytes = self.column_bytes.iter().copied().max().unwrap_or(0);
-        self.held_bytes + largest_column_bytes.max(index_bytes(self.rows, &self.ranges))
+        self.held_bytes
+            + largest_column_bytes.max(self.rows * self.copied_row_bytes + index_bytes(self.rows, &self.ranges))
     }
 
     pub async fn into_table(mut self, shape: &Shape) -> Result<Table> {

@@ -9,9 +9,13 @@ use arrow::array::{ArrayRef, RecordBatch};
 use model::{Column, Comparison, Expr, Function, Type, Value};
 
 use super::{codes::KeyRanges, shape::Shape, table::Table};
+use crate::batch::canonical_arrays;
 
 /// A longer list costs the scan more than it would cost the join to refuse the rows.
 const MOST_LISTED_KEYS: usize = 64;
+
+/// Of the lists of all keys together. Each worker's scan makes several copies of them, which nobody reserves.
+const MOST_LISTED_BYTES: usize = 64 << 10;
 
 /// Conditions that every probe row of any use meets. A scan below may prune and filter by them, or ignore them.
 #[derive(Clone, Default)]
@@ -43,7 +47,7 @@ impl ProbeFilter {
         }
         let (columns, table) = (shape.probe.keys.iter().map(|&at| shape.probe.columns[at]), Arc::downgrade(table));
         let runtime_filter = move |keys: &[ArrayRef]| match table.upgrade() {
-            Some(table) => table.possible_matches(&keys.iter().map(expression::canonical).collect::<Vec<_>>()),
+            Some(table) => table.possible_matches(&canonical_arrays(keys)),
             None => (0..keys[0].len() as u32).collect(),
         };
         self.runtime_filter.get_or_init(|| (columns.collect(), Arc::new(runtime_filter)));
@@ -56,7 +60,7 @@ impl ProbeFilter {
         }
         let few =
             batches.filter(|batches| batches.iter().map(RecordBatch::num_rows).sum::<usize>() <= MOST_LISTED_KEYS);
-        let mut conditions = Vec::new();
+        let (mut conditions, mut left_bytes) = (Vec::new(), MOST_LISTED_BYTES);
         for key in (0..shape.nulls_match.len()).filter(|&key| !shape.nulls_match[key]) {
             let column = shape.probe.columns[shape.probe.keys[key]];
             let literal = |value| Expr::Literal(value, column.ty);
@@ -65,6 +69,9 @@ impl ProbeFilter {
                 conditions.push(Expr::from(column).compare(Comparison::LessOrEqual, literal(Value::Int(greatest))));
             }
             let arrays = few.into_iter().flatten().map(|batch| batch.column(shape.build.keys[key]));
+            let bytes = arrays.clone().map(|array| expression::values_bytes(array) + array.len() * size_of::<Expr>());
+            let Some(left) = left_bytes.checked_sub(bytes.sum()) else { continue };
+            left_bytes = left;
             let mut values: BTreeSet<_> =
                 arrays.flat_map(|array| (0..array.len()).map(|row| Value::from_array(array, row))).collect();
             values.remove(&Value::Null);

@@ -60,7 +60,8 @@ impl Spiller {
                     continue;
                 }
                 assigned.extend(assign(&batch));
-                bytes += memory::held_bytes(&batch);
+                // Rows of no columns take no bytes, but their hashes do.
+                bytes += memory::held_bytes(&batch).max(batch.num_rows() * size_of::<u64>());
                 batches.push(batch);
                 // The rows and their copy, or that copy and the records.
                 memory.resize(memory.bytes().max(2 * bytes + assigned.len() * SCRATCH_BYTES_PER_ROW));

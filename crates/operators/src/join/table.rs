@@ -1,6 +1,9 @@
 //! The build rows in memory, with their index and what has become of them.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use arrow::{
     array::{Array, ArrayRef, RecordBatch, new_empty_array},
@@ -16,7 +19,7 @@ use super::{
     shape::{Shape, Source},
 };
 use crate::{
-    batch::{Widths, canonical_columns, fitting_rows, new_batch},
+    batch::{Widths, canonical_columns, fitting_rows, is_copied, new_batch},
     buckets::NONE,
     limits::{Budget, Limits},
     workers::yield_if_due,
@@ -43,7 +46,7 @@ pub struct Table {
 }
 
 impl Table {
-    /// `budget` must cover the batches and `index_bytes`.
+    /// `budget` must cover the batches, `index_bytes` and `copied_row_bytes`.
     pub async fn new(shape: &Shape, batches: Vec<RecordBatch>, ranges: &KeyRanges, mut budget: Budget) -> Result<Self> {
         let batch = put_together(shape, batches).await?;
         let (rows, rows_bytes) = (batch.num_rows(), memory::held_bytes(&batch));
@@ -57,8 +60,7 @@ impl Table {
         };
         let hashed_keys = if matches!(coder, Coder::Hashed { .. }) { keys } else { Vec::new() };
         let tracked_rows = if shape.build.role.tracks_matches() { rows } else { 0 };
-        let copies = hashed_keys.iter().filter(|key| key.data_type().is_floating() || key.data_type().is_temporal());
-        let copies_bytes: usize = copies.map(|key| key.get_buffer_memory_size()).sum();
+        let copies_bytes = if hashed_keys.is_empty() { 0 } else { rows * copied_row_bytes(shape) };
         budget.resize(rows_bytes + copies_bytes + index.held_bytes() + size_of_val(next.as_slice()) + tracked_rows);
 
         let gathered = shape.gathered().filter_map(|source| match source {
@@ -130,6 +132,12 @@ impl Table {
         let leftovers = || alone(shape, Source::Build, &self.batch.slice(rows.start, rows.len()), &matched);
         (!rows.is_empty()).then(leftovers).transpose()
     }
+}
+
+/// What the canonical copies of the keys take for each build row.
+pub fn copied_row_bytes(shape: &Shape) -> usize {
+    let types = BTreeSet::from_iter(&shape.build.keys).into_iter().map(|&at| shape.build.columns[at].ty.arrow());
+    types.filter(is_copied).filter_map(|ty| ty.primitive_width()).sum()
 }
 
 /// One batch of all rows. Each column's pieces are freed before the next column is copied.

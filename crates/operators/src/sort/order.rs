@@ -1,5 +1,7 @@
 //! An order of rows, as byte strings that compare in that order.
 
+use std::collections::HashSet;
+
 use arrow::{
     array::{ArrayRef, BooleanArray, RecordBatch, Scalar},
     buffer::BooleanBuffer,
@@ -19,10 +21,13 @@ pub struct Order {
 impl Order {
     /// There must be at least one key.
     pub fn new(keys: &[SortKey], columns: &[Column]) -> Result<Self> {
-        let field = |key: &SortKey| SortField::new_with_options(key.column.ty.arrow(), Self::options(key));
+        // A column that has come before decides nothing, and would make every row's key longer.
+        let mut seen = HashSet::new();
+        let keys = Vec::from_iter(keys.iter().filter(|key| seen.insert(key.column.id)));
+        let field = |key: &&SortKey| SortField::new_with_options(key.column.ty.arrow(), Self::options(key));
         Ok(Self {
             positions: keys.iter().map(|key| position(columns, key.column)).collect::<Result<_>>()?,
-            first_options: Self::options(&keys[0]),
+            first_options: Self::options(keys[0]),
             converter: RowConverter::new(keys.iter().map(field).collect())?,
         })
     }

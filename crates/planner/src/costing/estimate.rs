@@ -234,6 +234,18 @@ impl Matching {
     }
 }
 
+/// Columns that come from tables of one size are taken to come from one table.
+fn combinations(columns: impl Iterator<Item = ColumnEstimate>, values: impl Fn(&ColumnEstimate) -> f64) -> f64 {
+    let mut tables: Vec<(f64, f64)> = vec![];
+    for it in columns {
+        match tables.iter_mut().find(|(rows, _)| *rows == it.source_rows) {
+            Some((rows, combinations)) => *combinations = (*combinations * values(&it)).min(*rows),
+            None => tables.push((it.source_rows, values(&it))),
+        }
+    }
+    tables.iter().map(|table| table.1).product::<f64>().max(1.0)
+}
+
 /// The share of a join's rows that one row of `ours` is in, by meeting the hot key of `theirs`. Its values are then
 /// that common in all of its columns, and a later join on any of them may multiply them again.
 fn repeated_share(ours: &Estimate, our_key: &[Column], theirs: &Estimate, their_key: &[Column]) -> f64 {
@@ -263,7 +275,7 @@ impl Estimate {
     }
 
     pub fn of(&self, column: Column) -> ColumnEstimate {
-        // Estimating a grouping asks for every key once for each of the others.
+        // Each call searches all columns, and callers make one for each of thousands of keys.
         model::interrupt::poll();
         let known = self.columns.iter().find(|it| it.column == column);
         known.copied().unwrap_or_else(|| ColumnEstimate::guess(column, self.rows))
@@ -341,8 +353,13 @@ impl Estimate {
 
     /// The different values that `keys` take together.
     pub fn groups(&self, keys: &[Column]) -> f64 {
-        let possible = self.combinations(keys, |it| it.distinct + f64::from(it.null_share > 0.0));
-        let most_of_one = keys.iter().map(|&key| self.of(key).distinct).fold(1.0, f64::max);
+        self.groups_of(Vec::from_iter(keys.iter().map(|&key| self.of(key))).iter())
+    }
+
+    fn groups_of<'a>(&self, keys: impl Iterator<Item = &'a ColumnEstimate> + Clone) -> f64 {
+        model::interrupt::poll();
+        let possible = combinations(keys.clone().copied(), |it| it.distinct + f64::from(it.null_share > 0.0));
+        let most_of_one = keys.map(|it| it.distinct).fold(1.0, f64::max);
         drawn(possible, self.rows).max(most_of_one.min(self.rows)).max(1.0)
     }
 
@@ -364,27 +381,21 @@ impl Estimate {
         (skewed.fold(uniform, f64::min) * nodes).max(groups).min(self.rows)
     }
 
-    /// Columns that come from tables of one size are taken to come from one table.
     fn combinations(&self, columns: &[Column], values: impl Fn(&ColumnEstimate) -> f64) -> f64 {
-        let mut tables: Vec<(f64, f64)> = vec![];
-        for it in columns.iter().map(|&column| self.of(column)) {
-            match tables.iter_mut().find(|(rows, _)| *rows == it.source_rows) {
-                Some((rows, combinations)) => *combinations = (*combinations * values(&it)).min(*rows),
-                None => tables.push((it.source_rows, values(&it))),
-            }
-        }
-        tables.iter().map(|table| table.1).product::<f64>().max(1.0)
+        combinations(columns.iter().map(|&column| self.of(column)), values)
     }
 
     /// The result of grouping into this many rows.
     pub fn grouped(&self, calls: &[AggregateCall], columns: &[Column], rows: f64) -> Self {
         let group_bits = (self.rows / rows.max(1.0)).max(1.0).log2();
+        // Each key is compared with all others, so they are looked up only once.
+        let is_key = |it: &&Column| calls.iter().all(|call| call.output != **it);
+        let keys = Vec::from_iter(columns.iter().filter(is_key).map(|&key| self.of(key)));
         let estimate = |&column: &Column| {
             let Some(call) = calls.iter().find(|call| call.output == column) else {
                 let key = self.of(column);
                 // A common value stays common if the other keys split its rows into many groups.
-                let is_other_key = |it: &&Column| **it != column && calls.iter().all(|call| call.output != **it);
-                let splits = self.groups(&Vec::from_iter(columns.iter().filter(is_other_key).copied()));
+                let splits = self.groups_of(keys.iter().filter(|it| it.column != column));
                 let left = |share: f64| share.min((drawn(splits, share * self.rows) / rows).max(1.0 / key.distinct));
                 let (hot_share, null_share) = (left(key.hot_share), left(key.null_share));
                 return ColumnEstimate { hot_share, null_share, zipf: 0.0, ..key };

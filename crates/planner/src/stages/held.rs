@@ -24,6 +24,10 @@ use crate::{
     stages::sample::Sampled,
 };
 
+/// Of one held result. A sketch takes up to about 12 KB in each report, and a node merges its children's reports on
+/// threads that no statement's memory limit stops.
+pub const MOST_SKETCHED_COLUMNS: usize = 64;
+
 /// A result this small comes back with its measurement, and goes out again within the plans.
 pub const INLINE_ROWS: f64 = 128.0;
 const INLINE_BYTES: f64 = 4096.0;
@@ -181,7 +185,14 @@ impl Knowledge {
             id: self.next_id(),
             is_sample: false,
             // A sketch costs bytes in every node's report, so it is asked for only where statistics are silent.
-            sketched: input.estimate.columns.iter().filter(|it| it.guessed).map(|it| it.column).collect(),
+            sketched: input
+                .estimate
+                .columns
+                .iter()
+                .filter(|it| it.guessed)
+                .map(|it| it.column)
+                .take(MOST_SKETCHED_COLUMNS)
+                .collect(),
             inline_rows: if inlines { INLINE_ROWS.min(INLINE_BYTES / input.estimate.row_bytes()) as u32 } else { 0 },
             cap_bytes: may_give_up.then_some(cap_bytes),
         }

@@ -83,7 +83,8 @@ impl Knowledge {
         let shards = all.iter().copied().unique_by(|it| it.1).take(SHARDS).collect_vec();
         let mut samples = vec![];
         for (plan, scan) in scans.into_iter().unique_by(|it| it.1.columns.first()) {
-            let own = keys.iter().copied().filter(|&key| plan.estimate.has(key)).unique().collect_vec();
+            let own = keys.iter().copied().filter(|&key| plan.estimate.has(key)).unique();
+            let own = own.take(super::held::MOST_SKETCHED_COLUMNS).collect_vec();
             let is_news =
                 scan.filter != Expr::TRUE || own.iter().any(|&key| self.common.of(&plan.estimate.of(key)).is_none());
             if is_news && !self.sampled.iter().any(|it| it.scan.columns == scan.columns) {

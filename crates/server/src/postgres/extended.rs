@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use bytes::Bytes;
 use expression::oids;
 use model::{Error, Result, SqlState, Type, Value};
 use pgwire::messages::{
@@ -25,6 +26,9 @@ const PORTAL_LIMIT: usize = 128;
 
 /// What a prepared statement or a portal is taken to hold beside its texts and its lists.
 const ENTRY_BYTES: usize = 256;
+
+/// Reading a value can take many times its bytes. Beyond this, that is worth the cost of a watch.
+const UNWATCHED_BYTES: usize = 16 << 10;
 
 /// A connection's statements and portals, by name. The unnamed ones have the empty name.
 #[derive(Default)]
@@ -154,26 +158,32 @@ impl Connection {
         }
 
         let given = Formats::new(bind.parameter_format_codes, supplied)?;
-        let environment = self.session.environment();
-        let parameters =
-            bind.parameters.iter().zip(&statement.parameters).enumerate().map(|(at, (bytes, &(_, ty)))| {
-                let value = match bytes {
-                    None => Ok((Value::Null, ty)),
-                    Some(bytes) if given.is_binary(at) => expression::parse_binary(bytes, ty),
-                    Some(bytes) => expression::parse_text(bytes, ty, &environment),
-                };
-                value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))
-            });
-        let mut parameters = parameters.collect::<Result<Vec<_>>>()?;
-        parameters.shrink_to_fit();
         let formats = match &statement.columns {
             Some(columns) => Formats::new(bind.result_column_format_codes, columns.len())?,
             None => Formats::TEXT,
         };
+        // The room is granted before the values are made, since each session thread may be making megabytes of them.
         let values_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let columns_bytes = statement.columns.as_ref().map_or(0, |columns| columns.len() * size_of::<i16>());
-        let bytes = ENTRY_BYTES + name.len() + size_of_val(&parameters[..]) + values_bytes + columns_bytes;
+        let bytes = ENTRY_BYTES + name.len() + supplied * size_of::<(Value, Type)>() + values_bytes + columns_bytes;
         let _memory = self.session.memory().hold(bytes, "another portal")?;
+
+        let (environment, mut parameters) = (self.session.environment(), Vec::with_capacity(supplied));
+        let mut parse = |(at, (bytes, &(_, ty))): (usize, (&Option<Bytes>, &(u32, Type)))| {
+            memory::check()?;
+            let value = match bytes {
+                None => Ok((Value::Null, ty)),
+                Some(bytes) if given.is_binary(at) => expression::parse_binary(bytes, ty),
+                Some(bytes) => expression::parse_text(bytes, ty, &environment),
+            };
+            parameters.push(value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))?);
+            Ok(())
+        };
+        let mut parse_all = || bind.parameters.iter().zip(&statement.parameters).enumerate().try_for_each(&mut parse);
+        match bytes > UNWATCHED_BYTES {
+            true => self.session.memory().watch_with(|_| Ok(())).run(parse_all)?,
+            false => parse_all()?,
+        }
         let number = self.session.number_portal();
         let portal = Portal { number, statement, parameters, formats, progress: Progress::NotRun, _memory };
         self.prepared.portals.insert(name, portal);

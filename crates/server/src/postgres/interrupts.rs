@@ -47,12 +47,12 @@ impl Interrupts {
 
     /// A client that leaves with input still unsent cannot tell us: its kernel goes on sending, and the end comes last. But
     /// it answers any byte of ours with a reset. So a client that is ahead of its session is sent something.
+    ///
+    /// The socket need not be full at this moment: its window may be small, so that it runs dry again and again.
     pub fn probe_if_ahead(&self) {
-        let is_at_work = {
-            let state = self.state.lock();
-            state.has_begun && !state.is_waiting
-        };
-        if is_at_work && self.stream.has_backlog() && self.socket.probe().is_err() {
+        let State { has_begun, is_waiting, .. } = *self.state.lock();
+        let is_ahead = has_begun && (self.socket.is_flooded() || !is_waiting && self.stream.has_backlog());
+        if is_ahead && self.socket.probe().is_err() {
             self.connection.cancel();
         }
     }

@@ -65,6 +65,11 @@ impl Output {
         overflow.resize(self.buffer.capacity(), "rows that the client has not read").map_err(io::Error::other)
     }
 
+    /// Between two rows, where an error can be sent.
+    pub fn check_quota(&self) -> Result<()> {
+        self.backlog.as_ref().map_or(Ok(()), |backlog| backlog.file.check_quota())
+    }
+
     fn spill(&mut self, memory: &ClientMemory) -> Result<()> {
         let backlog = match &mut self.backlog {
             Some(backlog) => backlog,
@@ -74,7 +79,7 @@ impl Output {
             }
         };
         for piece in self.buffer[self.sent_bytes..].chunks(WAITING_BYTES) {
-            backlog.pieces.push_back(backlog.file.append(piece)?);
+            backlog.pieces.push_back(backlog.file.append_beyond_quota(piece)?);
             self.sent_bytes += piece.len();
         }
         Ok(())
@@ -87,7 +92,8 @@ impl Output {
                 let written = socket.write(unsent).await?;
                 unsent.advance(written);
             } else if let Some(piece) = pieces.pop_front() {
-                *unsent = file.read(piece).map_err(io::Error::other)?;
+                // The rest of a row must reach the client before the error of a statement that was stopped meanwhile.
+                *unsent = file.read_even_if_stopped(piece).map_err(io::Error::other)?;
             } else {
                 self.backlog = None;
             }

@@ -79,7 +79,7 @@ pub async fn send_batch(
         }
         match (wire.is_full(), &held) {
             (true, Some(_)) => wire.flush_part().await?,
-            (true, None) => wire.set_aside()?,
+            (true, None) => wire.set_aside().and_then(|()| wire.output.check_quota())?,
             (false, _) => {}
         }
         encode(&columns, row, &mut wire.output.buffer);

@@ -35,6 +35,9 @@ const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// Far less than any socket holds when it is full, and more than most statements.
 const BACKLOG_BYTES: usize = 4 << 10;
 
+/// Far more than one statement takes, and far fewer than one read can bring.
+const FLOOD_MESSAGES: usize = 100;
+
 type Tcp = Join<Take<Stream>, Stream>;
 
 /// A ParameterStatus that changes nothing. The protocol allows it at any time.
@@ -50,6 +53,8 @@ struct Shared {
     is_between_messages: bool,
     /// What the socket has not taken of a probe. It goes before anything else.
     unsent_probe: &'static [u8],
+    /// Received since anything was last sent.
+    unanswered_messages: usize,
 }
 
 enum Layer {
@@ -62,7 +67,12 @@ enum Layer {
 impl Socket {
     pub fn new(stream: Stream) -> Self {
         let layer = Layer::Plain(tokio::io::join(stream.clone().take(OPENING_BYTES), stream));
-        Self(Arc::new(Mutex::new(Shared { layer, is_between_messages: false, unsent_probe: &[] })))
+        Self(Arc::new(Mutex::new(Shared {
+            layer,
+            is_between_messages: false,
+            unsent_probe: &[],
+            unanswered_messages: 0,
+        })))
     }
 
     pub async fn start_tls(&mut self, acceptor: &TlsAcceptor) -> io::Result<()> {
@@ -100,10 +110,19 @@ impl Socket {
         .await
     }
 
+    pub fn count_message(&self) {
+        self.0.lock().unanswered_messages += 1;
+    }
+
+    /// Whether the client sends on and on, and is sent nothing.
+    pub fn is_flooded(&self) -> bool {
+        self.0.lock().unanswered_messages >= FLOOD_MESSAGES
+    }
+
     pub async fn write(&mut self, output: &[u8]) -> io::Result<usize> {
         poll_fn(|context| {
             let mut shared = self.0.lock();
-            shared.is_between_messages = false;
+            (shared.is_between_messages, shared.unanswered_messages) = (false, 0);
             ready!(shared.poll_probe_written(context))?;
             shared.layer.writer()?.poll_write(context, output)
         })
@@ -128,7 +147,7 @@ impl Socket {
             return Ok(());
         }
         if shared.unsent_probe.is_empty() {
-            shared.unsent_probe = PROBE;
+            (shared.unsent_probe, shared.unanswered_messages) = (PROBE, 0);
         }
         poll_fn(|context| shared.poll_flush(context)).now_or_never().unwrap_or(Ok(()))
     }

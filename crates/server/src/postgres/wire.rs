@@ -158,6 +158,7 @@ impl Wire {
 
     async fn receive_in_reads_of(&mut self, read_bytes: usize) -> Result<Request> {
         self.release_message();
+        self.socket.count_message();
         if self.copy_bytes_left > 0 {
             return self.copy_piece(read_bytes).await;
         }

@@ -59,7 +59,7 @@ impl Binder<'_> {
         for item in items {
             let more = self.in_clause(Clause::Plain("GROUP BY"), |binder| binder.sets(item, outputs, &mut keys))?;
             check_count(sets.len() * more.len())?;
-            sets = sets.iter().cartesian_product(&more).map(|(set, more)| [&set[..], more].concat()).collect();
+            sets = sets.iter().cartesian_product(&more).map(|(set, more)| union(&[set, more])).collect();
         }
         Ok(GroupBy { keys, sets })
     }
@@ -84,10 +84,10 @@ impl Binder<'_> {
         let units = units.into_iter().map(|unit| self.keys(unit, outputs, keys)).collect::<Result<Sets>>()?;
         if !cube {
             return check_count(units.len())
-                .map(|()| (0..=units.len()).rev().map(|end| units[..end].concat()).collect());
+                .map(|()| (0..=units.len()).rev().map(|end| union(&units[..end])).collect());
         }
         check_count(2usize.saturating_pow(units.len() as u32))?;
-        Ok(units.into_iter().powerset().map(|chosen| chosen.concat()).collect())
+        Ok(units.into_iter().powerset().map(|chosen| union(&chosen)).collect())
     }
 
     /// The positions of `items` in `keys`, to which the new ones are added.
@@ -231,6 +231,12 @@ fn grouping_value(args: &[Expr], keys: &[Expr], sets: &Sets, set: Option<Column>
     let by_bits = sets.iter().enumerate().map(|(number, set)| (bits(set), number)).into_group_map();
     let branches = by_bits.into_iter().sorted().flat_map(|(bits, numbers)| [is_one_of(set, numbers), integer(bits)]);
     Ok(Expr::call(model::Function::Case, branches.chain([tree::null(Type::Integer)]).collect_vec(), Type::Integer))
+}
+
+/// Thousands of sets may each repeat thousands of keys.
+fn union(sets: &[impl AsRef<[usize]>]) -> Vec<usize> {
+    model::interrupt::poll();
+    sets.iter().flat_map(AsRef::as_ref).copied().collect()
 }
 
 fn check_count(sets: usize) -> Result<()> {

@@ -120,6 +120,12 @@ impl Dialect for Postgres {
         }
     }
 
+    /// It is asked for each `*`, the one item of a list that is large and holds no expression.
+    fn supports_select_wildcard_ilike(&self) -> bool {
+        model::interrupt::poll();
+        false
+    }
+
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Parse<Expr>> {
         let Some(tries_left) = self.tries_left.get().checked_sub(1) else {
             return Some(Err(ParserError::RecursionLimitExceeded));

@@ -24,9 +24,13 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     if text.len() > MAX_PIECE_BYTES {
         return Err(too_complex(format!("Its text is longer than {MAX_PIECE_BYTES} bytes.")));
     }
-    model::interrupt::poll();
-    let mut raw = Tokenizer::new(&Postgres::default(), text)
-        .tokenize_with_location()
+    let mut raw = Vec::new();
+    let polling = |token| {
+        model::interrupt::poll();
+        token
+    };
+    Tokenizer::new(&Postgres::default(), text)
+        .tokenize_with_location_into_buf_with_mapper(&mut raw, polling)
         .map_err(|error| Error::new(SqlState::SYNTAX_ERROR, format!("syntax error: {error}")))?;
     // `1_000` would be read as 1 with the alias `_000`.
     let is_junk = |next: &Token| matches!(next, Token::Word(word) if word.quote_style.is_none());
@@ -41,6 +45,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     let mut raw = raw.into_iter();
     let mut brackets = Brackets::default();
     while let Some(mut token) = raw.next() {
+        model::interrupt::poll();
         if let Some(spelling) = brackets.unreadable(&tokens, &token.token, raw.as_slice()) {
             return Err(Error::unsupported(spelling));
         }

@@ -7,11 +7,11 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use expression::TimeZone;
-use formats::{Chunk, Cutter, Lines, Parser, Tuples};
+use formats::{Chunk, Cutter, Lines, Parser, Tuples, chunk_rows};
 use model::{BATCH_BYTES, Error, Result, SqlState};
 pub use out::send;
 use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};
-use session::CopyIn;
+use session::{ClientMemory, CopyIn};
 use sql::CopyFormat;
 use tokio::{
     sync::SemaphorePermit,
@@ -51,13 +51,14 @@ pub async fn receive<'frontend>(
     while parsers < frontend.threads.min(PARSER_LIMIT) && memory.try_grow(CHUNK_BYTES) {
         parsers += 1;
     }
+    let most_rows = chunk_rows(&copy.columns);
     let mut lines: Box<dyn Cutter> = match binary {
-        true => Box::new(Tuples::new(&copy.table.name, copy.columns.len())),
-        false => Box::new(Lines::new(&copy.options)),
+        true => Box::new(Tuples::new(&copy.table.name, copy.columns.len()).with_most_rows(most_rows)),
+        false => Box::new(Lines::new(&copy.options).with_most_rows(most_rows)),
     };
     let (table, columns, options) = (copy.table.name.clone(), copy.columns.clone(), copy.options.clone());
     let parser = Arc::new(Parser { origin: format!("COPY {table}"), table, columns, options, time_zone });
-    let mut load = Load { copy, parser, parsing: VecDeque::new() };
+    let mut load = Load { copy, parser, memory: wire.memory().clone(), parsing: VecDeque::new() };
     loop {
         match request {
             Request::CopyData(piece) => {
@@ -117,14 +118,16 @@ async fn await_rows<'frontend>(
 struct Load<'a> {
     copy: &'a mut CopyIn,
     parser: Arc<Parser>,
+    memory: ClientMemory,
     parsing: VecDeque<JoinHandle<Result<RecordBatch>>>,
 }
 
 impl Load<'_> {
     fn parse(&mut self, chunk: Chunk) {
         if !chunk.lines.is_empty() {
-            let parser = self.parser.clone();
-            self.parsing.push_back(tokio::spawn(async move { parser.parse(&chunk) }));
+            // A chunk of long lines is far larger than what is reserved for it.
+            let (parser, watch) = (self.parser.clone(), self.memory.watch_with(|_| Ok(())));
+            self.parsing.push_back(tokio::spawn(async move { watch.run(|| parser.parse(&chunk)) }));
         }
     }
 

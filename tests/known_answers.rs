@@ -1,0 +1,52 @@
+//! Answers that are known to differ from PostgreSQL's.
+
+use tokio_postgres::SimpleQueryMessage;
+
+use crate::{
+    harness::{Cluster, patiently},
+    known_bug,
+};
+
+/// Each statement, with the first value that PostgreSQL 15 gives, or its error.
+const DIFFERENCES: &[(&str, &str)] = &[
+    ("SELECT round(price / days * used, 2) FROM rents WHERE id = 1", "23.48"),
+    ("SELECT round(1 / 3e10 * 1e12, 12)", "33.333333333333"),
+    ("SELECT count(*) FROM rents WHERE rate * rate = 0.0000123456789 * 0.0000123456789", "1"),
+    ("SELECT 1.23456789012345e-7::float8::numeric = 0.000000123456789012345", "t"),
+    ("SELECT power(1.05, 10) = 1.6288946267774414", "t"),
+    ("SELECT (1 / 3.0 * 3 - 1) / 7 < 0", "t"),
+    ("SELECT rate::text FROM rents WHERE id = 1", "1.50"),
+    ("SELECT coalesce(price, 0)::text FROM rents WHERE id = 3", "0"),
+    ("SELECT max(at)::text FROM seconds", "2024-01-01 00:00:01"),
+    ("SELECT sum(x ORDER BY id) || ' ' || sum(x ORDER BY id DESC) FROM rents", "1 0"),
+    ("SELECT substring('ab' FROM '(a|ab)(b?)')", "ab"),
+    ("SELECT 'É' COLLATE \"C\" ~* '[é]'", "f"),
+    ("SELECT 3e10::real || ' ' || 1e23::float8", "3.0000001e+10 9.999999999999999e+22"),
+    ("SELECT pg_typeof(coalesce('a'::varchar, 'b'::text))", "character varying"),
+    ("SELECT id::text FROM rents ORDER BY 1 COLLATE \"C\" DESC", "42804"),
+];
+
+#[tokio::test]
+async fn documented_differences_give_postgresql_s_answers() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    for setup in [
+        "CREATE TABLE rents (id int, price numeric(10, 2), days int, used int, rate numeric, x float8)",
+        "INSERT INTO rents VALUES (1, 15.65, 14, 21, 1.50, 1e20), (2, 8.10, 7, 18, 0.0000123456789, 1),
+            (3, NULL, 30, 14, 2, -1e20), (4, 0, 1, 1, 0, 1)",
+        "CREATE TABLE seconds AS SELECT '2024-01-01'::timestamp(0) AS at",
+        "INSERT INTO seconds VALUES ('2024-01-01 00:00:00.6')",
+    ] {
+        client.run(setup).await;
+    }
+    for (sql, expected) in DIFFERENCES {
+        let answer = match patiently(client.simple_query(sql)).await {
+            Ok(messages) => messages.iter().find_map(|message| match message {
+                SimpleQueryMessage::Row(row) => row.get(0).map(String::from),
+                _ => None,
+            }),
+            Err(error) => Some(error.code().unwrap().code().into()),
+        };
+        known_bug::shows(&format!("{sql} gives {expected}"), answer.as_deref() == Some(expected));
+    }
+}
