@@ -87,3 +87,16 @@ async fn no_step_between_two_checks_is_longer_than_the_room_above_a_small_node_s
         }
     }
 }
+
+#[tokio::test]
+async fn the_nulls_of_an_outer_join_count_with_the_width_of_their_types() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (gauge, client) = (Gauge::start(&cluster), numbers(&cluster, 40_000).await);
+    let columns = list(1000, ",", |at| format!("1::numeric(12, 2) AS c{at}"));
+    client.run(&format!("CREATE TABLE wide AS SELECT 1 AS i, {columns}")).await;
+    let last = format!("SELECT count(*), sum(coalesce({}))", list(1000, ",", |at| format!("c{at}")));
+    for join in ["LEFT JOIN wide w ON t.i = w.i", "FULL JOIN wide w ON t.i = w.i AND t.k <= w.i"] {
+        assert_eq!(client.row(&format!("{last} FROM t {join}")).await, "40000|1.00");
+    }
+    gauge.assert_within(128);
+}

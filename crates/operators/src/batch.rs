@@ -98,7 +98,8 @@ impl Projection {
 /// The size of each row of some arrays.
 #[derive(Default)]
 pub struct Widths {
-    fixed_bytes: usize,
+    /// What a row of NULLs takes.
+    pub fixed_bytes: usize,
     offsets: Vec<OffsetBuffer<i32>>,
     /// No row is wider.
     pub most_bytes: usize,

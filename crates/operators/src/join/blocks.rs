@@ -12,7 +12,7 @@ use super::{
     Task,
     build::Resident,
     codes::KeyRanges,
-    probe::{Probe, alone},
+    probe::{Probe, alone, most_alone},
     shape::Source,
 };
 use crate::{batch::new_batch, partitions::Partition};
@@ -54,7 +54,10 @@ pub fn join(Task { shape, limits, sharers, .. }: Task, build: Partition, probe: 
                     flags?.column(0).as_boolean().values().set_indices().for_each(|row| matched[row] = true);
                 }
                 if unread_rows == 0 {
-                    yield alone(&shape, Source::Probe, &batch, &matched)?;
+                    let most_rows = most_alone(&shape, Source::Probe, &limits);
+                    for (piece, matched) in matched.chunks(most_rows).enumerate() {
+                        yield alone(&shape, Source::Probe, &batch.slice(piece * most_rows, matched.len()), matched)?;
+                    }
                 } else {
                     let flags = Arc::new(BooleanArray::from(matched));
                     matched_so_far.push(new_batch(&flags_schema, vec![flags], batch.num_rows())?)?;

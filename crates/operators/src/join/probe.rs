@@ -1,5 +1,7 @@
 //! One batch of probe rows against a table, delivered a bounded piece at a time.
 
+use std::ops::Range;
+
 use arrow::{
     array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array},
     buffer::{BooleanBuffer, NullBuffer},
@@ -41,8 +43,8 @@ pub struct Probe<'a> {
     rounds: u32,
     /// For each probe row. Empty if that does not matter.
     matched: Vec<bool>,
-    /// Whether the probe rows that are delivered by themselves are still to come.
-    owes_alone: bool,
+    /// The probe rows that are still to be delivered by themselves, if they are to be at all.
+    owed_alone: Range<usize>,
     /// Whether a pair may have `NONE` for its build row.
     pads: bool,
 }
@@ -93,7 +95,7 @@ impl<'a> Probe<'a> {
             done: 0,
             rounds: 0,
             matched,
-            owes_alone: false,
+            owed_alone: 0..0,
             pads: false,
         }
     }
@@ -108,7 +110,7 @@ impl<'a> Probe<'a> {
             probe.iter().zip(build).for_each(|(&row, &first)| firsts[row as usize] = first);
             self.cursors = Pairs { probe: (0..rows as u32).collect(), build: firsts };
         }
-        self.owes_alone = self.shape.probe.role.tracks_matches() && !self.pads;
+        self.owed_alone = 0..if self.pads { 0 } else { self.matched.len() };
         self
     }
 
@@ -124,8 +126,11 @@ impl<'a> Probe<'a> {
         if self.done < self.pairs.probe.len() {
             return self.next_pairs().map(Some);
         }
-        let owed = std::mem::take(&mut self.owes_alone);
-        owed.then(|| alone(self.shape, Source::Probe, &self.batch, &self.matched)).transpose()
+        let start = self.owed_alone.start;
+        let rows = self.owed_alone.len().min(most_alone(self.shape, Source::Probe, self.limits));
+        self.owed_alone.start += rows;
+        let owed = || alone(self.shape, Source::Probe, &self.batch.slice(start, rows), &self.matched[start..][..rows]);
+        (rows > 0).then(owed).transpose()
     }
 
     fn start_round(&mut self) {
@@ -192,7 +197,9 @@ impl<'a> Probe<'a> {
     fn take_fitting_pairs(&mut self) -> Pairs {
         let (Pairs { probe, build }, build_widths) = (&self.pairs, &self.table.widths);
         let bytes_of = |at: usize| {
-            self.widths.of(probe[at] as usize) + if build[at] == NONE { 0 } else { build_widths.of(build[at] as usize) }
+            let build_bytes =
+                if build[at] == NONE { build_widths.fixed_bytes } else { build_widths.of(build[at] as usize) };
+            self.widths.of(probe[at] as usize) + build_bytes
         };
         let most_bytes = self.widths.most_bytes + build_widths.most_bytes;
         let count = fitting_rows(self.done..probe.len(), most_bytes, bytes_of, self.limits);
@@ -232,6 +239,15 @@ impl<'a> Probe<'a> {
         };
         new_batch(&layout.schema, layout.sources.iter().map(array).collect::<Result<_>>()?, rows)
     }
+}
+
+/// How many rows of this side `alone` may be given at once. A NULL is as wide as any other value of its type.
+pub fn most_alone(shape: &Shape, side: fn(usize) -> Source, limits: &Limits) -> usize {
+    let is_null = |source: Source| matches!(source, Source::Build(at) | Source::Probe(at) if source != side(at));
+    let nulls = shape.output.sources.iter().zip(shape.output.schema.fields()).filter(|(source, _)| is_null(**source));
+    let row_bytes: usize =
+        nulls.map(|(_, field)| field.data_type().primitive_width().unwrap_or(size_of::<i128>())).sum();
+    (limits.batch_bytes / row_bytes.max(1)).max(1)
 }
 
 /// Those rows of one side that are delivered by themselves. `side` is `Source::Build` or `Source::Probe`.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::{
     codes::{Coder, KeyRanges, forget_unequal},
     index::{Index, Pairs, in_batches},
-    probe::alone,
+    probe::{alone, most_alone},
     shape::{Shape, Source},
 };
 use crate::{
@@ -125,7 +125,8 @@ impl Table {
         let rows = {
             let mut from = self.leftovers_from.lock();
             let start = *from;
-            *from += fitting_rows(start..self.matched.len(), self.widths.most_bytes, |row| self.widths.of(row), limits);
+            let end = self.matched.len().min(start + most_alone(shape, Source::Build, limits));
+            *from += fitting_rows(start..end, self.widths.most_bytes, |row| self.widths.of(row), limits);
             start..*from
         };
         let matched: Vec<_> = rows.clone().map(|row| self.is_matched(row as u32)).collect();
