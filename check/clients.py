@@ -69,6 +69,7 @@ def in_transaction(statements, end="COMMIT"):
 class Clients:
     def __init__(self, addresses, record, seed):
         self.addresses = addresses  # Node name to HOST:PORT. The caller may change it as nodes come and go.
+        self.known_addresses = dict(addresses)  # A node may go just after a client has chosen it.
         self.record, self.seed = record, seed
         self.stopping = threading.Event()
         self.stream_numbers = itertools.count()
@@ -99,7 +100,7 @@ class Clients:
 
     def send(self, rng, kind, statements, node=None, settings=None, **fields):
         """One operation: a statement or a transaction. Its outcome is ok, failed, or unknown."""
-        addresses = dict(self.addresses)
+        self.known_addresses.update(addresses := dict(self.addresses))
         node = node or rng.choice(sorted(addresses))
         connections = vars(self.local).setdefault("connections", {})
         settings = settings or {
@@ -110,7 +111,7 @@ class Clients:
         for is_fresh in (node not in connections, True):
             try:
                 if is_fresh:
-                    connections[node] = connect(addresses[node], 10)
+                    connections[node] = connect(self.known_addresses[node], 10)
                 script = "; ".join(f"SET shardline.{name} = '{value}'" for name, value in settings.items())
                 execute(connections[node], {"sql": script}, 10)
                 error = None

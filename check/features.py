@@ -22,6 +22,8 @@ from record import Record, now
 LARGE_EVERY_S, BACKUP_EVERY_S, CANCEL_EVERY_S = 15, 20, 10
 LARGE_INSERTS, LARGE_ROWS = [15, 50, 100], 60  # Each insert leaves a file in most of 20 or more shards.
 CANCEL_GIVE_UP_S = 35
+STAYING_READ_EVERY_S, STAYING_WRITE_EVERY_S = 0.4, 0.6
+MOST_STAYING_CLIENTS = 200  # Two for each node that a run has at once.
 ENDLESS_QUERY = "SELECT count(*) AS {mark} FROM wide a, wide b WHERE (a.id + b.next_id) % 7 = 0"
 WRITES = ["binary copy", "savepoints", "flight ingest", "flight transaction", "load command"]
 
@@ -49,11 +51,41 @@ class AllClients(Clients):
         return [
             self.write_otherwise, self.write_ledger, self.write_large, every(0.3, self.read_otherwise), every(0.5, self.alter),
             every(1, self.change_user), every(CANCEL_EVERY_S, self.cancel), every(BACKUP_EVERY_S, self.back_up),
+            self.stay_with_each_node,
         ]  # fmt: skip
 
     def new_stream(self):
         stream = self.live_streams[threading.get_ident()] = next(self.stream_numbers)
         return stream
+
+    def stay_with_each_node(self, rng):
+        """The other clients choose a node for each operation, so all of them may come to wait on one that hangs. These
+        do not: each node has a reader and a writer of its own, for as long as it is among `addresses`."""
+        staying = {}
+        with ThreadPoolExecutor(MOST_STAYING_CLIENTS) as pool:
+            while not self.stopping.wait(0.2):
+                for node in sorted(dict(self.addresses)):
+                    if node not in staying:
+                        roles = self.read_from, self.write_to
+                        staying[node] = [pool.submit(role, random.Random(rng.random()), node) for role in roles]
+        for client in itertools.chain(*staying.values()):
+            client.result()
+
+    def stays(self, node, pause_s):
+        return not self.stopping.wait(pause_s) and node in self.addresses
+
+    def read_from(self, rng, node):
+        while self.stays(node, STAYING_READ_EVERY_S):
+            self.send(rng, "read", [self.some_query(rng)], node, stays=True)
+
+    def write_to(self, rng, node):
+        while self.stays(node, 0):
+            stream = self.new_stream()
+            for step in range(workload.WRITES_PER_STREAM):
+                kind, statements = workload.write(rng, stream, step)
+                statements = in_transaction(statements) if len(statements) > 1 else statements
+                if self.send(rng, kind, statements, node, stream=stream) == "unknown" or not self.stays(node, STAYING_WRITE_EVERY_S):
+                    break
 
     def some_node(self, rng):
         return rng.choice(sorted(dict(self.addresses).items()))

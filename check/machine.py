@@ -111,8 +111,8 @@ class Machine:
         fresh.write_text(f"{offset_s:+d}\n")
         fresh.replace(self.clock)
 
-    def ignore(self, others):
+    def ignore(self, others, longer_than=0):
         """Silently drops what the others send here, in place of any earlier cut. Clients still get through."""
-        rules = "".join(f"ip saddr {other.ip} drop; " for other in others)
+        rules = "".join(f"ip saddr {other.ip} meta length > {longer_than} drop; " for other in others)
         script = f"flush ruleset\ntable ip cut {{ chain input {{ type filter hook input priority 0; {rules} }}; }}\n"
         subprocess.run(["nsenter", f"--net=/run/netns/{self.name}", "nft", "-f", "-"], input=script.encode(), check=True)

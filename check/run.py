@@ -21,6 +21,7 @@ from faults import AIMED, FAULTS, all_copies_down, hung_disk
 from features import AllClients
 from machine import SECRET, Machine, make_network, shell
 from record import Record, now
+from stalls import STALLS
 
 RECOVERY_S = 120  # A node that does not answer this long after a fault has ended is taken to be stuck.
 MOVES_BEGIN_S = 4  # Twice the documented wait after a join.
@@ -167,7 +168,8 @@ def run(args):
     with wire.listening(cluster.machines, record):
         clients.set_up()
     clients.start()
-    faults = [fault for fault in FAULTS if not args.faults or fault.__name__ in args.faults.split(",")]
+    names = args.faults.split(",") if args.faults else [fault.__name__ for fault in FAULTS]
+    faults = [fault for fault in FAULTS + STALLS if fault.__name__ in names or (fault in STALLS and "stalls" in names)]
     deadline, deck = now() + args.seconds, []
     count, aiming, aimed_deck = 0, random.Random(f"{args.seed}/aimed"), []
     try:
@@ -180,7 +182,7 @@ def run(args):
             # Each step has its own generator, so that a seed gives the same faults however the cluster's timing falls.
             step = random.Random(rng.random())
             is_long = step.random() < (0.5 if deck[-1] is all_copies_down else 0.02)
-            hold_s = LONG_HOLD_S if is_long else step.choice(HOLD_S)
+            hold_s = LONG_HOLD_S if is_long or deck[-1] in STALLS else step.choice(HOLD_S)
             hold_s = max(hold_s, HUNG_DISK_HOLD_S) if deck[-1] is hung_disk else hold_s
             time.sleep(step.uniform(0.5, 2))
             cluster.rebalance(args.nodes, random.Random(step.random()))
@@ -207,6 +209,10 @@ def run(args):
         machine.kill()
 
 
+def named(faults):
+    return ", ".join(fault.__name__ for fault in faults)
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path("target/release/shardline"))
@@ -215,7 +221,7 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=90)
     parser.add_argument("--calm-seconds", type=float, default=10, help="of rebalancing alone, before the first fault")
     parser.add_argument("--nodes", type=int, default=5)
-    parser.add_argument("--faults", help="only these, with commas between: " + ", ".join(f.__name__ for f in FAULTS))
+    parser.add_argument("--faults", help=f"only these, with commas between: {named(FAULTS)}; or stalls, which are {named(STALLS)}")
     parser.add_argument("--aimed-every", type=int, default=AIMED_EVERY, help="faults between SIGTERMs and blows at the leader")
     parser.add_argument("--encrypt", choices=["none", "some", "all"], default="some", help="which nodes ask for it")
     args = parser.parse_args()

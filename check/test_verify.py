@@ -124,12 +124,24 @@ class Verdicts(unittest.TestCase):
         self.expect("waited for a hung disk", hung, *served, operation("read", 1, [{"sql": "", "count": 0}], seconds=50))
         self.expect(None, hung, *served, operation("read", 1, [{"sql": "", "count": 0}], seconds=50, node="n2"))
         self.expect("waited for a hung disk", hung, read(20))
+        self.expect("waited for a hung disk", hung)
+        self.expect("waited for an unwell node", fault("starved", "n2"), read(25))
+
+    def test_each_other_node_serves_beside_a_hung_disk(self):
+        hung, served = fault("hung_disk", "n2"), [read(20), load(22)]
+        early, late = read(5, node="n3"), read(30, *loaded(), node="n3")
+        self.expect("waited for a hung disk", hung, *served, early)
+        self.expect("waited for a hung disk", hung, *served, late)
+        self.expect(None, hung, *served, late, load(32, stream=1, node="n3"))
+        self.expect(None, hung, *served, early, {"event": "rebalance", "what": "drain", "node": "n3", "at": -1})
 
     def test_availability(self):
         failure = operation("read", 1, [], "failed")
         self.expect(None, fault("kill", "n2"), failure, *[read(1)] * 199)
         self.expect("availability", fault("kill", "n2"), failure, *[read(1)] * 98)
         self.expect(None, fault("kill", "n1"), failure)
+        self.expect("availability", fault("kill", "n2"), failure, *[read(1)] * 98, *[read(1, stays=True)] * 101)
+        self.expect("availability", fault("kill", "n2"), {**failure, "stays": True}, *[read(1)] * 98)
 
     def test_nothing_fails_behind_a_lost_link(self):
         failure = load(1, outcome="failed")

@@ -10,6 +10,16 @@ import workload
 
 ERROR_WITHIN_S = 30
 AVOIDED_WITHIN_S = 10
+STARVED_AVOIDED_WITHIN_S = 15
+# The faults whose node must be avoided: what a breach is called, and the time allowed.
+UNWELL = {
+    "hung_disk": ("waited for a hung disk", AVOIDED_WITHIN_S),
+    "large_packets_lost": ("waited for an unwell node", AVOIDED_WITHIN_S),
+    "large_packets_of_leader_lost": ("waited for an unwell node", AVOIDED_WITHIN_S),
+    "full_disk_of_busy_leader": ("waited for an unwell node", AVOIDED_WITHIN_S),
+    "starved": ("waited for an unwell node", STARVED_AVOIDED_WITHIN_S),
+    "starved_leader": ("waited for an unwell node", STARVED_AVOIDED_WITHIN_S),
+}
 LEAST_AVAILABILITY = 0.99
 KINDS = {"read", "wide", "bump", "load", "correction", "replicated", "insert", "insert select", "copy", "update", "delete"}
 EXAMPLES = 4  # Of each broken promise. One bug can break thousands of answers.
@@ -73,17 +83,25 @@ def check_waits(operations, faults, broken):
                 broken("late error", operation, f"none in {wait_s:.1f} s from a node that was cut off")
 
 
-def check_hung_disks(operations, faults, broken):
-    """What waited for the disk when its node was to be avoided must end without it, and later reads and writes must succeed."""
-    for fault in (fault for fault in faults if fault["kind"] == "hung_disk"):
-        avoided = fault["broken"] + AVOIDED_WITHIN_S
+def check_unwell_nodes(operations, faults, drains, broken):
+    """What waited for the node when it was to be avoided must end without it. After that, each of the other nodes must
+    serve a read and a write. Each has clients that stay with it, so that depends on nobody's choice of nodes."""
+    for fault in (fault for fault in faults if fault["kind"] in UNWELL):
+        promise, within_s = UNWELL[fault["kind"]]
+        avoided = fault["broken"] + within_s
         others = [o for o in operations if o["node"] not in fault["nodes"] and o["kind"] in KINDS - {"wide"}]
         for operation in others:
             if any(s["start"] < avoided and fault["undone"] < s["end"] for s in operation["statements"]):
-                broken("waited for a hung disk", operation, "a statement ended only when the disk worked again")
-        served = {o["kind"] for o in others if o["outcome"] == "ok" and avoided < o["start"] and o["end"] < fault["undone"]}
-        if "read" not in served or served == {"read"}:
-            broken("waited for a hung disk", {**fault, "node": fault["nodes"][0]}, f"only these kinds succeeded meanwhile: {sorted(served)}")
+                broken(promise, operation, "a statement ended only when the fault did")
+        asked = {o["node"] for o in operations if overlap_s(o, fault) >= 0} - set(fault["nodes"])
+        staying = sorted(node for node in asked if drains.get(node, float("inf")) > fault["undone"])
+        if not staying:
+            broken(promise, {**fault, "node": fault["nodes"][0]}, "no other node was asked meanwhile")
+        succeeded = [o for o in others if o["outcome"] == "ok" and avoided < o["start"] and o["end"] < fault["undone"]]
+        for node in staying:
+            served = {o["kind"] for o in succeeded if o["node"] == node}
+            if "read" not in served or served == {"read"}:
+                broken(promise, {**fault, "node": node}, f"only these kinds succeeded meanwhile: {sorted(served)}")
 
 
 def check_lost_links(operations, faults, drains, broken):
@@ -125,7 +143,6 @@ def verify(events):
     snapshots.check(operations, broken)
     check_counters(operations, broken)
     check_waits(operations, faults, broken)
-    check_hung_disks(operations, faults, broken)
     wide = [operation for operation in operations if operation["kind"] == "wide" and operation["outcome"] == "ok"]
     expected = workload.wide_answer() if wide else None
     for operation in wide:
@@ -153,9 +170,11 @@ def verify(events):
         is_calm = operation["end"] < min(first_fault, drains.get(operation["node"], first_fault))
         if is_calm and operation["outcome"] != "ok" and not verify_features.is_expected(operation, operations):
             broken("failure without a fault", operation, operation["error"])
+    check_unwell_nodes(operations, faults, drains, broken)
     check_lost_links(operations, faults, drains, broken)
     healthy = list(queries_to_healthy_nodes(operations, faults, drains))
-    exposed = [operation for operation, during in healthy if during]
+    # The readers that stay with a sound node succeed all through a fault, so they count against availability, and never for it.
+    exposed = [o for o, during in healthy if during and not (o.get("stays") and o["outcome"] == "ok")]
     failed = [operation for operation in exposed if operation["outcome"] != "ok"]
     if len(failed) > (1 - LEAST_AVAILABILITY) * len(exposed):
         for operation in failed:
@@ -172,7 +191,7 @@ def verify(events):
     verify_features.check(of, operations, drains, broken, figures)
     figures["queries to healthy nodes while one fails"] = len(exposed)
     figures["queries to healthy nodes while one fails, failed"] = len(failed)
-    figures["queries between faults"] = len(healthy) - len(exposed)
+    figures["queries between faults"] = sum(not during for _, during in healthy)
     figures["queries between faults, failed"] = sum(o["outcome"] != "ok" for o, during in healthy if not during)
     figures["faults"] = len(faults)
     figures["faults that began while shards moved"] = sum(bool(fault.get("moves")) for fault in faults)

@@ -40,13 +40,14 @@ async fn a_query_on_one_key_touches_its_owner_and_no_other_node() {
     }
 }
 
-#[tokio::test]
-async fn a_node_that_keeps_queries_waiting_has_its_shards_read_elsewhere() {
+/// Stops node 7 during each query, until queries leave it out. Gives the nodes that are not simply up then.
+async fn troubles_of_a_node_that_runs_between_stops_for(rest: Duration) -> Vec<String> {
     let cluster = Cluster::start(7).await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE a AS SELECT g AS k FROM generate_series(1, 5000) g DISTRIBUTED BY (k)").await;
     let last = "SELECT nodes, attempts FROM shardline.queries WHERE query = 'SELECT sum(k) FROM a' ORDER BY started_at DESC LIMIT 1";
     let is_avoided = async || {
+        tokio::time::sleep(rest).await;
         // Too short a stop for it to be taken for dead.
         cluster.signal(7, Signal::SIGSTOP);
         let wake = async {
@@ -58,5 +59,19 @@ async fn a_node_that_keeps_queries_waiting_has_its_shards_read_elsewhere() {
     };
     assert!(!is_avoided().await, "once is not enough");
     eventually("the slow node is left out", is_avoided).await;
-    assert_eq!(client.row("SELECT count(*) FROM shardline.nodes WHERE state = 'up'").await, "7");
+    client.rows("SELECT node, state, reason FROM shardline.nodes WHERE state <> 'up' OR reason IS NOT NULL").await
+}
+
+const QUARANTINED: &str = "n7|up|it is quarantined, because queries had to wait for it";
+
+#[tokio::test]
+async fn a_node_that_keeps_queries_waiting_has_its_shards_read_elsewhere() {
+    assert_eq!(troubles_of_a_node_that_runs_between_stops_for(Duration::from_secs(1)).await, [QUARANTINED]);
+}
+
+/// Either verdict may come first.
+#[tokio::test]
+async fn a_node_that_hardly_runs_between_its_stops_is_left_out_and_not_taken_for_down() {
+    let troubles = troubles_of_a_node_that_runs_between_stops_for(Duration::ZERO).await;
+    assert!(troubles == [QUARANTINED] || troubles == ["n7|unwell|it is starved of CPU"], "{troubles:?}");
 }

@@ -80,6 +80,20 @@ async fn a_query_spills_on_other_replicas_when_one_disk_is_full() {
 }
 
 #[tokio::test]
+async fn a_node_whose_disk_has_no_room_for_a_replicated_table_has_another_read_it() {
+    let cluster = start(5).await;
+    let other = numbers(&cluster, 1000).await;
+    fs::write(cluster.node(2).data.join("shards/disk-full"), "").unwrap();
+    other
+        .run("CREATE TABLE r AS SELECT generate_series AS n FROM generate_series(1, 100) DISTRIBUTED REPLICATED")
+        .await;
+    let client = cluster.connect(2).await;
+    assert_eq!(client.row("SELECT count(*), sum(n) FROM r").await, "100|5050");
+    let mixed = "SELECT sum(n) FROM (SELECT n FROM r UNION ALL SELECT i FROM t JOIN r ON i = n) u";
+    assert_eq!(client.row(mixed).await, "10100");
+}
+
+#[tokio::test]
 async fn statements_do_without_a_node_that_is_out_of_file_descriptors() {
     let cluster = start(4).await;
     let client = numbers(&cluster, 100_000).await;

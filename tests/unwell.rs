@@ -6,9 +6,9 @@ use std::fs;
 use futures::future::join_all;
 
 use crate::{
-    admission::{self, ENDLESS, HEAVY},
-    harness::{Cluster, eventually},
-    memory::REFERENCE,
+    admission::{self, ENDLESS, HEAVY, SHORT},
+    harness::{Cluster, eventually, refusal},
+    memory::{REFERENCE, numbers},
     monitoring::ask,
     shop::{Errors, Shop, balanced},
 };
@@ -59,6 +59,34 @@ async fn a_node_with_a_stuck_pool_of_threads_is_left_out_until_it_works_again() 
 async fn a_node_whose_catalog_threads_are_stuck_is_left_out_until_it_works_again() {
     let stuck = |victim| clients_go_on_without(victim, "catalog-stuck", "its catalog threads are stuck", "catalog");
     join_all([1, 2].map(stuck)).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_full_disk_cannot_take_the_catalog_is_left_out_until_there_is_room() {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/scarcity.rs"));
+    cluster.launcher(&format!("up --port 0 --nodes 6 {REFERENCE}")).await;
+    let client = numbers(&cluster, 1000).await;
+    // It has no vote, so its copy of the catalog is all that is in that folder.
+    let victim = client.row("SELECT substr(node, 2) FROM shardline.nodes WHERE NOT is_voter").await.parse().unwrap();
+    let (own, marker) = (cluster.connect(victim).await, cluster.node(victim).data.join("catalog/disk-full"));
+    fs::write(&marker, "").unwrap();
+    for at in 0..200 {
+        client.run(&format!("CREATE VIEW v{at} AS SELECT '{}'", "v".repeat(100_000))).await;
+    }
+
+    let troubles = async || client.rows("SELECT node, state, reason FROM shardline.nodes WHERE state <> 'up'").await;
+    eventually("it is unwell", async || {
+        troubles().await == [format!("n{victim}|unwell|its catalog threads are stuck")]
+    })
+    .await;
+    assert_eq!(client.row(SHORT).await, "1000");
+    assert_eq!(client.row(&format!("SELECT attempts FROM shardline.queries WHERE query = '{SHORT}'")).await, "1");
+    assert_eq!(refusal(own.simple_query(SHORT).await).message(), "this node is unwell: its catalog threads are stuck");
+
+    fs::remove_file(marker).unwrap();
+    eventually("it is up", async || troubles().await.is_empty()).await;
+    assert_eq!(own.row(SHORT).await, "1000");
 }
 
 #[tokio::test]

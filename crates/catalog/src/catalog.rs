@@ -1,7 +1,7 @@
 use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use health::{Evidence, Monitor};
+use health::{Evidence, Monitor, Resource};
 use model::{Error, NodeId, Result, ShardId, SqlState, Table, TableId, Version};
 use timeouts::Deadline;
 use tokio::sync::watch;
@@ -143,7 +143,7 @@ impl Catalog {
 
     /// Exactly this version, or `SNAPSHOT_TOO_OLD`. It uses the network only if the feed has not come that far.
     pub async fn at(&self, version: Version) -> Result<Arc<Snapshot>> {
-        self.node.follower.reach(version).await?;
+        self.node.reach(version).await?;
         self.node.follower.mirror.lock().at(version)
     }
 
@@ -166,7 +166,7 @@ impl Catalog {
         }
         let mut segments = Vec::new();
         if snapshot.has_committed_segments(table) {
-            self.node.follower.reach(version).await?;
+            self.node.reach(version).await?;
             let followed = self.node.follower.mirror.lock().segments(version, manifest, table)?;
             segments = match followed {
                 Some(read) => read(),
@@ -232,7 +232,7 @@ impl Catalog {
             Ok(version) => {
                 intent.ended();
                 // The write is saved whether or not this node hears of it in time.
-                let _ = self.node.follower.reach(*version).await;
+                let _ = self.node.reach(*version).await;
             }
         }
         outcome
@@ -279,7 +279,7 @@ impl Catalog {
     /// Which of this node's files must stay.
     pub async fn needed(&self) -> Result<Needed> {
         let Writes { version, gc_watermark, intents } = self.node.client.ask(Request::Writes).await?;
-        self.node.follower.reach(version).await?;
+        self.node.reach(version).await?;
         let mut mirror = self.node.follower.mirror.lock();
         mirror.forget_below(gc_watermark);
         Ok(mirror.needed(intents))
@@ -288,6 +288,23 @@ impl Catalog {
     /// What this node knows of its own health and its peers', which may be later than a pin's verdicts.
     pub fn health(&self) -> &Health {
         self.node.transport.health()
+    }
+
+    /// Ends once this node is able to follow the catalog: the write to its mirror is done, as it is not while the disk is
+    /// full, and a thread is free for the next. Says whether those threads still run.
+    pub async fn probe(&self) -> bool {
+        self.node.follower.await_write().await;
+        self.node.transport.io_runtime().spawn_blocking(|| ()).await.is_ok()
+    }
+
+    /// Gives the error for this node's clients, once a resource that their work `needs` has been found stalled here.
+    pub async fn until_unfit(&self, needs: impl Fn(&Resource) -> bool) -> Error {
+        self.node.until_unfit(needs).await
+    }
+
+    /// For how long this node's calls have found no leader. A statement that is running renews its lease, and so calls.
+    pub fn leaderless_for(&self) -> Duration {
+        self.node.client.leaderless_for()
     }
 
     /// Nodes that are unwell, or have kept some node waiting in the last seconds. A pin's `down` may not list them yet.

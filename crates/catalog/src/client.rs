@@ -34,12 +34,14 @@ pub struct Client {
     detour_began: Mutex<Option<Instant>>,
     /// Who last failed to answer. Finding out that a node is paused takes seconds, so it is asked last.
     silent: Mutex<Option<NodeId>>,
+    /// When a request that needs a majority was first made, since the last answer to one.
+    unanswered_since: Mutex<Option<Instant>>,
 }
 
 impl Client {
     pub fn new(me: NodeId, transport: Transport, directory: Arc<Directory>) -> Self {
-        let (leader, source, detour_began, silent) = Default::default();
-        Self { me, transport, directory, leader, source, detour_began, silent }
+        let (leader, source, detour_began, silent, unanswered_since) = Default::default();
+        Self { me, transport, directory, leader, source, detour_began, silent, unanswered_since }
     }
 
     /// Fails with `NODE_UNAVAILABLE` if there was no answer before the caller's deadline, and otherwise with the catalog's refusal.
@@ -52,6 +54,9 @@ impl Client {
         let answered = if any_voter { &self.source } else { &self.leader };
         if self.detour_began.lock().take_if(|began| began.elapsed() >= DETOUR).is_some() {
             *self.source.lock() = None;
+        }
+        if request.needs_majority() {
+            self.unanswered_since.lock().get_or_insert_with(Instant::now);
         }
         let (mut pause, mut open_calls) = (timeouts::CATALOG_RETRY_FIRST, BTreeMap::new());
         loop {
@@ -93,6 +98,7 @@ impl Client {
                     self.detour_began.lock().get_or_insert_with(Instant::now);
                 }
                 self.silent.lock().take_if(|silent| *silent == voter);
+                self.unanswered_since.lock().take_if(|_| request.needs_majority());
                 return result;
             }
             sleep(pause).await;
@@ -131,6 +137,10 @@ impl Client {
             voters.extend(answered);
         }
         voters
+    }
+
+    pub fn leaderless_for(&self) -> Duration {
+        self.unanswered_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     pub fn leader(&self) -> Option<NodeId> {

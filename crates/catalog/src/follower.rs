@@ -24,6 +24,8 @@ pub struct Follower {
     reached: watch::Sender<Version>,
     /// A piece of a large update has come, and more will follow.
     got_piece: Notify,
+    /// Held while a piece is written to the mirror's store.
+    writing: tokio::sync::Mutex<()>,
 }
 
 impl Follower {
@@ -33,6 +35,7 @@ impl Follower {
             heard_of: watch::Sender::default(),
             reached: watch::Sender::default(),
             got_piece: Notify::new(),
+            writing: Default::default(),
         }
     }
 
@@ -74,13 +77,20 @@ impl Follower {
             let mut update: Update = client.ask(Request::Pull { position, through }).await?;
             let is_last = update.cursor.is_none();
             let (store, write) = self.mirror.lock().begin(&mut update);
+            let writing = self.writing.lock().await;
             store.write_aside(write).await;
+            drop(writing);
             self.mirror.lock().finish(update);
             if is_last {
                 return Ok(());
             }
             self.got_piece.notify_waiters();
         }
+    }
+
+    /// Waits until the piece that is being written, if any, is in the store.
+    pub async fn await_write(&self) {
+        drop(self.writing.lock().await);
     }
 
     pub fn announce(&self, version: Version) {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use health::Monitor;
-use model::{Error, NodeId, Result, SqlState};
+use model::{Error, NodeId, Result, SqlState, Version};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -162,6 +162,15 @@ impl CatalogNode {
             (Request::Ballast, _) => Answer::Done(vec![0; BALLAST_BYTES].into()),
             (request, Some(voter)) => voter.answer(from, request).await,
             (_, None) => Answer::AskAnother { leader: self.client.leader() },
+        }
+    }
+
+    /// Waits until the feed is complete through `version`, but not for long on a node that is unwell.
+    pub async fn reach(&self, version: Version) -> Result<()> {
+        tokio::select! {
+            biased;
+            reached = self.follower.reach(version) => reached,
+            error = self.until_unfit(|_| true) => Err(error),
         }
     }
 

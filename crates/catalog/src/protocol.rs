@@ -91,6 +91,11 @@ impl Request {
         }
     }
 
+    /// Whether an answer shows that the leader still has its majority.
+    pub fn needs_majority(&self) -> bool {
+        matches!(self, Self::Pin { .. } | Self::Propose(_) | Self::Renew { .. } | Self::LatestIncarnation)
+    }
+
     /// Whether the answer takes time in proportion to the number of segments in the cluster.
     pub fn is_scan(&self) -> bool {
         matches!(self, Self::Progress(_) | Self::Replication { .. })

@@ -4,9 +4,12 @@
 use std::{convert::Infallible, time::Duration};
 
 use futures::future::join_all;
-use health::{Evidence, Monitor};
-use model::{NodeId, Result};
-use timeouts::{EVIDENCE_TIMEOUT, NOTICE_EVERY, NOTICE_TIMEOUT, RING_PROBE_EVERY, SERVING_NOTICE_TIMEOUT};
+use health::{Ailment, Evidence, Monitor, Resource};
+use model::{Error, NodeId, Result, SqlState};
+use timeouts::{
+    EVIDENCE_TIMEOUT, NOTICE_EVERY, NOTICE_TIMEOUT, RING_PROBE_EVERY, SERVING_NOTICE_TIMEOUT,
+    STARVED_AND_LEADERLESS_FOR, UNWELL_WAIT,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -59,6 +62,28 @@ impl CatalogNode {
 
     async fn testify(&self, evidence: Vec<Evidence>, patience: Duration) {
         let _ = timeout(patience, self.client.ask::<()>(Request::Evidence(evidence))).await;
+    }
+
+    /// Waits until this node's clients are better off with an error, and another node, because a resource that their
+    /// work `needs` is stalled here. The work gets a moment first, since it may not need the part that is stuck.
+    pub async fn until_unfit(&self, needs: impl Fn(&Resource) -> bool) -> Error {
+        let health = self.transport.health();
+        let ailment = |monitor: &Monitor| {
+            // Such a node may never hear its verdict.
+            let is_cut_off = monitor.was_badly_starved() && self.client.leaderless_for() >= STARVED_AND_LEADERLESS_FOR;
+            let ailment = monitor.own_ailment(self.id).or(is_cut_off.then_some(Ailment::Stalled(Resource::Cpu)))?;
+            // A verdict outlasts its cause by some seconds. But a starved node looks well whenever it has little to do.
+            let is_cpu = *ailment.resource() == Resource::Cpu;
+            let lasts = if is_cpu { monitor.was_badly_starved() } else { monitor.symptom().is_some() };
+            (lasts && matches!(&ailment, Ailment::Stalled(resource) if needs(resource))).then_some(ailment)
+        };
+        loop {
+            let found = health.until(ailment).await;
+            if timeout(UNWELL_WAIT, health.until(|monitor| ailment(monitor).is_none().then_some(()))).await.is_err() {
+                let error = Error::new(SqlState::NODE_UNAVAILABLE, format!("this node is unwell: {found}"));
+                return error.with_hint("Connect to another node.");
+            }
+        }
     }
 
     pub async fn say_serving(&self) {

@@ -34,6 +34,8 @@ pub struct Failure {
     /// The rest of the culprit's failure domain.
     pub neighbours: Vec<NodeId>,
     pub suspected: Vec<NodeId>,
+    /// The culprit's disk has hung for nearly as long as a statement may wait.
+    pub has_hung_for_long: bool,
     /// What the statement's deadline had left when the attempt began.
     pub time_left: Duration,
 }
@@ -74,7 +76,7 @@ impl<'a> Failover<'a> {
 
     /// Gives the error for the client, unless another attempt may do better.
     pub fn after(&mut self, failure: Failure) -> Result<Retry> {
-        let Failure { error, ran_for, neighbours, suspected, time_left } = failure;
+        let Failure { error, ran_for, neighbours, suspected, has_hung_for_long, time_left } = failure;
         let Some(culprit) = error.culprit else { return Err(error) };
         // A disk that has no room for a segment that it lacks would fail any statement, however small.
         if matches!(error.state, SqlState::DISK_FULL | SqlState::INSUFFICIENT_RESOURCES) && !error.is_bad_replica {
@@ -108,8 +110,9 @@ impl<'a> Failover<'a> {
             time_left = time_left.max(LEAST_TIME_FOR_OTHER_REPLICAS);
         }
         // A node says this only after every holder has told it that it lacks the file, so waiting would not help.
-        let is_lost = error.state == SqlState::DATA_CORRUPTED && error.is_bad_replica && (is_exhausted || !is_new);
-        if is_lost || time_left.is_zero() {
+        let is_lost = error.state == SqlState::DATA_CORRUPTED && error.is_bad_replica;
+        // Nor is such a disk waited for, or the statements in the queue would hear of it one batch after the other.
+        if (is_lost || has_hung_for_long) && (is_exhausted || !is_new) || time_left.is_zero() {
             return Err(self.outage.take().map_or(error.clone(), |outage| outage.with_detail(&error.message)));
         }
         let pause = if is_exhausted { RETRY_PAUSE } else { Duration::ZERO };
@@ -180,7 +183,7 @@ mod tests {
         let mut failover = Failover::new(&map, []);
         let step = |&(culprit, seconds)| {
             let (error, ran_for) = (error(NodeId(culprit)), Duration::from_secs(seconds));
-            match failover.after(Failure { error, ran_for, neighbours: vec![], suspected: vec![], time_left }) {
+            match failover.after(Failure { ran_for, time_left, ..failure(error) }) {
                 Ok(retry) => {
                     time_left = retry.time_left;
                     format!("{}{}", time_left.as_secs(), if retry.pause.is_zero() { "" } else { " after a pause" })
@@ -189,6 +192,11 @@ mod tests {
             }
         };
         failures.iter().map(step).collect()
+    }
+
+    fn failure(error: Error) -> Failure {
+        let (ran_for, neighbours, suspected, has_hung_for_long) = Default::default();
+        Failure { error, ran_for, neighbours, suspected, has_hung_for_long, time_left: STALL_LIMIT }
     }
 
     fn silent(node: NodeId) -> Error {
@@ -223,13 +231,20 @@ mod tests {
     }
 
     #[test]
+    fn disks_that_have_hung_for_long_are_not_waited_for() {
+        let map = map();
+        let mut failover = Failover::new(&map, []);
+        let mut after = |node| failover.after(Failure { has_hung_for_long: true, ..failure(silent(NodeId(node))) });
+        assert!(after(1).is_ok() && after(2).is_ok());
+        assert_eq!(after(3).unwrap_err().message, "shard 0 has no reachable replica");
+    }
+
+    #[test]
     fn an_attempt_on_a_replica_that_has_come_back_may_run_past_the_deadline() {
         let map = map();
         let mut failover = Failover::new(&map, []);
         for node in [1, 2, 3].map(NodeId) {
-            let (ran_for, time_left) = (Duration::ZERO, STALL_LIMIT);
-            let failure = Failure { error: silent(node), ran_for, neighbours: vec![], suspected: vec![], time_left };
-            failover.after(failure).unwrap();
+            failover.after(failure(silent(node))).unwrap();
         }
         assert_eq!(failover.avoided(), [2, 3].map(NodeId));
         assert_eq!(failover.overdue(&[2, 3].map(NodeId)), None);

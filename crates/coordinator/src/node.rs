@@ -2,7 +2,9 @@ use std::sync::Arc;
 
 use catalog::Catalog;
 use executor::Executor;
+use health::Resource;
 use memory::{Account, Governor};
+use model::Result;
 use shards::Shards;
 
 /// What all statements that one node coordinates have in common.
@@ -22,5 +24,15 @@ impl Coordinator {
     pub fn new(catalog: Catalog, shards: Shards, executor: Executor, governor: Arc<Governor>, workers: usize) -> Self {
         let (uncommitted, uncommitted_statistics) = (governor.account(), governor.account());
         Self { catalog, shards, executor, governor, uncommitted, uncommitted_statistics, workers }
+    }
+
+    /// Gives `work` up if this node is unwell in a way that no statement can avoid: in its CPU, its link, or its disk,
+    /// which takes large answers and a load's rows. It is only for work that has no effect when it is dropped.
+    pub(crate) async fn unless_unfit<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            error = self.catalog.until_unfit(|resource| !matches!(resource, Resource::Threads(_))) => Err(error),
+        }
     }
 }

@@ -10,7 +10,7 @@ use arrow::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::{Account, Spool, record};
-use model::{Batches, Error, Result, Type, schema_of};
+use model::{Batches, Error, Result, SqlState, Type, schema_of};
 use tokio::sync::Mutex;
 
 /// Beyond this the rows go to disk. Memory serves the load better as larger row groups.
@@ -24,6 +24,7 @@ const ZSTD_LEVEL: i32 = -1;
 pub struct Replay {
     state: Arc<Mutex<State>>,
     is_whole: Arc<AtomicBool>,
+    account: Account,
 }
 
 struct State {
@@ -42,7 +43,7 @@ impl Replay {
             received: 0,
             spool: Some(Spool::new(account)),
         };
-        Self { state: Arc::new(Mutex::new(state)), is_whole: Arc::new(true.into()) }
+        Self { state: Arc::new(Mutex::new(state)), is_whole: Arc::new(true.into()), account: account.clone() }
     }
 
     /// Whether `read` can still start from the first row.
@@ -62,18 +63,23 @@ impl Replay {
         let state = &mut *self.state.lock().await;
         if index < state.received {
             let kept = state.spool.as_ref().and_then(|spool| spool.batch(index));
-            return kept
-                .ok_or_else(|| Error::internal("the rows of a COPY are no longer kept"))?
-                .and_then(|kept| unpack(&kept, &state.schema))
-                .map(Some);
+            // An attempt that has failed may take one more batch, and run out of room, just after the next has begun.
+            let no_room = || {
+                Error::new(
+                    SqlState::NODE_UNAVAILABLE,
+                    "a node has failed, and there was no room to keep the COPY's rows",
+                )
+            };
+            return kept.ok_or_else(no_room)?.and_then(|kept| unpack(&kept, &state.schema)).map(Some);
         }
         let Some(batch) = state.client.try_next().await? else { return Ok(None) };
         (state.received, state.schema) = (state.received + 1, batch.schema());
         let keep = |spool: &mut Spool| {
-            pack(&batch).and_then(|packed| spool.push(packed)).is_ok()
-                && (spool.bytes() <= MEMORY_BYTES || spool.spill().is_ok())
+            spool.push(pack(&batch)?)?;
+            if spool.bytes() > MEMORY_BYTES { spool.spill() } else { Ok(()) }
         };
-        if !state.spool.as_mut().is_some_and(keep) {
+        // Not under the attempt's watch, which is stopped just when the rows are needed again.
+        if state.spool.as_mut().is_none_or(|spool| self.account.watch().run(|| keep(spool)).is_err()) {
             state.spool = None;
             self.is_whole.store(false, Relaxed);
         }
@@ -102,6 +108,18 @@ mod tests {
     use memory::Governor;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_batch_that_arrives_as_its_attempt_is_stopped_is_kept() {
+        let account = Governor::new(64 << 20, std::env::temp_dir()).unwrap().account();
+        let batch = RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![1, 2])) as ArrayRef)]).unwrap();
+        let (attempt, stopping) = (account.watch(), Error::internal("a node has failed"));
+        let watch = attempt.clone();
+        let client = stream::iter([Ok(batch.clone())]).inspect(move |_| watch.stop(stopping.clone()));
+        let replay = Replay::new(client.boxed(), &account);
+        assert!(attempt.over(replay.read().try_collect::<Vec<_>>()).await.is_err());
+        assert_eq!(replay.read().try_collect::<Vec<_>>().await.unwrap(), [batch]);
+    }
 
     #[tokio::test]
     async fn rows_are_read_again_from_disk_and_pass_through_when_it_is_full() {

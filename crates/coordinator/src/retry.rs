@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use catalog::{Catalog, Snapshot};
-use health::{Ailment, Monitor, Resource};
-use model::{Assignment, Error, NodeId, SqlState, TableId, logical::Query, plan::Stage};
+use health::{Ailment, Resource};
+use model::{Assignment, Error, NodeId, TableId, logical::Query, plan::Stage};
 use planner::Goal;
 use timeouts::Deadline;
 use tokio::time::{sleep, timeout};
@@ -53,7 +53,6 @@ impl<'a> Retries<'a> {
             Some(node) = suspect => Error::unreachable(node, "it has stopped answering"),
             Some(outage) = self.overdue() => outage,
             error = self.stalled_node(work) => error,
-            error = self.own_disk_hangs() => error,
         }
     }
 
@@ -78,29 +77,14 @@ impl<'a> Retries<'a> {
         let matters = |node: &NodeId, ailment: &Ailment| match ailment {
             _ if self.avoided().contains(node) => false,
             Ailment::Stalled(Resource::Disk) => true,
-            Ailment::Stalled(Resource::Threads(_)) => *node != self.catalog.me() && may_move(),
+            Ailment::Stalled(Resource::Link) => *node != self.catalog.me(),
+            Ailment::Stalled(Resource::Cpu | Resource::Threads(_)) => *node != self.catalog.me() && may_move(),
             Ailment::Failing(_) => false,
         };
         sleep(timeouts::UNWELL_WAIT).await;
         let error = self.catalog.health().until_unwell(matters).await;
         self.moves.fetch_add(1, Relaxed);
         error
-    }
-
-    /// No attempt can avoid the coordinator's own disk, which takes the answer and a load's rows if they are large.
-    /// Its clients are better off with an error, and another node.
-    async fn own_disk_hangs(&self) -> Error {
-        let (me, health, hangs) = (self.catalog.me(), self.catalog.health(), Ailment::Stalled(Resource::Disk));
-        let is_hung = |monitor: &Monitor| monitor.unwell().get(&me) == Some(&hangs);
-        loop {
-            health.until(|monitor| is_hung(monitor).then_some(())).await;
-            let recovers = health.until(|monitor| monitor.symptom().is_none().then_some(()));
-            if timeout(timeouts::UNWELL_WAIT, recovers).await.is_err() {
-                let error = Error::new(SqlState::NODE_UNAVAILABLE, format!("this node is unwell: {hangs}"));
-                return error.with_hint("Connect to another node.");
-            }
-            sleep(timeouts::VITALS_EVERY).await;
-        }
     }
 
     /// An attempt can take many seconds to fail by itself, and the client is promised its error in time.

@@ -16,7 +16,7 @@ use model::{
 use planner::{Context, Goal, Planner};
 use scheduler::AdmissionTicket;
 use shards::Written;
-use timeouts::Deadline;
+use timeouts::{Deadline, LEAST_TIME_FOR_OTHER_REPLICAS, STALL_LIMIT};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -45,6 +45,8 @@ pub struct Run {
     pub(crate) ticket: AdmissionTicket,
     pub id: QueryId,
     account: Account,
+    /// This node has failed an attempt, because it could not get a file that it lacks.
+    lacks_files: bool,
 }
 
 impl Run {
@@ -62,6 +64,7 @@ impl Run {
             ticket,
             id,
             account,
+            lacks_files: false,
         }
     }
 
@@ -124,9 +127,12 @@ impl Run {
         // The time in the queue is left out here, because the queue counts it, and only during an outage.
         let (mut began, mut queued_before) = (Instant::now(), tracker.queued());
         loop {
-            let error = match self.try_once(&work, &retries).await {
+            let node = self.scope.node.clone();
+            let error = match node.unless_unfit(Box::pin(self.try_once(&work, &retries))).await {
                 Ok(Some(finished)) => {
-                    deadline.progress();
+                    // The commit that may follow need not wait out an outage that is old already.
+                    let left = STALL_LIMIT.saturating_sub(retries.catalog.leaderless_for());
+                    deadline.set_left(left.max(LEAST_TIME_FOR_OTHER_REPLICAS));
                     return Ok(finished);
                 }
                 Ok(None) => {
@@ -138,12 +144,15 @@ impl Run {
             };
             let Some(culprit) = error.culprit.filter(|_| work.can_start_again()) else { return Err(error) };
             tracing::warn!(query = %self.id, %error, "an attempt failed");
+            self.lacks_files |= error.is_bad_replica && culprit == retries.catalog.me();
             let ran_for = began.elapsed().saturating_sub(tracker.queued().saturating_sub(queued_before));
             (began, queued_before) = (Instant::now(), tracker.queued());
 
             let (neighbours, suspected) = (neighbours_of(&snapshot, culprit), retries.catalog.suspected());
             let accused = [&neighbours[..], &[culprit]].concat();
-            let failure = Failure { error, ran_for, neighbours, suspected, time_left: deadline.left() };
+            let has_hung_for_long = retries.catalog.health().read(|monitor| monitor.has_hung_for_long(culprit));
+            let failure =
+                Failure { error, ran_for, neighbours, suspected, has_hung_for_long, time_left: deadline.left() };
             let retry = retries.failover.after(failure)?;
             deadline.set_left(retry.time_left);
             if retry.is_news {
@@ -294,9 +303,11 @@ impl Run {
     fn planner(&self, query: Query, goal: Goal, assignment: Arc<Assignment>) -> Result<Planner> {
         let node = &self.scope.node;
         let stats = |table| (table, node.shards.table_stats(&self.view.snapshot, table));
+        let me = node.catalog.me();
         let context = Context {
+            replicated_from: assignment.owners().iter().copied().find(|&owner| owner != me && self.lacks_files),
             assignment,
-            coordinator: node.catalog.me(),
+            coordinator: me,
             stats: tables_read(&query).into_iter().map(stats).collect::<HashMap<_, _>>(),
             settings: self.scope.settings,
             memory_bytes: self.account.share_bytes() as u64,

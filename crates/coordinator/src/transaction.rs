@@ -110,11 +110,11 @@ impl Transaction {
         }
         // The intent comes first, because it holds the shard map of an empty cluster still.
         if writes && self.intent.is_none() {
-            self.intent = Some(node.catalog.begin_write().await?);
+            self.intent = Some(node.unless_unfit(node.catalog.begin_write()).await?);
         }
         let mut lent = None;
         if self.pin.is_none() {
-            let (pin, ticket) = node.catalog.pin_with_ticket().await?;
+            let (pin, ticket) = node.unless_unfit(node.catalog.pin_with_ticket()).await?;
             (self.pin, lent) = (Some(Arc::new(pin)), ticket);
         }
         Ok((self.peek(node).await?, lent))

@@ -3,7 +3,7 @@
 //! It never knows sockets, clocks or SQL: evidence and ticks go in, and verdicts come out. Time is counted in ticks, so
 //! a process that was paused has missed its own, and blames nobody.
 //!
-//! - Every node has a [`Monitor`]. It times the probes of the node's own disk and threads, notes which peers kept it
+//! - Every node has a [`Monitor`]. It times the probes of the node's own resources, notes which peers kept it
 //!   waiting, and queues [`Evidence`] for the catalog's leader. A node that is well and idle has none to send.
 //! - The leader has the [`Judge`]. It weighs the evidence of all nodes, asks for checks of its own, and gives each node
 //!   that is not well a [`Verdict`]. Statements get the verdicts with their snapshots. What statements that are already
@@ -24,4 +24,4 @@ pub use judge::{Action, Judge, LinkTest, LinkTimes, Member};
 pub use lateness::Arrivals;
 pub use monitor::{Mark, Monitor};
 pub use verdict::{Ailment, Bulletin, Verdict};
-pub use vitals::{Reading, Resource};
+pub use vitals::{Reading, Resource, Wake};

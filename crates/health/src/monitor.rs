@@ -5,9 +5,15 @@ use std::{
 };
 
 use model::NodeId;
-use timeouts::{BULLETIN_LASTS, CONNECTION_TICK, FAILURE_REMEMBERED, SUSPICION_LASTS, VITALS_EVERY};
+use timeouts::{
+    BADLY_STARVED_DELAY, BULLETIN_LASTS, CONNECTION_TICK, DISK_HANGS_AFTER, FAILURE_REMEMBERED, PROBE_STALLED_AFTER,
+    SUSPICION_LASTS, UNWELL_WAIT, VITALS_EVERY,
+};
 
-use crate::{Ailment, Bulletin, Evidence, Reading, Resource, vitals::Probes};
+use crate::{
+    Ailment, Bulletin, Evidence, Reading, Resource, Wake,
+    vitals::{Probes, Wakes},
+};
 
 /// What one node knows of its own progress and of its peers, without asking anybody.
 ///
@@ -17,6 +23,9 @@ use crate::{Ailment, Bulletin, Evidence, Reading, Resource, vitals::Probes};
 pub struct Monitor {
     now: Duration,
     probes: BTreeMap<Resource, Probes>,
+    wakes: Wakes,
+    /// When other work last got a sync done.
+    synced: Duration,
     suspicions: BTreeMap<NodeId, Suspicion>,
     /// As of the last bulletin, which may name this node too.
     unwell: BTreeMap<NodeId, Ailment>,
@@ -25,6 +34,10 @@ pub struct Monitor {
     shunned: BTreeMap<NodeId, Duration>,
     /// The last failure of each of those that failed.
     failures: BTreeMap<NodeId, Mark>,
+    /// Until when each node is known to have a disk that has hung for long, by its own word.
+    hung: BTreeMap<NodeId, Duration>,
+    /// Since when the bulletins have said of each node that its disk hangs.
+    said_to_hang: BTreeMap<NodeId, Duration>,
     mark: Mark,
     unsent: Unsent,
     vitals_due: Duration,
@@ -56,9 +69,11 @@ impl Monitor {
         let now = self.now;
         self.suspicions.retain(|_, suspicion| now < suspicion.ends);
         self.shunned.retain(|_, ends| now < *ends);
+        self.hung.retain(|_, ends| now < *ends);
         self.failures.retain(|node, _| self.shunned.contains_key(node));
         if now >= self.bulletin_ends {
             self.unwell.clear();
+            self.said_to_hang.clear();
         }
         self.unsent.lossy = lossy.into_iter().collect();
         if now >= self.vitals_due && (self.symptom().is_some() || self.unwell.contains_key(&me)) {
@@ -75,10 +90,30 @@ impl Monitor {
         self.probes.entry(resource.clone()).or_default().end(self.now, has_failed);
     }
 
+    pub fn woke(&mut self, wake: Wake) {
+        self.wakes.add(wake, self.now);
+    }
+
+    /// Some work has got a sync done, so the disk is at worst slow.
+    pub fn synced(&mut self) {
+        self.synced = self.now;
+    }
+
     /// A connection to the peer was given up, after a wait.
     pub fn found_silent(&mut self, peer: NodeId) {
         self.suspect(peer, false);
         self.unsent.silent.insert(peer);
+    }
+
+    /// The peer has turned our work away, because its disk has hung for `DISK_HANGS_AFTER`.
+    pub fn turned_away_by(&mut self, peer: NodeId) {
+        self.hung.insert(peer, self.now + UNWELL_WAIT);
+    }
+
+    /// Whether the peer's disk has hung for `DISK_HANGS_AFTER`, by its own word or by the age of its verdict.
+    pub fn has_hung_for_long(&self, peer: NodeId) -> bool {
+        let is_old = |since: &Duration| self.now - *since + PROBE_STALLED_AFTER >= DISK_HANGS_AFTER;
+        self.hung.contains_key(&peer) || self.said_to_hang.get(&peer).is_some_and(is_old)
     }
 
     /// The peer has answered something, so it can both hear and speak.
@@ -111,6 +146,9 @@ impl Monitor {
     pub fn hear(&mut self, me: NodeId, bulletin: Bulletin) {
         bulletin.silent.into_iter().filter(|&node| node != me).for_each(|node| self.suspect(node, false));
         bulletin.lossy.into_iter().for_each(|node| self.suspect(node, true));
+        let hanging = bulletin.unwell.iter().filter(|(_, ailment)| *ailment == Ailment::Stalled(Resource::Disk));
+        let since = |node| self.said_to_hang.get(node).copied().unwrap_or(self.now);
+        self.said_to_hang = hanging.map(|(node, _)| (*node, since(node))).collect();
         (self.unwell, self.bulletin_ends) = (bulletin.unwell.into_iter().collect(), self.now + BULLETIN_LASTS);
     }
 
@@ -137,12 +175,35 @@ impl Monitor {
     }
 
     pub fn vitals(&self) -> Vec<Reading> {
-        self.probes.iter().map(|(resource, probes)| probes.reading(resource.clone(), self.now)).collect()
+        let probed = self.probes.iter().map(|(resource, probes)| probes.reading(resource.clone(), self.now));
+        let mut vitals: Vec<_> = probed.chain(self.wakes.reading(self.now)).collect();
+        // Causes come before their effects: threads are stuck when their disk hangs, or they get no CPU.
+        vitals.sort_by(|a, b| a.resource.cmp(&b.resource));
+        vitals
     }
 
     /// What is wrong with this node by its own probes, whatever the judge makes of it.
     pub fn symptom(&self) -> Option<Ailment> {
         self.vitals().iter().find_map(Reading::symptom)
+    }
+
+    /// A symptom that needs no comparison with peers, since work would not end even if all of them had it too.
+    pub fn certain_ailment(&self) -> Option<Ailment> {
+        let reading = |resource: Resource| Some(self.probes.get(&resource)?.reading(resource, self.now));
+        let hangs = |disk: &Reading| disk.waiting.min(self.now - self.synced) >= DISK_HANGS_AFTER;
+        reading(Resource::Disk).filter(hangs).into_iter().chain(reading(Resource::Link)).find_map(|it| it.symptom())
+    }
+
+    /// Whether this node's own probe has found it so starved in the last seconds that its statements will hardly end.
+    pub fn was_badly_starved(&self) -> bool {
+        self.wakes
+            .reading(self.now)
+            .is_some_and(|reading| reading.was_stalled && reading.longest >= BADLY_STARVED_DELAY)
+    }
+
+    /// Why this node is unfit to work, with or without a verdict.
+    pub fn own_ailment(&self, me: NodeId) -> Option<Ailment> {
+        self.certain_ailment().or_else(|| self.unwell.get(&me).cloned())
     }
 
     pub fn unwell(&self) -> &BTreeMap<NodeId, Ailment> {
@@ -193,6 +254,11 @@ mod tests {
                 '.' => monitor.tick(ME, []),
                 '(' => monitor.probe_waits(&Resource::Disk),
                 ')' | '!' => monitor.probe_ended(&Resource::Disk, event == '!'),
+                'y' => monitor.synced(),
+                'p' | 'l' | 'b' => {
+                    let delay = Duration::from_millis(if event == 'p' { 1 } else { 300 });
+                    monitor.woke(Wake { delay, had_cpu: event == 'b' })
+                }
                 's' => monitor.found_silent(PEER),
                 'a' => monitor.heard_from(PEER),
                 'f' => monitor.request_failed(PEER),
@@ -241,6 +307,35 @@ mod tests {
         let recovered = |monitor: &mut Monitor| if monitor.vitals()[0].has_recovered() { '+' } else { '-' };
         let shown = transcript(&format!("(........){}", ".".repeat(21)), recovered);
         assert_eq!(shown, format!("++++++++--{}++", "-".repeat(19)));
+    }
+
+    /// A wake is prompt, late, or late in a process that is busy.
+    #[test]
+    fn a_node_is_starved_only_if_nearly_every_wake_is_late_and_it_gets_little_cpu() {
+        let starved = |events| transcript(events, |monitor| if monitor.symptom().is_some() { 'x' } else { '-' });
+        assert_eq!(starved("ppllllplpp"), "-----xxx--");
+        assert_eq!(starved("lpplplplpllp"), "------------");
+        assert_eq!(starved("bbbbbbbb"), "--------");
+    }
+
+    #[test]
+    fn a_disk_that_finishes_no_sync_for_long_needs_no_verdict() {
+        let is_unfit = |events: &str| {
+            transcript(events, |monitor| if monitor.own_ailment(ME).is_some() { 'x' } else { '-' }).ends_with('x')
+        };
+        let half = ".".repeat(timeouts::ticks(DISK_HANGS_AFTER, CONNECTION_TICK) / 2);
+        assert!(is_unfit(&format!("({half}{half}")));
+        assert!(!is_unfit(&format!("({half}{half})")) && !is_unfit(&format!("({half}y{half}")));
+    }
+
+    #[test]
+    fn a_disk_has_hung_for_long_once_its_verdict_is_old_and_unbroken() {
+        let has_hung = |events: String| {
+            transcript(&events, |monitor| if monitor.has_hung_for_long(PEER) { 'x' } else { '-' }).ends_with('x')
+        };
+        let three_seconds = "U......";
+        assert!(has_hung(three_seconds.repeat(4)) && !has_hung(three_seconds.repeat(3)));
+        assert!(!has_hung(three_seconds.repeat(3) + "W" + &three_seconds.repeat(3)));
     }
 
     #[test]

@@ -71,6 +71,8 @@ impl fmt::Display for Ailment {
         match self {
             Self::Stalled(Resource::Disk) => write!(f, "its disk hangs"),
             Self::Failing(Resource::Disk) => write!(f, "its disk gives errors"),
+            Self::Stalled(Resource::Cpu) | Self::Failing(Resource::Cpu) => write!(f, "it is starved of CPU"),
+            Self::Stalled(Resource::Link) | Self::Failing(Resource::Link) => write!(f, "its link loses large packets"),
             Self::Stalled(Resource::Threads(pool)) => write!(f, "its {pool} threads are stuck"),
             Self::Failing(Resource::Threads(pool)) => write!(f, "its {pool} threads have ended"),
         }

@@ -1,17 +1,23 @@
 //! A node's own progress. A heartbeat shows only that its sockets are served, so the node also probes its disk with a
-//! write and a sync, and each pool of threads with an empty task.
+//! write and a sync, each pool of threads with an empty task, its CPU with a sleep, and its link with large packets.
 
 use std::{collections::VecDeque, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use timeouts::{PROBE_STALLED_AFTER, VITALS_WINDOW};
+use timeouts::{PROBE_STALLED_AFTER, STARVED_DELAY, VITALS_WINDOW};
 
 use crate::Ailment;
+
+/// The CPU's reading is the second shortest delay of so many wakes. One pause delays only one of them.
+const WAKES: usize = 5;
 
 /// Something without which a node's work does not end.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Resource {
     Disk,
+    Cpu,
+    /// The node's own link, for packets of full size. If none gets through, its peers find it silent.
+    Link,
     /// The pool of this name.
     Threads(String),
 }
@@ -20,12 +26,14 @@ pub enum Resource {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reading {
     pub resource: Resource,
-    /// For how long the probe that is under way has seen no progress.
+    /// For how long the probe that is under way has seen no progress. For the CPU, how late nearly all recent wakes were.
     pub waiting: Duration,
     /// The longest such wait within `VITALS_WINDOW`, the present one included.
     pub longest: Duration,
     /// Whether the last probe that ended gave an error.
     pub is_failing: bool,
+    /// Whether it has been stalled within `VITALS_WINDOW`.
+    pub was_stalled: bool,
 }
 
 impl Reading {
@@ -33,13 +41,19 @@ impl Reading {
     pub fn symptom(&self) -> Option<Ailment> {
         match self.is_failing {
             true => Some(Ailment::Failing(self.resource.clone())),
-            false => (self.waiting >= PROBE_STALLED_AFTER).then(|| Ailment::Stalled(self.resource.clone())),
+            false => (self.waiting >= self.resource.stalled_after()).then(|| Ailment::Stalled(self.resource.clone())),
         }
     }
 
     /// A resource that stalls again and again has not recovered in between.
     pub fn has_recovered(&self) -> bool {
-        !self.is_failing && self.longest < PROBE_STALLED_AFTER
+        !self.is_failing && !self.was_stalled
+    }
+}
+
+impl Resource {
+    fn stalled_after(&self) -> Duration {
+        if *self == Self::Cpu { STARVED_DELAY } else { PROBE_STALLED_AFTER }
     }
 }
 
@@ -47,6 +61,8 @@ impl fmt::Display for Resource {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(match self {
             Self::Disk => "disk",
+            Self::Cpu => "cpu",
+            Self::Link => "link",
             Self::Threads(pool) => pool,
         })
     }
@@ -82,6 +98,52 @@ impl Probes {
         let waiting = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
         let recent = self.waits.iter().filter(|(ended, _)| now - *ended < VITALS_WINDOW);
         let longest = recent.map(|(_, wait)| *wait).fold(waiting, Duration::max);
-        Reading { resource, waiting, longest, is_failing: self.is_failing }
+        Reading { resource, waiting, longest, is_failing: self.is_failing, was_stalled: longest >= PROBE_STALLED_AFTER }
+    }
+}
+
+/// One wake of the CPU's probe.
+#[derive(Clone, Copy, Debug)]
+pub struct Wake {
+    pub delay: Duration,
+    /// The process had a good share of a core meanwhile. So it is busy up to its quota, and not starved.
+    pub had_cpu: bool,
+}
+
+/// The recent wakes of the CPU's probe, each with its time.
+#[derive(Default)]
+pub(crate) struct Wakes {
+    recent: VecDeque<(Duration, Wake)>,
+    last_starved: Option<Duration>,
+}
+
+impl Wakes {
+    pub fn add(&mut self, wake: Wake, now: Duration) {
+        self.recent.push_back((now, wake));
+        while self.recent.len() > WAKES && now - self.recent[0].0 >= VITALS_WINDOW {
+            self.recent.pop_front();
+        }
+        if self.usual_delay() >= STARVED_DELAY {
+            self.last_starved = Some(now);
+        }
+    }
+
+    fn usual_delay(&self) -> Duration {
+        let mut delays = [Duration::ZERO; WAKES];
+        let latest = self.recent.iter().rev().map(|(_, wake)| if wake.had_cpu { Duration::ZERO } else { wake.delay });
+        delays.iter_mut().zip(latest).for_each(|(slot, delay)| *slot = delay);
+        delays.sort_unstable();
+        delays[1]
+    }
+
+    /// None before the first wake.
+    pub fn reading(&self, now: Duration) -> Option<Reading> {
+        Some(Reading {
+            resource: Resource::Cpu,
+            waiting: self.usual_delay(),
+            longest: self.recent.iter().map(|(_, wake)| wake.delay).max()?,
+            is_failing: false,
+            was_stalled: self.last_starved.is_some_and(|at| now - at < VITALS_WINDOW),
+        })
     }
 }

@@ -14,7 +14,7 @@ pub use catalog::Start;
 pub use executor::Workers;
 pub use model::Error;
 pub use node::{ClientThreads, Config, Server, assemble};
-pub use probes::Pool;
+pub use probes::{Pool, ProbedThreads};
 pub use shards::Policy;
 pub use tls::Tls;
 pub use transport::{Secret, WIRE};

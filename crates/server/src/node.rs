@@ -30,7 +30,7 @@ use web::Console;
 use crate::{
     Tls,
     postgres::PostgresFrontend,
-    probes::{self, Pool},
+    probes::{self, ProbedThreads},
     stop::Stop,
 };
 
@@ -91,8 +91,7 @@ pub struct Config {
     /// The quota for spill files, if it is not to be half of the free space.
     pub spill_bytes: Option<u64>,
     pub workers: Workers,
-    /// All of the node's pools of threads. If one is stuck, the node is unwell.
-    pub pools: Vec<Pool>,
+    pub probed: ProbedThreads,
     /// How many each of the workers' runtimes has, and the one on which the node is started.
     pub threads: usize,
     pub policy: Policy,
@@ -204,7 +203,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
         backstop,
         spill_bytes,
         workers,
-        pools,
+        probed,
         threads,
         policy,
         ..
@@ -223,8 +222,9 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
     let catalog =
         catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, tickets };
     let catalog = Catalog::open(catalog).await?;
-    let shards = Shards::open(data_dir.join("shards"), catalog.clone(), transport.clone(), &governor).await?;
-    probes::start(&transport, &shards, pools);
+    let dir = data_dir.join("shards");
+    let shards = Shards::open(dir, catalog.clone(), transport.clone(), &governor, workers.short.clone()).await?;
+    probes::start(&transport, &catalog, &shards, probed);
     tokio::select! {
         () = shards.start_keeping(policy, &workers.heavy) => {}
         fenced = catalog.fenced() => return Err(fenced),

@@ -1,68 +1,122 @@
 //! The probes by which a node shows that it makes progress. They are timed from the transport's thread, which never
 //! waits for a disk or for another thread. If that one is stuck, the node falls silent, and its peers notice.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, pin::pin, time::Duration};
 
-use health::Resource;
+use catalog::Catalog;
+use health::{Resource, Wake};
+use nix::sys::{
+    resource::{UsageWho, getrusage},
+    time::TimeValLike,
+};
 use shards::Shards;
-use timeouts::{CONNECTION_TICK, PROBE_EVERY};
+use timeouts::{CONNECTION_TICK, PROBE_EVERY, STARVED_DELAY, WAKE_EVERY};
 use tokio::{
     runtime::Handle,
-    task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use transport::{Health, Transport};
+
+/// A process that runs for more than this part of the time is not starved, however late its threads wake. A container
+/// with more threads than its quota has cores is stopped for most of each period, and still gets its work done.
+const STARVED_CPU_ONE_IN: u32 = 10;
 
 /// A pool of threads, and what it is called in verdicts.
 pub type Pool = (&'static str, Handle);
 
-/// The disk is probed on one of the blocking threads of the caller's runtime.
-pub fn start(transport: &Transport, shards: &Shards, pools: Vec<Pool>) {
+/// The threads that are probed, and those that do the probing.
+pub struct ProbedThreads {
+    /// All of the node's pools. If one is stuck, the node is unwell.
+    pub pools: Vec<Pool>,
+    /// These have no other work, so what delays them is the disk or the CPU, and never a queue.
+    pub idle: Handle,
+}
+
+/// Call it on the runtime that serves other nodes' calls.
+pub fn start(transport: &Transport, catalog: &Catalog, shards: &Shards, ProbedThreads { pools, idle }: ProbedThreads) {
     let (io, health) = (transport.io_runtime(), transport.health());
-    io.spawn(probe_disk(health.clone(), shards.clone(), Handle::current()));
-    io.spawn(probe_catalog(health.clone()));
-    pools.into_iter().for_each(|pool| drop(io.spawn(probe_pool(health.clone(), pool))));
-}
+    let threads = |name: &str| Resource::Threads(name.into());
+    idle.spawn(probe_cpu(health.clone()));
 
-async fn probe_disk(health: Health, shards: Shards, runtime: Handle) -> Infallible {
-    // Nodes that share a disk, and started together, must not all sync together.
-    let mut pause = PROBE_EVERY.mul_f64(rand::random());
-    loop {
+    let shards = shards.clone();
+    let sync = move || {
         let shards = shards.clone();
-        health.update_quietly(|monitor| monitor.probe_waits(&Resource::Disk));
-        let works = runtime.spawn_blocking(move || shards.disk_works()).await.unwrap_or(false);
-        health.update_quietly(|monitor| monitor.probe_ended(&Resource::Disk, !works));
-        sleep(std::mem::replace(&mut pause, PROBE_EVERY)).await;
+        let works = idle.spawn_blocking(move || shards.disk_works());
+        async { works.await.unwrap_or(false) }
+    };
+    io.spawn(probe(health.clone(), Resource::Disk, sync, || ()));
+
+    // Without these a node learns of no new version, and every stage that it is sent waits for one.
+    let catalog = catalog.clone();
+    let follow = move || {
+        let catalog = catalog.clone();
+        async move { catalog.probe().await }
+    };
+    io.spawn(probe(health.clone(), threads("catalog"), follow, || ()));
+
+    // These check and sync the segments that other nodes send.
+    let files = Handle::current();
+    io.spawn(probe(health.clone(), threads("file"), move || ran(files.spawn_blocking(|| ())), || ()));
+
+    for (name, runtime) in pools {
+        let pool = runtime.clone();
+        let task = move || ran(pool.spawn(async {}));
+        io.spawn(probe(health.clone(), threads(name), task, move || busy_time(&runtime)));
     }
 }
 
-/// The catalog's files are read and written on the blocking threads of the transport's runtime. Without them a node
-/// learns of no new version, and every stage that it is sent waits for one.
-async fn probe_catalog(health: Health) -> Infallible {
-    let resource = Resource::Threads("catalog".into());
-    loop {
-        health.update_quietly(|monitor| monitor.probe_waits(&resource));
-        let outcome = spawn_blocking(|| ()).await;
-        health.update_quietly(|monitor| monitor.probe_ended(&resource, outcome.is_err()));
-        sleep(PROBE_EVERY).await;
-    }
+/// A thread adds to its busy time only between tasks. So while that grows, a probe merely stands in a long queue.
+fn busy_time(pool: &Handle) -> Duration {
+    let metrics = pool.metrics();
+    (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum()
 }
 
-async fn probe_pool(health: Health, (name, pool): Pool) -> Infallible {
-    let (resource, metrics) = (Resource::Threads(name.into()), pool.metrics());
-    // A thread adds to its busy time only between tasks. So while that grows, the probe merely stands in a long queue.
-    let busy_time = || (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum();
+async fn ran(task: tokio::task::JoinHandle<()>) -> bool {
+    task.await.is_ok()
+}
+
+/// Times one `task` after another. Each says whether it worked. Its wait starts again whenever `other_work` changes.
+async fn probe<Task: Future<Output = bool>, Work: PartialEq + Copy>(
+    health: Health,
+    resource: Resource,
+    task: impl Fn() -> Task,
+    other_work: impl Fn() -> Work,
+) -> Infallible {
+    // Nodes that share a disk, and started together, must not all sync together. The others keep in step, however
+    // long each takes, so that one wake-up of this thread starts them all.
+    let (started, mut first_disk_pause) = (Instant::now(), Some(PROBE_EVERY.mul_f64(rand::random())));
     loop {
-        let (mut probe, mut last_seen) = (pool.spawn(async {}), None::<std::time::Duration>);
-        let outcome = loop {
-            if last_seen.replace(busy_time()) != last_seen {
+        let (mut task, mut last_seen) = (pin!(task()), None);
+        let works = loop {
+            if last_seen.replace(other_work()) != last_seen {
                 health.update_quietly(|monitor| monitor.probe_waits(&resource));
             }
-            if let Ok(outcome) = timeout(CONNECTION_TICK, &mut probe).await {
-                break outcome;
+            if let Ok(works) = timeout(CONNECTION_TICK, &mut task).await {
+                break works;
             }
         };
-        health.update_quietly(|monitor| monitor.probe_ended(&resource, outcome.is_err()));
-        sleep(PROBE_EVERY).await;
+        health.update_quietly(|monitor| monitor.probe_ended(&resource, !works));
+        let into_period = Duration::from_nanos((started.elapsed().as_nanos() % PROBE_EVERY.as_nanos()) as u64);
+        let is_disk = resource == Resource::Disk;
+        sleep(if is_disk { first_disk_pause.take().unwrap_or(PROBE_EVERY) } else { PROBE_EVERY - into_period }).await;
     }
+}
+
+/// The other probes are timed in the node's own ticks, which slow down with the node. So this one reads the clock.
+async fn probe_cpu(health: Health) -> Infallible {
+    let mut delay = Duration::ZERO;
+    loop {
+        // A quota is given out in periods, and a fixed sleep could keep step with them.
+        let nap = WAKE_EVERY.mul_f64(rand::random_range(0.8..1.2)).saturating_sub(delay).max(STARVED_DELAY);
+        let (began, cpu_before) = (Instant::now(), cpu_time());
+        sleep(nap).await;
+        let had_cpu = cpu_time().saturating_sub(cpu_before) > began.elapsed() / STARVED_CPU_ONE_IN;
+        delay = began.elapsed().saturating_sub(nap);
+        health.update_quietly(|monitor| monitor.woke(Wake { delay, had_cpu }));
+    }
+}
+
+fn cpu_time() -> Duration {
+    let used = getrusage(UsageWho::RUSAGE_SELF).map(|usage| usage.user_time() + usage.system_time());
+    Duration::from_micros(used.map_or(0, |used| used.num_microseconds()) as u64)
 }

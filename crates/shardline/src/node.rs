@@ -104,7 +104,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         backstop: allocator::backstop(memory_bytes),
         spill_bytes: arguments.upkeep.spill.map(|size| size.0 as u64),
         workers: runtimes.workers(),
-        pools: runtimes.pools(),
+        probed: runtimes.probed(),
         threads,
         policy: arguments.upkeep.policy(),
         tls: arguments.security.tls()?,

@@ -8,7 +8,7 @@
 
 use std::{io, time::Duration};
 
-use server::{ClientThreads, Pool, Workers};
+use server::{ClientThreads, ProbedThreads, Workers};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{allocator::release_thread_memory, long_turns::leave_pool};
@@ -49,6 +49,8 @@ pub struct Runtimes {
     short: Runtime,
     /// Also loads, moves and compaction.
     heavy: Runtime,
+    /// Only the probes of the disk and the CPU.
+    probe: Runtime,
 }
 
 impl Runtimes {
@@ -84,6 +86,7 @@ impl Runtimes {
             session: builder("session").event_interval(SESSION_EVENT_INTERVAL).enable_io().build()?,
             short: workers("short", 0)?,
             heavy: workers("heavy", HEAVY_NICENESS)?,
+            probe: builder("probe").worker_threads(1).build()?,
         })
     }
 
@@ -95,18 +98,18 @@ impl Runtimes {
         ClientThreads { listener: self.listener.handle().clone(), session: self.session.handle().clone() }
     }
 
-    /// All of them, to be probed.
-    pub fn pools(&self) -> Vec<Pool> {
-        let Self { control, listener, session, short, heavy } = self;
+    pub fn probed(&self) -> ProbedThreads {
+        let Self { control, listener, session, short, heavy, probe } = self;
         let pools =
             [("control", control), ("listener", listener), ("session", session), ("short", short), ("heavy", heavy)];
-        pools.map(|(name, runtime)| (name, runtime.handle().clone())).into()
+        let pools = pools.map(|(name, runtime)| (name, runtime.handle().clone())).into();
+        ProbedThreads { pools, idle: probe.handle().clone() }
     }
 
     pub fn run<T>(self, node: impl Future<Output = T>) -> T {
         let outcome = self.control.block_on(node);
         // Whatever was acknowledged is on disk already, so there is nothing to wait for.
-        [self.listener, self.session, self.control, self.short, self.heavy]
+        [self.listener, self.session, self.control, self.short, self.heavy, self.probe]
             .into_iter()
             .for_each(Runtime::shutdown_background);
         outcome

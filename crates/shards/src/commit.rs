@@ -6,9 +6,11 @@ use futures::{
     future::join_all,
     stream::{self, FuturesUnordered},
 };
+use health::Resource;
 use model::{Error, Replica, Result, SegmentKind, SqlState, Table, TableId, Version};
 use timeouts::Deadline;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Shards, Written, piece::starts, transfer::Request, write::majority_of};
 
@@ -78,7 +80,11 @@ impl Shards {
                     checks += 1;
                     match checks > DELETION_CHECKS || is_out_of_time() {
                         true => Err(concurrent_update().with_detail("Rows among its own kept changing.")),
-                        false => self.check_deletions(&vectors, checked).await.map(|version| checked = version),
+                        false => {
+                            let this = self.clone();
+                            let check = async move { this.check_deletions(&vectors, checked).await };
+                            self.unless_disk_hangs(check).await.map(|version| checked = version)
+                        }
                     }
                 }
                 Err(error) if error.state == SqlState::STALE_HOLDERS => {
@@ -94,7 +100,7 @@ impl Shards {
             };
             // Reading and copying files may take as long as they need, but a round that achieved nothing was lost time.
             if prepared.is_err() || before.is_some_and(|before| before.0 == checked && before.1 == segments) {
-                deadline.lose(began.elapsed().min(timeouts::LONG_ATTEMPT));
+                deadline.lose(began.elapsed().min(timeouts::LOST_COMMIT_ROUND));
             }
             if let Err(reason) = prepared {
                 break self.0.catalog.give_up(intent, reason).await?;
@@ -102,6 +108,20 @@ impl Shards {
         };
         join_all(loaded.into_iter().map(|(table, rows)| self.report_load(table, version, rows))).await;
         Ok(version)
+    }
+
+    /// Nothing may cancel a commit, so it must itself stop waiting for this node's disk. The work has a task of its own,
+    /// since a call on a file holds its thread until it returns.
+    async fn unless_disk_hangs<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let work = AbortOnDropHandle::new(self.0.workers.spawn(memory::inherit(Deadline::current().within(work))));
+        tokio::select! {
+            biased;
+            outcome = work => outcome.map_err(Error::internal)?,
+            error = self.0.catalog.until_unfit(|it| *it == Resource::Disk) => Err(error),
+        }
     }
 
     /// Cuts the segments where shards have been split, and takes them to where their shards are now.
@@ -117,7 +137,12 @@ impl Shards {
         let (cuts, mut pieces) = (starts(latest), Vec::new());
         for segment in std::mem::take(segments) {
             match segment.straddles(&cuts) {
-                true => pieces.extend(self.cut(&tables[&segment.table], segment, &cuts, intent.id()).await?),
+                true => {
+                    let (this, table, cuts, id) =
+                        (self.clone(), tables[&segment.table].clone(), cuts.clone(), intent.id());
+                    let cut = async move { this.cut(&table, segment, &cuts, id).await };
+                    pieces.extend(self.unless_disk_hangs(cut).await?)
+                }
                 false => pieces.push(segment),
             }
         }

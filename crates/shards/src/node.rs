@@ -10,7 +10,10 @@ use memory::{Account, Governor};
 use model::{Batches, Distribution, Error, NodeId, Replica, Result, SegmentKind, ShardId, SqlState, Table, plan::Scan};
 use storage::{Disk, Groups, Repair, ScanRequest, Scanner, SegmentFile};
 use timeouts::{SUSPECT_WAIT, UNWELL_WAIT};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::{
+    runtime::Handle,
+    time::{Instant, sleep, sleep_until},
+};
 use transport::{Service, Transport};
 
 use crate::{
@@ -47,11 +50,19 @@ pub(crate) struct StorageNode {
     pub has_reported_losses: AtomicBool,
     pub account: Account,
     pub scanner: Scanner,
+    /// For the files that a commit must read or fetch.
+    pub workers: Handle,
 }
 
 impl Shards {
     /// `dir` is for segments alone. Serving and upkeep run on the caller's runtime, until the last clone is dropped.
-    pub async fn open(dir: PathBuf, catalog: Catalog, transport: Transport, governor: &Arc<Governor>) -> Result<Self> {
+    pub async fn open(
+        dir: PathBuf,
+        catalog: Catalog,
+        transport: Transport,
+        governor: &Arc<Governor>,
+        workers: Handle,
+    ) -> Result<Self> {
         let account = governor.account();
         let node = Arc::new(StorageNode {
             me: catalog.me(),
@@ -66,6 +77,7 @@ impl Shards {
             writing: Arc::default(),
             has_reported_losses: AtomicBool::new(false),
             account,
+            workers,
         });
         let weak = Arc::downgrade(&node);
         node.transport.serve(Service::Shards, move |_, channel| {

@@ -57,7 +57,8 @@ impl Cluster {
                 tickets: catalog::TicketLimits { short: 2, heavy: 1 },
             });
             let segments = dir.path().join(&name).join("segments");
-            nodes.push(Shards::open(segments, catalog.await.unwrap(), transport, &governor).await.unwrap());
+            let workers = tokio::runtime::Handle::current();
+            nodes.push(Shards::open(segments, catalog.await.unwrap(), transport, &governor, workers).await.unwrap());
         }
         let column = |name: &str, ty| TableColumn { name: name.into(), ty, not_null: true };
         let columns = vec![column("id", Type::BigInt), column("note", Type::Text)];

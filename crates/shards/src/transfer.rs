@@ -202,7 +202,15 @@ impl Shards {
 
     pub(crate) async fn name(&self, new: NewFile, file: FileId) -> Result<()> {
         let path = file.path(&self.0.disk);
-        if file.place == Place::Cache { new.rename(&path) } else { new.persist(path).await }
+        if file.place == Place::Cache {
+            return new.rename(&path);
+        }
+        // The statements that this node turns away are tried again and again, and each file would stay open in the queue.
+        let health = self.0.transport.health();
+        if let Some(ailment) = health.read(Monitor::certain_ailment) {
+            return Err(Error::unreachable(self.0.me, ailment));
+        }
+        new.persist(path).await.inspect(|()| health.update_quietly(Monitor::synced))
     }
 
     async fn send_file(&self, channel: &mut Channel, file: &File, bytes: u64, pace: Pace) -> Result<()> {

@@ -182,7 +182,7 @@ impl Cluster {
             backstop: None,
             spill_bytes: Some(1 << 30),
             workers: process.runtime.block_on(async { server::Workers::current() }),
-            pools: Vec::new(),
+            probed: server::ProbedThreads { pools: Vec::new(), idle: process.runtime.handle().clone() },
             threads: 1,
             policy: POLICY,
             tls: None,
@@ -261,6 +261,11 @@ impl Cluster {
     /// The node must be up.
     pub fn suspected_by(&self, machine: usize) -> Vec<model::NodeId> {
         self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().suspected()
+    }
+
+    /// The node must be running.
+    pub fn transport(&self, machine: usize) -> &Transport {
+        &self.machines[machine - 1].node.as_ref().unwrap().transport
     }
 
     /// Loses all that any of `senders` sends to any of `receivers`.

@@ -85,3 +85,25 @@ fn a_statement_that_fails_queues_and_fails_again_goes_on_while_replicas_remain()
         scene.succeeds(History::read, 3);
     });
 }
+
+/// One node has missed a commit, and no voter can read its disk to tell it. So no probe of its own stalls, and it answers
+/// every ping. It must itself leave the stage to other replicas.
+#[test]
+fn a_node_that_cannot_get_a_stages_version_gives_way_to_other_replicas() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let Scene { mut cluster, mut history } = Scene::new(seed, root, 7);
+        let others = cluster.execute(1, "SELECT substr(node, 2)::int FROM shardline.nodes WHERE NOT is_voter").unwrap();
+        let [client, behind] = [0, 1].map(|at| if let Value::Int(n) = others[at][0] { n as usize } else { panic!() });
+        cluster.set_paused(behind, true);
+        cluster.execute(client, "CREATE VIEW v AS SELECT 1").unwrap();
+        cluster.run_for(Duration::from_millis(100));
+        cluster.machines_but(&[client, behind]).into_iter().for_each(|voter| cluster.set_disk_hung(voter, true));
+        cluster.set_paused(behind, false);
+
+        let (sent, read) = (cluster.now(), history.read(&mut cluster, client));
+        cluster.await_reply(&read).unwrap();
+        let wait = cluster.now() - sent;
+        assert!(wait.abs_diff(timeouts::STAGE_CATCH_UP) < Duration::from_secs(1), "it took {wait:?}");
+        history.check();
+    });
+}

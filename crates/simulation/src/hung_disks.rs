@@ -6,7 +6,7 @@ use model::{SqlState, Value};
 use rand::Rng;
 use timeouts::PROMISED_AVOIDANCE;
 
-use crate::{cluster::Cluster, history::History, runner::Runner};
+use crate::{cluster::Cluster, history::History, runner::Runner, scenarios::Scene};
 
 /// A statement that takes this long has waited for the disk.
 const PROMPT: Duration = Duration::from_secs(1);
@@ -32,7 +32,7 @@ fn start_with_victim(seed: u64, root: &Path) -> (Cluster, History, usize) {
 }
 
 /// Each node that is not up, with its state and the reason.
-fn troubles(cluster: &mut Cluster, asked: usize) -> Vec<String> {
+pub fn troubles(cluster: &mut Cluster, asked: usize) -> Vec<String> {
     let text = "SELECT concat_ws(': ', node, state, reason) FROM shardline.nodes WHERE state <> 'up'";
     let text_of = |mut row: Vec<Value>| if let Value::Text(text) = row.remove(0) { text } else { panic!() };
     cluster.execute(asked, text).unwrap().into_iter().map(text_of).collect()
@@ -144,5 +144,57 @@ fn a_client_of_the_node_whose_disk_hangs_is_answered_in_time() {
             cluster.note(format_args!("{text}: {outcome:?}"));
             assert!(outcome.as_ref().err().is_none_or(|error| error.message.contains("its disk hangs")), "{outcome:?}");
         }
+    });
+}
+
+/// There is no leader to give a verdict, or if the hung nodes are not the voters, no sound majority to compare with.
+#[test]
+fn when_most_disks_hang_every_statement_is_answered_in_time() {
+    Runner::new(0..6).expect_no_failure(|seed, root| {
+        let (machines, hung) = [(5, 3..=5), (5, 1..=3), (9, 4..=9)][seed as usize % 3].clone();
+        let (mut cluster, history) = start(seed, root, machines);
+        cluster.execute(1, "CREATE TABLE t (k bigint) DISTRIBUTED BY (k)").unwrap();
+        let mut sent = Vec::new();
+        for turn in 0..40 {
+            // A write of one row may have a majority of sound replicas. A write to all shards has not.
+            let text = format!("INSERT INTO t SELECT * FROM generate_series({turn}, {})", [turn, 1000][turn % 2]);
+            sent.push((cluster.now(), cluster.submit(1 + turn % machines, &text)));
+            // The first are in their stages already, and so past the catalog.
+            if turn == 19 {
+                hung.clone().for_each(|machine| cluster.set_disk_hung(machine, true));
+            }
+            cluster.run_for(Duration::from_millis(if turn < 19 { 2 } else { 1000 }));
+        }
+        cluster.run_for(timeouts::PROMISED_ERROR);
+        for (sent, reply) in sent {
+            let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("a statement has waited since {sent:?}"));
+            assert!(*ended - sent <= timeouts::PROMISED_ERROR, "from {sent:?} to {ended:?} for {outcome:?}");
+        }
+        hung.for_each(|machine| cluster.set_disk_hung(machine, false));
+        cluster.run_for(Duration::from_secs(15));
+        Scene { cluster, history }.all_serve();
+    });
+}
+
+/// Another transaction has deleted rows near its own, so it must read both deletion vectors. The seeds go through the
+/// nodes that do not lead. One at least has no replica of the rows, and must fetch the files to its disk.
+#[test]
+fn a_commit_that_compares_deletions_does_not_wait_for_its_own_hung_disk() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (mut cluster, victim) = (Cluster::found(0, root, 5), 2 + seed as usize % 4);
+        cluster.execute(1, "CREATE TABLE t AS SELECT 1 AS k, n FROM generate_series(1, 1000) n").unwrap();
+        cluster.holds_commits.send_replace(true);
+        let commit = cluster.submit(victim, "BEGIN; DELETE FROM t WHERE n IN (1, 900); COMMIT");
+        cluster.run_for(Duration::from_secs(2));
+        cluster.execute(1, "DELETE FROM t WHERE n = 500").unwrap();
+
+        cluster.set_disk_hung(victim, true);
+        cluster.holds_commits.send_replace(false);
+        cluster.run_for(PROMISED_AVOIDANCE);
+        let error = commit.get().expect("it still waits").1.clone().err();
+        cluster.note(format_args!("the commit gave {error:?}"));
+        assert!(error.iter().all(|error| error.message == "this node is unwell: its disk hangs"));
+        let rows = if error.is_some() { 999 } else { 997 };
+        assert_eq!(cluster.execute(1, "SELECT count(*) FROM t").unwrap(), [[Value::Int(rows)]]);
     });
 }

@@ -11,7 +11,7 @@
 //!
 //! `system` replaces the clocks and the entropy, `disk` knows what a loss of power takes, `network` stands in for TCP,
 //! and `process` runs one node a step at a time. `cluster` puts them together. `chaos`, `scenarios`, `restarts`,
-//! `clones`, `hung_disks` and `logins` are the tests, which `runner` gives a process for each seed, and `history`
+//! `clones`, `hung_disks` and the rest are the tests, which `runner` gives a process for each seed, and `history`
 //! judges what clients saw.
 #![cfg(all(test, target_os = "linux", target_env = "gnu"))]
 
@@ -31,4 +31,5 @@ mod restarts;
 mod runner;
 mod scenarios;
 mod system;
+mod unfit;
 mod views;

@@ -19,6 +19,8 @@ const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
 
 const CROWDED_LOSS_SHARE: f64 = 0.75;
 
+const NARROW_LINK_BYTES: usize = 1000;
+
 pub struct Network {
     pub now: Duration,
     /// Packets from the first machine to the second are lost.
@@ -28,6 +30,8 @@ pub struct Network {
     pub loss_share: f64,
     /// A machine whose link loses most of its packets, both ways.
     pub crowded: Option<usize>,
+    /// A machine whose link loses all large packets, both ways.
+    pub narrow: Option<usize>,
     pub longest_delay: Duration,
     /// Sums up every delivery: its time, its connection and its size.
     pub trace: u64,
@@ -72,6 +76,7 @@ impl Network {
             dark: BTreeSet::new(),
             loss_share: 0.0,
             crowded: None,
+            narrow: None,
             longest_delay: Duration::from_millis(1),
             trace: 0,
             random,
@@ -131,6 +136,8 @@ impl Network {
         let passes = |from, to| !self.cuts.contains(&(from, to)) && !self.dark.contains(&to);
         let (there, back) = (passes(from, to), passes(to, from));
         let (since, packet) = self.ends[end].unsent.pop_front()?;
+        let is_large = matches!(&packet, Packet::Bytes(bytes) if bytes.len() > NARROW_LINK_BYTES);
+        let there = there && !(is_large && [Some(from), Some(to)].contains(&self.narrow));
         let arrives = there && (back || matches!(packet, Packet::Bytes(_) | Packet::Close));
         if !arrives {
             if self.now - since >= timeouts::UNACKNOWLEDGED_LIMIT {

@@ -46,6 +46,16 @@ unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_i
     0
 }
 
+/// In virtual time, computing takes none.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn getrusage(who: c_int, usage: *mut libc::rusage) -> c_int {
+    if !SIMULATED.load(SeqCst) {
+        return unsafe { libc::syscall(libc::SYS_getrusage, who, usage) } as c_int;
+    }
+    unsafe { usage.write_bytes(0, 1) };
+    0
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn getrandom(buffer: *mut c_void, length: usize, flags: c_uint) -> isize {
     if !SIMULATED.load(SeqCst) {

@@ -187,6 +187,7 @@ impl Adviser<'_> {
         let context = Context {
             assignment: self.assignment.clone(),
             coordinator: node.catalog.me(),
+            replicated_from: None,
             stats: tables.iter().map(|&table| (table, node.shards.table_stats(snapshot, table))).collect(),
             settings: planner::Settings::default(),
             memory_bytes: node.governor.account().share_bytes() as u64,

@@ -5,7 +5,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{DEADLINE_TICK, STALL_LIMIT};
+use crate::{DEADLINE_TICK, JUDGE_TICK, LONGEST_DEADLINE_TICK, STALL_LIMIT};
 
 tokio::task_local! {
     static CURRENT: Deadline;
@@ -53,10 +53,10 @@ impl Deadline {
     pub async fn wait_for<T>(&self, answer: impl Future<Output = T>) -> Option<T> {
         let mut answer = pin!(answer);
         loop {
-            let tick = DEADLINE_TICK.min(self.left());
+            let (began, tick) = (Instant::now(), DEADLINE_TICK.min(self.left()));
             match timeout(tick, &mut answer).await {
                 Ok(answer) => return Some(answer),
-                Err(_) => self.lose(tick),
+                Err(_) => self.lose(began.elapsed().clamp(tick, LONGEST_DEADLINE_TICK)),
             }
             if self.left().is_zero() {
                 return None;
@@ -89,6 +89,17 @@ impl Lost {
     fn add(&mut self, time: Duration, now: Instant) {
         self.time += self.counted_until.replace(now).map_or(time, |until| time.min(now - until));
     }
+}
+
+/// A timeout that counts `JUDGE_TICK`s, however late each comes. So it does not end merely because this process is slow.
+pub async fn timeout_in_ticks<T>(limit: Duration, answer: impl Future<Output = T>) -> Option<T> {
+    let mut answer = pin!(answer);
+    for _ in 0..limit.as_millis().div_ceil(JUDGE_TICK.as_millis()) {
+        if let Ok(answer) = timeout(JUDGE_TICK, &mut answer).await {
+            return Some(answer);
+        }
+    }
+    None
 }
 
 #[cfg(test)]

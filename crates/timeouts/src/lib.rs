@@ -8,7 +8,7 @@ mod deadline;
 
 use std::time::Duration;
 
-pub use deadline::Deadline;
+pub use deadline::{Deadline, timeout_in_ticks};
 
 // What clients are promised.
 
@@ -32,8 +32,8 @@ pub const PING_AFTER: Duration = millis(1500);
 /// A connection is given up after this much silence, which leaves the peer two seconds to answer the ping.
 pub const SILENCE_LIMIT: Duration = millis(3500);
 
-/// The kernel ends a connection whose bytes go unacknowledged for this long. That finds a cut that only one-way messages
-/// cross, without a single ping. It is long because a crowded link, too, leaves bytes unacknowledged for seconds.
+/// The kernel ends a connection whose bytes go unacknowledged for this long. It is the last resort for a cut that only
+/// one-way messages cross. It is long because a crowded link, too, leaves bytes unacknowledged for seconds.
 pub const UNACKNOWLEDGED_LIMIT: Duration = seconds(15);
 
 /// For a new connection to say who it is. Long, because a dialer that is merely stalled is better waited for.
@@ -110,13 +110,29 @@ pub const GREETING_LASTS: Duration = seconds(4);
 /// An empty node takes the place of the voter that had its address only if no majority answers in this time.
 pub const MAJORITY_SHOWS_WITHIN: Duration = seconds(8);
 
-// A node's probes of its own disk and threads.
+// A node's probes of its own disk, threads, CPU and link.
 
 /// The pause between two probes of one resource. For the disk, each is a write and a sync.
 pub const PROBE_EVERY: Duration = seconds(2);
 
 /// A probe that has seen no progress for this long is reported. A busy disk or thread takes far less.
 pub const PROBE_STALLED_AFTER: Duration = seconds(4);
+
+/// A disk that has finished no sync for this long hangs, however its peers fare. Its node then turns work away by itself,
+/// since there may be no leader to give a verdict.
+pub const DISK_HANGS_AFTER: Duration = seconds(16);
+
+/// The CPU's probe is a thread that is to wake about this often, and notes how late it does.
+pub const WAKE_EVERY: Duration = millis(500);
+
+/// A node is starved of CPU if nearly every wake is this late. A kernel wakes an idle thread in a few milliseconds.
+pub const STARVED_DELAY: Duration = millis(50);
+
+/// Others avoid a starved node, but it turns its own clients away only if some wake was also this late.
+pub const BADLY_STARVED_DELAY: Duration = millis(500);
+
+/// Such a node that no leader has answered for this long turns its clients away without a verdict.
+pub const STARVED_AND_LEADERLESS_FOR: Duration = seconds(12);
 
 /// A node remembers its probes for this long. They are what a stalled peer is compared with, and it is well again only
 /// when all of them were prompt.
@@ -227,6 +243,9 @@ pub const STALL_LIMIT: Duration = seconds(20);
 /// Waits are counted in ticks of this length. A sound cluster answers within one.
 pub const DEADLINE_TICK: Duration = millis(500);
 
+/// The most that one such tick counts, if it comes late. So a slow process keeps time, and a paused one loses little.
+pub const LONGEST_DEADLINE_TICK: Duration = seconds(2);
+
 /// An attempt finds out by itself within this time that a node is silent. An older one has also done too much to start
 /// again on another node's word.
 pub const FAILURE_NOTICED_WITHIN: Duration = seconds(4);
@@ -234,8 +253,11 @@ pub const FAILURE_NOTICED_WITHIN: Duration = seconds(4);
 /// A young attempt looks this often at whom other nodes have found silent.
 pub const SUSPECTS_READ_EVERY: Duration = millis(200);
 
-/// An attempt that ran this long before it failed was working, and not only waiting for silent nodes.
-pub const LONG_ATTEMPT: Duration = seconds(12);
+/// An attempt that ran this long before it failed was working, and not only waiting for a fault to be noticed.
+pub const LONG_ATTEMPT: Duration = seconds(20);
+
+/// The most that one round of a commit counts as lost. It leaves time to give the commit up.
+pub const LOST_COMMIT_ROUND: Duration = seconds(12);
 
 /// Whatever a statement has lost so far, it gets this long to try replicas that have not failed it.
 pub const LEAST_TIME_FOR_OTHER_REPLICAS: Duration = seconds(8);
@@ -313,7 +335,7 @@ const _: () = {
 
     // A request outlasts a deposed leader, a silent voter and an election, and its error still comes in time.
     assert!(fits(&[VOTER_ANSWER, SILENCE_LIMIT, ELECTION], STALL_LIMIT));
-    assert!(fits(&[VOTER_CATCH_UP], VOTER_ANSWER));
+    assert!(fits(&[VOTER_CATCH_UP], VOTER_ANSWER) && fits(&[VOTER_ANSWER, ELECTION], STARVED_AND_LEADERLESS_FOR));
     // A stage outlasts one voter that does not answer, and its wait is not taken for work.
     assert!(fits(&[VOTER_ANSWER, VOTER_CATCH_UP], STAGE_CATCH_UP));
     assert!(fits(&[STAGE_CATCH_UP, DEADLINE_TICK], LONG_ATTEMPT));
@@ -322,6 +344,12 @@ const _: () = {
     assert!(fits(&[SILENCE_LIMIT, CONNECTION_TICK], FAILURE_NOTICED_WITHIN));
     // Waiting for three silent replicas, one after the other, is not taken for work.
     assert!(fits(&[FAILURE_NOTICED_WITHIN; 3], LONG_ATTEMPT));
+    assert!(fits(&[LOST_COMMIT_ROUND, ABORT_COMMIT_WITH], STALL_LIMIT));
+    // Nor is waiting for the faults that take longest to notice, and the error still comes in time.
+    let hang_noticed = sum(&[PROBE_EVERY, DISK_HANGS_AFTER, CONNECTION_TICK]);
+    assert!(fits(&[UNACKNOWLEDGED_LIMIT, CONNECTION_TICK], LONG_ATTEMPT) && fits(&[hang_noticed], LONG_ATTEMPT));
+    let two_more_replicas = sum(&[CONNECTION_TICK; 2]);
+    assert!(fits(&[hang_noticed, two_more_replicas, LEAST_TIME_FOR_OTHER_REPLICAS, RETRY_PAUSE], PROMISED_ERROR));
     assert!(fits(&[PROMISED_DELAY], LEAST_TIME_FOR_OTHER_REPLICAS) && fits(&[PROMISED_DELAY], ABORT_COMMIT_WITH));
     // The leader knows by the first check of an outage that began before a statement was queued.
     assert!(fits(&[SILENCE_LIMIT, SILENCE_LIMIT, LEADER_TICK], QUEUE_CHECK_EVERY));

@@ -37,6 +37,9 @@ const MAX_CHANNELS: usize = 1 << 13;
 /// An empty queue keeps room for this many frames, so that an idle connection holds next to nothing.
 const IDLE_CAPACITY: usize = 4;
 
+/// The first check may come before the bytes have reached the carrier.
+const DELIVERY_CHECKS: u8 = 2;
+
 pub struct Connection {
     pub peer: NodeId,
     pub urgent: bool,
@@ -60,6 +63,8 @@ pub struct State {
     pub carrier: Option<Weak<dyn Carrier>>,
     /// Something was written since the carrier last had all acknowledged.
     pub may_be_undelivered: bool,
+    /// For this many more ticks, the carrier is asked whether what was written has stalled.
+    delivery_checks: u8,
     pub ends: Ends,
     /// Its bytes go through a third node.
     pub is_relayed: bool,
@@ -89,6 +94,11 @@ pub struct Output {
 impl State {
     pub fn has_output(&self) -> bool {
         !self.control.is_empty() || !self.data.is_empty()
+    }
+
+    /// Whether anything here depends on the peer.
+    fn is_waiting(&self) -> bool {
+        !self.channels.is_empty() || self.watchers > 0 || !self.data.is_empty()
     }
 
     /// A dial may time out long after its connection was given up. That says nothing of the peer as it is now.
@@ -159,7 +169,7 @@ impl Connection {
             frame.write(&mut output.bytes);
             output.permits.extend(permit);
             state.liveness.spoke();
-            state.may_be_undelivered = true;
+            (state.may_be_undelivered, state.delivery_checks) = (true, DELIVERY_CHECKS);
         }
         state.failure.is_none()
     }
@@ -201,6 +211,11 @@ impl Connection {
             Kind::Incarnation => {
                 drop(state);
                 self.hear_of_incarnation(node, &frame)?;
+            }
+            Kind::Hangup => {
+                drop(state);
+                node.health.update_quietly(|monitor| monitor.turned_away_by(self.peer));
+                self.fail(String::from_utf8_lossy(&frame.payload));
             }
             Kind::Open => {
                 let service = frame.payload.first().and_then(|&code| Service::ALL.get(usize::from(code)));
@@ -258,9 +273,39 @@ impl Connection {
         delivery
     }
 
-    pub fn tick(self: &Arc<Self>) {
+    /// Whether it is silent, although its peer answers on a new connection.
+    pub fn is_blocked(&self) -> bool {
+        self.state.lock().liveness.is_excused()
+    }
+
+    /// Has the peer end the connection, if it is in use. All that waits on it there fails, and blames this node.
+    pub fn turn_away(&self, why: impl Display) {
         let mut state = self.state.lock();
-        let waiting = !state.channels.is_empty() || state.watchers > 0 || !state.data.is_empty();
+        if state.is_waiting() {
+            self.send_control(&mut state, Frame::new(Kind::Hangup, 0, why.to_string().into()));
+        }
+    }
+
+    /// Nobody watches a one-way message once it is written, and its receiver does not know who owes it rows. So only the
+    /// carrier can tell that one does not get through.
+    pub fn check_for_stall(&self) -> bool {
+        let mut state = self.state.lock();
+        let Some(checks_left) = state.delivery_checks.checked_sub(1) else { return false };
+        state.delivery_checks = checks_left;
+        let carrier = state.carrier.as_ref().and_then(Weak::upgrade);
+        drop(state);
+        let delivery = carrier.map_or(Delivery::Acknowledged, |carrier| carrier.delivery());
+        if delivery != Delivery::Acknowledged {
+            let mut state = self.state.lock();
+            state.delivery_checks = state.delivery_checks.max(1);
+        }
+        delivery == Delivery::Stalled
+    }
+
+    /// A connection that `is_stalled` counts as one that is waited on.
+    pub fn tick(self: &Arc<Self>, is_stalled: bool) {
+        let mut state = self.state.lock();
+        let waiting = is_stalled || state.is_waiting();
         let action = state.liveness.tick(waiting);
         if action == Some(Action::GiveUp) || state.control.len() > MAX_CONTROL_FRAMES {
             drop(state);

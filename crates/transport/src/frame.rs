@@ -42,11 +42,29 @@ pub enum Kind {
     Pong,
     /// The payload is the sender's, or the one that has replaced the receiver's.
     Incarnation,
+    /// The sender's disk has hung for long, and the receiver is to end the connection. The payload says why.
+    Hangup,
 }
 
-const KINDS: [Kind; 14] = {
+const KINDS: [Kind; 15] = {
     use Kind::*;
-    [Open, Refuse, Part, Message, LastMessage, Finish, Stop, Window, OneWayPart, OneWay, Note, Ping, Pong, Incarnation]
+    [
+        Open,
+        Refuse,
+        Part,
+        Message,
+        LastMessage,
+        Finish,
+        Stop,
+        Window,
+        OneWayPart,
+        OneWay,
+        Note,
+        Ping,
+        Pong,
+        Incarnation,
+        Hangup,
+    ]
 };
 const KIND_BITS: u32 = 4;
 const _: () = assert!(KINDS.len() < 1 << KIND_BITS, "the last kind is kept for refusing another version");

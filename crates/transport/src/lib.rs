@@ -15,6 +15,7 @@ mod detour;
 mod frame;
 mod health;
 mod incarnation;
+mod link_probe;
 mod liveness;
 mod lobby;
 mod node;
@@ -27,6 +28,7 @@ mod relay;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod ticks;
 mod tls;
 mod version;
 

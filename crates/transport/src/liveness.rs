@@ -59,6 +59,11 @@ impl Liveness {
         !self.has_pinged() && self.excuses <= 1
     }
 
+    /// The peer answers probes, and still not on this connection.
+    pub fn is_excused(&self) -> bool {
+        self.excuses > 0
+    }
+
     pub fn spoke(&mut self) {
         (self.streaming, self.unanswered_ticks) = (false, 0);
     }

@@ -13,17 +13,15 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle},
     sync::{Semaphore, oneshot},
-    time::MissedTickBehavior,
 };
 
 use crate::{
     Channel, Health, Link, OneWayHandler, Secret, Service, UNIDENTIFIED, WIRE,
-    carrier::lossy_peers,
     connection::Connection,
     detour::Detours,
     frame::{Frame, Hello, Kind},
     incarnation::Incarnations,
-    relay, socket,
+    relay, socket, ticks,
 };
 
 /// Data that may wait for all of the node's sockets together. It comes out of the budget's fixed part.
@@ -124,7 +122,7 @@ impl Transport {
             }),
             handlers: Mutex::default(),
         });
-        node.io.spawn(tick(Arc::downgrade(&node)));
+        node.io.spawn(ticks::run(Arc::downgrade(&node)));
         let (weak, io) = (Arc::downgrade(&node), node.io.clone());
         let relay = move |_, channel| drop(io.spawn(relay::serve(weak.clone(), channel)));
         node.handlers.lock().services.insert(Service::Relay, Arc::new(relay));
@@ -358,22 +356,5 @@ impl TransportNode {
 impl Drop for TransportNode {
     fn drop(&mut self) {
         self.close();
-    }
-}
-
-/// One timer for all connections.
-async fn tick(node: Weak<TransportNode>) {
-    let mut ticks = tokio::time::interval(timeouts::CONNECTION_TICK);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    for turn in 0_u64.. {
-        ticks.tick().await;
-        let Some(node) = node.upgrade() else { return };
-        let (all, me) = {
-            let state = node.state.lock();
-            (state.all.clone(), state.me)
-        };
-        all.iter().for_each(|connection| connection.tick());
-        let lossy = lossy_peers(&all, turn << 32 | u64::from(me.0));
-        node.health.update(|monitor| monitor.tick(me, lossy));
     }
 }

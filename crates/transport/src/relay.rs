@@ -48,6 +48,13 @@ enum Request {
     Accept,
     /// `from` has lost its link to `to`, and goes through `relay`, which names itself when it passes this on.
     Announce { from: NodeId, to: NodeId, relay: Option<NodeId> },
+    /// Answer with an empty message if you are this node. Unlike a probe, this takes only small packets.
+    Echo(NodeId),
+}
+
+pub async fn echo(node: &Weak<TransportNode>, peer: NodeId, address: SocketAddr) -> bool {
+    let Ok(mut channel) = open(node, address, Request::Echo(peer)).await else { return false };
+    matches!(channel.recv().await, Ok(Some(_)))
 }
 
 /// Whether `peer` answers: through the node at `address` if `may_forward`, and otherwise at that address itself.
@@ -89,6 +96,10 @@ pub async fn serve(node: Weak<TransportNode>, mut channel: Channel) -> Option<()
                 timeout(timeouts::RELAYED_PROBE, probe(&node, address, peer, false)).await.ok()?.then_some(())?;
             }
             channel.split().0.send_last(PROBE_PADDING.clone()).await.ok()
+        }
+        Request::Echo(peer) => {
+            (peer == node.upgrade()?.me()).then_some(())?;
+            channel.split().0.send_last(Bytes::new()).await.ok()
         }
         Request::Forward(peer) => {
             let _room = node.upgrade()?.tunnels.clone().try_acquire_owned().ok()?;

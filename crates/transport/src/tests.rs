@@ -5,6 +5,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
+    task::{Context, Poll},
     time::Duration,
 };
 
@@ -17,7 +18,9 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Channel, OneWayHandler, Service, Transport, UNIDENTIFIED, channel::WINDOW_BYTES};
+use crate::{
+    Carrier, Channel, Delivery, Link, OneWayHandler, Pipe, Service, Transport, UNIDENTIFIED, channel::WINDOW_BYTES,
+};
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
@@ -270,4 +273,43 @@ async fn a_link_that_loses_only_large_packets_in_either_direction_is_gone_around
         let is_echoed = async { while a.call(B, Service::Shards, &large).await != Ok(large.clone()) {} };
         timeout(timeouts::STALL_LIMIT, is_echoed).await.expect("no detour was taken");
     }
+}
+
+/// Nothing ever comes back on it.
+struct Mute(Delivery);
+
+impl Carrier for Mute {
+    fn delivery(&self) -> Delivery {
+        self.0
+    }
+}
+
+impl Pipe for Mute {
+    fn write(&self, _: Vec<u8>) {}
+
+    fn poll_read(&self, _: &mut Context) -> Poll<std::io::Result<Vec<u8>>> {
+        Poll::Pending
+    }
+}
+
+#[tokio::test]
+async fn a_one_way_message_that_stalls_is_found_lost_though_nobody_watches() {
+    let [acknowledged, on_its_way, stalled] =
+        [Delivery::Acknowledged, Delivery::OnTheirWay, Delivery::Stalled].map(|delivery| {
+            let a = Transport::over_pipes(([10, 0, 0, 1], 1).into(), move |_| Mute(delivery));
+            a.identify(7, A);
+            a.set_address(B, ([10, 0, 0, 2], 1).into());
+            let link = a.link(B);
+            link.note("rows".into()).unwrap();
+            (link, a)
+        });
+    let is_lost = |(link, _): &(Link, Transport)| link.0.state.lock().failure.is_some();
+    let found_lost = async {
+        while !is_lost(&stalled) {
+            sleep(timeouts::CONNECTION_TICK).await;
+        }
+    };
+    timeout(timeouts::UNACKNOWLEDGED_LIMIT, found_lost).await.unwrap();
+    sleep(timeouts::CONNECTION_TICK).await;
+    assert!(!is_lost(&acknowledged) && !is_lost(&on_its_way));
 }

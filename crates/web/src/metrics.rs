@@ -105,15 +105,16 @@ fn catalog(out: &mut DescriptorEncoder, node: &Engine) -> fmt::Result {
 
 fn health(out: &mut DescriptorEncoder, node: &Engine) -> fmt::Result {
     let (vitals, unwell) = node.catalog().health().read(|monitor| (monitor.vitals(), monitor.unwell().clone()));
-    let ours = unwell.get(&node.catalog().me()).map(Ailment::resource);
+    let ours = node.catalog().health().read(|monitor| monitor.own_ailment(node.catalog().me()));
+    let ours = ours.as_ref().map(Ailment::resource);
     gauge(out, "cluster_nodes_unwell", "Nodes that answer, but make no progress.", unwell.len() as u64)?;
-    let help = "1 if statements avoid this node because of its disk, or of this pool of threads.";
+    let help = "1 if statements avoid this node because of its disk, CPU or link, or of this pool of threads.";
     let mut is_unwell = out.encode_descriptor("unwell", help, None, MetricType::Gauge)?;
     for Reading { resource, .. } in &vitals {
         let value = u64::from(ours == Some(resource));
         is_unwell.encode_family(&[("resource", resource.to_string())])?.encode_gauge(&value)?;
     }
-    let help = "For how long the disk, or this pool of threads, has made no progress.";
+    let help = "For how long this resource has made no progress. For the CPU, how late a sleeping thread wakes.";
     let mut stalled = out.encode_descriptor("stalled_seconds", help, None, MetricType::Gauge)?;
     vitals.iter().try_for_each(|Reading { resource, waiting, .. }| {
         stalled.encode_family(&[("resource", resource.to_string())])?.encode_gauge(&waiting.as_secs_f64())

@@ -88,7 +88,7 @@ async fn ready(State(console): Shared) -> Answer {
     }
     let pin = tokio::select! {
         biased;
-        ailment = catalog.health().until(|monitor| monitor.unwell().get(&catalog.me()).cloned()) => {
+        ailment = catalog.health().until(|monitor| monitor.own_ailment(catalog.me())) => {
             return Err(unavailable(&format!("this node is unwell: {ailment}")));
         }
         pin = timeout(timeouts::READINESS_CHECK, catalog.pin()) => pin,

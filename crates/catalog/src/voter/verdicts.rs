@@ -4,11 +4,11 @@
 use std::{convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream, stream::FuturesUnordered};
-use health::{Action, Bulletin, Judge, LinkTimes, Verdict};
+use health::{Action, Bulletin, Evidence, Judge, LinkTimes, Verdict};
 use model::NodeId;
 use serde::de::DeserializeOwned;
-use timeouts::{BULLETIN_TIMEOUT, HAND_OVER_TIMEOUT, JUDGE_TICK, LINK_TEST_TIMEOUT, SURVEY_TIMEOUT};
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use timeouts::{BULLETIN_TIMEOUT, HAND_OVER_TIMEOUT, JUDGE_TICK, LINK_TEST_TIMEOUT, SURVEY_TIMEOUT, timeout_in_ticks};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::{Voter, leader::CONCURRENT_CALLS};
 use crate::{
@@ -36,6 +36,9 @@ impl Voter {
                 _ = ticks.tick() => {
                     let snapshot = node.follower.latest();
                     let members = snapshot.members().iter().map(|it| health::Member { id: it.id, domain: &it.domain });
+                    // Its own report would take several turns of a thread that may be starved.
+                    let own = node.transport.health().read(|monitor| monitor.symptom().map(|_| monitor.vitals()));
+                    own.into_iter().for_each(|vitals| self.office.lock().judge.hear(node.id, Evidence::Vitals(vitals)));
                     let due = self.office.lock().judge.tick(&members.collect::<Vec<_>>());
                     actions.extend(due.into_iter().map(|action| self.act(node, action)));
                 }
@@ -46,8 +49,12 @@ impl Voter {
     async fn act(&self, node: &CatalogNode, action: Action) {
         match action {
             Action::Check(suspect) => {
-                let has_answered = node.compare_with(suspect).await;
-                self.office.lock().judge.checked(suspect, has_answered);
+                // A node that is starved of CPU answers now and then, and that alone must not clear it.
+                let (has_answered, vitals) =
+                    tokio::join!(node.compare_with(suspect), ask(node, suspect, &Request::Vitals));
+                let judge = &mut self.office.lock().judge;
+                vitals.into_iter().for_each(|vitals| judge.hear(suspect, Evidence::Vitals(vitals)));
+                judge.checked(suspect, has_answered);
             }
             Action::Survey(peers) => {
                 let ask = async |peer| Some((peer, call(node, peer, &Request::Vitals, SURVEY_TIMEOUT).await?));
@@ -80,7 +87,9 @@ impl Voter {
 
     async fn spread(&self, node: &CatalogNode, bulletin: Bulletin) {
         let verdicts = self.office.lock().judge.verdicts();
-        let listens = |id: &NodeId| verdicts.get(id) != Some(&Verdict::Down) && !bulletin.silent.contains(id);
+        let is_gone = |id: &NodeId| verdicts.get(id) == Some(&Verdict::Down) || bulletin.silent.contains(id);
+        // A node that is unwell may be silent at times, and must still learn that it is to turn its clients away.
+        let listens = |id: &NodeId| !is_gone(id) || bulletin.unwell.iter().any(|(unwell, _)| unwell == id);
         let listeners: Vec<_> = node.follower.latest().members().iter().map(|it| it.id).filter(listens).collect();
         let request = &Request::Bulletin(bulletin);
         let tell = async |listener| _ = call::<()>(node, listener, request, BULLETIN_TIMEOUT).await;
@@ -95,15 +104,20 @@ impl Voter {
             if let Some(Verdict::Unwell(_) | Verdict::LossyLink) = verdict {
                 // The bulletin goes first, since this term ends with the handover.
                 sleep(2 * JUDGE_TICK).await;
-                tokio::join!(timeout(HAND_OVER_TIMEOUT, self.hand_over(node)), sleep(HAND_OVER_TIMEOUT)).0.ok();
+                tokio::join!(timeout_in_ticks(HAND_OVER_TIMEOUT, self.hand_over(node)), sleep(HAND_OVER_TIMEOUT));
             }
         }
     }
 }
 
+/// A leader that is starved of CPU must still be able to find that out, and to say so.
 async fn call<T: DeserializeOwned>(node: &CatalogNode, to: NodeId, request: &Request, patience: Duration) -> Option<T> {
-    match timeout(patience, node.transport.call(to, request.service(), request)).await {
-        Ok(Ok(Answer::Done(answer))) => model::decode(&answer).ok(),
+    timeout_in_ticks(patience, ask(node, to, request)).await?
+}
+
+async fn ask<T: DeserializeOwned>(node: &CatalogNode, to: NodeId, request: &Request) -> Option<T> {
+    match node.transport.call(to, request.service(), request).await {
+        Ok(Answer::Done(answer)) => model::decode(&answer).ok(),
         _ => None,
     }
 }

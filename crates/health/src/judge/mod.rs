@@ -45,7 +45,7 @@ pub struct Member<'a> {
 /// What the judge wants found out. Each must be answered, however late.
 #[derive(Debug, PartialEq)]
 pub enum Action {
-    /// Call this node, and tell `Judge::checked`.
+    /// Call this node, and tell `Judge::checked`. Its vitals, if it gives them, are evidence.
     Check(NodeId),
     /// Ask these nodes for their vitals, and tell `Judge::surveyed`.
     Survey(Vec<NodeId>),
@@ -106,6 +106,7 @@ impl Judge {
         let stopping = self.notices.iter().filter(|(_, notice)| notice.0 == Verdict::Stopping).map(|(node, _)| node);
         stopping.chain(&lossy).for_each(|&node| self.reachability.suspect(node));
         self.unpublished.extend(lossy);
+        self.progress.unheard(now).for_each(|node| self.reachability.suspect(node));
 
         let mut actions: Vec<_> = self.reachability.tick(members, now).into_iter().map(Action::Check).collect();
         let reachability = &self.reachability;

@@ -1,4 +1,4 @@
-//! Nodes that answer but make no progress, because their disk hangs or their threads are stuck.
+//! Nodes that answer but make no progress, as when their disk hangs, their threads are stuck or they get no CPU.
 //!
 //! A node reports that of itself. When the whole cluster is overloaded every node does, and avoiding any would only load
 //! the others more. So the judge first asks a sample of peers how the same resource has fared there.
@@ -6,10 +6,10 @@
 use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use model::NodeId;
-use timeouts::{BULLETIN_LASTS, VITALS_EVERY};
+use timeouts::{BULLETIN_EVERY, BULLETIN_LASTS, VITALS_EVERY};
 
 use super::Member;
-use crate::{Ailment, Reading};
+use crate::{Ailment, Reading, Resource};
 
 /// Enough for a median, and the same for a cluster of any size.
 const SURVEYED_NODES: usize = 9;
@@ -22,7 +22,8 @@ pub struct Progress {
     /// The latest vitals of nodes that have a symptom and no verdict.
     pending: BTreeMap<NodeId, Vec<Reading>>,
     unwell: BTreeMap<NodeId, Unwell>,
-    is_surveying: bool,
+    /// The nodes of the survey that is under way.
+    asked: Option<Vec<NodeId>>,
     next_survey: Duration,
 }
 
@@ -65,15 +66,21 @@ impl Progress {
     pub fn tick<'a>(&mut self, draw: impl FnOnce() -> Vec<Member<'a>>, now: Duration) -> Option<Vec<NodeId>> {
         // A node that has stopped reporting has restarted unnoticed, or is down.
         self.unwell.retain(|_, unwell| now - unwell.last_heard < BULLETIN_LASTS);
-        if self.pending.is_empty() || self.is_surveying || now < self.next_survey {
+        if self.pending.is_empty() || self.asked.is_some() || now < self.next_survey {
             return None;
         }
-        self.is_surveying = true;
-        Some(draw().iter().take(SURVEYED_NODES).map(|member| member.id).collect())
+        self.asked = Some(draw().iter().take(SURVEYED_NODES).map(|member| member.id).collect());
+        self.asked.clone()
     }
 
     pub fn surveyed(&mut self, answers: &[(NodeId, Vec<Reading>)], now: Duration) {
-        (self.is_surveying, self.next_survey) = (false, now + VITALS_EVERY / 2);
+        self.next_survey = now + VITALS_EVERY / 2;
+        let mut unheard = self.asked.take().unwrap_or_default();
+        unheard.retain(|node| answers.iter().all(|(peer, _)| peer != node));
+        // Under overload the peers that answer in time are the luckiest, and the others are as starved as any.
+        let (waiting, longest) = (Duration::MAX, Duration::MAX);
+        let starved = vec![Reading { resource: Resource::Cpu, waiting, longest, is_failing: false, was_stalled: true }];
+        let answers = [answers, &Vec::from_iter(unheard.into_iter().map(|node| (node, starved.clone())))].concat();
         for (node, readings) in take(&mut self.pending) {
             let peers = || answers.iter().filter(|(peer, _)| *peer != node).flat_map(|(_, readings)| readings);
             let mut symptoms = readings.iter().filter_map(|reading| Some((reading, reading.symptom()?)));
@@ -86,6 +93,11 @@ impl Progress {
 
     pub fn unwell(&self) -> impl Iterator<Item = (NodeId, &Ailment)> {
         self.unwell.iter().map(|(node, unwell)| (*node, &unwell.ailment))
+    }
+
+    /// Those that are unwell, and whose reports have stopped. A node may be too slow to send them.
+    pub fn unheard(&self, now: Duration) -> impl Iterator<Item = NodeId> {
+        self.unwell.iter().filter(move |(_, unwell)| now - unwell.last_heard >= BULLETIN_EVERY).map(|(node, _)| *node)
     }
 
     pub fn unwell_for(&self, node: NodeId, now: Duration) -> Option<Duration> {

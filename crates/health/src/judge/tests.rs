@@ -114,7 +114,9 @@ impl Court {
 }
 
 fn disk(waiting: Duration, longest: Option<Duration>) -> Vec<Reading> {
-    vec![Reading { resource: DISK, waiting, longest: longest.unwrap_or_default(), is_failing: false }]
+    let longest = longest.unwrap_or_default();
+    let was_stalled = longest >= timeouts::PROBE_STALLED_AFTER;
+    vec![Reading { resource: DISK, waiting, longest, is_failing: false, was_stalled }]
 }
 
 #[test]

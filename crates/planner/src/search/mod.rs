@@ -153,6 +153,10 @@ impl Search<'_> {
         let values = self.scanned_values(&read, &estimate);
         let plan =
             Candidate::source(Operator::Scan(read), &name, self.knowledge.with_sampled_keys(estimate), partitioning);
+        if let Some(reader) = self.context.replicated_from.filter(|_| plan.partitioning.is_replicated()) {
+            let read = plan.placed(Partitioning::single(reader));
+            return Arc::unwrap_or_clone(self.broadcast(&read, self.owners.len() as f64));
+        }
         // A replicated table is small, and every plan reads it alike.
         let cost = if plan.partitioning.is_replicated() { 0.0 } else { cost::scan(values, plan.nodes()) };
         Candidate { cost, ..plan }

@@ -16,7 +16,15 @@ const SHARDS_PER_NODE: u32 = 4;
 /// Nodes 1 to `nodes`, of which the first coordinates.
 fn context(nodes: u32, stats: HashMap<TableId, Arc<TableStats>>, memory_bytes: u64) -> Context {
     let assignment = assignment(nodes, 1);
-    Context { assignment, coordinator: NodeId(1), stats, settings: Settings::default(), memory_bytes, seed: 0 }
+    Context {
+        assignment,
+        coordinator: NodeId(1),
+        replicated_from: None,
+        stats,
+        settings: Settings::default(),
+        memory_bytes,
+        seed: 0,
+    }
 }
 
 fn assignment(nodes: u32, replicas: u32) -> Arc<Assignment> {

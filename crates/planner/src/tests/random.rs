@@ -54,6 +54,7 @@ fn check(seed: u64, seen: &mut BTreeMap<String, usize>) {
     }
     context.coordinator = NodeId(rng.random_range(1..4));
     context.seed = rng.random();
+    context.replicated_from = context.assignment.owners().last().copied().filter(|_| context.seed.is_multiple_of(8));
     context.settings.adaptive = rng.random_bool(0.7);
     let forced = *[JoinStrategy::Broadcast, JoinStrategy::Shuffle].choose(&mut rng).unwrap();
     context.settings.join_strategy = if rng.random_bool(0.25) { forced } else { JoinStrategy::Auto };

@@ -1,0 +1,103 @@
+//! Nodes that answer pings and are of no use: one that is starved of CPU, and one whose link loses large packets.
+
+use std::{path::Path, time::Duration};
+
+use health::Ailment;
+use model::SqlState;
+use rand::Rng;
+use timeouts::{PROMISED_AVOIDANCE, PROMISED_ERROR};
+
+use crate::{
+    cluster::Cluster,
+    history::History,
+    hung_disks::troubles,
+    runner::Runner,
+    scenarios::{PROMPT, Scene},
+};
+
+/// Its stages and its rows take several packets.
+const LARGE_WRITE: &str = "INSERT INTO wide SELECT i, md5(i::text) FROM generate_series(1, 2000) i";
+
+fn unwell_as_known_to(cluster: &Cluster, machine: usize) -> Vec<Ailment> {
+    cluster.transport(machine).health().read(|monitor| monitor.unwell().values().cloned().collect())
+}
+
+/// Lets about half a second pass, of which these machines get to run for a moment.
+fn starve(cluster: &mut Cluster, machines: &[usize]) {
+    machines.iter().for_each(|&machine| cluster.set_paused(machine, true));
+    let pause = cluster.random.random_range(Duration::from_millis(200)..Duration::from_millis(800));
+    cluster.run_for(pause);
+    machines.iter().for_each(|&machine| cluster.set_paused(machine, false));
+    cluster.run_for(Duration::from_micros(500));
+}
+
+fn narrow(cluster: &mut Cluster, machines: &[usize]) {
+    cluster.network().narrow = Some(machines[0]);
+    cluster.run_for(Duration::from_millis(500));
+}
+
+/// The seeds go through the leader, another voter, and a node that does not vote. All nodes have clients.
+fn is_left_out_until_it_recovers(seed: u64, root: &Path, suffer: fn(&mut Cluster, &[usize]), reason: &str) {
+    let (machines, victim) = [(5, 1), (5, 3), (6, 6)][seed as usize % 3];
+    let Scene { mut cluster, mut history } = Scene::new(seed, root, machines);
+    cluster.execute(1, "CREATE TABLE wide (k bigint, s text) DISTRIBUTED BY (k)").unwrap();
+    // A link that loses large packets shows only once one is sent, and the times below count from now.
+    let struck = cluster.now();
+    let mut sent = vec![(2, struck, cluster.submit(2, LARGE_WRITE))];
+    for turn in 0..80 {
+        let machine = 1 + turn % machines;
+        let reply = match cluster.random.random_range(0..4) {
+            0 => cluster.submit(machine, LARGE_WRITE),
+            1 => history.write(&mut cluster, machine),
+            _ => history.read(&mut cluster, machine),
+        };
+        sent.push((machine, cluster.now(), reply));
+        suffer(&mut cluster, &[victim]);
+        if cluster.now() > struck + PROMISED_AVOIDANCE {
+            let unwell = unwell_as_known_to(&cluster, 2);
+            assert!(unwell.len() == 1 && unwell[0].to_string() == reason, "{unwell:?} are unwell");
+        }
+    }
+    (0..60).for_each(|_| suffer(&mut cluster, &[victim]));
+    history.check();
+
+    for (machine, sent, reply) in sent {
+        let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("n{machine} has not answered since {sent:?}"));
+        let story = format!("n{machine} took from {sent:?} to {ended:?}, after a fault at {struck:?}: {outcome:?}");
+        if machine == victim {
+            let states = [SqlState::NODE_UNAVAILABLE, SqlState::COMPLETION_UNKNOWN];
+            assert!(outcome.as_ref().err().is_none_or(|error| states.contains(&error.state)), "{story}");
+            assert!(*ended - sent <= PROMISED_ERROR, "{story}");
+        } else {
+            assert!(outcome.is_ok() && *ended <= (struck + PROMISED_AVOIDANCE).max(sent + PROMPT), "{story}");
+        }
+    }
+    cluster.network().narrow = None;
+    cluster.run_for(Duration::from_secs(20));
+    assert!(!troubles(&mut cluster, victim).iter().any(|trouble| trouble.contains("unwell")));
+    Scene { cluster, history }.succeeds(History::write, victim);
+}
+
+#[test]
+fn a_node_that_is_starved_of_cpu_is_left_out_until_it_recovers() {
+    Runner::new(0..6)
+        .expect_no_failure(|seed, root| is_left_out_until_it_recovers(seed, root, starve, "it is starved of CPU"));
+}
+
+#[test]
+fn a_node_whose_link_loses_large_packets_is_left_out_until_it_recovers() {
+    const REASON: &str = "its link loses large packets";
+    Runner::new(0..6).expect_no_failure(|seed, root| is_left_out_until_it_recovers(seed, root, narrow, REASON));
+}
+
+#[test]
+fn when_most_nodes_are_starved_none_is_blamed() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let Scene { mut cluster, .. } = Scene::new(seed, root, 5);
+        let starved = if seed % 2 == 0 { cluster.machines() } else { vec![3, 4, 5] };
+        for _ in 0..60 {
+            starve(&mut cluster, &starved);
+            assert!(cluster.machines().into_iter().all(|machine| unwell_as_known_to(&cluster, machine).is_empty()));
+        }
+    });
+}

@@ -1,0 +1,41 @@
+//! The one timer of all connections, by which silent peers are pinged and given up.
+
+use std::sync::{Arc, Weak};
+
+use health::{Ailment, Resource};
+use tokio::{sync::watch, time::MissedTickBehavior};
+
+use crate::{UNIDENTIFIED, carrier::lossy_peers, connection::Connection, link_probe, node::TransportNode};
+
+/// Stalled connections that count as waiting in one tick. A crowded link stalls hundreds, and cannot bear a probe for each.
+const WATCHED_STALLS: usize = 8;
+
+pub async fn run(node: Weak<TransportNode>) {
+    let mut ticks = tokio::time::interval(timeouts::CONNECTION_TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (link_in_doubt, doubts) = watch::channel(false);
+    tokio::spawn(link_probe::run(node.clone(), doubts));
+    for turn in 0_u64.. {
+        ticks.tick().await;
+        let Some(node) = node.upgrade() else { return };
+        let (all, me) = (node.connections(|_| true), node.me());
+        let mut stalls = 0;
+        for connection in &all {
+            let is_stalled = connection.check_for_stall();
+            stalls += usize::from(is_stalled);
+            connection.tick(is_stalled && stalls <= WATCHED_STALLS);
+        }
+        let lossy = lossy_peers(&all, turn << 32 | u64::from(me.0));
+        let is_in_doubt = !lossy.is_empty() || all.iter().any(|connection| connection.is_blocked());
+        link_in_doubt.send_if_modified(|was| std::mem::replace(was, is_in_doubt) != is_in_doubt);
+        let unjudged = node.health.update(|monitor| {
+            monitor.tick(me, lossy);
+            monitor.certain_ailment().filter(|_| !monitor.unwell().contains_key(&me))
+        });
+        // There may be no leader to tell the others, or too many such nodes for it to blame one. Raft's connection stays.
+        if let Some(ailment @ Ailment::Stalled(Resource::Disk)) = unjudged {
+            let carries_work = |it: &&Arc<Connection>| !it.urgent && ![me, UNIDENTIFIED].contains(&it.peer);
+            all.iter().filter(carries_work).for_each(|connection| connection.turn_away(&ailment));
+        }
+    }
+}
