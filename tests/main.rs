@@ -18,6 +18,7 @@ mod files;
 mod gauge;
 mod harness;
 mod hostile;
+mod hung_files;
 mod known_answers;
 #[allow(dead_code)]
 mod known_bug;

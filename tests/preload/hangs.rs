@@ -2,7 +2,7 @@
 //!
 //! With `disk-hangs`, every write and sync waits. With `NAME-stuck`, the threads of that name wait when they read a
 //! segment or append to one, which leaves the disk's probe alone. With `catalog-stuck` in the node's directory, the
-//! catalog's threads do not wake once they have gone to sleep.
+//! catalog's threads do not wake once they have gone to sleep. With `reads-hang`, every read at an offset waits.
 
 use std::{
     env,
@@ -51,6 +51,7 @@ fn after_wait(descriptor: c_int, name: &CStr, writes: bool) -> Call {
     if !path.ends_with("probe") && [c"write", c"pread64"].contains(&name) {
         markers.push(format!("{}-stuck", thread_name()));
     }
+    markers.extend((name == c"pread64").then(|| "reads-hang".to_owned()));
     while path.is_absolute() && path.ancestors().any(|dir| markers.iter().any(|marker| dir.join(marker).exists())) {
         thread::sleep(Duration::from_millis(20));
     }

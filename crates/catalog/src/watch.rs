@@ -71,7 +71,9 @@ impl CatalogNode {
         let ailment = |monitor: &Monitor| {
             // Such a node may never hear its verdict.
             let is_cut_off = monitor.was_badly_starved() && self.client.leaderless_for() >= STARVED_AND_LEADERLESS_FOR;
-            let ailment = monitor.own_ailment(self.id).or(is_cut_off.then_some(Ailment::Stalled(Resource::Cpu)))?;
+            let disk = monitor.own_disk_hangs(self.id).then_some(Ailment::Stalled(Resource::Disk));
+            let ailment = disk.or_else(|| monitor.certain_ailment()).or_else(|| monitor.own_ailment(self.id));
+            let ailment = ailment.or(is_cut_off.then_some(Ailment::Stalled(Resource::Cpu)))?;
             // A verdict outlasts its cause by some seconds. But a starved node looks well whenever it has little to do.
             let is_cpu = *ailment.resource() == Resource::Cpu;
             let lasts = if is_cpu { monitor.was_badly_starved() } else { monitor.symptom().is_some() };

@@ -15,7 +15,7 @@ use tokio::{
     sync::{Mutex, mpsc},
     time::{Instant, sleep_until},
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{Run, Wait, transaction::reserve_for};
 
@@ -38,6 +38,8 @@ pub struct CopyIn {
     pub(crate) memory: Option<Held>,
     rows: mpsc::Sender<RecordBatch>,
     write: Option<AbortOnDropHandle<Result<Written>>>,
+    /// The end of `write` does not close `rows` while a thread that is stuck on the disk holds their receiver.
+    ended: CancellationToken,
 }
 
 impl CopyIn {
@@ -52,18 +54,21 @@ impl CopyIn {
     ) -> Self {
         let (rows, received) = mpsc::channel(QUEUED_BATCHES);
         let (target, deadline) = (table.clone(), Deadline::current());
+        let ended = CancellationToken::new();
+        let ends = ended.clone().drop_guard();
         let write = tokio::spawn(async move {
+            let _ends = ends;
             let scope = run.scope.clone();
             let work = deadline.within(write_in_rounds(&mut run, query, target, received));
             let written = scope.guard(work).await;
             on_end(written.as_ref().err());
             written
         });
-        Self { table, columns, options, memory: None, rows, write: Some(AbortOnDropHandle::new(write)) }
+        Self { table, columns, options, memory: None, rows, write: Some(AbortOnDropHandle::new(write)), ended }
     }
 
     pub async fn push(&mut self, batch: RecordBatch) -> Result<()> {
-        if self.rows.send(batch).await.is_ok() {
+        if let Some(Ok(())) = self.ended.run_until_cancelled(self.rows.send(batch)).await {
             return Ok(());
         }
         join(self.write.take()).await?;
@@ -72,7 +77,7 @@ impl CopyIn {
 
     /// Waits until no pushed batch is queued. If the write has failed, the next call says so.
     pub async fn drain(&self) {
-        drop(self.rows.reserve_many(QUEUED_BATCHES).await);
+        drop(self.ended.run_until_cancelled(self.rows.reserve_many(QUEUED_BATCHES)).await);
     }
 
     /// The rows are durable, and count once they have been added to a transaction that commits.

@@ -7,6 +7,7 @@ use std::{
 
 use catalog::{Class, Ticket};
 use executor::{Attempt, Finished, Terms};
+use futures::{StreamExt, TryStreamExt, stream};
 use memory::Account;
 use model::{
     Assignment, AttemptId, Batches, Distribution, Error, Expr, NodeId, QueryId, Result, Table, TableId,
@@ -20,7 +21,7 @@ use timeouts::{Deadline, LEAST_TIME_FOR_OTHER_REPLICAS, STALL_LIMIT};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Scope, Totals, View, Wait,
+    Coordinator, Scope, Totals, View, Wait,
     failover::{Failover, Failure},
     part,
     replay::Replay,
@@ -74,7 +75,12 @@ impl Run {
         }
         self.fetch_statistics(&query).await;
         let answer = self.persist(Work::Query(query, Goal::Answer)).await?.answer;
-        Ok(answer.ok_or_else(|| Error::internal("the last stage gave no answer"))?.read())
+        let batches = answer.ok_or_else(|| Error::internal("the last stage gave no answer"))?.read();
+        // The threads that decode them may all be waiting for the disk.
+        let next = |(node, mut batches): (Arc<Coordinator>, Batches)| async move {
+            Ok(node.unless_unfit(batches.try_next()).await?.map(|batch| (batch, (node, batches))))
+        };
+        Ok(stream::try_unfold((self.scope.node.clone(), batches), next).boxed())
     }
 
     /// Makes the rows durable. Nobody sees them before the transaction commits.

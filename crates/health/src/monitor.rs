@@ -146,7 +146,8 @@ impl Monitor {
     pub fn hear(&mut self, me: NodeId, bulletin: Bulletin) {
         bulletin.silent.into_iter().filter(|&node| node != me).for_each(|node| self.suspect(node, false));
         bulletin.lossy.into_iter().for_each(|node| self.suspect(node, true));
-        let hanging = bulletin.unwell.iter().filter(|(_, ailment)| *ailment == Ailment::Stalled(Resource::Disk));
+        let hanging =
+            bulletin.unwell.iter().filter(|(_, ailment)| matches!(ailment, Ailment::Stalled(it) if it.is_disk()));
         let since = |node| self.said_to_hang.get(node).copied().unwrap_or(self.now);
         self.said_to_hang = hanging.map(|(node, _)| (*node, since(node))).collect();
         (self.unwell, self.bulletin_ends) = (bulletin.unwell.into_iter().collect(), self.now + BULLETIN_LASTS);
@@ -190,6 +191,9 @@ impl Monitor {
     /// A symptom that needs no comparison with peers, since work would not end even if all of them had it too.
     pub fn certain_ailment(&self) -> Option<Ailment> {
         let reading = |resource: Resource| Some(self.probes.get(&resource)?.reading(resource, self.now));
+        if reading(Resource::Files).is_some_and(|files| files.waiting >= DISK_HANGS_AFTER) {
+            return Some(Ailment::Stalled(Resource::Disk));
+        }
         let hangs = |disk: &Reading| disk.waiting.min(self.now - self.synced) >= DISK_HANGS_AFTER;
         reading(Resource::Disk).filter(hangs).into_iter().chain(reading(Resource::Link)).find_map(|it| it.symptom())
     }
@@ -203,7 +207,13 @@ impl Monitor {
 
     /// Why this node is unfit to work, with or without a verdict.
     pub fn own_ailment(&self, me: NodeId) -> Option<Ailment> {
-        self.certain_ailment().or_else(|| self.unwell.get(&me).cloned())
+        self.unwell.get(&me).cloned().or_else(|| self.certain_ailment())
+    }
+
+    /// Whether this node is unfit to work and its disk hangs, although the verdict may name the threads that wait for it.
+    pub fn own_disk_hangs(&self, me: NodeId) -> bool {
+        let hangs = |reading: &Reading| matches!(reading.symptom(), Some(Ailment::Stalled(it)) if it.is_disk());
+        self.own_ailment(me).is_some() && self.vitals().iter().any(hangs)
     }
 
     pub fn unwell(&self) -> &BTreeMap<NodeId, Ailment> {

@@ -20,6 +20,8 @@ pub enum Resource {
     Link,
     /// The pool of this name.
     Threads(String),
+    /// The reads and writes that the node's work makes. One file can hang on a disk that is otherwise sound.
+    Files,
 }
 
 /// How the probes of one resource have fared.
@@ -52,6 +54,10 @@ impl Reading {
 }
 
 impl Resource {
+    pub fn is_disk(&self) -> bool {
+        matches!(self, Self::Disk | Self::Files)
+    }
+
     fn stalled_after(&self) -> Duration {
         if *self == Self::Cpu { STARVED_DELAY } else { PROBE_STALLED_AFTER }
     }
@@ -63,6 +69,7 @@ impl fmt::Display for Resource {
             Self::Disk => "disk",
             Self::Cpu => "cpu",
             Self::Link => "link",
+            Self::Files => "files",
             Self::Threads(pool) => pool,
         })
     }

@@ -5,6 +5,7 @@
 mod backstop;
 mod cache;
 mod ceiling;
+mod file_calls;
 mod governor;
 mod loan;
 mod long_steps;
@@ -16,6 +17,7 @@ mod watch;
 pub use backstop::Backstop;
 pub use cache::Cache;
 pub use ceiling::{allocating, freed, transferred};
+pub use file_calls::{FileCalls, file_call, set_disk_hangs, use_helper_for_spill_files};
 pub use governor::{Account, Governor, Reservation};
 pub use loan::Loan;
 pub use long_steps::trace_steps_over;

@@ -1,6 +1,4 @@
 use std::{
-    fs::File,
-    os::unix::fs::FileExt,
     path::PathBuf,
     sync::{
         Arc,
@@ -11,10 +9,12 @@ use std::{
 use arrow::buffer::{Buffer, MutableBuffer};
 use model::{Error, Result, SqlState};
 
+use crate::file_calls::TemporaryFile;
+
 /// A file with no name, which goes away when it is dropped, even by a crash. It counts against the spill quota.
 #[derive(Debug)]
 pub struct SpillFile {
-    file: File,
+    file: TemporaryFile,
     bytes: u64,
     disk: Arc<Disk>,
     account_spilled_bytes: Arc<AtomicU64>,
@@ -60,7 +60,7 @@ impl Disk {
 impl SpillFile {
     pub(crate) fn new(disk: Arc<Disk>, account_spilled_bytes: Arc<AtomicU64>) -> Result<Self> {
         disk.refresh_quota()?;
-        Ok(Self { file: tempfile::tempfile_in(&disk.dir)?, bytes: 0, disk, account_spilled_bytes })
+        Ok(Self { file: TemporaryFile::new_in(&disk.dir)?, bytes: 0, disk, account_spilled_bytes })
     }
 
     pub fn bytes(&self) -> u64 {

@@ -5,6 +5,8 @@ use std::{convert::Infallible, pin::pin, time::Duration};
 
 use catalog::Catalog;
 use health::{Resource, Wake};
+use memory::FileCalls;
+use model::NodeId;
 use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,
@@ -20,6 +22,9 @@ use transport::{Health, Transport};
 /// A process that runs for more than this part of the time is not starved, however late its threads wake. A container
 /// with more threads than its quota has cores is stopped for most of each period, and still gets its work done.
 const STARVED_CPU_ONE_IN: u32 = 10;
+
+/// Well under a tick, so that a call which was just ending does not count as a wait.
+const FILE_CALLS_POLL: Duration = Duration::from_millis(50);
 
 /// A pool of threads, and what it is called in verdicts.
 pub type Pool = (&'static str, Handle);
@@ -46,6 +51,9 @@ pub fn start(transport: &Transport, catalog: &Catalog, shards: &Shards, ProbedTh
     };
     io.spawn(probe(health.clone(), Resource::Disk, sync, || ()));
 
+    io.spawn(probe(health.clone(), Resource::Files, await_file_calls, || ()));
+    io.spawn(tell_of_hung_disk(health.clone(), catalog.me()));
+
     // Without these a node learns of no new version, and every stage that it is sent waits for one.
     let catalog = catalog.clone();
     let follow = move || {
@@ -69,6 +77,23 @@ pub fn start(transport: &Transport, catalog: &Catalog, shards: &Shards, ProbedTh
 fn busy_time(pool: &Handle) -> Duration {
     let metrics = pool.metrics();
     (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum()
+}
+
+/// Ends once the reads and writes that are under way have, whichever threads made them.
+async fn await_file_calls() -> bool {
+    let calls = FileCalls::under_way();
+    while !calls.have_ended() {
+        sleep(FILE_CALLS_POLL).await;
+    }
+    true
+}
+
+/// A thread that waits for a spill file cannot ask the monitor.
+async fn tell_of_hung_disk(health: Health, me: NodeId) {
+    for hangs in [true, false].into_iter().cycle() {
+        health.until(|monitor| (monitor.own_disk_hangs(me) == hangs).then_some(())).await;
+        memory::set_disk_hangs(hangs);
+    }
 }
 
 async fn ran(task: tokio::task::JoinHandle<()>) -> bool {

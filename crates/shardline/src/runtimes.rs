@@ -83,7 +83,11 @@ impl Runtimes {
         Ok(Self {
             control: builder("control").enable_io().build()?,
             listener: builder("listener").worker_threads(threads.div_ceil(THREADS_PER_LISTENER)).enable_io().build()?,
-            session: builder("session").event_interval(SESSION_EVENT_INTERVAL).enable_io().build()?,
+            session: builder("session")
+                .on_thread_start(memory::use_helper_for_spill_files)
+                .event_interval(SESSION_EVENT_INTERVAL)
+                .enable_io()
+                .build()?,
             short: workers("short", 0)?,
             heavy: workers("heavy", HEAVY_NICENESS)?,
             probe: builder("probe").worker_threads(1).build()?,

@@ -216,7 +216,7 @@ impl Shards {
     async fn send_file(&self, channel: &mut Channel, file: &File, bytes: u64, pace: Pace) -> Result<()> {
         for offset in (0..bytes).step_by(CHUNK_BYTES as usize) {
             let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
-            file.read_exact_at(&mut chunk, offset)?;
+            memory::file_call(|| file.read_exact_at(&mut chunk, offset))?;
             self.0.throttle.pass(chunk.len() as u64, pace).await;
             channel.send(chunk.into()).await?;
         }

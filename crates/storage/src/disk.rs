@@ -10,6 +10,7 @@ use std::{
 };
 
 use itertools::Itertools;
+use memory::file_call;
 use model::{Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -43,7 +44,7 @@ impl Fingerprint {
         let (mut file, mut hasher, mut bytes) = (open_file(path)?, Xxh3Default::new(), 0);
         let mut buffer = vec![0; READ_BYTES];
         loop {
-            match file.read(&mut buffer)? {
+            match file_call(|| file.read(&mut buffer))? {
                 0 => return Ok(Self { bytes, checksum: hasher.digest() }),
                 read => {
                     hasher.update(&buffer[..read]);
@@ -77,7 +78,7 @@ impl Disk {
 
     pub fn create(&self) -> Result<NewFile> {
         let path = self.path(PARTIAL_FOLDER, &self.next_partial.fetch_add(1, Relaxed).to_string());
-        Ok(NewFile { file: File::create_new(&path)?, path, hasher: Box::default(), bytes: 0 })
+        Ok(NewFile { file: file_call(|| File::create_new(&path))?, path, hasher: Box::default(), bytes: 0 })
     }
 
     /// Writes a byte and waits until it is on the disk. It overwrites the last one, so the file system's journal is spared.
@@ -130,13 +131,13 @@ impl NewFile {
     /// Gives the file its name without waiting for the disk. It is for files that can be fetched again.
     pub fn rename(self, path: &Path) -> Result<()> {
         path.parent().map(fs::create_dir_all).transpose()?;
-        Ok(fs::rename(&self.path, path)?)
+        Ok(file_call(|| fs::rename(&self.path, path))?)
     }
 }
 
 impl Write for NewFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.file.write(bytes)?;
+        let written = file_call(|| self.file.write(bytes))?;
         self.hasher.update(&bytes[..written]);
         self.bytes += written as u64;
         Ok(written)
@@ -156,7 +157,7 @@ impl Drop for NewFile {
 
 /// Opens a file that should be there. A missing file is damage, never an empty segment.
 pub fn open_file(path: &Path) -> Result<File> {
-    File::open(path).map_err(|error| match error.kind() {
+    file_call(|| File::open(path)).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => damaged(path, "the file is missing"),
         _ => error.into(),
     })

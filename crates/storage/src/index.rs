@@ -142,7 +142,7 @@ impl Extent {
             buffer.resize(length, 0);
         }
         let bytes = &mut buffer[..length];
-        file.read_exact_at(bytes, self.offset).map_err(|error| damaged(path, error))?;
+        memory::file_call(|| file.read_exact_at(bytes, self.offset)).map_err(|error| damaged(path, error))?;
         if crc32fast::hash(bytes) != self.checksum {
             return Err(damaged(path, format!("wrong checksum at byte {}", self.offset)));
         }

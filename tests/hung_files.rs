@@ -1,0 +1,88 @@
+//! A call on a file holds its thread while the disk hangs, but must not hold a statement. Each fault lasts to the end.
+#![cfg(target_os = "linux")]
+
+use std::{fs, pin::pin};
+
+use bytes::Bytes;
+use futures::{SinkExt, StreamExt, future::join_all};
+use tokio_postgres::error::SqlState;
+
+use crate::{
+    harness::{Cluster, patiently, refusal},
+    memory::numbers,
+};
+
+async fn start(nodes: usize, threads: usize) -> Cluster {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/hangs.rs"));
+    cluster.launcher(&format!("up --port 0 --nodes {nodes} --memory 128MiB --threads {threads}")).await;
+    numbers(&cluster, 1000).await;
+    cluster
+}
+
+fn hang(cluster: &Cluster, node: usize, marker: &str) {
+    fs::write(cluster.node(node).data.join(marker), "").unwrap();
+}
+
+fn assert_turned_away<T>(outcome: Result<T, tokio_postgres::Error>) {
+    let error = refusal(outcome);
+    assert_eq!(*error.code(), SqlState::SYSTEM_ERROR, "{error}");
+}
+
+/// The node has threads to spare, so none of its pools is stuck.
+#[tokio::test]
+async fn a_query_does_without_a_replica_whose_reads_hang() {
+    let cluster = start(3, 4).await;
+    let client = cluster.connect(1).await;
+    hang(&cluster, 2, "shards/reads-hang");
+    assert_eq!(patiently(client.row("SELECT sum(i) FROM t")).await, "500500");
+}
+
+/// The only node of a cluster gets no verdict.
+#[tokio::test]
+async fn the_clients_of_a_node_whose_reads_hang_get_an_answer_or_an_error() {
+    let ask = async |nodes| {
+        let cluster = start(nodes, 1).await;
+        let client = cluster.connect(nodes).await;
+        hang(&cluster, nodes, "shards/reads-hang");
+        assert_turned_away(patiently(client.simple_query("SELECT sum(i) FROM t")).await);
+    };
+    join_all([1, 3].map(ask)).await;
+}
+
+#[tokio::test]
+async fn a_copy_into_a_node_whose_disk_hangs_fails_and_saves_nothing() {
+    let cluster = start(3, 2).await;
+    let (own, other) = (cluster.connect(2).await, cluster.connect(1).await);
+    other.run("CREATE TABLE w (s text)").await;
+    hang(&cluster, 2, "spill/disk-hangs");
+    hang(&cluster, 2, "shards/disk-hangs");
+    let copy = async {
+        let mut rows = pin!(own.copy_in("COPY w FROM STDIN").await?);
+        for part in 0..400 {
+            let line = |at| format!("{:x}\n", model::hash::remix(at, part));
+            rows.send(Bytes::from((0..5000).map(line).collect::<String>())).await?;
+        }
+        rows.finish().await
+    };
+    assert_turned_away(patiently(copy).await);
+    assert_eq!(other.row("SELECT count(*) FROM w").await, "0");
+}
+
+/// The node has one session thread, which must not be the one that waits.
+#[tokio::test]
+async fn a_client_whose_answer_is_in_a_spill_file_that_hangs_gets_an_error() {
+    let cluster = start(3, 1).await;
+    let client = cluster.connect(2).await;
+    let large = "SELECT repeat(md5(g::text), 100) FROM generate_series(1, 30000) g";
+    let mut rows = pin!(client.simple_query_raw(large).await.unwrap());
+    rows.next().await.unwrap().unwrap();
+    hang(&cluster, 2, "spill/reads-hang");
+    let first_error = async {
+        while let Some(row) = rows.next().await {
+            row?;
+        }
+        Ok(())
+    };
+    assert_turned_away(patiently(first_error).await);
+}
