@@ -67,3 +67,37 @@ fn the_loss_of_the_node_that_relays_costs_a_short_delay() {
         scene.only_delays_clients_of(&scene.cluster.machines_but(&[third]), |cluster| fault(cluster, third));
     });
 }
+
+/// Each of six nodes keeps its links to two others, or only that to a hub, which is the leader or another voter.
+#[test]
+fn statements_succeed_while_the_nodes_are_linked_only_as_a_ring_or_a_star() {
+    Runner::new(0..6).expect_no_failure(|seed, root| {
+        let Scene { mut cluster, mut history } = Scene::new(seed, root, 6);
+        let is_kept = |one: usize, other: usize| match seed as usize % 3 {
+            0 => [1, 5].contains(&one.abs_diff(other)),
+            hub => one == hub || other == hub,
+        };
+        for one in 1..=6 {
+            cluster.cut(&[one], &Vec::from_iter((1..=6).filter(|&other| other != one && !is_kept(one, other))));
+        }
+        // In the later seeds only one node has a client, so the others have no reason of their own to look for detours.
+        let clients = if seed < 3 { cluster.machines() } else { vec![4] };
+        let (struck, mut sent) = (cluster.now(), Vec::new());
+        for (turn, &machine) in (0..120).zip(clients.iter().cycle()) {
+            let send = [History::read, History::write][turn / clients.len() % 2];
+            sent.push((cluster.now() - struck, cluster.now(), send(&mut history, &mut cluster, machine)));
+            cluster.run_for(Duration::from_millis(500));
+        }
+        cluster.run_for(timeouts::PROMISED_ERROR);
+        for (after, sent, reply) in sent {
+            let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("no answer to what was sent after {after:?}"));
+            let is_prompt = outcome.is_ok() && *ended - sent <= timeouts::PROMISED_DELAY;
+            assert!(
+                is_prompt || after < timeouts::PROMISED_ERROR,
+                "after {after:?}, {:?} for {outcome:?}",
+                *ended - sent
+            );
+        }
+        history.check();
+    });
+}

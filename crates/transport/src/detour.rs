@@ -2,6 +2,7 @@
 //!
 //! When a peer falls silent or cannot be dialed, a few other nodes are asked to probe it, as in the SWIM protocol. If one
 //! of them reaches it and we still cannot, our connections to it go through that node (`relay`) until the link is back.
+//! That node may have a detour of its own to the peer, so nodes that are linked only as a ring or a chain find each other.
 //! So nothing above the transport has to deal with a peer that only some nodes can reach.
 
 use std::{
@@ -18,7 +19,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{UNIDENTIFIED, connection::Connection, node::TransportNode, relay};
+use crate::{
+    UNIDENTIFIED,
+    connection::Connection,
+    node::TransportNode,
+    relay::{self, Reach},
+};
 
 /// Nodes that are asked to probe a peer in one search. One may be down itself, and the next search asks others.
 const RELAYS_ASKED: usize = 3;
@@ -34,7 +40,7 @@ pub struct Detours {
 
 struct Link {
     relay: Option<(NodeId, SocketAddr)>,
-    /// The connection that last gave reason to look.
+    /// The connection that last gave reason to look. It is `Weak::new` if another node did.
     alarm: watch::Sender<Weak<Connection>>,
 }
 
@@ -68,6 +74,13 @@ impl TransportNode {
         if let Some(address) = self.address_of(relay).filter(|_| self.detours.relay_to(peer).is_none()) {
             self.raise_alarm(peer, Weak::new());
             self.take_route(peer, Route::Through(relay, address));
+        }
+    }
+
+    /// Another node needs the peer, and has found no relay that reaches it directly.
+    pub fn look_for_way_to(self: &Arc<Self>, peer: NodeId) {
+        if !self.detours.links.lock().contains_key(&peer) {
+            self.raise_alarm(peer, Weak::new());
         }
     }
 
@@ -114,14 +127,20 @@ impl TransportNode {
         relay.is_some()
     }
 
-    /// The present relay if there is one, and others that differ from one `round` to the next. Suspects come last.
+    /// The present relay if there is one, and others that differ from one `round` to the next. Those that we cannot
+    /// reach directly come last.
     fn possible_relays(&self, peer: NodeId, round: u64) -> Vec<(NodeId, SocketAddr)> {
         let (me, present) = (self.me(), self.detours.relay_to(peer));
         let mut others = self.addresses();
         others.retain(|&(other, _)| other != me && other != peer);
         others.sort_by_cached_key(|&other| {
             let chance = [me.0, peer.0, other.0.0].into_iter().map(u64::from).fold(round, remix);
-            (Some(other) != present, self.health.is_suspected(other.0), chance)
+            (
+                Some(other) != present,
+                self.detours.relay_to(other.0).is_some(),
+                self.health.is_suspected(other.0),
+                chance,
+            )
         });
         others.truncate(RELAYS_ASKED);
         others
@@ -170,15 +189,19 @@ async fn search(node: &Weak<TransportNode>, peer: NodeId, witness: &Weak<Connect
     }
     // Every node finds a killed peer refusing it once. Only those that keep needing the peer look for another way.
     let present = node.upgrade()?.detours.relay_to(peer);
-    if round == 0 && present.is_none() && witness.upgrade().is_none_or(|it| it.state.lock().failure.is_some()) {
+    let is_own_need = !witness.ptr_eq(&Weak::new());
+    let has_failed = witness.upgrade().is_none_or(|it| it.state.lock().failure.is_some());
+    if round == 0 && present.is_none() && is_own_need && has_failed {
         return Some(Route::Unknown);
     }
     let Some(address) = node.upgrade()?.address_of(peer) else { return Some(Route::Unknown) };
     let relays = node.upgrade()?.possible_relays(peer, round);
+    // A search for another's sake starts no further one, or nodes would keep each other looking for a dead peer.
+    let (me, insists) = (node.upgrade()?.me(), is_own_need && round > 0 && present.is_none());
     let ask = |(relay, address)| {
-        let node = node.clone();
+        let (node, reach) = (node.clone(), Reach::Onward { path: vec![me], insists });
         async move {
-            let reaches = timeout(timeouts::RELAYED_PROBE, relay::probe(&node, address, peer, true)).await;
+            let reaches = timeout(timeouts::RELAYED_PROBE, relay::probe(&node, address, peer, reach)).await;
             (reaches == Ok(true)).then_some((relay, address))
         }
     };
@@ -193,7 +216,7 @@ async fn search(node: &Weak<TransportNode>, peer: NodeId, witness: &Weak<Connect
         Some(relay)
     };
     // This comes last, so that a peer which has just restarted or resumed is not taken for a lost link.
-    let direct = relay::probe(node, address, peer, false);
+    let direct = relay::probe(node, address, peer, Reach::Direct);
     let (direct, preferred) =
         tokio::join!(timeout(timeouts::DIRECT_PROBE, direct), timeout(timeouts::DIRECT_PROBE, preferred));
     let adopted = node.upgrade()?.detours.relay_to(peer).filter(|_| present.is_none());

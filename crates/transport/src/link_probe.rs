@@ -73,7 +73,7 @@ async fn any_answers(
         async move {
             match packets {
                 Packets::Small => relay::echo(&node, witness, address).await,
-                Packets::Large => relay::probe(&node, address, witness, false).await,
+                Packets::Large => relay::probe(&node, address, witness, relay::Reach::Direct).await,
             }
         }
     };

@@ -41,8 +41,8 @@ pub(crate) struct TransportNode {
     pub health: Health,
     pub incarnations: Arc<Incarnations>,
     pub detours: Detours,
-    /// Room for the connections that this node relays for others.
-    pub tunnels: Arc<Semaphore>,
+    /// Each connection that this node relays for others holds a clone.
+    pub tunnels: Arc<()>,
     pub tunnel_account: OnceLock<Account>,
     pub secret: Option<Arc<Secret>>,
     address: SocketAddr,
@@ -106,7 +106,7 @@ impl Transport {
             health: Health::default(),
             incarnations: Arc::default(),
             detours: Detours::new(),
-            tunnels: Arc::new(Semaphore::new(relay::MAX_TUNNELS)),
+            tunnels: Arc::default(),
             tunnel_account: OnceLock::new(),
             secret,
             address,

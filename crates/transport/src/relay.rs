@@ -4,6 +4,8 @@
 //! dialer --Forward(peer)--> relay --Accept--> peer
 //! ```
 //!
+//! A relay whose own link to the peer is lost passes `Forward` on to its relay.
+//!
 //! Each leg is a channel on an anonymous connection of its own, which is always direct, so tunnels never nest and never
 //! hold up other traffic. The relay copies the bytes unread. They are what a socket would carry: a hello, then frames.
 
@@ -15,7 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use memory::Account;
+use memory::{Account, Reservation};
 use model::{Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -28,8 +30,14 @@ use crate::{
     node::TransportNode,
 };
 
-/// Tunnels that one node carries for others. A lost link needs up to four.
-pub const MAX_TUNNELS: usize = 16;
+/// Tunnels that a node carries for others even when its pool is full. A lost link needs up to four.
+const ASSURED_TUNNELS: usize = 16;
+
+/// Further ones need free memory, and all together leave the rest of the pool to statements.
+const TUNNELS_POOL_PERCENT: usize = 66;
+
+/// The most nodes that a request passes on its way to the peer, its sender included.
+const LONGEST_PATH: usize = 8;
 
 /// Each direction of a tunnel holds two windows of a channel when it stalls.
 const TUNNEL_BYTES: usize = 4 * WINDOW_BYTES;
@@ -41,9 +49,9 @@ static PROBE_PADDING: Bytes = Bytes::from_static(&[0; 1600]);
 #[derive(Serialize, Deserialize)]
 enum Request {
     /// Answer with any message if you are this node, or could open a tunnel to it.
-    Probe { peer: NodeId, may_forward: bool },
+    Probe { peer: NodeId, reach: Reach },
     /// Pass what follows to this node, and its answers back.
-    Forward(NodeId),
+    Forward { peer: NodeId, path: Vec<NodeId> },
     /// What follows is a connection that was dialed to you.
     Accept,
     /// `from` has lost its link to `to`, and goes through `relay`, which names itself when it passes this on.
@@ -52,14 +60,24 @@ enum Request {
     Echo(NodeId),
 }
 
+/// How far a probe may go.
+#[derive(Serialize, Deserialize)]
+pub enum Reach {
+    /// No further than the address that it is sent to.
+    Direct,
+    /// On to the peer, but through none of the nodes in `path`, which it has passed. If it `insists`, a receiver that has
+    /// no way there looks for one, for the next probe.
+    Onward { path: Vec<NodeId>, insists: bool },
+}
+
 pub async fn echo(node: &Weak<TransportNode>, peer: NodeId, address: SocketAddr) -> bool {
     let Ok(mut channel) = open(node, address, Request::Echo(peer)).await else { return false };
     matches!(channel.recv().await, Ok(Some(_)))
 }
 
-/// Whether `peer` answers: through the node at `address` if `may_forward`, and otherwise at that address itself.
-pub async fn probe(node: &Weak<TransportNode>, address: SocketAddr, peer: NodeId, may_forward: bool) -> bool {
-    let Ok(mut channel) = open(node, address, Request::Probe { peer, may_forward }).await else { return false };
+/// Whether `peer` answers, at `address` or through the node there.
+pub async fn probe(node: &Weak<TransportNode>, address: SocketAddr, peer: NodeId, reach: Reach) -> bool {
+    let Ok(mut channel) = open(node, address, Request::Probe { peer, reach }).await else { return false };
     matches!(channel.recv().await, Ok(Some(_)))
 }
 
@@ -77,7 +95,8 @@ async fn tell(node: &Weak<TransportNode>, address: SocketAddr, request: Request)
 /// Carries a new connection's bytes through the node at `relay`, until it ends.
 pub async fn dial(node: Weak<TransportNode>, relay: SocketAddr, hello: Hello, connection: Arc<Connection>) {
     let dialing = async {
-        let (mut channel, mut greeting) = (open(&node, relay, Request::Forward(hello.to)).await?, Vec::new());
+        let forward = Request::Forward { peer: hello.to, path: vec![hello.from] };
+        let (mut channel, mut greeting) = (open(&node, relay, forward).await?, Vec::new());
         hello.write(&mut greeting);
         channel.send(greeting.into()).await?;
         pump(channel, &connection).await
@@ -89,11 +108,15 @@ pub async fn dial(node: Weak<TransportNode>, relay: SocketAddr, hello: Hello, co
 /// Any failure just closes the channel, which is all that the other end needs to know.
 pub async fn serve(node: Weak<TransportNode>, mut channel: Channel) -> Option<()> {
     match model::decode(&channel.recv().await.ok()??).ok()? {
-        Request::Probe { peer, may_forward } => {
+        Request::Probe { peer, reach } => {
             if peer != node.upgrade()?.me() {
-                let has_room = node.upgrade()?.tunnels.available_permits() > 0;
-                let address = node.upgrade()?.address_of(peer).filter(|_| may_forward && has_room)?;
-                timeout(timeouts::RELAYED_PROBE, probe(&node, address, peer, false)).await.ok()?.then_some(())?;
+                let Reach::Onward { path, insists } = reach else { return None };
+                has_room(&*node.upgrade()?).then_some(())?;
+                let (address, path) = next_hop(&*node.upgrade()?, peer, path)?;
+                let reach = path.map_or(Reach::Direct, |path| Reach::Onward { path, insists: false });
+                if timeout(timeouts::RELAYED_PROBE, probe(&node, address, peer, reach)).await != Ok(true) {
+                    return node.upgrade().filter(|_| insists).map(|node| node.look_for_way_to(peer));
+                }
             }
             channel.split().0.send_last(PROBE_PADDING.clone()).await.ok()
         }
@@ -101,13 +124,11 @@ pub async fn serve(node: Weak<TransportNode>, mut channel: Channel) -> Option<()
             (peer == node.upgrade()?.me()).then_some(())?;
             channel.split().0.send_last(Bytes::new()).await.ok()
         }
-        Request::Forward(peer) => {
-            let _room = node.upgrade()?.tunnels.clone().try_acquire_owned().ok()?;
-            // It is taken even from a full pool: statements can spill, but the two nodes may have no other way.
-            let mut buffers = node.upgrade()?.tunnel_account.get().map(Account::reservation);
-            buffers.iter_mut().for_each(|buffers| buffers.resize(TUNNEL_BYTES));
-            let address = node.upgrade()?.address_of(peer)?;
-            let (to_peer, from_peer) = open(&node, address, Request::Accept).await.ok()?.split();
+        Request::Forward { peer, path } => {
+            let _room = take_room(&*node.upgrade()?)?;
+            let (address, path) = next_hop(&*node.upgrade()?, peer, path)?;
+            let request = path.map_or(Request::Accept, |path| Request::Forward { peer, path });
+            let (to_peer, from_peer) = open(&node, address, request).await.ok()?.split();
             let (to_dialer, from_dialer) = channel.split();
             tokio::select! {
                 ended = copy(from_dialer, to_peer) => ended.ok(),
@@ -132,6 +153,34 @@ pub async fn serve(node: Weak<TransportNode>, mut channel: Channel) -> Option<()
             None
         }
     }
+}
+
+/// Where to pass a request for `peer`, with its longer path unless that is the peer itself. None if it would go in a circle.
+fn next_hop(node: &TransportNode, peer: NodeId, mut path: Vec<NodeId>) -> Option<(SocketAddr, Option<Vec<NodeId>>)> {
+    let Some((relay, address)) = node.detours.relay_to(peer) else { return Some((node.address_of(peer)?, None)) };
+    path.push(node.me());
+    (!path.contains(&relay) && path.len() < LONGEST_PATH).then_some((address, Some(path)))
+}
+
+fn tunnel_count(node: &TransportNode) -> usize {
+    Arc::strong_count(&node.tunnels) - 1
+}
+
+fn has_room(node: &TransportNode) -> bool {
+    let (count, governor) = (tunnel_count(node), node.tunnel_account.get().map(Account::governor));
+    count < ASSURED_TUNNELS
+        || governor.is_some_and(|governor| {
+            let is_free = governor.used_bytes() + TUNNEL_BYTES <= governor.pool_bytes();
+            is_free && (count + 1) * TUNNEL_BYTES <= governor.pool_bytes() / 100 * TUNNELS_POOL_PERCENT
+        })
+}
+
+fn take_room(node: &TransportNode) -> Option<(Arc<()>, Option<Reservation>)> {
+    has_room(node).then_some(())?;
+    // It is taken even from a full pool: statements can spill, but the two nodes may have no other way.
+    let mut buffers = node.tunnel_account.get().map(Account::reservation);
+    buffers.iter_mut().for_each(|buffers| buffers.resize(TUNNEL_BYTES));
+    Some((node.tunnels.clone(), buffers))
 }
 
 async fn open(node: &Weak<TransportNode>, address: SocketAddr, request: Request) -> Result<Channel> {
@@ -211,7 +260,12 @@ mod tests {
         let governor = Governor::new(8 << 20, dir.path().join("spill")).unwrap();
         relay.count_tunnels_in(governor.account());
         relay.set_address(NodeId(3), peer.local_addr().unwrap());
-        let tunnel = open(&Arc::downgrade(&dialer.0), relay.local_address(), Request::Forward(NodeId(3))).await;
+        let tunnel = open(
+            &Arc::downgrade(&dialer.0),
+            relay.local_address(),
+            Request::Forward { peer: NodeId(3), path: Vec::new() },
+        )
+        .await;
         let _leg = peer.accept().await.unwrap();
         assert_eq!(governor.used_bytes(), TUNNEL_BYTES);
         drop(tunnel);
