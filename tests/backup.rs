@@ -5,6 +5,7 @@ use std::{cell::Cell, fs};
 use crate::{
     files::{EVERY_TYPE, tool},
     harness::Cluster,
+    restores::as_older,
 };
 
 /// Views whose texts no longer say what they mean, and whose names sort against the order that they need.
@@ -59,7 +60,11 @@ async fn all_comes_back_in_a_cluster_of_another_size() {
     refused("0001-every/part-00001.parquet", flip, "is damaged").await;
     refused("0001-every/part-00001.parquet", |_| None, "is missing").await;
     refused("manifest.json", |_| None, "did not finish").await;
-    refused("manifest.json", miscount, "has 2 rows, but 3 were saved").await;
+    refused("manifest.json", miscount, "its checksum is wrong").await;
+    let miscount_older = |bytes: Vec<u8>| {
+        Some(String::from_utf8(as_older(&bytes, |_| ())).unwrap().replace("\"rows\":2,", "\"rows\":3,").into())
+    };
+    refused("manifest.json", miscount_older, "has 2 rows, but 3 were saved").await;
 
     restore().await.unwrap();
     assert_eq!(after.rows(definitions).await, before.rows(definitions).await);

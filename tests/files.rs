@@ -28,7 +28,7 @@ pub async fn tool(cluster: &Cluster, arguments: &[&str]) -> Result<String, Strin
     if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
 }
 
-fn put(cluster: &Cluster, name: &str, contents: impl AsRef<[u8]>) {
+pub fn put(cluster: &Cluster, name: &str, contents: impl AsRef<[u8]>) {
     let path = cluster.dir().join(name);
     fs::create_dir_all(path.parent().unwrap()).unwrap();
     fs::write(path, contents).unwrap();

@@ -128,3 +128,13 @@ async fn a_command_that_nobody_reads_ends_quietly_and_stops_its_cluster() {
     assert_eq!((output.status.code(), String::from_utf8_lossy(&output.stderr)), (Some(141), "".into()));
     assert!(Client::connect(&cluster.node(1).dsn).await.is_err());
 }
+
+#[tokio::test]
+async fn no_new_cluster_is_founded_on_the_nodes_of_an_old_one() {
+    let cluster = Cluster::start(1).await;
+    cluster.launcher("down").await;
+    let secret = fs::read(cluster.dir().join("secret")).unwrap();
+    fs::remove_file(cluster.dir().join("cluster.json")).unwrap();
+    assert!(cluster.try_launcher("up --nodes 1 --port 0").await.unwrap_err().contains("Put cluster.json back"));
+    assert_eq!(fs::read(cluster.dir().join("secret")).unwrap(), secret);
+}

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use model::{Error, FullName, NodeId, Replica, ShardId, SqlState, Table, TableId, Version, View};
 use serde::{Deserialize, Serialize};
 
-use crate::{Segment, SegmentId, UserChange};
+use crate::{IntentId, Segment, SegmentId, UserChange};
 
 /// One part of a commit. The parts apply in order, and all of them or none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +63,11 @@ pub enum Change {
     /// The segments that follow were confirmed by their holders to nodes that had reached this version. A holder that has
     /// started since does not count. After `RemoveSegments`, such a holder fails the commit with 40001.
     ConfirmedAt(Version),
+    /// Makes the commit a piece of this stage, an intent that must still be open. It may only create schemas, tables and
+    /// views, and write to the stage's tables. Nobody else sees them, and they are dropped if the stage ends unpublished.
+    Stage(IntentId),
+    /// Shows all pieces of the stage whose commit this is.
+    PublishStage,
 }
 
 /// One step in moving or repairing replicas.

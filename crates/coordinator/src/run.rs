@@ -38,7 +38,7 @@ pub struct Run {
     /// Whether to profile every operator and fill in `explanation`.
     pub(crate) explain: bool,
     pub(crate) explanation: Vec<String>,
-    /// The only shards that it is to read.
+    /// The only rows that it is to read.
     pub part: Option<sql::Part>,
     pub totals: Totals,
     /// Those that its latest attempt at a query read.
@@ -69,9 +69,9 @@ impl Run {
         }
     }
 
-    pub(crate) async fn answer(&mut self, query: Query) -> Result<Batches> {
-        if self.part.is_some() {
-            part::check(&query)?;
+    pub(crate) async fn answer(&mut self, mut query: Query) -> Result<Batches> {
+        if let Some(part) = self.part {
+            part::filter(&mut query, part)?;
         }
         self.fetch_statistics(&query).await;
         let answer = self.persist(Work::Query(query, Goal::Answer)).await?.answer;

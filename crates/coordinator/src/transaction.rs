@@ -24,6 +24,11 @@ const CHANGE_BYTES: usize = 256;
 /// A transaction's changes are copied into the view of each of its statements.
 const CHANGE_COPIES: usize = 2;
 
+/// A staged transaction commits a piece once that has this many changes and tables, segments, or bytes of definitions.
+const PIECE_CHANGES: usize = 64;
+const PIECE_SEGMENTS: usize = 256;
+const PIECE_DEFINITION_BYTES: usize = 256 << 10;
+
 /// One snapshot, and the changes that will be committed together. Dropping it undoes them.
 #[derive(Default)]
 pub struct Transaction {
@@ -32,6 +37,8 @@ pub struct Transaction {
     started_micros: Option<i64>,
     pin: Option<Arc<Pin>>,
     intent: Option<Intent>,
+    /// If it is staged, all else here is of its latest piece: see `Change::Stage`.
+    stage: Option<Intent>,
     changes: Vec<Change>,
     /// The memory of each of `changes`, but for those of the statement that is running.
     held: Vec<Held>,
@@ -210,10 +217,47 @@ impl Transaction {
 
     /// Whether `commit` has anything to ask of the catalog.
     pub fn is_writing(&self) -> bool {
-        self.intent.is_some() && self.pin.is_some()
+        self.intent.is_some() && self.pin.is_some() || self.is_staged()
     }
 
-    pub async fn commit(self, node: &Coordinator) -> Result<()> {
+    /// From now on it may only create schemas, tables and views and fill them, but as many as the catalog can hold.
+    pub async fn stage(&mut self, node: &Coordinator) -> Result<()> {
+        let stage = node.catalog.begin_write().await?;
+        self.changes.push(Change::Stage(stage.id()));
+        self.stage = Some(stage);
+        Ok(())
+    }
+
+    pub fn is_staged(&self) -> bool {
+        self.stage.is_some()
+    }
+
+    /// Between the statements of a staged transaction, hands what it holds to the catalog if that is much. The next
+    /// statement then takes a new snapshot. After an error the transaction must be undone.
+    pub async fn commit_piece_if_full(&mut self, node: &Coordinator) -> Result<()> {
+        let is_full = |_: &mut Intent| {
+            self.changes.len() + self.writes.len() >= PIECE_CHANGES
+                || self.writes.iter().map(|(_, written)| written.segments.len()).sum::<usize>() >= PIECE_SEGMENTS
+                || self.changes.iter().map(change_bytes).sum::<usize>() >= PIECE_DEFINITION_BYTES
+        };
+        // If this call is dropped, the stage ends with it, and no later piece can commit.
+        let Some(stage) = self.stage.take_if(is_full) else { return Ok(()) };
+        let (read_only, started_micros, changes) =
+            (self.read_only, self.started_micros, vec![Change::Stage(stage.id())]);
+        let next = Self { read_only, started_micros, changes, ..Self::default() };
+        std::mem::replace(self, next).commit_changes(node).await?;
+        self.stage = Some(stage);
+        Ok(())
+    }
+
+    pub async fn commit(mut self, node: &Coordinator) -> Result<()> {
+        let stage = self.stage.take();
+        self.commit_changes(node).await?;
+        let Some(stage) = stage else { return Ok(()) };
+        Deadline::default().within(node.catalog.commit(&stage, vec![Change::PublishStage])).await.map(drop)
+    }
+
+    async fn commit_changes(self, node: &Coordinator) -> Result<()> {
         let (Some(intent), Some(pin)) = (&self.intent, &self.pin) else { return Ok(()) };
         let commit = node.shards.commit(intent, pin.snapshot().version(), self.writes, self.changes);
         let committed = Deadline::current().within(commit).await;

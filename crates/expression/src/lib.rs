@@ -27,13 +27,16 @@ mod run;
 mod tests;
 mod typing;
 
-pub use builtins::{function_signatures, key_bucket, signatures};
+pub use builtins::{function_signatures, key_bucket, key_range, signatures};
 pub use display::display;
 pub use environment::{Environment, TimeZone};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};
 pub use fold::fold;
 pub use formats::{ColumnBuilder, ColumnWriter, admit, parse_binary, parse_text};
-pub use limit::{is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes, values_bytes, within_limit};
+pub use limit::{
+    VALUES_PER_BUDGET, check_row_lengths, is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes,
+    values_bytes, within_limit,
+};
 pub use moments::{Moments, PowerSums};
 pub use run::{Compiled, canonical, evaluate_constant, take};
 pub use typing::{

@@ -4,8 +4,11 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use arrow::array::{Array, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray};
 use model::{Error, Result, SqlState, Value};
+
+/// A sort merges dozens of runs, and holds a row of each.
+pub const VALUES_PER_BUDGET: usize = 64;
 
 /// However large the budget. A value must fit into a frame and a page, with room to spare.
 const MOST_VALUE_BYTES: usize = 64 << 20;
@@ -28,6 +31,31 @@ pub fn within_limit(bytes: usize) -> Result<()> {
     Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "requested length too large")
         .with_detail(format!("With this node's memory, a value or a row may take {} bytes.", value_limit_bytes()))
         .with_hint("Work on smaller values, or give the nodes more memory."))
+}
+
+/// Of rows that are to be stored. Only `text` and `bytea` count, so that a row stays within the limit when its table
+/// gains columns. COPY takes every row that passes.
+pub fn check_row_lengths(columns: &[ArrayRef]) -> Result<()> {
+    let limit_bytes = value_limit_bytes();
+    let offsets = |array: &'_ ArrayRef| match (array.as_string_opt::<i32>(), array.as_binary_opt::<i32>()) {
+        (Some(texts), _) => Some(texts.offsets().clone()),
+        (_, bytes) => bytes.map(|bytes| bytes.offsets().clone()),
+    };
+    if columns.iter().map(|array| values_bytes(array)).sum::<usize>() <= limit_bytes {
+        return Ok(());
+    }
+    let mut lengths = vec![0; columns[0].len()];
+    for (array, offsets) in columns.iter().filter_map(|array| Some((array, offsets(array)?))) {
+        offsets
+            .lengths()
+            .enumerate()
+            .filter(|(row, _)| array.is_valid(*row))
+            .for_each(|(row, bytes)| lengths[row] += bytes);
+    }
+    let Some(bytes) = lengths.into_iter().find(|&bytes| bytes > limit_bytes) else { return Ok(()) };
+    Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, format!("a row is longer than {limit_bytes} bytes"))
+        .with_detail(format!("Its values of text and bytea take {bytes} bytes."))
+        .with_hint("Store smaller values, or give the nodes more memory."))
 }
 
 /// Whether fewer rows at a time might succeed.

@@ -222,8 +222,15 @@ impl<'a> Call<'a> {
         let (statements, memory) = session.parse(text).await?;
         // A transaction that had no name could be lost with its connection, and what followed would commit by itself.
         let mut commands = statements.iter().filter_map(Parsed::session_command);
-        if commands.any(|it| matches!(it, SessionCommand::Begin(_) | SessionCommand::Commit | SessionCommand::Rollback))
-        {
+        if commands.any(|it| {
+            matches!(
+                it,
+                SessionCommand::Begin(_)
+                    | SessionCommand::BeginStaged
+                    | SessionCommand::Commit
+                    | SessionCommand::Rollback
+            )
+        }) {
             return Err(Error::unsupported("BEGIN, COMMIT or ROLLBACK as a statement over Flight")
                 .with_hint("Turn autocommit off, and use the driver's commit and rollback."));
         }

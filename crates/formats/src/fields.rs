@@ -112,7 +112,7 @@ impl<'a> Fields<'a> {
     /// NULL is recognised before escapes are undone, so that `\N` is NULL and `\\N` is not.
     fn escaped(&mut self, line: &'a [u8]) -> Result<Field<'_>> {
         self.scratch.clear();
-        let mut at = 0;
+        let (mut at, mut lone_backslashes) = (0, 0);
         while let Some(&byte) = line.get(at).filter(|&&byte| byte != self.options.delimiter) {
             at += 1;
             match byte {
@@ -120,7 +120,8 @@ impl<'a> Fields<'a> {
                     let error = bad_format("literal carriage return found in data");
                     return Err(error.with_hint("Use \"\\r\" to represent carriage return."));
                 }
-                b'\\' if at == line.len() => {}
+                // The data ends here, and the backslash is no part of the field.
+                b'\\' if at == line.len() => lone_backslashes = 1,
                 b'\\' => {
                     let (byte, used) = unescape(&line[at..])?;
                     self.scratch.push(byte);
@@ -130,7 +131,11 @@ impl<'a> Fields<'a> {
             }
         }
         self.rest = line.get(at + 1..);
-        if line[..at] == *self.options.null.as_bytes() { Ok(Field::Null) } else { Ok(Field::Text(&self.scratch)) }
+        if line[..at - lone_backslashes] == *self.options.null.as_bytes() {
+            Ok(Field::Null)
+        } else {
+            Ok(Field::Text(&self.scratch))
+        }
     }
 }
 

@@ -7,6 +7,8 @@ use memchr::{memchr, memchr_iter, memchr2};
 use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState};
 use sql::{CopyFormat, CopyOptions};
 
+use crate::fields::{Fields, bad_format};
+
 /// This is the only part of a COPY that must see the bytes in order, so it does no more than find where lines end.
 pub struct Lines {
     options: CopyOptions,
@@ -20,6 +22,8 @@ pub struct Lines {
     /// Newlines before `buffer`, counting those inside values, as an editor would.
     newlines: usize,
     in_header: bool,
+    /// The length of the last line's end, which is one or two.
+    line_end_bytes: Option<usize>,
     /// The end marker has been seen, and the rest is ignored.
     ended: bool,
     has_end_marker: bool,
@@ -69,6 +73,7 @@ impl Lines {
             quoted: false,
             newlines: 0,
             in_header: options.header,
+            line_end_bytes: None,
             ended: false,
             has_end_marker: true,
             most_rows: BATCH_ROWS,
@@ -128,18 +133,30 @@ impl Lines {
         }
     }
 
-    fn end_line(&mut self, end: usize, next: usize) {
+    fn end_line(&mut self, end: usize, next: usize) -> Result<()> {
         let line = &self.buffer[self.start..end];
         let line = match line.strip_suffix(b"\r") {
             Some(rest) if self.options.format == CopyFormat::Csv || !ends_in_escape(rest) => rest,
             _ => line,
         };
-        if self.has_end_marker && line == b"\\." {
+        let line_end_bytes = next - self.start - line.len();
+        let before = self.line_end_bytes.replace(line_end_bytes);
+        // As in PostgreSQL, the marker needs a line end, and the same as the line before. Otherwise it may be data.
+        if self.has_end_marker && line == b"\\." && next > end {
+            if before.is_some_and(|before| before != line_end_bytes) {
+                return Err(bad_format("end-of-copy marker does not match previous newline style"));
+            }
             self.ended = true;
-        } else if !std::mem::take(&mut self.in_header) {
+        } else if std::mem::take(&mut self.in_header) {
+            // With other line ends, or a quote that is never closed, all rows would pass for a part of the header.
+            let mut fields = Fields::new(&self.options);
+            fields.start(line);
+            while fields.take().map_err(|error| error.with_context("COPY, line 1"))?.is_some() {}
+        } else {
             self.lines.push(self.start..self.start + line.len());
         }
         (self.start, self.searched) = (next, next);
+        Ok(())
     }
 
     fn cut(&mut self) -> Chunk {
@@ -161,7 +178,7 @@ impl Cutter for Lines {
     fn next_chunk(&mut self) -> Result<Option<Chunk>> {
         while !self.ended {
             let Some(newline) = self.find_newline() else { break };
-            self.end_line(newline, newline + 1);
+            self.end_line(newline, newline + 1)?;
             if self.lines.len() == self.most_rows || self.start >= BATCH_BYTES {
                 return Ok(Some(self.cut()));
             }
@@ -180,7 +197,7 @@ impl Cutter for Lines {
     /// The last line needs no line end.
     fn finish(&mut self) -> Result<Chunk> {
         if !self.ended && self.start < self.buffer.len() {
-            self.end_line(self.buffer.len(), self.buffer.len());
+            self.end_line(self.buffer.len(), self.buffer.len())?;
         }
         Ok(self.cut())
     }

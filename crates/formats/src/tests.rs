@@ -110,6 +110,29 @@ fn the_header_and_all_after_the_end_marker_are_passed_over() {
 }
 
 #[test]
+fn rows_cannot_pass_for_a_part_of_the_header() {
+    for (options, input) in [(csv(), "a,b\r1,2\r3,4\r"), (text(), "a\tb\r1\t2\r"), (csv(), "a,\"b\n1,2\n")] {
+        let error = read(&CopyOptions { header: true, ..options }, input).unwrap_err();
+        assert_eq!(error.state, SqlState::BAD_COPY_FORMAT, "{input}");
+    }
+}
+
+#[test]
+fn only_a_whole_line_like_the_others_is_the_end_marker() {
+    assert!(read(&csv(), "1,2\n\\.").unwrap_err().message.starts_with("missing data"));
+    assert_eq!(read(&csv(), "1,2\r\n\\.\r\n3,4").unwrap(), ["1|2"]);
+    for input in ["1\t2\n\\.", "1\t2\r\n\\.\n3\t4\r\n", "1\t2\n\\.\r\n3\t4\n", "1\t2\\.\n3\t4\n"] {
+        assert!(read(&text(), input).unwrap_err().message.starts_with("end-of-copy marker"), "{input}");
+    }
+}
+
+#[test]
+fn a_last_lone_backslash_is_no_part_of_its_field() {
+    assert_eq!(read(&text(), "1\t\\N\\").unwrap(), ["1|NULL"]);
+    assert_eq!(read(&text(), "1\tx\\").unwrap(), ["1|x"]);
+}
+
+#[test]
 fn a_bad_line_is_named_by_its_number() {
     let good = "\"two\nlines\",x\n".repeat(BATCH_ROWS + 1);
     let line = 2 * (BATCH_ROWS + 1) + 1;

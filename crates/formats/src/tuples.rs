@@ -17,6 +17,9 @@ pub const SIGNATURE: &[u8] = BINARY_HEADER.split_at(11).0;
 /// In place of a row's count of fields it ends the data, and in place of a field's length it is NULL.
 pub const ABSENT: i16 = -1;
 
+/// What a field may take beside its text or bytes: its length, and the longest value of any other type, a `numeric`.
+const FIELD_BYTES: usize = 40;
+
 /// It follows the lengths and no more. No length is believed: nothing is allocated before its bytes have come.
 pub struct Tuples {
     table: String,
@@ -142,7 +145,7 @@ fn header_bytes(bytes: &[u8]) -> Result<Option<usize>> {
         return Err(bad_format("unrecognized critical flags in COPY file header"));
     }
     let extension = usize::try_from(extension).map_err(|_| bad_format("invalid COPY file header (missing length)"))?;
-    let end = within_limit(at + 8 + extension)?;
+    let end = within_limit(at + 8 + extension, 0)?;
     Ok((end <= bytes.len()).then_some(end))
 }
 
@@ -153,7 +156,7 @@ fn row_bytes(bytes: &[u8], columns: usize) -> Result<Option<usize>> {
         if length < ABSENT.into() {
             return Err(bad_format("invalid field size"));
         }
-        end = within_limit(end + 4 + length.max(0) as usize)?;
+        end = within_limit(end + 4 + length.max(0) as usize, columns)?;
     }
     Ok((end <= bytes.len()).then_some(end))
 }
@@ -162,10 +165,10 @@ fn integer(bytes: &[u8], at: usize) -> Option<i32> {
     Some(i32::from_be_bytes(*bytes.get(at..)?.first_chunk()?))
 }
 
-/// A row must be held whole.
-fn within_limit(bytes: usize) -> Result<usize> {
+/// A row must be held whole. Every row that can be stored is within this limit, so that it can be copied in again.
+fn within_limit(bytes: usize, columns: usize) -> Result<usize> {
     let limit_bytes = expression::value_limit_bytes();
-    if bytes <= limit_bytes {
+    if bytes <= limit_bytes + columns * FIELD_BYTES {
         return Ok(bytes);
     }
     Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, format!("a row is longer than {limit_bytes} bytes"))

@@ -66,6 +66,10 @@ impl Address {
         Ok(Connection { client })
     }
 
+    pub fn is_given(&self) -> bool {
+        self.dsn.is_some() || ["PGHOST", "PGPORT"].iter().any(|name| env::var_os(name).is_some())
+    }
+
     fn config(&self) -> Result<Config> {
         let dsn = self.dsn.as_deref().unwrap_or_default();
         ensure!(!dsn.contains("sslrootcert="), "name the authority's certificate with --ca, and not in the DSN");
@@ -148,6 +152,14 @@ impl Connection {
     pub async fn value(&self, sql: &str) -> Result<String> {
         let [value] = self.rows(sql).await?.pop().with_context(|| format!("no answer to {sql}"))?;
         Ok(value)
+    }
+
+    /// How long a row may be on the smallest node, and on the largest.
+    pub async fn value_limits_bytes(&self) -> Result<[usize; 2]> {
+        let budgets = self.rows("SELECT min(budget_bytes), max(budget_bytes) FROM shardline.memory").await?.pop();
+        Ok(budgets
+            .unwrap_or_default()
+            .map(|it: String| it.parse().unwrap_or(usize::MAX) / expression::VALUES_PER_BUDGET))
     }
 
     pub async fn commit(&self) -> Result<()> {

@@ -5,9 +5,13 @@
 mod backup;
 mod connection;
 mod csv;
+mod definitions;
 mod export;
 mod infer;
 mod load;
+mod local;
+mod manifest;
+mod new_file;
 mod output;
 mod parquet;
 mod restore;
@@ -19,10 +23,11 @@ mod table_formats;
 
 use std::time::Duration;
 
-pub use backup::{Backup, FORMAT as BACKUP_FORMAT};
+pub use backup::Backup;
 pub use export::Export;
 use indicatif::{ProgressBar, ProgressStyle};
 pub use load::Load;
+pub use manifest::FORMAT as BACKUP_FORMAT;
 pub use restore::Restore;
 
 /// It is drawn on standard error, and only if that is a terminal.

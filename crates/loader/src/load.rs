@@ -18,7 +18,7 @@ use crate::{
     parquet::ParquetFile,
     send::{FOOTERS_AHEAD, Sender, check_folders},
     skew,
-    store::{File, Format, Location},
+    store::{File, Format, Location, Place},
     table_formats,
 };
 
@@ -126,6 +126,10 @@ impl Load {
             let files = location.files().await?;
             ensure!(!files.is_empty(), "there are no files at {source}");
             for file in files {
+                // A link in the folder may lead into a table.
+                if let Place::Local(_) = file.location.place {
+                    table_formats::check_ancestors(&file.location, &mut checked).await?;
+                }
                 let Some(format) = self.format.or_else(|| Format::of(&file.location.to_string())) else {
                     bail!("cannot tell by its name whether {} is CSV or Parquet. Say --format", file.location);
                 };
@@ -169,7 +173,7 @@ impl Load {
 
 fn infer_file(file: &File, dialect: &Dialect, progress: ProgressBar, jobs: usize) -> Result<Vec<(String, Guess)>> {
     let Some(CsvFile { layout, chunks }) = CsvFile::open(file, dialect, progress)? else { return Ok(Vec::new()) };
-    check_folders(file, &layout.names)?;
+    check_folders(file, &layout.names, &[])?;
     let (layout, runtime) = (Arc::new(layout), tokio::runtime::Handle::current());
     let (mut all, mut judging) = (vec![Guess::default(); layout.names.len()], std::collections::VecDeque::new());
     let mut add = |found: Vec<Guess>| all.iter_mut().zip(found).for_each(|(known, guess)| *known = known.and(guess));
@@ -189,7 +193,7 @@ fn infer_file(file: &File, dialect: &Dialect, progress: ProgressBar, jobs: usize
 async fn parquet_columns(files: Vec<File>) -> Result<Vec<(String, Type)>> {
     let (mut files, mut columns) = (stream::iter(files).map(ParquetFile::open).buffered(FOOTERS_AHEAD), Vec::new());
     while let Some(ParquetFile { file, columns: found, .. }) = files.try_next().await? {
-        check_folders(&file, &found.iter().map(|column| column.name.clone()).collect::<Vec<_>>())?;
+        check_folders(&file, &found.iter().map(|column| column.name.clone()).collect::<Vec<_>>(), &[])?;
         for TableColumn { name, ty, .. } in found {
             let known = column(&mut columns, name.clone(), ty);
             let [a, b] = [*known, ty].map(sql::declaration);

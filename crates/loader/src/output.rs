@@ -16,9 +16,10 @@ use tokio::task::block_in_place;
 use crate::{
     connection::Connection,
     csv::Dialect,
+    new_file::{self, NewFile},
     parquet::ParquetWriter,
     rows::Rows,
-    store::{Location, NewFile},
+    store::Location,
 };
 
 /// A file in a folder ends after about this much, and a table is asked for in parts that are stored in about as much.
@@ -31,7 +32,7 @@ pub struct Output {
     /// Only for a folder.
     file_bytes: Option<u64>,
     open: Option<(NewFile, Option<ParquetWriter>)>,
-    begun: Vec<Location>,
+    made: Vec<Location>,
     pub saved: Vec<SavedFile>,
 }
 
@@ -45,7 +46,7 @@ pub struct SavedFile {
 
 impl Output {
     pub fn new(location: Location, csv: Option<Dialect>, file_bytes: Option<u64>) -> Self {
-        Self { location, csv, file_bytes, open: None, begun: Vec::new(), saved: Vec::new() }
+        Self { location, csv, file_bytes, open: None, made: Vec::new(), saved: Vec::new() }
     }
 
     /// Even no rows make a file, which has the columns.
@@ -70,9 +71,7 @@ impl Output {
         if let Some((file, _)) = self.open.take() {
             file.abandon().await;
         }
-        for location in self.begun {
-            location.delete().await.ok();
-        }
+        new_file::delete(self.made).await;
     }
 
     async fn add(&mut self, columns: &[TableColumn], batch: &RecordBatch) -> Result<()> {
@@ -95,8 +94,7 @@ impl Output {
     async fn begin_file(&mut self, columns: &[TableColumn]) -> Result<()> {
         let location =
             if self.file_bytes.is_some() { self.location.join(&self.next_name())? } else { self.location.clone() };
-        let (mut file, parquet) = (location.create(), self.csv.is_none().then(|| ParquetWriter::new(columns)));
-        self.begun.push(location);
+        let (mut file, parquet) = (NewFile::create(location)?, self.csv.is_none().then(|| ParquetWriter::new(columns)));
         if self.csv.as_ref().is_some_and(|dialect| !dialect.no_header) {
             file.write(csv_lines(&self.csv_options(), columns, None)?).await?;
         }
@@ -109,7 +107,8 @@ impl Output {
         if let Some(parquet) = parquet {
             file.write(block_in_place(|| parquet.finish())?).await?;
         }
-        let saved = SavedFile { name: self.next_name(), bytes: file.bytes, checksum: file.finish().await? };
+        let saved =
+            SavedFile { name: self.next_name(), bytes: file.bytes, checksum: file.finish(&mut self.made).await? };
         self.saved.push(saved);
         Ok(())
     }

@@ -132,7 +132,7 @@ impl AsyncFileReader for File {
     }
 }
 
-fn external(error: object_store::Error) -> ParquetError {
+fn external(error: std::io::Error) -> ParquetError {
     ParquetError::External(error.into())
 }
 

@@ -1,17 +1,23 @@
 //! `shardline restore`.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
-use model::FullName;
+use indicatif::ProgressBar;
+use model::Table;
+use tokio_postgres::error::SqlState;
 
 use crate::{
-    backup::{FORMAT, MANIFEST, Manifest, SavedTable},
     byte_bar,
-    connection::{Address, Connection, Relation},
+    connection::{Address, Connection, Relation, refusal},
     default_jobs,
+    definitions::{self, Without, cannot_restore},
+    manifest::{Manifest, SavedTable},
     output::SavedFile,
     send::Sender,
     store::{File, Format, Location},
@@ -19,13 +25,23 @@ use crate::{
 
 const FILES_CHECKED_AT_ONCE: usize = 4;
 
+/// That of a node of 128 MiB.
+const USUAL_VALUE_LIMIT_BYTES: usize = 2 << 20;
+
+/// What a failed restore has made is dropped within a lease of its node's death, and its names are taken until then.
+const NAME_PATIENCE: Duration = Duration::from_secs(120);
+const NAME_POLL: Duration = Duration::from_millis(250);
+
 #[derive(Args)]
 pub struct Restore {
     /// The backup's folder, here or as s3://bucket/key
     source: String,
-    /// Only check that every file is there and sound. This needs no cluster
+    /// Only check that every statement and every row could be restored. This needs no cluster. If one is named, its
+    /// nodes' memory decides how long a row may be
     #[arg(long)]
     check: bool,
+    #[command(flatten)]
+    without: Without,
     #[command(flatten)]
     address: Address,
 }
@@ -34,9 +50,10 @@ impl Restore {
     #[tokio::main]
     pub async fn run(self) -> Result<()> {
         let root = Location::parse(&self.source)?;
-        let manifest = manifest(&root).await?;
+        let mut manifest = Manifest::read(&root).await?;
+        self.without.apply(&mut manifest)?;
         if self.check {
-            checked_files(&root, &manifest).await?;
+            self.check(&root, &manifest).await?;
             println!("Checked {}", manifest.summary());
             return Ok(());
         }
@@ -46,21 +63,29 @@ impl Restore {
         println!("Restored {}", manifest.summary());
         Ok(())
     }
-}
 
-async fn manifest(root: &Location) -> Result<Manifest> {
-    let file = root.join(MANIFEST)?.file().await?;
-    let file =
-        file.with_context(|| format!("{root} has no {MANIFEST}, so it is no backup, or one that did not finish"))?;
-    let unread = || format!("cannot read {}", file.location);
-    let json: serde_json::Value = serde_json::from_slice(&file.range(0..file.bytes).await?).with_context(unread)?;
-    ensure!(
-        json["format"] == FORMAT.version,
-        "{root} is a backup of format {}, and this version reads {}",
-        json["format"],
-        FORMAT.version
-    );
-    serde_json::from_value(json).with_context(unread)
+    async fn check(&self, root: &Location, manifest: &Manifest) -> Result<()> {
+        let named = if self.address.is_given() { self.address.connect().await.ok() } else { None };
+        match named {
+            Some(connection) => expression::set_value_limit(connection.value_limits_bytes().await?[0]),
+            // A backup with a checksum fits nodes like those that made it. Older builds stored rows that did not.
+            None if manifest.checksum.is_none() => {
+                eprintln!(
+                    "note: this older backup is checked for nodes of 128 MiB. Say --dsn to check it for a cluster's."
+                );
+                expression::set_value_limit(USUAL_VALUE_LIMIT_BYTES);
+            }
+            None => {}
+        }
+        let (tables, files) = (definitions::check(manifest)?, checked_files(root, manifest).await?);
+        let progress = byte_bar("reading".into(), manifest.bytes());
+        for ((saved, table), files) in manifest.tables.iter().zip(tables).zip(files) {
+            let Table { columns, .. } = Table::clone(&table);
+            let rows = sender(Relation { name: table.full_name(), columns }, &progress).count(files).await;
+            rows.and_then(|rows| check_count(saved, rows)).with_context(|| cannot_restore(&saved.statement))?;
+        }
+        Ok(())
+    }
 }
 
 /// Those of each table.
@@ -75,35 +100,64 @@ async fn checked_files(root: &Location, manifest: &Manifest) -> Result<Vec<Vec<(
     };
     let mut all = Vec::new();
     for table in &manifest.tables {
-        let files = stream::iter(&table.files).map(|saved| check(table, saved));
-        all.push(files.buffered(FILES_CHECKED_AT_ONCE).try_collect().await?);
+        let files = stream::iter(&table.files).map(|saved| check(table, saved)).buffered(FILES_CHECKED_AT_ONCE);
+        all.push(files.try_collect().await.with_context(|| cannot_restore(&table.statement))?);
     }
     Ok(all)
 }
 
 /// All is created first, so that a name that is taken shows at once.
 async fn write(connection: &Connection, root: &Location, manifest: &Manifest) -> Result<()> {
-    connection.run("BEGIN").await?;
     connection.run("SET search_path = public").await?;
-    let tables = manifest.tables.iter().map(|table| &table.statement);
-    for statement in manifest.schemas.iter().chain(tables).chain(&manifest.views) {
-        connection
-            .run(statement)
-            .await
-            .with_context(|| statement.lines().next().unwrap_or_default().trim_end_matches(" (").to_owned())?;
+    let started = Instant::now();
+    while let Some((statement, error)) = begin_and_create(connection, manifest).await? {
+        if error.code() != Some(&SqlState::OBJECT_IN_USE) || started.elapsed() > NAME_PATIENCE {
+            return Err(refusal(error).context(cannot_restore(statement)));
+        }
+        connection.run("ROLLBACK").await?;
+        tokio::time::sleep(NAME_POLL).await;
     }
     let files = checked_files(root, manifest).await?;
     let progress = byte_bar(String::new(), manifest.bytes());
     for (saved, files) in manifest.tables.iter().zip(files) {
-        let name = FullName::new(&saved.schema, &saved.name);
-        progress.set_message(format!("restoring {name}"));
-        let quoted = sql::quote_full_name(&name);
-        let columns = connection.columns(&format!("SELECT * FROM {quoted}")).await?;
-        let (table, (dialect, time_zone)) = (Arc::new(Relation { name, columns }), Default::default());
-        let sender = Sender { table, dialect, time_zone, jobs: default_jobs().into(), progress: progress.clone() };
-        sender.send(connection, files).await?;
-        let rows: u64 = connection.value(&format!("SELECT count(*) FROM {quoted}")).await?.parse()?;
-        ensure!(rows == saved.rows, "{quoted} has {rows} rows, but {} were saved", saved.rows);
+        progress.set_message(format!("restoring {}", saved.full_name()));
+        fill(connection, saved, files, &progress).await.with_context(|| cannot_restore(&saved.statement))?;
     }
+    Ok(())
+}
+
+/// Gives the first statement that fails.
+async fn begin_and_create<'a>(
+    connection: &Connection,
+    manifest: &'a Manifest,
+) -> Result<Option<(&'a str, tokio_postgres::Error)>> {
+    connection.run("BEGIN STAGED").await?;
+    for statement in manifest.statements() {
+        if let Err(error) = connection.client.execute(statement, &[]).await {
+            return Ok(Some((statement, error)));
+        }
+    }
+    Ok(None)
+}
+
+async fn fill(
+    connection: &Connection,
+    saved: &SavedTable,
+    files: Vec<(File, Format)>,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let (name, quoted) = (saved.full_name(), sql::quote_full_name(&saved.full_name()));
+    let columns = connection.columns(&format!("SELECT * FROM {quoted}")).await?;
+    sender(Relation { name, columns }, progress).send(connection, files).await?;
+    check_count(saved, connection.value(&format!("SELECT count(*) FROM {quoted}")).await?.parse()?)
+}
+
+fn sender(table: Relation, progress: &ProgressBar) -> Sender {
+    let (table, (dialect, time_zone)) = (Arc::new(table), Default::default());
+    Sender { table, dialect, time_zone, jobs: default_jobs().into(), progress: progress.clone() }
+}
+
+fn check_count(saved: &SavedTable, rows: u64) -> Result<()> {
+    ensure!(rows == saved.rows, "{} has {rows} rows, but {} were saved", saved.full_name(), saved.rows);
     Ok(())
 }

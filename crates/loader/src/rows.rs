@@ -1,6 +1,6 @@
 //! The rows of a table or a query, as they come out of a cluster for an export or a backup.
 
-use std::{pin::Pin, sync::Arc};
+use std::{collections::BTreeMap, pin::Pin, sync::Arc};
 
 use anyhow::{Result, ensure};
 use arrow::array::RecordBatch;
@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio_postgres::CopyOutStream;
 
 use crate::{
-    connection::{Connection, literal, refusal},
+    connection::{Connection, refusal},
     explained,
 };
 
@@ -28,6 +28,31 @@ pub struct Rows {
     pub expected: Option<u64>,
 }
 
+/// What the catalog says of the snapshot's tables. Asking reads all of them, so it is done once.
+pub struct Sizes {
+    /// The rows, and the bytes unless it is replicated.
+    tables: BTreeMap<FullName, (u64, Option<u64>)>,
+    shards: u64,
+}
+
+impl Sizes {
+    pub async fn of_all(connection: &Connection) -> Result<Self> {
+        let mut tables = BTreeMap::new();
+        let sql = "SELECT schema, name, rows, bytes, distribution = 'REPLICATED' FROM shardline.tables";
+        for [schema, name, rows, bytes, is_replicated] in connection.rows(sql).await? {
+            tables.insert(FullName { schema, name }, (rows.parse()?, (is_replicated != "t").then_some(bytes.parse()?)));
+        }
+        Ok(Self {
+            tables,
+            shards: connection.value("SELECT count(DISTINCT shard) FROM shardline.shards").await?.parse()?,
+        })
+    }
+
+    pub fn all_rows(&self) -> u64 {
+        self.tables.values().map(|(rows, _)| rows).sum()
+    }
+}
+
 impl Rows {
     pub async fn of_query(connection: &Connection, query: &str) -> Result<Self> {
         let columns = connection.columns(query).await?;
@@ -39,19 +64,13 @@ impl Rows {
     }
 
     /// A node keeps a whole answer on its disk before it sends any, so a large table is asked for a few shards at a time.
-    pub async fn of_relation(connection: &Connection, name: &FullName, part_bytes: u64) -> Result<Self> {
+    pub async fn of_relation(connection: &Connection, name: &FullName, sizes: &Sizes, part_bytes: u64) -> Result<Self> {
         let quoted = sql::quote_full_name(name);
         let mut rows = Self::of_query(connection, &format!("SELECT * FROM {quoted}")).await?;
-        let sql = format!(
-            "SELECT rows, bytes, distribution, (SELECT count(DISTINCT shard) FROM shardline.shards) \
-             FROM shardline.tables WHERE schema = {} AND name = {}",
-            literal(&name.schema),
-            literal(&name.name)
-        );
-        if let Some([count, bytes, distribution, shards]) = connection.rows(&sql).await?.pop() {
-            rows.expected = Some(count.parse()?);
-            let parts = bytes.parse::<u64>()?.div_ceil(part_bytes.max(1)).min(shards.parse()?);
-            if parts > 1 && distribution != "REPLICATED" {
+        if let Some(&(count, bytes)) = sizes.tables.get(name) {
+            rows.expected = Some(count);
+            let parts = bytes.unwrap_or(0).div_ceil(part_bytes.max(1)).min(sizes.shards);
+            if parts > 1 {
                 let copy = |part| format!("COPY {quoted} TO STDOUT (FORMAT binary, PART '{part}/{parts}')");
                 rows.statements = (1..=parts).map(copy).collect();
             }

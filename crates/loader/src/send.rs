@@ -14,7 +14,7 @@ use model::TableColumn;
 use tokio::{
     runtime::Handle,
     sync::{Semaphore, mpsc},
-    task::spawn_blocking,
+    task::{JoinHandle, spawn_blocking},
 };
 
 use crate::{
@@ -79,10 +79,8 @@ impl Sender {
         let names: Vec<_> = self.table.columns.iter().map(|column| sql::quote(&column.name)).collect();
         let table = sql::quote_full_name(&self.table.name);
         let sql = format!("COPY {table} ({}) FROM STDIN (FORMAT binary)", names.join(", "));
-        let (jobs, (readers, started)) = (self.jobs, mpsc::channel(READERS_AHEAD));
-        let starting = tokio::spawn(self.start_readers(files, readers));
-        let convert = |piece: Result<Piece>| async { spawn_blocking(piece?).await? };
-        let mut pieces = pin!(received(started).flat_map(received).map(convert).buffered(jobs));
+        let (pieces, starting) = self.convert(files);
+        let mut pieces = pin!(pieces);
 
         let mut rows = 0;
         while let Some(first) = pieces.try_next().await? {
@@ -105,6 +103,21 @@ impl Sender {
             rows += sent;
         }
         starting.await?.map(|()| rows)
+    }
+
+    /// Does all that `send` does but send.
+    pub async fn count(self, files: Vec<(File, Format)>) -> Result<u64> {
+        let (pieces, starting) = self.convert(files);
+        let rows = pieces.try_fold(0, async |rows, piece| Ok(rows + piece.place.rows)).await?;
+        starting.await?.map(|()| rows)
+    }
+
+    /// The pieces end early if the task fails.
+    fn convert(self, files: Vec<(File, Format)>) -> (impl Stream<Item = Result<Converted>>, JoinHandle<Result<()>>) {
+        let (jobs, (readers, started)) = (self.jobs, mpsc::channel(READERS_AHEAD));
+        let starting = tokio::spawn(self.start_readers(files, readers));
+        let convert = |piece: Result<Piece>| async { spawn_blocking(piece?).await? };
+        (received(started).flat_map(received).map(convert).buffered(jobs), starting)
     }
 
     async fn start_readers(self, files: Vec<(File, Format)>, readers: Readers) -> Result<()> {
@@ -145,7 +158,10 @@ impl Sender {
         };
         let targets = match layout.has_header {
             true => self.targets(file, &layout.names)?,
-            false => (0..self.table.columns.len()).collect(),
+            false => {
+                let names: Vec<_> = self.table.columns.iter().map(|column| column.name.clone()).collect();
+                check_folders(file, &names, &[]).map(|()| (0..names.len()).collect())?
+            }
         };
         let parser = Parser {
             origin: file.location.to_string(),
@@ -194,23 +210,38 @@ impl Sender {
             ensure!(!targets.contains(&at), "{place} has the column \"{name}\" twice");
             targets.push(at);
         }
-        for (_, absent) in columns.iter().enumerate().filter(|(at, _)| !targets.contains(at)) {
+        let absent: Vec<_> =
+            columns.iter().enumerate().filter(|(at, _)| !targets.contains(at)).map(|(_, it)| it).collect();
+        check_folders(file, names, &absent)?;
+        for absent in absent {
             ensure!(!absent.not_null, "{place} has no column \"{}\", which is NOT NULL", absent.name);
         }
-        check_folders(file, names).map(|()| targets)
+        Ok(targets)
     }
 }
 
 /// Hive and Spark keep a column's values in the names of folders, as in `year=2024/`. Loading the rest would lose them.
-pub fn check_folders(file: &File, names: &[String]) -> Result<()> {
-    for (key, _) in file.below.split('/').rev().skip(1).filter_map(|folder| folder.split_once('=')) {
-        ensure!(
-            names.iter().any(|name| name.eq_ignore_ascii_case(key)),
-            "{} has the column \"{key}\" only in its folder's name, which is not supported. Name the files to load them without it",
-            file.location
-        );
+///
+/// That holds for the folder that was named, and for those below it. Any other on the way to the file may have such a
+/// name by chance, and counts only if it is that of a column in `absent`, which the table has and the file lacks.
+pub fn check_folders(file: &File, names: &[String], absent: &[&TableColumn]) -> Result<()> {
+    let key = |folder: &str| folder.split_once('=').map(|(key, _)| key.to_lowercase());
+    let keys = |path: &str, folders| Vec::from_iter(path.rsplit('/').skip(1).take(folders).filter_map(key));
+    let (written, depth) = (file.location.to_string(), file.below.split_terminator('/').count());
+    let mut lost = keys(&written, depth);
+    if !absent.is_empty() {
+        let paths = file.location.stations().into_iter().map(|station| station.to_string()).chain([written]);
+        let others = paths.flat_map(|path| keys(&path, usize::MAX));
+        lost.extend(others.filter(|key| absent.iter().any(|column| column.name.to_lowercase() == *key)));
     }
-    Ok(())
+    let Some(key) = lost.iter().find(|key| !names.iter().any(|name| name.to_lowercase() == **key)) else {
+        return Ok(());
+    };
+    bail!(
+        "{} has the column \"{key}\" only in its folder's name, which is not supported. To do without it, name the files, \
+         and load them into a table that lacks it",
+        file.location
+    )
 }
 
 /// For the rows of one Parquet file.
@@ -263,7 +294,8 @@ impl Converter {
             }
             Ok(array)
         };
-        (0..self.targets.len()).map(array).collect()
+        let arrays: Vec<_> = (0..self.targets.len()).map(array).collect::<Result<_, _>>()?;
+        expression::check_row_lengths(&arrays).map(|()| arrays)
     }
 }
 

@@ -1,37 +1,42 @@
 //! Files, on this machine or in S3-compatible storage.
 
 use std::{
+    collections::BTreeSet,
     fmt, fs,
-    io::{self, Read},
+    io::{self, ErrorKind, Read},
     ops::Range,
+    path::PathBuf,
     sync::Arc,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use indicatif::ProgressBar;
-use object_store::{
-    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, buffered::BufWriter,
-    local::LocalFileSystem, path::Path,
-};
-use tokio::{io::AsyncWriteExt, runtime::Handle};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, path::Path};
+use tokio::{runtime::Handle, task::spawn_blocking};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::table_formats;
+use crate::{local, table_formats};
 
 /// A request to S3 takes tens of milliseconds to begin, so each is large, and a few are under way at once.
 const REQUEST_BYTES: u64 = 4 << 20;
-const REQUESTS: usize = 4;
+pub const REQUESTS: usize = 4;
 
 /// A file or a folder, which need not exist.
 #[derive(Clone)]
 pub struct Location {
-    store: Arc<dyn ObjectStore>,
-    path: Path,
-    /// Where it is, if it is on this machine.
-    local: Option<std::path::PathBuf>,
+    pub place: Place,
     shown: String,
+    /// It was written with a `/` at its end.
+    is_folder: bool,
+}
+
+#[derive(Clone)]
+pub enum Place {
+    /// An absolute path, with the links that it was written with.
+    Local(PathBuf),
+    S3(Arc<dyn ObjectStore>, Path),
 }
 
 /// A file, as it was when we first saw it. Reading fails if it has changed since.
@@ -39,7 +44,7 @@ pub struct Location {
 pub struct File {
     pub location: Location,
     pub bytes: u64,
-    /// Its path below the folder in which it was found.
+    /// Its path below the folder in which it was found. It is empty if the file itself was named.
     pub below: String,
     tag: Option<String>,
 }
@@ -64,7 +69,7 @@ impl Format {
 impl Location {
     /// A path, or `s3://bucket/key`.
     pub fn parse(text: &str) -> Result<Self> {
-        let shown = text.trim_end_matches('/').to_owned();
+        let (shown, is_folder) = (text.trim_end_matches('/').to_owned(), text.ends_with('/'));
         if let Some(rest) = text.strip_prefix("s3://") {
             let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
             // The library's HTTP client takes the process's provider. This fails only if there is one already.
@@ -74,103 +79,146 @@ impl Location {
             if endpoint.is_some_and(|url| url.starts_with("http://")) {
                 builder = builder.with_allow_http(true);
             }
-            return Ok(Self { store: Arc::new(builder.build()?), path: Path::parse(key)?, local: None, shown });
+            return Ok(Self { place: Place::S3(Arc::new(builder.build()?), Path::parse(key)?), shown, is_folder });
         }
         ensure!(!text.contains("://"), "{text} is neither a path nor s3://bucket/key");
-        let local = resolved(&std::path::absolute(text)?);
-        let path = Path::from_absolute_path(&local)?;
-        Ok(Self { store: Arc::new(LocalFileSystem::new()), path, local: Some(local), shown })
+        Ok(Self { place: Place::Local(std::path::absolute(text)?.components().collect()), shown, is_folder })
+    }
+
+    fn local(path: PathBuf) -> Self {
+        Self { shown: path.display().to_string(), place: Place::Local(path), is_folder: false }
     }
 
     pub fn join(&self, below: &str) -> Result<Self> {
-        Ok(Self {
-            store: self.store.clone(),
-            path: Path::parse(format!("{}/{below}", self.path))?,
-            local: self.local.as_ref().map(|local| local.join(below)),
-            shown: format!("{}/{below}", self.shown),
-        })
+        let place = match &self.place {
+            Place::Local(path) => Place::Local(path.join(below)),
+            Place::S3(store, path) => Place::S3(store.clone(), Path::parse(format!("{path}/{below}"))?),
+        };
+        Ok(Self { place, shown: format!("{}/{below}", self.shown), is_folder: false })
     }
 
     /// None for the root of a file system or a bucket.
     pub fn parent(&self) -> Option<Self> {
-        let address = self.address();
-        let local = self.local.as_ref().and_then(|local| Some(local.parent()?.to_owned()));
-        let path = Path::parse(self.path.as_ref().rsplit_once('/').map_or("", |(parent, _)| parent)).ok()?;
-        let shown = address.rsplit_once('/').filter(|_| path != self.path)?.0.into();
-        Some(Self { store: self.store.clone(), path, local, shown })
+        let (store, path) = match &self.place {
+            Place::Local(path) => return Some(Self::local(path.parent()?.into())),
+            Place::S3(store, path) => (store, path),
+        };
+        let parent = Path::parse(path.as_ref().rsplit_once('/').map_or("", |(parent, _)| parent)).ok()?;
+        let shown = self.shown.rsplit_once('/').filter(|_| parent != *path)?.0.into();
+        Some(Self { place: Place::S3(store.clone(), parent), shown, is_folder: false })
+    }
+
+    /// Where it really is, and where each link on the way there lies.
+    pub fn stations(&self) -> Vec<Self> {
+        match &self.place {
+            Place::Local(path) => local::stations(path).into_iter().map(Self::local).collect(),
+            Place::S3(..) => vec![self.clone()],
+        }
     }
 
     /// It does not depend on the working directory.
     pub fn address(&self) -> String {
-        self.local.as_ref().map_or_else(|| self.shown.clone(), |local| local.display().to_string())
+        match &self.place {
+            Place::Local(path) => local::resolved(path).display().to_string(),
+            Place::S3(..) => self.shown.clone(),
+        }
     }
 
-    /// Of the files in the folder and below it, in any order.
-    pub fn file_names(&self) -> BoxStream<'static, object_store::Result<String>> {
-        self.store.list(Some(&self.path)).map_ok(|meta| meta.location.filename().unwrap_or_default().into()).boxed()
+    /// Of what is in the folder, in any order. S3 adds what is below it.
+    pub fn file_names(&self) -> BoxStream<'static, Result<String>> {
+        match &self.place {
+            Place::Local(path) => match fs::read_dir(path) {
+                Ok(all) => stream::iter(all).map(|entry| Ok(entry?.file_name().to_string_lossy().into())).boxed(),
+                Err(error) if [ErrorKind::NotFound, ErrorKind::NotADirectory].contains(&error.kind()) => {
+                    stream::empty().boxed()
+                }
+                Err(error) => stream::iter([Err(error.into())]).boxed(),
+            },
+            Place::S3(store, path) => {
+                store.list(Some(path)).map(|meta| Ok(meta?.location.filename().unwrap_or_default().into())).boxed()
+            }
+        }
     }
 
     pub async fn file(&self) -> Result<Option<File>> {
-        if self.path.as_ref().is_empty() {
-            return Ok(None);
-        }
-        let is_pipe = self.local.as_ref().is_some_and(|it| it.exists() && !it.is_file() && !it.is_dir());
-        ensure!(!is_pipe, "{self} is not a regular file. For a pipe, use psql's \\copy");
-        match self.store.head(&self.path).await {
-            Ok(meta) => {
-                Ok(Some(File { location: self.clone(), bytes: meta.size, below: String::new(), tag: meta.e_tag }))
-            }
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(error).with_context(|| format!("cannot read {self}")),
-        }
+        let unread = || format!("cannot read {self}");
+        let (bytes, tag) = match &self.place {
+            Place::Local(path) => match fs::metadata(path) {
+                Ok(found) if found.is_file() => (found.len(), Some(local::tag(&found))),
+                Ok(found) if found.is_dir() => return Ok(None),
+                Ok(_) => bail!("{self} is not a regular file. For a pipe, use psql's \\copy"),
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                Err(error) => return Err(error).with_context(unread),
+            },
+            Place::S3(_, path) if self.is_folder || path.as_ref().is_empty() => return Ok(None),
+            Place::S3(store, path) => match store.head(path).await {
+                Ok(meta) => (meta.size, meta.e_tag),
+                Err(object_store::Error::NotFound { .. }) => return Ok(None),
+                Err(error) => return Err(error).with_context(unread),
+            },
+        };
+        Ok(Some(File { location: self.clone(), bytes, below: String::new(), tag }))
     }
 
     /// The file itself, or those in the folder and below it in the order of their names. Names that start with `_` or
     /// `.` are by custom not data. A folder with a table of Delta Lake or the like in it is refused.
     pub async fn files(&self) -> Result<Vec<File>> {
-        if let Some(file) = self.file().await? {
-            return Ok(vec![file]);
-        }
-        let listed = self.store.list(Some(&self.path)).try_collect().await;
-        let (listed, mut files): (Vec<ObjectMeta>, _) =
-            (listed.with_context(|| format!("cannot list {self}"))?, Vec::new());
-        for meta in &listed {
-            let below = meta.location.as_ref()[self.path.as_ref().len()..].trim_start_matches('/').to_owned();
-            table_formats::check_listed(self, &below)?;
-            // S3's consoles make an empty object to stand for a folder.
-            let is_folder = meta.size == 0 && Format::of(&below).is_none();
-            if !is_folder && !below.split('/').any(|part| part.starts_with(['_', '.'])) {
-                files.push(File { location: self.join(&below)?, bytes: meta.size, below, tag: meta.e_tag.clone() });
+        let mut files = match (&self.place, self.file().await?) {
+            (Place::Local(_), Some(file)) => return Ok(vec![file]),
+            (Place::Local(path), None) if !path.exists() => Vec::new(),
+            (Place::Local(path), None) => {
+                let file = |(below, found): (PathBuf, fs::Metadata)| {
+                    let (place, below) = (Place::Local(path.join(&below)), below.to_string_lossy().into_owned());
+                    let location = Self { place, shown: format!("{self}/{below}"), is_folder: false };
+                    File { location, bytes: found.len(), below, tag: Some(local::tag(&found)) }
+                };
+                local::walk(path, &table_formats::LOG_FOLDERS)?.into_iter().map(file).collect()
             }
-        }
+            // S3 lets an object have the name of a folder, and some tools mark each folder with an empty one.
+            (Place::S3(store, path), object) => match (self.objects(store, path).await, object) {
+                (Ok(below), Some(object)) if below.is_empty() => return Ok(vec![object]),
+                (Err(error), Some(object)) if object.bytes > 0 && table_formats::is_forbidden(&error) => {
+                    return Ok(vec![object]);
+                }
+                (Ok(_), Some(object)) if object.bytes > 0 => {
+                    bail!("{self} is both a file and a folder. End it with / to load the folder")
+                }
+                (below, _) => below?,
+            },
+        };
+        files.iter().try_for_each(|file| table_formats::check_listed(self, &file.below))?;
+        let is_marker = |file: &File| file.bytes == 0 && Format::of(&file.below).is_none();
+        files.retain(|file| !is_marker(file) && !file.below.split('/').any(local::is_hidden));
         files.sort_by(|a, b| a.below.cmp(&b.below));
         Ok(files)
     }
 
-    /// We never write over anything, nor among files that a later load would take for ours.
+    /// Those below the folder, but for the empty ones that stand for folders.
+    async fn objects(&self, store: &Arc<dyn ObjectStore>, path: &Path) -> Result<Vec<File>> {
+        let listed: Vec<ObjectMeta> =
+            store.list(Some(path)).try_collect().await.with_context(|| format!("cannot list {self}"))?;
+        let names = || listed.iter().map(|meta| meta.location.as_ref()[path.as_ref().len()..].trim_start_matches('/'));
+        let folders: BTreeSet<_> =
+            names().flat_map(|name| name.match_indices('/').map(|(at, _)| &name[..at])).collect();
+        let is_file =
+            |(meta, below): &(&ObjectMeta, &str)| meta.size > 0 || !below.is_empty() && !folders.contains(below);
+        let file = |(meta, below): (&ObjectMeta, &str)| {
+            Ok(File { location: self.join(below)?, bytes: meta.size, below: below.into(), tag: meta.e_tag.clone() })
+        };
+        listed.iter().zip(names()).filter(is_file).map(file).collect()
+    }
+
+    /// We never write among files that a later load would take for ours. That none is written over is up to `NewFile`.
     pub async fn check_unused(&self) -> Result<()> {
-        ensure!(self.file().await?.is_none(), "{self} exists already");
-        let first = self.store.list(Some(&self.path)).try_next().await;
-        ensure!(first.with_context(|| format!("cannot list {self}"))?.is_none(), "{self} is not empty");
+        ensure!(Self { is_folder: false, ..self.clone() }.file().await?.is_none(), "{self} exists already");
+        let unlisted = || format!("cannot list {self}");
+        let is_empty = match &self.place {
+            Place::Local(path) => local::is_empty(path).with_context(unlisted)?,
+            Place::S3(store, path) => store.list(Some(path)).try_next().await.with_context(unlisted)?.is_none(),
+        };
+        ensure!(is_empty, "{self} is not empty");
         Ok(())
     }
-
-    pub fn create(&self) -> NewFile {
-        let writer = BufWriter::new(self.store.clone(), self.path.clone()).with_max_concurrency(REQUESTS);
-        NewFile { location: self.clone(), writer, bytes: 0, checksum: Box::default() }
-    }
-
-    pub async fn delete(&self) -> Result<()> {
-        Ok(self.store.delete(&self.path).await?)
-    }
-}
-
-/// Without `..` or links, as far as it exists.
-fn resolved(path: &std::path::Path) -> std::path::PathBuf {
-    fs::canonicalize(path).unwrap_or_else(|_| match path.parent().zip(path.file_name()) {
-        Some((parent, name)) => resolved(parent).join(name),
-        None => path.into(),
-    })
 }
 
 impl fmt::Display for Location {
@@ -180,9 +228,15 @@ impl fmt::Display for Location {
 }
 
 impl File {
-    pub async fn range(&self, range: Range<u64>) -> object_store::Result<Bytes> {
-        let options = GetOptions { range: Some(range.into()), if_match: self.tag.clone(), ..Default::default() };
-        self.location.store.get_opts(&self.location.path, options).await?.bytes().await
+    pub async fn range(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let tag = self.tag.clone();
+        match self.location.place.clone() {
+            Place::Local(path) => spawn_blocking(move || local::read(&path, tag.as_deref(), range)).await?,
+            Place::S3(store, path) => {
+                let options = GetOptions { range: Some(range.into()), if_match: tag, ..Default::default() };
+                Ok(store.get_opts(&path, options).await?.bytes().await?)
+            }
+        }
     }
 
     pub fn pieces(&self) -> BoxStream<'static, io::Result<Bytes>> {
@@ -190,7 +244,7 @@ impl File {
         let fetch = move |start: u64| {
             let file = file.clone();
             let piece = tokio::spawn(async move { file.range(start..file.bytes.min(start + REQUEST_BYTES)).await });
-            async { Ok(piece.await??) }
+            async { piece.await? }
         };
         stream::iter((0..self.bytes).step_by(REQUEST_BYTES as usize)).map(fetch).buffered(REQUESTS).boxed()
     }
@@ -221,42 +275,5 @@ impl Read for Reader {
             self.piece = Handle::current().block_on(self.pieces.try_next())?.unwrap_or_default();
         }
         (&mut self.piece).reader().read(buffer)
-    }
-}
-
-/// It has its name only once it is whole.
-pub struct NewFile {
-    location: Location,
-    writer: BufWriter,
-    pub bytes: u64,
-    checksum: Box<Xxh3>,
-}
-
-impl NewFile {
-    pub async fn write(&mut self, bytes: Vec<u8>) -> Result<()> {
-        self.checksum.update(&bytes);
-        self.bytes += bytes.len() as u64;
-        self.writer.put(bytes.into()).await.with_context(|| format!("cannot write {}", self.location))
-    }
-
-    /// Makes it durable, and gives its checksum.
-    pub async fn finish(mut self) -> Result<String> {
-        let unwritten = || format!("cannot write {}", self.location);
-        self.writer.shutdown().await.with_context(unwritten)?;
-        if let Some(local) = &self.location.local {
-            fs::File::open(local).and_then(|file| file.sync_all()).with_context(unwritten)?;
-            // Any of the folders above may be new. One that we cannot open is not.
-            for folder in local.ancestors().skip(1).map_while(|folder| fs::File::open(folder).ok()) {
-                folder.sync_all().or_else(|error| match error.kind() {
-                    io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem => Ok(()),
-                    _ => Err(error),
-                })?;
-            }
-        }
-        Ok(format!("{:016x}", self.checksum.digest()))
-    }
-
-    pub async fn abandon(mut self) {
-        self.writer.abort().await.ok();
     }
 }

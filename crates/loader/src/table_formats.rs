@@ -13,6 +13,9 @@ use crate::store::Location;
 /// A folder of this name may be something else, and large. Every commit of a table leaves a file that we recognise.
 const FILES_EXAMINED: usize = 1000;
 
+pub const LOG_FOLDERS: [&str; 3] =
+    [TableFormat::Delta.log_folder(), TableFormat::Iceberg.log_folder(), TableFormat::Hudi.log_folder()];
+
 const READ_DELTA: &str = "\
 from deltalake import DeltaTable, QueryBuilder
 rows = QueryBuilder().register('t', DeltaTable('FOLDER')).execute('SELECT * FROM t')";
@@ -32,7 +35,7 @@ impl TableFormat {
     const ALL: [Self; 3] = [Self::Delta, Self::Iceberg, Self::Hudi];
 
     /// The folder, directly in the table's own, that holds its log.
-    fn log_folder(self) -> &'static str {
+    const fn log_folder(self) -> &'static str {
         match self {
             Self::Delta => "_delta_log",
             Self::Iceberg => "metadata",
@@ -105,6 +108,13 @@ fn table_of(path: &str) -> Option<(&str, TableFormat)> {
 /// Refuses a file or a folder that is a part of a table, such as a partition, or what a shell made of `table/*.parquet`.
 /// `checked` has the folders that are known to be no table, so that many files of one folder cost no more than one.
 pub async fn check_ancestors(source: &Location, checked: &mut HashSet<String>) -> Result<()> {
+    for station in source.stations() {
+        check_folders_above(&station, checked).await?;
+    }
+    Ok(())
+}
+
+async fn check_folders_above(source: &Location, checked: &mut HashSet<String>) -> Result<()> {
     for folder in std::iter::successors(source.parent(), Location::parent) {
         if !checked.insert(folder.address()) {
             break;
@@ -128,8 +138,8 @@ pub async fn check_ancestors(source: &Location, checked: &mut HashSet<String>) -
 }
 
 /// The library gives all errors of a listing one kind, so only their text tells.
-fn is_forbidden(error: &object_store::Error) -> bool {
-    let text = error.to_string();
+pub fn is_forbidden(error: &anyhow::Error) -> bool {
+    let text = format!("{error:#}");
     text.contains("403 Forbidden") || text.contains("Permission denied")
 }
 

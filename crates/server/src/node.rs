@@ -41,9 +41,6 @@ const POOL_PERCENT: usize = 50;
 /// Other nodes' messages come nowhere near this part of the budget, unless one of those nodes is broken.
 const MESSAGES_BUDGET_DIVISOR: usize = 4;
 
-/// A sort merges dozens of runs, and holds a row of each.
-const VALUES_PER_BUDGET: usize = 64;
-
 /// The pool has this much, on each thread, for one heavy statement and its share of the short ones. Each can finish
 /// in far less, by spilling.
 const HEAVY_TICKET_BYTES: usize = 16 << 20;
@@ -216,7 +213,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
     }
     transport.limit_messages(memory_bytes / MESSAGES_BUDGET_DIVISOR);
     transport.count_tunnels_in(governor.account());
-    expression::set_value_limit(memory_bytes / VALUES_PER_BUDGET);
+    expression::set_value_limit(memory_bytes / expression::VALUES_PER_BUDGET);
     let tickets = ticket_limits(governor.pool_bytes(), threads);
     let dir = data_dir.join("catalog");
     let catalog =

@@ -271,7 +271,10 @@ impl Session {
                 self.cursors.end_transaction(committed.is_ok());
                 committed
             }
-            Block::Batch | Block::Explicit { .. } => Ok(()),
+            Block::Batch => Ok(()),
+            Block::Explicit { .. } => {
+                Box::pin(self.transaction.commit_piece_if_full(&self.engine)).await.inspect_err(|_| self.fail())
+            }
         }
     }
 
@@ -330,6 +333,18 @@ impl Session {
                 }
                 self.transaction.work.start(self.settings.read_only);
                 "BEGIN"
+            }
+            SessionCommand::BeginStaged => {
+                if matches!(self.block, Block::Explicit { .. }) || self.transaction.work.pinned().is_some() {
+                    return Err(Error::unsupported("BEGIN STAGED within a transaction"));
+                }
+                self.transaction.require(&self.engine, &self.login, Right::Write)?;
+                let Scope { canceller, deadline, .. } = self.scope();
+                canceller.guard(deadline, self.transaction.work.stage(&self.engine.coordinator)).await?;
+                return Box::pin(self.command(&SessionCommand::Begin(TransactionModes::default()))).await;
+            }
+            SessionCommand::Savepoint(_) if self.transaction.work.is_staged() => {
+                return Err(Error::unsupported("SAVEPOINT in a staged transaction"));
             }
             SessionCommand::Savepoint(name) => {
                 let Block::Explicit { savepoints, on_commit, .. } = &mut self.block else {

@@ -32,6 +32,13 @@ impl UserTransaction {
         login.require(engine.authenticator(), right)
     }
 
+    /// As `Transaction::commit_piece_if_full`.
+    pub async fn commit_piece_if_full(&mut self, engine: &Engine) -> Result<()> {
+        self.work.commit_piece_if_full(&engine.coordinator).await?;
+        self.listing.take_if(|_| self.work.pinned().is_none());
+        Ok(())
+    }
+
     pub async fn commit(self, engine: &Engine, login: &Login) -> Result<()> {
         if let Some(right) = self.right.filter(|_| self.work.is_writing()) {
             login.require(engine.authenticator(), right)?;

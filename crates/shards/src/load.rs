@@ -81,6 +81,7 @@ impl<'a> Load<'a> {
 
     async fn add(&mut self, batch: &RecordBatch) -> Result<()> {
         check_not_null(&self.table, batch)?;
+        expression::check_row_lengths(batch.columns())?;
         self.statistics.add(batch);
         self.put(SegmentKind::Loaded, batch).await
     }

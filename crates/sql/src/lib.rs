@@ -19,7 +19,10 @@ pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
 pub use parse::{Parsed, identifier, memory_needed, names_in_list, parse, quote_name, sql_type};
 pub use schema::{MemorySchema, Schema, SystemTable};
-pub use script::{create_table, create_view, declaration, distribution_text, quote, quote_full_name};
+pub use script::{
+    create_table, create_view, declaration, distribution_text, quote, quote_full_name, schema_definition,
+    table_definition, view_definition,
+};
 pub use statement::{
     Alteration, Bound, CopyFormat, CopyOptions, Declaration, ForceQuote, Isolation, Motion, Parameters, Part, Password,
     SessionCommand, Statement, TransactionModes, UserCommand,

@@ -3,6 +3,27 @@
 use itertools::Itertools;
 use model::{Accuracy, Distribution, FullName, Numeric, PUBLIC, Table, TableColumn, Type, View, ViewSource};
 
+use crate::Schema;
+
+pub fn schema_definition(name: &str) -> String {
+    format!("CREATE SCHEMA IF NOT EXISTS {}", quote(name))
+}
+
+pub fn table_definition(table: &Table) -> String {
+    create_table(&quote_full_name(&table.full_name()), &table.columns, &distribution_text(table))
+}
+
+pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
+    let names = |columns: &[TableColumn]| columns.iter().map(|column| column.name.clone()).collect();
+    create_view(view, |source| match source.table {
+        Some(origin) => schema.table_by_origin(origin).map(|table| (table.full_name(), names(&table.columns))),
+        None => {
+            let columns = schema.view(&source.name).map_or_else(|| source.columns.clone(), |view| names(&view.columns));
+            Some((source.name.clone(), columns))
+        }
+    })
+}
+
 /// `name` and `distribution` are SQL already.
 pub fn create_table(name: &str, columns: &[TableColumn], distribution: &str) -> String {
     let column = |column: &TableColumn| {

@@ -127,6 +127,8 @@ pub enum SessionCommand {
         name: Option<String>,
     },
     Begin(TransactionModes),
+    /// Begins a transaction that only creates and fills, but may be of any size. A restore is one.
+    BeginStaged,
     SetTransaction(TransactionModes),
     Commit,
     Rollback,

@@ -11,7 +11,7 @@ use model::{FullName, NodeId, PUBLIC, Replica, Shard, ShardId, ShardMap, Table, 
 
 use self::uncommitted::Uncommitted;
 use crate::{
-    Member, User,
+    IntentId, Member, User,
     member::Started,
     mirror::{Reader, Store, or_stop},
     records::{Key, Layout, Record, Records, Size},
@@ -33,6 +33,8 @@ pub struct Snapshot {
     reader: Option<Arc<Reader>>,
     /// What its transaction has changed.
     overlay: Overlay,
+    /// The stage whose objects it sees, which is its transaction's.
+    stage: Option<IntentId>,
     cluster: Arc<Cluster>,
     users: Arc<Users>,
     uncommitted: BTreeMap<TableId, Uncommitted>,
@@ -90,6 +92,14 @@ impl Snapshot {
         std::iter::successors(first, move |(last, _)| self.read(|objects| objects.next(kind, Some(last))))
     }
 
+    fn is_hidden(&self, mark: &ObjectKey) -> bool {
+        self.read(|objects| objects.is_hidden(mark, self.stage))
+    }
+
+    fn shows(&self, name: &FullName) -> bool {
+        !self.is_hidden(&ObjectKey::staged_relation(name))
+    }
+
     /// The version that made the object, whatever the transaction has done to it.
     fn made(&self, key: &ObjectKey) -> Option<Version> {
         let (_, made, object) = self.read_rows(|rows| objects::entry(rows, key, self.version))?;
@@ -103,17 +113,21 @@ impl Snapshot {
     /// `public`, and those that users have created.
     pub fn schemas(&self) -> impl Iterator<Item = String> {
         let name = |(key, _)| if let ObjectKey::Schema(name) = key { Some(name) } else { None };
-        [PUBLIC.into()].into_iter().chain(self.all(Kind::Schema).filter_map(name))
+        let created = self.all(Kind::Schema).filter_map(name);
+        [PUBLIC.into()].into_iter().chain(created.filter(|name| !self.is_hidden(&ObjectKey::staged_schema(name))))
     }
 
     pub fn has_schema(&self, name: &str) -> bool {
         self.read(|objects| objects.has_schema(name))
+            && (name == PUBLIC || !self.is_hidden(&ObjectKey::staged_schema(name)))
     }
 
     pub fn table(&self, name: &FullName) -> Option<Arc<Table>> {
         self.table_by_id(self.read(|objects| objects.table_id(&ObjectKey::TableName(name.clone())))?)
+            .filter(|_| self.shows(name))
     }
 
+    /// It also finds the tables of a stage, whose files need the same upkeep as any.
     pub fn table_by_id(&self, id: TableId) -> Option<Arc<Table>> {
         self.read(|objects| objects.table(id))
     }
@@ -124,7 +138,9 @@ impl Snapshot {
 
     /// In the order of their ids.
     pub fn tables(&self) -> impl Iterator<Item = Arc<Table>> {
-        self.all(Kind::Table).filter_map(|(_, object)| object.into_table())
+        self.all(Kind::Table)
+            .filter_map(|(_, object)| object.into_table())
+            .filter(|table| self.shows(&table.full_name()))
     }
 
     /// The tables that have segments. It reads no definitions.
@@ -136,12 +152,12 @@ impl Snapshot {
     }
 
     pub fn view(&self, name: &FullName) -> Option<Arc<View>> {
-        self.read(|objects| objects.view(name))
+        self.read(|objects| objects.view(name)).filter(|_| self.shows(name))
     }
 
     /// In the order of their names.
     pub fn views(&self) -> impl Iterator<Item = Arc<View>> {
-        self.all(Kind::View).filter_map(|(_, object)| object.into_view())
+        self.all(Kind::View).filter_map(|(_, object)| object.into_view()).filter(|view| self.shows(&view.name))
     }
 
     pub fn user(&self, name: &str) -> Option<&Arc<User>> {

@@ -10,7 +10,10 @@ use crate::{
     Change, Segment, SegmentId,
     change::{name_taken, no_such_schema, no_such_view, schema_taken, table_dropped},
     segment::ManifestId,
-    state::objects::{Object, ObjectKey},
+    state::{
+        objects::{Object, ObjectKey},
+        stages::being_restored,
+    },
 };
 
 /// What an open transaction has done to one table's segments.
@@ -38,6 +41,10 @@ impl Snapshot {
 
     fn overlay(&mut self, change: &Change) -> Result<()> {
         match change {
+            Change::Stage(stage) => self.stage = Some(*stage),
+            Change::CreateSchema(name) if self.is_hidden(&ObjectKey::staged_schema(name)) => {
+                return Err(being_restored(name));
+            }
             Change::CreateSchema(name) if self.has_schema(name) => return Err(schema_taken(name)),
             Change::CreateSchema(name) => self.overlay.put(ObjectKey::Schema(name.clone()), Object::Schema),
             Change::DropSchema(name) if !self.has_schema(name) => return Err(no_such_schema(name)),
@@ -86,7 +93,7 @@ impl Snapshot {
                 self.table_by_id(*table).ok_or_else(table_dropped)?;
                 self.uncommitted.entry(*table).or_default().removed.extend(ids);
             }
-            Change::SetStatistics { .. } => {}
+            Change::SetStatistics { .. } | Change::PublishStage => {}
             Change::User(change) => match change.outcome(&self.users)? {
                 Some(user) => drop(Arc::make_mut(&mut self.users).insert(user.name.clone(), user)),
                 None => drop(Arc::make_mut(&mut self.users).remove(change.name())),
@@ -98,6 +105,9 @@ impl Snapshot {
     fn claim_name(&self, name: &FullName, replace_view: bool) -> Result<()> {
         if !self.has_schema(&name.schema) {
             return Err(no_such_schema(&name.schema));
+        }
+        if !self.shows(name) {
+            return Err(being_restored(name));
         }
         let is_taken = self.read(|objects| objects.is_taken(name, replace_view));
         if is_taken { Err(name_taken(name)) } else { Ok(()) }

@@ -12,6 +12,7 @@ use super::{
     parts::{self, Changes},
     removals::{self, Removal},
     rows::{ReadRows, Rows, Space},
+    stages,
 };
 use crate::{
     Change, IntentId, Segment, SegmentId,
@@ -44,6 +45,9 @@ impl State {
         }
         let mut check = Commit::new(&self.records, intent);
         let checked = check.add_all(rows, changes, |_, _| Ok(())).and_then(|()| {
+            if check.stage.is_some_and(|stage| !self.ledger.intents.open.contains(&stage)) {
+                return Err(conflict("the transaction was given up because its coordinator fell silent").into());
+            }
             definitions::check_views(rows, &check.draft.objects)?;
             Ok(self.ledger.usage.after(rows, &check.draft.objects)??)
         });
@@ -79,16 +83,19 @@ impl State {
         if self.ledger.intents.open.remove(&intent) {
             rows.write(&Space::Outcome.key([intent.0]), outcome)?;
             parts::forget(rows, intent)?;
+            self.discard_stage(rows, intent)?;
         }
         Ok(())
     }
 }
 
 /// A commit being checked.
-struct Commit<'a> {
+pub(super) struct Commit<'a> {
     base: &'a Records,
     intent: IntentId,
-    draft: Draft,
+    /// The one that it is a piece of.
+    stage: Option<IntentId>,
+    pub draft: Draft,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
@@ -103,11 +110,12 @@ struct Commit<'a> {
 }
 
 impl<'base> Commit<'base> {
-    fn new(base: &'base Records, intent: IntentId) -> Self {
+    pub fn new(base: &'base Records, intent: IntentId) -> Self {
         let (draft, named, cleared) = Default::default();
         Self {
             base,
             intent,
+            stage: None,
             draft,
             named,
             cleared,
@@ -132,7 +140,7 @@ impl<'base> Commit<'base> {
             }
             self.draft.edits.drain(..).try_for_each(|edit| write(rows, edit))?;
         }
-        Ok(())
+        stages::mark(rows, &mut self.draft, self.stage)
     }
 
     fn add(&mut self, rows: &Rows, change: Change) -> Result<(), Fault> {
@@ -182,6 +190,8 @@ impl<'base> Commit<'base> {
             }
             Change::AddSegments(segments) => segments.into_iter().try_for_each(|it| self.add_segment(rows, it))?,
             Change::ConfirmedAt(version) => self.confirmed = version,
+            Change::Stage(stage) => self.stage = Some(stage),
+            Change::PublishStage => stages::publish(rows, &mut self.draft.objects, self.intent)?,
             Change::User(change) => self.draft.change_user(self.base, &change)?,
             Change::DeleteRows { vectors, checked } => self.delete_rows(rows, vectors, checked)?,
             Change::RemoveSegments { table, shard, ids } => {
@@ -206,7 +216,7 @@ impl<'base> Commit<'base> {
         self.draft.objects.over(rows, NEWEST)
     }
 
-    fn drop_table(&mut self, rows: &Rows, id: TableId) -> Result<(), Fault> {
+    pub fn drop_table(&mut self, rows: &Rows, id: TableId) -> Result<(), Fault> {
         let table = self.table(rows, id)?;
         self.clear(&table);
         self.draft.objects.drop_table(&table);

@@ -35,6 +35,10 @@ impl Draft {
         }
     }
 
+    pub fn has_records(&self) -> bool {
+        !self.records.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.records.is_empty() && self.objects.is_empty() && self.edits.is_empty()
     }

@@ -17,6 +17,7 @@ pub mod removals;
 mod replicas;
 pub mod replication;
 pub mod rows;
+pub mod stages;
 #[cfg(test)]
 mod tests;
 mod users;

@@ -13,7 +13,7 @@ use model::{FullName, PUBLIC, Table, TableId, Version, View};
 use serde::{Deserialize, Serialize};
 
 use super::rows::{ReadRows, Rows, Space, successor};
-use crate::Size;
+use crate::{IntentId, Size};
 
 /// Reading at this version gives the newest entry of each key.
 pub const NEWEST: Version = Version(u64::MAX);
@@ -30,6 +30,10 @@ pub enum ObjectKey {
     TableName(FullName),
     /// An index: the id of the table with this origin.
     TableOrigin(TableId),
+    /// The mark of a schema, or of a table or view in it, that only its stage may see.
+    Staged(String, Option<String>),
+    /// There while the stage has marked anything.
+    Stage(IntentId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +46,7 @@ pub enum Object {
     View(Arc<View>),
     Schema,
     Id(TableId),
+    Stage(IntentId),
 }
 
 /// From this version on, the key has this object, or none.
@@ -58,6 +63,8 @@ pub enum Kind {
     Schema = 4,
     TableName = 5,
     TableOrigin = 6,
+    Staged = 7,
+    Stage = 8,
 }
 
 impl ObjectKey {
@@ -65,7 +72,7 @@ impl ObjectKey {
     fn encoded(&self) -> Vec<u8> {
         let with_id = |kind: Kind, id: &TableId| [&[kind as u8][..], &id.0.to_be_bytes()].concat();
         // UTF-8 has no byte 255, so adding one to each leaves zero free to end a name.
-        let with_names = |kind: Kind, names: &[&String]| {
+        let with_names = |kind: Kind, names: &[&String]| -> Vec<u8> {
             let names = names.iter().flat_map(|name| name.bytes().map(|byte| byte + 1).chain([0]));
             [kind as u8].into_iter().chain(names).collect()
         };
@@ -77,6 +84,9 @@ impl ObjectKey {
             Self::Schema(name) => with_names(Kind::Schema, &[name]),
             Self::TableName(name) => with_names(Kind::TableName, &[&name.schema, &name.name]),
             Self::TableOrigin(id) => with_id(Kind::TableOrigin, id),
+            Self::Staged(schema, None) => [with_names(Kind::Staged, &[schema]), vec![0]].concat(),
+            Self::Staged(schema, Some(name)) => with_names(Kind::Staged, &[schema, &format!(".{name}")]),
+            Self::Stage(stage) => [&[Kind::Stage as u8][..], &stage.0.to_be_bytes()].concat(),
         }
     }
 

@@ -22,7 +22,10 @@ use std::{collections::HashMap, sync::LazyLock};
 use arrow::array::ArrayRef;
 use model::{Error, Expr, Function, FunctionId, Result, SqlState, Type};
 
-pub use self::{polymorphic::key_bucket, regex::Regexes};
+pub use self::{
+    polymorphic::{key_bucket, key_range},
+    regex::Regexes,
+};
 use crate::run::Call;
 
 /// Names that no SQL can call, for the functions that only typing inserts.

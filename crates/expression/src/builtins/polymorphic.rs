@@ -26,6 +26,8 @@ use crate::{
     typing::is_text,
 };
 
+const BUCKET_SEED: u64 = 0xb0c7;
+
 pub const ALL: &[Builtin] = &[
     Builtin::new("nullif", &[], null_if).seeing_nulls(),
     Builtin::new("greatest", &[], |call| extreme(call, Comparison::Greater)).seeing_nulls(),
@@ -43,7 +45,8 @@ pub const ALL: &[Builtin] = &[
         exact_variance(sums, of_sample, scale)),
     fallible!("stddev_from_power_sums", (sums: Bytea, of_sample: Bool, scale: Int) -> Numeric,
         exact_variance(sums, of_sample, scale).map(Fraction::sqrt)),
-    Builtin::new("key_bucket", &[], buckets).seeing_nulls(),
+    Builtin::new("key_bucket", &[], |call| ranges(call, |hash| remix(hash, BUCKET_SEED))).seeing_nulls(),
+    Builtin::new("key_range", &[], |call| ranges(call, |hash| hash)).seeing_nulls(),
 ];
 
 /// Which of `count` buckets the key falls into, as a bigint. Equal keys share a bucket, whatever their shard.
@@ -52,11 +55,16 @@ pub fn key_bucket(key: impl IntoIterator<Item = Expr>, count: i64) -> Expr {
     super::special("key_bucket", [count].into_iter().chain(key).collect(), Type::BigInt)
 }
 
-fn buckets(call: &Call) -> Result<ArrayRef> {
-    const SEED: u64 = 0xb0c7;
+/// Which of `count` equal ranges of the hash space the key falls into, as a bigint. Shards are ranges of the same space.
+pub fn key_range(key: impl IntoIterator<Item = Expr>, count: i64) -> Expr {
+    let count = Expr::Literal(Value::Int(count), Type::BigInt);
+    super::special("key_range", [count].into_iter().chain(key).collect(), Type::BigInt)
+}
+
+fn ranges(call: &Call, mix: impl Fn(u64) -> u64) -> Result<ArrayRef> {
     let count = call.args[0].as_primitive::<Int64Type>().values().first().map_or(1, |&count| count as usize);
     let key = call.args[1..].iter().map(|part| run::spread(part.clone(), call.rows)).collect::<Result<Vec<_>>>()?;
-    let buckets = key_hashes(&key, call.rows).into_iter().map(|hash| range_of(remix(hash, SEED), count) as i64);
+    let buckets = key_hashes(&key, call.rows).into_iter().map(|hash| range_of(mix(hash), count) as i64);
     Ok(Arc::new(Int64Array::from_iter_values(buckets)))
 }
 

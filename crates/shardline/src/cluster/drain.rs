@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use tokio::time::{Instant, sleep};
 use tokio_postgres::NoTls;
 
-use super::{layout::Directory, process};
+use super::{Layout, layout::Directory, process};
 
 const POLL: Duration = Duration::from_millis(500);
 
@@ -54,14 +54,19 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
     }
 
     let (directory, mut layout) = Directory::open(dir)?;
+    forget(&directory, &mut layout, name).await
+}
+
+/// Stops a node that is drained, deletes its directory, and takes it out of `cluster.json`.
+pub async fn forget(directory: &Directory, layout: &mut Layout, name: &str) -> Result<()> {
     let node = layout.nodes.remove(layout.position(name)?);
-    process::stop(&directory, [&node]).await?;
+    process::stop(directory, [&node]).await?;
     if let Err(error) = fs::remove_dir_all(&node.data)
         && error.kind() != ErrorKind::NotFound
     {
         return Err(error).with_context(|| format!("cannot delete {}", node.data.display()));
     }
-    directory.write(&layout)?;
+    directory.write(layout)?;
     println!("{name} has left the cluster.");
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use model::format::Format;
 use serde::{Deserialize, Serialize};
 
@@ -165,6 +165,23 @@ impl Directory {
         let directory = Self::create(path)?;
         let layout = directory.read()?.with_context(missing)?;
         Ok((directory, layout))
+    }
+
+    /// A new cluster would replace the secret of the one whose nodes are here, and could not use their directories.
+    pub fn check_described(&self) -> Result<()> {
+        if self.path.join("cluster.json").exists() {
+            return Ok(());
+        }
+        for entry in fs::read_dir(&self.path)? {
+            let node = entry?.path();
+            ensure!(
+                !node.join("catalog/identity").exists(),
+                "{} has no cluster.json, but {} holds a node's data. Put cluster.json back, or use another directory",
+                self.path.display(),
+                node.display()
+            );
+        }
+        Ok(())
     }
 
     pub fn read(&self) -> Result<Option<Layout>> {

@@ -128,6 +128,7 @@ pub async fn while_up<T>(arguments: Up, work: impl AsyncFnOnce(&Layout) -> Resul
 
 pub async fn up(arguments: Up) -> Result<Layout> {
     let directory = Directory::create(&arguments.dir)?;
+    directory.check_described()?;
     // A cluster that was never founded has nothing to keep, least of all the ports on which it failed.
     let mut layout = match directory.read()?.filter(|layout| layout.founded) {
         Some(layout) => layout,
@@ -164,6 +165,7 @@ pub async fn add(dir: &Path, nodes: usize) -> Result<Layout> {
 
 /// Starts the nodes at these positions and waits for them. If that fails, none of them is left running.
 async fn launch(directory: &Directory, layout: &mut Layout, positions: Vec<usize>) -> Result<()> {
+    let names: Vec<_> = positions.iter().map(|&at| layout.nodes[at].name.clone()).collect();
     let outcome = async {
         let mut rest = &positions[..];
         if !layout.founded {
@@ -175,12 +177,15 @@ async fn launch(directory: &Directory, layout: &mut Layout, positions: Vec<usize
             layout.founded = true;
             rest = &rest[1..];
         }
-        readiness::serving(start(directory, layout, rest)?).await?;
-        readiness::settled(layout, positions.last().copied().unwrap_or(0)).await
+        for name in readiness::serving_or_removed(start(directory, layout, rest)?).await? {
+            drain::forget(directory, layout, &name).await?;
+        }
+        let last_started = layout.nodes.iter().rposition(|node| names.contains(&node.name));
+        readiness::settled(layout, last_started.unwrap_or(0)).await
     }
     .await;
     if outcome.is_err() {
-        process::stop(directory, positions.iter().map(|&at| &layout.nodes[at])).await?;
+        process::stop(directory, layout.nodes.iter().filter(|node| names.contains(&node.name))).await?;
     }
     outcome
 }

@@ -47,15 +47,25 @@ pub struct Started {
     pub name: String,
     pub sql: SocketAddr,
     log: PathBuf,
+    /// What earlier processes have written.
+    log_bytes_before: usize,
     child: Child,
 }
 
 impl Started {
-    pub fn check_alive(&mut self) -> Result<()> {
+    /// Whether it has ended because it was drained, and the cluster has forgotten it. Any other end is an error.
+    pub fn was_removed(&mut self) -> Result<bool> {
         match self.child.try_wait()? {
+            Some(_) if self.last_words().contains("was removed from the cluster") => Ok(true),
             Some(status) => bail!("{} ended while starting ({status}). {}", self.name, self.log_tail()),
-            None => Ok(()),
+            None => Ok(false),
         }
+    }
+
+    fn last_words(&self) -> String {
+        let log = fs::read(&self.log).unwrap_or_default();
+        let log = String::from_utf8_lossy(log.get(self.log_bytes_before..).unwrap_or_default());
+        log.lines().skip_while(|line| !line.to_lowercase().starts_with("error:")).collect()
     }
 
     pub fn log_tail(&self) -> String {
@@ -76,6 +86,7 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
     let mut lock = File::create(lock_path(directory, node))?;
     lock.lock()?;
     let log = File::options().create(true).append(true).open(&node.log)?;
+    let log_bytes_before = log.metadata()?.len() as usize;
 
     let mut command = Command::new(env::current_exe()?);
     command.args(["node", "--name", &node.name]).arg("--data").arg(&node.data);
@@ -99,7 +110,7 @@ pub fn start(directory: &Directory, layout: &mut Layout, at: usize) -> Result<St
     let child = command.spawn().with_context(|| format!("cannot start {}", node.name))?;
     write!(lock, "{}", child.id())?;
 
-    let started = Started { name: node.name.clone(), sql: node.sql, log: node.log.clone(), child };
+    let started = Started { name: node.name.clone(), sql: node.sql, log: node.log.clone(), log_bytes_before, child };
     layout.nodes[at].pid = started.child.id();
     Ok(started)
 }

@@ -7,7 +7,7 @@ use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
 };
-use tokio_postgres::{NoTls, error::SqlState};
+use tokio_postgres::{NoTls, Row, error::SqlState};
 
 use super::{Layout, process::Started};
 
@@ -22,9 +22,11 @@ const POLL: Duration = Duration::from_millis(20);
 /// The catalog has this many voters, or all nodes if there are fewer.
 const VOTERS: usize = 5;
 
-pub async fn serving(nodes: Vec<Started>) -> Result<()> {
-    match &still_starting(nodes, PATIENCE).await?[..] {
-        [] => Ok(()),
+/// Gives the names of those that have ended instead, because they were removed from the cluster.
+pub async fn serving_or_removed(nodes: Vec<Started>) -> Result<Vec<String>> {
+    let (starting, removed) = still_starting(nodes, PATIENCE).await?;
+    match &starting[..] {
+        [] => Ok(removed),
         [node] => bail!("{} does not serve. {}", node.name, node.log_tail()),
         [node, others @ ..] => {
             bail!("{} and {} other nodes do not serve. {}", node.name, others.len(), node.log_tail())
@@ -32,19 +34,31 @@ pub async fn serving(nodes: Vec<Started>) -> Result<()> {
     }
 }
 
-pub async fn serving_soon(nodes: Vec<Started>) -> Result<bool> {
-    Ok(still_starting(nodes, SHORT_PATIENCE).await?.is_empty())
+pub async fn serving(nodes: Vec<Started>) -> Result<()> {
+    none_of(&serving_or_removed(nodes).await?)
 }
 
-/// A node's SQL port accepts only once it serves.
-async fn still_starting(mut nodes: Vec<Started>, patience: Duration) -> Result<Vec<Started>> {
+pub async fn serving_soon(nodes: Vec<Started>) -> Result<bool> {
+    let (starting, removed) = still_starting(nodes, SHORT_PATIENCE).await?;
+    none_of(&removed).map(|()| starting.is_empty())
+}
+
+fn none_of(removed: &[String]) -> Result<()> {
+    let Some(name) = removed.first() else { return Ok(()) };
+    bail!("{name} was removed from the cluster. `cluster up` takes it out of cluster.json")
+}
+
+/// With the names of those that were removed. A node's SQL port accepts only once it serves.
+async fn still_starting(mut nodes: Vec<Started>, patience: Duration) -> Result<(Vec<Started>, Vec<String>)> {
+    let mut removed = Vec::new();
     let mut last_progress = Instant::now();
     while !nodes.is_empty() && last_progress.elapsed() < patience {
         sleep(POLL).await;
         let mut starting = Vec::new();
         for mut node in nodes {
-            node.check_alive()?;
-            if TcpStream::connect(node.sql).await.is_ok() {
+            if node.was_removed()? {
+                removed.push(node.name);
+            } else if TcpStream::connect(node.sql).await.is_ok() {
                 last_progress = Instant::now();
             } else {
                 starting.push(node);
@@ -52,16 +66,16 @@ async fn still_starting(mut nodes: Vec<Started>, patience: Duration) -> Result<V
         }
         nodes = starting;
     }
-    Ok(nodes)
+    Ok((nodes, removed))
 }
 
 /// Waits until the catalog has all its voters. Before that, losing the first node would stop the cluster.
-pub async fn settled(layout: &Layout, asked: usize) -> Result<()> {
-    let (wanted, deadline) = (layout.nodes.len().min(VOTERS), Instant::now() + PATIENCE);
+pub async fn settled(layout: &Layout, mut asked: usize) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
     loop {
-        let trouble = match timeout(SHORT_PATIENCE, voters(&layout.nodes[asked].dsn)).await {
-            Ok(Ok(voters)) if voters >= wanted => return Ok(()),
-            Ok(Ok(voters)) => format!("the catalog has {voters} of its {wanted} voters"),
+        let trouble = match timeout(SHORT_PATIENCE, voters(layout, asked)).await {
+            Ok(Ok((voters, wanted))) if voters >= wanted => return Ok(()),
+            Ok(Ok((voters, wanted))) => format!("the catalog has {voters} of its {wanted} voters"),
             Ok(Err(error)) if error.code() == Some(&SqlState::INVALID_PASSWORD) => {
                 eprintln!("The admin's password has been changed, so the one in cluster.json no longer works.");
                 return Ok(());
@@ -72,12 +86,20 @@ pub async fn settled(layout: &Layout, asked: usize) -> Result<()> {
         if Instant::now() > deadline {
             bail!("the cluster has not settled: {trouble}");
         }
+        // The one that was asked may be a drained node, which the cluster can forget at any time.
+        asked = (asked + 1) % layout.nodes.len();
         sleep(POLL).await;
     }
 }
 
-async fn voters(dsn: &str) -> Result<usize, tokio_postgres::Error> {
-    let (client, connection) = tokio_postgres::connect(dsn, NoTls).await?;
+/// How many the catalog has, and how many it will have. A node that is drained, or on its way there, is to be none.
+async fn voters(layout: &Layout, asked: usize) -> Result<(usize, usize), tokio_postgres::Error> {
+    let (client, connection) = tokio_postgres::connect(&layout.nodes[asked].dsn, NoTls).await?;
     tokio::spawn(connection);
-    Ok(client.query("SELECT node FROM shardline.nodes WHERE is_voter AND state <> 'replaced'", &[]).await?.len())
+    let members =
+        client.query("SELECT node, is_voter, state FROM shardline.nodes WHERE state <> 'replaced'", &[]).await?;
+    let stays =
+        |member: &&Row| !["draining", "drained"].contains(&member.get(2)) && layout.position(member.get(0)).is_ok();
+    let voters = members.iter().filter(|member| member.get(1)).count();
+    Ok((voters, members.iter().filter(stays).count().min(VOTERS)))
 }

@@ -1,9 +1,9 @@
-//! `shardline.columns_of('name')`, which describes one table or view. Unlike `pg_catalog`, it reads no other
-//! definition, so it works however large the catalog is.
+//! `shardline.columns_of('name')` and `shardline.definition_of('name')`, which describe one table or view. Unlike
+//! `pg_catalog`, they read no other definition, so they work however large the catalog is.
 
-use model::{Error, Expr, Result, Type, Value, logical::Logical};
+use model::{Error, Expr, FullName, Result, Type, Value, logical::Logical};
 
-use super::{Binder, scope::Field};
+use super::{Binder, relations::Named, scope::Field};
 use crate::parse::relation_name;
 
 const FIELDS: [(&str, Type); 6] = [
@@ -18,15 +18,8 @@ const FIELDS: [(&str, Type); 6] = [
 impl Binder<'_> {
     /// There are no rows if nothing has the name.
     pub fn columns_of(&mut self, label: &str, args: &[Expr]) -> Result<(Logical, Vec<Field>)> {
-        let [Expr::Literal(Value::Text(written), _)] = args else {
-            return Err(Error::unsupported("shardline.columns_of with anything but one quoted name"));
-        };
-        // The name would be looked up in the search path of whoever reads the view.
-        super::refuse(&[(self.defined_view.is_some(), "shardline.columns_of in a view")])?;
-        let name = relation_name(written)?;
-        self.check_database(&name)?;
         let mut rows = Vec::new();
-        if let Some((found, named)) = self.look_up(&name) {
+        if let Some((found, named)) = self.described("shardline.columns_of", args)? {
             for (column, position) in named.columns().iter().zip(1..) {
                 rows.push(vec![
                     Value::Text(found.schema.clone()),
@@ -38,11 +31,37 @@ impl Binder<'_> {
                 ]);
             }
         }
-        let field = |(name, ty): (&str, Type)| Field {
+        Ok(self.description(label, &FIELDS, rows))
+    }
+
+    /// The statement of `shardline.definitions`, or no row.
+    pub fn definition_of(&mut self, label: &str, args: &[Expr]) -> Result<(Logical, Vec<Field>)> {
+        let statement = match self.described("shardline.definition_of", args)? {
+            Some((_, Named::Table(table))) => Some(crate::table_definition(&table)),
+            Some((_, Named::View(view))) => Some(crate::view_definition(&view, self.schema)),
+            _ => None,
+        };
+        let rows = statement.into_iter().map(|statement| vec![Value::Text(statement)]).collect();
+        Ok(self.description(label, &[("statement", Type::Text)], rows))
+    }
+
+    fn described(&self, function: &str, args: &[Expr]) -> Result<Option<(FullName, Named)>> {
+        let [Expr::Literal(Value::Text(written), _)] = args else {
+            return Err(Error::unsupported(format!("{function} with anything but one quoted name")));
+        };
+        // The name would be looked up in the search path of whoever reads the view.
+        super::refuse(&[(self.defined_view.is_some(), &format!("{function} in a view"))])?;
+        let name = relation_name(written)?;
+        self.check_database(&name)?;
+        Ok(self.look_up(&name))
+    }
+
+    fn description(&mut self, label: &str, fields: &[(&str, Type)], rows: Vec<Vec<Value>>) -> (Logical, Vec<Field>) {
+        let field = |&(name, ty): &(&str, Type)| Field {
             name: name.into(),
             column: self.builder.names.column(format!("{label}.{name}"), ty),
         };
-        let fields = Vec::from(FIELDS.map(field));
-        Ok((Logical::Values { columns: fields.iter().map(|field| field.column).collect(), rows }, fields))
+        let fields: Vec<_> = fields.iter().map(field).collect();
+        (Logical::Values { columns: fields.iter().map(|field| field.column).collect(), rows }, fields)
     }
 }

@@ -36,7 +36,13 @@ impl Binder<'_> {
             listed => format!("SELECT * FROM ({text}\n) AS {} ({listed})", quote_name(&name.name)),
         };
         let sources = binder.defined_view.map(|(_, sources)| sources).unwrap_or_default();
-        Ok(Statement::CreateView { view: Arc::new(View { name, sql, columns, sources }), or_replace })
+        let view = Arc::new(View { name, sql, columns, sources });
+        // A backup has it in other words, which are a little longer and may be deeper.
+        let saved = crate::create_view(&view, |_| None);
+        if !listed.is_empty() || saved.len() > crate::limits::MAX_PIECE_BYTES {
+            parse(&saved)?;
+        }
+        Ok(Statement::CreateView { view, or_replace })
     }
 
     /// A view sees none of the names of the query that uses it.

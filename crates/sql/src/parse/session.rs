@@ -14,6 +14,8 @@ impl Reader<'_> {
             SessionCommand::Reset { name: self.setting_or_all()? }
         } else if self.eat("show") {
             SessionCommand::Show { name: self.setting_or_all()? }
+        } else if self.eat("begin staged") {
+            SessionCommand::BeginStaged
         } else if self.eat_any(&["begin work", "begin transaction", "begin", "start transaction"]).is_some() {
             SessionCommand::Begin(self.transaction_modes()?)
         } else if let Some(word) = self.eat_any(&["commit", "end", "rollback", "abort"]) {

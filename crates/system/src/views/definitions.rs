@@ -1,35 +1,44 @@
-//! `shardline.definitions`: the statements that make the snapshot's schemas, tables and views, in an order that works.
+//! `shardline.objects` lists the snapshot's schemas, tables and views in an order in which they can be made.
+//! `shardline.definitions` adds the statements that make them, and so must have room for all of those.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use catalog::Snapshot;
-use model::{FullName, TableColumn, Type, Value, View, ViewSource, interrupt};
-use sql::{SystemTable, quote, quote_full_name};
+use model::{FullName, Type, Value, View, interrupt};
+use sql::SystemTable;
 
 use super::facts::{table, text};
+use crate::user_tables::UserTables;
+
+const COLUMNS: [(&str, Type); 5] = [
+    ("position", Type::Integer),
+    ("kind", Type::Text),
+    ("schema", Type::Text),
+    ("name", Type::Text),
+    ("statement", Type::Text),
+];
 
 pub fn definitions(snapshot: &Snapshot) -> SystemTable {
-    let schemas = snapshot.schemas().map(|name| {
-        [text("schema"), text(&name), Value::Null, text(format!("CREATE SCHEMA IF NOT EXISTS {}", quote(&name)))]
-    });
-    let tables = snapshot.tables().map(|table| {
-        let (name, distribution) = (quote_full_name(&table.full_name()), sql::distribution_text(&table));
-        let statement = sql::create_table(&name, &table.columns, &distribution);
-        [text("table"), text(&table.schema), text(&table.name), text(statement)]
-    });
+    table(COLUMNS, rows(snapshot))
+}
+
+pub fn objects(snapshot: &Snapshot) -> SystemTable {
+    let [columns @ .., _] = COLUMNS;
+    table(columns, rows(snapshot).map(|[row @ .., _]| row))
+}
+
+fn rows(snapshot: &Snapshot) -> impl Iterator<Item = [Value; 5]> {
+    let schemas =
+        snapshot.schemas().map(|name| [text("schema"), text(&name), Value::Null, text(sql::schema_definition(&name))]);
+    let tables = snapshot
+        .tables()
+        .map(|table| [text("table"), text(&table.schema), text(&table.name), text(sql::table_definition(&table))]);
     let views = sources_first(snapshot).into_iter().filter_map(|name| snapshot.view(&name)).map(|view| {
-        let statement = sql::create_view(&view, |source| present(snapshot, source));
+        let statement = sql::view_definition(&view, &UserTables(snapshot));
         [text("view"), text(&view.name.schema), text(&view.name.name), text(statement)]
     });
     let rows = schemas.chain(tables).chain(views).zip(1..);
-    let columns = [
-        ("position", Type::Integer),
-        ("kind", Type::Text),
-        ("schema", Type::Text),
-        ("name", Type::Text),
-        ("statement", Type::Text),
-    ];
-    table(columns, rows.map(|([kind, schema, name, statement], at)| [Value::Int(at), kind, schema, name, statement]))
+    rows.map(|([kind, schema, name, statement], at)| [Value::Int(at), kind, schema, name, statement])
 }
 
 fn sources_first(snapshot: &Snapshot) -> Vec<FullName> {
@@ -49,13 +58,4 @@ fn sources_first(snapshot: &Snapshot) -> Vec<FullName> {
         }
     }
     ordered.into_iter().map(|(name, _)| name).collect()
-}
-
-fn present(snapshot: &Snapshot, source: &ViewSource) -> Option<(FullName, Vec<String>)> {
-    let names = |columns: &[TableColumn]| columns.iter().map(|column| column.name.clone()).collect();
-    let Some(origin) = source.table else {
-        let columns = snapshot.view(&source.name).map_or_else(|| source.columns.clone(), |view| names(&view.columns));
-        return Some((source.name.clone(), columns));
-    };
-    snapshot.table_by_origin(origin).map(|table| (table.full_name(), names(&table.columns)))
 }

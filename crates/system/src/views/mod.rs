@@ -15,6 +15,7 @@ impl Facts<'_> {
             "shards" => Some(self.shards()),
             "tables" => Some(self.sizes()),
             "definitions" => Some(definitions::definitions(&self.view.snapshot)),
+            "objects" => Some(definitions::objects(&self.view.snapshot)),
             "users" => Some(self.users()),
             "nodes" => Some(self.nodes()),
             "memory" => Some(self.memory()),

@@ -1,0 +1,147 @@
+//! Whether a backup's statements would work, and how to do without those that would not.
+
+use std::{cell::Cell, collections::BTreeMap, collections::BTreeSet, sync::Arc};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use expression::Environment;
+use model::{FullName, PUBLIC, Table, TableId, View};
+use sql::{Parameters, Schema, Statement, SystemTable};
+
+use crate::{explained, manifest::Manifest};
+
+#[derive(Args)]
+pub struct Without {
+    /// Leave out this table or view, named as in SQL. It may be given many times
+    #[arg(long = "without", value_name = "NAME")]
+    names: Vec<String>,
+    /// Leave out all views
+    #[arg(long)]
+    without_views: bool,
+}
+
+impl Without {
+    pub fn apply(&self, manifest: &mut Manifest) -> Result<()> {
+        for written in &self.names {
+            let name = match &sql::names_in_list(&dots_as_commas(written)).map_err(explained)?[..] {
+                [name] => FullName::public(name),
+                [schema, name] => FullName::new(schema, name),
+                _ => bail!("{written} is not the name of a table or a view"),
+            };
+            let before = manifest.tables.len() + manifest.views.len();
+            manifest.tables.retain(|table| table.full_name() != name);
+            manifest.views.retain(|view| made_by(view) != Some(&sql::quote_full_name(&name)));
+            ensure!(
+                manifest.tables.len() + manifest.views.len() < before,
+                "there is no table or view {name} to leave out"
+            );
+        }
+        if self.without_views {
+            manifest.views.clear();
+        }
+        Ok(())
+    }
+}
+
+fn dots_as_commas(name: &str) -> String {
+    let parts =
+        name.split('"').enumerate().map(|(at, part)| if at % 2 == 0 { part.replace('.', ",") } else { part.into() });
+    parts.collect::<Vec<_>>().join("\"")
+}
+
+/// The table or view that a manifest's statement makes, in its quotes. The statement need not be sound beyond that.
+fn made_by(statement: &str) -> Option<&str> {
+    let rest = statement.strip_prefix("CREATE TABLE ").or(statement.strip_prefix("CREATE VIEW "))?;
+    let mut is_quoted = false;
+    let ends_name = |letter| {
+        is_quoted ^= letter == '"';
+        letter == ' ' && !is_quoted
+    };
+    rest.split(ends_name).next()
+}
+
+/// Says which object a failure is about, and the way around it.
+pub fn cannot_restore(statement: &str) -> String {
+    let Some(name) = made_by(statement) else { return statement.into() };
+    format!("cannot restore {name} (to go on without it, say --without '{}')", name.replace('\'', "'\\''"))
+}
+
+/// Binds every statement as a node would, and gives the tables in their order.
+pub fn check(manifest: &Manifest) -> Result<Vec<Arc<Table>>> {
+    let (mut made, environment) =
+        (Made::default(), Environment { search_path: vec![PUBLIC.into()], ..Default::default() });
+    manifest.statements().try_for_each(|it| made.add(it, &environment).with_context(|| cannot_restore(it)))?;
+    Ok(made.tables)
+}
+
+#[derive(Default)]
+struct Made {
+    schemas: BTreeSet<String>,
+    /// A table's id is its position.
+    tables: Vec<Arc<Table>>,
+    positions: BTreeMap<FullName, usize>,
+    views: BTreeMap<FullName, Arc<View>>,
+    /// Only a node knows the columns of its own views. So those that read them, even through others, cannot be bound here.
+    unbound: BTreeSet<String>,
+    needs_a_node: Cell<bool>,
+}
+
+impl Made {
+    fn add(&mut self, statement: &str, environment: &Environment) -> Result<()> {
+        let [parsed] = &sql::parse(statement).map_err(explained)?[..] else { bail!("it is not one statement") };
+        self.needs_a_node.set(false);
+        match sql::bind(parsed, self, environment, Parameters::NONE).map(|bound| bound.statement) {
+            Ok(Statement::CreateSchema { name, .. }) => drop(self.schemas.insert(name)),
+            Ok(Statement::CreateTable { name, columns, distribution, query: None, .. }) => {
+                self.check_free(&name)?;
+                self.positions.insert(name.clone(), self.tables.len());
+                self.tables.push(Arc::new(Table::new(TableId(self.tables.len() as u32), name, columns, distribution)));
+            }
+            Ok(Statement::CreateView { view, .. }) => {
+                self.check_free(&view.name)?;
+                self.views.insert(view.name.clone(), view);
+            }
+            Ok(_) => bail!("it makes no schema, table or view"),
+            Err(_) if self.needs_a_node.get() => self.unbound.extend(made_by(statement).map(String::from)),
+            Err(error) => return Err(explained(error)),
+        }
+        Ok(())
+    }
+
+    fn check_free(&self, name: &FullName) -> Result<()> {
+        ensure!(!self.positions.contains_key(name) && !self.views.contains_key(name), "{name} is in the backup twice");
+        Ok(())
+    }
+}
+
+impl Schema for Made {
+    fn has_schema(&self, name: &str) -> bool {
+        name == PUBLIC || self.schemas.contains(name)
+    }
+
+    fn tables(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
+        Box::new(self.tables.iter().cloned())
+    }
+
+    fn views(&self) -> Box<dyn Iterator<Item = Arc<View>> + '_> {
+        Box::new(self.views.values().cloned())
+    }
+
+    fn table(&self, name: &FullName) -> Option<Arc<Table>> {
+        self.positions.get(name).map(|&at| self.tables[at].clone())
+    }
+
+    fn table_by_origin(&self, origin: TableId) -> Option<Arc<Table>> {
+        self.tables.get(origin.0 as usize).cloned()
+    }
+
+    fn view(&self, name: &FullName) -> Option<Arc<View>> {
+        self.needs_a_node.update(|needs| needs || self.unbound.contains(&sql::quote_full_name(name)));
+        self.views.get(name).cloned()
+    }
+
+    fn system_table(&self, name: &FullName) -> Option<SystemTable> {
+        self.needs_a_node.update(|needs| needs || name.schema == "shardline");
+        None
+    }
+}

@@ -1,0 +1,153 @@
+//! Files on this machine. The library that reaches S3 could read these too, but its listings pass over links to nowhere
+//! and names like `store#12` without a word, and it cannot open such names.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, Metadata},
+    io::{self, ErrorKind},
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+
+/// Begins the name of a file that is still being written.
+const UNFINISHED: &str = ".shardline-unfinished-";
+
+/// As in Linux.
+const MOST_LINKS: usize = 40;
+
+/// By custom, such a file or folder is not data.
+pub fn is_hidden(name: &str) -> bool {
+    name.starts_with(['_', '.'])
+}
+
+/// The files in the folder and below it, by their paths below it. It follows links, and fails on whatever it cannot read.
+/// Of hidden names it enters only the folders in `also`.
+pub fn walk(folder: &Path, also: &[&str]) -> Result<Vec<(PathBuf, Metadata)>> {
+    let (mut files, mut unvisited) = (Vec::new(), vec![(PathBuf::new(), Vec::new())]);
+    while let Some((below, mut above)) = unvisited.pop() {
+        let here = folder.join(&below);
+        let unlisted = || format!("cannot list {}", here.display());
+        let identity = fs::metadata(&here).map(|it| (it.dev(), it.ino())).with_context(unlisted)?;
+        ensure!(!above.contains(&identity), "{} is a link to a folder that holds it", here.display());
+        above.push(identity);
+        for entry in fs::read_dir(&here).with_context(unlisted)? {
+            let name = entry.with_context(unlisted)?.file_name();
+            let (path, shown) = (here.join(&name), name.to_string_lossy());
+            if is_hidden(&shown) && !also.contains(&&*shown) {
+                continue;
+            }
+            match fs::metadata(&path).with_context(|| format!("cannot read {}", path.display()))? {
+                found if found.is_dir() => unvisited.push((below.join(name), above.clone())),
+                found if found.is_file() => files.push((below.join(name), found)),
+                _ => bail!("{} is not a regular file", path.display()),
+            }
+        }
+    }
+    Ok(files)
+}
+
+/// Whether it holds nothing but folders, and files that were never finished.
+pub fn is_empty(folder: &Path) -> io::Result<bool> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
+        entries => entries?,
+    };
+    for entry in entries {
+        let entry = entry?;
+        let is_nothing = match entry.file_type()?.is_dir() {
+            true => is_empty(&entry.path())?,
+            false => entry.file_name().to_string_lossy().starts_with(UNFINISHED),
+        };
+        if !is_nothing {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Without `..` or links, as far as it exists.
+pub fn resolved(path: &Path) -> PathBuf {
+    fs::canonicalize(path).unwrap_or_else(|_| match path.parent().zip(path.file_name()) {
+        Some((parent, name)) => resolved(parent).join(name),
+        None => path.into(),
+    })
+}
+
+/// Where the path ends, and where each link on its way lies.
+pub fn stations(path: &Path) -> BTreeSet<PathBuf> {
+    let (mut stations, mut unvisited) = (BTreeSet::from([resolved(path)]), vec![path.to_owned()]);
+    while let Some(path) = unvisited.pop().filter(|_| stations.len() <= MOST_LINKS) {
+        for link in path.ancestors() {
+            if let (Ok(target), Some(parent), Some(name)) = (fs::read_link(link), link.parent(), link.file_name())
+                && stations.insert(resolved(parent).join(name))
+            {
+                unvisited.push(parent.join(target));
+            }
+        }
+    }
+    stations
+}
+
+/// It changes when the file is written to or replaced.
+pub fn tag(file: &Metadata) -> String {
+    format!("{}-{}.{}-{}", file.ino(), file.mtime(), file.mtime_nsec(), file.len())
+}
+
+pub fn read(path: &Path, expected_tag: Option<&str>, range: Range<u64>) -> io::Result<Bytes> {
+    let file = fs::File::open(path)?;
+    let found = file.metadata()?;
+    if expected_tag != Some(&tag(&found)) {
+        return Err(io::Error::other("the file has changed while it was read"));
+    } else if range.start > range.end || range.end > found.len() {
+        return Err(ErrorKind::UnexpectedEof.into());
+    }
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
+}
+
+/// A file under a hidden name of its own, which goes when this is dropped.
+pub struct Unfinished {
+    pub file: fs::File,
+    path: PathBuf,
+}
+
+impl Unfinished {
+    pub fn beside(destination: &Path) -> io::Result<Self> {
+        destination.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+        let path = destination.with_file_name(format!("{UNFINISHED}{}-{nanos}", std::process::id()));
+        Ok(Self { file: fs::File::create_new(&path)?, path })
+    }
+
+    /// Gives it its name and makes it durable, unless the name is taken. After an error no file of ours has the name.
+    pub fn finish(self, destination: &Path) -> io::Result<()> {
+        self.file.sync_all()?;
+        // Not every file system has hard links. There, an empty file claims the name first.
+        let named = match fs::hard_link(&self.path, destination) {
+            Ok(()) => fs::remove_file(&self.path),
+            Err(_) => fs::File::create_new(destination).map(|_| fs::rename(&self.path, destination))?,
+        };
+        named.and_then(|()| sync_folders(destination)).inspect_err(|_| drop(fs::remove_file(destination)))
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        fs::remove_file(&self.path).ok();
+    }
+}
+
+/// Any of the folders above may be new. One that we cannot open is not.
+fn sync_folders(file: &Path) -> io::Result<()> {
+    file.ancestors().skip(1).map_while(|folder| fs::File::open(folder).ok()).try_for_each(|folder| {
+        folder.sync_all().or_else(|error| match error.kind() {
+            ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem => Ok(()),
+            _ => Err(error),
+        })
+    })
+}
