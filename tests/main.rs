@@ -11,6 +11,8 @@ mod catalog_answers;
 mod clones;
 mod compaction;
 mod copy;
+#[cfg(target_os = "linux")]
+mod damage;
 mod deadlocks;
 mod durability;
 mod faults;
@@ -36,6 +38,7 @@ mod restores;
 mod routing;
 mod scarcity;
 mod security;
+mod shapes;
 mod shop;
 mod spilling_cost;
 mod sql_files;

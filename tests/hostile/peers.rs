@@ -60,7 +60,10 @@ fn frame(kind: u64, channel: u64, payload: &[u8]) -> Vec<u8> {
         }
         bytes.push(number as u8);
     }
-    [&bytes, payload].concat()
+    bytes.push(crc32fast::hash(&bytes) as u8);
+    bytes.extend(payload);
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
 }
 
 fn call(channel: u64, service: u8, message: &[u8]) -> Vec<u8> {
@@ -124,7 +127,7 @@ async fn a_member_that_has_gone_mad_harms_no_other() {
     for service in 0..8 {
         let mut stream = proven(cluster, false).await;
         stream.write_all(&frame(OPEN, 0, &[service])).await.unwrap();
-        let (parts, mut window) = (frame(PART, 0, &[1; 32 << 10]).repeat(4), [0; 6]);
+        let (parts, mut window) = (frame(PART, 0, &[1; 32 << 10]).repeat(4), [0; 11]);
         for _ in 0..1600 {
             stream.write_all(&parts).await.ok();
             if !matches!(tokio::time::timeout(Duration::from_secs(1), stream.read_exact(&mut window)).await, Ok(Ok(_)))
@@ -147,7 +150,7 @@ async fn a_member_of_another_version_is_told_ours_and_nothing_else() {
         stream.shutdown().await.unwrap();
         let mut answer = Vec::new();
         patiently(stream.read_to_end(&mut answer)).await.unwrap();
-        assert_eq!(answer, frame(15, 0, &ours.to_be_bytes()));
+        assert_eq!(answer, [[15, 2], ours.to_be_bytes()].concat());
     }
     let complaint = format!("version {} of the wire format, and this one speaks version {ours}", ours + 256);
     assert!(fs::read_to_string(cluster.node(1).log).unwrap().contains(&complaint));

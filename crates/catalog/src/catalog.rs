@@ -1,6 +1,9 @@
 use std::{convert::Infallible, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryFutureExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use health::{Evidence, Monitor, Resource};
 use model::{Error, NodeId, Result, ShardId, SqlState, Table, TableId, Version};
 use timeouts::Deadline;
@@ -9,7 +12,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use transport::{Health, Transport};
 
 use crate::{
-    Change, Deletions, Intent, IntentId, Needed, Pin, Progress, Replication, Segment, Snapshot, Step,
+    Change, Deletions, Intent, IntentId, Needed, Pin, Progress, Replication, Segment, SegmentId, Snapshot, Step,
     incarnation::fenced,
     node::CatalogNode,
     protocol::{Pinned, Request, Writes},
@@ -157,24 +160,42 @@ impl Catalog {
         self.node.follower.changes()
     }
 
-    /// In the order of their ids. For a replicated table it is all of them, whatever `shard` is. Only a shard that has
-    /// no replica on this node costs a call. `table` must be one of the snapshot's.
-    pub async fn segments(&self, snapshot: &Snapshot, table: &Table, shard: ShardId) -> Result<Vec<Segment>> {
+    /// The table's segments in the shard, in the order of their ids. They are read a page at a time, as they are taken. For a
+    /// replicated table it is all of them, whatever `shard` is. Only a shard that has no replica on this node costs calls.
+    /// `table` must be one of the snapshot's.
+    pub fn listed(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        table: &Table,
+        shard: ShardId,
+    ) -> BoxStream<'static, Result<Segment>> {
         let (version, manifest, table) = (snapshot.version(), ManifestId::of(table, shard), table.id);
         if manifest != ManifestId::Replicated && snapshot.shard(shard).is_none() {
-            return Err(Error::internal(format!("version {version} has no shard {shard}")));
+            return stream::iter([Err(Error::internal(format!("version {version} has no shard {shard}")))]).boxed();
         }
-        let mut segments = Vec::new();
-        if snapshot.has_committed_segments(table) {
-            self.node.reach(version).await?;
-            let followed = self.node.follower.mirror.lock().segments(version, manifest, table)?;
-            segments = match followed {
-                Some(read) => read(),
-                None => self.node.client.ask(Request::Segments { version, manifest, table }).await?,
-            };
-        }
-        snapshot.amend(table, manifest, &mut segments);
-        Ok(segments)
+        let (node, snapshot) = (self.node.clone(), snapshot.clone());
+        // The state is None after the last page.
+        let next_page = move |state: Option<Option<SegmentId>>| {
+            let (node, snapshot) = (node.clone(), snapshot.clone());
+            async move {
+                let Some(after) = state else { return Result::<_>::Ok(None) };
+                if after.is_some() {
+                    tokio::task::yield_now().await;
+                }
+                let mut page = Vec::new();
+                if snapshot.has_committed_segments(table) {
+                    node.reach(version).await?;
+                    let followed = node.follower.mirror.lock().segments(version, manifest, table, after)?;
+                    page = match followed {
+                        Some(read) => read(),
+                        None => node.client.ask(Request::Segments { version, manifest, table, after }).await?,
+                    };
+                }
+                let last = snapshot.amend(table, manifest, after, &mut page);
+                Ok(Some((stream::iter(page).map(Ok), last.map(Some))))
+            }
+        };
+        stream::try_unfold(Some(None), next_page).try_flatten().boxed()
     }
 
     /// Makes `snapshot.stats(table)` give what is published. That costs a call only on a node that has started, or fallen
@@ -335,6 +356,15 @@ fn unknown_outcome() -> Error {
 
 #[cfg(test)]
 impl Catalog {
+    pub(crate) async fn segments(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        table: &Table,
+        shard: ShardId,
+    ) -> Result<Vec<Segment>> {
+        self.listed(snapshot, table, shard).try_collect().await
+    }
+
     /// Whether this node's own voter, and not just its mirror, has the version.
     pub(crate) async fn own_state_reaches(&self, version: Version) -> bool {
         let Some(voter) = self.node.membership.voter() else { return false };

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use transport::Service;
 
 use crate::{
-    IntentId,
+    IntentId, SegmentId,
     segment::ManifestId,
     state::{Command, Intents, feed::Position},
 };
@@ -36,8 +36,8 @@ pub enum Request {
     Vitals,
     /// To any voter, for an `Update` that reaches at least `through`.
     Pull { position: Position, through: Version },
-    /// To any voter.
-    Segments { version: Version, manifest: ManifestId, table: TableId },
+    /// To any voter, for a page of them.
+    Segments { version: Version, manifest: ManifestId, table: TableId, after: Option<SegmentId> },
     /// To any voter, for the `Progress` of all moves at this version or a later one.
     Progress(Version),
     /// To any voter that has reached `through`, for the deletion vectors committed since `after`.

@@ -116,7 +116,7 @@ async fn finish_job(participant: Arc<Participant>, sink: Sink, columns: Vec<Colu
             let mut collector = Collector::new(columns.iter().map(|column| column.ty), participant.me().0.into());
             let mut reservation = account.reservation();
             while let Some(batch) = rows.try_next().await? {
-                collector.add(&batch);
+                collector.add(&batch)?;
                 reservation.resize(collector.memory_bytes());
             }
             report.statistics = Some(collector);

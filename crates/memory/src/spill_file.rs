@@ -20,11 +20,19 @@ pub struct SpillFile {
     account_spilled_bytes: Arc<AtomicU64>,
 }
 
-/// Where one piece lies in a spill file.
+/// Where one piece lies in a spill file, and what it must be found to hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extent {
     pub offset: u64,
-    pub bytes: u64,
+    pub bytes: u32,
+    pub checksum: u32,
+}
+
+impl Extent {
+    pub fn of(piece: &[u8], offset: u64) -> Result<Self> {
+        let bytes = piece.len().try_into().map_err(|_| Error::internal("a piece of a spill file is too long"))?;
+        Ok(Self { offset, bytes, checksum: crc32fast::hash(piece) })
+    }
 }
 
 #[derive(Debug)]
@@ -100,9 +108,9 @@ impl SpillFile {
     }
 
     fn write(&mut self, piece: &[u8]) -> Result<Extent> {
-        let extent = Extent { offset: self.bytes, bytes: piece.len() as u64 };
-        self.bytes += extent.bytes;
-        self.account_spilled_bytes.fetch_add(extent.bytes, Relaxed);
+        let extent = Extent::of(piece, self.bytes)?;
+        self.bytes += piece.len() as u64;
+        self.account_spilled_bytes.fetch_add(piece.len() as u64, Relaxed);
         self.file.write_all_at(piece, extent.offset)?;
         Ok(extent)
     }
@@ -117,6 +125,10 @@ impl SpillFile {
     pub fn read_even_if_stopped(&self, extent: Extent) -> Result<Buffer> {
         let mut piece = MutableBuffer::from_len_zeroed(extent.bytes as usize);
         self.file.read_exact_at(&mut piece, extent.offset)?;
+        if crc32fast::hash(&piece) != extent.checksum {
+            return Err(Error::new(SqlState::IO_ERROR, "a spill file is damaged: wrong checksum")
+                .with_hint("Run the statement again, and check the node's disk."));
+        }
         Ok(piece.into())
     }
 }
@@ -124,5 +136,23 @@ impl SpillFile {
 impl Drop for SpillFile {
     fn drop(&mut self) {
         self.disk.used_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Governor;
+
+    #[test]
+    fn a_piece_that_the_disk_has_changed_or_lost_is_an_error() {
+        let mut spill = Governor::new(0, std::env::temp_dir()).unwrap().account().spill_file().unwrap();
+        let [flipped, sound, lost] = [[1; 100], [2; 100], [3; 100]].map(|piece| spill.append(&piece).unwrap());
+        spill.file.write_all_at(&[0], flipped.offset + 99).unwrap();
+        spill.file.write_all_at(&[0; 100], lost.offset).unwrap();
+        assert_eq!(spill.read(sound).unwrap().as_slice(), [2; 100]);
+        for damaged in [flipped, lost] {
+            assert_eq!(spill.read(damaged).unwrap_err().state, SqlState::IO_ERROR);
+        }
     }
 }

@@ -135,8 +135,9 @@ impl Partitions {
         for (partition, rows, place) in records {
             let content = &mut contents[partition];
             out[place.start..][..8].copy_from_slice(&content.last_record.offset.to_ne_bytes());
-            out[place.start + 8..][..8].copy_from_slice(&content.last_record.bytes.to_ne_bytes());
-            content.last_record = Extent { offset: file.bytes() + place.start as u64, bytes: place.len() as u64 };
+            out[place.start + 8..][..4].copy_from_slice(&content.last_record.bytes.to_ne_bytes());
+            out[place.start + 12..][..4].copy_from_slice(&content.last_record.checksum.to_ne_bytes());
+            content.last_record = Extent::of(&out[place.clone()], file.bytes() + place.start as u64)?;
             content.rows += rows;
             content.bytes += place.len();
         }
@@ -208,7 +209,7 @@ impl Partition {
                 let bytes = file.read().as_ref().expect("records are in the file").read(last_record);
                 let bytes = bytes?;
                 let link = bytes.slice_with_length(0, LINK_BYTES);
-                last_record = Extent { offset: link.typed_data()[0], bytes: link.typed_data()[1] };
+                last_record = Extent { offset: link.typed_data()[0], bytes: link.typed_data()[2], checksum: link.typed_data()[3] };
                 yield record::read(&bytes.slice(LINK_BYTES), &schema)?;
             }
         };

@@ -7,7 +7,8 @@ use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
 use arrow::{array::BooleanArray, compute::filter_record_batch};
 use catalog::{Change, IntentId, Segment, Snapshot};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, future::ready};
+use memory::Account;
 use model::{Batches, Column, Distribution, Error, Result, SegmentKind, Shard, ShardId, Table, TableId, Version};
 use storage::{RowSet, ScanRequest, row_ids};
 use tokio::time::sleep;
@@ -17,7 +18,7 @@ use crate::{
     load::Load,
     piece::scan_for,
     place::FileId,
-    runs::{first_run, mergeable},
+    runs::{JOB_SEGMENTS, first_run, mergeable},
     throttle::Pace,
 };
 
@@ -46,6 +47,10 @@ struct Job {
 }
 
 impl Job {
+    fn listings(&self) -> usize {
+        self.segments.len() + self.vectors.len()
+    }
+
     fn can_wait(&self) -> bool {
         let bytes: u64 = self.segments.iter().map(|segment| segment.bytes).sum();
         self.vectors.is_empty() && bytes >= PATIENT_BYTES && self.segments.len() < PRESSING_SEGMENTS
@@ -77,7 +82,8 @@ impl Shards {
                     tokio::task::consume_budget().await;
                     continue;
                 }
-                let had_work = self.compact(table, tidy, pace).await.unwrap_or_else(|error| {
+                let round = self.charged(async |account| self.compact(table, tidy, pace, &account).await);
+                let had_work = round.await.unwrap_or_else(|error| {
                     tracing::debug!(%error, %table, "a compaction is put off");
                     true
                 });
@@ -86,30 +92,46 @@ impl Shards {
         }
     }
 
-    /// One commit, with a job for each of this node's shards that needs one. Returns whether any does.
-    async fn compact(&self, table: TableId, tidy: &mut Vec<ShardId>, pace: Pace) -> Result<bool> {
-        let (catalog, latest) = (&self.0.catalog, self.0.catalog.latest());
+    /// Does a job for each of this node's shards that needs one. Returns whether any does.
+    async fn compact(&self, table: TableId, tidy: &mut Vec<ShardId>, pace: Pace, account: &Account) -> Result<bool> {
+        let latest = self.0.catalog.latest();
         // The definition must be as new as the segments, which may have a column that was added a moment ago.
         let Some(table) = &latest.table_by_id(table) else { return Ok(false) };
-        let mut jobs = Vec::new();
+        let (mut jobs, mut has_work) = (Vec::new(), false);
         for shard in self.own_replicas(&latest).into_iter().map(|(shard, _)| shard) {
             if self.may_compact(&latest, shard) && !tidy.contains(&shard.id) {
-                match self.find_job(&latest, table, shard.id).await? {
+                match self.find_job(&latest, table, shard.id, account).await? {
                     Some(job) => jobs.push((shard, job)),
                     None => tidy.push(shard.id),
                 }
             }
+            has_work |= !jobs.is_empty();
+            if jobs.iter().map(|(_, job)| job.listings()).sum::<usize>() >= JOB_SEGMENTS {
+                self.do_jobs(&latest, table, std::mem::take(&mut jobs), pace, account).await?;
+            }
         }
-        let (has_work, is_loading) = (!jobs.is_empty(), Arc::strong_count(&self.0.writing) > 1);
+        self.do_jobs(&latest, table, jobs, pace, account).await.map(|()| has_work)
+    }
+
+    /// One commit, with those of the jobs that can be done now.
+    async fn do_jobs(
+        &self,
+        latest: &Arc<Snapshot>,
+        table: &Arc<Table>,
+        mut jobs: Vec<(&Shard, Job)>,
+        pace: Pace,
+        account: &Account,
+    ) -> Result<()> {
+        let (catalog, is_loading) = (&self.0.catalog, Arc::strong_count(&self.0.writing) > 1);
         jobs.retain(|(_, job)| !(is_loading && job.can_wait()));
-        if jobs.is_empty() {
-            return Ok(has_work);
+        if jobs.is_empty() || !account.governor().admits() {
+            return Ok(());
         }
         // The pin keeps the files of every job that can still commit.
         let pin = catalog.pin().await?;
         jobs.retain(|(shard, _)| shard.replicas.iter().all(|replica| !pin.down().contains(&replica.node)));
         if jobs.is_empty() {
-            return Ok(true);
+            return Ok(());
         }
         let intent = catalog.begin_write().await?;
         gate::pass("compact").await;
@@ -120,7 +142,7 @@ impl Shards {
                 .throttle
                 .pass(replaced().map(|segment| segment.bytes).sum::<u64>() * shard.replicas.len() as u64, pace)
                 .await;
-            let new = self.rewrite(&latest, table, &job, intent.id()).await?;
+            let new = self.rewrite(latest, table, &job, intent.id(), account).await?;
             // A majority is enough for new rows, but old ones must not end up with fewer replicas than they had.
             if new.segments.iter().all(|segment| shard.replicas.iter().all(|replica| segment.holders.contains(replica)))
             {
@@ -130,7 +152,7 @@ impl Shards {
             }
         }
         gate::pass("compacted").await;
-        self.commit(&intent, latest.version(), vec![(table.clone(), written)], removals).await.map(|_| true)
+        self.commit(&intent, latest.version(), vec![(table.clone(), written)], removals).await.map(drop)
     }
 
     /// It is the job of the replica that queries read. A shard that is being copied or cut is left alone, or that work
@@ -140,30 +162,52 @@ impl Shards {
         is_still && shard.replicas[0].node == self.0.me
     }
 
-    async fn find_job(&self, snapshot: &Snapshot, table: &Table, shard: ShardId) -> Result<Option<Job>> {
+    async fn find_job(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        table: &Table,
+        shard: ShardId,
+        account: &Account,
+    ) -> Result<Option<Job>> {
         if table.distribution == Distribution::Replicated && snapshot.home_shard(table.id).id != shard {
             return Ok(None);
         }
-        let mut listed = self.0.catalog.segments(snapshot, table, shard).await?;
-        listed.sort_by_key(|segment| segment.ids.first);
-        let (mut vectors, all): (Vec<_>, Vec<_>) =
-            listed.into_iter().partition(|segment| segment.kind == SegmentKind::Deletions);
-        let mut segments = mergeable(&all, table.columns.len());
-        if segments.is_empty() && !vectors.is_empty() {
-            let mut decayed = Vec::new();
-            for segment in &all {
-                decayed.push(self.is_decayed(snapshot, table, segment, &vectors).await?);
-                if decayed.ends_with(&[true, false]) {
-                    break;
-                }
+        let listed = |wants_vectors: bool| {
+            let is_wanted = move |segment: &Segment| ready((segment.kind == SegmentKind::Deletions) == wants_vectors);
+            self.0.catalog.listed(snapshot, table, shard).try_filter(is_wanted)
+        };
+        // Rows are rewritten with all vectors that bear on them. If there are very many, they are first merged by themselves.
+        let (mut vectors, mut unread) = (Vec::new(), listed(true));
+        while let Some(vector) = unread.try_next().await? {
+            vectors.push(vector);
+            if vectors.len().is_multiple_of(JOB_SEGMENTS)
+                && let small @ [_, ..] = small_vectors(&mut vectors)
+            {
+                return Ok(Some(Job { shard, segments: Vec::new(), vectors: small.to_vec() }));
             }
-            segments = first_run(&all, &decayed);
         }
-        // Vectors have no order to keep, so those of like size are neighbours.
-        vectors.sort_by_key(|vector| std::cmp::Reverse(vector.rows));
-        let small: Vec<_> = mergeable(&vectors, 1).iter().map(|vector| vector.id).collect();
+        let (mut segments, mut unread) = (Vec::new(), listed(false).fuse());
+        while segments.is_empty() {
+            let mut window: Vec<_> = unread.by_ref().take(JOB_SEGMENTS).try_collect().await?;
+            if window.is_empty() {
+                break;
+            }
+            window.sort_by_key(|segment| segment.ids.first);
+            segments = mergeable(&window, table.columns.len()).to_vec();
+            if segments.is_empty() && !vectors.is_empty() {
+                let mut decayed = Vec::new();
+                for segment in &window {
+                    decayed.push(self.is_decayed(snapshot, table, segment, &vectors, account).await?);
+                    if decayed.ends_with(&[true, false]) {
+                        break;
+                    }
+                }
+                segments = first_run(&window, &decayed).to_vec();
+            }
+        }
+        let small: Vec<_> = small_vectors(&mut vectors).iter().map(|vector| vector.id).collect();
         vectors.retain(|vector| small.contains(&vector.id) || segments.iter().any(|segment| vector.overlaps(segment)));
-        Ok((!segments.is_empty() || !vectors.is_empty()).then(|| Job { shard, segments: segments.to_vec(), vectors }))
+        Ok((!segments.is_empty() || !vectors.is_empty()).then_some(Job { shard, segments, vectors }))
     }
 
     async fn is_decayed(
@@ -172,37 +216,39 @@ impl Shards {
         table: &Table,
         segment: &Segment,
         vectors: &[Segment],
+        account: &Account,
     ) -> Result<bool> {
         let vectors: Vec<_> = vectors.iter().filter(|vector| vector.overlaps(segment)).collect();
         if vectors.iter().map(|vector| vector.rows).sum::<u64>() * DECAYED_ONE_IN < segment.rows {
             return Ok(false);
         }
-        let deleted = self.deleted_ids(snapshot, table, vectors.into_iter().chain([segment]))?;
+        let deleted = self.deleted_ids(snapshot, table, vectors.into_iter().chain([segment]), account)?;
         let deleted = deleted.try_fold(0, async |rows, batch| Ok(rows + batch.num_rows() as u64)).await?;
         Ok(deleted * DECAYED_ONE_IN >= segment.rows)
     }
 
     /// Writes the job's live rows, and what is left of its vectors without the rows that were dropped.
-    async fn rewrite(&self, snapshot: &Arc<Snapshot>, table: &Table, job: &Job, intent: IntentId) -> Result<Written> {
-        let account = &self.0.account;
+    async fn rewrite(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        table: &Table,
+        job: &Job,
+        intent: IntentId,
+        account: &Account,
+    ) -> Result<Written> {
         let replaced = || job.segments.iter().chain(&job.vectors);
-        let (files, repair) = self.files(self.placed(snapshot, replaced()), table.columns.len());
-        let stored = narrowed(table, self.0.scanner.used_columns(files.clone(), repair.clone()).await?);
-        let mut load = Load::new(self, snapshot, &stored, intent, account);
-        let (mut scan, mut columns) = scan_for(table, SegmentKind::Compacted);
-        scan.columns.drain(stored.columns.len()..table.columns.len());
-        columns.drain(stored.columns.len()..table.columns.len());
-        let mut live =
-            self.0.scanner.scan(files, ScanRequest::new(&scan, &columns, Vec::new())?, 1, account, repair)?.0.remove(0);
+        let (stored, mut live) = self.read_rows(self.placed(snapshot, replaced()), table, account).await?;
+        let mut load = Load::new(self, snapshot, &stored, intent, account).with_full_segments();
         while let Some(batch) = live.try_next().await? {
             load.put(SegmentKind::Compacted, &batch).await?;
         }
 
-        let (mut dropped, mut deleted) = (RowSet::new(account), self.deleted_ids(snapshot, table, replaced())?);
+        let (mut dropped, mut deleted) =
+            (RowSet::new(account), self.deleted_ids(snapshot, table, replaced(), account)?);
         while let Some(batch) = deleted.try_next().await? {
             dropped.add(&batch);
         }
-        let mut named = self.read_stored(self.placed(snapshot, &job.vectors), table, SegmentKind::Deletions)?;
+        let mut named = self.read_vectors(self.placed(snapshot, &job.vectors), table, account)?;
         while let Some(batch) = named.try_next().await? {
             let stays: BooleanArray = row_ids(&batch, 0).map(|id| Some(!dropped.contains(id))).collect();
             load.put(SegmentKind::Deletions, &filter_record_batch(&batch, &stays)?).await?;
@@ -223,12 +269,13 @@ impl Shards {
         snapshot: &Snapshot,
         table: &Table,
         listed: impl IntoIterator<Item = &'a Segment>,
+        account: &Account,
     ) -> Result<Batches> {
         let (mut scan, _) = scan_for(table, SegmentKind::Compacted);
         scan.columns.drain(..table.columns.len());
         let ids: Vec<Column> = scan.columns.iter().map(|&(_, column)| column).collect();
         let (files, repair) = self.files(self.placed(snapshot, listed), table.columns.len());
-        self.0.scanner.scan_deleted(files, ScanRequest::new(&scan, &ids, Vec::new())?, &self.0.account, repair)
+        self.0.scanner.scan_deleted(files, ScanRequest::new(&scan, &ids, Vec::new())?, account, repair)
     }
 
     pub(crate) fn placed<'a>(
@@ -240,10 +287,8 @@ impl Shards {
     }
 }
 
-/// The table with only its first `used_columns`, or as many as its key needs. A segment need not store the NULLs after
-/// them, and a column that was added at no cost should not cost a value for each row when the rows are rewritten.
-fn narrowed(table: &Table, used_columns: usize) -> Table {
-    let key = if let Distribution::Hashed(key) = &table.distribution { &key[..] } else { &[] };
-    let width = key.iter().map(|position| position + 1).fold(used_columns.max(1), usize::max);
-    Table { columns: table.columns.iter().take(width).cloned().collect(), ..table.clone() }
+/// Vectors have no order to keep, so those of like size are neighbours.
+fn small_vectors(vectors: &mut [Segment]) -> &[Segment] {
+    vectors.sort_by_key(|vector| std::cmp::Reverse(vector.rows));
+    mergeable(vectors, 1)
 }

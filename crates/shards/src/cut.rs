@@ -7,8 +7,10 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use catalog::{Change, IntentId, Segment, SegmentId, Step};
 use futures::{TryStreamExt, future::join_all};
+use memory::Account;
 use model::{Error, Replica, Result, SegmentKind, Shard, SqlState, Table};
 use serde::{Deserialize, Serialize};
+use storage::slices;
 use transport::Service;
 
 use crate::{
@@ -20,8 +22,13 @@ use crate::{
     transfer::Request,
 };
 
-/// What a segment's pieces may buffer together. It decides where row groups end, so it must not depend on the node.
+/// What a segment's pieces may hold together. It decides where row groups end, so it must not depend on the node.
 const BUFFER_BYTES: usize = 8 << 20;
+
+/// The pieces that are filled in one pass over the segment, and the columns that they may have together. Every column of
+/// every piece takes memory, and more of them would leave room for few rows in each row group.
+const PASS_PIECES: usize = 32;
+const PASS_COLUMNS: usize = 2048;
 
 /// What each holder is asked to do.
 #[derive(Clone, Serialize, Deserialize)]
@@ -127,39 +134,79 @@ impl Shards {
     /// The holder's side of `cut`.
     pub(crate) async fn cut_here(&self, cut: &Cut, replica: Replica) -> Result<Vec<Segment>> {
         let _turn = self.0.cutting.lock().await;
-        let mut pieces = Vec::new();
-        for (range, piece) in self.divide_file(cut, replica).await? {
-            let id = SegmentId { number: cut.first_id.number.wrapping_add(range as u64), ..cut.first_id };
-            let (piece, file) = piece.finish(id, |_| cut.segment.shard)?;
-            pieces.push((Segment { holders: vec![replica], ..piece }, file));
-        }
-        if pieces.iter().map(|(piece, _)| piece.rows).sum::<u64>() != cut.segment.rows {
+        let pieces = self.charged(async |account| self.divide_file(cut, replica, &account).await).await?;
+        if pieces.iter().map(|piece| piece.rows).sum::<u64>() != cut.segment.rows {
             return Err(Error::internal(format!("the pieces of segment {:?} do not add up to it", cut.segment.id)));
-        }
-        let persist = async |(piece, file)| self.name(file, FileId::in_replica(&piece, replica)).await.map(|()| piece);
-        join_all(pieces.into_iter().map(persist)).await.into_iter().collect()
-    }
-
-    async fn divide_file(&self, cut: &Cut, replica: Replica) -> Result<BTreeMap<usize, Piece>> {
-        let table = Arc::new(cut.table.clone());
-        // The rows of a piece do not follow one another, so it must store their ids.
-        let kind = if cut.segment.kind == SegmentKind::Loaded { SegmentKind::Compacted } else { cut.segment.kind };
-        let listed = vec![(FileId::in_replica(&cut.segment, replica), cut.segment.clone())];
-        let mut rows = self.read_stored(listed, &table, kind)?;
-
-        let mut reservation = self.0.account.reservation();
-        let mut pieces = BTreeMap::new();
-        while let Some(batch) = rows.try_next().await? {
-            for part in divide(&table, kind, &batch, &cut.starts)? {
-                pieces.entry(part.range).or_insert_with(|| Piece::new(&self.0.disk, &table, kind)).push(part)?;
-            }
-            while pieces.values().map(|piece| piece.writer.buffered_bytes()).sum::<usize>() > BUFFER_BYTES {
-                let largest = pieces.values_mut().max_by_key(|piece| piece.writer.buffered_bytes());
-                largest.map(|piece| piece.writer.flush()).transpose()?;
-            }
-            reservation.resize(pieces.values().map(|piece| piece.writer.memory_bytes()).sum());
-            tokio::task::yield_now().await;
         }
         Ok(pieces)
     }
+
+    /// A range of hashes gets more than one piece if its rows do not fit into one.
+    async fn divide_file(&self, cut: &Cut, replica: Replica, account: &Account) -> Result<Vec<Segment>> {
+        // The rows of a piece do not follow one another, so it must store their ids.
+        let kind = if cut.segment.kind == SegmentKind::Loaded { SegmentKind::Compacted } else { cut.segment.kind };
+        let (mut finished, mut reservation, mut first_range) = (Vec::new(), account.reservation(), 0);
+        while first_range < cut.starts.len() {
+            let listed = vec![(FileId::in_replica(&cut.segment, replica), cut.segment.clone())];
+            let (table, mut rows) = match kind {
+                SegmentKind::Deletions => (cut.table.clone(), self.read_vectors(listed, &cut.table, account)?),
+                _ => self.read_rows(listed, &cut.table, account).await?,
+            };
+            let ranges = first_range..first_range + (PASS_COLUMNS / table.columns.len()).clamp(1, PASS_PIECES);
+            let (table, mut pieces) = (Arc::new(table), BTreeMap::new());
+            while let Some(batch) = rows.try_next().await? {
+                for slice in slices(&batch) {
+                    for part in divide(&table, kind, &slice, &cut.starts) {
+                        if ranges.contains(&part.range) {
+                            let new = || Piece::new(&self.0.disk, &table, kind);
+                            pieces.entry(part.range).or_insert_with(new).push(part.copy(&slice)?)?;
+                        }
+                    }
+                    self.keep_pieces(make_room(&mut pieces)?, cut, replica, &mut finished).await?;
+                }
+                reservation.resize(memory_bytes(&pieces));
+                tokio::task::yield_now().await;
+            }
+            self.keep_pieces(pieces.into_values().collect(), cut, replica, &mut finished).await?;
+            first_range = ranges.end;
+        }
+        Ok(finished)
+    }
+
+    /// Makes the pieces durable in the replica, and adds them to `finished`.
+    async fn keep_pieces(
+        &self,
+        pieces: Vec<Piece>,
+        cut: &Cut,
+        replica: Replica,
+        finished: &mut Vec<Segment>,
+    ) -> Result<()> {
+        let mut syncs = Vec::new();
+        for piece in pieces {
+            let id = SegmentId { number: cut.first_id.number.wrapping_add(finished.len() as u64), ..cut.first_id };
+            let (piece, file) = piece.finish(id, |_| cut.segment.shard)?;
+            syncs.push(self.name(file, FileId::in_replica(&piece, replica)));
+            finished.push(Segment { holders: vec![replica], ..piece });
+        }
+        join_all(syncs).await.into_iter().collect()
+    }
+}
+
+/// Ends row groups until the pieces fit into `BUFFER_BYTES`, and takes out those that must end too.
+fn make_room(pieces: &mut BTreeMap<usize, Piece>) -> Result<Vec<Piece>> {
+    let mut ended: Vec<_> = pieces.extract_if(.., |_, piece| piece.writer.is_full()).map(|(_, piece)| piece).collect();
+    while memory_bytes(pieces) > BUFFER_BYTES
+        && let Some((&range, largest)) = pieces.iter_mut().max_by_key(|(_, piece)| piece.writer.memory_bytes())
+    {
+        let is_mostly_rows = largest.writer.buffered_bytes() > largest.writer.memory_bytes() / 2;
+        largest.writer.flush()?;
+        if !is_mostly_rows || largest.writer.is_full() {
+            ended.extend(pieces.remove(&range));
+        }
+    }
+    Ok(ended)
+}
+
+fn memory_bytes(pieces: &BTreeMap<usize, Piece>) -> usize {
+    pieces.values().map(|piece| piece.writer.memory_bytes()).sum()
 }

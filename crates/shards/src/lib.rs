@@ -30,6 +30,7 @@ mod tests;
 mod throttle;
 mod transfer;
 mod upkeep;
+mod windows;
 mod write;
 
 pub use node::Shards;

@@ -8,6 +8,7 @@ use catalog::{IntentId, Segment, SegmentId, Snapshot};
 use memory::{Account, Reservation};
 use model::{Error, Result, SegmentKind, SqlState, Table, Type, schema_of};
 use statistics::Collector;
+use storage::slices;
 use tokio::task::JoinSet;
 
 use crate::{
@@ -17,6 +18,9 @@ use crate::{
 
 /// A write takes this much even when it is refused, since row groups of a few rows would slow every later scan.
 const LEAST_MEMORY_BYTES: usize = 4 << 20;
+
+/// What one batch may add to the segments that are being filled, before their memory is looked at.
+const ARRAYS_BETWEEN_CHECKS: usize = 4096;
 
 /// Files that one write keeps open. It is far above the shards that a node should own.
 const OPEN_FILES: usize = 64;
@@ -37,6 +41,8 @@ pub(crate) struct Load<'a> {
     segments: Vec<Segment>,
     statistics: Collector,
     reservation: Reservation,
+    /// It takes this much even when it is refused.
+    least_bytes: usize,
 }
 
 /// A load fills one segment of each kind for each range of hashes.
@@ -61,7 +67,14 @@ impl<'a> Load<'a> {
             segments: Vec::new(),
             statistics: Collector::new(table.columns.iter().map(|column| column.ty), rand::random()),
             reservation: account.reservation(),
+            least_bytes: LEAST_MEMORY_BYTES,
         }
+    }
+
+    /// For a merge, which would leave as many segments as it found if it ended them whenever memory is short. It fills
+    /// only one range of hashes, so the writer's own limits bound its memory.
+    pub fn with_full_segments(self) -> Self {
+        Self { least_bytes: usize::MAX, ..self }
     }
 
     /// Takes new rows, or changes.
@@ -82,19 +95,34 @@ impl<'a> Load<'a> {
     async fn add(&mut self, batch: &RecordBatch) -> Result<()> {
         check_not_null(&self.table, batch)?;
         expression::check_row_lengths(batch.columns())?;
-        self.statistics.add(batch);
+        self.statistics.add(batch)?;
         self.put(SegmentKind::Loaded, batch).await
     }
 
     /// `batch` has the columns that a segment of this kind stores.
     pub async fn put(&mut self, kind: SegmentKind, batch: &RecordBatch) -> Result<()> {
-        for part in divide(&self.table, kind, batch, &self.starts)? {
+        for slice in slices(batch) {
+            self.put_slice(kind, &slice).await?;
+        }
+        Ok(())
+    }
+
+    async fn put_slice(&mut self, kind: SegmentKind, batch: &RecordBatch) -> Result<()> {
+        let mut unchecked_arrays = 0;
+        for part in divide(&self.table, kind, batch, &self.starts) {
+            let part = part.copy(batch)?;
             let slot = (part.range, kind);
             let piece = self.pieces.entry(slot).or_insert_with(|| Piece::new(&self.shards.0.disk, &self.table, kind));
             let had_file = piece.writer.has_file();
             piece.push(part)?;
             if piece.writer.is_full() || piece.writer.has_file() != had_file && self.has_too_many_files() {
                 self.end_segment(slot).await?;
+            }
+            // A part of a very wide table takes much memory however few its rows.
+            unchecked_arrays += batch.num_columns();
+            if unchecked_arrays >= ARRAYS_BETWEEN_CHECKS {
+                unchecked_arrays = 0;
+                self.fit_in_memory().await?;
             }
         }
         self.fit_in_memory().await
@@ -105,7 +133,7 @@ impl<'a> Load<'a> {
         let mut bytes: usize = self.pieces.values().map(|piece| piece.writer.memory_bytes()).sum();
         let fixed_bytes = self.statistics.memory_bytes();
         let mut largest_last = None;
-        while bytes > LEAST_MEMORY_BYTES && !self.reservation.try_resize(fixed_bytes + bytes) {
+        while bytes > self.least_bytes && !self.reservation.try_resize(fixed_bytes + bytes) {
             let by_size = || {
                 let mut sizes: Vec<_> =
                     self.pieces.iter().map(|(&slot, piece)| (piece.writer.memory_bytes(), slot)).collect();

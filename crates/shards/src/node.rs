@@ -17,7 +17,7 @@ use tokio::{
 use transport::{Service, Transport};
 
 use crate::{
-    piece::scan_for,
+    piece::{narrowed, scan_for},
     place::{FileId, fingerprint},
     stats::Statistics,
     throttle::{Pace, Throttle},
@@ -111,16 +111,7 @@ impl Shards {
             shards.retain(|shard| wanted.contains(shard));
         }
 
-        let mut listed = Vec::new();
-        for shard in shards {
-            let mut segments = self.0.catalog.segments(snapshot, &table, shard).await?;
-            segments.sort_by_key(|segment| segment.ids.first);
-            for segment in segments {
-                listed.push((FileId::on(self.0.me, &segment, snapshot), segment));
-            }
-        }
-        let (files, repair) = self.files(listed, table.columns.len());
-        self.0.scanner.scan(files, request, workers, account, repair)
+        self.scan_in_windows(snapshot.clone(), table, shards, request, workers, account).await
     }
 
     /// A statement does without these nodes, so its writes should not wait long for them either.
@@ -134,23 +125,45 @@ impl Shards {
         self.0.disk.probe().map_or_else(|error| error.state != SqlState::IO_ERROR, |()| true)
     }
 
-    /// All that these files hold, in order, as a segment of this kind would store it. A deletion vector is read as the table that it is.
-    pub(crate) fn read_stored(
+    /// The live rows of these files and their ids, in order, as a `Compacted` segment of the table that it returns stores them.
+    /// That table lacks the last columns if they are all NULL.
+    pub(crate) async fn read_rows(
         &self,
         listed: Vec<(FileId, Segment)>,
         table: &Table,
-        kind: SegmentKind,
+        account: &Account,
+    ) -> Result<(Table, Batches)> {
+        let (files, repair) = self.files(listed, table.columns.len());
+        let stored = narrowed(table, self.0.scanner.used_columns(files.clone(), repair.clone()).await?);
+        let (mut scan, mut columns) = scan_for(table, SegmentKind::Compacted);
+        scan.columns.drain(stored.columns.len()..table.columns.len());
+        columns.drain(stored.columns.len()..table.columns.len());
+        let request = ScanRequest::new(&scan, &columns, Vec::new())?;
+        Ok((stored, self.0.scanner.scan(files, request, 1, account, repair)?.0.remove(0)))
+    }
+
+    /// All that these deletion vectors hold, in order.
+    pub(crate) fn read_vectors(
+        &self,
+        listed: Vec<(FileId, Segment)>,
+        table: &Table,
+        account: &Account,
     ) -> Result<Batches> {
-        let ((mut files, repair), (scan, columns)) = (self.files(listed, table.columns.len()), scan_for(table, kind));
-        if kind == SegmentKind::Deletions {
-            files = files.into_iter().map(SegmentFile::as_stored).collect();
+        let ((files, repair), (scan, columns)) = (self.files(listed, 0), scan_for(table, SegmentKind::Deletions));
+        let files = files.into_iter().map(SegmentFile::as_stored).collect();
+        Ok(self.0.scanner.scan(files, ScanRequest::new(&scan, &columns, Vec::new())?, 1, account, repair)?.0.remove(0))
+    }
+
+    /// Runs a job of upkeep as a statement is run: it has an account and a watch of its own, and fails if the node has no
+    /// room for it. Whoever asked for it tries again later.
+    pub(crate) async fn charged<T, F: Future<Output = Result<T>>>(&self, job: impl FnOnce(Account) -> F) -> Result<T> {
+        let account = self.0.account.governor().account();
+        let watch = account.watch();
+        tokio::select! {
+            biased;
+            outcome = watch.over(job(account)) => outcome,
+            reason = watch.stopped() => Err(reason),
         }
-        Ok(self
-            .0
-            .scanner
-            .scan(files, ScanRequest::new(&scan, &columns, Vec::new())?, 1, &self.0.account, repair)?
-            .0
-            .remove(0))
     }
 
     /// The files for a scan, and the way to fetch one that turns out to be missing or damaged.

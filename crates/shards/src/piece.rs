@@ -29,11 +29,19 @@ pub(crate) struct Piece {
 }
 
 /// The rows of a batch that fall in one range of hashes.
-pub(crate) struct Part {
+pub(crate) struct Part<Rows = RecordBatch> {
     pub range: usize,
     /// The lowest and the highest.
     hashes: (u64, u64),
-    rows: RecordBatch,
+    rows: Rows,
+}
+
+impl Part<Vec<u32>> {
+    /// It copies even when all rows are in one range, so that a slice does not keep its parent alive.
+    pub fn copy(self, batch: &RecordBatch) -> Result<Part> {
+        let Self { range, hashes, rows } = self;
+        Ok(Part { range, hashes, rows: take_record_batch(batch, &UInt32Array::from(rows))? })
+    }
 }
 
 const NO_HASHES: (u64, u64) = (u64::MAX, 0);
@@ -103,6 +111,14 @@ pub(crate) fn scan_for(table: &Table, kind: SegmentKind) -> (Scan, Vec<Column>) 
     (Scan { table: table.id, columns: all, filter: Expr::TRUE, shards: None }, columns)
 }
 
+/// The table with only its first `used_columns`, or as many as its key needs. A segment need not store the NULLs after
+/// them, and a column that was added at no cost should not cost a value for each row when the rows are rewritten.
+pub(crate) fn narrowed(table: &Table, used_columns: usize) -> Table {
+    let key = if let Distribution::Hashed(key) = &table.distribution { &key[..] } else { &[] };
+    let width = key.iter().map(|position| position + 1).fold(used_columns.max(1), usize::max);
+    Table { columns: table.columns.iter().take(width).cloned().collect(), ..table.clone() }
+}
+
 /// `batch` begins with the table's columns.
 pub(crate) fn row_hashes(table: &Table, batch: &RecordBatch) -> Vec<u64> {
     match &table.distribution {
@@ -114,7 +130,7 @@ pub(crate) fn row_hashes(table: &Table, batch: &RecordBatch) -> Vec<u64> {
 }
 
 /// `batch` is for segments of this kind. `starts` begins with zero.
-pub(crate) fn divide(table: &Table, kind: SegmentKind, batch: &RecordBatch, starts: &[u64]) -> Result<Vec<Part>> {
+pub(crate) fn divide(table: &Table, kind: SegmentKind, batch: &RecordBatch, starts: &[u64]) -> Vec<Part<Vec<u32>>> {
     let hashes = match kind {
         SegmentKind::Deletions => {
             batch.column(2).as_primitive::<Int64Type>().values().iter().map(|&hash| hash as u64).collect()
@@ -127,9 +143,7 @@ pub(crate) fn divide(table: &Table, kind: SegmentKind, batch: &RecordBatch, star
         rows.push(row);
         *seen = widen(*seen, (hash, hash));
     }
-    // Taking copies even when all rows are in one range, so that a slice does not keep its parent alive.
-    let part =
-        |(range, (rows, hashes))| Ok(Part { range, hashes, rows: take_record_batch(batch, &UInt32Array::from(rows))? });
+    let part = |(range, (rows, hashes))| Part { range, hashes, rows };
     ranges.into_iter().enumerate().filter(|(_, (rows, _))| !rows.is_empty()).map(part).collect()
 }
 

@@ -15,13 +15,18 @@ const TINY_SEGMENTS: usize = 4;
 const SMALL_SEGMENTS: usize = 16;
 
 /// One job's share, which bounds its commit, its memory, and the work that a crash wastes.
-const JOB_SEGMENTS: usize = 1024;
+pub(crate) const JOB_SEGMENTS: usize = 1024;
 const JOB_BYTES: u64 = 64 << 20;
 const JOB_ROWS: u64 = 4 << 20;
 
 /// The first run of `segments` that should become one, which is empty if there is none.
 pub(crate) fn mergeable(segments: &[Segment], columns: usize) -> &[Segment] {
-    let is_large = |segment: &Segment| segment.bytes >= LARGE_BYTES || segment.rows * columns as u64 >= LARGE_VALUES;
+    // A segment that has reached any of the writer's limits is large. So a merge leaves at most one small one, and merging ends.
+    let is_large = |segment: &Segment| {
+        segment.bytes >= LARGE_BYTES
+            || segment.rows * columns as u64 >= LARGE_VALUES
+            || storage::is_large_when_decoded(&segment.summary)
+    };
     for mut run in segments.split(is_large) {
         // A segment waits until those after it add half of its size, so a row is rewritten only a few times.
         let mut bytes: u64 = run.iter().map(|segment| segment.bytes).sum();

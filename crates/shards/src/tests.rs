@@ -436,7 +436,7 @@ async fn loads_that_end_together_are_published_together() {
     let mut reports = Vec::new();
     for part in 0..20 {
         let mut report = statistics::Collector::new([Type::BigInt, Type::Text], part as u64);
-        report.add(&rows(part * 500..(part + 1) * 500, 1).try_next().await.unwrap().unwrap());
+        report.add(&rows(part * 500..(part + 1) * 500, 1).try_next().await.unwrap().unwrap()).unwrap();
         reports.push(keeper.keep_statistics(table, before, report));
     }
     futures::future::try_join_all(reports).await.unwrap();

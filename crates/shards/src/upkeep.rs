@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use futures::TryStreamExt;
 use model::{Error, Result, TableId, Version};
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
@@ -136,7 +137,8 @@ impl Shards {
             }
             let Some(table) = latest.table_by_id(table) else { continue };
             let fill = async {
-                for segment in self.0.catalog.segments(&latest, &table, latest.home_shard(table.id).id).await? {
+                let mut listed = self.0.catalog.listed(&latest, &table, latest.home_shard(table.id).id);
+                while let Some(segment) = listed.try_next().await? {
                     let file = FileId::on(self.0.me, &segment, &latest);
                     if !file.path(&self.0.disk).exists() {
                         self.repair(file, &segment, Pace::Full).await?;

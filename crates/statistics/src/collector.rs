@@ -1,5 +1,5 @@
 use arrow::array::RecordBatch;
-use model::{TableStats, Type};
+use model::{Result, TableStats, Type};
 use serde::{Deserialize, Serialize};
 
 use crate::{Sketch, sample::Sample, sketch::Grain};
@@ -28,9 +28,13 @@ impl Collector {
         Self { columns, sample: Sample::new(types.len(), seed), types }
     }
 
-    pub fn add(&mut self, batch: &RecordBatch) {
-        self.columns.iter_mut().zip(batch.columns()).for_each(|(sketch, column)| sketch.add(column));
+    pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
+        for (sketch, column) in self.columns.iter_mut().zip(batch.columns()) {
+            memory::check()?;
+            sketch.add(column);
+        }
         self.sample.add(batch);
+        Ok(())
     }
 
     /// Makes it a summary of the same rows with these columns. Those that it lacks, or has in another type, are NULL.
@@ -103,7 +107,7 @@ mod tests {
                 Arc::new(StringArray::from_iter_values(status)),
                 Arc::new(StringArray::from_iter_values(ids.map(|id| format!("{:0200}", id % 20_000)))),
             ];
-            collector.add(&RecordBatch::try_new(schema_of(TYPES), columns).unwrap());
+            collector.add(&RecordBatch::try_new(schema_of(TYPES), columns).unwrap()).unwrap();
         }
         let bytes = model::encode(&collector);
         (model::decode(&bytes).unwrap(), bytes.len())

@@ -19,7 +19,7 @@ pub struct Range {
 }
 
 impl Range {
-    /// None if every value is NULL, and for intervals, whose SQL order is not `Value`'s.
+    /// None if every value is NULL, for intervals, whose SQL order is not `Value`'s, and if no short string is above them all.
     pub fn of(array: &dyn Array) -> Option<Self> {
         match array.data_type() {
             DataType::Boolean => {
@@ -39,21 +39,21 @@ impl Range {
             }
             DataType::Float64 => extremes(array.as_primitive::<Float64Type>().iter().flatten().map(Float))
                 .map(|(min, max)| Self { min: Value::Float(min), max: Value::Float(max) }),
-            DataType::Utf8 => extremes(array.as_string::<i32>().iter().flatten()).map(Self::around_text),
-            DataType::Binary => extremes(array.as_binary::<i32>().iter().flatten()).map(Self::around_bytes),
+            DataType::Utf8 => extremes(array.as_string::<i32>().iter().flatten()).and_then(Self::around_text),
+            DataType::Binary => extremes(array.as_binary::<i32>().iter().flatten()).and_then(Self::around_bytes),
             DataType::FixedSizeBinary(_) => {
-                extremes(array.as_fixed_size_binary().iter().flatten()).map(Self::around_bytes)
+                extremes(array.as_fixed_size_binary().iter().flatten()).and_then(Self::around_bytes)
             }
             _ => None,
         }
     }
 
-    /// Makes `range` cover `other` too.
-    pub fn widen(range: &mut Option<Self>, other: Option<Self>) {
-        *range = match (range.take(), other) {
-            (Some(a), Some(b)) => Some(Self { min: a.min.min(b.min), max: a.max.max(b.max) }),
-            (a, b) => a.or(b),
-        };
+    /// What covers two sets of values, each given as whether it has any, and its range. Values without a range may be anything.
+    pub fn union(one: (bool, Option<Self>), other: (bool, Option<Self>)) -> Option<Self> {
+        match (one, other) {
+            ((false, _), (_, range)) | ((_, range), (false, _)) => range,
+            ((_, a), (_, b)) => a.zip(b).map(|(a, b)| Self { min: a.min.min(b.min), max: a.max.max(b.max) }),
+        }
     }
 
     fn of_numbers<T: ArrowPrimitiveType>(array: &dyn Array, value: fn(T::Native) -> Value) -> Option<Self> {
@@ -65,26 +65,21 @@ impl Range {
         Some(Self { min: value(min?), max: value(max?) })
     }
 
-    fn around_text((min, max): (&str, &str)) -> Self {
-        let cut = |text: &str| text[..text.floor_char_boundary(STRING_BYTES)].to_owned();
-        let mut above = cut(max);
-        // The first character that was cut off, raised by one, puts the bound above the whole string.
-        for dropped in max[above.len()..].chars() {
-            let raised = char::from_u32(u32::from(dropped) + 1);
-            above.push(raised.unwrap_or(dropped));
-            if raised.is_some() {
-                break;
-            }
-        }
-        Self { min: Value::Text(cut(min)), max: Value::Text(above) }
+    /// A long string is below its own beginning with one character raised. That is the last one that can be raised.
+    fn around_text((min, max): (&str, &str)) -> Option<Self> {
+        let raise = |(at, last): (usize, char)| Some(format!("{}{}", &max[..at], char::from_u32(u32::from(last) + 1)?));
+        let kept = &max[..max.ceil_char_boundary(STRING_BYTES + 1)];
+        let above = if max.len() <= STRING_BYTES { max.into() } else { kept.char_indices().rev().find_map(raise)? };
+        Some(Self { min: Value::Text(min[..min.floor_char_boundary(STRING_BYTES)].into()), max: Value::Text(above) })
     }
 
-    fn around_bytes((min, max): (&[u8], &[u8])) -> Self {
-        let above = match max.iter().skip(STRING_BYTES).position(|&byte| byte < u8::MAX) {
-            Some(at) => [&max[..STRING_BYTES + at], &[max[STRING_BYTES + at] + 1]].concat(),
-            None => max.to_vec(),
-        };
-        Self { min: Value::Bytes(min[..min.len().min(STRING_BYTES)].to_vec()), max: Value::Bytes(above) }
+    fn around_bytes((min, max): (&[u8], &[u8])) -> Option<Self> {
+        let mut above = max[..max.len().min(STRING_BYTES + 1)].to_vec();
+        if max.len() > STRING_BYTES {
+            above.truncate(above.iter().rposition(|&byte| byte < u8::MAX)? + 1);
+            *above.last_mut()? += 1;
+        }
+        Some(Self { min: Value::Bytes(min[..min.len().min(STRING_BYTES)].to_vec()), max: Value::Bytes(above) })
     }
 }
 
@@ -108,11 +103,27 @@ mod tests {
                 assert!((range.min..=range.max).contains(&Value::Text(text)));
             }
         }
-        for bytes in [vec![255; 40], vec![7; 4000], [vec![255; 30], vec![1, 2]].concat()] {
+        for bytes in
+            [vec![255; 24], vec![7; 4000], [vec![255; 24], vec![1, 2]].concat(), [vec![1], vec![255; 4000]].concat()]
+        {
             let range = Range::of(&BinaryArray::from_vec(vec![&bytes])).unwrap();
             assert!(model::encode(&range).len() < 80);
             assert!((range.min..=range.max).contains(&Value::Bytes(bytes)));
         }
+    }
+
+    #[test]
+    fn no_value_makes_a_long_bound_and_one_that_is_left_open_stays_open() {
+        for last in ["\u{d7ff}", "\u{10ffff}"] {
+            assert_eq!(Range::of(&StringArray::from(vec![last.repeat(4000)])), None);
+            let text = "a".to_owned() + &last.repeat(4000);
+            assert_eq!(Range::of(&StringArray::from(vec![text])).unwrap().max, Value::Text("b".into()));
+        }
+        let of = |bytes: &[u8]| (true, Range::of(&BinaryArray::from_vec(vec![bytes])));
+        for open in [vec![255; 40], [vec![255; 30], vec![1, 2]].concat()] {
+            assert_eq!((Range::union(of(&open), of(&[1])), Range::union(of(&[1]), of(&open))), (None, None));
+        }
+        assert_eq!(Range::union((false, None), of(&[1])), of(&[1]).1);
     }
 
     #[test]

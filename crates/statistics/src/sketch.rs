@@ -50,7 +50,7 @@ impl Sketch {
                 None => hashes.iter().for_each(|&hash| self.distinct.add(hash)),
             }
             self.frequent.add(array, &hashes, self.rows);
-            Range::widen(&mut self.range, Range::of(array));
+            self.range = Range::union((self.nulls < self.rows, self.range.take()), (true, Range::of(array)));
         }
         self.rows += array.len() as u64;
         self.nulls += array.null_count() as u64;
@@ -58,10 +58,11 @@ impl Sketch {
     }
 
     pub fn merge(&mut self, other: &Self) {
+        let theirs = (other.nulls < other.rows, other.range.clone());
+        self.range = Range::union((self.nulls < self.rows, self.range.take()), theirs);
         self.rows += other.rows;
         self.nulls += other.nulls;
         self.bytes += other.bytes;
-        Range::widen(&mut self.range, other.range.clone());
         self.distinct.merge(&other.distinct);
         self.frequent.merge(&other.frequent);
     }

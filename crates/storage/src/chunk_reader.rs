@@ -217,7 +217,11 @@ impl PageSource {
         let (levels, values) = body.split_at(page.levels_bytes as usize);
         let rows = page.rows as usize;
         let bitmap = || BooleanBuffer::new(levels[levels.len() - rows.div_ceil(8)..].into(), 0, rows);
-        let nulls = (page.nulls > 0).then(|| NullBuffer::new(bitmap()));
+        let nulls = match page.nulls {
+            0 => None,
+            nulls if nulls == page.rows => Some(NullBuffer::new_null(rows)),
+            _ => Some(NullBuffer::new(bitmap())),
+        };
         let Some(bytes) = page.uncompressed_bytes else { return Ok((values, nulls)) };
         self.uncompressed.clear();
         self.uncompressed.reserve_exact(bytes as usize);

@@ -24,9 +24,6 @@ const DICTIONARY_BYTES: usize = 64 << 10;
 /// Only strings that are this long on average are compressed. Shorter ones are what queries filter and group by.
 const WIDE_STRING_BYTES: usize = 32;
 
-/// An array costs about 200 bytes however few its rows, so this many are joined into one.
-const PENDING_ARRAYS: usize = 32;
-
 const ZSTD_LEVEL: i32 = 1;
 
 /// Turns one column of one row group into pages. Wide strings are compressed as they arrive, so it stays small.
@@ -49,7 +46,8 @@ pub(crate) struct FinishedChunk {
 }
 
 impl ChunkWriter {
-    pub fn push(&mut self, array: &ArrayRef) -> Result<()> {
+    /// Once `most_pending` arrays wait, they are joined into one.
+    pub fn push(&mut self, array: &ArrayRef, most_pending: usize) -> Result<()> {
         let mut start = 0;
         while let Some((offsets, _)) = strings_of(array).filter(|_| start < array.len()) {
             let bytes_until = |end: i32| (end - offsets[start]) as usize;
@@ -58,13 +56,20 @@ impl ChunkWriter {
             // A value that is larger than a page gets one to itself.
             let rows = rows.max(usize::from(self.pending.is_empty()));
             self.pending_string_bytes += bytes_until(offsets[start + rows]);
-            self.hold(array.slice(start, rows))?;
+            self.hold(array.slice(start, rows));
             start += rows;
             if start < array.len() || self.pending_string_bytes >= PAGE_BYTES {
                 self.seal_page()?;
             }
         }
-        if start < array.len() { self.hold(array.clone()) } else { Ok(()) }
+        if start < array.len() {
+            self.hold(array.clone());
+        }
+        if self.pending.len() >= most_pending {
+            let joined = self.take_pending()?;
+            self.hold(joined);
+        }
+        Ok(())
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -87,14 +92,9 @@ impl ChunkWriter {
         Ok(FinishedChunk { bounds: self.bounds, dictionary, pages: self.pages })
     }
 
-    fn hold(&mut self, array: ArrayRef) -> Result<()> {
+    fn hold(&mut self, array: ArrayRef) {
         self.pending_memory_bytes += array.get_array_memory_size();
         self.pending.push(array);
-        if self.pending.len() == PENDING_ARRAYS {
-            let joined = self.take_pending()?;
-            self.hold(joined)?;
-        }
-        Ok(())
     }
 
     fn take_pending(&mut self) -> Result<ArrayRef> {
@@ -110,9 +110,14 @@ impl ChunkWriter {
         let rows = self.take_pending()?;
         let string_bytes = std::mem::take(&mut self.pending_string_bytes);
 
-        // Parquet's definition levels: one bit-packed run, which is Arrow's bitmap, or one run of ones.
+        // Parquet's definition levels: one bit-packed run, which is Arrow's bitmap, or one run of ones or of zeros.
         let mut body = Vec::new();
         let values = match rows.nulls().filter(|nulls| nulls.null_count() > 0) {
+            Some(nulls) if nulls.null_count() == rows.len() => {
+                put_varint((rows.len() as u64) << 1, &mut body);
+                body.push(0);
+                rows.slice(0, 0)
+            }
             Some(nulls) => {
                 put_varint((rows.len().div_ceil(8) as u64) << 1 | 1, &mut body);
                 body.extend(page::bitmap(nulls.inner()));
@@ -131,9 +136,7 @@ impl ChunkWriter {
             Some(keys) => (Encoding::Keys, pack_keys(keys)),
             None => page::encode(&values),
         };
-        let width_bytes =
-            rows.data_type().primitive_width().unwrap_or(if strings_of(&rows).is_some() { 4 } else { 16 });
-        let mut page = new_page(rows.len(), encoding, rows.len() * width_bytes + string_bytes);
+        let mut page = new_page(rows.len(), encoding, page::decoded_bytes(&rows, 0..rows.len()));
         (page.nulls, page.levels_bytes) = (rows.null_count() as u32, body.len() as u32);
         if encoding == Encoding::Lengths && string_bytes > values.len() * WIDE_STRING_BYTES {
             let compressed = compress(&encoded)?;

@@ -60,6 +60,41 @@ impl Scanner {
         while let Some(batch) = batches.try_next().await? {
             named.add(&batch);
         }
+        self.unnamed_rows((position, segment), stored_columns, &named, account, repair).await
+    }
+
+    /// Adds the ids that the vectors name within any of `ranges`, which are in the order of their first ids.
+    pub async fn add_named(
+        &self,
+        named: &mut RowSet,
+        vectors: Vec<SegmentFile>,
+        ranges: &[RowIds],
+        account: &Account,
+        repair: Repair,
+    ) -> Result<()> {
+        // Ranges may overlap, so each is listed with the farthest that it or any before it reaches.
+        let mut reach = ranges.to_vec();
+        (1..reach.len()).for_each(|at| reach[at].last = reach[at].last.max(reach[at - 1].last));
+        let is_within = |id: &RowId| {
+            reach[..reach.partition_point(|range| range.first <= *id)].last().is_some_and(|range| *id <= range.last)
+        };
+        let Some(all) = ranges.iter().copied().reduce(RowIds::with) else { return Ok(()) };
+        let mut batches = self.ids_within(vectors.into_iter().enumerate().collect(), all, account, repair)?;
+        while let Some(batch) = batches.try_next().await? {
+            named.insert(row_ids(&batch, 0).filter(is_within).collect());
+        }
+        Ok(())
+    }
+
+    /// A bit for each row of the segment, set unless it is among the `named`.
+    pub(crate) async fn unnamed_rows(
+        &self,
+        (position, segment): (usize, SegmentFile),
+        stored_columns: usize,
+        named: &RowSet,
+        account: &Account,
+        repair: Repair,
+    ) -> Result<BooleanBuffer> {
         let mut live = BooleanBufferBuilder::new(segment.rows as usize);
         if named.words.is_empty() {
             live.append_n(segment.rows as usize, true);
@@ -137,7 +172,10 @@ impl RowSet {
 
     /// The ids in the first two columns.
     pub fn add(&mut self, batch: &RecordBatch) {
-        let ids: Vec<_> = row_ids(batch, 0).collect();
+        self.insert(row_ids(batch, 0).collect());
+    }
+
+    fn insert(&mut self, ids: Vec<RowId>) {
         for ids in ids.chunk_by(|&one, &other| word_of(one) == word_of(other)) {
             *self.words.entry(word_of(ids[0])).or_default() |= ids.iter().fold(0, |bits, &id| bits | bit_of(id));
         }

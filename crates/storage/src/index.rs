@@ -21,6 +21,8 @@ pub(crate) const SUMMARIZED_COLUMNS: usize = 32;
 pub(crate) struct Summary {
     pub index: Extent,
     pub groups: usize,
+    /// See `is_large_when_decoded`.
+    pub is_large: bool,
     pub columns: Vec<Bounds>,
 }
 
@@ -75,7 +77,7 @@ pub(crate) enum Encoding {
 pub(crate) struct Bounds {
     pub has_nulls: bool,
     pub has_values: bool,
-    /// None if there are no values, their type has no ranges, or it is not known.
+    /// None if there are no values, their type has no ranges, no short bound holds, or it is not known.
     pub range: Option<Range>,
 }
 
@@ -96,6 +98,13 @@ impl Summary {
         SEGMENT.check(Some(model::decode(bytes)?), path.display())?;
         Ok(model::decode::<(u64, Self)>(bytes)?.1)
     }
+}
+
+/// Whether a segment's rows, once decoded, are a good part of what any segment may hold. Merging such segments gains
+/// little, and merging full ones nothing, however small their files are.
+pub fn is_large_when_decoded(summary: &[u8]) -> bool {
+    let start = model::decode::<(u64, Extent, usize, bool)>(summary);
+    start.is_ok_and(|(version, _, _, is_large)| version == u64::from(SEGMENT.version) && is_large)
 }
 
 impl Index {
@@ -124,9 +133,9 @@ impl Bounds {
     }
 
     pub fn widen(&mut self, other: Self) {
+        self.range = Range::union((self.has_values, self.range.take()), (other.has_values, other.range));
         self.has_nulls |= other.has_nulls;
         self.has_values |= other.has_values;
-        Range::widen(&mut self.range, other.range);
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A page holds only the values that are not NULL.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::{
     array::*,
@@ -60,6 +60,15 @@ pub(crate) fn parquet_type(name: &str, ty: Type) -> parquet::errors::Result<Parq
 pub(crate) fn strings_of(array: &dyn Array) -> Option<(&[i32], &[u8])> {
     let text = array.as_string_opt::<i32>().map(|text| (text.value_offsets(), text.value_data()));
     text.or_else(|| array.as_binary_opt::<i32>().map(|bytes| (bytes.value_offsets(), bytes.value_data())))
+}
+
+/// What these rows take in a batch, NULL or not.
+pub(crate) fn decoded_bytes(array: &dyn Array, rows: Range<usize>) -> usize {
+    match (strings_of(array), array.data_type()) {
+        (Some((offsets, _)), _) => (offsets[rows.end] - offsets[rows.start]) as usize + rows.len() * size_of::<i32>(),
+        (None, DataType::Boolean) => rows.len(),
+        (None, ty) => rows.len() * ty.primitive_width().unwrap_or(16),
+    }
 }
 
 /// Encodes an array that has no NULLs.

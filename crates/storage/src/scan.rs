@@ -13,7 +13,7 @@ use memory::{Account, Cache};
 use model::{BATCH_BYTES, BATCH_ROWS, Batches, Expr, Result, RowIds, SegmentKind, SqlState, TableId, plan::Scan};
 
 use crate::{
-    Fingerprint, ScanRequest,
+    Fingerprint, RowSet, ScanRequest,
     chunk_reader::PageSource,
     group_reader::GroupReader,
     index::{Bounds, Extent, Group, Index, Summary},
@@ -73,9 +73,11 @@ pub type Repair = Arc<dyn Fn(usize) -> BoxFuture<'static, Result<()>> + Send + S
 /// What the workers of one scan share. Each takes the next row group when it is ready for one.
 struct Work {
     scanner: Scanner,
-    request: ScanRequest,
+    request: Arc<ScanRequest>,
     sources: Vec<Source>,
     vectors: Vec<(usize, SegmentFile)>,
+    /// The deleted rows, if the caller has read the vectors itself.
+    named: Option<RowSet>,
     /// Whether it reads the deleted rows instead of the live ones.
     deleted: bool,
     groups: Arc<Groups>,
@@ -84,13 +86,21 @@ struct Work {
     large_group: tokio::sync::Mutex<()>,
 }
 
-/// The row groups of one scan.
+/// The row groups of one scan, or the larger steps of one that does not know all its segments at once.
 pub struct Groups {
     next: AtomicUsize,
     all: usize,
 }
 
 impl Groups {
+    pub fn new(all: usize) -> Self {
+        Self { next: AtomicUsize::new(0), all }
+    }
+
+    pub fn set_taken(&self, taken: usize) {
+        self.next.fetch_max(taken, Relaxed);
+    }
+
     /// Those that workers have taken, from 0 to 1.
     pub fn share_taken(&self) -> f64 {
         if self.all == 0 { 1.0 } else { self.next.load(Relaxed).min(self.all) as f64 / self.all as f64 }
@@ -122,7 +132,20 @@ impl Scanner {
         account: &Account,
         repair: Repair,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
-        let work = Arc::new(self.work(files, request, repair)?);
+        self.scan_without(None, files, Arc::new(request), workers, account, repair)
+    }
+
+    /// As `scan`. If the `deleted` rows are given, they stand in place of any vectors.
+    pub fn scan_without(
+        &self,
+        deleted: Option<RowSet>,
+        files: Vec<SegmentFile>,
+        request: Arc<ScanRequest>,
+        workers: usize,
+        account: &Account,
+        repair: Repair,
+    ) -> Result<(Vec<Batches>, Arc<Groups>)> {
+        let work = Arc::new(Work { named: deleted, ..self.work(files, request, repair)? });
         let rows: u64 = work.sources.iter().map(|source| source.file.rows).sum();
         let streams =
             (0..workers.min(rows as usize / BATCH_ROWS).max(1)).map(|_| worker(work.clone(), account.clone()));
@@ -137,14 +160,14 @@ impl Scanner {
         account: &Account,
         repair: Repair,
     ) -> Result<Batches> {
-        let work = self.work(files, request, repair)?;
+        let work = self.work(files, Arc::new(request), repair)?;
         Ok(worker(Arc::new(Work { deleted: true, ..work }), account.clone()))
     }
 
     /// How many of the table's first columns it takes to hold every value in these segments. The rest are all NULL.
     pub async fn used_columns(&self, files: Vec<SegmentFile>, repair: Repair) -> Result<usize> {
         let nothing = Scan { table: TableId(0), columns: Vec::new(), filter: Expr::TRUE, shards: None };
-        let (work, mut used) = (self.work(files, ScanRequest::new(&nothing, &[], Vec::new())?, repair)?, 0);
+        let (work, mut used) = (self.work(files, ScanRequest::new(&nothing, &[], Vec::new())?.into(), repair)?, 0);
         for source in &work.sources {
             for Group { chunks, .. } in &work.open_or_repair(source).await?.1.groups {
                 let own = &chunks[..source.file.own_columns(chunks.len())];
@@ -155,7 +178,7 @@ impl Scanner {
         Ok(used)
     }
 
-    fn work(&self, files: Vec<SegmentFile>, request: ScanRequest, repair: Repair) -> Result<Work> {
+    fn work(&self, files: Vec<SegmentFile>, request: Arc<ScanRequest>, repair: Repair) -> Result<Work> {
         let (mut sources, mut vectors, mut groups) = (Vec::new(), Vec::new(), 0);
         for (position, file) in files.into_iter().enumerate() {
             if file.kind == SegmentKind::Deletions {
@@ -170,12 +193,13 @@ impl Scanner {
                 groups += summary.groups;
             }
         }
-        let groups = Arc::new(Groups { next: AtomicUsize::new(0), all: groups });
+        let groups = Arc::new(Groups::new(groups));
         Ok(Work {
             scanner: self.clone(),
             request,
             sources,
             vectors,
+            named: None,
             deleted: false,
             groups,
             repair,
@@ -204,6 +228,12 @@ impl Work {
 
     /// A bit for each row of the source that says whether to read it. None means all of them.
     async fn wanted(&self, source: &Source, index: &Index, account: &Account) -> Result<Option<Arc<BooleanBuffer>>> {
+        let (segment, stored_columns) = (|| (source.position, source.file.clone()), index.groups[0].chunks.len());
+        if let Some(named) = &self.named {
+            let live =
+                self.scanner.unnamed_rows(segment(), stored_columns, named, account, self.repair.clone()).await?;
+            return Ok(Some(Arc::new(live)));
+        }
         let SegmentFile { ids, hashes, .. } = source.file;
         let bears = |vector: &SegmentFile| {
             vector.ids.overlaps(ids) && vector.hashes.0 <= hashes.1 && hashes.0 <= vector.hashes.1
@@ -218,11 +248,8 @@ impl Work {
         let live = match shared.upgrade().or_else(|| self.scanner.live.get_or_make(key.clone(), || Err(())).ok()) {
             Some(live) => live,
             None => {
-                let segment = (source.position, source.file.clone());
-                let live = self
-                    .scanner
-                    .live_rows(segment, index.groups[0].chunks.len(), vectors, account, self.repair.clone())
-                    .await?;
+                let live =
+                    self.scanner.live_rows(segment(), stored_columns, vectors, account, self.repair.clone()).await?;
                 let bytes = live.inner().capacity() + size_of_val(&key[..]) + CACHE_ENTRY_BYTES;
                 self.scanner.live.get_or_make(key, || Ok::<_, model::Error>((Arc::new(live), bytes)))?
             }

@@ -1,8 +1,8 @@
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use model::{BATCH_ROWS, Error, Result, Table, format::SEGMENT};
+use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, Table, format::SEGMENT};
 use parquet::{
     basic::{Compression, Encoding as ParquetEncoding},
     column::{
@@ -22,17 +22,36 @@ use crate::{
     Disk, NewFile,
     chunk_writer::{ChunkWriter, FinishedChunk},
     index::{Bounds, Chunk, Encoding, Extent, Group, Index, Page, SUMMARIZED_COLUMNS, Summary},
-    page::parquet_type,
+    page::{decoded_bytes, parquet_type},
 };
 
 /// A row group is what a scan prunes, decodes and hands to a worker at once, so it is one batch.
 const GROUP_ROWS: usize = BATCH_ROWS;
+
+/// A row group also ends when its rows take this much once decoded, in all columns together. So that bounds what its writer
+/// holds, and what a reader does who wants every column, whatever the shape of the table and however well it compresses.
+const GROUP_BYTES: usize = 4 << 20;
+
+/// Rows are taken this much at a time, or one at a time if they are longer. It is the most by which a limit is passed.
+const SLICE_BYTES: usize = 2 * BATCH_BYTES;
 
 /// A segment is copied and repaired whole, which should take a second or two.
 const SEGMENT_BYTES: usize = 64 << 20;
 
 /// The writer holds a description of each column chunk until the end, and a scan loads them all at once.
 const SEGMENT_CHUNKS: usize = 1024;
+
+/// This bounds the pages in the index, which rows that compress very well would otherwise fill.
+const SEGMENT_DECODED_BYTES: u64 = 1 << 30;
+
+/// A segment that has come to this part of `SEGMENT_CHUNKS` full row groups, or of `SEGMENT_DECODED_BYTES`, is large.
+const LARGE_ONE_IN: u64 = 8;
+
+/// Arrays that wait to become pages, in all columns together. Each costs some hundred bytes however few its rows.
+const PENDING_ARRAYS: usize = 4096;
+
+/// The most that Parquet puts before a page.
+const PAGE_HEADER_BYTES: usize = 64;
 
 /// What Parquet's writer and our index keep for each chunk.
 const CHUNK_MEMORY_BYTES: usize = 800;
@@ -46,6 +65,9 @@ pub struct SegmentWriter {
     rows: u64,
     chunks: Vec<ChunkWriter>,
     group_rows: usize,
+    group_bytes: usize,
+    /// Of all rows so far.
+    decoded_bytes: u64,
 }
 
 /// A whole segment, which is not yet durable and has no name.
@@ -58,25 +80,31 @@ pub struct FinishedSegment {
 
 impl SegmentWriter {
     pub fn new(disk: Disk, table: Arc<Table>) -> Self {
-        Self { disk, table, file: None, index: Index::default(), rows: 0, chunks: Vec::new(), group_rows: 0 }
+        let (file, index, rows, chunks, group_rows, group_bytes, decoded_bytes) = Default::default();
+        Self { disk, table, file, index, rows, chunks, group_rows, group_bytes, decoded_bytes }
     }
 
-    /// `batch` has all of the table's columns, in order.
+    /// `batch` has all of the table's columns, in order. Push one of its `slices` at a time, and ask `is_full` after each.
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
         let types = batch.columns().iter().map(|column| column.data_type().clone());
         if !types.eq(self.table.columns.iter().map(|column| column.ty.arrow())) {
             return Err(Error::internal(format!("rows for table {} have the wrong types", self.table.name)));
         }
+        let most_pending = (PENDING_ARRAYS / batch.num_columns().max(1)).clamp(4, 32);
         let mut start = 0;
         while start < batch.num_rows() {
             let rows = (GROUP_ROWS - self.group_rows).min(batch.num_rows() - start);
             self.chunks.resize_with(batch.num_columns(), ChunkWriter::default);
             for (chunk, column) in self.chunks.iter_mut().zip(batch.columns()) {
-                chunk.push(&column.slice(start, rows))?;
+                memory::check()?;
+                chunk.push(&column.slice(start, rows), most_pending)?;
             }
+            let bytes = rows_bytes(batch, start..start + rows);
             start += rows;
             self.group_rows += rows;
-            if self.group_rows == GROUP_ROWS {
+            self.group_bytes += bytes;
+            self.decoded_bytes += bytes as u64;
+            if self.group_rows == GROUP_ROWS || self.group_bytes >= GROUP_BYTES {
                 self.flush()?;
             }
         }
@@ -99,7 +127,9 @@ impl SegmentWriter {
 
     pub fn is_full(&self) -> bool {
         let written_bytes = self.file.as_ref().map_or(0, SerializedFileWriter::bytes_written);
-        written_bytes + self.buffered_bytes() >= SEGMENT_BYTES || self.written_chunks() >= SEGMENT_CHUNKS
+        written_bytes + self.buffered_bytes() >= SEGMENT_BYTES
+            || self.written_chunks() >= SEGMENT_CHUNKS
+            || self.decoded_bytes >= SEGMENT_DECODED_BYTES
     }
 
     /// Takes this as a good place to end a row group. Short ones may use half of the chunks, so that a full segment is
@@ -111,7 +141,9 @@ impl SegmentWriter {
     /// Ends the row group, full or not.
     pub fn flush(&mut self) -> Result<()> {
         let rows = std::mem::take(&mut self.group_rows);
-        let chunks = std::mem::take(&mut self.chunks).into_iter().map(ChunkWriter::finish).collect::<Result<_>>()?;
+        self.group_bytes = 0;
+        let finish = |chunk: ChunkWriter| memory::check().and_then(|()| chunk.finish());
+        let chunks = std::mem::take(&mut self.chunks).into_iter().map(finish).collect::<Result<_>>()?;
         if rows > 0 {
             let chunks = self.write_group(chunks, rows).map_err(from_parquet)?;
             self.index.groups.push(Group { first_row: self.rows, rows, chunks });
@@ -134,7 +166,10 @@ impl SegmentWriter {
         for group in self.index.groups {
             columns.iter_mut().zip(group.chunks).for_each(|(bounds, chunk)| bounds.widen(chunk.bounds));
         }
-        let summary = Summary { index, groups, columns }.encode();
+        let chunk_bytes = self.decoded_bytes * self.table.columns.len() as u64;
+        let is_large = chunk_bytes * LARGE_ONE_IN >= (SEGMENT_CHUNKS * GROUP_BYTES) as u64
+            || self.decoded_bytes * LARGE_ONE_IN >= SEGMENT_DECODED_BYTES;
+        let summary = Summary { index, groups, is_large, columns }.encode();
         Ok(FinishedSegment { file: file.into_inner().map_err(from_parquet)?, rows: self.rows, summary })
     }
 
@@ -162,6 +197,23 @@ impl SegmentWriter {
     }
 }
 
+/// Consecutive parts of the batch, none of which takes a writer far past its limits.
+pub fn slices(batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let mut rows = Some(batch.num_rows() - start).filter(|&rows| rows > 0)?;
+        while rows > 1 && rows_bytes(batch, start..start + rows) > SLICE_BYTES {
+            rows = rows.div_ceil(2);
+        }
+        start += rows;
+        Some(batch.slice(start - rows, rows))
+    })
+}
+
+fn rows_bytes(batch: &RecordBatch, rows: Range<usize>) -> usize {
+    batch.columns().iter().map(|column| decoded_bytes(column, rows.clone())).sum()
+}
+
 fn start_file(disk: &Disk, table: &Table) -> Result<SerializedFileWriter<NewFile>, ParquetError> {
     let fields = table.columns.iter().map(|column| parquet_type(&column.name, column.ty).map(Arc::new));
     let schema = ParquetType::group_type_builder("segment").with_fields(fields.collect::<Result<_, _>>()?).build()?;
@@ -179,7 +231,8 @@ fn lay_out(
     rows: usize,
     offset: u64,
 ) -> Result<(Chunk, Bytes, ColumnCloseResult), ParquetError> {
-    let mut sink = TrackedWrite::new(Vec::new());
+    let most_bytes = finished.dictionary.iter().chain(&finished.pages).map(|(_, body)| PAGE_HEADER_BYTES + body.len());
+    let mut sink = TrackedWrite::new(Vec::with_capacity(most_bytes.sum()));
     let mut writer = SerializedPageWriter::new(&mut sink);
     let (mut uncompressed_bytes, mut encodings) = (0, vec![ParquetEncoding::RLE]);
     let mut write = |(page, body): (Page, Bytes), is_dictionary: bool| {

@@ -69,7 +69,7 @@ impl Stored {
         let mut start = 0;
         for length in [1; 40].into_iter().chain([3001, 0, 9000]).cycle() {
             let length = length.min(rows - start);
-            writer.push(&batch.slice(start, length)).unwrap();
+            slices(&batch.slice(start, length)).for_each(|slice| writer.push(&slice).unwrap());
             start += length;
             if start == rows {
                 break;
@@ -349,6 +349,26 @@ async fn wide_rows_come_in_bounded_batches() {
     let batches = stored.scan(Expr::TRUE, &[0, 1, 2], 1).await.unwrap();
     assert!(batches.iter().all(|batch| memory::held_bytes(batch) < BATCH_BYTES + 4096));
     assert!(concat_batches(stored.rows.schema_ref(), &batches).unwrap() == stored.rows);
+}
+
+#[tokio::test]
+async fn a_row_group_is_small_once_decoded_however_wide_its_rows_and_however_well_they_compress() {
+    let sparse = |at, row| if at == row { Value::Text("a".repeat(120_000)) } else { Value::Null };
+    let shapes = [
+        Stored::new(&[Type::Text; 200], 200, sparse).await,
+        Stored::new(&[Type::Text], 3000, |_, row| Value::Text(format!("{row:08000}"))).await,
+        Stored::new(&[Type::BigInt; 300], 8000, |_, _| Value::Null).await,
+    ];
+    for stored in shapes {
+        let summary = Summary::decode(&stored.summary, &stored.path).unwrap();
+        let index: Index = decode(&stored.sound[summary.index.offset as usize..]).unwrap();
+        for group in index.groups {
+            let bytes: u32 = group.chunks.iter().flat_map(|chunk| &chunk.pages).map(|page| page.memory_bytes).sum();
+            assert!(bytes <= 5 << 20, "{bytes}");
+        }
+        assert_eq!(is_large_when_decoded(&stored.summary), stored.types.len() > 1);
+        stored.check(Expr::TRUE).await;
+    }
 }
 
 #[test]

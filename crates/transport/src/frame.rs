@@ -6,7 +6,10 @@ use model::NodeId;
 /// Longer messages are cut up, so that a control frame waits behind at most this much: 10 ms at 25 Mbit/s.
 pub const MAX_PAYLOAD_BYTES: usize = 32 << 10;
 
-/// On the wire: a varint of channel and kind, a varint length, and the payload.
+/// On the wire: a varint of channel and kind, a varint length, a check byte for these two, the payload, and a CRC-32 of
+/// all that. TCP's own sum is weak, and a network card may compute it over bytes that it has already damaged.
+///
+/// The check byte keeps a reader from waiting for the rest of a frame whose length is damaged.
 #[derive(Debug, PartialEq)]
 pub struct Frame {
     pub kind: Kind,
@@ -72,6 +75,8 @@ const _: () = assert!(KINDS.len() < 1 << KIND_BITS, "the last kind is kept for r
 /// How the peer broke the protocol.
 pub type Violation = &'static str;
 
+const DAMAGED: Violation = "a frame from it does not match its checksum";
+
 impl Frame {
     pub fn new(kind: Kind, channel: u64, payload: Bytes) -> Self {
         Self { kind, channel, payload }
@@ -82,9 +87,12 @@ impl Frame {
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
+        let start = out.len();
         write_varint(self.channel << KIND_BITS | self.kind as u64, out);
         write_varint(self.payload.len() as u64, out);
+        out.push(check_byte(&out[start..]));
         out.extend_from_slice(&self.payload);
+        out.put_u32_le(crc32fast::hash(&out[start..]));
     }
 
     /// Takes one frame off `input`, or nothing if it is not all there yet.
@@ -96,10 +104,26 @@ impl Frame {
         if length > MAX_PAYLOAD_BYTES as u64 {
             return Err("it sent a frame that is too long");
         }
-        let Some((payload, rest)) = rest.split_at_checked(length as usize) else { return Ok(None) };
+        let before = |rest: &[u8]| &input[..input.len() - rest.len()];
+        let expected = check_byte(before(rest));
+        match rest.try_get_u8() {
+            Ok(found) if found == expected => {}
+            Ok(_) => return Err(DAMAGED),
+            Err(_) => return Ok(None),
+        }
+        let Some((payload, mut rest)) = rest.split_at_checked(length as usize) else { return Ok(None) };
+        let checked = before(rest);
+        let Ok(checksum) = rest.try_get_u32_le() else { return Ok(None) };
+        if checksum != crc32fast::hash(checked) {
+            return Err(DAMAGED);
+        }
         *input = rest;
         Ok(Some(Self::new(kind, head >> KIND_BITS, Bytes::copy_from_slice(payload))))
     }
+}
+
+fn check_byte(head: &[u8]) -> u8 {
+    crc32fast::hash(head) as u8
 }
 
 fn write_varint(mut value: u64, out: &mut Vec<u8>) {
@@ -177,9 +201,22 @@ mod tests {
         for kind in KINDS {
             let (frame, mut bytes) = (Frame::new(kind, 1000, vec![7; 200].into()), Vec::new());
             frame.write(&mut bytes);
-            assert_eq!(bytes.len(), 204);
+            assert_eq!(bytes.len(), 209);
             (0..bytes.len()).for_each(|cut| assert_eq!(Frame::read(&mut &bytes[..cut]), Ok(None)));
             assert_eq!(Frame::read(&mut &bytes[..]), Ok(Some(frame)));
+        }
+    }
+
+    #[test]
+    fn a_frame_with_any_one_bit_flipped_is_refused() {
+        for (kind, channel, length) in [(Kind::Ping, 0, 0), (Kind::Message, 2, 20), (Kind::OneWay, 1000, 200)] {
+            let mut sound = Vec::new();
+            Frame::new(kind, channel, vec![7; length].into()).write(&mut sound);
+            for bit in 0..8 * sound.len() {
+                let mut bytes = sound.clone();
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                assert!(Frame::read(&mut &bytes[..]).is_err(), "bit {bit} of {kind:?}");
+            }
         }
     }
 

@@ -158,8 +158,8 @@ async fn a_first_call_takes_a_few_bytes_and_a_silent_peer_fails_it() {
     assert_eq!(divide(&a, B, 4).await.unwrap_err().culprit, Some(B));
     let mut bytes = Vec::new();
     paused.accept().await.unwrap().0.read_to_end(&mut bytes).await.unwrap();
-    let (hello, open, request, ping) = (19, 3, 3, 2);
-    assert_eq!(bytes.len(), hello + open + request + ping);
+    let (hello, open, request, ping, checks) = (19, 3, 3, 2, 5);
+    assert_eq!(bytes.len(), hello + open + request + ping + 3 * checks);
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use model::{Error, NodeId, Result, TableId, Version};
 pub use store::{Reader, Store, or_stop};
 
 use crate::{
-    Segment, Snapshot,
+    Segment, SegmentId, Snapshot,
     records::{Entry, Records},
     segment::ManifestId,
     state::{
@@ -145,18 +145,19 @@ impl Mirror {
         self.at(self.version()).expect("the GC watermark never passes the latest version")
     }
 
-    /// Gives the way to read them, which needs no lock. None if this node does not follow the manifest.
+    /// Gives the way to read a page of them, which needs no lock. None if this node does not follow the manifest.
     pub fn segments(
         &self,
         version: Version,
         manifest: ManifestId,
         table: TableId,
+        after: Option<SegmentId>,
     ) -> Result<Option<impl FnOnce() -> Vec<Segment> + use<>>> {
         self.covers(version)?;
         let (store, rows) = (self.store.clone(), self.store.rows());
         let read = move || {
             let _open = store;
-            or_stop(manifests::seen_at(&*rows, manifest, table, version))
+            or_stop(manifests::seen_at(&*rows, manifest, table, version, after))
         };
         Ok(self.manifests.contains(&manifest).then_some(read))
     }

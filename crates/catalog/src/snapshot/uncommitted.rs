@@ -3,6 +3,7 @@ use std::{
     sync::Arc,
 };
 
+use itertools::Itertools;
 use model::{FullName, Result, Table, TableId};
 
 use super::Snapshot;
@@ -11,6 +12,7 @@ use crate::{
     change::{name_taken, no_such_schema, no_such_view, schema_taken, table_dropped},
     segment::ManifestId,
     state::{
+        manifests::PAGE_SEGMENTS,
         objects::{Object, ObjectKey},
         stages::being_restored,
     },
@@ -127,12 +129,24 @@ impl Snapshot {
             && !self.uncommitted.get(&table).is_some_and(|changed| changed.is_cleared)
     }
 
-    /// Turns a manifest's committed segments into those that this snapshot sees.
-    pub(crate) fn amend(&self, table: TableId, manifest: ManifestId, segments: &mut Vec<Segment>) {
-        if let Some(Uncommitted { removed, added, .. }) = self.uncommitted.get(&table) {
-            segments.extend(added.get(&manifest).into_iter().flatten().cloned());
-            segments.retain(|segment| !removed.contains(&segment.id));
-            segments.sort_unstable_by_key(|segment| segment.id);
-        }
+    /// Turns a page of a manifest's committed segments, those that follow `after`, into one of those that this snapshot sees.
+    /// Returns the id that the next page follows, if there may be one.
+    pub(crate) fn amend(
+        &self,
+        table: TableId,
+        manifest: ManifestId,
+        after: Option<SegmentId>,
+        page: &mut Vec<Segment>,
+    ) -> Option<SegmentId> {
+        let Some(Uncommitted { removed, added, .. }) = self.uncommitted.get(&table) else {
+            return page.get(PAGE_SEGMENTS - 1).map(|last| last.id);
+        };
+        let added = added.get(&manifest).into_iter().flatten().filter(|segment| Some(segment.id) > after);
+        page.extend(added.k_smallest_by_key(PAGE_SEGMENTS, |segment| segment.id).cloned());
+        page.sort_unstable_by_key(|segment| segment.id);
+        page.truncate(PAGE_SEGMENTS);
+        let last = page.get(PAGE_SEGMENTS - 1).map(|last| last.id);
+        page.retain(|segment| !removed.contains(&segment.id));
+        last
     }
 }

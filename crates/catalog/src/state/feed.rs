@@ -16,7 +16,7 @@ use super::{
     rows::{ReadRows, Space},
 };
 use crate::{
-    Segment,
+    Segment, SegmentId,
     records::Entry,
     segment::{Listing, ManifestId},
 };
@@ -165,11 +165,12 @@ impl State {
         version: Version,
         manifest: ManifestId,
         table: TableId,
+        after: Option<SegmentId>,
     ) -> io::Result<Result<Vec<Segment>>> {
         if version < self.records.gc_watermark {
             return Ok(Err(too_old(version)));
         }
-        manifests::seen_at(rows, manifest, table, version).map(Ok)
+        manifests::seen_at(rows, manifest, table, version, after).map(Ok)
     }
 }
 

@@ -1,5 +1,5 @@
 //! Listings of segments, among the rows of a voter or a follower. There are too many for memory, so nothing here holds
-//! more at a time than one table has in one shard.
+//! more than a page of them at a time.
 //!
 //! While an old snapshot is open nearly all listings may be of segments that compaction has replaced. So those are kept
 //! apart, where reading a later version does not meet them.
@@ -10,11 +10,14 @@ use itertools::Itertools;
 use model::{Replica, ShardId, TableId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::rows::{ReadRows, Rows, Space};
+use super::rows::{ReadRows, Rows, Space, successor};
 use crate::{
     Segment, SegmentId,
     segment::{Listing, ManifestId},
 };
+
+/// Listings that are read, or sent to a node that asks for them, at a time. They take 2 KB each at most.
+pub const PAGE_SEGMENTS: usize = if cfg!(test) { 3 } else { 256 };
 
 /// A change to manifests that has been checked and cannot be refused.
 pub enum Edit {
@@ -122,24 +125,37 @@ pub fn find(rows: &impl ReadRows, manifest: ManifestId, table: TableId, id: Segm
     }
 }
 
-/// In the order of their ids.
+/// The first `PAGE_SEGMENTS` whose ids follow `after`, in the order of their ids. There are fewer only at the end.
 pub fn seen_at(
     rows: &impl ReadRows,
     manifest: ManifestId,
     table: TableId,
     version: Version,
+    after: Option<SegmentId>,
 ) -> io::Result<Vec<Segment>> {
     let numbers = [manifest.number(), table.0.into()];
-    let present = rows.scan::<Listing>(Space::Listing.key(numbers), &Space::Listing.key(numbers))?;
+    let page = |space: Space| -> io::Result<Vec<Segment>> {
+        let start = after.map_or(space.key(numbers), |id| successor(&key(space, manifest, table, id)));
+        let listings = rows.scan::<Listing>(space.key(numbers), &start)?;
+        let seen = listings.filter_map_ok(|(_, listing)| listing.is_seen_at(version).then_some(listing.segment));
+        seen.take(PAGE_SEGMENTS).collect()
+    };
+    let mut segments = page(Space::Listing)?;
     let later = Space::ListingRemoval.key(numbers.into_iter().chain([version.0 + 1]));
-    let removed_later = rows.scan(Space::ListingRemoval.key(numbers), &later)?.map(|row| {
-        let listing = rows.read::<Listing>(&key(Space::RemovedListing, manifest, table, row?.1))?;
-        listing.ok_or_else(|| io::Error::other("a removed listing is missing"))
-    });
-    let listings = present.map_ok(|(_, listing)| listing).chain(removed_later);
-    let seen = listings.filter_map_ok(|listing| listing.is_seen_at(version).then_some(listing.segment));
-    let mut segments: Vec<_> = seen.try_collect()?;
+    let removals = rows.scan::<SegmentId>(Space::ListingRemoval.key(numbers), &later)?;
+    let removed_later: Vec<_> = removals.map_ok(|(_, id)| id).take(PAGE_SEGMENTS + 1).try_collect()?;
+    // Removals are in the order of their versions, so many of them cannot be read a page at a time.
+    if removed_later.len() > PAGE_SEGMENTS {
+        segments.extend(page(Space::RemovedListing)?);
+    } else {
+        for id in removed_later.into_iter().filter(|&id| Some(id) > after) {
+            let listing = rows.read::<Listing>(&key(Space::RemovedListing, manifest, table, id))?;
+            let listing = listing.ok_or_else(|| io::Error::other("a removed listing is missing"))?;
+            segments.extend(listing.is_seen_at(version).then_some(listing.segment));
+        }
+    }
     segments.sort_by_key(|segment| segment.id);
+    segments.truncate(PAGE_SEGMENTS);
     Ok(segments)
 }
 

@@ -88,10 +88,13 @@ impl Voter {
                 let piece = self.machine.read(move |state, rows| state.update(rows, from, &position, PIECE_BYTES));
                 Answer::done(&piece.await.ok()?)
             }
-            Request::Segments { version, manifest, table } => {
+            Request::Segments { version, manifest, table, after } => {
                 self.reach(version).await?;
                 Answer::of(
-                    self.machine.read(move |state, rows| state.segments(rows, version, manifest, table)).await.ok()?,
+                    self.machine
+                        .read(move |state, rows| state.segments(rows, version, manifest, table, after))
+                        .await
+                        .ok()?,
                 )
             }
             Request::Statistics { version, table } => {

@@ -92,7 +92,7 @@ pub fn key_hash() -> String {
 pub fn statistics() -> String {
     by_type("statistics", |ty, batch| {
         let mut collector = Collector::new([ty; SHAPES.len()], 1);
-        collector.add(batch);
+        collector.add(batch).unwrap();
         model::encode(&collector).into()
     })
 }

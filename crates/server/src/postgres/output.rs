@@ -91,9 +91,11 @@ impl Output {
             if !unsent.is_empty() {
                 let written = socket.write(unsent).await?;
                 unsent.advance(written);
-            } else if let Some(piece) = pieces.pop_front() {
+            } else if let Some(&piece) = pieces.front() {
                 // The rest of a row must reach the client before the error of a statement that was stopped meanwhile.
                 *unsent = file.read_even_if_stopped(piece).map_err(io::Error::other)?;
+                // Only now, so that nothing is ever sent after a piece that cannot be read.
+                pieces.pop_front();
             } else {
                 self.backlog = None;
             }

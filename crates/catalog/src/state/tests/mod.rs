@@ -118,7 +118,7 @@ impl Bench {
     }
 
     fn segments(&self, version: Version, manifest: ManifestId, table: TableId) -> Result<Vec<Segment>> {
-        self.state.segments(&self.rows(), version, manifest, table).unwrap()
+        all_pages(|after| self.state.segments(&self.rows(), version, manifest, table, after).unwrap())
     }
 
     /// Returns the bytes of all pieces.
@@ -156,7 +156,21 @@ fn mirror(node: NodeId) -> Mirror {
 }
 
 fn listed(mirror: &Mirror, version: Version, manifest: ManifestId, table: TableId) -> Vec<Segment> {
-    mirror.segments(version, manifest, table).unwrap().expect("it follows its own shards")()
+    all_pages(|after| Ok(mirror.segments(version, manifest, table, after)?.expect("it follows its own shards")()))
+        .unwrap()
+}
+
+fn all_pages(page_after: impl Fn(Option<SegmentId>) -> Result<Vec<Segment>>) -> Result<Vec<Segment>> {
+    let mut all: Vec<Segment> = Vec::new();
+    loop {
+        let page = page_after(all.last().map(|last| last.id))?;
+        assert!(page.len() <= manifests::PAGE_SEGMENTS);
+        let is_last = page.len() < manifests::PAGE_SEGMENTS;
+        all.extend(page);
+        if is_last {
+            return Ok(all);
+        }
+    }
 }
 
 fn profile(port: u16) -> Profile {

@@ -1,0 +1,184 @@
+//! A scan of any number of segments. It holds the listings of a few hundred at a time, which are a *window*.
+
+use std::sync::Arc;
+
+use async_stream::try_stream;
+use catalog::{Segment, Snapshot};
+use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
+use memory::{Account, Reservation};
+use model::{Batches, Error, Result, SegmentKind, ShardId, Table};
+use storage::{Groups, RowSet, ScanRequest};
+use tokio::sync::Mutex;
+
+use crate::Shards;
+
+/// With the bounds of their columns, they take 1.5 MB at most.
+const WINDOW_SEGMENTS: usize = if cfg!(test) { 8 } else { 512 };
+
+/// A window that comes with the ids of its deleted rows also ends at this many rows, which bounds those ids.
+const WINDOW_ROWS: u64 = 8 << 20;
+
+/// What a scan keeps for a listing beside its summary.
+const LISTING_BYTES: usize = 1024;
+
+#[derive(Default)]
+struct Window {
+    /// Segments of rows, in the order of their rows' ids within each shard, and the vectors that bear on them.
+    listed: Vec<Segment>,
+    /// In place of the vectors, if the shard has too many to be listed at once.
+    deleted: Option<RowSet>,
+    /// How many of the scan's shards earlier windows have covered.
+    shards_before: usize,
+    is_last: bool,
+}
+
+/// What the workers of a scan share. The first to run out of rows opens the next window for all.
+struct Windows {
+    unopened: BoxStream<'static, Result<Vec<Batches>>>,
+    unclaimed: Vec<Batches>,
+    /// Every worker reports it, so that none takes it for the end of the rows.
+    failure: Option<Error>,
+}
+
+impl Shards {
+    pub(crate) async fn scan_in_windows(
+        &self,
+        snapshot: Arc<Snapshot>,
+        table: Arc<Table>,
+        shards: Vec<ShardId>,
+        request: ScanRequest,
+        workers: usize,
+        account: &Account,
+    ) -> Result<(Vec<Batches>, Arc<Groups>)> {
+        let progress = Arc::new(Groups::new(shards.len()));
+        let mut windows = self.clone().windows(snapshot.clone(), table.clone(), shards, account.clone());
+        let (node, request, account) = (self.clone(), Arc::new(request), account.clone());
+        let open = move |Window { listed, deleted, .. }| {
+            let mut reservation = account.reservation();
+            reservation.resize(listed.iter().map(|segment| LISTING_BYTES + segment.summary.len()).sum());
+            let (files, repair) = node.files(node.placed(&snapshot, &listed), table.columns.len());
+            let (streams, groups) =
+                node.0.scanner.scan_without(deleted, files, request.clone(), workers, &account, repair)?;
+            let reservation = Arc::new(reservation);
+            Ok((Vec::from_iter(streams.into_iter().map(|rows| holding(reservation.clone(), rows))), groups))
+        };
+        let first = windows.try_next().await?.ok_or_else(|| Error::internal("a scan has no window"))?;
+        if first.is_last {
+            return open(first);
+        }
+        let (unclaimed, shown) = (open(first)?.0, progress.clone());
+        let unopened = windows.and_then(move |window| {
+            shown.set_taken(window.shards_before);
+            ready(open(window).map(|(streams, _)| streams))
+        });
+        let shared = Arc::new(Mutex::new(Windows { unopened: unopened.fuse().boxed(), unclaimed, failure: None }));
+        Ok(((0..workers.max(1)).map(|_| worker(shared.clone())).collect(), progress))
+    }
+
+    /// The last may be empty. Shards with few segments share a window, and each of the others has several.
+    fn windows(
+        self,
+        snapshot: Arc<Snapshot>,
+        table: Arc<Table>,
+        shards: Vec<ShardId>,
+        account: Account,
+    ) -> BoxStream<'static, Result<Window>> {
+        Box::pin(try_stream! {
+            let mut shared = Window::default();
+            for (shards_before, shard) in shards.into_iter().enumerate() {
+                let listed = || self.0.catalog.listed(&snapshot, &table, shard);
+                let mut first: Vec<_> = listed().take(WINDOW_SEGMENTS + 1).try_collect().await?;
+                if !shared.listed.is_empty() && shared.listed.len() + first.len() > WINDOW_SEGMENTS {
+                    yield std::mem::replace(&mut shared, Window { shards_before, ..Window::default() });
+                }
+                if first.len() <= WINDOW_SEGMENTS {
+                    first.sort_by_key(|segment| segment.ids.first);
+                    shared.listed.append(&mut first);
+                    continue;
+                }
+                drop(first);
+
+                let vectors = || listed().try_filter(|segment| ready(segment.kind == SegmentKind::Deletions)).boxed();
+                let few: Vec<_> = vectors().take(WINDOW_SEGMENTS + 1).try_collect().await?;
+                let few = (few.len() <= WINDOW_SEGMENTS).then_some(few);
+                let mut unread = listed().try_filter(|segment| ready(segment.kind != SegmentKind::Deletions)).fuse();
+                loop {
+                    let (mut window, mut rows) = (Window { shards_before, ..Window::default() }, 0);
+                    while window.listed.len() < WINDOW_SEGMENTS && (few.is_some() || rows < WINDOW_ROWS) {
+                        let Some(segment) = unread.try_next().await? else { break };
+                        rows += segment.rows;
+                        window.listed.push(segment);
+                    }
+                    if window.listed.is_empty() {
+                        break;
+                    }
+                    window.listed.sort_by_key(|segment| segment.ids.first);
+                    match &few {
+                        Some(few) => {
+                            let bearing = few.iter().filter(|vector| bears_on(vector, &window.listed));
+                            window.listed.extend(Vec::from_iter(bearing.cloned()));
+                        }
+                        None => window.deleted = Some(self.deleted_in(&window.listed, vectors(), &snapshot, &account).await?),
+                    }
+                    yield window;
+                }
+            }
+            yield Window { is_last: true, ..shared };
+        })
+    }
+
+    /// The ids that the vectors name within the ranges of the segments, which are in the order of their first ids.
+    async fn deleted_in(
+        &self,
+        segments: &[Segment],
+        vectors: BoxStream<'static, Result<Segment>>,
+        snapshot: &Snapshot,
+        account: &Account,
+    ) -> Result<RowSet> {
+        let (ranges, mut deleted) = (Vec::from_iter(segments.iter().map(|segment| segment.ids)), RowSet::new(account));
+        let mut unread = vectors.try_filter(|vector| ready(bears_on(vector, segments))).fuse();
+        loop {
+            let vectors: Vec<_> = unread.by_ref().take(WINDOW_SEGMENTS).try_collect().await?;
+            if vectors.is_empty() {
+                return Ok(deleted);
+            }
+            let (files, repair) = self.files(self.placed(snapshot, &vectors), 0);
+            self.0.scanner.add_named(&mut deleted, files, &ranges, account, repair).await?;
+        }
+    }
+}
+
+fn bears_on(vector: &Segment, segments: &[Segment]) -> bool {
+    segments.iter().any(|segment| vector.overlaps(segment))
+}
+
+fn holding(reservation: Arc<Reservation>, rows: Batches) -> Batches {
+    rows.inspect(move |_| {
+        let _held = &reservation;
+    })
+    .boxed()
+}
+
+fn worker(shared: Arc<Mutex<Windows>>) -> Batches {
+    Box::pin(try_stream! {
+        loop {
+            let claimed = shared.lock().await.claim().await;
+            let Some(mut rows) = claimed? else { break };
+            while let Some(batch) = rows.try_next().await? {
+                yield batch;
+            }
+        }
+    })
+}
+
+impl Windows {
+    async fn claim(&mut self) -> Result<Option<Batches>> {
+        if self.unclaimed.is_empty() && self.failure.is_none() {
+            match self.unopened.try_next().await {
+                Ok(streams) => self.unclaimed = streams.unwrap_or_default(),
+                Err(error) => self.failure = Some(error),
+            }
+        }
+        self.failure.clone().map_or(Ok(self.unclaimed.pop()), Err)
+    }
+}
