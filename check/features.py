@@ -157,7 +157,7 @@ class AllClients(Clients):
         self.send(rng, "large", in_transaction(statements, commit), stream=stream, **fields)
 
     def write_ledger(self, rng):
-        """With pauses, since a redistribution commits only if no write came meanwhile."""
+        """With pauses, since a redistribution or a renaming commits only if no write came meanwhile."""
         while not self.stopping.is_set():
             stream = self.new_stream()
             self.ledger_streams.append(stream)

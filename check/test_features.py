@@ -89,7 +89,10 @@ class Verdicts(unittest.TestCase):
     def test_a_conflict_needs_a_rival(self):
         conflict, later = failed(ledger_write(-5), "40001"), fault("kill", "n2")
         self.expect(None, alter(-8, 0), alter(-5, 1), conflict, later)
-        self.expect("failure without a fault", alter(-5, 0), conflict, later)
+        self.expect(None, alter(-5, 0), conflict, later)
+        adds_a_column = shaped("alter", -5, 0, {"sql": ledger.change(4)}, counter=ledger.COUNTER)
+        self.expect("failure without a fault", adds_a_column, conflict, later)
+        self.expect("failure without a fault", alter(-8, 0), conflict, later)
 
     def test_rights(self):
         access = lambda what, **fields: event("access", what=what, user="u", sql="", changed=0, **fields)

@@ -35,14 +35,20 @@ def redistributes(operation):
     return any("SET DISTRIBUTED" in statement["sql"] for statement in operation["statements"])
 
 
+def excludes_writers(operation):
+    """Of the ledger's changes, only a new column goes with a concurrent write."""
+    renames = any(word in statement["sql"] for statement in operation["statements"] for word in (" RENAME ", " SET SCHEMA "))
+    return renames or redistributes(operation)
+
+
 def is_expected(operation, operations):
     """Whether the documents promise this failure even without a fault."""
     kind = operation["kind"]
     if operation.get("sqlstate") == "40001":
         rivals = [other for other in operations if overlap(operation, other) and other["outcome"] != "failed"]
         if kind == "ledger write":
-            return any(map(redistributes, rivals))
-        return kind == "bump" or (redistributes(operation) and any(other["kind"] == "ledger write" for other in rivals))
+            return any(map(excludes_writers, rivals))
+        return kind == "bump" or (excludes_writers(operation) and any(other["kind"] == "ledger write" for other in rivals))
     return any(statement.get("has_bad_row") for statement in operation["statements"])
 
 

@@ -45,6 +45,9 @@ async fn of_a_change_and_a_write_that_cannot_both_count_the_second_fails() {
         ("ALTER TABLE t ADD COLUMN x text", "ALTER TABLE t ADD COLUMN y text"),
         ("ALTER TABLE t RENAME k TO j; ALTER TABLE t ADD k bigint", "DROP TABLE t"),
         ("ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u", "TRUNCATE t"),
+        ("ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u", writes[0]),
+        ("ALTER TABLE t RENAME k TO j; ALTER TABLE t ADD k bigint", writes[0]),
+        (writes[0], "ALTER TABLE t RENAME TO u; CREATE TABLE t AS TABLE u"),
         ("CREATE VIEW v AS SELECT * FROM t", "DROP TABLE t"),
         ("DROP TABLE keys", "CREATE VIEW v AS SELECT * FROM keys"),
     ];
@@ -81,9 +84,13 @@ async fn older_snapshots_read_and_write_the_old_shape() {
     fill(&client, 1000, 1).await;
     old.run("BEGIN; INSERT INTO t VALUES (1001, 1)").await;
     reader.run("BEGIN; SELECT 1").await;
-    client.run("ALTER TABLE t ADD x text; ALTER TABLE t RENAME k TO j; ALTER TABLE t RENAME TO u").await;
-    client.run("UPDATE u SET x = 'new' WHERE id = 1").await;
-    old.run("UPDATE t SET k = 0 WHERE id = 2; CREATE VIEW v AS SELECT * FROM t WHERE k = 1; COMMIT").await;
+    let definer = cluster.connect(2).await;
+    definer.run("BEGIN; SELECT 1").await;
+    client.run("ALTER TABLE t ADD x text").await;
+    client.run("UPDATE t SET x = 'new' WHERE id = 1").await;
+    old.run("UPDATE t SET k = 0 WHERE id = 2; COMMIT").await;
+    client.run("ALTER TABLE t RENAME k TO j; ALTER TABLE t RENAME TO u").await;
+    definer.run("CREATE VIEW v AS SELECT * FROM t WHERE k = 1; COMMIT").await;
     client.run("ALTER TABLE u SET DISTRIBUTED BY (j)").await;
     let changed = "SELECT * FROM u WHERE id IN (1, 2, 1001) ORDER BY id";
     assert_eq!(old.rows(changed).await, ["1|1|new", "2|0|NULL", "1001|1|NULL"]);

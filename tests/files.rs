@@ -234,3 +234,22 @@ async fn only_a_lack_of_rights_excuses_not_looking_for_a_log() {
         assert!(said.contains(expected), "{said}");
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_command_whose_work_is_saved_succeeds_although_it_cannot_print() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (id integer)").await;
+    put(&cluster, "in.csv", "id\n1\n");
+    for arguments in ["load t in.csv", "export t out.csv", "backup saved", "restore saved"] {
+        if arguments.starts_with("restore") {
+            client.run("DROP TABLE t").await;
+        }
+        let mut command = shardline();
+        command.args(arguments.split(' ')).env("SHARDLINE_DSN", cluster.node(1).dsn).current_dir(cluster.dir());
+        let full = fs::File::options().write(true).open("/dev/full").unwrap();
+        assert!(command.stdout(full).status().await.unwrap().success(), "{arguments}");
+    }
+    assert_eq!(client.row("TABLE t").await, "1");
+}

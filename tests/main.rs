@@ -30,6 +30,7 @@ mod memory;
 mod monitoring;
 mod moves;
 mod oracles;
+mod pairs;
 mod planning;
 mod protocol;
 mod raw_client;

@@ -4,8 +4,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
 use nix::sys::signal::Signal;
+use tokio::io::AsyncWriteExt;
 
-use crate::harness::{Client, Cluster, patiently, refusal};
+use crate::{
+    harness::{Client, Cluster, eventually, patiently, refusal},
+    raw_client::{BIND, EXECUTE, RawClient, SYNC, framed},
+};
 
 const DISTRIBUTIONS: [&str; 2] = ["BY (id)", "REPLICATED"];
 
@@ -76,10 +80,17 @@ async fn truncate_and_drop_come_before_or_after_a_writer_and_bring_no_row_back()
     let cases = [
         (update, "TRUNCATE t", Some("40001"), "0"),
         (insert, "TRUNCATE t", None, "1"),
-        ("TRUNCATE t", update, None, "0"),
-        ("TRUNCATE t; INSERT INTO t VALUES (1, 1), (2, 2); DELETE FROM t WHERE id = 1", "TRUNCATE t", None, "1"),
-        (update, "DROP TABLE t; CREATE TABLE t (id integer, v integer)", Some("42P01"), "0"),
-        (insert, "DROP TABLE t; CREATE TABLE t (id integer, v integer)", Some("42P01"), "0"),
+        ("INSERT INTO t SELECT * FROM t", "TRUNCATE t", Some("40001"), "0"),
+        ("TRUNCATE t", update, Some("40001"), "10000"),
+        ("DROP TABLE t; CREATE TABLE t (id integer)", insert, Some("40001"), "10001"),
+        (
+            "TRUNCATE t; INSERT INTO t VALUES (1, 1), (2, 2); DELETE FROM t WHERE id = 1",
+            "TRUNCATE t",
+            Some("40001"),
+            "0",
+        ),
+        (update, "DROP TABLE t; CREATE TABLE t (id integer, v integer)", Some("40001"), "0"),
+        (insert, "DROP TABLE t; CREATE TABLE t (id integer, v integer)", Some("40001"), "0"),
     ];
     for distribution in DISTRIBUTIONS {
         for (late, early, state, left) in cases {
@@ -95,6 +106,127 @@ async fn truncate_and_drop_come_before_or_after_a_writer_and_bring_no_row_back()
             assert_eq!(first.row("SELECT count(*) FROM t").await, left, "{late}, after {early}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_truncate_that_commits_while_an_update_compares_its_rows_is_noticed() {
+    let cluster = Cluster::start(1).await;
+    let (updater, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    other.run("CREATE TABLE t AS SELECT g AS id, 0 AS v FROM generate_series(1, 1000) g").await;
+    updater.run("BEGIN; UPDATE t SET v = 1 WHERE id % 2 = 0").await;
+    other.run("UPDATE t SET v = 2 WHERE id % 2 = 1").await;
+    cluster.close_gate("check_deletions");
+    let truncate = async {
+        cluster.held_at("check_deletions").await;
+        other.run("TRUNCATE t").await;
+        cluster.open_gate("check_deletions");
+    };
+    assert_eq!(tokio::join!(updater.state("COMMIT"), truncate).0, "40001");
+    assert_eq!(other.row("SELECT count(*) FROM t").await, "0");
+}
+
+#[tokio::test]
+async fn a_statement_on_its_own_empties_renames_or_drops_a_table_whatever_is_written_meanwhile() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, writer) = (RawClient::connect(&cluster).await, cluster.connect(1).await);
+    for statement in ["TRUNCATE t", "ALTER TABLE t RENAME TO u", "DROP TABLE t"] {
+        // After a Flush, the client knows that the statement has run, and what it then writes must stay.
+        for is_told in [false, true] {
+            writer.run("DROP TABLE IF EXISTS t, u; CREATE TABLE t (id integer)").await;
+            let text = statement.replacen(' ', &format!(" /* {is_told} */ "), 1);
+            let parse = format!("P\0{text}\0\0\0");
+            client.0.write_all(&[parse.as_bytes(), BIND, EXECUTE].map(framed).concat()).await.unwrap();
+            let has_run = format!("SELECT count(*) FROM shardline.queries WHERE state = 'done' AND query = '{text}'");
+            eventually("it has run", async || writer.row(&has_run).await == "1").await;
+            if is_told {
+                client.0.write_all(&framed(b"H")).await.unwrap();
+                while client.reply().await.unwrap().0 != b'C' {}
+            }
+            writer.run("INSERT INTO t VALUES (1)").await;
+            let replies = client.ask(&[SYNC]).await;
+            assert_eq!(replies.contains("40001"), is_told, "{statement}: {replies}");
+            assert_eq!(replies.contains("C:"), !is_told, "{statement}: {replies}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_view_or_a_schema_is_neither_broken_nor_dropped_by_one_who_never_saw_it() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = (cluster.connect(1).await, cluster.connect(1).await);
+    let (reader, reshape) = ("CREATE VIEW r AS SELECT x FROM d", "DROP VIEW d; CREATE VIEW d AS SELECT 1 AS y");
+    // What commits first, and what commits second.
+    for (early, late) in [
+        ("CREATE OR REPLACE VIEW d AS SELECT 2 AS x", "DROP TABLE t CASCADE"),
+        ("DROP VIEW d; CREATE VIEW d AS SELECT x FROM t", "DROP VIEW d"),
+        ("CREATE VIEW r AS SELECT 1 AS x", "CREATE OR REPLACE VIEW r AS SELECT 2 AS x"),
+        (reader, reshape),
+        (reshape, reader),
+        ("CREATE OR REPLACE VIEW a AS SELECT x FROM d2", "CREATE OR REPLACE VIEW c AS SELECT x FROM b"),
+        ("DROP SCHEMA e; CREATE SCHEMA e", "DROP SCHEMA e"),
+    ] {
+        first.run("DROP SCHEMA IF EXISTS s, e CASCADE; CREATE SCHEMA s; CREATE SCHEMA e; SET search_path = s").await;
+        first.run("CREATE TABLE t (x integer); CREATE VIEW a AS TABLE t; CREATE VIEW b AS TABLE a").await;
+        first.run("CREATE VIEW c AS TABLE t; CREATE VIEW d2 AS TABLE c; CREATE VIEW d AS TABLE t").await;
+        second.run(&format!("BEGIN; SET LOCAL search_path = s; {late}")).await;
+        first.run(early).await;
+        assert_eq!(second.state("COMMIT").await, "40001", "{late}, after {early}");
+    }
+}
+
+#[tokio::test]
+async fn settings_follow_the_implicit_transaction_of_a_string_or_a_pipeline() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 1 AS id; CREATE TABLE t AS SELECT 2 AS id").await;
+    client.run("SET LOCAL search_path = s; DELETE FROM t").await;
+    assert_eq!(client.row("SELECT (SELECT count(*) FROM s.t), (SELECT count(*) FROM t)").await, "0|1");
+    for (string, left) in [
+        ("SET application_name = a; SELECT 1 / 0", "old"),
+        ("SET application_name = a; ROLLBACK", "old"),
+        ("SET application_name = a; BEGIN; ROLLBACK", "old"),
+        ("SET application_name = a; COMMIT; SET application_name = b; SELECT 1 / 0", "a"),
+        ("SET application_name = a; SET LOCAL application_name = b", "a"),
+        ("SET LOCAL application_name = a; BEGIN; COMMIT", "old"),
+        ("BEGIN; SAVEPOINT p; SET application_name = a; ROLLBACK TO p; COMMIT", "old"),
+        ("SET application_name = a; BEGIN; SAVEPOINT p; SET application_name = b; ROLLBACK TO p; COMMIT", "a"),
+    ] {
+        client.run("SET application_name = old").await;
+        patiently(client.simple_query(string)).await.ok();
+        assert_eq!(client.row("SHOW application_name").await, left, "{string}");
+    }
+    let pipeline =
+        [b"P\0SET LOCAL search_path = s\0\0\0", BIND, EXECUTE, b"P\0DELETE FROM t\0\0\0", BIND, EXECUTE, SYNC];
+    assert!(RawClient::connect(&cluster).await.ask(&pipeline).await.contains("DELETE 0"));
+}
+
+#[tokio::test]
+async fn a_cursor_whose_rows_did_not_reach_the_client_does_not_go_on_without_them() {
+    let cluster = Cluster::start(1).await;
+    let (client, hoarder) = (cluster.connect(1).await, cluster.connect(1).await);
+    client.run("DECLARE c CURSOR WITH HOLD FOR SELECT g FROM generate_series(1, 5000) g ORDER BY g").await;
+    assert_eq!(client.row("FETCH 1 FROM c").await, "1");
+    assert_eq!(client.state("SELECT 1 / 0").await, "22012");
+    assert_eq!(client.row("FETCH 1 FROM c").await, "2");
+    let mut hoard = Vec::new();
+    for bytes in [60_000, 1000] {
+        while let Ok(statement) = hoarder.prepare(&format!("SHOW timezone -- {}", "x".repeat(bytes))).await {
+            hoard.push(statement);
+        }
+    }
+    assert_eq!(client.state("FETCH 1 FROM c").await, "53200");
+    hoarder.run("DEALLOCATE ALL").await;
+    assert_eq!(client.state("FETCH 1 FROM c").await, "34000");
+}
+
+#[tokio::test]
+async fn one_statement_makes_more_attempts_than_a_byte_counts() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.connect(1).await;
+    client.run(&(0..270).map(|at| format!("CREATE TABLE t{at} (id integer);")).collect::<String>()).await;
+    client.run("ANALYZE").await;
+    let attempts = "SELECT attempts >= 270 FROM shardline.queries WHERE query = 'ANALYZE'";
+    assert_eq!(client.row(attempts).await, "t");
 }
 
 #[tokio::test]

@@ -297,6 +297,13 @@ impl Catalog {
         self.node.client.ask(Request::Replication { version: self.node.follower.version(), down: down.into() }).await
     }
 
+    /// Fails if the snapshot's lease has run out, or the intent's. Their files may then have been collected.
+    pub async fn check_leases(&self, version: Version, intent: Option<IntentId>) -> Result<()> {
+        let Writes { gc_watermark, intents, .. } = self.node.client.ask(Request::Writes).await?;
+        let has_lapsed = version < gc_watermark || intent.is_some_and(|intent| intents.is_over(intent));
+        if has_lapsed { Err(crate::state::feed::too_old(version)) } else { Ok(()) }
+    }
+
     /// Which of this node's files must stay.
     pub async fn needed(&self) -> Result<Needed> {
         let Writes { version, gc_watermark, intents } = self.node.client.ask(Request::Writes).await?;

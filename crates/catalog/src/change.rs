@@ -28,7 +28,7 @@ pub enum Change {
     DropTable(TableId),
     /// Removes all segments, and the statistics.
     Truncate(TableId),
-    /// A commit that would leave a view without one of its sources fails with 40001.
+    /// A commit that would leave a view without one of its sources, or with another of that name, fails with 40001.
     CreateView {
         view: Arc<View>,
         replace: bool,
@@ -38,7 +38,8 @@ pub enum Change {
     /// commit fails with `STALE_HOLDERS`. Holders count only as `ConfirmedAt` allows.
     AddSegments(Vec<Segment>),
     /// Adds a transaction's deletion vectors, which share no row with those committed up to `checked`. If a later one
-    /// might, the commit fails with `UNCHECKED_DELETIONS`. If it surely does, or the table was truncated, with 40001.
+    /// might, the commit fails with `UNCHECKED_DELETIONS`. If it surely does, with 40001. A truncation is not noticed
+    /// here: that takes `Premise::NotTruncated`.
     DeleteRows {
         vectors: Vec<Segment>,
         checked: Version,
@@ -68,6 +69,26 @@ pub enum Change {
     Stage(IntentId),
     /// Shows all pieces of the stage whose commit this is.
     PublishStage,
+    /// Changes nothing. The commit fails with 40001 unless this has held from the writer's snapshot until now. It is about
+    /// what others have committed, so it comes before the writer's own changes.
+    Require {
+        premise: Premise,
+        since: Version,
+    },
+}
+
+/// What a transaction counts on, where PostgreSQL would take a lock.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Premise {
+    /// No client has added or removed rows of the table.
+    NotWritten(TableId),
+    NotTruncated(TableId),
+    /// The table and its columns have the names that they had. It may have gained columns.
+    NotRenamed(TableId),
+    /// No view of this name has been made, replaced or dropped.
+    SameView(FullName),
+    /// No schema of this name has been made or dropped.
+    SameSchema(String),
 }
 
 /// One step in moving or repairing replicas.

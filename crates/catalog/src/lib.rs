@@ -34,7 +34,7 @@ mod watch;
 
 pub use admission::appoint;
 pub use catalog::{Catalog, Config, Start};
-pub use change::{Change, Step, concurrent_update};
+pub use change::{Change, Premise, Step, concurrent_update};
 pub use holdings::{Intent, Pin};
 pub use member::{Member, MemberState};
 pub use mirror::Needed;

@@ -83,6 +83,8 @@ pub struct Size {
     pub bytes: u64,
     /// The last version in which a client added or deleted rows. Compactions and splits do not count.
     pub written: Version,
+    /// The last version in which a client removed all rows at once.
+    pub truncated: Version,
 }
 
 impl Size {

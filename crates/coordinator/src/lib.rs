@@ -11,6 +11,7 @@ mod failover;
 mod node;
 mod outcome;
 mod part;
+mod premises;
 mod replay;
 mod retry;
 mod run;

@@ -10,7 +10,7 @@ use executor::{Attempt, Finished, Terms};
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::Account;
 use model::{
-    Assignment, AttemptId, Batches, Distribution, Error, Expr, NodeId, QueryId, Result, Table, TableId,
+    Assignment, AttemptId, Batches, Distribution, Error, Expr, NodeId, QueryId, Result, SqlState, Table, TableId,
     logical::{Logical, Names, Query},
     plan::{Job, Nodes, Operator, Plan, Scan, Sink, Stage},
 };
@@ -148,6 +148,13 @@ impl Run {
                 }
                 Err(error) => error,
             };
+            // Files that are gone because the transaction's lease ran out are no lost data.
+            if error.state == SqlState::DATA_CORRUPTED
+                && let Err(lapsed) = retries.catalog.check_leases(snapshot.version(), self.view.intent).await
+                && lapsed.state == SqlState::SNAPSHOT_TOO_OLD
+            {
+                return Err(lapsed);
+            }
             let Some(culprit) = error.culprit.filter(|_| work.can_start_again()) else { return Err(error) };
             tracing::warn!(query = %self.id, %error, "an attempt failed");
             self.lacks_files |= error.is_bad_replica && culprit == retries.catalog.me();
@@ -289,7 +296,7 @@ impl Run {
         target: Option<&Table>,
         read: &[TableId],
     ) -> Result<Attempt> {
-        self.totals.attempts = self.totals.attempts.wrapping_add(1);
+        self.totals.attempts += 1;
         let terms = Terms {
             id: AttemptId { query: self.id, number: self.totals.attempts },
             version: self.view.snapshot.version(),

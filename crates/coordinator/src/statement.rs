@@ -17,10 +17,12 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: St
     if matches!(&statement, Statement::Query { query, .. } if tables_read(query).is_empty()) {
         run.ticket.needs = None;
     }
-    match statement {
+    let outcome = match statement {
         Statement::Explain { analyze, statement } => explain(run, transaction, *statement, analyze).await,
         statement => perform(run, transaction, statement).await,
-    }
+    };
+    transaction.note_read(&run.tables);
+    outcome
 }
 
 /// Those of the statement's answer, if it has one.
@@ -68,6 +70,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         }
         Statement::Insert { table, query } => {
             let written = run.write(query, table.clone(), None).await?;
+            transaction.note_read(&run.tables);
             Ok(Outcome::Done { tag: "INSERT", rows: Some(transaction.add_rows(&run.scope.node, table, written)?) })
         }
         Statement::Modify { tag, table, query } => {

@@ -30,7 +30,7 @@ struct Tracked {
 /// Over all stages that ended.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
-    pub attempts: u8,
+    pub attempts: u32,
     /// The most that took part in one stage.
     pub nodes: usize,
     pub wire_bytes: u64,

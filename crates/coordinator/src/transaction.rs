@@ -1,4 +1,4 @@
-use std::{sync::Arc, time::SystemTime};
+use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use catalog::{Change, Intent, IntentId, Pin, Segment, Snapshot, Ticket};
 use memory::{Account, Reservation};
@@ -7,7 +7,7 @@ use scheduler::{ClientMemory, Held};
 use shards::Written;
 use timeouts::Deadline;
 
-use crate::Coordinator;
+use crate::{Coordinator, premises};
 
 /// What a segment takes beside its summary, with the copies that statements and the commit make of it.
 const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
@@ -47,6 +47,12 @@ pub struct Transaction {
     memory: Option<Reservation>,
     statistics_memory: Option<Reservation>,
     numbered_rows: u64,
+    /// The tables that its statements have scanned.
+    read: BTreeSet<TableId>,
+    /// Those of them that it has written to afterwards.
+    written_after_read: BTreeSet<TableId>,
+    /// It is more than one statement, or its client has heard of that statement's end before the commit.
+    pub is_interactive: bool,
 }
 
 /// What a transaction had done at some point.
@@ -120,6 +126,7 @@ impl Transaction {
             self.intent = Some(node.unless_unfit(node.catalog.begin_write()).await?);
         }
         let mut lent = None;
+        self.is_interactive |= self.pin.is_some();
         if self.pin.is_none() {
             let (pin, ticket) = node.unless_unfit(node.catalog.pin_with_ticket()).await?;
             (self.pin, lent) = (Some(Arc::new(pin)), ticket);
@@ -142,6 +149,10 @@ impl Transaction {
         let uncommitted: Vec<_> = self.changes.iter().cloned().chain(added).collect();
         let snapshot = pin.snapshot().with_uncommitted(&uncommitted)?;
         Ok(View { snapshot, uncommitted, intent: self.intent.as_ref().map(Intent::id), pin })
+    }
+
+    pub fn note_read(&mut self, tables: &[TableId]) {
+        self.read.extend(tables);
     }
 
     pub fn change(&mut self, change: Change) {
@@ -171,6 +182,7 @@ impl Transaction {
     pub fn add_rows(&mut self, node: &Coordinator, table: Arc<Table>, mut written: Written) -> Result<u64> {
         written.number_rows(&mut self.numbered_rows);
         let rows = written.rows;
+        self.written_after_read.extend(self.read.get(&table.id));
         match self.writes.iter_mut().find(|(earlier, _)| earlier.id == table.id) {
             Some((_, earlier)) => earlier.merge(written),
             None => self.writes.push((table, written)),
@@ -259,7 +271,10 @@ impl Transaction {
 
     async fn commit_changes(self, node: &Coordinator) -> Result<()> {
         let (Some(intent), Some(pin)) = (&self.intent, &self.pin) else { return Ok(()) };
-        let commit = node.shards.commit(intent, pin.snapshot().version(), self.writes, self.changes);
+        let mut changes =
+            premises::of(pin.snapshot(), &self.changes, &self.writes, &self.written_after_read, !self.is_interactive);
+        changes.extend(self.changes);
+        let commit = node.shards.commit(intent, pin.snapshot().version(), self.writes, changes);
         let committed = Deadline::current().within(commit).await;
         committed.map(drop).inspect_err(|error| tracing::warn!(%error, "a commit failed"))
     }

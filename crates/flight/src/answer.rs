@@ -18,9 +18,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     clients::{Client, handle, handle_bytes},
-    grpc::{Outgoing, frame},
+    grpc::{Incoming, Outgoing, frame},
     limits::until_admitted,
-    service::Call,
 };
 
 /// Drivers fetch an answer at once. With more than this waiting, a session's oldest is dropped.
@@ -41,6 +40,9 @@ const ENCODING_COPIES: usize = 3;
 /// What a column takes beside its name: its field, and its array in each piece.
 const COLUMN_BYTES: usize = 256;
 
+/// gRPC's prefix, the tag and the length of the ticket, its handle, and one byte more.
+const DO_GET_BYTES: usize = 5 + 2 + size_of::<u64>() + 1;
+
 pub struct Answer {
     pub schema: SchemaRef,
     pub batches: Batches,
@@ -55,33 +57,56 @@ pub struct Ticketed {
     _expiry: AbortOnDropHandle<()>,
 }
 
+/// An answer for which there is room.
+pub struct Offer {
+    answer: Answer,
+    info: FlightInfo,
+    memory: Held,
+    /// Its call has committed a write.
+    pub follows_commit: bool,
+}
+
+impl Offer {
+    /// Keeps the answer, and tells the client how to fetch it.
+    pub fn keep(self, client: &Arc<Client>) -> FlightInfo {
+        let (mut state, client) = (client.state.lock(), Arc::downgrade(client));
+        let ticket = state.new_handle();
+        let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
+            tokio::time::sleep(TICKET_LIFE).await;
+            client.upgrade().map(|client| client.state.lock().answers.remove(&ticket));
+        }));
+        state.answers.insert(ticket, Ticketed { answer: self.answer, _memory: self.memory, _expiry });
+        if state.answers.len() > ANSWERS_PER_SESSION {
+            state.answers.pop_first();
+        }
+        let ticket = [&handle_bytes(ticket)[..], &[self.follows_commit.into()]].concat();
+        self.info.with_endpoint(FlightEndpoint::new().with_ticket(Ticket::new(ticket)))
+    }
+}
+
+/// Whether a DoGet asks for the answer of a call that committed. The ticket's last byte says so, since the session may be gone.
+pub async fn follows_commit(request: &mut Incoming) -> bool {
+    request.peek(DO_GET_BYTES).await.get(DO_GET_BYTES - 1) == Some(&1)
+}
+
 impl Answer {
     pub fn of_batch(batch: RecordBatch) -> Self {
         let (schema, own_bytes) = (batch.schema(), batch.get_array_memory_size());
         Self { schema, batches: stream::iter([Ok(batch)]).boxed(), own_bytes }
     }
 
-    /// Keeps the answer, and tells the client how to fetch it.
-    pub fn offer(self, call: Call) -> Result<FlightInfo> {
+    /// Does all that can fail in offering it, so that this can come before a commit.
+    pub fn make_room(self, client: &Client) -> Result<Box<Offer>> {
         let info = FlightInfo::new().try_with_schema(&self.schema)?.with_ordered(true);
         let fields_bytes: usize = self.schema.fields().iter().map(|field| COLUMN_BYTES + field.size()).sum();
-        let _memory = call.client.memory.hold(self.own_bytes + fields_bytes, "an answer")?;
-        let (mut state, client) = (call.client.state.lock(), Arc::downgrade(call.client));
-        let ticket = state.new_handle();
-        let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
-            tokio::time::sleep(TICKET_LIFE).await;
-            client.upgrade().map(|client| client.state.lock().answers.remove(&ticket));
-        }));
-        state.answers.insert(ticket, Ticketed { answer: self, _memory, _expiry });
-        if state.answers.len() > ANSWERS_PER_SESSION {
-            state.answers.pop_first();
-        }
-        Ok(info.with_endpoint(FlightEndpoint::new().with_ticket(Ticket::new(handle_bytes(ticket)))))
+        let memory = client.memory.hold(self.own_bytes + fields_bytes, "an answer")?;
+        Ok(Box::new(Offer { answer: self, info, memory, follows_commit: false }))
     }
 
     pub fn claim(client: &Client, ticket: &[u8]) -> Result<Self> {
         let gone = || Error::new(SqlState::UNDEFINED_CURSOR, "the ticket has been used, or has expired");
-        Ok(client.state.lock().answers.remove(&handle(ticket)).ok_or_else(gone)?.answer)
+        let ticket = ticket.split_last().map_or(0, |(_, ticket)| handle(ticket));
+        Ok(client.state.lock().answers.remove(&ticket).ok_or_else(gone)?.answer)
     }
 
     /// No faster than the client takes it.

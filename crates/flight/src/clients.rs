@@ -1,4 +1,9 @@
 //! Who is calling. A password opens a session, and a token finds it again, even on another connection.
+//!
+//! A connection says nothing of who is calling: channels within a process share one, and so do clients behind a proxy.
+//! So each Handshake opens a session of its own. Calls that bring no token cannot be told apart. They use a session that
+//! keeps no settings, and whose transaction they join only by naming it. Each reply to them offers a token, and whoever
+//! presents the latest one has that session to themselves.
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
@@ -13,28 +18,36 @@ use http::HeaderValue;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use session::{ANYBODY, ClientMemory, DATABASE, Grant, Session, TransactionStatus};
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 
 use crate::{FlightFrontend, answer::Ticketed, statements::Prepared};
 
-/// Drivers log in once on a connection. One that does so more often leaves its oldest session without a connection.
-const SESSIONS_PER_CONNECTION: usize = 4;
+/// One more leaves a session without its connection: the oldest that holds nothing, or else the oldest.
+const SESSIONS_PER_CONNECTION: usize = 8;
 
 /// gRPC closes a connection that has been idle for half an hour, and opens another when it is next needed.
 const TOKEN_OUTLIVES_CONNECTION: Duration = Duration::from_secs(24 * 3600);
 
-/// The node's sessions, by their tokens.
+/// An upload that has been silent for this long ends, if another call of its session waits.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+
+/// The node's sessions.
 pub struct Clients {
-    by_token: Mutex<HashMap<u128, Arc<Client>>>,
+    by_id: Mutex<HashMap<u128, Arc<Client>>>,
     limit: usize,
 }
 
 pub struct Client {
-    token: u128,
+    id: u128,
     pub user: String,
     pub memory: ClientMemory,
     /// Calls take turns with it.
     session: tokio::sync::Mutex<Session>,
+    /// Has a receiver for each call that waits for its turn.
+    waiting: watch::Sender<()>,
     /// Shared by the connections that use this session.
     attachment: Mutex<Weak<Attachment>>,
     pub state: Mutex<State>,
@@ -45,11 +58,44 @@ pub struct State {
     pub prepared: HashMap<u64, Arc<Prepared>>,
     pub answers: BTreeMap<u64, Ticketed>,
     pub transaction: Option<u64>,
+    /// It was begun when the node was already stopping, so nothing may run in it.
+    pub is_transaction_late: bool,
+    /// The last transaction that was asked to commit, and what came of it.
+    pub last_commit: Option<(u64, Result<()>)>,
+    pub ending: Ending,
+    /// It starts at random, so that a handle of another session, or of the node's last process, names nothing.
     last_handle: u64,
+    /// The second part of the token. It changes with each call that brings none.
+    offer: u64,
+    /// Its token has been presented, or was given by a Handshake. No call without it comes here any more.
+    pub is_claimed: bool,
+    /// The token that was offered to whoever began the open transaction. Nobody else may claim the session meanwhile.
+    pub token_of_transaction: Option<String>,
     detached: Option<Instant>,
 }
 
+/// Whether the session's last turn was the end of a transaction. Drivers begin the next one at once.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Ending {
+    #[default]
+    No,
+    Answered,
+    /// The call was cut off, or the connection after it. The client may believe that a transaction is open.
+    PerhapsUnheard,
+}
+
+/// A call's session.
+pub struct Caller {
+    pub client: Arc<Client>,
+    /// For the reply's headers. None if the call has brought its token.
+    pub token: Option<String>,
+}
+
 impl State {
+    pub fn has_just_committed(&self) -> bool {
+        self.ending != Ending::No && matches!(self.last_commit, Some((name, Ok(()))) if self.transaction == Some(name))
+    }
+
     pub fn new_handle(&mut self) -> u64 {
         self.last_handle += 1;
         self.last_handle
@@ -91,22 +137,29 @@ impl Drop for Attachment {
 
 impl Clients {
     pub fn new(connections: usize) -> Self {
-        Self { by_token: Mutex::default(), limit: 2 * SESSIONS_PER_CONNECTION * connections }
+        Self { by_id: Mutex::default(), limit: 2 * SESSIONS_PER_CONNECTION * connections }
     }
 
-    /// A call that brings a password or nothing gets the session that the connection has for it.
+    /// `logs_in` is for a Handshake.
     pub async fn find(
         &self,
         frontend: &FlightFrontend,
         attached: &Attached,
         header: Option<&HeaderValue>,
-    ) -> Result<Arc<Client>> {
+        logs_in: bool,
+    ) -> Result<Caller> {
         let engine = &frontend.engine;
         let words = header.and_then(|header| header.to_str().ok()?.split_once(' '));
+        let presented = words.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token);
         let known = attached.sessions.lock().iter().find(|(own, _)| own.as_ref() == header).map(|(_, to)| to.0.clone());
-        let client = match (known.filter(|client| self.by_token.lock().contains_key(&client.token)), words) {
-            (Some(client), _) => return Ok(client),
-            (_, Some((scheme, token))) if scheme.eq_ignore_ascii_case("bearer") => self.with_token(token)?,
+        if let Some(client) = known.filter(|client| !logs_in && self.by_id.lock().contains_key(&client.id)) {
+            let token = client.offer_token();
+            if presented.is_some() || token.is_some() {
+                return Ok(Caller { client, token });
+            }
+        }
+        let client = match (presented, words) {
+            (Some(token), _) => self.with_token(token)?,
             (_, Some((scheme, credentials))) if scheme.eq_ignore_ascii_case("basic") => {
                 let text = STANDARD_NO_PAD.decode(credentials.trim_end_matches('=')).ok();
                 let text = text.and_then(|bytes| String::from_utf8(bytes).ok()).unwrap_or_default();
@@ -118,79 +171,139 @@ impl Clients {
             }
             _ => self.admit(engine.log_in(ANYBODY, "", DATABASE, attached.from).await?),
         };
+        let token = presented.map_or_else(|| client.offer_token(), |token| logs_in.then(|| token.into()));
+        // Its own copy, which does not keep the connection's buffer alive.
+        let mut header = header.and_then(|header| HeaderValue::from_bytes(header.as_bytes()).ok());
+        if let Some(token) = token.as_ref().filter(|_| logs_in) {
+            client.state.lock().is_claimed = true;
+            header = Some(HeaderValue::try_from(format!("Bearer {token}")).map_err(Error::internal)?);
+        }
         let attachment = client.attach();
         if attached.place.get().is_none() {
             attached.place.set(frontend.limits.for_connection(&client.user)?).ok();
             attached.logged_in.notify_one();
         }
         let mut attached = attached.sessions.lock();
-        attached.retain(|(own, _)| own.as_ref() != header);
-        // Its own copy, which does not keep the connection's buffer alive.
-        let header = header.and_then(|header| HeaderValue::from_bytes(header.as_bytes()).ok());
+        // Of two first calls that come at once, both keep their sessions.
+        attached.retain(|(own, to)| to.0.id != client.id && (*own != header || to.0.holds_anything()));
+        if attached.len() >= SESSIONS_PER_CONNECTION {
+            let leaving = attached.iter().rposition(|(_, to)| !to.0.holds_anything());
+            attached.remove(leaving.unwrap_or(SESSIONS_PER_CONNECTION - 1));
+        }
         attached.push_front((header, attachment));
-        attached.truncate(SESSIONS_PER_CONNECTION);
-        Ok(client)
+        Ok(Caller { client, token })
     }
 
     /// Whether any session has a transaction open, or an answer waiting.
     pub fn hold_work(&self) -> bool {
-        self.by_token.lock().values().any(|client| {
+        self.by_id.lock().values().any(|client| {
             let in_transaction = |session: &Session| session.transaction_status() == TransactionStatus::Open;
-            client.session.try_lock().is_ok_and(|session| in_transaction(&session))
-                || !client.state.lock().answers.is_empty()
+            let is_open = client.session.try_lock().is_ok_and(|session| in_transaction(&session));
+            let state = client.state.lock();
+            is_open && !state.is_transaction_late || !state.answers.is_empty()
         })
     }
 
     pub fn close(&self, client: &Client) {
-        self.by_token.lock().remove(&client.token);
+        self.by_id.lock().remove(&client.id);
     }
 
     fn with_token(&self, token: &str) -> Result<Arc<Client>> {
-        let client = u128::from_str_radix(token, 16).ok().and_then(|token| self.by_token.lock().get(&token).cloned());
-        let is_fresh = |since: Instant| since.elapsed() < TOKEN_OUTLIVES_CONNECTION;
-        let client = client.filter(|client| client.state.lock().detached.is_none_or(is_fresh));
-        client.ok_or_else(|| unknown("the token has expired, or is another node's"))
+        let claim = || {
+            let (id, offer) = token.split_once('.')?;
+            let client = self.by_id.lock().get(&u128::from_str_radix(id, 16).ok()?).cloned()?;
+            let mut state = client.state.lock();
+            let is_fresh = state.detached.is_none_or(|since| since.elapsed() < TOKEN_OUTLIVES_CONNECTION);
+            let offer = u64::from_str_radix(offer, 16).ok()?;
+            let is_valid = state.token_of_transaction.as_ref().map_or(offer == state.offer, |only| only == token);
+            (is_fresh && is_valid).then(|| (state.is_claimed, state.offer) = (true, offer))?;
+            Some(client.clone())
+        };
+        claim().ok_or_else(|| unknown("the session is gone: its token has expired, or is another node's"))
     }
 
     /// A full table forgets a session that has no connection, as nearly half of them do: the oldest of the user with most.
     fn admit(&self, session: Session) -> Arc<Client> {
-        let (attachment, state) = Default::default();
+        let (attachment, waiting) = Default::default();
+        let state = Mutex::new(State { last_handle: rand::random::<u64>() / 2, ..State::default() });
         let (user, memory) = (session.login().name().into(), session.memory().clone());
         let client =
-            Arc::new(Client { token: rand::random(), user, memory, session: session.into(), attachment, state });
-        let mut by_token = self.by_token.lock();
-        if by_token.len() >= self.limit {
-            let detached = by_token.values().filter_map(|it| Some((&*it.user, (it.state.lock().detached?, it.token))));
-            if let Some((_, token)) = session::first_of_largest_user(detached) {
-                by_token.remove(&token);
+            Arc::new(Client { id: rand::random(), user, memory, session: session.into(), waiting, attachment, state });
+        let mut by_id = self.by_id.lock();
+        if by_id.len() >= self.limit {
+            let detached = by_id.values().filter_map(|it| Some((&*it.user, (it.state.lock().detached?, it.id))));
+            if let Some((_, id)) = session::first_of_largest_user(detached) {
+                by_id.remove(&id);
             }
         }
-        by_token.insert(client.token, client.clone());
+        by_id.insert(client.id, client.clone());
         client
     }
 }
 
 impl Client {
-    pub fn token(&self) -> String {
-        format!("{:032x}", self.token)
+    /// A new token in the place of the last, unless the session is claimed.
+    fn offer_token(&self) -> Option<String> {
+        let mut state = self.state.lock();
+        (!state.is_claimed).then(|| {
+            state.offer = rand::random();
+            format!("{:032x}.{:016x}", self.id, state.offer)
+        })
+    }
+
+    fn holds_anything(&self) -> bool {
+        let is_idle = self.session.try_lock().is_ok_and(|it| it.transaction_status() == TransactionStatus::Idle);
+        let state = self.state.lock();
+        !is_idle || !state.prepared.is_empty() || !state.answers.is_empty()
     }
 
     /// Waits for the calls before this one. `transaction` is the one that the call names, which must be the open one.
-    /// A call that names none joins it too.
-    pub async fn turn(&self, transaction: Option<&[u8]>) -> Result<Turn<'_>> {
-        let session = self.session.lock().await;
-        let open = self.state.lock().transaction.filter(|_| session.transaction_status() != TransactionStatus::Idle);
-        if transaction.is_some_and(|named| Some(handle(named)) != open) {
-            return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the transaction has ended"));
+    /// A call that names none joins it too, if it `may_join`.
+    pub async fn turn(&self, transaction: Option<&[u8]>, may_join: bool) -> Result<Turn<'_>> {
+        let turn = self.wait_for_turn().await;
+        let is_open = turn.transaction_status() != TransactionStatus::Idle;
+        let refusal = match transaction {
+            Some(named) if !is_open || self.state.lock().transaction != Some(handle(named)) => ended(),
+            None if is_open && !may_join => needs_token("a call that does not name the open transaction"),
+            _ => return Ok(turn),
+        };
+        turn.pass();
+        Err(refusal)
+    }
+
+    pub async fn wait_for_turn(&self) -> Turn<'_> {
+        let _waiting = self.waiting.subscribe();
+        let mut session = self.session.lock().await;
+        session.close_interrupted_cursors();
+        Turn { session, succeeded: false, ending: std::mem::take(&mut self.state.lock().ending) }
+    }
+
+    /// For a call that has the turn and waits for its client's rows. A driver whose source of rows has failed may leave
+    /// its call open, and the call that it makes next would wait for ever.
+    pub async fn unless_abandoned<T>(&self, rows: impl Future<Output = Result<T>>) -> Result<T> {
+        let abandoned = async {
+            tokio::time::sleep(ABANDONED_AFTER).await;
+            while self.waiting.receiver_count() == 0 {
+                tokio::time::sleep(ABANDONED_AFTER / 10).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            rows = rows => rows,
+            () = abandoned => Err(Error::new(SqlState::QUERY_CANCELED, "the client has stopped sending rows")
+                .with_detail("Another call of its session was waiting. Nothing was written.")),
         }
-        Ok(Turn { session, succeeded: false })
     }
 
     fn attach(self: &Arc<Self>) -> Arc<Attachment> {
         let mut shared = self.attachment.lock();
         let attachment = shared.upgrade().unwrap_or_else(|| Arc::new(Attachment(self.clone())));
         *shared = Arc::downgrade(&attachment);
-        self.state.lock().detached = None;
+        let mut state = self.state.lock();
+        state.detached = None;
+        if state.ending == Ending::Answered {
+            state.ending = Ending::PerhapsUnheard;
+        }
         attachment
     }
 }
@@ -199,9 +312,16 @@ impl Client {
 pub struct Turn<'a> {
     session: tokio::sync::MutexGuard<'a, Session>,
     succeeded: bool,
+    /// Of the turn before it.
+    pub ending: Ending,
 }
 
 impl Turn<'_> {
+    /// Leaves the transaction as it is.
+    pub fn pass(mut self) {
+        self.succeeded = true;
+    }
+
     /// Commits the call's statements, unless they are part of a longer transaction.
     pub async fn commit(mut self) -> Result<()> {
         self.session.end_batch().await.inspect(|()| self.succeeded = true)
@@ -237,6 +357,16 @@ pub fn handle(bytes: &[u8]) -> u64 {
 
 pub fn handle_bytes(handle: u64) -> bytes::Bytes {
     handle.to_be_bytes().to_vec().into()
+}
+
+pub fn ended() -> Error {
+    Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the transaction has ended")
+}
+
+pub fn needs_token(what: &str) -> Error {
+    Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, format!("{what} needs the session's token"))
+        .with_detail("Clients that share a connection cannot be told apart without it.")
+        .with_hint("Log in with a Handshake, and send the `authorization` header of its reply with each call.")
 }
 
 fn unknown(message: &str) -> Error {

@@ -15,10 +15,11 @@ use tokio::{
 use transport::Place;
 
 use crate::{
-    FlightFrontend,
-    clients::Attached,
+    FlightFrontend, answer,
+    clients::{Attached, Caller},
     grpc::{Incoming, Outgoing, lost},
     service::{self, Call},
+    status,
 };
 
 /// What a client may send ahead of our reading, on all of a connection's calls together. We queue as much for each call.
@@ -97,12 +98,27 @@ async fn call(
 ) {
     let ((head, body), arrived) = (request.into_parts(), tokio::time::Instant::now());
     let mut incoming = Incoming::new(body);
+    let (mut token, mut follows_commit) = (None, false);
     let work = async {
-        let client = frontend.clients.find(&frontend, &attached, head.headers.get(AUTHORIZATION)).await?;
-        let place = frontend.limits.for_call(&client.user).await?;
+        let method = service::method(head.uri.path());
+        let found = frontend.clients.find(&frontend, &attached, head.headers.get(AUTHORIZATION), method == "Handshake");
+        let found = found.await;
+        follows_commit = method == "DoGet" && answer::follows_commit(&mut incoming).await;
+        let Caller { client, token: offered } = found?;
+        token.clone_from(&offered);
+        // A driver's commit is two actions: it ends one transaction, and begins the next.
+        let place = frontend.limits.for_call(&client.user).await.inspect_err(|_| {
+            follows_commit |= method == "DoAction" && client.state.lock().has_just_committed();
+        })?;
         let (threads, frontend, method) = (&frontend.session_threads, frontend.clone(), head.uri);
         let reply = threads.run(|canceller| async move {
-            let call = Call { frontend: &frontend, client: &client, canceller: &canceller, arrived };
+            let call = Call {
+                frontend: &frontend,
+                client: &client,
+                canceller: &canceller,
+                arrived,
+                offered_token: offered.as_deref(),
+            };
             // Boxed, so that a call that waits for its place holds no room for a running statement.
             Ok((Box::pin(service::reply(call, method.path(), &mut incoming)).await?, place))
         });
@@ -114,7 +130,7 @@ async fn call(
         outcome = work => outcome,
     };
     let (outcome, place) = outcome.map_or_else(|error| (Err(error), None), |(reply, place)| (Ok(reply), Some(place)));
-    let token = outcome.as_ref().ok().and_then(|reply| reply.token.as_deref());
+    let token = token.as_deref().filter(|_| outcome.is_ok());
     let Ok(mut outgoing) = Outgoing::start(response, token, place, frontend.limits.account.clone()) else { return };
     let has_rows = outcome.as_ref().is_ok_and(service::Reply::has_rows);
     let threads = frontend.session_threads.clone();
@@ -123,7 +139,8 @@ async fn call(
             Ok(reply) => reply.send(&mut outgoing, &frontend.limits.account).await,
             Err(error) => Err(error),
         };
-        outgoing.finish(sent.map_err(|error| frontend.engine.with_node_names(&error)));
+        let sent = sent.map_err(|error| frontend.engine.with_node_names(&error));
+        outgoing.finish(sent.map_err(|error| if follows_commit { status::after_commit(&error) } else { error }));
         Ok(())
     };
     // After a panic the call has no trailers, which the client takes for an error.

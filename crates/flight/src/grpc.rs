@@ -69,6 +69,21 @@ impl Incoming {
         Ok(Some((self.read(bytes).await?, room)))
     }
 
+    /// At least so many of the next bytes, unless the call ends or stalls first. They stay unread.
+    pub async fn peek(&mut self, bytes: usize) -> &[u8] {
+        while self.unread.len() < bytes {
+            let start = std::mem::take(&mut self.unread);
+            let has_more = matches!(timeout(STALL, self.has_more()).await, Ok(Ok(true)));
+            if !start.is_empty() {
+                self.unread = [&start[..], &self.unread[..]].concat().into();
+            }
+            if !has_more {
+                break;
+            }
+        }
+        &self.unread
+    }
+
     /// Passes over the rest of the call.
     pub async fn drain(&mut self) -> Result<()> {
         while self.has_more().await? {

@@ -6,11 +6,16 @@ use arrow::array::RecordBatch;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use formats::Cast;
 use model::{Error, Result, SqlState, Type, schema_of};
-use session::{CopyIn, DATABASE, Outcome};
+use session::{CopyIn, DATABASE, Outcome, TransactionStatus};
 use sql::quote;
 use tokio::time::timeout;
 
-use crate::{grpc::violation, service::Call, upload::Upload};
+use crate::{
+    clients::{Ending, ended},
+    grpc::violation,
+    service::Call,
+    upload::Upload,
+};
 
 /// A client that has kept us waiting for this long lets another have its place.
 const SLOW_CLIENT: Duration = Duration::from_secs(1);
@@ -19,6 +24,14 @@ impl Call<'_> {
     /// All of it is one transaction, so a table that is replaced is never seen missing or half full.
     pub async fn ingest(self, command: &CommandStatementIngest, upload: &mut Upload<'_>) -> Result<i64> {
         let mut turn = self.turn(command.transaction_id.as_deref()).await?;
+        // ADBC's ingest names no transaction, and must not commit by itself while its client has autocommit off.
+        if turn.ending == Ending::PerhapsUnheard && turn.transaction_status() == TransactionStatus::Idle {
+            self.client.state.lock().ending = turn.ending;
+            return Err(ended()
+                .with_detail("The reply to its commit or rollback may have been lost.")
+                .with_hint("Begin a transaction, run any other statement, or connect again."));
+        }
+        let deadline = turn.times_out_at();
         let (statements, memory) = self.read(&mut turn, &script(command, &upload.columns)?).await?;
         let mut last = None;
         turn.start_batch();
@@ -33,19 +46,25 @@ impl Call<'_> {
         let casts = casts.collect::<Result<Vec<_>>>()?;
         let (limiter, mut place) = (self.frontend.engine.limiter(), None);
         loop {
-            match timeout(SLOW_CLIENT, upload.has_more()).await {
-                Err(_) if place.is_some() && !limiter.is_full_of_copies() => continue,
-                Err(_) => {
-                    copy.drain().await;
-                    place = None;
-                    upload.has_more().await?;
+            let more = async {
+                loop {
+                    match timeout(SLOW_CLIENT, upload.has_more()).await {
+                        Err(_) if place.is_some() && !limiter.is_full_of_copies() => {}
+                        Err(_) => {
+                            copy.drain().await;
+                            place = None;
+                            return upload.has_more().await;
+                        }
+                        Ok(more) => return more,
+                    }
                 }
-                Ok(more) => drop(more?),
-            }
+            };
+            self.canceller.guard(deadline, self.client.unless_abandoned(more)).await?;
             if place.is_none() {
                 place = Some(limiter.for_copy().await?);
             }
-            let Some(batch) = upload.next().await? else { break };
+            let next = self.canceller.guard(deadline, self.client.unless_abandoned(upload.next()));
+            let Some(batch) = next.await? else { break };
             push(&mut copy, &casts, batch).await?;
         }
         let rows = turn.finish_copy(copy).await?;

@@ -47,25 +47,29 @@ pub struct Call<'a> {
     pub canceller: &'a Canceller,
     /// When the listener saw it. Its first statement's timeout counts from then.
     pub arrived: Instant,
+    /// What its reply will offer, if it has brought no token. Other clients may then be using the same session.
+    pub offered_token: Option<&'a str>,
 }
 
 impl<'a> Call<'a> {
     /// A node that is stopping only lets open transactions go on.
     pub async fn turn(self, transaction: Option<&[u8]>) -> Result<Turn<'a>> {
-        let mut turn = self.client.turn(transaction).await?;
+        let mut turn = self.client.turn(transaction, self.offered_token.is_none()).await?;
         turn.set_canceller(self.canceller.clone());
         turn.set_arrival(Some(self.arrived));
-        if self.frontend.stopping.is_cancelled() && turn.transaction_status() == TransactionStatus::Idle {
-            return Err(Error::new(SqlState::ADMIN_SHUTDOWN, "this node is stopping")
-                .with_hint("Connect to another node: any of them runs any query."));
-        }
-        Ok(turn)
+        let is_new =
+            turn.transaction_status() == TransactionStatus::Idle || self.client.state.lock().is_transaction_late;
+        if self.frontend.stopping.is_cancelled() && is_new { Err(stopping()) } else { Ok(turn) }
     }
+}
+
+pub fn stopping() -> Error {
+    Error::new(SqlState::ADMIN_SHUTDOWN, "this node is stopping")
+        .with_hint("Connect to another node: any of them runs any query.")
 }
 
 #[derive(Default)]
 pub struct Reply {
-    pub token: Option<String>,
     message: Option<Bytes>,
     answer: Option<Answer>,
 }
@@ -95,12 +99,13 @@ struct Descriptor {
     command: Bytes,
 }
 
+pub fn method(path: &str) -> &str {
+    path.strip_prefix(SERVICE).unwrap_or(path)
+}
+
 pub async fn reply(call: Call<'_>, path: &str, incoming: &mut Incoming) -> Result<Reply> {
-    match path.strip_prefix(SERVICE).unwrap_or(path) {
-        "Handshake" => {
-            incoming.drain().await?;
-            Ok(Reply { token: Some(call.client.token()), ..Reply::default() })
-        }
+    match method(path) {
+        "Handshake" => incoming.drain().await.map(|()| Reply::default()),
         "GetFlightInfo" => {
             let descriptor = request(call, incoming).await?;
             let info = flight_info(call, command(&descriptor)?).await?;
@@ -134,10 +139,10 @@ async fn flight_info(call: Call<'_>, command: Command) -> Result<FlightInfo> {
     let ran = match command {
         Command::CommandStatementQuery(query) => call.run(&query.query, query.transaction_id.as_deref()).await?,
         Command::CommandPreparedStatementQuery(query) => call.run_prepared(&query.prepared_statement_handle).await?,
-        other => Ran::Rows(Answer::of_batch(call.metadata(other).await?)),
+        other => Ran::Rows(Answer::of_batch(call.metadata(other).await?).make_room(call.client)?),
     };
     match ran {
-        Ran::Rows(answer) => answer.offer(call),
+        Ran::Rows(offer) => Ok(offer.keep(call.client)),
         Ran::Changed(rows) => Ok(FlightInfo::new().try_with_schema(&Schema::empty())?.with_total_records(rows)),
     }
 }
@@ -183,7 +188,7 @@ async fn act(call: Call<'_>, action: Action) -> Result<Option<Vec<u8>>> {
         "CloseSession" => {
             call.frontend.clients.close(call.client);
             // Which undoes its transaction.
-            drop(call.client.turn(None).await?);
+            drop(call.client.wait_for_turn().await);
             return Ok(Some(SESSION_CLOSED.into()));
         }
         other => return Err(Error::unsupported(format!("the action {other}"))),

@@ -13,10 +13,10 @@ use session::{Description, Held, Outcome, Session, TransactionStatus};
 use sql::{Parsed, SessionCommand};
 
 use crate::{
-    answer::{Answer, schema_bytes},
-    clients::{Turn, handle, handle_bytes},
+    answer::{Answer, Offer, schema_bytes},
+    clients::{Ending, Turn, ended, handle, handle_bytes, needs_token},
     grpc::violation,
-    service::Call,
+    service::{Call, stopping},
     upload::Upload,
 };
 
@@ -39,7 +39,7 @@ pub struct Prepared {
 
 /// What the last of a call's statements gave.
 pub enum Ran {
-    Rows(Answer),
+    Rows(Box<Offer>),
     /// The number of rows, or -1 for a statement that counts none.
     Changed(i64),
 }
@@ -51,6 +51,13 @@ impl Ran {
             Self::Rows(_) => -1,
         }
     }
+
+    async fn commit(mut self, turn: Turn<'_>) -> Result<Self> {
+        if let Self::Rows(offer) = &mut self {
+            offer.follows_commit = turn.batch_writes();
+        }
+        turn.commit().await.map(|()| self)
+    }
 }
 
 impl<'a> Call<'a> {
@@ -58,14 +65,14 @@ impl<'a> Call<'a> {
     pub async fn run(self, text: &str, transaction: Option<&[u8]>) -> Result<Ran> {
         let mut turn = self.turn(transaction).await?;
         let ran = self.execute(&mut turn, text, &[]).await?;
-        turn.commit().await.map(|()| ran)
+        ran.commit(turn).await
     }
 
     pub async fn run_prepared(self, name: &[u8]) -> Result<Ran> {
         let (prepared, mut turn) = self.turn_of(name).await?;
         let parameters = prepared.parameters.lock().clone();
         let ran = self.execute(&mut turn, &prepared.text, parameters.as_ref().map_or(&[], |kept| &kept.0)).await?;
-        turn.commit().await.map(|()| ran)
+        ran.commit(turn).await
     }
 
     /// As one transaction. A statement that is given no parameters runs once.
@@ -75,10 +82,10 @@ impl<'a> Call<'a> {
         // Each row's statement arrives with that row.
         turn.set_arrival(None);
         if upload.columns.is_empty() {
-            upload.no_rows().await?;
+            self.client.unless_abandoned(upload.no_rows()).await?;
             changed = self.execute(&mut turn, &prepared.text, &[]).await?.changed();
         }
-        while let Some(batch) = upload.next().await? {
+        while let Some(batch) = self.client.unless_abandoned(upload.next()).await? {
             let _memory = self.client.memory.hold(memory::batch_bytes(&batch), "these parameters")?;
             for at in 0..batch.num_rows() {
                 let rows = self.execute(&mut turn, &prepared.text, &row(upload, &batch, at)).await?.changed();
@@ -150,40 +157,80 @@ impl<'a> Call<'a> {
         turn.commit().await.map(|()| columns::schema(described.columns.into_iter().flatten()))
     }
 
+    /// A driver's commit ends with this call, and reports its error as the commit's. So a node that is stopping lets such
+    /// a transaction begin, and refuses its statements.
     pub async fn begin(self) -> Result<Bytes> {
-        let mut turn = self.turn(None).await?;
+        let mut turn = self.client.wait_for_turn().await;
+        let is_late = self.frontend.stopping.is_cancelled();
         if turn.transaction_status() != TransactionStatus::Idle {
-            turn.commit().await?;
+            turn.pass();
             return Err(Error::unsupported("a second transaction in one session"));
+        } else if is_late && turn.ending == Ending::No {
+            return Err(stopping());
+        }
+        {
+            let mut state = self.client.state.lock();
+            if self.offered_token.is_some() && state.is_claimed {
+                return Err(needs_token("a transaction"));
+            }
+            state.token_of_transaction = self.offered_token.map(Into::into);
         }
         own_statement(&mut turn, "BEGIN").await?;
-        let name = {
-            let mut state = self.client.state.lock();
-            let name = state.new_handle();
-            *state.transaction.insert(name)
-        };
-        turn.commit().await.map(|()| handle_bytes(name))
+        let mut state = self.client.state.lock();
+        let name = state.new_handle();
+        (state.transaction, state.is_transaction_late) = (Some(name), is_late);
+        turn.pass();
+        Ok(handle_bytes(name))
     }
 
     /// A transaction that cannot commit is undone, but stays until it is rolled back. The client still
-    /// has autocommit off, so what it sends next must not commit by itself.
+    /// has autocommit off, so what it sends next must not commit by itself. A commit that is repeated gets its first outcome.
     pub async fn end(self, name: &[u8], commit: bool) -> Result<()> {
-        let mut turn = self.turn(Some(name)).await?;
-        if commit && turn.transaction_status() == TransactionStatus::Failed {
-            return Err(Error::new(
-                SqlState::IN_FAILED_TRANSACTION,
-                "the transaction has failed, and was not committed",
-            ));
+        let (mut turn, name) = (self.client.wait_for_turn().await, handle(name));
+        let status = turn.transaction_status();
+        {
+            let mut state = self.client.state.lock();
+            let is_open = status != TransactionStatus::Idle && state.transaction == Some(name);
+            let settled = match state.last_commit.clone().filter(|(last, _)| *last == name) {
+                Some((_, outcome)) if commit => Some(outcome),
+                Some((_, Ok(()))) => Some(Err(ended().with_detail("It was committed."))),
+                Some((_, Err(error))) if !is_open && error.state == SqlState::COMPLETION_UNKNOWN => Some(Err(error)),
+                _ => (!is_open).then(|| Err(ended())),
+            };
+            if let Some(outcome) = settled {
+                state.ending = turn.ending;
+                turn.pass();
+                return outcome;
+            } else if commit && status == TransactionStatus::Failed {
+                let message = "the transaction has failed, and was not committed";
+                return Err(Error::new(SqlState::IN_FAILED_TRANSACTION, message));
+            } else if commit {
+                // This stays if the call is dropped during the commit.
+                let cut_off = Error::new(SqlState::COMPLETION_UNKNOWN, "the commit may or may not have taken effect");
+                state.last_commit = Some((name, Err(cut_off.with_detail("Its call was canceled."))));
+            }
+            state.ending = Ending::PerhapsUnheard;
         }
-        if let Err(error) = own_statement(&mut turn, if commit { "COMMIT" } else { "ROLLBACK" }).await {
+        let outcome = own_statement(&mut turn, if commit { "COMMIT" } else { "ROLLBACK" }).await;
+        if commit {
+            self.client.state.lock().last_commit = Some((name, outcome.clone()));
+        }
+        if outcome.is_err() {
             own_statement(&mut turn, "BEGIN").await?;
-            return Err(error);
+            return outcome;
         }
-        turn.commit().await
+        let mut state = self.client.state.lock();
+        (state.ending, state.token_of_transaction) = (Ending::Answered, None);
+        turn.pass();
+        Ok(())
     }
 
     async fn turn_of(self, name: &[u8]) -> Result<(Arc<Prepared>, Turn<'a>)> {
-        let (prepared, turn) = (self.prepared(name)?, self.turn(None).await?);
+        let prepared = self.prepared(name)?;
+        // The handle of a statement that was prepared in a transaction is as good as that transaction's.
+        let turn = Self { offered_token: self.offered_token.filter(|_| !prepared.needs_transaction), ..self }
+            .turn(None)
+            .await?;
         if prepared.needs_transaction && turn.transaction_status() == TransactionStatus::Idle {
             return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the statement's transaction has ended"));
         }
@@ -206,7 +253,8 @@ impl<'a> Call<'a> {
             ran = match session.execute(&statement, parameters).await? {
                 Outcome::Done { rows, .. } => Ran::Changed(rows.map_or(-1, |rows| rows as i64)),
                 Outcome::Rows { columns, batches } if statement.copy_to().is_none() => {
-                    Ran::Rows(Answer { schema: columns::schema(columns).into(), batches, own_bytes: 0 })
+                    let answer = Answer { schema: columns::schema(columns).into(), batches, own_bytes: 0 };
+                    Ran::Rows(answer.make_room(self.client)?)
                 }
                 _ => return Err(Error::unsupported("COPY over Flight").with_hint("Use a query, or bulk ingest.")),
             };
@@ -233,6 +281,13 @@ impl<'a> Call<'a> {
         }) {
             return Err(Error::unsupported("BEGIN, COMMIT or ROLLBACK as a statement over Flight")
                 .with_hint("Turn autocommit off, and use the driver's commit and rollback."));
+        }
+        // Another client might get the setting, and this one would lose it with its connection, without a word.
+        let lasts = |it: &SessionCommand| {
+            matches!(it, SessionCommand::Set { local: false, .. } | SessionCommand::SetConfig { local: false, .. })
+        };
+        if self.offered_token.is_some() && statements.iter().filter_map(Parsed::session_command).any(lasts) {
+            return Err(needs_token("SET"));
         }
         // These would keep a snapshot or an answer after the connection has ended, for a token that may never return.
         let lingers = |it: &Parsed| {

@@ -23,6 +23,13 @@ pub fn trailers(outcome: Result<()>) -> HeaderMap {
     trailers
 }
 
+/// Any other error would say that nothing was written, and the client would write it again.
+pub fn after_commit(error: &Error) -> Error {
+    Error::new(SqlState::COMPLETION_UNKNOWN, "the transaction was committed, but what follows the commit failed")
+        .with_detail(&error.message)
+        .with_hint("Do not run it again.")
+}
+
 const SQLSTATE: http::HeaderName = http::HeaderName::from_static("sqlstate");
 
 fn text(error: &Error) -> String {

@@ -39,9 +39,10 @@ impl Backup {
             manifest.write(&root, &mut made).await.map(|()| manifest)
         };
         match saved.await {
-            Ok(manifest) => {
-                println!("Saved {} in {root}\nUsers and their passwords are not in it.", manifest.summary())
-            }
+            Ok(manifest) => crate::report(
+                std::io::stdout(),
+                format_args!("Saved {} in {root}\nUsers and their passwords are not in it.", manifest.summary()),
+            ),
             Err(error) => {
                 new_file::delete(made).await;
                 for output in outputs {

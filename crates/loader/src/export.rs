@@ -53,7 +53,7 @@ impl Export {
         }
         let (rows, bytes) = (HumanCount(progress.position()), HumanBytes(output.saved.iter().map(|it| it.bytes).sum()));
         drop(progress);
-        println!("Exported {rows} rows to {}: {bytes}", self.destination);
+        crate::report(std::io::stdout(), format_args!("Exported {rows} rows to {}: {bytes}", self.destination));
         Ok(())
     }
 

@@ -21,7 +21,7 @@ mod skew;
 mod store;
 mod table_formats;
 
-use std::time::Duration;
+use std::{io::Write, time::Duration};
 
 pub use backup::Backup;
 pub use export::Export;
@@ -47,6 +47,11 @@ fn row_bar(what: String, rows: Option<u64>) -> ProgressBar {
         Some(rows) => progress_bar(what, "{msg} {bar:30} {human_pos} of {human_len} rows, {eta} left", rows),
         None => progress_bar(what, "{msg} {spinner} {human_pos} rows, {elapsed}", 0),
     }
+}
+
+/// Prints a line about work that is saved. Unlike `println!` it cannot fail the command, which would then be run again.
+fn report(mut out: impl Write, line: std::fmt::Arguments) {
+    writeln!(out, "{line}").ok();
 }
 
 /// Gives up at Ctrl-C, so that the caller can tidy up.

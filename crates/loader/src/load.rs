@@ -76,10 +76,13 @@ impl Load {
         connection.commit().await?;
         let (loaded, bytes, seconds) = (HumanCount(rows), HumanBytes(bytes), started.elapsed().as_secs_f64());
         let files = if count == 1 { "file" } else { "files" };
-        println!("Loaded {loaded} rows into {} from {count} {files} of {bytes}, in {seconds:.1} s", self.table);
+        crate::report(
+            std::io::stdout(),
+            format_args!("Loaded {loaded} rows into {} from {count} {files} of {bytes}, in {seconds:.1} s", self.table),
+        );
         // The rows are saved, so a failure to look at them is no failure of the load.
         if let Ok(Some(warning)) = self.skew_warning(&connection, rows).await {
-            eprintln!("warning: {warning}");
+            crate::report(std::io::stderr(), format_args!("warning: {warning}"));
         }
         Ok(())
     }

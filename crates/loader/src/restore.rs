@@ -60,7 +60,7 @@ impl Restore {
         let connection = self.address.connect().await?;
         write(&connection, &root, &manifest).await.context("nothing was restored")?;
         connection.commit().await?;
-        println!("Restored {}", manifest.summary());
+        crate::report(std::io::stdout(), format_args!("Restored {}", manifest.summary()));
         Ok(())
     }
 

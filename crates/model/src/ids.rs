@@ -44,5 +44,5 @@ pub struct Incarnation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {
     pub query: QueryId,
-    pub number: u8,
+    pub number: u32,
 }

@@ -78,6 +78,11 @@ impl Table {
     pub fn is_called(&self, name: &FullName) -> bool {
         self.name == name.name && self.schema == name.schema
     }
+
+    /// Whether it is called what `earlier` was, and so are the columns that it had then.
+    pub fn keeps_names_of(&self, earlier: &Self) -> bool {
+        self.is_called(&earlier.full_name()) && self.columns.starts_with(&earlier.columns)
+    }
 }
 
 impl FullName {

@@ -1,6 +1,14 @@
 //! DECLARE, FETCH, MOVE and CLOSE. A cursor's answer is computed in full when it is declared, and read from its spool.
 
-use std::{collections::HashMap, mem};
+use std::{
+    collections::HashMap,
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::Poll,
+};
 
 use arrow::array::RecordBatch;
 use coordinator::Outcome;
@@ -36,6 +44,8 @@ struct Cursor {
     position: u64,
     with_hold: bool,
     is_committed: bool,
+    /// How many fetches have not been read to their end. Each holds a clone for as long as it may yet be.
+    unread: Arc<AtomicUsize>,
 }
 
 impl Cursors {
@@ -64,6 +74,7 @@ impl Cursors {
             position: 0,
             with_hold: declared.with_hold,
             is_committed: false,
+            unread: Arc::default(),
         };
         self.open.insert(declared.name.clone(), cursor);
         Ok(())
@@ -94,7 +105,8 @@ impl Cursors {
         };
         cursor.advance(skipped, |_| Ok(())).await?;
         let outcome = if gives_rows {
-            Outcome::Rows { batches: cursor.take(wanted).await?, columns: cursor.columns.clone() }
+            let batches = cursor.take(wanted).await?;
+            Outcome::Rows { batches: cursor.track(batches), columns: cursor.columns.clone() }
         } else {
             Outcome::Done { tag: "MOVE", rows: Some(cursor.advance(wanted, |_| Ok(())).await?) }
         };
@@ -109,6 +121,10 @@ impl Cursors {
             None => self.open.clear(),
         }
         Ok(())
+    }
+
+    pub fn close_interrupted(&mut self) {
+        self.open.retain(|_, cursor| Arc::strong_count(&cursor.unread) > cursor.unread.load(Relaxed));
     }
 
     pub fn next_number(&mut self) -> u64 {
@@ -133,6 +149,17 @@ impl Cursors {
 }
 
 impl Cursor {
+    /// Counts the fetch in `unread` until its last row has been passed on.
+    fn track(&self, batches: Batches) -> Batches {
+        self.unread.fetch_add(1, Relaxed);
+        let mut unread = Some(self.unread.clone());
+        let end = stream::poll_fn(move |_| {
+            unread.take().map(|unread| unread.fetch_sub(1, Relaxed));
+            Poll::Ready(None)
+        });
+        batches.chain(end).boxed()
+    }
+
     /// The rows leave the cursor at once, however slowly the client then takes them.
     async fn take(&mut self, rows: u64) -> Result<Batches> {
         if rows == u64::MAX {

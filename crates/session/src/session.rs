@@ -1,28 +1,22 @@
+mod commands;
+
 use std::{mem, sync::Arc};
 
 use access::Login;
 use catalog::Snapshot;
-use coordinator::{Canceller, CopyIn, Outcome, Scope, text_columns, text_rows};
+use coordinator::{Canceller, CopyIn, Outcome, Scope, text_columns};
 use expression::Environment;
 use model::{Error, Result, Right, SqlState, Type, Value};
 use scheduler::{ClientMemory, Held};
-use sql::{Isolation, Parameters, Parsed, SessionCommand, TransactionModes};
+use sql::{Parameters, Parsed, SessionCommand};
 use system::Caller;
 use timeouts::Deadline;
 use tokio::time::Instant;
 
 use crate::{
-    Description, Engine,
-    cursors::Cursors,
-    panics::catch_panic,
-    savepoints::{Savepoint, Savepoints},
-    settings::Settings,
-    statement::Request,
-    transaction::UserTransaction,
+    Description, Engine, cursors::Cursors, panics::catch_panic, savepoints::Savepoints, settings::Settings,
+    statement::Request, transaction::UserTransaction,
 };
-
-/// Those in force, those that RESET goes back to, and those for either end of a transaction.
-const SETTINGS_COPIES: usize = 4;
 
 /// One client connection: its settings and its transaction. Dropping it, or a call in progress, undoes its work.
 pub struct Session {
@@ -33,6 +27,8 @@ pub struct Session {
     /// As they were given at connection time, which is what RESET goes back to.
     startup: Settings,
     block: Block,
+    /// From the transaction's first change of a setting on.
+    settings_at_end: Option<Box<SettingsAtEnd>>,
     transaction: UserTransaction,
     cursors: Cursors,
     canceller: Canceller,
@@ -46,14 +42,19 @@ pub struct Session {
 }
 
 /// What ends the transaction.
-#[allow(clippy::large_enum_variant, reason = "a session has only one")]
 enum Block {
     /// The end of the statement.
     Statement,
     /// The end of the batch of statements.
     Batch,
-    /// COMMIT or ROLLBACK, which each leave the settings as given here.
-    Explicit { on_commit: Settings, on_rollback: Settings, failed: bool, savepoints: Savepoints },
+    /// COMMIT or ROLLBACK.
+    Explicit { failed: bool, savepoints: Savepoints },
+}
+
+/// What each end of the transaction leaves in force.
+struct SettingsAtEnd {
+    on_commit: Settings,
+    on_rollback: Settings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +76,7 @@ impl Session {
             settings: Settings::default(),
             startup: Settings::default(),
             block: Block::Statement,
+            settings_at_end: None,
             transaction: UserTransaction::default(),
             cursors: Cursors::default(),
             canceller: Canceller::default(),
@@ -222,6 +224,7 @@ impl Session {
 
     /// Undoes the transaction after an error. An explicit one then waits for its ROLLBACK.
     pub fn fail(&mut self) {
+        self.close_interrupted_cursors();
         // Nothing but a ROLLBACK can follow, and that may be one to a savepoint.
         if let Block::Explicit { failed, savepoints, .. } = &mut self.block
             && !savepoints.is_empty()
@@ -229,11 +232,34 @@ impl Session {
             *failed = true;
             return;
         }
-        self.cursors.end_transaction(false);
-        self.transaction = UserTransaction::default();
+        self.end_transaction(false);
         match &mut self.block {
             Block::Explicit { failed, .. } => *failed = true,
             block => *block = Block::Statement,
+        }
+    }
+
+    /// Closes the cursors whose last FETCH was dropped before all of its rows were read. Going on would skip those.
+    pub fn close_interrupted_cursors(&mut self) {
+        self.cursors.close_interrupted();
+    }
+
+    /// For a frontend that tells its client of a statement's success before the commit.
+    pub fn note_acknowledged(&mut self) {
+        self.transaction.work.is_interactive |= self.transaction.work.is_writing();
+    }
+
+    /// Whether `end_batch` would commit a write.
+    pub fn batch_writes(&self) -> bool {
+        matches!(self.block, Block::Batch) && self.transaction.work.is_writing()
+    }
+
+    /// Undoes whatever is left of the transaction.
+    fn end_transaction(&mut self, committed: bool) {
+        self.transaction = UserTransaction::default();
+        self.cursors.end_transaction(committed);
+        if let Some(at_end) = self.settings_at_end.take() {
+            self.settings = if committed { at_end.on_commit } else { at_end.on_rollback };
         }
     }
 
@@ -268,7 +294,7 @@ impl Session {
         match self.block {
             Block::Statement => {
                 let committed = mem::take(&mut self.transaction).commit(&self.engine, &self.login).await;
-                self.cursors.end_transaction(committed.is_ok());
+                self.end_transaction(committed.is_ok());
                 committed
             }
             Block::Batch => Ok(()),
@@ -276,158 +302,6 @@ impl Session {
                 Box::pin(self.transaction.commit_piece_if_full(&self.engine)).await.inspect_err(|_| self.fail())
             }
         }
-    }
-
-    async fn command(&mut self, command: &SessionCommand) -> Result<Outcome> {
-        if !matches!(command, SessionCommand::Commit | SessionCommand::Rollback | SessionCommand::RollbackTo(_)) {
-            self.check_not_failed()?;
-        }
-        let tag = match command {
-            SessionCommand::Show { name: Some(name) } => {
-                let (name, value) = self.shown(name)?;
-                return text_rows(&[name], [vec![value.into()]]);
-            }
-            SessionCommand::Show { name: None } => {
-                let rows = self.settings.all().map(|(name, value)| vec![name.into(), value.into()]);
-                return text_rows(&["name", "setting"], rows);
-            }
-            SessionCommand::Set { name, value, local } => {
-                self.change_settings(*local, |settings| settings.set(name, value))?;
-                "SET"
-            }
-            SessionCommand::SetConfig { name, value, local } => {
-                let mut changed = self.settings.clone();
-                changed.set(name, value)?;
-                self.change_settings(*local, |settings| settings.set(name, value))?;
-                return text_rows(&["set_config"], [vec![changed.show(name)?.1.into()]]);
-            }
-            SessionCommand::Reset { name } => {
-                let startup = self.startup.clone();
-                self.change_settings(false, |settings| match name {
-                    Some(name) => settings.set(name, startup.show(name)?.1),
-                    None => startup.all().try_for_each(|(name, value)| settings.set(name, value)),
-                })?;
-                "RESET"
-            }
-            SessionCommand::Fetch { name, motion, gives_rows } => {
-                let Scope { canceller, deadline, .. } = self.scope();
-                return canceller.guard(deadline, self.cursors.fetch(name, *motion, *gives_rows)).await;
-            }
-            SessionCommand::Close { name } => {
-                self.cursors.close(name.as_deref())?;
-                if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" }
-            }
-            SessionCommand::DiscardAll => {
-                self.cursors.close(None)?;
-                self.settings = self.startup.clone();
-                "DISCARD ALL"
-            }
-            SessionCommand::Deallocate { name: Some(_) } => "DEALLOCATE",
-            SessionCommand::Deallocate { name: None } => "DEALLOCATE ALL",
-            SessionCommand::Begin(modes) => {
-                self.set_modes(modes)?;
-                if !matches!(self.block, Block::Explicit { .. }) {
-                    let (on_commit, on_rollback) = (self.settings.clone(), self.settings.clone());
-                    self.block =
-                        Block::Explicit { on_commit, on_rollback, failed: false, savepoints: Savepoints::default() };
-                }
-                self.transaction.work.start(self.settings.read_only);
-                "BEGIN"
-            }
-            SessionCommand::BeginStaged => {
-                if matches!(self.block, Block::Explicit { .. }) || self.transaction.work.pinned().is_some() {
-                    return Err(Error::unsupported("BEGIN STAGED within a transaction"));
-                }
-                self.transaction.require(&self.engine, &self.login, Right::Write)?;
-                let Scope { canceller, deadline, .. } = self.scope();
-                canceller.guard(deadline, self.transaction.work.stage(&self.engine.coordinator)).await?;
-                return Box::pin(self.command(&SessionCommand::Begin(TransactionModes::default()))).await;
-            }
-            SessionCommand::Savepoint(_) if self.transaction.work.is_staged() => {
-                return Err(Error::unsupported("SAVEPOINT in a staged transaction"));
-            }
-            SessionCommand::Savepoint(name) => {
-                let Block::Explicit { savepoints, on_commit, .. } = &mut self.block else {
-                    return Err(needs_block("SAVEPOINT"));
-                };
-                let (transaction, cursors) = (self.transaction.work.mark(), self.cursors.mark());
-                let (settings, on_commit) = (self.settings.clone(), on_commit.clone());
-                savepoints.add(name, Savepoint { transaction, cursors, settings, on_commit }, &self.memory)?;
-                "SAVEPOINT"
-            }
-            SessionCommand::Release(name) => {
-                let Block::Explicit { savepoints, .. } = &mut self.block else {
-                    return Err(needs_block("RELEASE SAVEPOINT"));
-                };
-                savepoints.release(name)?;
-                "RELEASE"
-            }
-            SessionCommand::RollbackTo(name) => {
-                let Block::Explicit { savepoints, on_commit, failed, .. } = &mut self.block else {
-                    return Err(needs_block("ROLLBACK TO SAVEPOINT"));
-                };
-                let savepoint = savepoints.go_back(name)?;
-                self.transaction.work.go_back(savepoint.transaction);
-                self.cursors.close_since(savepoint.cursors);
-                (self.settings, *on_commit, *failed) = (savepoint.settings, savepoint.on_commit, false);
-                "ROLLBACK"
-            }
-            SessionCommand::SetTransaction(modes) => {
-                if !matches!(self.block, Block::Statement) {
-                    self.set_modes(modes)?;
-                }
-                "SET"
-            }
-            SessionCommand::Commit if self.transaction_status() != TransactionStatus::Failed => {
-                let block = mem::replace(&mut self.block, Block::Statement);
-                let committed = self.end_statement().await;
-                if let Block::Explicit { on_commit, on_rollback, .. } = block {
-                    self.settings = if committed.is_ok() { on_commit } else { on_rollback };
-                }
-                committed?;
-                "COMMIT"
-            }
-            SessionCommand::Commit | SessionCommand::Rollback => {
-                self.cursors.end_transaction(false);
-                self.transaction = UserTransaction::default();
-                if let Block::Explicit { on_rollback, .. } = mem::replace(&mut self.block, Block::Statement) {
-                    self.settings = on_rollback;
-                }
-                "ROLLBACK"
-            }
-        };
-        Ok(Outcome::done(tag))
-    }
-
-    /// libpq and pgJDBC ask for `transaction_read_only` when they choose among several hosts.
-    fn shown(&self, name: &str) -> Result<(&'static str, &str)> {
-        const READ_ONLY: &str = "transaction_read_only";
-        let read_only = self.transaction.work.read_only.unwrap_or(self.settings.read_only);
-        if name == READ_ONLY { Ok((READ_ONLY, if read_only { "on" } else { "off" })) } else { self.settings.show(name) }
-    }
-
-    /// A `local` change lasts only until the end of the transaction.
-    fn change_settings(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
-        let mut changed = self.settings.clone();
-        change(&mut changed)?;
-        let bytes = self.settings_memory.bytes().max(SETTINGS_COPIES * changed.memory_bytes());
-        self.settings_memory.resize(bytes, "such long settings")?;
-        match &mut self.block {
-            Block::Explicit { on_commit, .. } if !local => change(on_commit)?,
-            Block::Statement | Block::Batch if local => return Ok(()),
-            _ => {}
-        }
-        self.settings = changed;
-        Ok(())
-    }
-
-    /// Every transaction reads one snapshot, which is at least what the weaker levels ask for.
-    fn set_modes(&mut self, modes: &TransactionModes) -> Result<()> {
-        if modes.isolation == Some(Isolation::Serializable) {
-            return Err(Error::unsupported("SERIALIZABLE isolation").with_hint("Use REPEATABLE READ."));
-        }
-        self.transaction.work.read_only = modes.read_only.or(self.transaction.work.read_only);
-        Ok(())
     }
 
     pub fn check_not_failed(&self) -> Result<()> {

@@ -156,6 +156,7 @@ impl Shards {
 
     /// Fails if another transaction has deleted one of our rows since `checked`. Gives the version up to which none has.
     async fn check_deletions(&self, ours: &[Segment], mut checked: Version) -> Result<Version> {
+        crate::gate::pass("check_deletions").await;
         let latest = self.0.catalog.latest();
         while checked < latest.version() {
             let deletions = self.0.catalog.deletions(checked, latest.version()).await?;

@@ -53,3 +53,28 @@ fn a_lost_shard_fails_only_the_tables_that_had_rows_there_and_an_old_disk_brings
         assert_eq!(cluster.execute(client, &sum("new")).unwrap(), whole);
     });
 }
+
+#[test]
+fn a_transaction_whose_files_were_collected_while_its_node_was_paused_reports_no_lost_data() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 3);
+        let (steps, mut step) = tokio::sync::watch::channel(0);
+        let (outcomes, heard) = std::sync::mpsc::sync_channel(3);
+        cluster.spawn_on(2, async move |engine| {
+            let mut session = engine.session("simulation", "simulation");
+            let text = "BEGIN; CREATE TABLE t AS SELECT n FROM generate_series(1, 2000) n; SELECT sum(n) FROM t";
+            for (at, statement) in sql::parse(text).unwrap().iter().enumerate() {
+                step.wait_for(|step| *step > 0 || at < 2).await.unwrap();
+                outcomes.send(session.execute(statement, &[]).await.err().map(|error| error.state)).unwrap();
+            }
+        });
+        cluster.run_for(Duration::from_secs(5));
+        cluster.set_paused(2, true);
+        cluster.run_for(2 * LEASE);
+        cluster.set_paused(2, false);
+        cluster.run_for(4 * LEASE);
+        steps.send_replace(1);
+        cluster.run_for(PROMISED_DELAY);
+        assert_eq!(Vec::from_iter(heard.try_iter()), [None, None, Some(SqlState::SNAPSHOT_TOO_OLD)]);
+    });
+}

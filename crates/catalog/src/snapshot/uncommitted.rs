@@ -57,6 +57,7 @@ impl Snapshot {
                 self.clear(table.id)?;
             }
             Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) | Change::ConfirmedAt(_) => {}
+            Change::Require { .. } => {}
             Change::AlterTable(table) => {
                 let old = self.table_by_id(table.id).ok_or_else(table_dropped)?;
                 if !old.is_called(&table.full_name()) {

@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use model::{Error, Replica, Result, ShardId, SqlState, Table, TableId, Version};
+use model::{Error, FullName, Replica, Result, ShardId, SqlState, Table, TableId, Version};
 use placement::REPLICAS;
 
 use super::{
@@ -10,7 +10,7 @@ use super::{
     manifests::{self, Edit},
     objects::{self, NEWEST, Object, ObjectKey, Objects},
     parts::{self, Changes},
-    removals::{self, Removal},
+    premises, removals,
     rows::{ReadRows, Rows, Space},
     stages,
 };
@@ -48,7 +48,7 @@ impl State {
             if check.stage.is_some_and(|stage| !self.ledger.intents.open.contains(&stage)) {
                 return Err(conflict("the transaction was given up because its coordinator fell silent").into());
             }
-            definitions::check_views(rows, &check.draft.objects)?;
+            definitions::check_views(rows, &check.draft.objects, &check.dropped_views)?;
             Ok(self.ledger.usage.after(rows, &check.draft.objects)??)
         });
         let outcome = match Fault::sort(checked)? {
@@ -99,6 +99,8 @@ pub(super) struct Commit<'a> {
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
+    /// The draft does not show these if it has made others of their names.
+    dropped_views: BTreeSet<FullName>,
     /// A compaction or a cut, which leaves the rows as they are.
     is_upkeep: bool,
     /// The table of the last segment, so that thousands of segments do not each read its definition.
@@ -111,7 +113,7 @@ pub(super) struct Commit<'a> {
 
 impl<'base> Commit<'base> {
     pub fn new(base: &'base Records, intent: IntentId) -> Self {
-        let (draft, named, cleared) = Default::default();
+        let (draft, named, cleared, dropped_views) = Default::default();
         Self {
             base,
             intent,
@@ -119,6 +121,7 @@ impl<'base> Commit<'base> {
             draft,
             named,
             cleared,
+            dropped_views,
             is_upkeep: false,
             last_table: None,
             has_removed: false,
@@ -186,12 +189,14 @@ impl<'base> Commit<'base> {
                 if self.objects(rows).view(&name)?.is_none() {
                     return Err(dropped_meanwhile("view", name).into());
                 }
+                self.dropped_views.insert(name.clone());
                 self.draft.objects.remove(ObjectKey::View(name));
             }
             Change::AddSegments(segments) => segments.into_iter().try_for_each(|it| self.add_segment(rows, it))?,
             Change::ConfirmedAt(version) => self.confirmed = version,
             Change::Stage(stage) => self.stage = Some(stage),
             Change::PublishStage => stages::publish(rows, &mut self.draft.objects, self.intent)?,
+            Change::Require { premise, since } => premises::check(rows, &premise, since)?,
             Change::User(change) => self.draft.change_user(self.base, &change)?,
             Change::DeleteRows { vectors, checked } => self.delete_rows(rows, vectors, checked)?,
             Change::RemoveSegments { table, shard, ids } => {
@@ -230,6 +235,9 @@ impl<'base> Commit<'base> {
         }
         Err(match objects::last_known(rows, id)? {
             Some(old) if objects.table_id(&ObjectKey::TableOrigin(old.origin))?.is_some() => altered(&old).into(),
+            Some(old) if objects.is_taken(&old.full_name(), false)? => {
+                dropped_meanwhile("table", old.full_name()).into()
+            }
             _ => table_dropped().into(),
         })
     }
@@ -244,11 +252,10 @@ impl<'base> Commit<'base> {
         let mut manifests: Vec<_> =
             self.draft.shards(self.base).map(|placed| ManifestId::of(table, placed.shard.id)).collect();
         manifests.dedup();
-        let (id, emptied) = (table.id, Size { written: self.version(), ..Size::default() });
+        let (id, emptied) = (table.id, Size { written: self.version(), truncated: self.version(), ..Size::default() });
         self.draft.edits.push(Edit::Clear(manifests, id));
         self.draft.objects.put(ObjectKey::Size(id), Object::Size(emptied));
         self.draft.objects.remove(ObjectKey::Statistics(id));
-        self.draft.removals.push(Removal::All(id));
         self.cleared.insert(id);
     }
 
@@ -311,19 +318,12 @@ impl<'base> Commit<'base> {
         }
         vectors.iter().try_for_each(|vector| self.add_segment(rows, vector.clone()))?;
         let mut is_open = false;
-        for removal in removals::after(rows, checked)? {
-            let removal = removal?;
+        for theirs in removals::after(rows, checked)? {
+            let theirs = theirs?;
             // In a table that the writer has emptied, it can have deleted only its own rows.
-            for ours in vectors.iter().filter(|vector| !self.cleared.contains(&vector.table)) {
-                let is_sure = match &removal {
-                    Removal::All(table) => *table == ours.table,
-                    Removal::Rows(theirs) if ours.overlaps(theirs) => {
-                        is_open = true;
-                        ours.ids.first == theirs.ids.first || ours.ids.last == theirs.ids.last
-                    }
-                    Removal::Rows(_) => false,
-                };
-                if is_sure {
+            for ours in vectors.iter().filter(|ours| !self.cleared.contains(&ours.table) && ours.overlaps(&theirs)) {
+                is_open = true;
+                if ours.ids.first == theirs.ids.first || ours.ids.last == theirs.ids.last {
                     return Err(concurrent_update().into());
                 }
             }
@@ -331,7 +331,7 @@ impl<'base> Commit<'base> {
         if is_open {
             return Err(Error::new(SqlState::UNCHECKED_DELETIONS, "others have changed rows nearby").into());
         }
-        self.draft.removals.extend(vectors.into_iter().map(Removal::Rows));
+        self.draft.removals.extend(vectors);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! The checks of a commit that creates or drops schemas, tables and views.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use model::{Error, FullName, Table, View};
 
@@ -57,12 +57,15 @@ pub(super) fn claim_name(objects: &Objects<Rows>, name: &FullName, replace_view:
 }
 
 /// Every view must have what it reads. The writer has checked this on its snapshot, so only a race makes it fail.
-pub(super) fn check_views(rows: &Rows, draft: &Overlay) -> Result<(), Fault> {
+pub(super) fn check_views(rows: &Rows, draft: &Overlay, dropped_views: &BTreeSet<FullName>) -> Result<(), Fault> {
     let objects = draft.over(rows, NEWEST);
     let check = |view: &View| {
+        let is_the_writers = draft.has(&ObjectKey::View(view.name.clone()));
         for source in &view.sources {
             let exists = match source.table {
                 Some(origin) => objects.table_id(&ObjectKey::TableOrigin(origin))?.is_some(),
+                // The writer has dropped all readers that it saw. This one means the old view, and not a new one of its name.
+                None if !is_the_writers && dropped_views.contains(&source.name) => false,
                 None => source.name.is_system() || objects.view(&source.name)?.is_some(),
             };
             if !exists {
@@ -71,7 +74,7 @@ pub(super) fn check_views(rows: &Rows, draft: &Overlay) -> Result<(), Fault> {
         }
         Ok(())
     };
-    if draft.changes().any(|change| matches!(change, (ObjectKey::TableOrigin(_) | ObjectKey::View(_), None))) {
+    if !dropped_views.is_empty() || draft.changes().any(|change| matches!(change, (ObjectKey::TableOrigin(_), None))) {
         return objects.all(Kind::View).try_for_each(|found| found?.1.into_view().map_or(Ok(()), |view| check(&view)));
     }
     draft.changes().try_for_each(|(_, object)| if let Some(Object::View(view)) = object { check(view) } else { Ok(()) })

@@ -2,9 +2,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use model::{NodeId, ShardId};
 
-use super::{manifests::Edit, objects::Overlay, removals::Removal};
+use super::{manifests::Edit, objects::Overlay};
 use crate::{
-    Member, User,
+    Member, Segment, User,
     member::Started,
     records::{Key, Layout, Placed, Record, Records},
 };
@@ -15,7 +15,7 @@ pub struct Draft {
     records: BTreeMap<Key, Option<Record>>,
     pub objects: Overlay,
     pub edits: Vec<Edit>,
-    pub removals: Vec<Removal>,
+    pub removals: Vec<Segment>,
 }
 
 impl Draft {

@@ -11,6 +11,7 @@ pub mod manifests;
 mod members;
 pub mod objects;
 pub mod parts;
+mod premises;
 pub mod progress;
 mod quota;
 pub mod removals;

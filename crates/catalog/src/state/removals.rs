@@ -1,11 +1,11 @@
-//! Which rows each version above the GC watermark took away, so that two transactions cannot both change one.
+//! The deletion vectors of each version above the GC watermark, so that two transactions cannot both change one.
 //!
 //! It is apart from the manifests because it must outlast compaction, and knows nothing of moves and splits.
 
 use std::io;
 
 use itertools::Itertools;
-use model::{Result, TableId, Version};
+use model::{Result, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -15,14 +15,6 @@ use super::{
 };
 use crate::Segment;
 
-#[derive(Serialize, Deserialize)]
-pub enum Removal {
-    /// By DELETE or UPDATE, with this deletion vector.
-    Rows(Segment),
-    /// By TRUNCATE.
-    All(TableId),
-}
-
 /// All deletion vectors of some versions.
 #[derive(Serialize, Deserialize)]
 pub struct Deletions {
@@ -31,7 +23,7 @@ pub struct Deletions {
     pub through: Version,
 }
 
-pub fn record(rows: &mut Rows, version: Version, removals: &[Removal]) -> io::Result<()> {
+pub fn record(rows: &mut Rows, version: Version, removals: &[Segment]) -> io::Result<()> {
     if removals.is_empty() { Ok(()) } else { rows.write(&Space::Removal.key([version.0]), &(version, removals)) }
 }
 
@@ -40,9 +32,9 @@ pub fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
 }
 
 /// `version` must not be below the GC watermark.
-pub fn after(rows: &impl ReadRows, version: Version) -> io::Result<impl Iterator<Item = io::Result<Removal>>> {
+pub fn after(rows: &impl ReadRows, version: Version) -> io::Result<impl Iterator<Item = io::Result<Segment>>> {
     let start = Space::Removal.key([version.0 + 1]);
-    let versions = rows.scan::<(Version, Vec<Removal>)>(Space::Removal.key([]), &start)?;
+    let versions = rows.scan::<(Version, Vec<Segment>)>(Space::Removal.key([]), &start)?;
     Ok(versions.map_ok(|(_, (_, removals))| removals).flatten_ok())
 }
 
@@ -55,10 +47,9 @@ impl State {
         }
         let (mut vectors, mut bytes) = (Vec::new(), 0);
         for row in rows.scan(Space::Removal.key([]), &Space::Removal.key([version.0 + 1]))? {
-            let (through, removals): (Version, Vec<Removal>) = row?.1;
+            let (through, removals): (Version, Vec<Segment>) = row?.1;
             bytes += model::encoded_len(&removals);
-            vectors
-                .extend(removals.into_iter().filter_map(|it| if let Removal::Rows(it) = it { Some(it) } else { None }));
+            vectors.extend(removals);
             if bytes >= PIECE_BYTES {
                 return Ok(Ok(Deletions { vectors, through }));
             }

@@ -175,7 +175,9 @@ impl Connection {
     }
 
     pub(super) fn send_completed(&mut self) -> Result<()> {
-        self.completed.take().map_or(Ok(()), |tag| self.wire.send(CommandComplete::new(tag)))
+        let Some(tag) = self.completed.take() else { return Ok(()) };
+        self.session.note_acknowledged();
+        self.wire.send(CommandComplete::new(tag))
     }
 
     async fn ready(&mut self) -> Result<()> {

@@ -1,0 +1,60 @@
+//! What a transaction's commit must find unchanged. Nothing takes a lock, so these checks do the work of PostgreSQL's.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use catalog::{Change, Premise, Snapshot};
+use model::{SegmentKind, Table, TableId};
+use shards::Written;
+
+/// `snapshot` is without the transaction's own changes.
+///
+/// A statement that `stands_alone`, and empties, drops or renames a table, has seen no row and told its client nothing
+/// yet. It would do the same if it began at its commit, so it comes after all writers, however busy they are.
+pub fn of(
+    snapshot: &Snapshot,
+    changes: &[Change],
+    writes: &[(Arc<Table>, Written)],
+    written_after_read: &BTreeSet<TableId>,
+    stands_alone: bool,
+) -> Vec<Change> {
+    let (mut premises, mut views) = (BTreeSet::new(), Vec::new());
+    let is_old = |id| snapshot.table_by_id(id).is_some();
+    for change in changes {
+        match change {
+            // Rows that came meanwhile would go, or move to another name, although the transaction never saw them.
+            Change::Truncate(id) | Change::DropTable(id) if !stands_alone && is_old(*id) => {
+                premises.insert(Premise::NotWritten(*id));
+            }
+            Change::AlterTable(new)
+                if !stands_alone && snapshot.table_by_id(new.id).is_some_and(|old| !new.keeps_names_of(&old)) =>
+            {
+                premises.insert(Premise::NotWritten(new.id));
+            }
+            Change::DropSchema(name) => drop(premises.insert(Premise::SameSchema(name.clone()))),
+            Change::DropView(name) => drop(premises.insert(Premise::SameView(name.clone()))),
+            Change::CreateView { view, replace } => {
+                premises.extend(replace.then(|| Premise::SameView(view.name.clone())));
+                views.push(view.clone());
+            }
+            _ => {}
+        }
+    }
+    // Also the views that are read through others: two replacements far apart can close a cycle.
+    let mut reached = BTreeSet::new();
+    while let Some(view) = views.pop() {
+        for source in view.sources.iter().filter(|it| it.table.is_none() && reached.insert(it.name.clone())) {
+            views.extend(snapshot.view(&source.name).inspect(|it| {
+                premises.insert(Premise::SameView(it.name.clone()));
+            }));
+        }
+    }
+    for (table, written) in writes.iter().filter(|(table, written)| !written.segments.is_empty() && is_old(table.id)) {
+        premises.insert(Premise::NotRenamed(table.id));
+        // New rows may be copies of those that it read. A writer that read none can be taken to follow the TRUNCATE.
+        if written_after_read.contains(&table.id) || written.segments.iter().any(|it| it.kind == SegmentKind::Deletions)
+        {
+            premises.insert(Premise::NotTruncated(table.id));
+        }
+    }
+    premises.into_iter().map(|premise| Change::Require { premise, since: snapshot.version() }).collect()
+}

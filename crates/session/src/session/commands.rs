@@ -1,0 +1,177 @@
+//! The statements that concern the session alone: its settings, its cursors, and the ends of its transaction.
+
+use coordinator::{Outcome, Scope, text_rows};
+use model::{Error, Result, Right};
+use sql::{Isolation, SessionCommand, TransactionModes};
+
+use super::{Block, Session, SettingsAtEnd, TransactionStatus, needs_block};
+use crate::{
+    savepoints::{Savepoint, Savepoints},
+    settings::Settings,
+};
+
+/// Those in force, those that RESET goes back to, and those for either end of a transaction.
+const SETTINGS_COPIES: usize = 4;
+
+impl Session {
+    pub(super) async fn command(&mut self, command: &SessionCommand) -> Result<Outcome> {
+        if !matches!(command, SessionCommand::Commit | SessionCommand::Rollback | SessionCommand::RollbackTo(_)) {
+            self.check_not_failed()?;
+        }
+        let tag = match command {
+            SessionCommand::Show { name: Some(name) } => {
+                let (name, value) = self.shown(name)?;
+                return text_rows(&[name], [vec![value.into()]]);
+            }
+            SessionCommand::Show { name: None } => {
+                let rows = self.settings.all().map(|(name, value)| vec![name.into(), value.into()]);
+                return text_rows(&["name", "setting"], rows);
+            }
+            SessionCommand::Set { name, value, local } => {
+                self.change_settings(*local, |settings| settings.set(name, value))?;
+                "SET"
+            }
+            SessionCommand::SetConfig { name, value, local } => {
+                let mut changed = self.settings.clone();
+                changed.set(name, value)?;
+                self.change_settings(*local, |settings| settings.set(name, value))?;
+                return text_rows(&["set_config"], [vec![changed.show(name)?.1.into()]]);
+            }
+            SessionCommand::Reset { name } => {
+                let startup = self.startup.clone();
+                self.change_settings(false, |settings| match name {
+                    Some(name) => settings.set(name, startup.show(name)?.1),
+                    None => startup.all().try_for_each(|(name, value)| settings.set(name, value)),
+                })?;
+                "RESET"
+            }
+            SessionCommand::Fetch { name, motion, gives_rows } => {
+                let Scope { canceller, deadline, .. } = self.scope();
+                return canceller.guard(deadline, self.cursors.fetch(name, *motion, *gives_rows)).await;
+            }
+            SessionCommand::Close { name } => {
+                self.cursors.close(name.as_deref())?;
+                if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" }
+            }
+            SessionCommand::DiscardAll => {
+                self.cursors.close(None)?;
+                let startup = self.startup.clone();
+                self.change_settings(false, |settings| {
+                    settings.clone_from(&startup);
+                    Ok(())
+                })?;
+                "DISCARD ALL"
+            }
+            SessionCommand::Deallocate { name: Some(_) } => "DEALLOCATE",
+            SessionCommand::Deallocate { name: None } => "DEALLOCATE ALL",
+            SessionCommand::Begin(modes) => {
+                self.set_modes(modes)?;
+                if !matches!(self.block, Block::Explicit { .. }) {
+                    self.block = Block::Explicit { failed: false, savepoints: Savepoints::default() };
+                }
+                self.transaction.work.is_interactive = true;
+                self.transaction.work.start(self.settings.read_only);
+                "BEGIN"
+            }
+            SessionCommand::BeginStaged => {
+                if matches!(self.block, Block::Explicit { .. }) || self.transaction.work.pinned().is_some() {
+                    return Err(Error::unsupported("BEGIN STAGED within a transaction"));
+                }
+                self.transaction.require(&self.engine, &self.login, Right::Write)?;
+                let Scope { canceller, deadline, .. } = self.scope();
+                canceller.guard(deadline, self.transaction.work.stage(&self.engine.coordinator)).await?;
+                return Box::pin(self.command(&SessionCommand::Begin(TransactionModes::default()))).await;
+            }
+            SessionCommand::Savepoint(_) if self.transaction.work.is_staged() => {
+                return Err(Error::unsupported("SAVEPOINT in a staged transaction"));
+            }
+            SessionCommand::Savepoint(name) => {
+                let Block::Explicit { savepoints, .. } = &mut self.block else {
+                    return Err(needs_block("SAVEPOINT"));
+                };
+                let (transaction, cursors) = (self.transaction.work.mark(), self.cursors.mark());
+                let on_commit = self.settings_at_end.as_ref().map_or(&self.settings, |at_end| &at_end.on_commit);
+                let (settings, on_commit) = (self.settings.clone(), on_commit.clone());
+                savepoints.add(name, Savepoint { transaction, cursors, settings, on_commit }, &self.memory)?;
+                "SAVEPOINT"
+            }
+            SessionCommand::Release(name) => {
+                let Block::Explicit { savepoints, .. } = &mut self.block else {
+                    return Err(needs_block("RELEASE SAVEPOINT"));
+                };
+                savepoints.release(name)?;
+                "RELEASE"
+            }
+            SessionCommand::RollbackTo(name) => {
+                let Block::Explicit { savepoints, failed } = &mut self.block else {
+                    return Err(needs_block("ROLLBACK TO SAVEPOINT"));
+                };
+                let savepoint = savepoints.go_back(name)?;
+                self.transaction.work.go_back(savepoint.transaction);
+                self.cursors.close_since(savepoint.cursors);
+                (self.settings, *failed) = (savepoint.settings, false);
+                if let Some(at_end) = &mut self.settings_at_end {
+                    at_end.on_commit = savepoint.on_commit;
+                }
+                "ROLLBACK"
+            }
+            SessionCommand::SetTransaction(modes) => {
+                if !matches!(self.block, Block::Statement) {
+                    self.set_modes(modes)?;
+                }
+                "SET"
+            }
+            SessionCommand::Commit if self.transaction_status() != TransactionStatus::Failed => {
+                self.block = Block::Statement;
+                self.end_statement().await?;
+                "COMMIT"
+            }
+            SessionCommand::Commit | SessionCommand::Rollback => {
+                self.block = Block::Statement;
+                self.end_transaction(false);
+                "ROLLBACK"
+            }
+        };
+        Ok(Outcome::done(tag))
+    }
+
+    /// libpq and pgJDBC ask for `transaction_read_only` when they choose among several hosts.
+    pub(super) fn shown(&self, name: &str) -> Result<(&'static str, &str)> {
+        const READ_ONLY: &str = "transaction_read_only";
+        let read_only = self.transaction.work.read_only.unwrap_or(self.settings.read_only);
+        if name == READ_ONLY { Ok((READ_ONLY, if read_only { "on" } else { "off" })) } else { self.settings.show(name) }
+    }
+
+    /// A `local` change lasts only until the end of the transaction.
+    pub(super) fn change_settings(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
+        let mut changed = self.settings.clone();
+        change(&mut changed)?;
+        let bytes = self.settings_memory.bytes().max(SETTINGS_COPIES * changed.memory_bytes());
+        self.settings_memory.resize(bytes, "such long settings")?;
+        match self.block {
+            Block::Statement if local => return Ok(()),
+            Block::Statement => {}
+            Block::Batch | Block::Explicit { .. } => {
+                // The transaction has begun, so a new default for whether it may write is too late for it.
+                self.transaction.work.start(self.settings.read_only);
+                let at_end = self.settings_at_end.get_or_insert_with(|| {
+                    Box::new(SettingsAtEnd { on_commit: self.settings.clone(), on_rollback: self.settings.clone() })
+                });
+                if !local {
+                    change(&mut at_end.on_commit)?;
+                }
+            }
+        }
+        self.settings = changed;
+        Ok(())
+    }
+
+    /// Every transaction reads one snapshot, which is at least what the weaker levels ask for.
+    fn set_modes(&mut self, modes: &TransactionModes) -> Result<()> {
+        if modes.isolation == Some(Isolation::Serializable) {
+            return Err(Error::unsupported("SERIALIZABLE isolation").with_hint("Use REPEATABLE READ."));
+        }
+        self.transaction.work.read_only = modes.read_only.or(self.transaction.work.read_only);
+        Ok(())
+    }
+}

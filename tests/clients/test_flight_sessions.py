@@ -1,0 +1,210 @@
+"""Whose session a Flight call gets, and what it is told of a commit."""
+
+import base64
+import os
+import signal
+from pathlib import Path
+
+import adbc_driver_flightsql.dbapi as flightsql
+import grpc
+import psycopg
+import pyarrow as pa
+import pyarrow.flight
+import pytest
+from adbc_driver_manager import Error
+from flight_tools import credentials, eventually
+from test_flight import SERVICE, Raw, descriptor, field, messages
+
+BASIC = "adbc.flight.sql.authorization_header"
+COMMIT, ROLLBACK = b"\x10\x01", b"\x10\x02"
+
+pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+
+
+@pytest.fixture(scope="module")
+def cluster(start_cluster):
+    return start_cluster("--memory", "128MiB", "--threads", "2", "--grace", "60", nodes=1)
+
+
+@pytest.fixture
+def ids(cluster):
+    """Makes the table t, and reads it on a new connection each time."""
+
+    def read():
+        with psycopg.connect(cluster.dsn) as connection:
+            return [id for id, in connection.execute("SELECT id FROM t ORDER BY id")]
+
+    with psycopg.connect(cluster.dsn) as connection:
+        connection.execute("DROP TABLE IF EXISTS t; CREATE TABLE t (id bigint)")
+    return read
+
+
+def basic(cluster):
+    return "Basic " + base64.b64encode(":".join(credentials(cluster.nodes[0]).values()).encode()).decode()
+
+
+def adbc(cluster, autocommit, login=None):
+    login = login or credentials(cluster.nodes[0])
+    return flightsql.connect(f"grpc://{cluster.nodes[0]['flight']}", db_kwargs=login, autocommit=autocommit)
+
+
+def state(call, *arguments):
+    try:
+        call(*arguments)
+    except grpc.RpcError as error:
+        return dict(error.trailing_metadata()).get("sqlstate", error.code())
+
+
+class Client:
+    """On a connection that others may share. Unless it logs in, it sends its password with each call."""
+
+    def __init__(self, cluster, channel, logs_in=True):
+        self.channel, self.headers = channel, [("authorization", basic(cluster))]
+        if logs_in:
+            self.take_token(channel.stream_stream(SERVICE + "Handshake")(iter([b""]), metadata=self.headers))
+
+    def take_token(self, call):
+        list(call)
+        self.headers = [("authorization", dict(call.initial_metadata())["authorization"])]
+
+    def update(self, text, transaction=None):
+        body = field(1, text.encode()) + (field(2, transaction) if transaction else b"")
+        request = field(1, descriptor(b"CommandStatementUpdate", body))
+        list(call := self.channel.stream_stream(SERVICE + "DoPut")(iter([request]), metadata=self.headers))
+        return call
+
+    def act(self, name, body=b""):
+        request = field(1, b"type.googleapis.com/arrow.flight.protocol.sql.Action" + name + b"Request") + field(2, body)
+        return list(self.channel.unary_stream(SERVICE + "DoAction")(field(1, name) + field(2, request), metadata=self.headers))
+
+    def begin(self):
+        return self.act(b"BeginTransaction")[0][-8:]
+
+    def end(self, transaction, how):
+        self.act(b"EndTransaction", field(1, transaction) + how)
+
+    def ticket(self, text):
+        request = descriptor(b"CommandStatementQuery", field(1, text.encode()))
+        info = self.channel.unary_unary(SERVICE + "GetFlightInfo")(request, metadata=self.headers)
+        return pa.flight.FlightInfo.deserialize(info).endpoints[0].ticket.serialize()
+
+    def fetch(self, ticket):
+        return list(self.channel.unary_stream(SERVICE + "DoGet")(ticket, metadata=self.headers))
+
+
+def test_logins_on_one_connection_have_their_own_sessions_and_handles(cluster, ids):
+    channel = Raw.channel_to(cluster)
+    one, other = Client(cluster, channel), Client(cluster, channel)
+    transaction, ticket = one.begin(), one.ticket("SELECT 1")
+    one.update("INSERT INTO t VALUES (1); SET search_path = nowhere")
+    other.update("INSERT INTO t VALUES (2)")
+    other.begin(), other.ticket("SELECT 2")
+    assert (state(other.end, transaction, COMMIT), state(other.fetch, ticket)) == ("55000", "34000")
+    one.end(transaction, ROLLBACK)
+    assert ids() == [2]
+
+
+def test_calls_without_a_token_share_no_transaction_and_no_settings(cluster, ids):
+    channel = Raw.channel_to(cluster)
+    one, other = Client(cluster, channel, logs_in=False), Client(cluster, channel, logs_in=False)
+    assert state(one.update, "SET search_path = nowhere") == "55000"
+    transaction = one.begin()
+    one.update("INSERT INTO t VALUES (1)", transaction)
+    assert state(other.update, "INSERT INTO t VALUES (2)") == "55000"
+    one.end(transaction, COMMIT)
+
+    # Whoever presents the token has the session to themselves.
+    one.take_token(one.update("INSERT INTO t VALUES (3)"))
+    transaction = one.begin()
+    other.update("INSERT INTO t VALUES (4)")
+    one.end(transaction, ROLLBACK)
+    assert ids() == [1, 3, 4]
+
+
+def test_a_driver_without_a_handshake_is_told_that_a_restart_ended_its_session(cluster, ids):
+    connection = adbc(cluster, autocommit=False, login={BASIC: basic(cluster)})
+    cursor = connection.cursor()
+    cursor.adbc_ingest("t", pa.table({"id": [1]}), mode="append")
+    os.kill(cluster.nodes[0]["pid"], signal.SIGKILL)
+    cluster.launcher("restart", "--node", "n1")
+
+    def is_told():
+        with pytest.raises(Error) as refusal:
+            cursor.adbc_ingest("t", pa.table({"id": [2]}), mode="append")
+        return "28P01" in str(refusal.value)
+
+    # Until gRPC has connected again, the error is its own.
+    eventually(is_told)
+    assert ids() == []
+
+
+def test_a_commit_that_is_repeated_gets_its_first_outcome(cluster, ids):
+    client, other = (Client(cluster, Raw.channel_to(cluster)) for _ in range(2))
+    client.update("INSERT INTO t VALUES (1)", transaction := client.begin())
+    assert [state(client.end, transaction, how) for how in (COMMIT, COMMIT, ROLLBACK)] == [None, None, "55000"]
+    client.update("DELETE FROM t", transaction := client.begin())
+    other.update("UPDATE t SET id = 2")
+    assert [state(client.end, transaction, how) for how in (COMMIT, COMMIT, ROLLBACK)] == ["40001", "40001", None]
+    assert ids() == [2]
+
+
+def test_an_ingest_does_not_commit_by_itself_when_the_reply_to_a_commit_may_be_lost(cluster, ids):
+    client, later = Client(cluster, Raw.channel_to(cluster)), Raw(cluster)
+    client.end(client.begin(), COMMIT)
+    client.channel.close()
+    later.headers = client.headers
+    assert later.ingest(messages(pa.table({"id": [1]}))) == "55000"
+    assert ids() == []
+
+
+def test_an_answer_that_cannot_be_kept_or_fetched_does_not_deny_a_commit(cluster, ids):
+    client = Client(cluster, Raw.channel_to(cluster))
+    wrote, read = client.ticket("INSERT INTO t VALUES (0); SELECT 1"), client.ticket("SELECT 1")
+    client.fetch(wrote), client.fetch(read)
+    assert (state(client.fetch, wrote), state(client.fetch, read)) == ("40003", "34000")
+
+    wide, saved = ", ".join(f"1 AS c{at}" for at in range(1000)), [0]
+    with psycopg.connect(cluster.dsn, autocommit=True) as hoarder:
+        for step in range(1, 200):
+            hoarder.pgconn.prepare(b"s%d" % step, b"SELECT 1 -- " + b"x" * 100_000)
+            outcome = state(lambda: client.fetch(client.ticket(f"INSERT INTO t VALUES ({step}); SELECT {wide}")))
+            assert outcome in (None, "53200")
+            saved += [step] * (outcome is None)
+        hoarder.execute("DEALLOCATE ALL")
+    assert ids() == saved and len(saved) < 200
+
+
+def test_a_commit_on_a_stopping_node_succeeds(cluster, ids):
+    connection, keeper = adbc(cluster, autocommit=False), Client(cluster, Raw.channel_to(cluster))
+    cursor = connection.cursor()
+    cursor.adbc_ingest("t", pa.table({"id": [1]}), mode="append")
+    # Its transaction keeps the node from ending between the driver's two calls.
+    kept, log = keeper.begin(), Path(cluster.nodes[0]["log"])
+    stops = log.read_text().count(" stopping")
+    os.kill(cluster.nodes[0]["pid"], signal.SIGTERM)
+    try:
+        eventually(lambda: log.read_text().count(" stopping") > stops and state(Client(cluster, keeper.channel).update, "SELECT 1"))
+        connection.commit()
+        with pytest.raises(Error, match="57P01"):
+            cursor.adbc_ingest("t", pa.table({"id": [2]}), mode="append")
+    finally:
+        keeper.end(kept, ROLLBACK)
+        cluster.launcher("restart", "--node", "n1")
+    assert ids() == [1]
+
+
+def test_an_ingest_whose_source_fails_frees_its_session(cluster, ids):
+    def batches():
+        for _ in range(3):
+            yield pa.record_batch({"id": range(10_000)})
+        raise OSError("the source broke")
+
+    with adbc(cluster, autocommit=False) as connection, connection.cursor() as cursor:
+        with pytest.raises(Error):
+            source = pa.RecordBatchReader.from_batches(pa.schema({"id": pa.int64()}), batches())
+            cursor.adbc_ingest("t", source, mode="append")
+        connection.rollback()
+        with connection.cursor() as other:
+            other.adbc_ingest("t", pa.table({"id": [1]}), mode="append")
+        connection.commit()
+    assert ids() == [1]
