@@ -10,6 +10,7 @@ mod bytes;
 mod catalog_answers;
 mod clones;
 mod compaction;
+mod copies;
 mod copy;
 #[cfg(target_os = "linux")]
 mod damage;

@@ -82,7 +82,7 @@ async fn assert_suffices_alone(cluster: &Cluster, shop: &Shop, client: &Client) 
 }
 
 #[tokio::test]
-async fn a_segment_that_is_missing_everywhere_fails_queries_and_holds_up_its_move() {
+async fn a_segment_that_is_missing_everywhere_fails_queries_and_can_be_put_back_after_its_shard_has_moved() {
     let cluster = Cluster::start(3).await;
     let (shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
     cluster.close_gate("fetch");
@@ -93,7 +93,9 @@ async fn a_segment_that_is_missing_everywhere_fails_queries_and_holds_up_its_mov
     cluster.open_gate("fetch");
 
     assert_eq!(client.state("SELECT sum(amount) FROM items").await, "XX001");
-    assert_eq!(client.row("SELECT DISTINCT state FROM shardline.shards WHERE node = 'n4'").await, "copying");
+    let moved = "SELECT count(*) > 0 AND min(state) = 'damaged' FROM shardline.shards WHERE node = 'n4'";
+    eventually("the new node has its replicas", async || client.row(moved).await == "t").await;
+    assert_eq!(client.state("SELECT sum(amount) FROM items").await, "XX001");
     files.iter().for_each(|(file, contents)| fs::write(file, contents).unwrap());
     balanced(&client, 4).await;
     shop.check(&client).await;

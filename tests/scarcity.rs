@@ -147,3 +147,52 @@ async fn memory_that_nobody_reserved_cancels_a_running_query_and_the_node_recove
     eventually("the memory is back", async || anonymous_bytes(&node) < 64 * MIB).await;
     assert_eq!(client.row(SHORT).await, "1000");
 }
+
+/// Of 1,600 MiB, 100 are the catalog's.
+#[tokio::test]
+async fn segments_leave_a_reserve_in_which_a_table_can_be_dropped() {
+    let cluster = start(3).await;
+    let client = numbers(&cluster, 1000).await;
+    fs::write(cluster.dir().join("no-space"), "99").unwrap();
+    assert_eq!(client.state("INSERT INTO t SELECT * FROM t").await, "53100");
+    assert_eq!(client.row("SELECT count(*) FROM t WHERE s = md5(i::text)").await, "1000");
+    client.run("DROP TABLE t").await;
+    fs::write(cluster.dir().join("no-space"), "110").unwrap();
+    client.run("CREATE TABLE u AS SELECT n FROM generate_series(1, 1000) n").await;
+}
+
+#[tokio::test]
+async fn spill_files_leave_room_for_writes_on_a_disk_that_others_have_nearly_filled() {
+    let cluster = start(1).await;
+    let client = numbers(&cluster, 100_000).await;
+    fs::write(cluster.dir().join("no-space"), "190").unwrap();
+    client.run("SET shardline.query_memory = '1MB'").await;
+    assert_eq!(client.state("SELECT count(*) FROM (SELECT DISTINCT repeat(s, 10) FROM t) s").await, "53100");
+    client.run("INSERT INTO t VALUES (0, 0, '')").await;
+}
+
+#[tokio::test]
+async fn writes_and_repair_go_around_a_full_disk() {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/scarcity.rs"));
+    cluster.launcher(&format!("up --port 0 --nodes 5 --lost-after 2 {REFERENCE}")).await;
+    let client = numbers(&cluster, 10_000).await;
+    fs::write(cluster.node(5).data.join("shards/disk-full"), "").unwrap();
+    cluster.kill([4]).await;
+    let whole = "SELECT count(*) FROM shardline.shards WHERE node = 'n4' OR state <> 'ready'";
+    eventually("the lost replicas are made again", async || client.row(whole).await == "0").await;
+    client.run("INSERT INTO t SELECT * FROM t").await;
+    assert!(client.rows("SELECT * FROM shardline.replication").await.is_empty());
+}
+
+/// There is no room for the split that would come first.
+#[tokio::test]
+async fn nodes_that_are_added_relieve_full_disks() {
+    let cluster = start(3).await;
+    let client = numbers(&cluster, 10_000).await;
+    (1..=3).for_each(|node| fs::write(cluster.node(node).data.join("shards/disk-full"), "").unwrap());
+    cluster.launcher("add --nodes 3").await;
+    let used = "SELECT count(DISTINCT node) FROM shardline.shards WHERE state = 'ready'";
+    eventually("they have replicas", async || client.row(used).await == "6").await;
+    assert_eq!(client.row("SELECT count(*) FROM t WHERE s = md5(i::text)").await, "10000");
+}

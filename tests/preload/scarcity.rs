@@ -1,7 +1,7 @@
 //! Preloaded into a node, it takes away disk and memory.
 //!
 //! Every write fails with ENOSPC below a directory that has a file named `disk-full`. Below one with a file named
-//! `no-space`, the disk says that it has no free blocks. While there is a file named
+//! `no-space`, the disk says that it has no free blocks, or as many MiB of 1,600 as that file says. While there is a file named
 //! `ballast.PID` among the gates, the process holds as many MiB as it says, of which the governor knows nothing.
 
 use std::{
@@ -45,12 +45,16 @@ pub extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, length: usiz
 
 #[unsafe(no_mangle)]
 pub extern "C" fn statvfs(path: *const c_char, figures: *mut u64) -> c_int {
+    const BLOCK_BYTES: usize = 1;
+    const BLOCKS: usize = 2;
     const AVAILABLE_BLOCKS: usize = 4;
     let real: extern "C" fn(*const c_char, *mut u64) -> c_int =
         unsafe { std::mem::transmute(dlsym(RTLD_NEXT, c"statvfs".as_ptr())) };
     let (outcome, path) = (real(path, figures), PathBuf::from(unsafe { CStr::from_ptr(path) }.to_str().unwrap()));
-    if path.ancestors().any(|dir| dir.join("no-space").exists()) {
-        unsafe { *figures.add(AVAILABLE_BLOCKS) = 0 };
+    if let Some(free_mib) = path.ancestors().find_map(|dir| fs::read_to_string(dir.join("no-space")).ok()) {
+        for (figure, value) in [(BLOCK_BYTES, 1 << 20), (BLOCKS, 1600), (AVAILABLE_BLOCKS, free_mib.parse().unwrap_or(0))] {
+            unsafe { *figures.add(figure) = value };
+        }
     }
     outcome
 }

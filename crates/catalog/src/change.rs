@@ -34,8 +34,8 @@ pub enum Change {
         replace: bool,
     },
     DropView(FullName),
-    /// Each must lie within one shard, straddle none of its cuts, and be held by a majority of its replicas, or the
-    /// commit fails with `STALE_HOLDERS`. Holders count only as `ConfirmedAt` allows.
+    /// Each must lie within one shard, straddle none of its cuts, and have enough holders, or the commit fails with
+    /// `STALE_HOLDERS`. Holders count only as `ConfirmedAt` allows. If its shard has been split, its hashes say where it goes.
     AddSegments(Vec<Segment>),
     /// Adds a transaction's deletion vectors, which share no row with those committed up to `checked`. If a later one
     /// might, the commit fails with `UNCHECKED_DELETIONS`. If it surely does, with 40001. A truncation is not noticed
@@ -93,12 +93,14 @@ pub enum Premise {
 
 /// One step in moving or repairing replicas.
 ///
-/// A move is `Begin`, then `Hold` for the files copied, `Complete`, perhaps `MakeFirst`, and `Drop` of the old replica.
+/// A move is `Begin`, then `Hold` for the files copied, `Complete`, perhaps `MakeFirst`, `Retire` of the old replica,
+/// and its `Drop` once the copies that stay have been read.
 /// Every step may be repeated, and one that would endanger data is refused, so a rebalancer needs no memory of its own:
 /// it may die anywhere, and two may run at once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Step {
     /// Gives the node an incoming replica with a new generation. From then on writers send it their segments too.
+    /// A stand-in becomes one, and keeps its generation and its files.
     Begin { shard: ShardId, node: NodeId },
     /// The replica has these files safely on disk. Segments that have gone meanwhile are passed over. It fails with
     /// `STALE_HOLDERS` if the node has started since `confirmed`, a version that it had reached when it looked.
@@ -106,12 +108,13 @@ pub enum Step {
     /// The replica has lost these files, or they are damaged.
     Lose { shard: ShardId, replica: Replica, segments: Vec<(TableId, SegmentId)> },
     /// Marks an incoming replica as complete, and lists it last. Fails with `STALE_HOLDERS` if it lacks a segment, such
-    /// as one that was committed while it was being filled. A segment that no disk has any more does not count.
+    /// as one that was committed while it was being filled. A segment that only lost or replaced nodes have does not count.
     Complete { shard: ShardId, replica: Replica },
     /// Makes a complete replica the one that queries read.
     MakeFirst { shard: ShardId, replica: Replica },
-    /// Fails with `STALE_HOLDERS` unless the replica is incoming, or every segment has three other holders (or one on
-    /// every active member). Older snapshots still read the replica: its files are needed until the GC watermark has
+    /// Fails with `STALE_HOLDERS` unless every segment has three other holders (or one on every active member). For a
+    /// replica that is not complete, that goes for the segments that `Segment::needs` it for.
+    /// Older snapshots still read the replica: its files are needed until the GC watermark has
     /// passed.
     Drop { shard: ShardId, replica: Replica },
     /// Announces where the shard will be split. From then on, a commit of a segment that straddles a cut fails with
@@ -128,6 +131,15 @@ pub enum Step {
     Drain(NodeId),
     /// Forgets a member that is not active and has neither a replica nor a vote. Its directory is refused from then on.
     Remove(NodeId),
+    /// Makes the node a stand-in with a new generation, unless it has a replica of any kind.
+    StandIn { shard: ShardId, node: NodeId },
+    /// Turns a replica into a stand-in, which keeps all of its files. Fails with `STALE_HOLDERS` if too few complete
+    /// replicas would be left.
+    Retire { shard: ShardId, replica: Replica },
+    /// Withdraws the shard's cuts, since it cannot be split for now.
+    Uncut(ShardId),
+    /// A member says whether it has room for more segments.
+    SetFull(NodeId, bool),
 }
 
 pub fn name_taken(name: &FullName) -> Error {

@@ -15,6 +15,8 @@ pub struct Member {
     /// Nodes of one failure domain may all be lost at once.
     pub domain: String,
     pub state: MemberState,
+    /// By its own word, its disk has no room for more segments.
+    pub is_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +63,7 @@ pub struct Profile {
 impl Member {
     pub(crate) fn new(id: NodeId, profile: Profile, state: MemberState) -> Self {
         let Profile { name, address, sql_address, domain } = profile;
-        Self { id, name, address, sql_address, domain, state }
+        Self { id, name, address, sql_address, domain, state, is_full: false }
     }
 
     /// The member as placement sees it, unless it should be given nothing.

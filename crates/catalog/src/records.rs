@@ -63,13 +63,15 @@ pub struct Placed {
     /// The highest key hash in the shard.
     pub last: u64,
     pub incoming: Vec<Replica>,
+    /// As `Snapshot::stand_ins`.
+    pub stand_ins: Vec<Replica>,
     /// Where it will be split, in order.
     pub cuts: Vec<u64>,
 }
 
 impl Placed {
     pub fn all_replicas(&self) -> impl Iterator<Item = &Replica> {
-        self.shard.replicas.iter().chain(&self.incoming)
+        self.shard.replicas.iter().chain(&self.incoming).chain(&self.stand_ins)
     }
 }
 

@@ -5,6 +5,7 @@
 mod backstop;
 mod cache;
 mod ceiling;
+mod disk_space;
 mod file_calls;
 mod governor;
 mod loan;
@@ -17,6 +18,7 @@ mod watch;
 pub use backstop::Backstop;
 pub use cache::Cache;
 pub use ceiling::{allocating, freed, transferred};
+pub use disk_space::DiskSpace;
 pub use file_calls::{FileCalls, file_call, set_disk_hangs, use_helper_for_spill_files};
 pub use governor::{Account, Governor, Reservation};
 pub use loan::Loan;

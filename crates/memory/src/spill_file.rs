@@ -9,6 +9,7 @@ use std::{
 use arrow::buffer::{Buffer, MutableBuffer};
 use model::{Error, Result, SqlState};
 
+use crate::DiskSpace;
 use crate::file_calls::TemporaryFile;
 
 /// A file with no name, which goes away when it is dropped, even by a crash. It counts against the spill quota.
@@ -48,14 +49,13 @@ impl Disk {
         Self { dir, quota_bytes: u64::MAX.into(), follows_free_space: false.into(), used_bytes: 0.into() }
     }
 
-    /// It takes a system call, so it is done only for each new file, and before a write is refused.
-    fn refresh_quota(&self) -> Result<()> {
+    /// Before each write, since other nodes may be spilling to the same disk. Fails if the bytes would eat into its reserve.
+    fn look_for_room(&self, bytes: u64) -> Result<()> {
+        let space = DiskSpace::of(&self.dir)?;
         if self.follows_free_space.load(Relaxed) {
-            let disk = nix::sys::statvfs::statvfs(&self.dir).map_err(std::io::Error::from)?;
-            let free_bytes = disk.blocks_available() as u64 * disk.fragment_size() as u64;
-            self.quota_bytes.store((free_bytes + self.used_bytes.load(Relaxed)) / 2, Relaxed);
+            self.quota_bytes.store((space.free_bytes + self.used_bytes.load(Relaxed)) / 2, Relaxed);
         }
-        Ok(())
+        Ok(space.check_for_spill(bytes)?)
     }
 
     /// Counts the bytes as used, if the quota allows.
@@ -67,7 +67,6 @@ impl Disk {
 
 impl SpillFile {
     pub(crate) fn new(disk: Arc<Disk>, account_spilled_bytes: Arc<AtomicU64>) -> Result<Self> {
-        disk.refresh_quota()?;
         Ok(Self { file: TemporaryFile::new_in(&disk.dir)?, bytes: 0, disk, account_spilled_bytes })
     }
 
@@ -92,11 +91,8 @@ impl SpillFile {
     }
 
     fn use_quota(&self, bytes: u64) -> Result<()> {
-        let fits = self.disk.try_use(bytes) || {
-            self.disk.refresh_quota()?;
-            self.disk.try_use(bytes)
-        };
-        if !fits {
+        self.disk.look_for_room(bytes)?;
+        if !self.disk.try_use(bytes) {
             let quota_bytes = self.disk.quota_bytes.load(Relaxed);
             return Err(Error::new(
                 SqlState::DISK_FULL,

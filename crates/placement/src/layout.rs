@@ -1,6 +1,6 @@
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
 };
 
 use model::NodeId;
@@ -14,6 +14,7 @@ const UNEVEN_ONE_IN: u64 = 10;
 pub struct Layout {
     ids: Vec<NodeId>,
     domains: Vec<usize>,
+    is_full: Vec<bool>,
     /// How many replicas a shard should have, and over how many domains.
     replicas: usize,
     spread: usize,
@@ -28,18 +29,21 @@ struct Placed {
 }
 
 impl Layout {
-    pub fn new(nodes: &[EligibleNode]) -> Self {
+    pub fn new(nodes: &[EligibleNode], full: &[NodeId]) -> Self {
         let mut names = BTreeMap::new();
         let mut domains = Vec::new();
         for node in nodes {
             let next = names.len();
             domains.push(*names.entry(node.domain).or_insert(next));
         }
+        let with_room: BTreeSet<_> =
+            nodes.iter().filter(|node| !full.contains(&node.id)).map(|node| node.domain).collect();
         Self {
+            is_full: nodes.iter().map(|node| full.contains(&node.id)).collect(),
             ids: nodes.iter().map(|node| node.id).collect(),
             domains,
             replicas: REPLICAS.min(nodes.len()),
-            spread: REPLICAS.min(names.len()),
+            spread: REPLICAS.min(with_room.len()),
             shards: Vec::new(),
             loads: vec![0; nodes.len()],
         }
@@ -72,7 +76,7 @@ impl Layout {
         }
     }
 
-    /// Gives each shard the replicas that it lacks: in a new domain if there is one, and there on the emptiest node.
+    /// Gives each shard the replicas that it lacks: where there is room, in a new domain if there is one, and there on the emptiest node.
     pub fn fill(&mut self) {
         let count = self.ids.len();
         for wanted in 1..=self.replicas {
@@ -85,7 +89,7 @@ impl Layout {
                 let from = shard + 1 + shard / count % (count - 1).max(1);
                 let candidates = (from..from + count).map(|node| node % count).filter(|node| !holders.contains(node));
                 let node = candidates
-                    .min_by_key(|&node| (self.sharing_domain(holders, node) > 0, self.loads[node]))
+                    .min_by_key(|&node| (self.is_full[node], self.sharing_domain(holders, node) > 0, self.loads[node]))
                     .expect("there are as many nodes as replicas");
                 self.loads[node] += self.shards[shard].share;
                 self.shards[shard].holders.push(node);
@@ -105,7 +109,7 @@ impl Layout {
     }
 
     fn best_move(&self) -> Option<(usize, usize, usize)> {
-        let mut emptiest: Vec<_> = (0..self.ids.len()).collect();
+        let mut emptiest: Vec<_> = (0..self.ids.len()).filter(|&node| !self.is_full[node]).collect();
         emptiest.sort_by_key(|&node| self.loads[node]);
         let places = self.shards.iter().enumerate();
         let mut fullest: Vec<_> =
@@ -118,8 +122,8 @@ impl Layout {
             let staying = || holders.iter().copied().filter(move |&node| node != from);
             let is_worth_it = |to: u64, from: u64| evens_out(from, to, *share) && from - to > from / UNEVEN_ONE_IN;
             let mut lighter = emptiest.iter().copied().take_while(|&to| is_worth_it(self.loads[to], self.loads[from]));
-            let to =
-                lighter.find(|to| !holders.contains(to) && self.domains_of(staying().chain([*to])) >= self.spread)?;
+            let spread = || self.spread.max(self.domains_of(holders.iter().copied()));
+            let to = lighter.find(|to| !holders.contains(to) && self.domains_of(staying().chain([*to])) >= spread())?;
             Some((shard, place, to))
         })
     }

@@ -39,7 +39,7 @@ pub struct Move {
 /// node.
 pub fn lay_out(nodes: &[EligibleNode], first_id: ShardId, generation: u64) -> ShardMap {
     let count = nodes.len() * SHARDS_PER_NODE;
-    let mut layout = Layout::new(nodes);
+    let mut layout = Layout::new(nodes, &[]);
     for position in 0..count {
         layout.push(2, vec![position % nodes.len()]);
     }
@@ -57,21 +57,27 @@ pub fn lay_out(nodes: &[EligibleNode], first_id: ShardId, generation: u64) -> Sh
 /// Where to cut each shard, if there are too few to share out evenly.
 ///
 /// All are cut into as many equal pieces, since reads can only be handed on between equal shards: the fewest pieces
-/// that give each node its `SHARDS_PER_NODE`, and none more than a fifth above or below the average.
+/// that give each node its `SHARDS_PER_NODE`, and none more than a fifth above or below the average. A shard that was left out of
+/// an earlier split is cut into as many more, even if the others need no cuts.
 pub fn cuts(map: &ShardMap, nodes: usize) -> Vec<(ShardId, Vec<u64>)> {
-    let count = map.shards.len();
+    let narrowest = widths(map).map(|(_, width)| width).min().unwrap_or(1);
+    let multiple = |width: u128| ((width + narrowest / 2) / narrowest) as usize;
+    let count: usize = widths(map).map(|(_, width)| multiple(width)).sum();
     let is_even =
         |shards: usize| shards.div_ceil(nodes) * nodes * 5 <= shards * 6 && shards / nodes * nodes * 5 >= shards * 4;
     let is_enough = |shards: usize| shards >= nodes * SHARDS_PER_NODE && is_even(shards);
     // A split rewrites all data, so some nodes make do with a shard less if that is even enough.
-    if nodes == 0 || count > nodes * (SHARDS_PER_NODE - 1) && is_even(count) {
-        return Vec::new();
-    }
-    let pieces = (2..MOST_PIECES).find(|pieces| is_enough(pieces * count)).unwrap_or(MOST_PIECES) as u128;
-    let cut = |(shard, width): (&Shard, u128)| {
-        (shard.id, (1..pieces).map(|piece| shard.start + (width * piece / pieces) as u64).collect())
+    let pieces = match nodes == 0 || count > nodes * (SHARDS_PER_NODE - 1) && is_even(count) {
+        true => 1,
+        false => (2..MOST_PIECES).find(|pieces| is_enough(pieces * count)).unwrap_or(MOST_PIECES),
     };
-    widths(map).map(cut).collect()
+    let cut = |(shard, width): (&Shard, u128)| {
+        // What is too much for one split is divided evenly, so that the next gives equal shards.
+        let all = pieces * multiple(width);
+        let pieces = (2..=all.min(MOST_PIECES)).rfind(|&some| all.is_multiple_of(some)).unwrap_or(1) as u128;
+        (shard.id, Vec::from_iter((1..pieces).map(|piece| shard.start + (width * piece / pieces) as u64)))
+    };
+    widths(map).map(cut).filter(|(_, at)| !at.is_empty()).collect()
 }
 
 fn widths(map: &ShardMap) -> impl Iterator<Item = (&Shard, u128)> {
@@ -82,10 +88,15 @@ fn widths(map: &ShardMap) -> impl Iterator<Item = (&Shard, u128)> {
 /// The moves that take all replicas off other nodes than `nodes`, and give every shard its replicas across domains and
 /// every node its share, while copying as little as they can.
 pub fn rebalance(map: &ShardMap, nodes: &[EligibleNode]) -> Vec<Move> {
+    rebalance_around(map, nodes, &[])
+}
+
+/// As `rebalance`. The nodes that are `full` keep their replicas, and get more only if no other node could take them.
+pub fn rebalance_around(map: &ShardMap, nodes: &[EligibleNode], full: &[NodeId]) -> Vec<Move> {
     if nodes.is_empty() {
         return Vec::new();
     }
-    let mut layout = Layout::new(nodes);
+    let mut layout = Layout::new(nodes, full);
     for (shard, width) in widths(map) {
         let share = (width >> 32).max(2) as u64;
         let kept = shard.replicas.iter().filter_map(|replica| nodes.iter().position(|node| node.id == replica.node));

@@ -171,3 +171,16 @@ proptest! {
         prop_assert_eq!(choose_voters(&nodes, &voters), voters);
     }
 }
+
+#[test]
+fn a_full_node_keeps_its_replicas_and_gets_no_more() {
+    let nodes: Vec<_> =
+        (1..=6).map(|id| EligibleNode { id: NodeId(id), domain: ["a", "b", "c"][id as usize % 3] }).collect();
+    let (mut map, full) = (lay_out(&nodes, ShardId(0), 0), NodeId(3));
+    for Move { shard, to } in rebalance_around(&map, &nodes[..5], &[full]) {
+        let replicas = &mut map.shards[shard.0 as usize].replicas;
+        assert!(to.len() == 3 && (!to.contains(&full) || replicas.iter().any(|replica| replica.node == full)));
+        *replicas = to.into_iter().map(|node| Replica { node, generation: 0 }).collect();
+    }
+    assert_eq!(rebalance_around(&map, &nodes[..5], &[full]), []);
+}

@@ -2,7 +2,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use catalog::{Change, Intent, Segment, Snapshot, concurrent_update};
 use futures::{
-    StreamExt,
+    StreamExt, TryStreamExt,
     future::join_all,
     stream::{self, FuturesUnordered},
 };
@@ -12,11 +12,13 @@ use timeouts::Deadline;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Shards, Written, piece::starts, transfer::Request, write::majority_of};
+use crate::{Shards, Written, piece::starts, transfer::Request};
 
-/// Each further try needs a shard to have moved or a holder to have restarted since the last one, or its replicas to
-/// stay out of reach.
-const COMMIT_TRIES: usize = 8;
+/// Refusals after which no segment gained or lost a holder, as when replicas stay out of reach.
+const FRUITLESS_TRIES: usize = 8;
+
+/// Each further try needs a shard to have moved or a holder to have restarted since the last one.
+const COMMIT_TRIES: usize = 100;
 
 /// Each further check needs another transaction to have changed rows among ours while we made the last one.
 const DELETION_CHECKS: usize = 100;
@@ -53,16 +55,20 @@ impl Shards {
         // The catalog would accept two holders of three, but with only two failure domains they might share one.
         let is_overtaken = |segment: &Segment| {
             let is_new = |replica: &Replica| replica.generation > read.0 && !segment.holders.contains(replica);
-            latest.shard(segment.shard).is_some_and(|shard| shard.replicas.iter().any(is_new))
+            let shard = latest.shard_at(segment.hashes.0);
+            let is_dropped = |holder: &Replica| latest.all_replicas(shard).all(|replica| replica != holder);
+            shard.replicas.iter().any(is_new)
+                || segment.holders.iter().any(is_dropped)
                 || has_restarted_holder(segment, read, &latest)
         };
         let mut overtaken: Vec<_> = segments.extract_if(.., |segment| is_overtaken(segment)).collect();
         if !overtaken.is_empty() {
-            self.follow_moves(&mut overtaken, read, &latest, &tables, intent, false).await?;
+            self.follow_moves(&mut overtaken, read, &latest, &tables, intent).await?;
             segments.extend(overtaken);
         }
 
         let (mut checked, mut confirmed, mut checks, mut tries) = (read, latest.version(), 0, 0);
+        let mut fruitless = 0;
         drop(latest);
         let deadline = Deadline::current();
         let is_out_of_time = || deadline.left() < timeouts::ABORT_COMMIT_WITH;
@@ -91,15 +97,20 @@ impl Shards {
                     tries += 1;
                     let latest = self.0.catalog.latest();
                     let earlier = std::mem::replace(&mut confirmed, latest.version());
-                    match tries == COMMIT_TRIES || is_out_of_time() || is_spoiled(&segments, &latest) {
+                    match tries == COMMIT_TRIES
+                        || fruitless == FRUITLESS_TRIES
+                        || is_out_of_time()
+                        || is_spoiled(&segments, &latest)
+                    {
                         true => Err(too_few_holders()),
-                        false => self.follow_moves(&mut segments, earlier, &latest, &tables, intent, tries > 1).await,
+                        false => self.follow_moves(&mut segments, earlier, &latest, &tables, intent).await,
                     }
                 }
                 outcome => break outcome?,
             };
             // Reading and copying files may take as long as they need, but a round that achieved nothing was lost time.
             if prepared.is_err() || before.is_some_and(|before| before.0 == checked && before.1 == segments) {
+                fruitless += 1;
                 deadline.lose(began.elapsed().min(timeouts::LOST_COMMIT_ROUND));
             }
             if let Err(reason) = prepared {
@@ -132,7 +143,6 @@ impl Shards {
         latest: &Snapshot,
         tables: &HashMap<TableId, Arc<Table>>,
         intent: &Intent,
-        insists: bool,
     ) -> Result<()> {
         let (cuts, mut pieces) = (starts(latest), Vec::new());
         for segment in std::mem::take(segments) {
@@ -147,10 +157,10 @@ impl Shards {
             }
         }
         *segments = stream::iter(pieces)
-            .map(|segment| self.top_up(segment, confirmed, latest, insists))
+            .map(|segment| self.top_up(segment, confirmed, latest, false))
             .buffered(TOP_UPS)
-            .collect()
-            .await;
+            .try_collect()
+            .await?;
         Ok(())
     }
 
@@ -177,25 +187,29 @@ impl Shards {
     /// Asks the replicas that the shard has gained since the write to fetch the segment. The open intent keeps the old
     /// files. A holder that has restarted since version `confirmed` looks again, or is a holder no more.
     ///
-    /// Unless it `insists`, a segment that has its majority does not wait long for suspects: a lost node is why shards move.
+    /// Unless it `insists`, a segment that has enough holders does not wait long for suspects: a lost node is why shards move.
     pub(crate) async fn top_up(
         &self,
         mut segment: Segment,
         confirmed: Version,
         latest: &Snapshot,
         insists: bool,
-    ) -> Segment {
+    ) -> Result<Segment> {
         let shard = latest.shard_at(segment.hashes.0);
         segment.shard = shard.id;
         // Those that have restarted are still worth asking for the file.
         let sources = segment.clone();
-        segment.holders.retain(|holder| latest.upholds(holder.node, confirmed));
+        let is_listed = |holder: &Replica| latest.all_replicas(shard).any(|replica| replica == holder);
+        segment.holders.retain(|holder| latest.upholds(holder.node, confirmed) && is_listed(holder));
         let lacking = shard
             .replicas
             .iter()
             .chain(latest.incoming(segment.shard))
             .filter(|replica| !segment.holders.contains(replica));
         let mut lacking: Vec<_> = lacking.copied().collect();
+        if !insists && segment.holders.len() >= placement::REPLICAS && latest.are_enough(shard, &segment.holders) {
+            lacking.retain(|replica| !self.0.is_suspect(replica.node));
+        }
         let ask = |&replica: &Replica| {
             let request = Request::TopUp(sources.clone(), replica);
             async move { (replica, self.ask(replica.node, &request).await) }
@@ -203,17 +217,20 @@ impl Shards {
         let mut answers: FuturesUnordered<_> = lacking.iter().map(ask).collect();
         // Whether those that answered are enough is for the catalog to say.
         loop {
-            let held = shard.replicas.iter().filter(|replica| segment.holders.contains(replica)).count();
-            let may_give_up = !insists && held >= majority_of(&shard.replicas);
+            let may_give_up = !insists && latest.are_enough(shard, &segment.holders);
             let next = tokio::select! {
                 biased;
                 next = answers.next() => next,
                 () = self.0.give_up_on(&lacking, Instant::now()), if may_give_up => None,
             };
-            let Some((replica, answer)) = next else { return segment };
+            let Some((replica, answer)) = next else { break };
             lacking.retain(|&other| other != replica);
             segment.holders.extend(answer.is_ok().then_some(replica));
         }
+        drop(answers);
+        let copy = async |stand_in| ask(&stand_in).await.1;
+        self.find_stand_ins(&sources, &mut segment.holders, copy).await?;
+        Ok(segment)
     }
 }
 

@@ -60,18 +60,30 @@ impl Shards {
     async fn split(&self, shard: &Shard, cuts: &[u64], pace: Pace) -> Result<()> {
         let catalog = &self.0.catalog;
         for batch in batches(catalog.kept_segments(shard.id).filter(|segment| segment.straddles(cuts))) {
+            if catalog.latest().cuts(shard.id) != cuts {
+                return Ok(());
+            }
             self.replace_by_pieces(batch, cuts, pace).await?;
         }
         gate::pass("split").await;
         catalog.take_steps(vec![Step::Split(shard.id)]).await.map(drop)
     }
 
-    async fn replace_by_pieces(&self, segments: Vec<Segment>, cuts: &[u64], pace: Pace) -> Result<()> {
+    async fn replace_by_pieces(&self, mut segments: Vec<Segment>, cuts: &[u64], pace: Pace) -> Result<()> {
         gate::pass("cut").await;
         // Old rows must not end up with fewer replicas than they had, so a split waits for a node that is down.
         let wait = || Err(Error::new(SqlState::NODE_UNAVAILABLE, "a holder cannot take the pieces"));
         let pin = self.0.catalog.pin().await?;
-        if segments.iter().flat_map(|segment| &segment.holders).any(|holder| pin.down().contains(&holder.node)) {
+        let is_down = |holder: &Replica| pin.down().contains(&holder.node);
+        for segment in &mut segments {
+            // A stand-in may be kept for another segment's sake, on a node that will never return.
+            let stand_ins = pin.snapshot().stand_ins(segment.shard);
+            let is_spare = |holder: &Replica| stand_ins.contains(holder) && is_down(holder);
+            if segment.holders.iter().filter(|holder| !is_spare(holder)).count() >= placement::REPLICAS {
+                segment.holders.retain(|holder| !is_spare(holder));
+            }
+        }
+        if segments.iter().any(|segment| segment.holders.is_empty() || segment.holders.iter().any(is_down)) {
             return wait();
         }
         let (intent, read) = (self.0.catalog.begin_write().await?, pin.snapshot().version());
@@ -86,7 +98,7 @@ impl Shards {
                 segments.push(if is_safe(&piece) {
                     piece
                 } else {
-                    self.top_up(piece, read, pin.snapshot(), true).await
+                    self.top_up(piece, read, pin.snapshot(), true).await?
                 });
             }
             if !segments.iter().all(is_safe) {

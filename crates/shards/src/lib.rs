@@ -8,7 +8,7 @@
 //!
 //! The `rebalancer`, on the catalog's leader, says where replicas should be. On each node, `repair` fetches
 //! what its replicas lack, `cut` divides the segments of shards that are to be split, and `scrub` finds what the disk
-//! has lost.
+//! has lost. A `stand_in` keeps what a replica cannot take, and `release` gives up copies once the others have been read.
 //!
 //! It must never know what a query does with the rows, or how a segment is laid out.
 
@@ -21,9 +21,12 @@ mod node;
 mod piece;
 mod place;
 mod rebalancer;
+mod release;
 mod repair;
+mod room;
 mod runs;
 mod scrub;
+mod stand_in;
 mod stats;
 #[cfg(test)]
 mod tests;

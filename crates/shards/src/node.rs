@@ -19,6 +19,7 @@ use transport::{Service, Transport};
 use crate::{
     piece::{narrowed, scan_for},
     place::{FileId, fingerprint},
+    room::Room,
     stats::Statistics,
     throttle::{Pace, Throttle},
     transfer::FETCHES,
@@ -44,6 +45,9 @@ pub(crate) struct StorageNode {
     pub throttle: Throttle,
     /// Held while a segment is being cut, so that only one at a time has buffers.
     pub cutting: tokio::sync::Mutex<()>,
+    /// Held while a shard's files are read for `release`, so that the first to be asked for is the first to be done.
+    pub verifying: tokio::sync::Mutex<()>,
+    pub room: Room,
     /// Each write that is running holds a clone.
     pub writing: Arc<()>,
     /// Whether this process has told the catalog which files its disk has lost.
@@ -74,6 +78,8 @@ impl Shards {
             scanner: Scanner::new(governor.pool_bytes() / INDEX_CACHE_ONE_IN, &account),
             throttle: Throttle::default(),
             cutting: Default::default(),
+            verifying: Default::default(),
+            room: Room::default(),
             writing: Arc::default(),
             has_reported_losses: AtomicBool::new(false),
             account,
@@ -122,7 +128,9 @@ impl Shards {
     /// Blocks until a write has reached the disk. A full disk passes: giving up its replicas would only fill the
     /// others.
     pub fn disk_works(&self) -> bool {
-        self.0.disk.probe().map_or_else(|error| error.state != SqlState::IO_ERROR, |()| true)
+        let failure = self.0.disk.probe().err().map(|error| error.state);
+        self.0.room.probed(&self.0.disk, failure == Some(SqlState::DISK_FULL));
+        failure != Some(SqlState::IO_ERROR)
     }
 
     /// The live rows of these files and their ids, in order, as a `Compacted` segment of the table that it returns stores them.

@@ -63,3 +63,9 @@ impl FileId {
 pub(crate) fn fingerprint(segment: &Segment) -> Fingerprint {
     Fingerprint { bytes: segment.bytes, checksum: segment.checksum }
 }
+
+/// Whether it is a replicated table's.
+pub(crate) fn is_replicated(segment: &Segment) -> bool {
+    let home = Snapshot::home_hash(segment.table);
+    segment.hashes == (home, home)
+}

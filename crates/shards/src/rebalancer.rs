@@ -10,13 +10,17 @@ use std::{
     time::Duration,
 };
 
-use catalog::{Catalog, Member, MemberState, Snapshot, Step};
+use catalog::{Catalog, Member, MemberState, Replication, Snapshot, Step};
 use futures::future::join_all;
 use model::{Error, NodeId, Replica, Result, Shard, ShardId, ShardMap};
 use placement::{Move, REPLICAS};
-use tokio::time::{Instant, sleep, timeout};
+use rand::seq::SliceRandom;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
 
-use crate::{Shards, gate, transfer::Request};
+use crate::{Policy, Shards, gate, release::Release, stand_in, throttle::Pace, transfer::Request};
 
 /// The rest between rounds while there is work. Otherwise a round follows a change of members or a long rest.
 const BUSY_REST: Duration = Duration::from_millis(200);
@@ -33,24 +37,39 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Steps in one entry of the catalog's log, which keeps the state machine busy for milliseconds at most.
 const STEPS_AT_ONCE: usize = 128;
 
+/// Shards whose files are being read at once, before a copy of them is dropped.
+const RELEASES_AT_ONCE: usize = 256;
+
+/// A stand-in that cannot be spared is asked about again after this long.
+const RELEASE_REST: Duration = Duration::from_secs(2);
+
+/// How old the report on all segments may be. A voter reads every listing for it.
+const REPORT_LASTS: Duration = Duration::from_secs(10);
+
 struct Rebalancer<'a> {
     shards: &'a Shards,
     catalog: &'a Catalog,
-    lost_after: Duration,
+    policy: Policy,
     down_since: BTreeMap<NodeId, Instant>,
     /// The active members, and since when they have been these.
     active: (Vec<Member>, Instant),
     /// Kept until it is carried out, since planning anew halfway would change its mind and copy more.
     plan: Vec<Move>,
+    /// Each ends with the steps that its shard may take.
+    releases: JoinSet<(ShardId, Result<Vec<Step>>)>,
+    /// The shards among those, and those that rest, with the time when they ended.
+    releasing: BTreeMap<ShardId, Option<Instant>>,
+    report: Option<(Replication, Instant)>,
 }
 
 impl Shards {
-    pub(crate) async fn move_when_leading(&self, lost_after: Duration) -> Infallible {
+    pub(crate) async fn move_when_leading(&self, policy: Policy) -> Infallible {
         let catalog = &self.0.catalog;
         loop {
             let active = (Vec::new(), Instant::now());
+            let (down_since, plan, releases, releasing, report) = Default::default();
             let mut rebalancer =
-                Rebalancer { shards: self, catalog, lost_after, down_since: BTreeMap::new(), active, plan: Vec::new() };
+                Rebalancer { shards: self, catalog, policy, down_since, active, plan, releases, releasing, report };
             while catalog.is_leader() {
                 let before = catalog.latest();
                 let is_busy = rebalancer.round().await.unwrap_or_else(|error| {
@@ -63,7 +82,7 @@ impl Shards {
                     let members_change = async {
                         while catalog.latest().members() == before.members() && changes.changed().await.is_ok() {}
                     };
-                    let _ = timeout(IDLE_REST.min(lost_after), members_change).await;
+                    let _ = timeout(IDLE_REST.min(policy.lost_after), members_change).await;
                 }
             }
             sleep(BUSY_REST).await;
@@ -83,7 +102,9 @@ impl Rebalancer<'_> {
         }
         let active: Vec<_> = snapshot.members().iter().filter(|member| member.placeable().is_some()).cloned().collect();
         if active != self.active.0 {
-            (self.active, self.plan) = ((active, Instant::now()), Vec::new());
+            // A disk that is now full and now not must not put off all moves.
+            let is_same = active.iter().map(|it| it.id).eq(self.active.0.iter().map(|it| it.id));
+            (self.active, self.plan) = ((active, if is_same { self.active.1 } else { Instant::now() }), Vec::new());
         }
         if self.active.1.elapsed() < SETTLE {
             return Ok(true);
@@ -93,10 +114,26 @@ impl Rebalancer<'_> {
         }
 
         let map = snapshot.shard_map();
-        let is_splitting = map.shards.iter().any(|shard| !snapshot.cuts(shard.id).is_empty());
+        let splitting: Vec<_> = map.shards.iter().map(|it| it.id).filter(|&it| !snapshot.cuts(it).is_empty()).collect();
+        let is_splitting = !splitting.is_empty();
         // A node that may yet return is no reason to rewrite all data.
         let lost = snapshot.members().iter().filter(|member| member.state == MemberState::Lost).count();
-        let cuts = placement::cuts(map, self.active.0.len() + lost);
+        let mut cuts = placement::cuts(map, self.active.0.len() + lost);
+        if is_splitting || !cuts.is_empty() {
+            // Moves wait for splits, so a shard that cannot be split is left whole for now.
+            let indivisible = &self.report().await?.indivisible;
+            let is_full = |replica: &Replica| snapshot.member(replica.node).is_some_and(|member| member.is_full);
+            let is_stuck = |id: ShardId| {
+                indivisible.contains(&id) || snapshot.shard(id).is_some_and(|it| it.replicas.iter().any(is_full))
+            };
+            let stuck: Vec<_> = splitting.into_iter().filter(|&shard| is_stuck(shard)).map(Step::Uncut).collect();
+            if !stuck.is_empty() {
+                tracing::warn!(shards = stuck.len(), "shards that have lost data or are on a full disk are not split");
+                self.plan.clear();
+                return self.catalog.take_steps(stuck).await.map(|_| true);
+            }
+            cuts.retain(|(shard, _)| !is_stuck(*shard));
+        }
         if !is_splitting && !cuts.is_empty() {
             tracing::info!(shards = cuts.len(), pieces = cuts[0].1.len() + 1, "splitting");
             // All in one step, so that a new leader never finds some shards cut and others not.
@@ -108,7 +145,78 @@ impl Rebalancer<'_> {
         }
         self.plan.retain(|planned| !is_done(snapshot, planned));
         self.carry_out(snapshot, down).await?;
-        Ok(is_splitting || !self.plan.is_empty())
+        self.add_stand_ins(snapshot, down).await?;
+        self.release_stand_ins(snapshot, down).await;
+        Ok(is_splitting || !self.plan.is_empty() || !self.releases.is_empty())
+    }
+
+    async fn report(&mut self) -> Result<&Replication> {
+        let report = match self.report.take().filter(|(_, made)| made.elapsed() < REPORT_LASTS) {
+            Some(report) => report,
+            None => (self.catalog.replication(&[]).await?, Instant::now()),
+        };
+        Ok(&self.report.insert(report).0)
+    }
+
+    /// For segments that have too few copies, while a replica that lacks them cannot fetch them.
+    async fn add_stand_ins(&mut self, snapshot: &Snapshot, down: &[NodeId]) -> Result<()> {
+        let takes_files = |replica: &&Replica| {
+            let takes_files = |member: &Member| member.placeable().is_some() && !member.is_full;
+            !down.contains(&replica.node) && snapshot.member(replica.node).is_some_and(takes_files)
+        };
+        let mut wanted = Vec::new();
+        for shard in &snapshot.shard_map().shards {
+            let working: Vec<_> = snapshot.all_replicas(shard).filter(takes_files).copied().collect();
+            if working.len() < REPLICAS {
+                let node = stand_in::choose(snapshot, shard, &working, |node| down.contains(&node));
+                wanted.extend(node.map(|node| (shard.id, node)));
+            }
+        }
+        if !wanted.is_empty() {
+            let short = &self.report().await?.short;
+            wanted.retain(|(shard, _)| short.contains(shard));
+        }
+        for wanted in wanted.chunks(STEPS_AT_ONCE) {
+            self.catalog
+                .take_steps(wanted.iter().map(|&(shard, node)| Step::StandIn { shard, node }).collect())
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn release_stand_ins(&mut self, snapshot: &Snapshot, down: &[NodeId]) {
+        let mut drops = Vec::new();
+        while let Some(ended) = self.releases.try_join_next() {
+            let (shard, steps) = ended.expect("a release neither panics nor is cancelled");
+            self.releasing.insert(shard, Some(Instant::now()));
+            drops.extend(steps.ok().filter(|steps| !steps.is_empty()));
+        }
+        for drops in drops.chunks(STEPS_AT_ONCE) {
+            self.take_for_each_shard(drops).await;
+        }
+        self.releasing.retain(|_, ended| ended.is_none_or(|at| at.elapsed() < RELEASE_REST));
+        let pace = Pace::BytesPerSecond(self.policy.bytes_per_second);
+        let mut due: Vec<_> =
+            snapshot.shard_map().shards.iter().filter(|it| !snapshot.stand_ins(it.id).is_empty()).collect();
+        // Those that can never be spared must not always take the places of the rest.
+        due.shuffle(&mut rand::rng());
+        for shard in due {
+            if self.releases.len() < RELEASES_AT_ONCE
+                && !self.releasing.contains_key(&shard.id)
+                && let Some(release) = Release::of(snapshot, shard, down, pace)
+            {
+                let (id, prepared) = (shard.id, self.shards.clone().prepare_release(release));
+                self.releasing.insert(id, None);
+                self.releases.spawn(async move { (id, prepared.await) });
+            }
+        }
+    }
+
+    /// One shard whose steps are refused must not hold up the rest.
+    async fn take_for_each_shard(&self, shards: &[Vec<Step>]) {
+        if !shards.is_empty() && self.catalog.take_steps(shards.concat()).await.is_err() {
+            join_all(shards.iter().map(|steps| self.catalog.take_steps(steps.clone()))).await;
+        }
     }
 
     async fn judge_members(&mut self, snapshot: &Snapshot, down: &[NodeId]) -> Vec<Step> {
@@ -116,7 +224,7 @@ impl Rebalancer<'_> {
             down.iter().map(|node| (*node, self.down_since.get(node).copied().unwrap_or_else(Instant::now))).collect();
         let this = &*self;
         let judge = async |&Member { id, state, .. }: &Member| {
-            let is_long_down = this.down_since.get(&id).is_some_and(|since| since.elapsed() >= this.lost_after);
+            let is_long_down = this.down_since.get(&id).is_some_and(|since| since.elapsed() >= this.policy.lost_after);
             match state {
                 MemberState::Active if is_long_down && !this.works(id).await => Some(Step::GiveUp(id)),
                 MemberState::Lost if this.works(id).await => Some(Step::TakeBack(id)),
@@ -150,23 +258,23 @@ impl Rebalancer<'_> {
             let working: BTreeSet<_> = join_all(probes).await.into_iter().flatten().collect();
             let is_safe = |to: &[NodeId]| to.iter().all(|node| working.contains(node));
             let shards: Vec<_> = endings.iter().filter(|(to, _)| is_safe(to)).map(|(_, steps)| steps.clone()).collect();
-            // One shard whose other replicas are still catching up must not hold up the rest.
-            if !shards.is_empty() && self.catalog.take_steps(shards.concat()).await.is_err() {
-                join_all(shards.iter().map(|steps| self.catalog.take_steps(steps.clone()))).await;
-            }
+            self.take_for_each_shard(&shards).await;
         }
         Ok(())
     }
 }
 
-/// Counts incoming replicas as complete. During a split it only repairs, since the pieces balance better.
+/// Counts incoming replicas as complete, unless their disk is full. During a split it only repairs, since the pieces balance better.
 async fn plan(snapshot: Arc<Snapshot>, is_splitting: bool) -> Result<Vec<Move>> {
     let plan = move || {
         let nodes: Vec<_> = snapshot.members().iter().filter_map(Member::placeable).collect();
-        let whole =
-            |shard: &Shard| Shard { replicas: [&shard.replicas, snapshot.incoming(shard.id)].concat(), ..*shard };
+        let full: Vec<_> = snapshot.members().iter().filter(|member| member.is_full).map(|member| member.id).collect();
+        let whole = |shard: &Shard| {
+            let incoming = snapshot.incoming(shard.id).iter().filter(|replica| !full.contains(&replica.node));
+            Shard { replicas: shard.replicas.iter().chain(incoming).copied().collect(), ..*shard }
+        };
         let map = ShardMap { shards: snapshot.shard_map().shards.iter().map(whole).collect() };
-        let mut moves = placement::rebalance(&map, &nodes);
+        let mut moves = placement::rebalance_around(&map, &nodes, &full);
         if is_splitting {
             let is_active = |replica: &Replica| nodes.iter().any(|node| node.id == replica.node);
             let is_hurt = |shard: Shard| {
@@ -190,25 +298,25 @@ fn is_done(snapshot: &Snapshot, Move { shard, to }: &Move) -> bool {
     })
 }
 
-/// Begins the replicas that are missing, and gives up incoming ones that are no longer wanted.
+/// Begins the replicas that are missing, and retires incoming ones that are no longer wanted.
 fn begin(snapshot: &Snapshot, shard: &Shard, to: &[NodeId]) -> Vec<Step> {
     let (id, incoming): (ShardId, _) = (shard.id, snapshot.incoming(shard.id));
     let missing = to.iter().filter(|&&node| shard.replicas.iter().chain(incoming).all(|replica| replica.node != node));
     let unwanted = incoming.iter().filter(|replica| !to.contains(&replica.node));
     missing
         .map(|&node| Step::Begin { shard: id, node })
-        .chain(unwanted.map(|&replica| Step::Drop { shard: id, replica }))
+        .chain(unwanted.map(|&replica| Step::Retire { shard: id, replica }))
         .collect()
 }
 
-/// Once all wanted replicas are complete and up, directs reads to the first and drops the others.
+/// Once all wanted replicas are complete and up, directs reads to the first and retires the others.
 fn end(snapshot: &Snapshot, shard: &Shard, to: &[NodeId], down: &[NodeId]) -> Option<Vec<Step>> {
     let ready =
         |node: &NodeId| shard.replicas.iter().find(|replica| replica.node == *node && !down.contains(node)).copied();
     let first = to.iter().map(ready).collect::<Option<Vec<_>>>()?[0];
     let turn = (first != shard.replicas[0]).then_some(Step::MakeFirst { shard: shard.id, replica: first });
-    let drops = surplus(snapshot, shard, to).into_iter().map(|replica| Step::Drop { shard: shard.id, replica });
-    Some(Vec::from_iter(turn.into_iter().chain(drops))).filter(|steps| !steps.is_empty())
+    let retire = surplus(snapshot, shard, to).into_iter().map(|replica| Step::Retire { shard: shard.id, replica });
+    Some(Vec::from_iter(turn.into_iter().chain(retire))).filter(|steps| !steps.is_empty())
 }
 
 /// With too few nodes for all replicas, none is surplus while a lost node may yet return.

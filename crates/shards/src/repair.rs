@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use model::{Replica, Result, Shard, ShardId, SqlState};
 use tokio::time::sleep;
 
-use crate::{Shards, gate, place::FileId, throttle::Pace};
+use crate::{Shards, gate, place::FileId, stand_in, throttle::Pace};
 
 /// A look goes through the whole shard map, so a stream of commits must not cause one each.
 const REST: Duration = Duration::from_millis(200);
@@ -26,13 +26,9 @@ impl Shards {
     pub(crate) async fn repair_replicas(&self, pace: Pace) -> Infallible {
         self.on_every_change("a replica still lacks segments", || async {
             let latest = self.0.catalog.latest();
-            let is_there = |replica: &&Replica| {
-                let state = latest.member(replica.node).map(|member| member.state);
-                !matches!(state, Some(MemberState::Lost | MemberState::Superseded))
-            };
             // The shards that are closest to being lost go first.
             let mut replicas = self.own_replicas(&latest);
-            replicas.sort_by_key(|(shard, _)| shard.replicas.iter().filter(is_there).count());
+            replicas.sort_by_key(|(shard, _)| shard.replicas.iter().filter(|it| is_there(&latest, it)).count());
             let mut outcome = Ok(());
             for (shard, replica) in replicas {
                 outcome = self.repair_replica(shard.id, replica, pace).await.and(outcome);
@@ -45,22 +41,36 @@ impl Shards {
     async fn repair_replica(&self, shard: ShardId, replica: Replica, pace: Pace) -> Result<()> {
         let catalog = &self.0.catalog;
         let (mut outcome, confirmed) = (Ok(()), *catalog.changes().borrow());
+        let latest = catalog.latest();
+        let is_stand_in = latest.stand_ins(shard).contains(&replica);
+        let is_wanted = |segment: &Segment| !is_stand_in || stand_in::is_short(&latest, segment);
         let mut lacks_only_lost = true;
-        for batch in batches(catalog.unheld_segments(shard)) {
+        for batch in batches(catalog.unheld_segments(shard).filter(is_wanted)) {
             gate::pass("fetch").await;
             let fetch = |segment: Segment| async move {
-                self.repair(FileId::in_replica(&segment, replica), &segment, pace)
-                    .await
-                    .map(|()| (segment.table, segment.id))
+                let repaired = self.repair(FileId::in_replica(&segment, replica), &segment, pace).await;
+                (segment, repaired)
             };
             let mut segments = Vec::new();
-            for fetched in stream::iter(batch).map(fetch).buffer_unordered(FETCHES_AT_ONCE).collect::<Vec<_>>().await {
-                lacks_only_lost &= fetched.as_ref().err().is_none_or(|error| error.state == SqlState::DATA_CORRUPTED);
-                outcome = fetched.map(|segment| segments.push(segment)).and(outcome);
+            let mut lacks_room_for = None;
+            for (segment, fetched) in
+                stream::iter(batch).map(fetch).buffer_unordered(FETCHES_AT_ONCE).collect::<Vec<_>>().await
+            {
+                let failure = fetched.as_ref().err().map(|error| error.state);
+                let is_lost = segment.holders.iter().all(|holder| !is_there(&latest, holder));
+                lacks_only_lost &= is_lost || failure.is_none_or(|state| state == SqlState::DATA_CORRUPTED);
+                if failure == Some(SqlState::DISK_FULL) {
+                    lacks_room_for = lacks_room_for.max(Some(segment.bytes));
+                }
+                outcome = fetched.map(|()| segments.push((segment.table, segment.id))).and(outcome);
             }
             if !segments.is_empty() {
                 gate::pass("hold").await;
                 catalog.take_steps(vec![Step::Hold { shard, replica, segments, confirmed }]).await?;
+            }
+            if let Some(bytes) = lacks_room_for {
+                let all = || catalog.kept_segments(shard).map(|segment| segment.bytes).sum();
+                self.0.room.lacks(if latest.incoming(shard).contains(&replica) { all() } else { bytes });
             }
         }
         if lacks_only_lost && catalog.latest().incoming(shard).contains(&replica) {
@@ -70,16 +80,13 @@ impl Shards {
         outcome
     }
 
-    /// Complete or not.
+    /// Complete or not, stand-ins too.
     pub(crate) fn own_replicas<'a>(&self, snapshot: &'a Snapshot) -> Vec<(&'a Shard, Replica)> {
         // Without data the map may be only implied, and working it out after every join would be a waste.
         if !snapshot.has_stored_map() {
             return Vec::new();
         }
-        let own = |shard: &'a Shard| {
-            let mut replicas = shard.replicas.iter().chain(snapshot.incoming(shard.id));
-            Some((shard, *replicas.find(|replica| replica.node == self.0.me)?))
-        };
+        let own = |shard: &'a Shard| Some((shard, *snapshot.all_replicas(shard).find(|it| it.node == self.0.me)?));
         snapshot.shard_map().shards.iter().filter_map(own).collect()
     }
 
@@ -100,6 +107,11 @@ impl Shards {
             }
         }
     }
+}
+
+fn is_there(snapshot: &Snapshot, replica: &Replica) -> bool {
+    let state = snapshot.member(replica.node).map(|member| member.state);
+    !matches!(state, Some(MemberState::Lost | MemberState::Superseded))
 }
 
 pub(crate) fn batches(segments: impl Iterator<Item = Segment>) -> impl Iterator<Item = Vec<Segment>> {

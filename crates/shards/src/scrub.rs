@@ -1,49 +1,158 @@
 //! Finds the files that this node's disk has lost or damaged, before a query or a second failure does.
 
-use std::{convert::Infallible, time::Duration};
+use std::{
+    convert::Infallible,
+    fs::{self, File},
+    io::Write,
+    time::{Duration, SystemTime},
+};
 
 use catalog::{Segment, Step};
 use model::{Error, Replica, Result, SqlState};
-use tokio::time::sleep;
+use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::{Shards, place::FileId, repair::batches, throttle::Pace};
+use crate::{
+    Shards,
+    place::{FileId, is_replicated},
+    repair::batches,
+    throttle::Pace,
+};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy)]
-pub(crate) enum Depth {
-    /// Whether each file is there. It takes a moment, and finds what an old copy of the disk lacks.
-    Names,
-    Checksums(Pace),
+/// Says how far the scrub has come, so that a restart does not set it back. If it cannot be read, a pass begins.
+const BOOKMARK_FILE: &str = "scrub";
+
+/// A segment's place in a pass: the start of its shard, and then its place among `Catalog::kept_segments`.
+type Position = [u64; 6];
+
+enum Bookmark {
+    /// A pass is under way, and has checked all up to here.
+    After(Position),
+    /// The last pass ended this many seconds after 1970.
+    Ended(u64),
 }
 
 impl Shards {
-    pub(crate) async fn scrub(&self, every: Duration, depth: Depth) -> Infallible {
+    /// Reads all files, with a rest of at most `every` between two passes.
+    pub(crate) async fn scrub(&self, every: Duration, pace: Pace) -> Infallible {
+        let mut bookmark = self.read_bookmark().await;
         loop {
-            // Nodes that started together must not all read together.
-            sleep(every.mul_f64(rand::random_range(0.5..1.0))).await;
-            self.scrub_once(depth).await;
+            let mut after = match bookmark {
+                Bookmark::After(position) => position,
+                Bookmark::Ended(at) => {
+                    // If the clock has been set back, nobody knows how long ago it was.
+                    let rested = seconds_since_1970().checked_sub(at).map_or(every, Duration::from_secs);
+                    sleep(staggered(every).saturating_sub(rested)).await;
+                    Position::default()
+                }
+            };
+            while let Err(error) = self.check_contents(&mut after, pace).await {
+                tracing::debug!(%error, "the scrub is put off");
+                sleep(RETRY_AFTER).await;
+            }
+            self.write_bookmark(Bookmark::Ended(seconds_since_1970())).await;
+            sleep(staggered(every)).await;
+            bookmark = Bookmark::After(Position::default());
         }
     }
 
-    pub(crate) async fn scrub_once(&self, depth: Depth) {
-        while let Err(error) = self.check_files(depth).await {
+    async fn check_contents(&self, after: &mut Position, pace: Pace) -> Result<()> {
+        let catalog = &self.0.catalog;
+        let next_replica = |start| {
+            let latest = catalog.latest();
+            let next = self.own_replicas(&latest).into_iter().find(|(shard, _)| shard.start >= start);
+            next.map(|(shard, replica)| (shard.id, shard.start, replica))
+        };
+        while let Some((shard, start, replica)) = next_replica(after[0]) {
+            for segment in catalog.kept_segments(shard).filter(|segment| segment.holders.contains(&replica)) {
+                let (table, id) = (segment.table.0.into(), segment.id);
+                let position =
+                    [start, is_replicated(&segment).into(), table, id.intent.0, id.writer.0.into(), id.number];
+                if position > *after {
+                    self.0.throttle.pass(segment.bytes, pace).await;
+                    self.check(FileId::in_replica(&segment, replica), &segment).await?;
+                    *after = position;
+                    self.write_bookmark(Bookmark::After(position)).await;
+                }
+            }
+            // If it has been split meanwhile, the rest of its segments are now those of its pieces.
+            *after = [start + u64::from(catalog.latest().shard(shard).is_some()), 0, 0, 0, 0, 0];
+        }
+        Ok(())
+    }
+
+    async fn read_bookmark(&self) -> Bookmark {
+        let path = self.0.disk.note_path(BOOKMARK_FILE);
+        let Ok(Ok(text)) = spawn_blocking(move || fs::read(path)).await else {
+            let is_new = self.own_replicas(&self.0.catalog.latest()).is_empty();
+            if !is_new {
+                return Bookmark::After(Position::default());
+            }
+            self.write_bookmark(Bookmark::Ended(seconds_since_1970())).await;
+            return Bookmark::Ended(seconds_since_1970());
+        };
+        let numbers = String::from_utf8_lossy(&text).split_whitespace().map(str::parse).collect();
+        match Result::<Vec<u64>, _>::unwrap_or_default(numbers)[..] {
+            [at] => Bookmark::Ended(at),
+            ref position => Bookmark::After(position.try_into().unwrap_or_default()),
+        }
+    }
+
+    /// It overwrites the last one in place, which works on a full disk too. A failure costs only a repeated check.
+    async fn write_bookmark(&self, bookmark: Bookmark) {
+        let text = match bookmark {
+            Bookmark::After(position) => position.map(|number| number.to_string()).join(" "),
+            Bookmark::Ended(at) => at.to_string(),
+        };
+        let (path, line) = (self.0.disk.note_path(BOOKMARK_FILE), format!("{text:127}\n"));
+        let write =
+            move || File::options().create(true).truncate(false).write(true).open(path)?.write_all(line.as_bytes());
+        let _ = spawn_blocking(write).await;
+    }
+
+    /// Reads the file, and tells the catalog if it is bad, so that nobody counts on it while repair fetches it again.
+    pub(crate) async fn check(&self, file: FileId, segment: &Segment) -> Result<bool> {
+        let is_sound = self.is_sound(file, segment).await?;
+        if let Some(lose) = self.loss(file, segment).filter(|_| !is_sound) {
+            tracing::warn!(path = %file.path(&self.0.disk).display(), "a segment is missing or damaged");
+            self.0.catalog.take_steps(vec![lose]).await?;
+        }
+        Ok(is_sound)
+    }
+
+    /// None unless the catalog counts on this file of ours.
+    fn loss(&self, file: FileId, segment: &Segment) -> Option<Step> {
+        let is_ours = |replica: &&Replica| replica.node == self.0.me && FileId::in_replica(segment, **replica) == file;
+        let (replica, shard) =
+            (*segment.holders.iter().find(is_ours)?, self.0.catalog.latest().shard_at(segment.hashes.0).id);
+        Some(Step::Lose { shard, replica, segments: vec![(segment.table, segment.id)] })
+    }
+
+    pub(crate) async fn keep_checking_names(&self, every: Duration) -> Infallible {
+        loop {
+            sleep(staggered(every)).await;
+            self.check_names().await;
+        }
+    }
+
+    /// Whether each file is there. It takes a moment, and finds what an old copy of the disk lacks.
+    pub(crate) async fn check_names(&self) {
+        while let Err(error) = self.report_missing_files().await {
             tracing::debug!(%error, "the scrub starts over");
             sleep(RETRY_AFTER).await;
         }
     }
 
-    /// Only tells the catalog, so that nobody counts on a bad file while repair fetches it again.
-    async fn check_files(&self, depth: Depth) -> Result<()> {
+    async fn report_missing_files(&self) -> Result<()> {
         let (catalog, latest) = (&self.0.catalog, self.0.catalog.latest());
         for (shard, replica) in self.own_replicas(&latest) {
+            let is_missing = |segment: &&Segment| {
+                let found = FileId::in_replica(segment, replica).path(&self.0.disk).metadata();
+                !found.is_ok_and(|found| found.len() == segment.bytes)
+            };
             for batch in batches(catalog.kept_segments(shard.id).filter(|segment| segment.holders.contains(&replica))) {
-                let mut segments = Vec::new();
-                for segment in batch {
-                    if !self.passes(FileId::in_replica(&segment, replica), &segment, depth).await {
-                        segments.push((segment.table, segment.id));
-                    }
-                }
+                let segments: Vec<_> = batch.iter().filter(is_missing).map(|it| (it.table, it.id)).collect();
                 if !segments.is_empty() {
                     tracing::warn!(shard = %shard.id, segments = segments.len(), "the scrub found files missing or damaged");
                     catalog.take_steps(vec![Step::Lose { shard: shard.id, replica, segments }]).await?;
@@ -60,9 +169,7 @@ impl Shards {
         if error.state != SqlState::DATA_CORRUPTED {
             return error;
         }
-        let is_ours = |replica: &&Replica| replica.node == self.0.me && FileId::in_replica(segment, **replica) == file;
-        if let Some(&replica) = segment.holders.iter().find(is_ours) {
-            let lose = Step::Lose { shard: segment.shard, replica, segments: vec![(segment.table, segment.id)] };
+        if let Some(lose) = self.loss(file, segment) {
             let catalog = self.0.catalog.clone();
             tokio::spawn(async move { catalog.take_steps(vec![lose]).await });
         }
@@ -76,14 +183,13 @@ impl Shards {
         .with_detail(error.detail.clone().unwrap_or_else(|| error.message.clone()))
         .with_hint("See shardline.replication. Put the files back, or restore the table from a backup.")
     }
+}
 
-    async fn passes(&self, file: FileId, segment: &Segment, depth: Depth) -> bool {
-        match depth {
-            Depth::Names => file.path(&self.0.disk).metadata().is_ok_and(|found| found.len() == segment.bytes),
-            Depth::Checksums(pace) => {
-                self.0.throttle.pass(segment.bytes, pace).await;
-                self.is_sound(file, segment).await
-            }
-        }
-    }
+/// Nodes that started together must not all read together.
+fn staggered(every: Duration) -> Duration {
+    every.mul_f64(rand::random_range(0.5..1.0))
+}
+
+fn seconds_since_1970() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())
 }

@@ -223,7 +223,8 @@ async fn a_write_needs_a_majority_of_the_replicas_and_names_only_those_that_have
         assert_eq!(Vec::from_iter(segment.holders.iter().map(|replica| cluster.position(replica.node))), [0, 1]);
     }
     // The second node can be reached, but cannot make a file.
-    fs::remove_dir_all(cluster.nodes[1].0.disk.path("partial", "")).unwrap();
+    let partial = cluster.nodes[1].0.disk.note_path("partial");
+    fs::remove_dir_all(&partial).and_then(|()| fs::write(&partial, "")).unwrap();
     let error = write().await.unwrap_err();
     assert!([SqlState::IO_ERROR, SqlState::NODE_UNAVAILABLE].contains(&error.state), "{error}");
 }
@@ -443,4 +444,15 @@ async fn loads_that_end_together_are_published_together() {
     let latest = keeper.0.catalog.latest();
     assert_eq!(decode::<statistics::Collector>(&latest.stats(table).unwrap()).unwrap().rows(), 10_000);
     assert!(latest.version().0 - before.0 <= 3, "{} versions", latest.version().0 - before.0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_sweep_goes_on_past_files_that_it_cannot_delete() {
+    let cluster = Cluster::start(1, hashed()).await;
+    let (intent, written) = cluster.write(0, rows(0..1000, 1)).await.unwrap();
+    let folder = cluster.path(&written.segments[0], written.segments[0].holders[0]).with_file_name("");
+    (0..50).for_each(|number| fs::create_dir(folder.join(format!("{}-1-{number:x}.parquet", intent.id()))).unwrap());
+    drop(intent);
+    eventually(async || cluster.nodes[0].sweep().await.is_err()).await;
+    assert_eq!(cluster.files(), 50);
 }

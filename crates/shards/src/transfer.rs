@@ -13,7 +13,8 @@ use transport::{Channel, Service};
 use crate::{
     Shards,
     cut::Cut,
-    place::{FileId, Place, fingerprint},
+    place::{FileId, Place, fingerprint, is_replicated},
+    release::Release,
     throttle::Pace,
 };
 
@@ -22,6 +23,9 @@ const CHUNK_BYTES: u64 = 32 << 10;
 
 /// Files that a node fetches at once.
 pub(crate) const FETCHES: usize = 16;
+
+/// Caches that one fetch asks. The next asks others, so repair comes to all of them.
+const CACHES_ASKED: usize = 8;
 
 /// The first message of a channel. The answer is a `Result<()>`.
 #[derive(Serialize, Deserialize)]
@@ -38,14 +42,24 @@ pub(crate) enum Request {
     Probe,
     /// To the node that keeps a table's statistics: these rows were committed at this version.
     Loaded(TableId, Version, Box<Collector>),
+    /// The answer is a `Result<Vec<Replica>>`: those that can leave, now that this replica's files have been read.
+    Verify(Box<Release>, Replica),
+    /// Read this file, and tell the catalog if it is not sound. The answer is a `Result<bool>`: whether it is.
+    Check(FileId, Segment),
 }
 
 impl Shards {
     pub(crate) async fn serve(&self, mut channel: Channel) {
         let Ok(Some(message)) = channel.recv().await else { return };
         let (request, mut wanted) = (model::decode(&message), None);
-        if let Ok(Request::Cut(cut, replica)) = &request {
-            return drop(channel.send(model::encode(&self.cut_here(cut, *replica).await)).await);
+        let with_value = match &request {
+            Ok(Request::Cut(cut, replica)) => Some(model::encode(&self.cut_here(cut, *replica).await)),
+            Ok(Request::Verify(release, replica)) => Some(model::encode(&self.verify_here(release, *replica).await)),
+            Ok(Request::Check(file, segment)) => Some(model::encode(&self.check(*file, segment).await)),
+            _ => None,
+        };
+        if let Some(answer) = with_value {
+            return drop(channel.send(answer).await);
         }
         let answer = async {
             match request? {
@@ -66,7 +80,7 @@ impl Shards {
                     let symptom = self.0.transport.health().read(Monitor::symptom);
                     symptom.map_or(Ok(()), |symptom| Err(Error::unreachable(self.0.me, symptom)))
                 }
-                Request::Cut(..) => unreachable!("it was answered above"),
+                Request::Cut(..) | Request::Verify(..) | Request::Check(..) => unreachable!("it was answered above"),
                 Request::Loaded(table, version, rows) => self.keep_statistics(table, version, *rows).await,
             }
         };
@@ -113,7 +127,7 @@ impl Shards {
             Pace::Full => Some(self.0.fetching[range_of(segment.checksum, FETCHES)].lock().await),
             Pace::BytesPerSecond(_) => None,
         };
-        if self.is_sound(file, segment).await {
+        if self.is_sound(file, segment).await.unwrap_or(false) {
             // Whoever gave it its name may have failed to make that durable.
             return if file.place == Place::Cache { Ok(()) } else { storage::sync_name(file.path(&self.0.disk)).await };
         }
@@ -127,11 +141,13 @@ impl Shards {
         self.fetch(file, segment, pace, asked).await
     }
 
-    /// Reads the whole file.
-    pub(crate) async fn is_sound(&self, file: FileId, segment: &Segment) -> bool {
+    /// Reads the whole file. It fails only for a reason that says nothing about the file.
+    pub(crate) async fn is_sound(&self, file: FileId, segment: &Segment) -> Result<bool> {
         let path = file.path(&self.0.disk);
-        let found = tokio::task::spawn_blocking(move || Fingerprint::of(&path)).await;
-        found.is_ok_and(|found| found == Ok(fingerprint(segment)))
+        match tokio::task::spawn_blocking(move || Fingerprint::of(&path)).await.map_err(Error::internal)? {
+            Err(error) if error.state == SqlState::INSUFFICIENT_RESOURCES => Err(error),
+            found => Ok(found == Ok(fingerprint(segment))),
+        }
     }
 
     async fn fetch(&self, file: FileId, segment: &Segment, pace: Pace, asked: Mark) -> Result<()> {
@@ -157,15 +173,24 @@ impl Shards {
                 failures.push((source.node, Error::unreachable(source.node, "it has just failed another request")));
                 continue;
             }
-            match self.0.request(source.node, self.fetch_from(source, segment, pace)).await {
+            let theirs = FileId::in_replica(segment, source);
+            match self.0.request(source.node, self.fetch_from(source.node, theirs, segment, pace)).await {
                 Ok(fetched) => return self.name(fetched, file).await,
                 // It is our own disk, so no other source would help.
                 Err(error) if error.state == SqlState::DISK_FULL => {
                     let context = format!("node {} fetches a segment of shard {}", self.0.me, segment.shard);
                     return Err(error.with_context(context).blaming(self.0.me));
                 }
+                Err(error) if error.state == SqlState::DATA_CORRUPTED && segment.holders.contains(&source) => {
+                    failures.push((source.node, self.have_checked(source.node, theirs, segment, error).await))
+                }
                 Err(error) => failures.push((source.node, error)),
             }
+        }
+        if failures.iter().all(|(_, error)| error.state == SqlState::DATA_CORRUPTED)
+            && let Some(fetched) = self.fetch_from_caches(segment, pace).await
+        {
+            return self.name(fetched, file).await;
         }
         let detail: Vec<_> =
             failures.iter().map(|(node, error)| format!("From node {node}: {}.", error.message)).collect();
@@ -176,17 +201,44 @@ impl Shards {
         Err(Error::new(state, message).with_detail(detail.join(" ")).blaming(self.0.me))
     }
 
-    async fn fetch_from(&self, source: Replica, segment: &Segment, pace: Pace) -> Result<NewFile> {
-        let mut channel = self.0.transport.open(source.node, Service::Shards);
-        channel
-            .send(model::encode(&Request::Fetch(FileId::in_replica(segment, source), fingerprint(segment), pace)))
-            .await?;
-        model::decode::<Result<()>>(&channel.recv().await?.ok_or_else(|| hung_up(source.node))?)??;
+    /// Has a holder look at a file that did not arrive sound, so that the catalog hears of a loss. Gives the fetch's error.
+    async fn have_checked(&self, holder: NodeId, file: FileId, segment: &Segment, error: Error) -> Error {
+        let request = Request::Check(file, segment.clone());
+        match self.0.request(holder, self.0.transport.call(holder, Service::Shards, &request)).await {
+            Ok(true) => Error::new(SqlState::IO_ERROR, "its file is sound now, but did not arrive so"),
+            Ok(false) | Err(_) => error,
+        }
+    }
+
+    /// The last resort for a replicated table's segment, which every node may have.
+    async fn fetch_from_caches(&self, segment: &Segment, pace: Pace) -> Option<NewFile> {
+        if !is_replicated(segment) {
+            return None;
+        }
+        let latest = self.0.catalog.latest();
+        let members =
+            latest.members().iter().filter(|it| matches!(it.state, MemberState::Active | MemberState::Draining));
+        let mut nodes: Vec<_> = members.map(|member| member.id).filter(|&node| !self.0.is_suspect(node)).collect();
+        nodes.sort_by_cached_key(|&node| (node != self.0.me, rand::random::<u32>()));
+        let cached = FileId { place: Place::Cache, segment: segment.id };
+        for node in nodes.into_iter().take(CACHES_ASKED) {
+            if let Ok(fetched) = self.0.request(node, self.fetch_from(node, cached, segment, pace)).await {
+                return Some(fetched);
+            }
+        }
+        None
+    }
+
+    async fn fetch_from(&self, source: NodeId, file: FileId, segment: &Segment, pace: Pace) -> Result<NewFile> {
+        let mut channel = self.0.transport.open(source, Service::Shards);
+        channel.send(model::encode(&Request::Fetch(file, fingerprint(segment), pace))).await?;
+        model::decode::<Result<()>>(&channel.recv().await?.ok_or_else(|| hung_up(source))?)??;
         self.receive(&mut channel, fingerprint(segment), pace).await
     }
 
     async fn receive(&self, channel: &mut Channel, expected: Fingerprint, pace: Pace) -> Result<NewFile> {
         let (mut file, mut bytes) = (self.0.disk.create()?, 0);
+        self.0.disk.check_room(expected.bytes)?;
         while bytes < expected.bytes
             && let Some(chunk) = channel.recv().await?
         {

@@ -15,7 +15,6 @@ use crate::{
     Shards,
     node::StorageNode,
     place::{FileId, Place},
-    scrub::Depth,
     throttle::Pace,
 };
 
@@ -78,7 +77,7 @@ impl Shards {
     ///
     /// What reads or writes whole files runs on `background`.
     pub async fn start_keeping(&self, policy: Policy, background: &Handle) {
-        self.scrub_once(Depth::Names).await;
+        self.check_names().await;
         self.0.has_reported_losses.store(true, Ordering::SeqCst);
         tokio::spawn(self.clone().watch_replicas(policy));
         background.spawn(self.clone().work_on_replicas(policy));
@@ -86,8 +85,9 @@ impl Shards {
 
     async fn watch_replicas(self, policy: Policy) -> Infallible {
         tokio::select! {
-            never = self.move_when_leading(policy.lost_after) => never,
-            never = self.scrub(NAMES_EVERY, Depth::Names) => never,
+            never = self.move_when_leading(policy) => never,
+            never = self.keep_checking_names(NAMES_EVERY) => never,
+            never = self.report_room() => never,
         }
     }
 
@@ -97,7 +97,7 @@ impl Shards {
             never = self.repair_replicas(pace) => never,
             never = self.split_shards(pace) => never,
             never = self.compact_shards(pace) => never,
-            never = self.scrub(policy.scrub_every, Depth::Checksums(pace)) => never,
+            never = self.scrub(policy.scrub_every, pace) => never,
         }
     }
 
@@ -115,13 +115,12 @@ impl Shards {
             Place::Cache => !needed.replicated_segment(file.segment),
         };
         let delete = move || {
-            for found in disk.files()? {
-                let (folder, name) = found?;
-                if let Some(file) = FileId::parse(&folder, &name).filter(&is_needless) {
-                    std::fs::remove_file(file.path(&disk))?;
-                }
-            }
-            Ok(())
+            let delete_one = |(folder, name): (String, String)| {
+                let needless = FileId::parse(&folder, &name).filter(&is_needless);
+                needless.map_or(Ok(()), |file| std::fs::remove_file(file.path(&disk)))
+            };
+            // One file that will not go must not keep all the others.
+            Ok(disk.files()?.map(|found| found.and_then(delete_one)).fold(Ok(()), std::io::Result::and)?)
         };
         tokio::task::spawn_blocking(delete).await.map_err(Error::internal)?
     }

@@ -45,7 +45,7 @@ impl Written {
 }
 
 impl Shards {
-    /// Turns rows into segments that are durable on every reachable replica of their shard, and on at least a majority.
+    /// Turns rows into segments that are durable on every reachable replica of their shard, and on stand-ins for the others.
     /// They count for nothing until `commit`. Rows of one shard keep their order. `input` is as `Sink::Write` says.
     pub async fn write(
         &self,
@@ -115,14 +115,19 @@ impl Shards {
             }
         }
         drop(stores);
-        match (majority_at, failure) {
-            (None, Some(error)) => Err(error.with_detail(format!(
+        let copy = |stand_in| self.store(&segment, &source, stand_in);
+        let searched = self.find_stand_ins(&segment, &mut holders, copy).await;
+        let latest = self.0.catalog.latest();
+        let is_enough = majority_at.is_some() || latest.are_enough(latest.shard_at(segment.hashes.0), &holders);
+        match (is_enough, failure) {
+            (false, Some(error)) => Err(error.with_detail(format!(
                 "A write needs {majority} of the {} replicas of shard {}.",
                 replicas.len(),
                 segment.shard
             ))),
-            (None, None) => Err(unknown()),
-            (Some(_), _) => {
+            (false, None) => Err(unknown()),
+            (true, _) => {
+                searched?;
                 holders.sort_by_key(|holder| holder.node);
                 segment.holders = holders;
                 Ok(segment)
@@ -132,6 +137,6 @@ impl Shards {
 }
 
 /// How many of a shard's replicas a write needs.
-pub fn majority_of(replicas: &[Replica]) -> usize {
+fn majority_of(replicas: &[Replica]) -> usize {
     replicas.len().min(placement::REPLICAS) / 2 + 1
 }

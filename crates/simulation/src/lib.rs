@@ -20,6 +20,7 @@ mod clones;
 mod cluster;
 mod deadlines;
 mod disk;
+mod growth;
 mod history;
 mod hung_disks;
 mod links;

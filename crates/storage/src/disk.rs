@@ -10,8 +10,9 @@ use std::{
 };
 
 use itertools::Itertools;
-use memory::file_call;
+use memory::{DiskSpace, file_call};
 use model::{Error, Result, SqlState};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -29,6 +30,8 @@ const READ_BYTES: usize = 64 << 10;
 pub struct Disk {
     dir: Arc<Path>,
     next_partial: Arc<AtomicU64>,
+    /// The last folder that refused to take a file, until a probe finds that it takes one.
+    failed_folder: Arc<Mutex<Option<PathBuf>>>,
 }
 
 /// Tells a file's contents from any other.
@@ -39,9 +42,12 @@ pub struct Fingerprint {
 }
 
 impl Fingerprint {
-    /// Reads the whole file.
+    /// Reads the whole file, from the disk: the kernel's cache can stay sound long after the disk's copy has gone bad.
     pub fn of(path: &Path) -> Result<Self> {
         let (mut file, mut hasher, mut bytes) = (open_file(path)?, Xxh3Default::new(), 0);
+        #[cfg(target_os = "linux")]
+        nix::fcntl::posix_fadvise(&file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED)
+            .map_err(io::Error::from)?;
         let mut buffer = vec![0; READ_BYTES];
         loop {
             match file_call(|| file.read(&mut buffer))? {
@@ -69,7 +75,7 @@ impl Disk {
         fs::create_dir_all(&partial)?;
         let dir = dir.canonicalize()?;
         dir.ancestors().take(2).try_for_each(sync_dir)?;
-        Ok(Self { dir: dir.into(), next_partial: Arc::default() })
+        Ok(Self { dir: dir.into(), next_partial: Arc::default(), failed_folder: Arc::default() })
     }
 
     pub fn path(&self, folder: &str, name: &str) -> PathBuf {
@@ -78,13 +84,38 @@ impl Disk {
 
     pub fn create(&self) -> Result<NewFile> {
         let path = self.path(PARTIAL_FOLDER, &self.next_partial.fetch_add(1, Relaxed).to_string());
-        Ok(NewFile { file: file_call(|| File::create_new(&path))?, path, hasher: Box::default(), bytes: 0 })
+        let file = file_call(|| match File::create_new(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                fs::create_dir_all(self.dir.join(PARTIAL_FOLDER))?;
+                self.dir.ancestors().take(2).try_for_each(sync_dir)?;
+                File::create_new(&path)
+            }
+            created => created,
+        });
+        Ok(NewFile { file: file?, path, hasher: Box::default(), bytes: 0, disk: self.clone() })
+    }
+
+    /// Fails with `DISK_FULL` unless so many more bytes of segments would fit.
+    pub fn check_room(&self, bytes: u64) -> Result<()> {
+        Ok(DiskSpace::of(&self.dir)?.check_for_segment(bytes)?)
+    }
+
+    /// For a small file that is no segment.
+    pub fn note_path(&self, name: &str) -> PathBuf {
+        self.dir.join(name)
     }
 
     /// Writes a byte and waits until it is on the disk. It overwrites the last one, so the file system's journal is spared.
+    /// It also makes a new file, without waiting for that, since a disk that can make none keeps no replica up to date.
     pub fn probe(&self) -> Result<()> {
+        let new = self.create();
         let file = File::options().create(true).truncate(false).write(true).open(self.dir.join(PROBE_FILE))?;
-        Ok((&file).write_all(b"?").and_then(|()| file.sync_data())?)
+        (&file).write_all(b"?").and_then(|()| file.sync_data())?;
+        let mut new = new?;
+        let failed_folder = self.failed_folder.lock().take();
+        let Some(path) = failed_folder.map(|folder| folder.join(PROBE_FILE)) else { return Ok(new.write_all(b"?")?) };
+        new.rename(&path)?;
+        Ok(fs::remove_file(path)?)
     }
 
     /// The folder and name of every whole file. They are read as they are taken, since there may be very many.
@@ -106,6 +137,7 @@ pub struct NewFile {
     path: PathBuf,
     hasher: Box<Xxh3Default>,
     bytes: u64,
+    disk: Disk,
 }
 
 impl NewFile {
@@ -130,13 +162,14 @@ impl NewFile {
 
     /// Gives the file its name without waiting for the disk. It is for files that can be fetched again.
     pub fn rename(self, path: &Path) -> Result<()> {
-        path.parent().map(fs::create_dir_all).transpose()?;
-        Ok(file_call(|| fs::rename(&self.path, path))?)
+        let renamed = file_call(|| path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::rename(&self.path, path)));
+        Ok(renamed.inspect_err(|_| *self.disk.failed_folder.lock() = path.parent().map(Path::to_path_buf))?)
     }
 }
 
 impl Write for NewFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        DiskSpace::of(&self.disk.dir)?.check_for_segment(bytes.len() as u64)?;
         let written = file_call(|| self.file.write(bytes))?;
         self.hasher.update(&bytes[..written]);
         self.bytes += written as u64;

@@ -92,7 +92,7 @@ impl Drop for Listing {
 /// A drain ends once every snapshot is from after the node's last replica was dropped.
 fn may_read_from(snapshot: &Snapshot, node: NodeId) -> bool {
     let shards = snapshot.shard_map().shards.iter();
-    let mut replicas = shards.flat_map(|shard| shard.replicas.iter().chain(snapshot.incoming(shard.id)));
+    let mut replicas = shards.flat_map(|shard| snapshot.all_replicas(shard));
     snapshot.member(node).is_none_or(|member| member.state != MemberState::Draining)
         || replicas.any(|replica| replica.node == node)
 }

@@ -14,6 +14,7 @@ use crate::{
     IntentId, Member, User,
     member::Started,
     mirror::{Reader, Store, or_stop},
+    quorum,
     records::{Key, Layout, Record, Records, Size},
     state::{
         objects::{self, Kind, Object, ObjectKey, Objects, Overlay},
@@ -48,6 +49,7 @@ struct Cluster {
     voters: Vec<NodeId>,
     layout: Layout,
     incoming: BTreeMap<ShardId, Vec<Replica>>,
+    stand_ins: BTreeMap<ShardId, Vec<Replica>>,
     cuts: BTreeMap<ShardId, Vec<u64>>,
     /// Until the first write it is only implied by the members, and is worked out if somebody asks.
     map: OnceLock<Arc<ShardMap>>,
@@ -231,6 +233,23 @@ impl Snapshot {
         self.cluster.incoming.get(&shard).map_or(&[], Vec::as_slice)
     }
 
+    /// Partial replicas, which keep the segments that would else have too few copies: in the place of a replica that is
+    /// down or full, or after they have been replicas themselves. No query is sent to them, but files are fetched from them.
+    pub fn stand_ins(&self, shard: ShardId) -> &[Replica] {
+        self.cluster.stand_ins.get(&shard).map_or(&[], Vec::as_slice)
+    }
+
+    /// The complete replicas, the incoming ones and the stand-ins. A node has at most one of them.
+    pub fn all_replicas<'a>(&'a self, shard: &'a Shard) -> impl Iterator<Item = &'a Replica> {
+        shard.replicas.iter().chain(self.incoming(shard.id)).chain(self.stand_ins(shard.id))
+    }
+
+    /// Whether a commit would find that enough of the shard's replicas and stand-ins are among `holders`.
+    pub fn are_enough(&self, shard: &Shard, holders: &[Replica]) -> bool {
+        let domain = |node| self.member(node).map(|member| member.domain.as_str());
+        quorum::is_met(&shard.replicas, self.stand_ins(shard.id), holders, domain)
+    }
+
     /// Where the shard will be split. No new segment may straddle these hashes.
     pub fn cuts(&self, shard: ShardId) -> &[u64] {
         self.cluster.cuts.get(&shard).map_or(&[], Vec::as_slice)
@@ -292,6 +311,9 @@ impl Cluster {
                     shards.push(placed.shard.clone());
                     if !placed.cuts.is_empty() {
                         cluster.cuts.insert(placed.shard.id, placed.cuts.clone());
+                    }
+                    if !placed.stand_ins.is_empty() {
+                        cluster.stand_ins.insert(placed.shard.id, placed.stand_ins.clone());
                     }
                     if !placed.incoming.is_empty() {
                         cluster.incoming.insert(placed.shard.id, placed.incoming.clone());

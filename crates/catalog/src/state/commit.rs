@@ -1,7 +1,10 @@
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use model::{Error, FullName, Replica, Result, ShardId, SqlState, Table, TableId, Version};
-use placement::REPLICAS;
 
 use super::{
     Fault, Outcome, State, definitions,
@@ -17,6 +20,7 @@ use super::{
 use crate::{
     Change, IntentId, Segment, SegmentId,
     change::{concurrent_update, table_dropped},
+    quorum,
     records::{Records, Size},
     segment::ManifestId,
 };
@@ -109,6 +113,8 @@ pub(super) struct Commit<'a> {
     has_removed: bool,
     /// As the last `Change::ConfirmedAt` said.
     confirmed: Version,
+    /// The shards by their lowest hash, once a segment has named one that is gone.
+    starts: BTreeMap<u64, ShardId>,
 }
 
 impl<'base> Commit<'base> {
@@ -126,6 +132,7 @@ impl<'base> Commit<'base> {
             last_table: None,
             has_removed: false,
             confirmed: Version(0),
+            starts: BTreeMap::new(),
         }
     }
 
@@ -260,11 +267,26 @@ impl<'base> Commit<'base> {
     }
 
     fn add_segment(&mut self, rows: &Rows, mut segment: Segment) -> Result<(), Fault> {
+        self.follow_split(&mut segment);
         let manifest = self.manifest(rows, segment.table, segment.shard)?;
         self.check_segment(&mut segment)?;
         self.count(rows, &segment, 1)?;
         self.draft.edits.push(Edit::Add(manifest, segment));
         Ok(())
+    }
+
+    /// A split changes no file and no holder, so a segment that lies within one of the new shards simply belongs to that.
+    fn follow_split(&mut self, segment: &mut Segment) {
+        if self.draft.shard(self.base, segment.shard).is_some() {
+            return;
+        }
+        if self.starts.is_empty() {
+            self.starts = self.draft.shards(self.base).map(|placed| (placed.shard.start, placed.shard.id)).collect();
+        }
+        let shard_at = |hash| self.starts.range(..=hash).next_back().map(|(_, &shard)| shard);
+        if let Some(shard) = shard_at(segment.hashes.0).filter(|&shard| shard_at(segment.hashes.1) == Some(shard)) {
+            segment.shard = shard;
+        }
     }
 
     /// Removes the holders that are no longer replicas of the segment's shard.
@@ -292,24 +314,14 @@ impl<'base> Commit<'base> {
         if segment.holders.extract_if(.., has_restarted).count() > 0 && self.has_removed {
             return Err(conflict("a node that holds the rewritten rows has restarted"));
         }
-        let replicas = &placed.shard.replicas;
-        let holding = || replicas.iter().filter(|replica| segment.holders.contains(replica));
-        // During a move there are more replicas, and two holders could be the old and the new one on the same machine.
-        let is_exposed =
-            replicas.len() > REPLICAS && self.domains(holding()) == 1 && self.domains(replicas) >= REPLICAS;
-        if holding().count() <= replicas.len().min(REPLICAS) / 2 || is_exposed {
+        let domain = |node| self.draft.member(self.base, node).map(|member| member.domain.as_str());
+        if !quorum::is_met(&placed.shard.replicas, &placed.stand_ins, &segment.holders, domain) {
             return Err(Error::new(
                 SqlState::STALE_HOLDERS,
                 format!("too few replicas of shard {} hold the new rows", segment.shard),
             ));
         }
         Ok(())
-    }
-
-    /// How many failure domains the replicas are in.
-    fn domains<'a>(&self, replicas: impl IntoIterator<Item = &'a Replica>) -> usize {
-        let members = replicas.into_iter().filter_map(|replica| self.draft.member(self.base, replica.node));
-        members.map(|member| &member.domain).collect::<BTreeSet<_>>().len()
     }
 
     fn delete_rows(&mut self, rows: &Rows, vectors: Vec<Segment>, checked: Version) -> Result<(), Fault> {

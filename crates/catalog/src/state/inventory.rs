@@ -10,13 +10,16 @@ pub struct Inventory {
     pub(super) shards: Vec<Placed>,
     /// The members that no other node has replaced.
     pub(super) nodes_with_disks: BTreeSet<NodeId>,
+    pub(super) lost_nodes: BTreeSet<NodeId>,
 }
 
 impl State {
     pub fn inventory(&self) -> Inventory {
         let latest = Draft::default();
         let members = latest.members(&self.records).filter(|member| member.state != MemberState::Superseded);
+        let lost = latest.members(&self.records).filter(|member| member.state == MemberState::Lost);
         Inventory {
+            lost_nodes: lost.map(|member| member.id).collect(),
             shards: latest.shards(&self.records).cloned().collect(),
             nodes_with_disks: members.map(|member| member.id).collect(),
         }

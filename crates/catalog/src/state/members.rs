@@ -89,6 +89,12 @@ impl State {
         }
     }
 
+    pub(super) fn set_full(&self, draft: &mut Draft, node: NodeId, is_full: bool) {
+        if let Some(member) = draft.member(&self.records, node).cloned() {
+            self.put_member(draft, Member { is_full, ..member });
+        }
+    }
+
     /// A drain ends only when the GC watermark has passed the node's last replica, so that stopping it fails no query.
     pub(super) fn end_drains(&mut self, rows: &mut Rows) -> io::Result<()> {
         let (base, mut draft) = (&self.records, Draft::default());
@@ -143,7 +149,13 @@ impl State {
             self.ledger.next_shard = ShardId(shard.id.0 + 1);
             draft.put(
                 Key::Shard(shard.id),
-                Record::Shard(Placed { shard: shard.clone(), last, incoming: Vec::new(), cuts: Vec::new() }),
+                Record::Shard(Placed {
+                    shard: shard.clone(),
+                    last,
+                    incoming: Vec::new(),
+                    stand_ins: Vec::new(),
+                    cuts: Vec::new(),
+                }),
             );
         }
         self.publish(rows, draft)

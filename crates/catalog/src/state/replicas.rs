@@ -1,8 +1,7 @@
 use std::{collections::BTreeMap, io};
 
 use itertools::Itertools;
-use model::{Error, Replica, Result, Shard, ShardId, SqlState, TableId};
-use placement::REPLICAS;
+use model::{Error, NodeId, Replica, Result, Shard, ShardId, SqlState, TableId};
 
 use super::{
     Fault, State,
@@ -15,6 +14,7 @@ use crate::{
     MemberState, Segment, SegmentId, Step,
     records::{Key, Placed, Record},
     segment::{Listing, ManifestId},
+    wanted_copies,
 };
 
 impl State {
@@ -51,10 +51,15 @@ impl Moving<'_, '_> {
             Step::Begin { shard, node } => {
                 self.draft.member(&self.state.records, node).ok_or_else(|| no_such_node(node))?;
                 let mut placed = self.shard(shard)?;
-                if placed.all_replicas().all(|replica| replica.node != node) {
-                    placed.incoming.push(Replica { node, generation: self.state.next_version().0 });
-                    self.put(placed);
-                }
+                placed.incoming.extend(placed.stand_ins.extract_if(.., |replica| replica.node == node));
+                placed.incoming.extend(self.new_replica(&placed, node));
+                self.put(placed);
+            }
+            Step::StandIn { shard, node } => {
+                self.draft.member(&self.state.records, node).ok_or_else(|| no_such_node(node))?;
+                let mut placed = self.shard(shard)?;
+                placed.stand_ins.extend(self.new_replica(&placed, node));
+                self.put(placed);
             }
             Step::Hold { shard, replica, segments, confirmed } => {
                 if !self.draft.upholds(&self.state.records, replica.node, confirmed) {
@@ -76,8 +81,11 @@ impl Moving<'_, '_> {
                 placed.shard.replicas[..=place].rotate_right(1);
                 self.put(placed);
             }
+            Step::Retire { shard, replica } => self.retire(shard, replica)?,
             Step::Drop { shard, replica } => self.drop_replica(shard, replica)?,
             Step::Cut { shard, at } => self.cut(shard, at)?,
+            Step::Uncut(shard) => self.put(Placed { cuts: Vec::new(), ..self.shard(shard)? }),
+            Step::SetFull(node, is_full) => self.state.set_full(&mut self.draft, node, is_full),
             Step::Split(shard) => self.split(shard)?,
             Step::GiveUp(node) => self.state.turn_member(&mut self.draft, node, MemberState::Active, MemberState::Lost),
             Step::TakeBack(node) => {
@@ -87,6 +95,12 @@ impl Moving<'_, '_> {
             Step::Remove(node) => self.state.remove_member(&mut self.draft, node)?,
         }
         Ok(())
+    }
+
+    /// None if the node has one already.
+    fn new_replica(&self, placed: &Placed, node: NodeId) -> Option<Replica> {
+        let is_new = placed.all_replicas().all(|replica| replica.node != node);
+        is_new.then(|| Replica { node, generation: self.state.next_version().0 })
     }
 
     fn set_holder(
@@ -122,12 +136,11 @@ impl Moving<'_, '_> {
             .ok_or_else(|| no_such_replica(shard, replica))?;
         // A segment that is lost must not keep the shard from serving all others. It stays listed, so reading it fails, and
         // the old replicas cannot be dropped, so a disk that returns brings it back.
-        let has_its_disk = |holder: &Replica| {
-            let member = self.draft.member(&self.state.records, holder.node);
-            member.is_some_and(|member| member.state != MemberState::Superseded)
+        let is_there = |holder: &Replica| {
+            self.state_of(holder.node)
+                .is_some_and(|state| !matches!(state, MemberState::Lost | MemberState::Superseded))
         };
-        let is_owed =
-            |segment: &Segment| !segment.holders.contains(&replica) && segment.holders.iter().any(has_its_disk);
+        let is_owed = |segment: &Segment| !segment.holders.contains(&replica) && segment.holders.iter().any(is_there);
         if self.any_segment(shard, is_owed)? {
             let message = format!("the replica of shard {shard} on node {} lacks segments", replica.node);
             return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
@@ -137,28 +150,58 @@ impl Moving<'_, '_> {
         Ok(())
     }
 
-    fn drop_replica(&mut self, shard: ShardId, replica: Replica) -> Result<(), Fault> {
+    fn retire(&mut self, shard: ShardId, replica: Replica) -> Result<()> {
         let mut placed = self.shard(shard)?;
         let was_complete = placed.shard.replicas.contains(&replica);
-        placed.shard.replicas.retain(|&other| other != replica);
-        placed.incoming.retain(|&other| other != replica);
-        if was_complete {
-            let those = |state| self.draft.members(&self.state.records).filter(move |member| member.state == state);
-            let active: Vec<_> = those(MemberState::Active).map(|member| member.id).collect();
-            // A lost node may return, so losing one is no reason to make do with fewer replicas.
-            let wanted = REPLICAS.min(active.len() + those(MemberState::Lost).count());
-            let staying: Vec<_> = placed.shard.replicas.iter().filter(|other| active.contains(&other.node)).collect();
-            let enough = |holders: &[Replica]| staying.iter().filter(|other| holders.contains(other)).count() >= wanted;
-            if !enough(&placed.shard.replicas) || self.any_segment(shard, |segment| !enough(&segment.holders))? {
-                let message = format!("shard {shard} cannot spare its replica on node {}", replica.node);
-                return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
-            }
+        for replicas in [&mut placed.shard.replicas, &mut placed.incoming] {
+            placed.stand_ins.extend(replicas.extract_if(.., |other| *other == replica));
+        }
+        if was_complete && self.on_active_nodes(&placed.shard.replicas).len() < self.wanted_copies() {
+            return Err(cannot_spare(shard, replica));
+        }
+        self.put(placed);
+        Ok(())
+    }
+
+    fn drop_replica(&mut self, shard: ShardId, replica: Replica) -> Result<(), Fault> {
+        let mut placed = self.shard(shard)?;
+        if placed.all_replicas().all(|&other| other != replica) {
+            return Ok(());
+        }
+        let was_complete = placed.shard.replicas.contains(&replica);
+        for replicas in [&mut placed.shard.replicas, &mut placed.incoming, &mut placed.stand_ins] {
+            replicas.retain(|&other| other != replica);
+        }
+        let (complete, wanted) = (self.on_active_nodes(&placed.shard.replicas), self.wanted_copies());
+        let is_needed = if was_complete {
+            let is_short =
+                |segment: &Segment| complete.iter().filter(|other| segment.holders.contains(other)).count() < wanted;
+            complete.len() < wanted || self.any_segment(shard, is_short)?
+        } else {
+            let staying = [complete, self.on_active_nodes(&placed.stand_ins)].concat();
+            let is_draining = self.state_of(replica.node) == Some(MemberState::Draining);
+            self.any_segment(shard, |segment| segment.needs(replica, is_draining, &staying, wanted))?
+        };
+        if is_needed {
+            return Err(cannot_spare(shard, replica).into());
         }
         if self.any_segment(shard, |segment| segment.holders.contains(&replica))? {
             self.draft.edits.push(Edit::Release(shard, replica));
         }
         self.put(placed);
         Ok(())
+    }
+
+    fn state_of(&self, node: NodeId) -> Option<MemberState> {
+        self.draft.member(&self.state.records, node).map(|member| member.state)
+    }
+
+    fn on_active_nodes(&self, replicas: &[Replica]) -> Vec<Replica> {
+        replicas.iter().copied().filter(|replica| self.state_of(replica.node) == Some(MemberState::Active)).collect()
+    }
+
+    fn wanted_copies(&self) -> usize {
+        wanted_copies(self.draft.members(&self.state.records))
     }
 
     fn cut(&mut self, shard: ShardId, cuts: Vec<u64>) -> Result<()> {
@@ -183,7 +226,7 @@ impl Moving<'_, '_> {
         for (&start, last) in [parent.shard.start].iter().chain(&parent.cuts).zip(lasts) {
             let child = Shard { id: self.next_shard, start, replicas: parent.shard.replicas.clone() };
             self.next_shard.0 += 1;
-            self.put(Placed { shard: child, last, incoming: parent.incoming.clone(), cuts: Vec::new() });
+            self.put(Placed { shard: child, last, cuts: Vec::new(), ..parent.clone() });
         }
         self.draft.remove(&self.state.records, Key::Shard(shard));
         self.draft.edits.push(Edit::Split { shard, cuts: parent.cuts, first });
@@ -219,6 +262,10 @@ impl Moving<'_, '_> {
     fn put(&mut self, placed: Placed) {
         self.draft.put_if_new(&self.state.records, Key::Shard(placed.shard.id), Record::Shard(placed));
     }
+}
+
+fn cannot_spare(shard: ShardId, replica: Replica) -> Error {
+    Error::new(SqlState::STALE_HOLDERS, format!("shard {shard} cannot spare its replica on node {}", replica.node))
 }
 
 fn no_such_replica(shard: ShardId, replica: Replica) -> Error {

@@ -19,6 +19,10 @@ pub struct Replication {
     pub damaged: BTreeSet<ShardId>,
     /// Replicas that lack a segment.
     pub incomplete: BTreeSet<(ShardId, NodeId)>,
+    /// Shards with a segment that has fewer holders than it should, be they up or down.
+    pub short: BTreeSet<ShardId>,
+    /// Shards that cannot be split, since only lost or replaced nodes have a segment that would have to be cut, or none.
+    pub indivisible: BTreeSet<ShardId>,
 }
 
 /// Counts of one table's segments. Each segment is in at most one.
@@ -43,6 +47,12 @@ impl Inventory {
                 let lacking = placed.shard.replicas.iter().filter(|replica| !segment.holders.contains(replica));
                 report.incomplete.extend(lacking.map(|replica| (shard, replica.node)));
                 let holders = segment.holders.iter().filter(has_its_disk);
+                if holders.clone().count() < wanted {
+                    report.short.insert(shard);
+                }
+                if segment.hashes.0 < segment.hashes.1 && holders.clone().all(|it| self.lost_nodes.contains(&it.node)) {
+                    report.indivisible.insert(shard);
+                }
                 let up = holders.clone().filter(|holder| !down.contains(&holder.node)).count();
                 if up >= wanted {
                     continue;

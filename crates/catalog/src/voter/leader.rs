@@ -282,9 +282,7 @@ impl Voter {
 fn removals(snapshot: &Snapshot) -> Vec<Step> {
     let has_replicas = |node| {
         let shards = snapshot.shard_map().shards.iter();
-        shards
-            .flat_map(|shard| shard.replicas.iter().chain(snapshot.incoming(shard.id)))
-            .any(|replica| replica.node == node)
+        shards.flat_map(|shard| snapshot.all_replicas(shard)).any(|replica| replica.node == node)
     };
     let superseded =
         snapshot.members().iter().filter(|member| member.state == MemberState::Superseded).map(|member| member.id);

@@ -1,5 +1,6 @@
 //! The state machine alone, on a disk in memory.
 
+mod copies;
 mod feed;
 mod parts;
 mod random;

@@ -33,7 +33,8 @@ fn a_shard_splits_only_when_no_segment_straddles_a_cut_and_every_version_keeps_i
         assert_eq!(listed, [Segment { shard: child.id, ..piece.clone() }]);
     }
     assert_eq!(bench.followed().rows(ORDERS), 2);
-    assert_eq!(refusal(bench.commit(late.id.intent, add(&late))), SqlState::STALE_HOLDERS);
+    let across = spanning(bench.begin(), 0, (cut - 1, cut));
+    assert_eq!(refusal(bench.commit(across.id.intent, add(&across))), SqlState::STALE_HOLDERS);
     let astray = Segment { shard: children[0].id, ..spanning(bench.begin(), 0, (0, cut)) };
     assert!(bench.commit(astray.id.intent, add(&astray)).is_err());
     bench.commit(late.id.intent, add(&Segment { shard: children[1].id, ..late.clone() })).unwrap();
@@ -76,4 +77,16 @@ fn a_drain_ends_only_when_no_snapshot_reads_the_node() {
     assert_eq!(bench.snapshot().member(NodeId(2)).unwrap().state, MemberState::Draining);
     bench.collect();
     assert_eq!(bench.snapshot().member(NodeId(2)).unwrap().state, MemberState::Drained);
+}
+
+#[test]
+fn a_segment_that_names_a_shard_which_has_been_split_goes_to_the_piece_that_it_lies_in() {
+    let mut bench = Bench::new(3);
+    let (intent, parent) = (bench.begin(), bench.shard());
+    let late = Segment { hashes: (1000, 1500), ..segment(intent, ORDERS, &parent) };
+    bench.step(Step::Cut { shard: parent.id, at: vec![1000, 2000] }).unwrap();
+    bench.step(Step::Split(parent.id)).unwrap();
+    let version = Version(bench.commit(intent, add(&late)).unwrap());
+    let child = bench.snapshot().shard_at(1000).id;
+    assert_eq!(bench.segments(version, ManifestId::Shard(child), ORDERS).unwrap(), [Segment { shard: child, ..late }]);
 }

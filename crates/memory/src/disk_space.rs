@@ -1,0 +1,44 @@
+//! The part of every disk that is kept for the catalog.
+//!
+//! Only an entry in the catalog's log can drop a table or end a write, and so free a disk. So segments and spill files
+//! leave a reserve. They look at the free space before each write, since other nodes may share the disk.
+
+use std::{io, path::Path};
+
+/// The reserve is this share of the disk, up to `MOST_RESERVE_BYTES`.
+const RESERVE_ONE_IN: u64 = 16;
+const MOST_RESERVE_BYTES: u64 = 1 << 30;
+
+/// What a file system has left.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    reserve_bytes: u64,
+}
+
+impl DiskSpace {
+    pub fn of(dir: &Path) -> io::Result<Self> {
+        let disk = crate::file_call(|| Ok(nix::sys::statvfs::statvfs(dir)?))?;
+        let bytes = |blocks: nix::libc::fsblkcnt_t| blocks as u64 * disk.fragment_size() as u64;
+        let reserve_bytes = (bytes(disk.blocks()) / RESERVE_ONE_IN).min(MOST_RESERVE_BYTES);
+        Ok(Self { free_bytes: bytes(disk.blocks_available()), reserve_bytes })
+    }
+
+    /// Fails as a full disk does, unless the catalog's reserve would be left.
+    pub fn check_for_segment(self, bytes: u64) -> io::Result<()> {
+        self.check(bytes, self.reserve_bytes)
+    }
+
+    /// Spill files leave as much again, so that other clients' writes still find room.
+    pub fn check_for_spill(self, bytes: u64) -> io::Result<()> {
+        self.check(bytes, 2 * self.reserve_bytes)
+    }
+
+    fn check(self, bytes: u64, kept_bytes: u64) -> io::Result<()> {
+        if self.free_bytes >= kept_bytes + bytes {
+            return Ok(());
+        }
+        let message = format!("the disk is full, but for a reserve of {} MiB", kept_bytes >> 20);
+        Err(io::Error::new(io::ErrorKind::StorageFull, message))
+    }
+}

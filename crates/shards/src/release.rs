@@ -1,0 +1,95 @@
+//! The only way by which a node's copies of a shard are given up.
+//!
+//! What the catalog knows of a file may be as old as the last scrub. So a replica that is no longer wanted first becomes a
+//! stand-in, which keeps its files. It is dropped once the nodes that stay have read their copies of those from disk.
+
+use catalog::{Member, MemberState, Segment, Snapshot, Step, wanted_copies};
+use futures::future::try_join_all;
+use model::{NodeId, Replica, Result, Shard, ShardId, Version};
+use placement::REPLICAS;
+use serde::{Deserialize, Serialize};
+use transport::Service;
+
+use crate::{Shards, place::FileId, throttle::Pace, transfer::Request};
+
+/// Stand-ins that a shard could do without, if the files of those that stay are sound.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Release {
+    version: Version,
+    shard: ShardId,
+    leaving: Vec<Replica>,
+    staying: Vec<Replica>,
+    pace: Pace,
+}
+
+impl Release {
+    /// A stand-in that can take files stays for as long as some replica cannot.
+    pub fn of(snapshot: &Snapshot, shard: &Shard, down: &[NodeId], pace: Pace) -> Option<Self> {
+        let working = |replica: &Replica| {
+            let works = |member: &&Member| member.state == MemberState::Active && !down.contains(&member.id);
+            snapshot.member(replica.node).filter(works)
+        };
+        let takes_files = |replica: &Replica| working(replica).is_some_and(|member| !member.is_full);
+        let is_whole = shard.replicas.iter().filter(|replica| takes_files(replica)).count() >= REPLICAS;
+        let (mut staying, leaving): (Vec<_>, Vec<_>) =
+            snapshot.stand_ins(shard.id).iter().partition(|stand_in| !is_whole && takes_files(stand_in));
+        staying.extend(shard.replicas.iter().filter(|replica| working(replica).is_some()));
+        let (version, is_due) = (snapshot.version(), !leaving.is_empty() && !staying.is_empty());
+        is_due.then_some(Self { version, shard: shard.id, leaving, staying, pace })
+    }
+}
+
+impl Shards {
+    /// Gives the steps that drop those for which all the nodes that stay have vouched.
+    pub(crate) async fn prepare_release(self, release: Release) -> Result<Vec<Step>> {
+        let ask = async |&replica: &Replica| -> Result<Vec<Replica>> {
+            let request = Request::Verify(Box::new(release.clone()), replica);
+            self.0.request(replica.node, self.0.transport.call(replica.node, Service::Shards, &request)).await
+        };
+        let answers = try_join_all(release.staying.iter().map(ask)).await?;
+        let spare = release.leaving.iter().filter(|leaving| answers.iter().all(|spare| spare.contains(leaving)));
+        Ok(spare.map(|&replica| Step::Drop { shard: release.shard, replica }).collect())
+    }
+
+    /// The side of a node that stays. It gives those that can leave, as far as its own files go.
+    pub(crate) async fn verify_here(&self, release: &Release, replica: Replica) -> Result<Vec<Replica>> {
+        let (catalog, _turn) = (&self.0.catalog, self.0.verifying.lock().await);
+        if catalog.latest().version() < release.version {
+            catalog.pin().await?;
+        }
+        // Files are not read in vain while the catalog would refuse anyway.
+        let mut spare = self.spare(release, replica, release.leaving.clone()).await;
+        if spare.is_empty() {
+            return Ok(spare);
+        }
+        let mut are_sound = true;
+        let is_shared = |segment: &Segment| {
+            segment.holders.contains(&replica) && spare.iter().any(|leaving| segment.holders.contains(leaving))
+        };
+        for segment in catalog.kept_segments(release.shard).filter(is_shared) {
+            self.0.throttle.pass(segment.bytes, release.pace).await;
+            are_sound &= self.check(FileId::in_replica(&segment, replica), &segment).await?;
+        }
+        spare.retain(|_| are_sound);
+        Ok(self.spare(release, replica, spare).await)
+    }
+
+    /// Those of `leaving` that no segment needs, by what the catalog knows.
+    async fn spare(&self, release: &Release, replica: Replica, mut leaving: Vec<Replica>) -> Vec<Replica> {
+        let latest = self.0.catalog.latest();
+        // Without the shard's manifest, this node would find nothing to object to.
+        if latest.shard(release.shard).is_none_or(|shard| latest.all_replicas(shard).all(|&other| other != replica)) {
+            return Vec::new();
+        }
+        let is_draining = |node| latest.member(node).is_some_and(|member| member.state == MemberState::Draining);
+        let wanted = wanted_copies(latest.members());
+        for segment in self.0.catalog.kept_segments(release.shard) {
+            leaving.retain(|&it| !segment.needs(it, is_draining(it.node), &release.staying, wanted));
+            if leaving.is_empty() {
+                break;
+            }
+            tokio::task::consume_budget().await;
+        }
+        leaving
+    }
+}

@@ -1,0 +1,52 @@
+//! Tells the catalog whether this node's disk is full, so that new replicas go to others.
+
+use std::{
+    convert::Infallible,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use catalog::Step;
+use parking_lot::Mutex;
+use storage::Disk;
+use timeouts::PROBE_EVERY;
+use tokio::time::{Instant, sleep};
+
+use crate::Shards;
+
+/// A replica that did not fit is taken away, and its files with it. That room must not draw the same replica back at once.
+const SHORTAGE_REMEMBERED: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(crate) struct Room {
+    is_full: AtomicBool,
+    /// The bytes that were last found not to fit, and when.
+    shortage: Mutex<Option<(u64, Instant)>>,
+}
+
+impl Room {
+    /// The disk counts as full until it has room for so many bytes.
+    pub fn lacks(&self, bytes: u64) {
+        *self.shortage.lock() = Some((bytes, Instant::now()));
+    }
+
+    /// After each probe of the disk. It blocks.
+    pub fn probed(&self, disk: &Disk, had_no_room: bool) {
+        let shortage = self.shortage.lock().filter(|(_, since)| since.elapsed() < SHORTAGE_REMEMBERED);
+        let is_short = shortage.is_some_and(|(bytes, _)| disk.check_room(bytes).is_err());
+        self.is_full.store(had_no_room || is_short, Relaxed);
+    }
+}
+
+impl Shards {
+    pub(crate) async fn report_room(&self) -> Infallible {
+        loop {
+            let (me, is_full) = (self.0.me, self.0.room.is_full.load(Relaxed));
+            if self.0.catalog.latest().member(me).is_some_and(|member| member.is_full != is_full) {
+                tracing::warn!("the disk {}", if is_full { "has no room for more segments" } else { "has room again" });
+                let _ = self.0.catalog.take_steps(vec![Step::SetFull(me, is_full)]).await;
+            }
+            sleep(PROBE_EVERY / 2).await;
+        }
+    }
+}

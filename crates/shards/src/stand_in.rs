@@ -1,0 +1,90 @@
+//! A segment that a replica cannot take, because it is down or full, goes to another node instead.
+//!
+//! That node becomes one of the shard's stand-ins, and the commit lists it as a holder. It copies nothing that has its
+//! three holders already. When the replica has caught up, `release` drops it.
+
+use std::collections::BTreeSet;
+
+use catalog::{Member, MemberState, Segment, Snapshot, Step};
+use model::{NodeId, Replica, Result, Shard, SqlState, hash::remix};
+use placement::REPLICAS;
+use timeouts::LONG_ATTEMPT;
+use tokio::time::Instant;
+
+use crate::Shards;
+
+impl Shards {
+    /// Adds holders until the segment has three, in three failure domains if it can. `copy` makes it durable on one.
+    pub(crate) async fn find_stand_ins<F: Future<Output = Result<()>>>(
+        &self,
+        segment: &Segment,
+        holders: &mut Vec<Replica>,
+        copy: impl Fn(Replica) -> F,
+    ) -> Result<()> {
+        let (catalog, mut tried, began) = (&self.0.catalog, Vec::new(), Instant::now());
+        while began.elapsed() < LONG_ATTEMPT {
+            let mut latest = catalog.latest();
+            let shard = latest.shard_at(segment.hashes.0).clone();
+            let is_out = |node| tried.contains(&node) || self.0.is_suspect(node);
+            let Some(node) = choose(&latest, &shard, holders, is_out) else { break };
+            let find = |latest: &Snapshot| {
+                latest.all_replicas(latest.shard_at(segment.hashes.0)).copied().find(|replica| replica.node == node)
+            };
+            if find(&latest).is_none() {
+                latest = match catalog.take_steps(vec![Step::StandIn { shard: shard.id, node }]).await {
+                    Ok(later) => later,
+                    Err(error) if error.state == SqlState::NODE_UNAVAILABLE => return Err(error),
+                    // The shard has been split, or the node has left.
+                    Err(_) => {
+                        catalog.pin().await?;
+                        continue;
+                    }
+                };
+            }
+            tried.push(node);
+            if let Some(stand_in) = find(&latest)
+                && copy(stand_in).await.is_ok()
+            {
+                holders.push(stand_in);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The node that would add most to these holders, if they need any. All who ask choose alike, so a shard gets few stand-ins.
+pub(crate) fn choose(
+    snapshot: &Snapshot,
+    shard: &Shard,
+    holders: &[Replica],
+    is_out: impl Fn(NodeId) -> bool,
+) -> Option<NodeId> {
+    if shard.replicas.len() >= REPLICAS && shard.replicas.iter().all(|replica| holders.contains(replica)) {
+        return None;
+    }
+    let members = holders.iter().filter_map(|holder| snapshot.member(holder.node));
+    let domains: BTreeSet<_> = members.map(|member| &member.domain).collect();
+    let is_short = holders.len() < REPLICAS || !snapshot.are_enough(shard, holders) && holders.len() < 2 * REPLICAS;
+    let has = |some: &[Replica], node| some.iter().any(|replica| replica.node == node);
+    let helps = |member: &&Member| {
+        let has_one = [&shard.replicas, snapshot.incoming(shard.id), holders].iter().any(|some| has(some, member.id));
+        (is_short || domains.len() < REPLICAS && !domains.contains(&member.domain))
+            && member.state == MemberState::Active
+            && !(has_one || member.is_full || is_out(member.id))
+    };
+    let rank = |member: &&Member| {
+        let is_new = !has(snapshot.stand_ins(shard.id), member.id);
+        (domains.contains(&member.domain), is_new, remix(member.id.0.into(), shard.start))
+    };
+    snapshot.members().iter().filter(helps).min_by_key(rank).map(|member| member.id)
+}
+
+/// Whether the shard's stand-ins should fetch the segment. A replica that is down still counts, or each restart of a
+/// node would have all of its files copied.
+pub(crate) fn is_short(snapshot: &Snapshot, segment: &Segment) -> bool {
+    let stays = |holder: &&Replica| {
+        !snapshot.stand_ins(segment.shard).contains(holder)
+            || snapshot.member(holder.node).is_some_and(|member| member.state == MemberState::Active)
+    };
+    segment.holders.iter().filter(stays).count() < REPLICAS
+}
