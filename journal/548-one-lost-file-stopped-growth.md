@@ -1,0 +1,14 @@
+# One lost file stopped all growth
+
+**How it showed.** With one file lost everywhere, nodes that were added got no replica.
+
+**Cause.** Its shard could never be cut, and moves wait for all splits. The failing cut also wrote garbage every two seconds.
+
+**Fix.** The rebalancer withdraws that shard's cuts, so it moves and is compacted like any other. Old replicas become stand-ins (540), so lost or replaced nodes no longer
+stay among its replicas. Once the file is back or its table is dropped, the shard is cut to the others' width.
+
+**Still open.** Until then that shard is not split. Listing the lost segment under each piece would allow it, but would double its rows if the file came back. That was not tried.
+
+**Test.** `copies::a_lost_file_holds_up_no_move_and_no_other_shards_split`, which also shows what is open.
+
+**Cost.** During a split a voter reads all listings every 10 seconds.
