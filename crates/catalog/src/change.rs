@@ -134,7 +134,7 @@ pub enum Step {
     /// Makes the node a stand-in with a new generation, unless it has a replica of any kind.
     StandIn { shard: ShardId, node: NodeId },
     /// Turns a replica into a stand-in, which keeps all of its files. Fails with `STALE_HOLDERS` if too few complete
-    /// replicas would be left.
+    /// replicas would be left, or while those lack a segment that they could fetch.
     Retire { shard: ShardId, replica: Replica },
     /// Withdraws the shard's cuts, since it cannot be split for now.
     Uncut(ShardId),

@@ -18,10 +18,10 @@ pub struct DiskSpace {
 
 impl DiskSpace {
     pub fn of(dir: &Path) -> io::Result<Self> {
-        let disk = crate::file_call(|| Ok(nix::sys::statvfs::statvfs(dir)?))?;
-        let bytes = |blocks: nix::libc::fsblkcnt_t| blocks as u64 * disk.fragment_size() as u64;
-        let reserve_bytes = (bytes(disk.blocks()) / RESERVE_ONE_IN).min(MOST_RESERVE_BYTES);
-        Ok(Self { free_bytes: bytes(disk.blocks_available()), reserve_bytes })
+        let disk = nix::sys::statvfs::statvfs(dir)?;
+        let bytes = |blocks: u64| blocks * disk.fragment_size() as u64;
+        let reserve_bytes = (bytes(disk.blocks() as u64) / RESERVE_ONE_IN).min(MOST_RESERVE_BYTES);
+        Ok(Self { free_bytes: bytes(disk.blocks_available() as u64), reserve_bytes })
     }
 
     /// Fails as a full disk does, unless the catalog's reserve would be left.

@@ -22,6 +22,8 @@ use std::{
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 
+use crate::DiskSpace;
+
 /// A thread that waits for its helper looks this often whether to give up.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -125,6 +127,14 @@ impl Drop for TemporaryFile {
             hand_over(Box::new(move || drop(file)));
         }
     }
+}
+
+pub(crate) fn disk_space(dir: &Path) -> Result<DiskSpace> {
+    if !USES_HELPER.get() {
+        return Ok(file_call(|| DiskSpace::of(dir))?);
+    }
+    let dir = dir.to_owned();
+    on_helper(move || DiskSpace::of(&dir))
 }
 
 fn on_helper<T: Send + 'static>(call: impl FnOnce() -> io::Result<T> + Send + 'static) -> Result<T> {

@@ -9,8 +9,7 @@ use std::{
 use arrow::buffer::{Buffer, MutableBuffer};
 use model::{Error, Result, SqlState};
 
-use crate::DiskSpace;
-use crate::file_calls::TemporaryFile;
+use crate::file_calls::{TemporaryFile, disk_space};
 
 /// A file with no name, which goes away when it is dropped, even by a crash. It counts against the spill quota.
 #[derive(Debug)]
@@ -51,7 +50,7 @@ impl Disk {
 
     /// Before each write, since other nodes may be spilling to the same disk. Fails if the bytes would eat into its reserve.
     fn look_for_room(&self, bytes: u64) -> Result<()> {
-        let space = DiskSpace::of(&self.dir)?;
+        let space = disk_space(&self.dir)?;
         if self.follows_free_space.load(Relaxed) {
             self.quota_bytes.store((space.free_bytes + self.used_bytes.load(Relaxed)) / 2, Relaxed);
         }

@@ -13,6 +13,9 @@ use tokio::time::Instant;
 
 use crate::Shards;
 
+/// If so many nodes cannot take a segment, the fault is not theirs.
+const MOST_TRIED: usize = 8;
+
 impl Shards {
     /// Adds holders until the segment has three, in three failure domains if it can. `copy` makes it durable on one.
     pub(crate) async fn find_stand_ins<F: Future<Output = Result<()>>>(
@@ -22,7 +25,7 @@ impl Shards {
         copy: impl Fn(Replica) -> F,
     ) -> Result<()> {
         let (catalog, mut tried, began) = (&self.0.catalog, Vec::new(), Instant::now());
-        while began.elapsed() < LONG_ATTEMPT {
+        while tried.len() < MOST_TRIED && began.elapsed() < LONG_ATTEMPT {
             let mut latest = catalog.latest();
             let shard = latest.shard_at(segment.hashes.0).clone();
             let is_out = |node| tried.contains(&node) || self.0.is_suspect(node);
@@ -72,9 +75,16 @@ pub(crate) fn choose(
             && member.state == MemberState::Active
             && !(has_one || member.is_full || is_out(member.id))
     };
+    // A failure domain is often lost as a whole.
+    let troubled: BTreeSet<_> = snapshot.members().iter().filter(|it| is_out(it.id)).map(|it| &it.domain).collect();
     let rank = |member: &&Member| {
         let is_new = !has(snapshot.stand_ins(shard.id), member.id);
-        (domains.contains(&member.domain), is_new, remix(member.id.0.into(), shard.start))
+        (
+            domains.contains(&member.domain),
+            is_new,
+            troubled.contains(&member.domain),
+            remix(member.id.0.into(), shard.start),
+        )
     };
     snapshot.members().iter().filter(helps).min_by_key(rank).map(|member| member.id)
 }

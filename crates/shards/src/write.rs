@@ -116,7 +116,9 @@ impl Shards {
         }
         drop(stores);
         let copy = |stand_in| self.store(&segment, &source, stand_in);
-        let searched = self.find_stand_ins(&segment, &mut holders, copy).await;
+        let has_all = replicas.iter().filter(|replica| holders.contains(replica)).count()
+            >= replicas.len().max(placement::REPLICAS);
+        let searched = if has_all { Ok(()) } else { self.find_stand_ins(&segment, &mut holders, copy).await };
         let latest = self.0.catalog.latest();
         let is_enough = majority_at.is_some() || latest.are_enough(latest.shard_at(segment.hashes.0), &holders);
         match (is_enough, failure) {

@@ -258,6 +258,13 @@ impl Cluster {
         }
     }
 
+    /// From now on the node can make no new segment. Its part in the catalog is unharmed.
+    pub fn refuse_new_files(&mut self, machine: usize) {
+        self.note(format_args!("n{machine} can create no files"));
+        let partial = self.machines[machine - 1].dir.join("shards/partial");
+        fs::remove_dir_all(&partial).and_then(|()| fs::write(partial, "")).unwrap();
+    }
+
     /// The node must be up.
     pub fn suspected_by(&self, machine: usize) -> Vec<model::NodeId> {
         self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().suspected()

@@ -110,16 +110,37 @@ fn when_all_disks_stall_no_node_is_blamed() {
     });
 }
 
-/// Of five nodes, some shard has both. The voters keep their majority.
+/// Of five nodes, some shard has both. The voters keep their majority. Gives the nodes that have no replica of it.
+fn hang_two_replicas(cluster: &mut Cluster) -> Vec<usize> {
+    let replicas = "SELECT substr(node, 2)::int FROM shardline.shards \
+        WHERE shard = (SELECT min(shard) FROM shardline.shards WHERE node = 'n1') AND node <> 'n1'";
+    let number = |value| if let Value::Int(number) = value { number as usize } else { panic!() };
+    let hung: Vec<_> = cluster.execute(1, replicas).unwrap().concat().into_iter().map(number).collect();
+    hung.iter().for_each(|&machine| cluster.set_disk_hung(machine, true));
+    cluster.machines_but(&[&hung[..], &[1]].concat())
+}
+
 #[test]
-fn a_write_is_not_acknowledged_while_two_of_its_three_replicas_hang() {
+fn a_write_is_acknowledged_on_three_other_disks_while_two_of_its_three_replicas_hang() {
     Runner::new(0..2).expect_no_failure(|seed, root| {
         let (mut cluster, _) = start(seed, root, 5);
-        let pair = "SELECT min(substr(node, 2)::int), max(substr(node, 2)::int) FROM shardline.shards \
-            WHERE node <> 'n1' GROUP BY shard ORDER BY shard LIMIT 1";
-        let number = |value| if let Value::Int(number) = value { number as usize } else { panic!() };
-        let hung: Vec<_> = cluster.execute(1, pair).unwrap().remove(0).into_iter().map(number).collect();
-        hung.iter().for_each(|&machine| cluster.set_disk_hung(machine, true));
+        hang_two_replicas(&mut cluster);
+        cluster.run_for(PROMISED_AVOIDANCE * seed as u32);
+        let sent = cluster.now();
+        cluster.execute(1, "CREATE TABLE fresh AS SELECT i FROM generate_series(1, 1000) i").unwrap();
+        assert!(cluster.now() - sent <= timeouts::PROMISED_ERROR, "it took {:?}", cluster.now() - sent);
+        let short = cluster.execute(1, "SELECT state FROM shardline.replication WHERE name = 'fresh'").unwrap();
+        assert!(short.is_empty(), "{short:?}");
+        assert_eq!(cluster.execute(1, "SELECT sum(i)::bigint FROM fresh").unwrap(), [[Value::Int(500_500)]]);
+    });
+}
+
+#[test]
+fn a_write_is_not_acknowledged_while_two_of_its_three_replicas_hang_and_too_few_can_stand_in() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let (mut cluster, _) = start(seed, root, 5);
+        let others = hang_two_replicas(&mut cluster);
+        cluster.refuse_new_files(others[0]);
         cluster.run_for(PROMISED_AVOIDANCE * seed as u32);
         let sent = cluster.now();
         let error = cluster.execute(1, "INSERT INTO a SELECT -1, i FROM generate_series(1, 1000) i").unwrap_err();

@@ -97,7 +97,7 @@ impl Disk {
 
     /// Fails with `DISK_FULL` unless so many more bytes of segments would fit.
     pub fn check_room(&self, bytes: u64) -> Result<()> {
-        Ok(DiskSpace::of(&self.dir)?.check_for_segment(bytes)?)
+        Ok(file_call(|| DiskSpace::of(&self.dir))?.check_for_segment(bytes)?)
     }
 
     /// For a small file that is no segment.
@@ -162,14 +162,15 @@ impl NewFile {
 
     /// Gives the file its name without waiting for the disk. It is for files that can be fetched again.
     pub fn rename(self, path: &Path) -> Result<()> {
-        let renamed = file_call(|| path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::rename(&self.path, path)));
+        let renamed =
+            file_call(|| path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::rename(&self.path, path)));
         Ok(renamed.inspect_err(|_| *self.disk.failed_folder.lock() = path.parent().map(Path::to_path_buf))?)
     }
 }
 
 impl Write for NewFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        DiskSpace::of(&self.disk.dir)?.check_for_segment(bytes.len() as u64)?;
+        file_call(|| DiskSpace::of(&self.disk.dir))?.check_for_segment(bytes.len() as u64)?;
         let written = file_call(|| self.file.write(bytes))?;
         self.hasher.update(&bytes[..written]);
         self.bytes += written as u64;

@@ -10,6 +10,7 @@ pub struct Inventory {
     pub(super) shards: Vec<Placed>,
     /// The members that no other node has replaced.
     pub(super) nodes_with_disks: BTreeSet<NodeId>,
+    pub(super) active_nodes: BTreeSet<NodeId>,
     pub(super) lost_nodes: BTreeSet<NodeId>,
 }
 
@@ -17,9 +18,10 @@ impl State {
     pub fn inventory(&self) -> Inventory {
         let latest = Draft::default();
         let members = latest.members(&self.records).filter(|member| member.state != MemberState::Superseded);
-        let lost = latest.members(&self.records).filter(|member| member.state == MemberState::Lost);
+        let those = |state| latest.members(&self.records).filter(|it| it.state == state).map(|it| it.id).collect();
         Inventory {
-            lost_nodes: lost.map(|member| member.id).collect(),
+            active_nodes: those(MemberState::Active),
+            lost_nodes: those(MemberState::Lost),
             shards: latest.shards(&self.records).cloned().collect(),
             nodes_with_disks: members.map(|member| member.id).collect(),
         }

@@ -136,11 +136,7 @@ impl Moving<'_, '_> {
             .ok_or_else(|| no_such_replica(shard, replica))?;
         // A segment that is lost must not keep the shard from serving all others. It stays listed, so reading it fails, and
         // the old replicas cannot be dropped, so a disk that returns brings it back.
-        let is_there = |holder: &Replica| {
-            self.state_of(holder.node)
-                .is_some_and(|state| !matches!(state, MemberState::Lost | MemberState::Superseded))
-        };
-        let is_owed = |segment: &Segment| !segment.holders.contains(&replica) && segment.holders.iter().any(is_there);
+        let is_owed = |segment: &Segment| !segment.holders.contains(&replica) && self.can_be_fetched(segment);
         if self.any_segment(shard, is_owed)? {
             let message = format!("the replica of shard {shard} on node {} lacks segments", replica.node);
             return Err(Error::new(SqlState::STALE_HOLDERS, message).into());
@@ -150,14 +146,20 @@ impl Moving<'_, '_> {
         Ok(())
     }
 
-    fn retire(&mut self, shard: ShardId, replica: Replica) -> Result<()> {
+    fn retire(&mut self, shard: ShardId, replica: Replica) -> Result<(), Fault> {
         let mut placed = self.shard(shard)?;
         let was_complete = placed.shard.replicas.contains(&replica);
         for replicas in [&mut placed.shard.replicas, &mut placed.incoming] {
             placed.stand_ins.extend(replicas.extract_if(.., |other| *other == replica));
         }
-        if was_complete && self.on_active_nodes(&placed.shard.replicas).len() < self.wanted_copies() {
-            return Err(cannot_spare(shard, replica));
+        let (staying, wanted) = (self.on_active_nodes(&placed.shard.replicas), self.wanted_copies());
+        let is_full = |node| self.draft.member(&self.state.records, node).is_some_and(|member| member.is_full);
+        let is_awaited = |segment: &Segment| {
+            let done = staying.iter().filter(|other| segment.holders.contains(other) || is_full(other.node));
+            done.count() < wanted && self.can_be_fetched(segment)
+        };
+        if was_complete && (staying.len() < wanted || self.any_segment(shard, is_awaited)?) {
+            return Err(cannot_spare(shard, replica).into());
         }
         self.put(placed);
         Ok(())
@@ -190,6 +192,12 @@ impl Moving<'_, '_> {
         }
         self.put(placed);
         Ok(())
+    }
+
+    /// Whether a node that is neither lost nor replaced holds it.
+    fn can_be_fetched(&self, segment: &Segment) -> bool {
+        let mut states = segment.holders.iter().filter_map(|holder| self.state_of(holder.node));
+        states.any(|state| !matches!(state, MemberState::Lost | MemberState::Superseded))
     }
 
     fn state_of(&self, node: NodeId) -> Option<MemberState> {

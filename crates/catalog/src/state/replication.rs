@@ -19,7 +19,7 @@ pub struct Replication {
     pub damaged: BTreeSet<ShardId>,
     /// Replicas that lack a segment.
     pub incomplete: BTreeSet<(ShardId, NodeId)>,
-    /// Shards with a segment that has fewer holders than it should, be they up or down.
+    /// Shards with a segment that has fewer holders than it should, be they up or down. A stand-in counts only on an active node.
     pub short: BTreeSet<ShardId>,
     /// Shards that cannot be split, since only lost or replaced nodes have a segment that would have to be cut, or none.
     pub indivisible: BTreeSet<ShardId>,
@@ -47,7 +47,8 @@ impl Inventory {
                 let lacking = placed.shard.replicas.iter().filter(|replica| !segment.holders.contains(replica));
                 report.incomplete.extend(lacking.map(|replica| (shard, replica.node)));
                 let holders = segment.holders.iter().filter(has_its_disk);
-                if holders.clone().count() < wanted {
+                let stays = |it: &&Replica| self.active_nodes.contains(&it.node) || !placed.stand_ins.contains(it);
+                if holders.clone().filter(stays).count() < wanted {
                     report.short.insert(shard);
                 }
                 if segment.hashes.0 < segment.hashes.1 && holders.clone().all(|it| self.lost_nodes.contains(&it.node)) {
