@@ -126,26 +126,33 @@ async fn a_truncate_that_commits_while_an_update_compares_its_rows_is_noticed() 
 }
 
 #[tokio::test]
-async fn a_statement_on_its_own_empties_renames_or_drops_a_table_whatever_is_written_meanwhile() {
+async fn changes_of_the_catalog_alone_empty_rename_or_drop_a_table_whatever_is_written_meanwhile() {
     let cluster = Cluster::start(1).await;
     let (mut client, writer) = (RawClient::connect(&cluster).await, cluster.connect(1).await);
     for statement in ["TRUNCATE t", "ALTER TABLE t RENAME TO u", "DROP TABLE t"] {
+        let before: &[u8] = b"P\0CREATE TABLE IF NOT EXISTS other (id integer)\0\0\0";
         // After a Flush, the client knows that the statement has run, and what it then writes must stay.
         for is_told in [false, true] {
             writer.run("DROP TABLE IF EXISTS t, u; CREATE TABLE t (id integer)").await;
             let text = statement.replacen(' ', &format!(" /* {is_told} */ "), 1);
             let parse = format!("P\0{text}\0\0\0");
-            client.0.write_all(&[parse.as_bytes(), BIND, EXECUTE].map(framed).concat()).await.unwrap();
+            client
+                .0
+                .write_all(&[before, BIND, EXECUTE, parse.as_bytes(), BIND, EXECUTE].map(framed).concat())
+                .await
+                .unwrap();
             let has_run = format!("SELECT count(*) FROM shardline.queries WHERE state = 'done' AND query = '{text}'");
             eventually("it has run", async || writer.row(&has_run).await == "1").await;
             if is_told {
                 client.0.write_all(&framed(b"H")).await.unwrap();
-                while client.reply().await.unwrap().0 != b'C' {}
+                for _ in 0..2 {
+                    while client.reply().await.unwrap().0 != b'C' {}
+                }
             }
             writer.run("INSERT INTO t VALUES (1)").await;
             let replies = client.ask(&[SYNC]).await;
             assert_eq!(replies.contains("40001"), is_told, "{statement}: {replies}");
-            assert_eq!(replies.contains("C:"), !is_told, "{statement}: {replies}");
+            assert_eq!(replies.contains("C:") && !replies.contains("E:"), !is_told, "{statement}: {replies}");
         }
     }
 }

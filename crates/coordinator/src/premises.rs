@@ -8,8 +8,8 @@ use shards::Written;
 
 /// `snapshot` is without the transaction's own changes.
 ///
-/// A statement that `stands_alone`, and empties, drops or renames a table, has seen no row and told its client nothing
-/// yet. It would do the same if it began at its commit, so it comes after all writers, however busy they are.
+/// A transaction that `stands_alone` has only changed the catalog: it has seen no row, and told its client nothing yet.
+/// It would do the same if it began at its commit, so it comes after all writers, however busy they are.
 pub fn of(
     snapshot: &Snapshot,
     changes: &[Change],

@@ -22,6 +22,7 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: St
         statement => perform(run, transaction, statement).await,
     };
     transaction.note_read(&run.tables);
+    transaction.is_interactive |= run.totals.attempts > 0;
     outcome
 }
 

@@ -51,7 +51,7 @@ pub struct Transaction {
     read: BTreeSet<TableId>,
     /// Those of them that it has written to afterwards.
     written_after_read: BTreeSet<TableId>,
-    /// It is more than one statement, or its client has heard of that statement's end before the commit.
+    /// It has read or written rows, or its client may have heard from it before the commit.
     pub is_interactive: bool,
 }
 
@@ -126,7 +126,6 @@ impl Transaction {
             self.intent = Some(node.unless_unfit(node.catalog.begin_write()).await?);
         }
         let mut lent = None;
-        self.is_interactive |= self.pin.is_some();
         if self.pin.is_none() {
             let (pin, ticket) = node.unless_unfit(node.catalog.pin_with_ticket()).await?;
             (self.pin, lent) = (Some(Arc::new(pin)), ticket);

@@ -163,14 +163,16 @@ impl Connection {
     }
 
     pub async fn commit(&self) -> Result<()> {
-        let Err(error) = self.client.batch_execute("COMMIT").await else { return Ok(()) };
+        const UNKNOWN: &str = "all was saved or nothing was, but we did not hear which. Look before you try again";
+        let outcome = crate::interruptible(async { Ok(self.client.batch_execute("COMMIT").await) }).await;
+        let Err(error) = outcome.context(UNKNOWN)? else { return Ok(()) };
         let is_known = error.as_db_error().is_some_and(|error| {
             error.parsed_severity() == Some(Severity::Error)
                 && *error.code() != SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN
         });
         Err(refusal(error).context(match is_known {
             true => "the commit failed, and nothing was changed",
-            false => "all was saved or nothing was, but we did not hear which. Look before you try again",
+            false => UNKNOWN,
         }))
     }
 

@@ -81,7 +81,7 @@ impl Load {
             format_args!("Loaded {loaded} rows into {} from {count} {files} of {bytes}, in {seconds:.1} s", self.table),
         );
         // The rows are saved, so a failure to look at them is no failure of the load.
-        if let Ok(Some(warning)) = self.skew_warning(&connection, rows).await {
+        if let Ok(Some(warning)) = crate::interruptible(self.skew_warning(&connection, rows)).await {
             crate::report(std::io::stderr(), format_args!("warning: {warning}"));
         }
         Ok(())

@@ -244,7 +244,7 @@ impl Session {
         self.cursors.close_interrupted();
     }
 
-    /// For a frontend that tells its client of a statement's success before the commit.
+    /// For a frontend that lets its client see replies before the commit.
     pub fn note_acknowledged(&mut self) {
         self.transaction.work.is_interactive |= self.transaction.work.is_writing();
     }
@@ -283,6 +283,7 @@ impl Session {
             let answer = mem::replace(&mut outcome, Outcome::done("DECLARE CURSOR"));
             self.cursors.declare(cursor, answer.counted(&self.memory)?, &self.memory)?;
         }
+        self.transaction.work.is_interactive |= !matches!(outcome, Outcome::Done { .. });
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
         if !matches!(outcome, Outcome::CopyIn(_)) {
             self.end_statement().await?;

@@ -137,7 +137,7 @@ impl Connection {
                 self.skipping = true;
                 self.wire.flush().await?;
             } else if self.wire.is_full() {
-                self.wire.flush().await?;
+                self.flush_early().await?;
             }
             let now = Instant::now();
             last_took = now - started;
@@ -175,9 +175,13 @@ impl Connection {
     }
 
     pub(super) fn send_completed(&mut self) -> Result<()> {
-        let Some(tag) = self.completed.take() else { return Ok(()) };
+        self.completed.take().map_or(Ok(()), |tag| self.wire.send(CommandComplete::new(tag)))
+    }
+
+    /// Lets the client see the replies so far, although their transaction may still be open.
+    pub(super) async fn flush_early(&mut self) -> Result<()> {
         self.session.note_acknowledged();
-        self.wire.send(CommandComplete::new(tag))
+        self.wire.flush().await
     }
 
     async fn ready(&mut self) -> Result<()> {
@@ -225,7 +229,7 @@ impl Connection {
                 self.wire.send(types::row_description(&std::mem::take(&mut answer.columns), &Formats::TEXT))?;
                 self.send_rows(&mut answer.cursor, None, deadline).await?;
             } else if self.wire.is_full() {
-                self.wire.flush().await?;
+                self.flush_early().await?;
             }
         }
         Ok(())
@@ -249,6 +253,7 @@ impl Connection {
         limit: Option<u64>,
         deadline: Option<Instant>,
     ) -> Result<()> {
+        self.session.note_acknowledged();
         self.session.while_answering(deadline, cursor.send(&mut self.wire, limit)).await
     }
 

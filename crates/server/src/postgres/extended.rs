@@ -90,7 +90,7 @@ impl Connection {
             Request::Describe(describe) => self.describe(describe),
             Request::Execute(execute) => self.fetch(execute).await,
             Request::Close(close) => self.close(close),
-            Request::Flush(_) => self.wire.flush().await,
+            Request::Flush(_) => self.flush_early().await,
             // The rest of a COPY that has already failed.
             Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => Ok(()),
             _ => Err(self.wire.violation("unexpected message type")),
