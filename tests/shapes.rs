@@ -3,7 +3,7 @@
 use std::{io::Write, time::Duration};
 
 use bytes::Bytes;
-use futures::SinkExt;
+use futures::{SinkExt, future::join_all};
 use rand::{Rng, SeedableRng, distr::Alphanumeric, rngs::StdRng};
 
 use crate::{
@@ -75,10 +75,10 @@ async fn a_sparse_wide_table_is_read_and_compacted() {
 async fn the_compaction_of_a_wide_table_comes_to_rest() {
     let cluster = Cluster::start_with(1, REFERENCE).await;
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
-    load_wide(&client, 900, 1500, |at| format!("rpad(n::text, {}, '.')", 200 + at * 7 % 400)).await;
+    load_wide(&client, 900, 3000, |at| format!("rpad(n::text, {}, '.')", 200 + at * 7 % 400)).await;
     client.run("DELETE FROM t WHERE id % 3 = 0").await;
     until_compaction_rests(&cluster, &client).await;
-    assert_eq!(client.row("SELECT count(*), sum(length(c0)) FROM t").await, "1000|200000");
+    assert_eq!(client.row("SELECT count(*), sum(length(c0)) FROM t").await, "2000|400000");
     gauge.assert_within(128);
 }
 
@@ -158,17 +158,19 @@ async fn thousands_of_segments_are_read_by_many_scans_at_once_and_then_merged() 
         list(31, ",", |_| "repeat('x', 60)".into())
     );
     let mut rows = 0;
-    while about_t(&client, "segments").await < 3000 {
+    while about_t(&client, "segments").await < 4000 {
         client.run(&insert.repeat(20)).await;
         rows += 20 * 64;
     }
     client.run("DELETE FROM t WHERE k = 1").await;
-    let scans = list(16, " UNION ALL ", |at| format!("SELECT c{at} FROM t"));
-    let (count, expected) = (format!("SELECT count(c0) / 16 FROM ({scans}) every"), (rows / 64 * 63).to_string());
-    assert_eq!(client.row(&count).await, expected);
+    let (count, expected) = ("SELECT count(c1) FROM t", (rows / 64 * 63).to_string());
+    let readers = join_all((0..8).map(|_| cluster.connect(1))).await;
+    for answer in join_all(readers.iter().map(|reader| reader.row(count))).await {
+        assert_eq!(answer, expected);
+    }
     cluster.open_gate("compact");
     eventually("they are merged", async || about_t(&client, "segments").await < 300).await;
-    assert_eq!(client.row(&count).await, expected);
+    assert_eq!(client.row(count).await, expected);
     gauge.assert_within(64);
 }
 

@@ -131,7 +131,8 @@ impl<'a> Load<'a> {
     /// Writes out the largest buffers until the account allows the rest.
     async fn fit_in_memory(&mut self) -> Result<()> {
         let mut bytes: usize = self.pieces.values().map(|piece| piece.writer.memory_bytes()).sum();
-        let fixed_bytes = self.statistics.memory_bytes();
+        // Its sketches are empty until it has seen rows, and in a merge it never does.
+        let fixed_bytes = if self.statistics.rows() > 0 { self.statistics.memory_bytes() } else { 0 };
         let mut largest_last = None;
         while bytes > self.least_bytes && !self.reservation.try_resize(fixed_bytes + bytes) {
             let by_size = || {
