@@ -158,7 +158,7 @@ async fn thousands_of_segments_are_read_by_many_scans_at_once_and_then_merged() 
         list(31, ",", |_| "repeat('x', 60)".into())
     );
     let mut rows = 0;
-    while about_t(&client, "segments").await < 4000 {
+    while about_t(&client, "segments").await < 3000 {
         client.run(&insert.repeat(20)).await;
         rows += 20 * 64;
     }

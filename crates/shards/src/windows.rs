@@ -12,8 +12,8 @@ use tokio::sync::Mutex;
 
 use crate::Shards;
 
-/// With the bounds of their columns, they take 1.5 MB at most.
-const WINDOW_SEGMENTS: usize = if cfg!(test) { 8 } else { 512 };
+/// With the bounds of their columns, they take 750 KB at most.
+const WINDOW_SEGMENTS: usize = if cfg!(test) { 8 } else { 256 };
 
 /// A window that comes with the ids of its deleted rows also ends at this many rows, which bounds those ids.
 const WINDOW_ROWS: u64 = 8 << 20;

@@ -75,9 +75,14 @@ async fn greet(mut stream: TcpStream, node: Weak<TransportNode>) -> Option<(Arc<
             secret.accept(stream).await.inspect_err(|error| tracing::debug!(%error, "a caller was refused")).ok()?
         }
         None => {
-            let mut hello = [0; Hello::BYTES];
-            stream.read_exact(&mut hello).await.ok()?;
-            (Hello::read(&hello)?, Proven { stream, seal: None, unsent: Vec::new() })
+            let mut bytes = [0; Hello::BYTES];
+            stream.read_exact(&mut bytes).await.ok()?;
+            let hello = Hello::read(&bytes)?;
+            // No tag vouches for it, and one damaged bit could make the dialer pass for another node.
+            if hello.version == WIRE.version && stream.read_u32_le().await.ok()? != crc32fast::hash(&bytes) {
+                return None;
+            }
+            (hello, Proven { stream, seal: None, unsent: Vec::new() })
         }
     };
     if hello.version != WIRE.version {
@@ -99,6 +104,7 @@ pub async fn dial(address: SocketAddr, hello: Hello, connection: Arc<Connection>
             None => {
                 let mut unsent = Vec::new();
                 hello.write(&mut unsent);
+                unsent.extend(crc32fast::hash(&unsent).to_le_bytes());
                 Proven { stream, seal: None, unsent }
             }
         };

@@ -158,8 +158,29 @@ async fn a_first_call_takes_a_few_bytes_and_a_silent_peer_fails_it() {
     assert_eq!(divide(&a, B, 4).await.unwrap_err().culprit, Some(B));
     let mut bytes = Vec::new();
     paused.accept().await.unwrap().0.read_to_end(&mut bytes).await.unwrap();
-    let (hello, open, request, ping, checks) = (19, 3, 3, 2, 5);
+    let (hello, open, request, ping, checks) = (19 + 4, 3, 3, 2, 5);
     assert_eq!(bytes.len(), hello + open + request + ping + 3 * checks);
+}
+
+#[tokio::test]
+async fn a_hello_that_is_damaged_on_its_way_is_not_believed() {
+    let (a, b, switch) = (node(7, A), node(7, B), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    a.set_address(B, switch.local_addr().unwrap());
+    let carry = async {
+        loop {
+            let (mut near, mut hello) = (switch.accept().await.unwrap().0, [0; 19]);
+            let mut far = tokio::net::TcpStream::connect(b.local_address()).await.unwrap();
+            near.read_exact(&mut hello).await.unwrap();
+            // The last byte of the dialer's id.
+            hello[13] ^= 0x40;
+            tokio::io::AsyncWriteExt::write_all(&mut far, &hello).await.unwrap();
+            tokio::io::copy_bidirectional(&mut near, &mut far).await.ok();
+        }
+    };
+    tokio::select! {
+        answer = divide(&a, B, 4) => assert_eq!(answer.unwrap_err().culprit, Some(B)),
+        () = carry => {}
+    }
 }
 
 #[tokio::test]

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Listings that are read, or sent to a node that asks for them, at a time. They take 2 KB each at most.
-pub const PAGE_SEGMENTS: usize = if cfg!(test) { 3 } else { 256 };
+pub const PAGE_SEGMENTS: usize = if cfg!(test) { 3 } else { 128 };
 
 /// A change to manifests that has been checked and cannot be refused.
 pub enum Edit {
