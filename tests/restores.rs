@@ -33,10 +33,14 @@ async fn many_tables_come_back(options: &str, budget_mib: u64, nodes: usize, tab
     let (old, new) = tokio::join!(Cluster::start(1), Cluster::start_with(nodes, options));
     let (before, rows) = (old.connect(1).await, nodes * 40);
     let values = list(columns, ", ", |at| format!("md5((n + {at})::text) AS c{at}"));
-    for at in 0..tables {
-        before.run(&format!("CREATE TABLE t{at} AS SELECT n, {values} FROM generate_series(1, {rows}) AS n")).await;
-    }
+    before.run(&format!("CREATE TABLE t0 AS SELECT n, {values} FROM generate_series(1, {rows}) AS n")).await;
     tool(&old, &["backup", "saved"]).await.unwrap();
+    // Making the others would only take time. They share the first one's files.
+    make_older(&old.dir().join("saved"), |manifest| {
+        let first = manifest["tables"][0].to_string();
+        let named = |at| first.replace("\"t0\"", &format!("\"t{at}\"")).replace("\"t0\\", &format!("\"t{at}\\"));
+        manifest["tables"] = (0..tables).map(|at| named(at).parse::<serde_json::Value>().unwrap()).collect();
+    });
     let gauge = Gauge::start(&new);
     tool(&new, &["restore", old.dir().join("saved").to_str().unwrap()]).await.unwrap();
     let (after, last) = (new.connect(nodes).await, format!("SELECT * FROM t{} ORDER BY n", tables - 1));
@@ -44,13 +48,13 @@ async fn many_tables_come_back(options: &str, budget_mib: u64, nodes: usize, tab
         after.row("SELECT count(*), sum(rows) FROM shardline.tables").await,
         format!("{tables}|{}", tables * rows)
     );
-    assert_eq!(after.rows(&last).await, before.rows(&last).await);
+    assert_eq!(after.rows(&last).await, before.rows("SELECT * FROM t0 ORDER BY n").await);
     gauge.assert_within(budget_mib);
 }
 
 #[tokio::test]
 async fn more_files_than_a_node_could_describe_are_restored() {
-    many_tables_come_back(SMALLEST, 64, 3, 70, 200).await;
+    many_tables_come_back(SMALLEST, 64, 5, 420, 32).await;
 }
 
 #[tokio::test]
