@@ -284,3 +284,19 @@ async fn random_tables_with_values_at_their_limits_come_back_as_they_were() {
         assert_eq!(restored, saved, "{source}");
     }
 }
+
+#[tokio::test]
+async fn the_longest_view_that_is_accepted_is_restored() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let client = cluster.connect(1).await;
+    for bytes in (0..8).map(|at| (256 << 10) - 64 + 6 * at) {
+        let sql = format!("CREATE VIEW v{bytes} AS SELECT '{}' AS a", "x".repeat(bytes));
+        client.batch_execute(&sql).await.ok();
+    }
+    let names = client.rows(NAMES).await;
+    assert!(names.len() > 1);
+    tool(&cluster, &["backup", "saved"]).await.unwrap();
+    let new = Cluster::start_with(1, REFERENCE).await;
+    tool(&new, &["restore", cluster.dir().join("saved").to_str().unwrap()]).await.unwrap();
+    assert_eq!(new.connect(1).await.rows(NAMES).await, names);
+}

@@ -39,6 +39,9 @@ async fn a_partition_s_column_is_not_lost_however_it_is_named() {
         assert!(complaint.contains("\"year\" only in its folder's name"), "{complaint}");
     }
     tool(&cluster, &["load", "new", "lake/year=2024", "--create"]).await.unwrap_err();
+    put(&cluster, "mixed/a.csv", "id\n1\n");
+    put(&cluster, "mixed/_day=1/a.csv", "id\n1\n");
+    tool(&cluster, &["load", "bare", "mixed"]).await.unwrap_err();
     tool(&cluster, &["load", "bare", "lake/year=2024/day/a.csv"]).await.unwrap();
 }
 

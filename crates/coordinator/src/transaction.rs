@@ -24,10 +24,12 @@ const CHANGE_BYTES: usize = 256;
 /// A transaction's changes are copied into the view of each of its statements.
 const CHANGE_COPIES: usize = 2;
 
-/// A staged transaction commits a piece once that has this many changes and tables, segments, or bytes of definitions.
+/// A staged transaction commits a piece once that has this many changes and tables, segments, or bytes of definitions
+/// and of statistics.
 const PIECE_CHANGES: usize = 64;
 const PIECE_SEGMENTS: usize = 256;
 const PIECE_DEFINITION_BYTES: usize = 256 << 10;
+const PIECE_STATISTICS_BYTES: usize = 2 << 20;
 
 /// One snapshot, and the changes that will be committed together. Dropping it undoes them.
 #[derive(Default)]
@@ -250,6 +252,7 @@ impl Transaction {
             self.changes.len() + self.writes.len() >= PIECE_CHANGES
                 || self.writes.iter().map(|(_, written)| written.segments.len()).sum::<usize>() >= PIECE_SEGMENTS
                 || self.changes.iter().map(change_bytes).sum::<usize>() >= PIECE_DEFINITION_BYTES
+                || self.statistics_memory.as_ref().is_some_and(|memory| memory.bytes() >= PIECE_STATISTICS_BYTES)
         };
         // If this call is dropped, the stage ends with it, and no later piece can commit.
         let Some(stage) = self.stage.take_if(is_full) else { return Ok(()) };

@@ -1,6 +1,11 @@
 //! Whether a backup's statements would work, and how to do without those that would not.
 
-use std::{cell::Cell, collections::BTreeMap, collections::BTreeSet, sync::Arc};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::SystemTime,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -68,8 +73,10 @@ pub fn cannot_restore(statement: &str) -> String {
 
 /// Binds every statement as a node would, and gives the tables in their order.
 pub fn check(manifest: &Manifest) -> Result<Vec<Arc<Table>>> {
+    // Constants are computed when a view is bound, and may read the clock.
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
     let (mut made, environment) =
-        (Made::default(), Environment { search_path: vec![PUBLIC.into()], ..Default::default() });
+        (Made::default(), Environment { now, search_path: vec![PUBLIC.into()], ..Default::default() });
     manifest.statements().try_for_each(|it| made.add(it, &environment).with_context(|| cannot_restore(it)))?;
     Ok(made.tables)
 }

@@ -20,9 +20,9 @@ const UNFINISHED: &str = ".shardline-unfinished-";
 /// As in Linux.
 const MOST_LINKS: usize = 40;
 
-/// By custom, such a file or folder is not data.
+/// By custom, such a file or folder is not data. A partition is, whatever its column is called.
 pub fn is_hidden(name: &str) -> bool {
-    name.starts_with(['_', '.'])
+    name.starts_with('.') || name.starts_with('_') && !name.contains('=')
 }
 
 /// The files in the folder and below it, by their paths below it. It follows links, and fails on whatever it cannot read.

@@ -152,6 +152,12 @@ pub async fn up(arguments: Up) -> Result<Layout> {
     let stay = join_all(layout.nodes.iter().map(|node| process::stays(&directory, node, patience))).await;
     let stopped: Vec<_> = (0..layout.nodes.len()).filter(|&at| !stay[at]).collect();
     launch(&directory, &mut layout, stopped).await?;
+    // Nodes that were removed from the cluster have only now left the list.
+    let missing = layout.nodes.len()..arguments.nodes.map_or(0, usize::from);
+    if !missing.is_empty() {
+        layout.grow_to(missing.end, &directory)?;
+        launch(&directory, &mut layout, missing.collect()).await?;
+    }
     Ok(layout)
 }
 

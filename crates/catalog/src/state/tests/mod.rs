@@ -6,6 +6,7 @@ mod parts;
 mod random;
 mod restarts;
 mod splits;
+mod stages;
 
 use std::sync::Arc;
 
