@@ -22,6 +22,7 @@ mod gauge;
 mod harness;
 mod hostile;
 mod hung_files;
+mod identity;
 mod known_answers;
 #[allow(dead_code)]
 mod known_bug;

@@ -1,25 +1,34 @@
 //! How a node gets into the cluster, the first time and after every restart, over `Service::Join`.
 
-use std::{net::SocketAddr, path::Path, time::Duration};
+use std::{convert::Infallible, net::SocketAddr, path::Path, sync::atomic::Ordering, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use model::{Error, Incarnation, NodeId, Result, SqlState, Version};
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
 use transport::{Service, Transport};
 
 use crate::{
     Start, User,
+    client::no_majority,
     identity::{Badge, Identity, sync_parent},
     member::Profile,
     node::CatalogNode,
     protocol::Request,
     state::Command,
+    voter,
 };
 
 /// The pause between tries doubles, so that hundreds of waiting nodes do not swamp the one that they wait for.
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = timeouts::GREETING_EVERY;
+
+/// The members that a node which has lost the voters asks at a time, beside its seeds.
+const MEMBERS_ASKED: usize = 4;
+
+/// How a node that has no id yet answers every knock.
+const YET_TO_JOIN: SqlState = SqlState::UNDEFINED_OBJECT;
 
 /// The catalog gives ids from one, and its founder is the first to ask.
 const FOUNDER: NodeId = NodeId(1);
@@ -34,6 +43,16 @@ pub enum Knock {
     Who,
     /// From an operator who holds the cluster's secret.
     Appoint(User),
+    /// Likewise: the disk of the node at this address is gone for good. The first to hear it passes it on to the voters.
+    Gone { address: SocketAddr, passes_on: bool },
+}
+
+/// Who answers at an address.
+pub enum Presence {
+    Silent,
+    /// A node with an empty directory.
+    Joining,
+    Member,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +61,8 @@ pub struct Welcome {
     /// Of the process that answers.
     pub incarnation: Option<Incarnation>,
     voters: Vec<(NodeId, SocketAddr)>,
+    /// With those of whose addresses it has only its disk's word.
+    all_voters: Vec<(NodeId, SocketAddr)>,
 }
 
 /// The identity on the disk, or a new one: founded, or given by the cluster however long that takes.
@@ -51,7 +72,14 @@ pub async fn identify(
     start: &Start,
     profile: &Profile,
 ) -> Result<(Identity, Badge)> {
-    let mut identity = match Identity::load(dir)? {
+    let identity = Identity::load(dir)?;
+    if identity.as_ref().is_none_or(|identity| identity.badge.is_none()) && voter::has_files(dir)? {
+        let message = format!("{} has a voter's log, but no identity that says whose it is", dir.display());
+        return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+            .with_detail("Nothing was changed.")
+            .with_hint("Put its file `identity` back. To add a new node, give it an empty directory."));
+    }
+    let mut identity = match identity {
         Some(identity) => identity,
         None => {
             std::fs::create_dir_all(dir)?;
@@ -72,6 +100,9 @@ pub async fn identify(
         return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
             .with_hint("Give it an address to join, or empty it to found a cluster."));
     }
+    transport.serve_calls(Service::Join, |_, _: Knock| async {
+        Err::<Welcome, _>(Error::new(YET_TO_JOIN, "it has yet to join a cluster itself"))
+    });
     let join = Knock::Join { token: identity.token, profile: profile.clone() };
     let mut pause = FIRST_PAUSE;
     loop {
@@ -98,6 +129,11 @@ pub async fn identify(
 /// Makes or replaces a user through the node at `address`. So the first admin is made, and a lost password replaced.
 pub async fn appoint(transport: &Transport, address: SocketAddr, user: User) -> Result<()> {
     knock(transport, address, &Knock::Appoint(user)).await.map(drop)
+}
+
+/// Tells the voters, through the node at `through`, to wait no longer for what the node at `address` had on its disk.
+pub async fn write_off(transport: &Transport, through: SocketAddr, address: SocketAddr) -> Result<()> {
+    knock(transport, through, &Knock::Gone { address, passes_on: true }).await.map(drop)
 }
 
 async fn knock(transport: &Transport, address: SocketAddr, knock: &Knock) -> Result<Welcome> {
@@ -198,16 +234,17 @@ impl CatalogNode {
     /// A node with an empty disk normally becomes a new member, which takes a majority. If there is none without the voter
     /// that it used to be, as of two voters, or of three that all restart, it would wait for itself for ever. So it gets
     /// that voter's id instead: an empty disk is only the oldest possible copy, and the vote fence makes those safe.
-    async fn missed_voter_at(&self, address: SocketAddr) -> Option<NodeId> {
-        let voters = self.directory.voter_addresses(false).into_iter();
-        let voter = voters.filter_map(|(voter, listed)| (listed == address).then_some(voter)).max()?;
+    async fn missed_voter_at(&self, address: SocketAddr) -> Result<Option<NodeId>> {
         let renewal = Request::Renew { oldest_pin: None, intents: Vec::new() };
-        timeout(timeouts::MAJORITY_SHOWS_WITHIN, self.client.ask::<()>(renewal)).await.is_err().then_some(voter)
+        if timeout(timeouts::MAJORITY_SHOWS_WITHIN, self.client.ask::<()>(renewal)).await.is_ok() {
+            return Ok(None);
+        }
+        self.membership.voter_at(self, address).await.map(Some).ok_or_else(no_majority)
     }
 
     /// The later member that answers at a voter's address. That voter's disk is taken for lost.
     pub async fn successor_of(&self, voter: NodeId) -> Option<NodeId> {
-        let (_, address) = self.directory.voter_addresses(false).into_iter().find(|(other, _)| *other == voter)?;
+        let address = *self.directory.addresses_of(voter).first()?;
         Some(self.who_is_at(address).await?.badge.node).filter(|&node| node > voter)
     }
 
@@ -216,9 +253,55 @@ impl CatalogNode {
         knock(&self.transport, address, &Knock::Who).await.ok().filter(|other| other.badge.cluster == self.cluster)
     }
 
+    /// It also learns whom a member takes for the voters.
+    pub async fn presence_at(&self, address: SocketAddr) -> Presence {
+        match timeout(timeouts::GREETING_ANSWER, knock(&self.transport, address, &Knock::Who)).await {
+            Ok(Ok(other)) if other.badge.cluster == self.cluster => {
+                self.directory.add_voters(&Vec::from_iter(other.all_voters.iter().map(|(voter, _)| *voter)));
+                self.directory.fill_in(other.voters);
+                self.directory.remember_addresses(other.all_voters);
+                Presence::Member
+            }
+            Ok(Err(error)) if error.state == YET_TO_JOIN => Presence::Joining,
+            _ => Presence::Silent,
+        }
+    }
+
+    /// The feed says who the voters are, but only voters give the feed. So a node that was away while all of them were
+    /// replaced must ask around.
+    pub async fn look_for_voters(&self) -> Infallible {
+        loop {
+            sleep(timeouts::LOOK_FOR_VOTERS_AFTER).await;
+            if self.client.is_lost.swap(false, Ordering::Relaxed) {
+                let snapshot = self.follower.latest();
+                let others = snapshot.members().iter().filter(|member| member.id != self.id);
+                let members = others.map(|member| member.address).choose_multiple(&mut rand::rng(), MEMBERS_ASKED);
+                join_all(self.other_seeds().chain(members).map(|address| self.presence_at(address))).await;
+            }
+        }
+    }
+
+    async fn hear_of_loss(&self, address: SocketAddr, passes_on: bool) -> Result<()> {
+        if passes_on {
+            if !self.seeds.contains(&address) && !self.directory.has_address(address) {
+                let message = format!("the node at {} knows of no node at {address}", self.profile.address);
+                return Err(Error::new(SqlState::UNDEFINED_OBJECT, message)
+                    .with_hint("Tell a voter that waits, and name an address that its log names."));
+            }
+            let word = &Knock::Gone { address, passes_on: false };
+            let voters = self.directory.voter_addresses(false).into_iter().filter(|(voter, _)| *voter != self.id);
+            join_all(voters.map(|(_, at)| timeout(timeouts::GREETING_ANSWER, knock(&self.transport, at, word)))).await;
+        }
+        self.membership.write_off(address);
+        Ok(())
+    }
+
     pub async fn welcome(&self, knock: Knock) -> Result<Welcome> {
+        if matches!(knock, Knock::Join { .. } | Knock::Appoint(_)) && self.other_seeds().next().is_none() {
+            let _ = self.is_founding.subscribe().wait_for(|is_founding| !is_founding).await;
+        }
         let node = match knock {
-            Knock::Join { profile, .. } if let Some(voter) = self.missed_voter_at(profile.address).await => voter,
+            Knock::Join { profile, .. } if let Some(voter) = self.missed_voter_at(profile.address).await? => voter,
             // A founder must be the first to get an id, so nobody is let in before this node is in.
             Knock::Join { .. } if self.follower.latest().member(self.id).is_none() => {
                 return Err(Error::new(SqlState::NODE_UNAVAILABLE, "it is still starting"));
@@ -227,14 +310,17 @@ impl CatalogNode {
                 NodeId(self.client.ask(Request::Propose(Command::Join { token, profile })).await?)
             }
             Knock::Who => self.id,
+            Knock::Gone { address, passes_on } => self.hear_of_loss(address, passes_on).await.map(|()| self.id)?,
             Knock::Appoint(user) => {
                 self.client.ask::<u64>(Request::Propose(Command::Appoint(user))).await.map(|_| self.id)?
             }
             Knock::Greet { badge, .. } if badge.cluster != self.cluster => {
                 let message =
                     format!("this directory belongs to another cluster than the node at {}", self.profile.address);
-                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
-                    .with_hint("Check the address to join, or use an empty directory."));
+                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(
+                    "Check the address to join. If that node was given --init on an empty directory by mistake, it has \
+                         founded a second cluster: stop it, empty its directory, and start it with --join.",
+                ));
             }
             Knock::Greet { badge, incarnation, address, voters } => {
                 self.admit(badge.node, address, incarnation).await?;
@@ -246,6 +332,7 @@ impl CatalogNode {
             badge: Badge { cluster: self.cluster, node },
             incarnation: self.transport.incarnation(),
             voters: self.directory.voter_addresses(true),
+            all_voters: self.directory.voter_addresses(false),
         })
     }
 }

@@ -12,8 +12,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use transport::{Health, Transport};
 
 use crate::{
-    Change, Deletions, Intent, IntentId, Needed, Pin, Progress, Replication, Segment, SegmentId, Snapshot, Step,
-    incarnation::fenced,
+    Change, Deletions, HistoryMark, Intent, IntentId, Needed, Pin, Progress, Replication, Segment, SegmentId, Snapshot,
+    Step,
     node::CatalogNode,
     protocol::{Pinned, Request, Writes},
     segment::ManifestId,
@@ -72,17 +72,16 @@ impl Catalog {
         let transport = config.transport.clone();
         let started =
             transport.io_runtime().spawn(closed.clone().run_until_cancelled_owned(CatalogNode::start(config, closed)));
-        let node = tokio::select! {
-            started = started => started.map_err(Error::internal)?.expect("only this function can cancel it")?,
-            () = transport.fenced() => return Err(fenced(transport.me())),
-        };
+        let node = started.await.map_err(Error::internal)?.expect("only this function can cancel it")?;
+        // Not on the catalog's own threads, which a disk that hangs must leave free for the feed.
+        tokio::spawn(node.closed.clone().run_until_cancelled_owned(node.clone().keep_memo()));
         Ok(Self { node, _closes_with_the_last_handle: Arc::new(guard) })
     }
 
-    /// Waits until a later process has taken this node's place. This one then reaches nobody, and must end.
+    /// Waits until this process must end: a later one has taken its place, or it has met another history of the catalog,
+    /// or its voter's file is not one that it can go on with.
     pub async fn fenced(&self) -> Error {
-        self.node.transport.fenced().await;
-        fenced(self.node.id)
+        self.node.until_ended().await
     }
 
     /// Stops answering and voting. Nothing is lost if the process ends without this.
@@ -140,8 +139,24 @@ impl Catalog {
         Ticket::wait_for(self.node.clone(), class, gives_way).await
     }
 
-    async fn pin_at(&self, Pinned { version, verdicts, .. }: Pinned) -> Result<Pin> {
-        Ok(Pin::new(self.node.clone(), self.at(version).await?, verdicts))
+    async fn pin_at(&self, Pinned { mark, verdicts, .. }: Pinned) -> Result<Pin> {
+        Ok(Pin::new(self.node.clone(), self.at_in_history(mark.version, mark).await?, verdicts))
+    }
+
+    /// The latest version that this node has seen, for another node's `at_in_history`.
+    pub fn history(&self) -> HistoryMark {
+        *self.node.client.seen.borrow()
+    }
+
+    /// As `at`, for a version that another node has named, whose history is `theirs`. Just after an election, it may
+    /// take the leader to say that both have the same.
+    pub async fn at_in_history(&self, version: Version, theirs: HistoryMark) -> Result<Arc<Snapshot>> {
+        let snapshot = self.at(version).await?;
+        if theirs.digest != self.history().digest && !self.node.client.ask(Request::Contains(theirs)).await? {
+            let message = format!("version {} is of another history of the catalog", theirs.version);
+            return Err(Error::new(SqlState::DATA_CORRUPTED, message));
+        }
+        Ok(snapshot)
     }
 
     /// Exactly this version, or `SNAPSHOT_TOO_OLD`. It uses the network only if the feed has not come that far.
@@ -376,6 +391,11 @@ impl Catalog {
     pub(crate) async fn own_state_reaches(&self, version: Version) -> bool {
         let Some(voter) = self.node.membership.voter() else { return false };
         voter.reach(version).await.is_some()
+    }
+
+    /// As after an error of the disk. The voter tries to start again a few seconds later.
+    pub(crate) async fn stop_voter(&self) {
+        self.node.membership.leave().await;
     }
 
     /// The positions in Raft's log that this node's disk still has.

@@ -1,15 +1,27 @@
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use timeouts::Deadline;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 use transport::{Service, Transport};
 
 use crate::{
+    HistoryMark,
     directory::Directory,
+    history::other_history,
     protocol::{Answer, Request},
     request_limiter::SMALL_REQUEST_BYTES,
 };
@@ -27,6 +39,12 @@ pub struct Client {
     me: NodeId,
     transport: Transport,
     directory: Arc<Directory>,
+    /// The latest version that this node has been sent, which goes with every request.
+    pub seen: watch::Sender<HistoryMark>,
+    /// Why this node must not go on.
+    pub halted: watch::Sender<Option<Error>>,
+    /// Whether all known voters have been asked in vain since this was last taken.
+    pub is_lost: AtomicBool,
     /// Who answered last: as the leader, and in place of our own voter.
     leader: Mutex<Option<NodeId>>,
     source: Mutex<Option<NodeId>>,
@@ -41,7 +59,8 @@ pub struct Client {
 impl Client {
     pub fn new(me: NodeId, transport: Transport, directory: Arc<Directory>) -> Self {
         let (leader, source, detour_began, silent, unanswered_since) = Default::default();
-        Self { me, transport, directory, leader, source, detour_began, silent, unanswered_since }
+        let (seen, halted, is_lost) = Default::default();
+        Self { me, transport, directory, seen, halted, is_lost, leader, source, detour_began, silent, unanswered_since }
     }
 
     /// Fails with `NODE_UNAVAILABLE` if there was no answer before the caller's deadline, and otherwise with the catalog's refusal.
@@ -58,6 +77,12 @@ impl Client {
         if request.needs_majority() {
             self.unanswered_since.lock().get_or_insert_with(Instant::now);
         }
+        let (began, seen) = (Instant::now(), *self.seen.borrow());
+        // Evidence must reach a leader whose disk hangs, and changes nothing.
+        let request = match request {
+            Request::Evidence(_) => request,
+            _ => Request::After(seen, Box::new(request)),
+        };
         let (mut pause, mut open_calls) = (timeouts::CATALOG_RETRY_FIRST, BTreeMap::new());
         loop {
             let mut untried = self.candidates(*answered.lock(), any_voter);
@@ -80,6 +105,7 @@ impl Client {
                 let result = match answer {
                     Some(Answer::Done(bytes)) => model::decode(&bytes),
                     Some(Answer::Refused(error)) => Err(error),
+                    Some(Answer::OtherHistory) => Err(self.halt(other_history(seen))),
                     Some(Answer::AskAnother { leader }) => {
                         untried.extend(leader);
                         continue;
@@ -101,9 +127,18 @@ impl Client {
                 self.unanswered_since.lock().take_if(|_| request.needs_majority());
                 return result;
             }
+            if began.elapsed() > timeouts::LOOK_FOR_VOTERS_AFTER {
+                self.is_lost.store(true, Ordering::Relaxed);
+            }
             sleep(pause).await;
             pause = timeouts::CATALOG_RETRY_LONGEST.min(pause * 2);
         }
+    }
+
+    /// Ends the node, for this reason unless there is an earlier one.
+    pub fn halt(&self, reason: Error) -> Error {
+        self.halted.send_modify(|halted| *halted = halted.take().or(Some(reason.clone())));
+        reason
     }
 
     async fn until_suspected(&self, voter: NodeId) {
@@ -156,7 +191,7 @@ pub fn no_majority() -> Error {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use health::{Ailment, Bulletin, Resource};
     use model::Version;

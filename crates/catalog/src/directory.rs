@@ -61,18 +61,22 @@ impl Directory {
 
     /// Fills in what is unknown from a snapshot that may be old.
     pub fn remember(&self, snapshot: &Snapshot) {
-        let mut known = self.known.lock();
-        for member in snapshot.members() {
-            if !known.addresses.contains_key(&member.id) {
-                self.set(&mut known, member.id, Address { socket: member.address, is_fresh: false });
-            }
-        }
-        drop(known);
+        self.remember_addresses(snapshot.members().iter().map(|member| (member.id, member.address)));
         snapshot
             .members()
             .iter()
             .for_each(|member| self.transport.fence(member.id, snapshot.started(member.id).incarnation));
         self.add_voters(snapshot.voters());
+    }
+
+    /// Fills in what is unknown from addresses that may be old.
+    pub fn remember_addresses(&self, addresses: impl IntoIterator<Item = (NodeId, SocketAddr)>) {
+        let mut known = self.known.lock();
+        for (node, socket) in addresses {
+            if !known.addresses.contains_key(&node) {
+                self.set(&mut known, node, Address { socket, is_fresh: false });
+            }
+        }
     }
 
     pub fn hear(&self, node: NodeId, socket: SocketAddr) {
@@ -101,6 +105,10 @@ impl Directory {
         let heard = known.addresses.get(&node).map(|address| address.socket);
         let listed = known.listed.get(&node).map(|(socket, _)| *socket).filter(|&listed| Some(listed) != heard);
         heard.into_iter().chain(listed).collect()
+    }
+
+    pub fn has_address(&self, socket: SocketAddr) -> bool {
+        self.known.lock().addresses.values().any(|address| address.socket == socket)
     }
 
     /// They may have been voters long ago. That costs a question, until the feed next says who is one now.

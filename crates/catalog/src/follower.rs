@@ -5,11 +5,11 @@ use parking_lot::Mutex;
 use timeouts::Deadline;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
-    Snapshot,
+    HistoryMark, Snapshot,
     client::{Client, no_majority},
     directory::Directory,
     mirror::Mirror,
@@ -20,7 +20,7 @@ use crate::{
 /// Brings the node's mirror of the catalog up to the latest version that the node has heard of, from whomever.
 pub struct Follower {
     pub mirror: Mutex<Mirror>,
-    heard_of: watch::Sender<Version>,
+    wanted: watch::Sender<Wanted>,
     reached: watch::Sender<Version>,
     /// A piece of a large update has come, and more will follow.
     got_piece: Notify,
@@ -28,11 +28,19 @@ pub struct Follower {
     writing: tokio::sync::Mutex<()>,
 }
 
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Wanted {
+    /// Somebody on this node waits for it.
+    needed: Version,
+    /// A node of another history may name a version that no voter has, so no pull waits for this one.
+    heard_of: Version,
+}
+
 impl Follower {
     pub fn new(mirror: Mirror) -> Self {
         Self {
             mirror: Mutex::new(mirror),
-            heard_of: watch::Sender::default(),
+            wanted: watch::Sender::default(),
             reached: watch::Sender::default(),
             got_piece: Notify::new(),
             writing: Default::default(),
@@ -41,13 +49,14 @@ impl Follower {
 
     /// The only task that pulls, so every update answers the mirror's present position.
     pub async fn run(&self, client: &Client, directory: &Directory) -> Infallible {
-        let mut heard_of = self.heard_of.subscribe();
+        let mut wanted = self.wanted.subscribe();
         loop {
-            let through = *heard_of.borrow_and_update();
-            if through <= self.version() {
-                let _ = heard_of.changed().await;
+            let Wanted { needed, heard_of } = *wanted.borrow_and_update();
+            if heard_of <= self.version() {
+                let _ = wanted.changed().await;
                 continue;
             }
+            let through = needed.max(Version(self.version().0 + 1));
             match self.pull(client, through).await {
                 Ok(()) => {
                     let latest = self.latest();
@@ -56,7 +65,11 @@ impl Follower {
                     directory.follow(&latest);
                     self.reached.send_replace(latest.version());
                 }
-                Err(error) => tracing::warn!("this node cannot catch up with catalog version {through}: {error}"),
+                Err(error) => {
+                    tracing::warn!("this node cannot catch up with catalog version {through}: {error}");
+                    self.wanted.send_modify(|wanted| wanted.needed = Version(0));
+                    sleep(timeouts::CATALOG_RETRY_LONGEST).await;
+                }
             }
         }
     }
@@ -74,7 +87,10 @@ impl Follower {
                 let _ = timeout(timeouts::RENEW_LEASE_EVERY, client.ask::<()>(renewal)).await;
                 renewed = Instant::now();
             }
-            let mut update: Update = client.ask(Request::Pull { position, through }).await?;
+            let (mut update, mark): (Update, HistoryMark) = client.ask(Request::Pull { position, through }).await?;
+            if mark.version > client.seen.borrow().version {
+                client.seen.send_replace(mark);
+            }
             let is_last = update.cursor.is_none();
             let (store, write) = self.mirror.lock().begin(&mut update);
             let writing = self.writing.lock().await;
@@ -94,17 +110,20 @@ impl Follower {
     }
 
     pub fn announce(&self, version: Version) {
-        self.heard_of.send_if_modified(|latest| {
-            let is_new = version > *latest;
-            *latest = version.max(*latest);
-            is_new
+        self.want(Version(0), version);
+    }
+
+    fn want(&self, needed: Version, heard_of: Version) {
+        self.wanted.send_if_modified(|wanted| {
+            let more = Wanted { needed: needed.max(wanted.needed), heard_of: heard_of.max(wanted.heard_of) };
+            std::mem::replace(wanted, more) != more
         });
     }
 
     /// Waits until the feed is complete through `version`.
     pub async fn reach(&self, version: Version) -> Result<()> {
         if self.version() < version {
-            self.announce(version);
+            self.want(version, version);
             let (deadline, mut changes) = (Deadline::current(), self.changes());
             let reached = async {
                 loop {

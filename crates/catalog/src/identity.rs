@@ -1,4 +1,5 @@
 use std::{
+    fmt,
     fs::{self, File},
     io::{self, Write},
     net::SocketAddr,
@@ -55,8 +56,10 @@ impl Identity {
         }
         match checked {
             Some(_) => Ok(Some(model::decode(rest)?)),
-            _ => Err(Error::new(SqlState::DATA_CORRUPTED, format!("{} is damaged", path.display()))
-                .with_hint("Start the node with an empty directory, and it will join as a new node.")),
+            _ => Err(Error::new(SqlState::DATA_CORRUPTED, format!("{} is damaged", path.display())).with_hint(
+                "Put back any earlier copy of the file. Or, once all tables are whole without this node, start it with \
+                     an empty directory, and it will join as a new node.",
+            )),
         }
     }
 
@@ -69,6 +72,18 @@ impl Identity {
         file.sync_all()?;
         fs::rename(fresh, &path)?;
         sync_parent(&path)
+    }
+}
+
+/// Names the node whose catalog is in `dir`, for the other stores in its directory. The cluster's id is not for everybody.
+pub fn owner_of(dir: &Path) -> Result<Option<String>> {
+    Ok(Identity::load(dir)?.and_then(|identity| identity.badge).map(|badge| badge.to_string()))
+}
+
+impl fmt::Display for Badge {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cluster = model::hash::remix(self.cluster as u64, (self.cluster >> 64) as u64) >> 16;
+        write!(f, "node {} of cluster {cluster:012x}", self.node)
     }
 }
 

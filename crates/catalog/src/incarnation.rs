@@ -5,13 +5,13 @@
 //! process gives up before it has an incarnation, and so before it has disturbed anybody, if a node that it greets can
 //! still reach the earlier one.
 
-use std::{convert::Infallible, net::SocketAddr};
+use std::{convert::Infallible, net::SocketAddr, sync::Arc};
 
 use futures::future::join_all;
 use model::{Error, Incarnation, NodeId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
-use crate::{node::CatalogNode, protocol::Request};
+use crate::{memo::Memo, node::CatalogNode, protocol::Request};
 
 const HINT: &str = "Never run two copies of one directory. To move a node, stop it first. To add a node, give it an \
                     empty directory. This directory is left as it is.";
@@ -27,7 +27,46 @@ impl CatalogNode {
         if self.transport.latest_incarnation(self.id) != Incarnation::default() {
             self.greet_voters(&[], false).await?;
         }
-        Ok(self.transport.incarnate())
+        let incarnation = self.transport.incarnate();
+        self.write_memo().await;
+        Ok(incarnation)
+    }
+
+    /// The next process passes every incarnation that this one knew of, whatever its clock says.
+    pub async fn until_ended(&self) -> Error {
+        let mut halted = self.client.halted.subscribe();
+        let halted = async { halted.wait_for(Option::is_some).await.ok()?.clone() };
+        let reason = tokio::select! {
+            () = self.transport.fenced() => fenced(self.id),
+            Some(reason) = halted => reason,
+        };
+        if self.transport.incarnation().is_some() {
+            self.write_memo().await;
+        }
+        reason
+    }
+
+    pub async fn keep_memo(self: Arc<Self>) -> Infallible {
+        let mut seen = self.client.seen.subscribe();
+        loop {
+            self.write_memo().await;
+            sleep(timeouts::MEMO_EVERY).await;
+            let _ = seen.changed().await;
+        }
+    }
+
+    async fn write_memo(&self) {
+        let (file, transport, seen, me) =
+            (self.memo.clone(), self.transport.clone(), self.client.seen.clone(), self.id);
+        // One write at a time, so that a disk that hangs takes up one thread.
+        let write = async move {
+            let turn = self.writing_memo.clone().lock_owned().await;
+            let latest = move || Memo { incarnation: transport.latest_incarnation(me), seen: *seen.borrow() };
+            tokio::task::spawn_blocking(move || (file.write(latest), turn).0).await?
+        };
+        if let Ok(Err(error)) = timeout(timeouts::MEMO_EVERY, write).await {
+            tracing::debug!("the memo for this node's next start could not be written: {error}");
+        }
     }
 
     /// Takes note of where a starting process of `node` is, unless another has a better claim to be that node.

@@ -1,25 +1,33 @@
 use std::{
     convert::Infallible,
+    net::SocketAddr,
     path::PathBuf,
-    sync::{Arc, Weak, atomic::AtomicUsize},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
 use health::Monitor;
 use model::{Error, NodeId, Result, SqlState, Version};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 use tokio_util::sync::CancellationToken;
 use transport::{Channel, Service, Transport};
 
 use crate::{
-    Config, MemberState, Snapshot, TicketLimits, admission,
+    Config, HistoryMark, MemberState, Snapshot, TicketLimits, admission,
     client::Client,
     directory::Directory,
     follower::Follower,
     holdings::Holdings,
     identity::Identity,
     member::Profile,
+    memo::MemoFile,
     mirror::Mirror,
     protocol::{Answer, Request},
     request_limiter::RequestLimiter,
@@ -35,6 +43,14 @@ pub struct CatalogNode {
     pub id: NodeId,
     pub cluster: u128,
     pub profile: Profile,
+    /// The addresses that it was told to join.
+    pub seeds: Vec<SocketAddr>,
+    /// Until the identity on the disk says that the cluster is founded, the next start could found it again.
+    pub is_founding: watch::Sender<bool>,
+    /// Another node has shown another digest, as is usual for a moment after an election.
+    doubts_history: AtomicBool,
+    pub memo: Arc<MemoFile>,
+    pub writing_memo: Arc<tokio::sync::Mutex<()>>,
     pub transport: Transport,
     pub directory: Arc<Directory>,
     pub client: Client,
@@ -53,13 +69,18 @@ impl CatalogNode {
     pub async fn start(config: Config, closed: CancellationToken) -> Result<Arc<Self>> {
         let Config { dir, transport, start, name, address, sql_address, domain, tickets } = config;
         let profile = Profile { name, address, sql_address, domain };
-        let (mut identity, badge) = admission::identify(&dir, &transport, &start, &profile).await?;
+        let (identity, badge) = admission::identify(&dir, &transport, &start, &profile).await?;
         let directory = Arc::new(Directory::new(badge.node, transport.clone(), &identity.voters));
         directory.hear(badge.node, address);
         let node = Arc::new(Self {
             id: badge.node,
             cluster: badge.cluster,
             profile,
+            seeds: start.seeds().to_vec(),
+            is_founding: watch::Sender::new(identity.founding),
+            memo: Arc::new(MemoFile::new(&dir, badge)),
+            writing_memo: Arc::default(),
+            doubts_history: AtomicBool::new(false),
             client: Client::new(badge.node, transport.clone(), directory.clone()),
             membership: Membership::new(dir.clone(), transport.clone()),
             transport,
@@ -71,13 +92,26 @@ impl CatalogNode {
             loans: AtomicUsize::new(0),
             closed,
         });
-        node.serve();
+        let memo = node.memo.read()?;
+        node.transport.fence(node.id, memo.incarnation);
+        node.client.seen.send_replace(memo.seen);
+        tokio::select! {
+            biased;
+            reason = node.until_ended() => return Err(reason),
+            entered = node.enter(identity, dir) => entered?,
+        }
+        Ok(node)
+    }
+
+    async fn enter(self: &Arc<Self>, mut identity: Identity, dir: PathBuf) -> Result<()> {
+        self.serve();
         // This comes first, so that a voter whose disk is older than the present voters hears of them in time, and a
         // clone of a running node is turned away before it has made a connection in that node's name.
-        node.greet(start.seeds(), start.seeds().len()).await?;
-        node.transport.identify(badge.cluster, badge.node);
+        self.greet(&self.seeds, self.seeds.len()).await?;
+        self.transport.identify(self.cluster, self.id);
 
-        let (this, founding) = (node.clone(), identity.founding);
+        // A disk from the time of the founding may be an old copy, of a cluster that the seeds are in.
+        let (this, founding) = (self.clone(), identity.founding && self.other_seeds().next().is_none());
         tokio::spawn(async move {
             tokio::select! {
                 () = this.closed.cancelled() => this.membership.leave().await,
@@ -85,25 +119,40 @@ impl CatalogNode {
                 never = this.follower.run(&this.client, &this.directory) => match never {},
             }
         });
-        node.report(&identity, start.seeds()).await?;
-        node.directory.distrust_hearsay();
-        node.directory.follow(&node.follower.latest());
+        self.report(&identity, &self.seeds).await?;
+        self.directory.distrust_hearsay();
+        self.directory.follow(&self.follower.latest());
         if std::mem::take(&mut identity.founding) {
             identity.save(&dir)?;
+            self.is_founding.send_replace(false);
         }
 
-        let this = node.clone();
-        tokio::spawn(node.closed.clone().run_until_cancelled_owned(async move {
+        let this = self.clone();
+        tokio::spawn(self.closed.clone().run_until_cancelled_owned(async move {
             tokio::join!(
                 this.renew_leases(),
                 this.watch_neighbour(),
                 this.send_evidence(),
                 this.forget_greetings(),
+                this.look_for_voters(),
+                this.check_history(),
                 this.save_voters(identity, dir)
             )
         }));
-        let _ = timeout(MEMBERSHIP_TIMEOUT, node.await_membership()).await;
-        Ok(node)
+        let _ = timeout(MEMBERSHIP_TIMEOUT, self.await_membership()).await;
+        Ok(())
+    }
+
+    pub fn other_seeds(&self) -> impl Iterator<Item = SocketAddr> {
+        self.seeds.iter().copied().filter(|&seed| seed != self.profile.address)
+    }
+
+    pub fn knows_no_peer(&self) -> bool {
+        self.other_seeds().next().is_none() && self.directory.voters().iter().all(|&voter| voter == self.id)
+    }
+
+    pub fn halt(&self, reason: Error) -> Error {
+        self.client.halt(reason)
     }
 
     /// The handlers hold the node weakly, since the node holds the transport that holds them.
@@ -151,7 +200,7 @@ impl CatalogNode {
         match (request, self.membership.voter()) {
             (Request::Compare(version), _) => {
                 self.follower.announce(version);
-                Answer::done(&self.follower.version())
+                Answer::done(&(self.follower.version(), *self.client.seen.borrow()))
             }
             (Request::Bulletin(bulletin), _) => {
                 self.transport.health().update(|monitor| monitor.hear(self.id, bulletin));
@@ -185,8 +234,23 @@ impl CatalogNode {
     pub async fn compare_with(&self, other: NodeId) -> bool {
         let request = Request::Compare(self.follower.version());
         let answer = self.transport.call(other, request.service(), &request).await;
-        let Ok(Answer::Done(version)) = answer else { return false };
-        model::decode(&version).map(|version| self.follower.announce(version)).is_ok()
+        let Ok(Answer::Done(answer)) = answer else { return false };
+        let Ok((version, theirs)) = model::decode::<(_, HistoryMark)>(&answer) else { return false };
+        self.follower.announce(version);
+        if theirs.digest != self.client.seen.borrow().digest {
+            self.doubts_history.store(true, Ordering::Relaxed);
+        }
+        true
+    }
+
+    /// An idle node asks the leader nothing, and so would never find that it has another history.
+    async fn check_history(&self) -> Infallible {
+        loop {
+            sleep(timeouts::LOOK_FOR_VOTERS_AFTER).await;
+            if self.doubts_history.swap(false, Ordering::Relaxed) {
+                let _ = self.client.ask::<bool>(Request::Contains(HistoryMark::default())).await;
+            }
+        }
     }
 
     async fn renew_leases(&self) -> Infallible {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use transport::Service;
 
 use crate::{
-    IntentId, SegmentId,
+    HistoryMark, IntentId, SegmentId,
     segment::ManifestId,
     state::{Command, Intents, feed::Position},
 };
@@ -34,7 +34,7 @@ pub enum Request {
     Bulletin(Bulletin),
     /// To any node, for the readings of its probes.
     Vitals,
-    /// To any voter, for an `Update` that reaches at least `through`.
+    /// To any voter, for an `Update` that reaches at least `through`, and the `HistoryMark` of its version.
     Pull { position: Position, through: Version },
     /// To any voter, for a page of them.
     Segments { version: Version, manifest: ManifestId, table: TableId, after: Option<SegmentId> },
@@ -42,7 +42,7 @@ pub enum Request {
     Progress(Version),
     /// To any voter that has reached `through`, for the deletion vectors committed since `after`.
     Deletions { after: Version, through: Version },
-    /// To any node: the sender's version, for the receiver's. Whichever is behind then pulls.
+    /// To any node: the sender's version, for the receiver's and its `HistoryMark`. Whichever is behind then pulls.
     Compare(Version),
     /// To any node, for the time that it takes to fetch `Ballast` from this one.
     TimeLink(NodeId),
@@ -52,6 +52,10 @@ pub enum Request {
     Statistics { version: Version, table: TableId },
     /// To any voter, for the `Replication` at this version or a later one, if these nodes are down.
     Replication { version: Version, down: Vec<NodeId> },
+    /// To the leader, for whether its history has this version.
+    Contains(HistoryMark),
+    /// Any request to a voter, from a node that has seen this version. A voter with another history does not answer it.
+    After(HistoryMark, Box<Request>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,11 +66,13 @@ pub enum Answer {
     AskAnother {
         leader: Option<NodeId>,
     },
+    /// From the leader: the sender has seen a version that the catalog does not have.
+    OtherHistory,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Pinned {
-    pub version: Version,
+    pub mark: HistoryMark,
     pub verdicts: BTreeMap<NodeId, Verdict>,
     pub ticket_lent: bool,
 }
@@ -87,24 +93,33 @@ impl Request {
             | Self::Statistics { version, .. }
             | Self::Progress(version)
             | Self::Replication { version, .. } => Some(version),
+            Self::After(_, ref request) => request.needed_version(),
             _ => None,
         }
     }
 
     /// Whether an answer shows that the leader still has its majority.
     pub fn needs_majority(&self) -> bool {
-        matches!(self, Self::Pin { .. } | Self::Propose(_) | Self::Renew { .. } | Self::LatestIncarnation)
+        match self {
+            Self::After(_, request) => request.needs_majority(),
+            _ => matches!(self, Self::Pin { .. } | Self::Propose(_) | Self::Renew { .. } | Self::LatestIncarnation),
+        }
     }
 
     /// Whether the answer takes time in proportion to the number of segments in the cluster.
     pub fn is_scan(&self) -> bool {
-        matches!(self, Self::Progress(_) | Self::Replication { .. })
+        match self {
+            Self::After(_, request) => request.is_scan(),
+            _ => matches!(self, Self::Progress(_) | Self::Replication { .. }),
+        }
     }
 
     /// What is small and urgent takes the connection on which no data is ever queued.
     pub fn service(&self) -> Service {
         match self {
+            Self::After(_, request) => request.service(),
             Self::Pin { .. }
+            | Self::Contains(_)
             | Self::Renew { .. }
             | Self::LatestIncarnation
             | Self::Evidence(_)

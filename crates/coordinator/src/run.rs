@@ -300,6 +300,7 @@ impl Run {
         let terms = Terms {
             id: AttemptId { query: self.id, number: self.totals.attempts },
             version: self.view.snapshot.version(),
+            history: self.scope.node.catalog.history(),
             uncommitted: self.view.uncommitted_in(read),
             avoided: avoided.to_vec(),
             class,

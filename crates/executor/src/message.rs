@@ -4,7 +4,7 @@
 //! attempt when its last one closes, so success, failure, a cancel and a dead coordinator all clean up the same way.
 
 use bytes::Bytes;
-use catalog::{Change, Class, IntentId};
+use catalog::{Change, Class, HistoryMark, IntentId};
 use exchange::RowCounts;
 use model::{
     AttemptId, Error, ExchangeId, HeldId, NodeId, Result, Table, Version,
@@ -39,6 +39,8 @@ pub enum Up {
 pub struct Terms {
     pub id: AttemptId,
     pub version: Version,
+    /// The coordinator's, in which `version` is meant.
+    pub history: HistoryMark,
     /// What the transaction has done so far, and sees on top of `version`.
     pub uncommitted: Vec<Change>,
     /// Nodes that own no shard in this attempt.

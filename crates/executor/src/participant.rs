@@ -34,10 +34,12 @@ impl Participant {
         }
         // The coordinator has this version, so a node that cannot get it is at fault, and other replicas will do better.
         let deadline = Deadline::with_left(STAGE_CATCH_UP.min(Duration::from_secs(terms.seconds_left.into())));
-        let snapshot = deadline.within(node.catalog.at(terms.version)).await.map_err(|error| match error.state {
-            SqlState::NODE_UNAVAILABLE => error.blaming(node.catalog.me()),
-            _ => error,
-        })?;
+        let snapshot = deadline.within(node.catalog.at_in_history(terms.version, terms.history)).await.map_err(
+            |error| match error.state {
+                SqlState::NODE_UNAVAILABLE => error.blaming(node.catalog.me()),
+                _ => error,
+            },
+        )?;
         let snapshot = snapshot.with_uncommitted(&terms.uncommitted)?;
         Self::new(node, terms.clone(), snapshot, node.governor.account_within(terms.memory_kib))
     }

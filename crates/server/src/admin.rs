@@ -14,3 +14,8 @@ pub async fn appoint_admin(address: SocketAddr, secret: Option<Arc<Secret>>, nam
     let user = User { id: rand::random(), name: name.into(), right: Right::Admin, verifier };
     catalog::appoint(&Transport::bind((Ipv4Addr::LOCALHOST, 0).into(), secret)?, address, user).await
 }
+
+/// Says, through the same port, that the disk of the node at `gone` will never return.
+pub async fn write_off(address: SocketAddr, secret: Option<Arc<Secret>>, gone: SocketAddr) -> Result<()> {
+    catalog::write_off(&Transport::bind((Ipv4Addr::LOCALHOST, 0).into(), secret)?, address, gone).await
+}

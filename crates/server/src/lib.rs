@@ -4,12 +4,13 @@
 
 mod admin;
 mod node;
+mod ownership;
 mod postgres;
 mod probes;
 mod stop;
 mod tls;
 
-pub use admin::appoint_admin;
+pub use admin::{appoint_admin, write_off};
 pub use catalog::Start;
 pub use executor::Workers;
 pub use model::Error;

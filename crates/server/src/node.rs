@@ -28,7 +28,7 @@ use transport::{Secret, Transport};
 use web::Console;
 
 use crate::{
-    Tls,
+    Tls, ownership,
     postgres::PostgresFrontend,
     probes::{self, ProbedThreads},
     stop::Stop,
@@ -205,6 +205,8 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
         policy,
         ..
     } = config;
+    let (catalog_dir, segments_dir) = (data_dir.join("catalog"), data_dir.join("shards"));
+    ownership::check(&catalog_dir, &segments_dir)?;
     let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
     backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop));
     match spill_bytes {
@@ -215,12 +217,13 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
     transport.count_tunnels_in(governor.account());
     expression::set_value_limit(memory_bytes / expression::VALUES_PER_BUDGET);
     let tickets = ticket_limits(governor.pool_bytes(), threads);
-    let dir = data_dir.join("catalog");
+    let dir = catalog_dir.clone();
     let catalog =
         catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, tickets };
     let catalog = Catalog::open(catalog).await?;
-    let dir = data_dir.join("shards");
-    let shards = Shards::open(dir, catalog.clone(), transport.clone(), &governor, workers.short.clone()).await?;
+    ownership::claim(&catalog_dir, &segments_dir)?;
+    let shards =
+        Shards::open(segments_dir, catalog.clone(), transport.clone(), &governor, workers.short.clone()).await?;
     probes::start(&transport, &catalog, &shards, probed);
     tokio::select! {
         () = shards.start_keeping(policy, &workers.heavy) => {}

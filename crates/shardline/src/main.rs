@@ -52,6 +52,8 @@ enum Command {
     Secret { file: PathBuf },
     /// Make a cluster's first admin, or replace a lost password. It takes the cluster's secret, and prints the password
     Admin(security::Admin),
+    /// Tell voters that wait for a node that it is gone for good. Commits that only its disk had are lost
+    Gone(security::Gone),
     /// Load a workload, ask its queries, check the answers against DuckDB, and report waits, bytes and memory
     Bench(bench::Arguments),
     /// Ask random queries of random tables, under every strategy, and check the answers against PostgreSQL
@@ -99,6 +101,7 @@ fn run() -> ExitCode {
         Command::Restore(arguments) => arguments.run(),
         Command::Secret { file } => security::new_secret(&file),
         Command::Admin(arguments) => arguments.run(),
+        Command::Gone(arguments) => arguments.run(),
         Command::Cluster(command) => cluster::run(command),
         Command::Formats => {
             let formats = [server::WIRE, CATALOG, SEGMENT, cluster::FORMAT, loader::BACKUP_FORMAT];

@@ -1,4 +1,5 @@
-//! A node's credentials, and the commands that make them: `shardline secret` and `shardline admin`.
+//! A node's credentials, and the commands that make them: `shardline secret` and `shardline admin`. `shardline gone`
+//! takes the secret too.
 
 use std::{
     fs::{self, File},
@@ -120,6 +121,29 @@ impl Admin {
     pub async fn appoint(&self, password: &str) -> Result<()> {
         let secret = self.secret_file.as_ref().map(|file| read_secret(file, true)).transpose()?;
         server::appoint_admin(self.node, secret, &self.user, password).await.map_err(explained)
+    }
+}
+
+#[derive(Args)]
+pub struct Gone {
+    /// The --listen address of the node whose disk will never return
+    #[arg(value_name = "ADDRESS", value_parser = address)]
+    gone: SocketAddr,
+    /// The --listen address of a voter that waits for it
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7433", value_parser = address)]
+    node: SocketAddr,
+    /// The cluster's secret, if it has one
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+}
+
+impl Gone {
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn run(self) -> Result<()> {
+        let secret = self.secret_file.as_ref().map(|file| read_secret(file, true)).transpose()?;
+        server::write_off(self.node, secret, self.gone).await.map_err(explained)?;
+        eprintln!("the voters that run now wait no longer for {}. Their logs say if they wait for another", self.gone);
+        Ok(())
     }
 }
 

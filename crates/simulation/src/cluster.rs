@@ -52,6 +52,8 @@ pub struct Cluster {
     pub leaving: Option<usize>,
     /// While this is true, clients wait before their COMMIT.
     pub holds_commits: watch::Sender<bool>,
+    /// Whether a node may end because it has met another history.
+    pub may_halt: bool,
     network: Arc<Mutex<Network>>,
     machines: Vec<Machine>,
     root: PathBuf,
@@ -96,6 +98,7 @@ impl Cluster {
             longest_disk_wait,
             leaving: None,
             holds_commits: watch::Sender::new(false),
+            may_halt: false,
             network,
             machines: Vec::new(),
             root: root.into(),
@@ -195,7 +198,9 @@ impl Cluster {
         process.runtime.spawn(async move {
             match assembled.await {
                 Ok((engine, _)) => drop(ended.set(up.get_or_init(|| engine).catalog().fenced().await)),
-                Err(error) if error.state == SqlState::OBJECT_IN_USE => drop(ended.set(error)),
+                Err(error) if [SqlState::OBJECT_IN_USE, SqlState::DATA_CORRUPTED].contains(&error.state) => {
+                    drop(ended.set(error))
+                }
                 Err(error) => assert!(is_leaving && error.message.contains("was removed"), "n{machine}: {error}"),
             }
         });
@@ -328,7 +333,23 @@ impl Cluster {
     /// As when the file is found damaged. The node must not be running.
     pub fn lose_catalog(&mut self, machine: usize) {
         self.note(format_args!("n{machine} loses its catalog"));
-        let _ = fs::remove_file(self.machines[machine - 1].dir.join("catalog/voter.redb"));
+        let _ = fs::remove_file(self.voter_file(machine));
+    }
+
+    pub fn voter_file(&self, machine: usize) -> PathBuf {
+        self.machines[machine - 1].dir.join("catalog/voter.redb")
+    }
+
+    /// An operator tells a node, which must be running, that another is gone for good.
+    pub fn write_off(&mut self, told: usize, gone: usize) {
+        self.note(format_args!("n{told} is told that n{gone} is gone for good"));
+        let node = self.machines[told - 1].node.as_ref().unwrap();
+        let transport = node.transport.clone();
+        node.process.runtime.spawn(async move { catalog::write_off(&transport, address(told), address(gone)).await });
+    }
+
+    pub fn move_wall_clock(&mut self, machine: usize, by: fn(Duration) -> Duration) {
+        self.machines[machine - 1].wall_clock_start = by(self.machines[machine - 1].wall_clock_start);
     }
 
     /// The wall clock goes anywhere within a year, and the steady one leaps ahead, as when a machine wakes up.
@@ -461,7 +482,8 @@ impl Cluster {
     fn supervise(&mut self, machine: usize, now: Duration) {
         if let Some(error) = self.machines[machine - 1].node.as_ref().and_then(|node| node.exit.get().cloned()) {
             self.note(format_args!("n{machine} ends: {error}"));
-            assert!(self.has_clones, "n{machine} was fenced by a process that had ended");
+            let is_expected = if error.state == SqlState::OBJECT_IN_USE { self.has_clones } else { self.may_halt };
+            assert!(is_expected, "n{machine} had no reason to end");
             self.stop(machine, false);
             self.machines[machine - 1].exits.push(error);
             self.machines[machine - 1].restart_at = Some(now + RESTART_AFTER);

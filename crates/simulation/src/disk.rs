@@ -30,10 +30,38 @@ struct Durable {
     names: BTreeSet<(OsString, u64)>,
 }
 
-pub fn synced(file: &File) {
+/// Files whose next sync fails.
+static FAILING: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+
+/// What the disk has where a sync has failed, by inode and offset. As in Linux, no later sync writes those bytes.
+static UNWRITTEN: Mutex<BTreeMap<(u64, usize), u8>> = Mutex::new(BTreeMap::new());
+
+/// Says whether it succeeded.
+pub fn sync(file: &File) -> bool {
+    let inode = file.metadata().unwrap().ino();
+    let fails = FAILING.lock().remove(&inode);
+    if fails {
+        for (offset, old) in DURABLE.lock()[&inode].overwritten.iter().rev() {
+            UNWRITTEN.lock().extend((*offset..).zip(old).map(|(at, byte)| ((inode, at), *byte)));
+        }
+    }
     if !SYNCS_ARE_IGNORED.load(SeqCst) {
         record(file);
     }
+    !fails
+}
+
+pub fn fail_next_sync(path: &Path) {
+    FAILING.lock().insert(path.metadata().unwrap().ino());
+}
+
+/// As when the cache is dropped.
+pub fn forget_failed_writes(path: &Path) {
+    let (inode, mut bytes) = (path.metadata().unwrap().ino(), fs::read(path).unwrap());
+    for (&(_, at), &old) in UNWRITTEN.lock().range((inode, 0)..(inode, bytes.len())) {
+        bytes[at] = old;
+    }
+    fs::write(path, bytes).unwrap();
 }
 
 fn record(file: &File) {
@@ -50,7 +78,9 @@ pub fn overwriting(file: &File, offset: u64, length: usize) {
     // What lies beyond the end of the file reads as zeros.
     let mut old = vec![0; length];
     let _ = file.read_at(&mut old, offset);
-    DURABLE.lock().entry(file.metadata().unwrap().ino()).or_default().overwritten.push((offset as usize, old));
+    let (inode, start) = (file.metadata().unwrap().ino(), offset as usize);
+    UNWRITTEN.lock().extract_if((inode, start)..(inode, start + length), |_, _| true).for_each(drop);
+    DURABLE.lock().entry(inode).or_default().overwritten.push((offset as usize, old));
 }
 
 /// Copies a directory. With `power_loss`, each write and each new name that was not synced may be missing.

@@ -20,6 +20,7 @@ mod clones;
 mod cluster;
 mod deadlines;
 mod disk;
+mod forgetting;
 mod growth;
 mod history;
 mod hung_disks;

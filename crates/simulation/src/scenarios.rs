@@ -353,7 +353,12 @@ fn the_cluster_restarts_without_its_leader() {
         // Some of the others may stay up.
         let restarted = 2..=5 - seed as usize % 4;
         (1..=*restarted.end()).for_each(|machine| scene.cluster.cut_power(machine));
-        restarted.for_each(|machine| scene.cluster.start(machine));
+        restarted.clone().for_each(|machine| scene.cluster.start(machine));
+        // Two that restart may both be on old disks, and the leader alone have a commit.
+        if restarted.count() > 1 {
+            assert!(!scene.cluster.run_until(LONGEST_REFUSAL, |cluster| cluster.is_up(2)), "it did not wait");
+            scene.cluster.write_off(2, 1);
+        }
         scene.all_serve();
     });
 }

@@ -73,8 +73,11 @@ unsafe extern "C" fn fsync(descriptor: c_int) -> c_int {
     if !SIMULATED.load(SeqCst) {
         return unsafe { libc::syscall(libc::SYS_fsync, descriptor) } as c_int;
     }
-    disk::synced(&ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) }));
-    0
+    if disk::sync(&ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) })) {
+        return 0;
+    }
+    nix::errno::Errno::EIO.set();
+    -1
 }
 
 #[unsafe(no_mangle)]

@@ -95,6 +95,15 @@ pub const RELEARN_VOTE_FENCE_AFTER: Duration = seconds(4);
 /// are others, a leader calls or a restarted member greets within this time.
 pub const LONE_VOTER_LISTENS_FOR: Duration = millis(1500);
 
+/// An operator's word that a node is gone for good counts for this long. It is meant for the voters that wait now.
+pub const WORD_OF_LOSS_LASTS: Duration = seconds(60);
+
+/// A node that no voter has answered for this long asks other nodes who the voters are now. It outlasts an election.
+pub const LOOK_FOR_VOTERS_AFTER: Duration = seconds(4);
+
+/// A node notes the latest version that it has seen on its disk at most this often, and waits no longer for the disk.
+pub const MEMO_EVERY: Duration = seconds(1);
+
 /// A starting node greets the others at least this often, until one answers.
 pub const GREETING_EVERY: Duration = seconds(1);
 

@@ -19,7 +19,7 @@ use std::{
 use parking_lot::RwLock;
 use redb::{BackendError, StorageBackend};
 
-const PAGE_BYTES: usize = 4096;
+use crate::page_sums::{PAGE_BYTES, PageSums};
 
 /// About what a node follows of a few dozen large tables, with their statistics.
 const RESIDENT_BYTES: usize = if cfg!(test) { 128 << 10 } else { 4 << 20 };
@@ -40,6 +40,8 @@ struct Shared {
     resident: RwLock<BTreeMap<u64, Box<[u8]>>>,
     uses_disk: AtomicBool,
     file: OnceLock<File>,
+    /// Of the pages in the file. They also show a write that the kernel took, and later failed to carry out.
+    sums: PageSums,
 }
 
 impl Pages {
@@ -107,6 +109,7 @@ impl Pages {
         if self.0.file.get().is_none() {
             let _ = self.0.file.set(tempfile::tempfile_in(&self.0.dir)?);
         }
+        self.0.sums.record(offset, data);
         self.0.file.wait().write_all_at(data, offset)
     }
 
@@ -136,12 +139,18 @@ impl StorageBackend for Pages {
             resident.get(&page).map(|page| out[part].copy_from_slice(&page[within])).is_some()
         });
         drop(resident);
-        Ok(absent.into_iter().try_for_each(|part| self.read_file(offset + part.start as u64, &mut out[part]))?)
+        for part in absent {
+            let (offset, out) = (offset + part.start as u64, &mut out[part]);
+            self.read_file(offset, out)?;
+            self.0.sums.check(offset, out)?;
+        }
+        Ok(())
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
         if len < self.0.len.swap(len, SeqCst) {
             self.0.resident.write().split_off(&len);
+            self.0.sums.truncate(len);
             if let Some(file) = self.0.file.get().filter(|_| self.uses_disk()) {
                 file.set_len(len.min(file.metadata()?.len()))?;
             }
@@ -170,5 +179,21 @@ impl StorageBackend for Pages {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_that_has_changed_in_the_file_is_an_error() {
+        let dir = tempfile::tempdir().unwrap();
+        let (pages, mut page) = (Pages::new(dir.path().into()), [7; PAGE_BYTES]);
+        pages.0.uses_disk.store(true, SeqCst);
+        pages.write(PAGE_BYTES as u64, &page).unwrap();
+        pages.read(PAGE_BYTES as u64, &mut page).unwrap();
+        pages.0.file.wait().write_all_at(&[6], PAGE_BYTES as u64 + 100).unwrap();
+        assert!(pages.read(PAGE_BYTES as u64, &mut page).is_err());
     }
 }

@@ -49,6 +49,8 @@ pub enum Space {
     File = 14,
     /// Shard, table, segment: this node is not among the segment's holders. Only followers have it.
     Unheld = 15,
+    /// Its first version, with the bits inverted.
+    Epoch = 32,
 }
 
 impl Space {

@@ -1,6 +1,7 @@
 //! Whole catalogs in one process, over real sockets and disks.
 
 pub mod cluster;
+mod damage;
 mod faults;
 
 use model::{SqlState, Version};

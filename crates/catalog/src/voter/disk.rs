@@ -1,4 +1,11 @@
-use std::{io, path::Path, sync::Arc};
+use std::{
+    io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
 use model::format::CATALOG;
 use redb::{
@@ -6,8 +13,14 @@ use redb::{
     TableDefinition, WriteTransaction,
 };
 
-use super::log::{LOG, MARKS};
-use crate::state::rows::{FrozenRows, ROWS};
+use super::{
+    file::CheckedFile,
+    log::{LOG, Log, MARKS},
+};
+use crate::{
+    identity::Badge,
+    state::rows::{FrozenRows, ROWS},
+};
 
 /// redb's default is 1 GiB. The kernel caches the file too, and that does not count against the node's budget.
 const CACHE_BYTES: usize = 2 << 20;
@@ -15,24 +28,29 @@ const CACHE_BYTES: usize = 2 << 20;
 /// Has one row: the version of the format of all other tables.
 const FORMAT: TableDefinition<(), u64> = TableDefinition::new("format");
 
+/// Among the marks: the node whose file this is.
+const OWNER: &str = "owner";
+
 /// A voter's one file, with Raft's log and the state. Transactions reach the disk in order, so the state needs no
 /// fsync of its own: the log entries that could replay it are purged only by a later, synced transaction.
 #[derive(Clone)]
-pub struct Disk(Arc<Database>);
+pub struct Disk {
+    database: Arc<Database>,
+    pub file: CheckedFile,
+    /// Whether a commit may be on this disk alone.
+    is_alone: Arc<AtomicBool>,
+}
 
 impl Disk {
-    /// A damaged file is set aside. To start with none is no worse than to start with an old one, which is safe.
+    /// Fails with `InvalidData` if the file is damaged.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let open = || Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
-        let database = match open() {
-            Err(DatabaseError::Storage(error)) if is_damage(&error) => {
-                tracing::error!("{} is damaged, and will be rebuilt from the other voters: {error}", path.display());
-                std::fs::rename(path, path.with_extension("damaged"))?;
-                open()
-            }
-            opened => opened,
-        };
-        let disk = Self(Arc::new(database.map_err(io::Error::other)?));
+        let (file, mut builder) = (CheckedFile::open(path)?, Database::builder());
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        let database = builder.create_with_backend(file.clone()).map_err(|error| match error {
+            DatabaseError::Storage(error) if is_damage(&error) => io::Error::new(io::ErrorKind::InvalidData, error),
+            other => io::Error::other(other),
+        })?;
+        let disk = Self { database: Arc::new(database), file, is_alone: Arc::default() };
         CATALOG.check(disk.format()?, path.display()).map_err(io::Error::other)?;
         disk.write(Durability::Immediate, |transaction| {
             transaction.open_table(FORMAT)?.insert((), u64::from(CATALOG.version))?;
@@ -43,6 +61,20 @@ impl Disk {
         })?;
         crate::identity::sync_parent(path)?;
         Ok(disk)
+    }
+
+    /// The node whose file it is, which for a new one is `me`.
+    pub fn claim(&self, me: Badge) -> io::Result<Badge> {
+        if let Some(owner) = Log(self.clone()).mark(OWNER)? {
+            return Ok(owner);
+        }
+        self.write(Durability::Immediate, |transaction| {
+            Ok(transaction.open_table(MARKS)?.insert(OWNER, &model::encode(&me)[..]).map(|_| me)?)
+        })
+    }
+
+    pub fn set_voters(&self, voters: &openraft::Membership<model::NodeId, openraft::EmptyNode>) {
+        self.is_alone.store(voters.get_joint_config().iter().any(|voters| voters.len() == 1), SeqCst);
     }
 
     /// A file with no tables is new, and so in this build's version.
@@ -56,7 +88,7 @@ impl Disk {
     }
 
     pub fn read<T>(&self, work: impl FnOnce(&ReadTransaction) -> Result<T, redb::Error>) -> io::Result<T> {
-        work(&self.0.begin_read().map_err(io::Error::other)?).map_err(io::Error::other)
+        work(&self.database.begin_read().map_err(io::Error::other)?).map_err(io::Error::other)
     }
 
     pub fn write<T>(
@@ -64,7 +96,24 @@ impl Disk {
         durability: Durability,
         work: impl FnOnce(&WriteTransaction) -> Result<T, redb::Error>,
     ) -> io::Result<T> {
-        let mut transaction = self.0.begin_write().map_err(io::Error::other)?;
+        let is_synced = matches!(durability, Durability::Immediate);
+        let result = self.commit(durability, work)?;
+        // redb takes damage in the last transaction for a torn write, and falls back to the one before. Other voters make
+        // up for that, as for any old disk. Without them, the transaction that matters must not be the last.
+        if is_synced && self.is_alone.load(SeqCst) {
+            self.commit(Durability::Immediate, |transaction| {
+                Ok(transaction.open_table(FORMAT)?.insert((), u64::from(CATALOG.version)).map(drop)?)
+            })?;
+        }
+        Ok(result)
+    }
+
+    fn commit<T>(
+        &self,
+        durability: Durability,
+        work: impl FnOnce(&WriteTransaction) -> Result<T, redb::Error>,
+    ) -> io::Result<T> {
+        let mut transaction = self.database.begin_write().map_err(io::Error::other)?;
         transaction.set_durability(durability).map_err(io::Error::other)?;
         let result = work(&transaction).map_err(io::Error::other)?;
         transaction.commit().map_err(io::Error::other)?;
@@ -91,6 +140,35 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_bit_that_flips_while_the_file_is_open_fails_the_read_and_the_scrub() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("voter.redb");
+        let disk = Disk::open(&path).unwrap();
+        let write = |key: u8| {
+            let insert =
+                |it: &WriteTransaction| Ok(it.open_table(ROWS)?.insert(&[key][..], &[key; 100_000][..]).map(drop)?);
+            disk.write(Durability::Immediate, insert).unwrap()
+        };
+        let read =
+            |key: u8| disk.read(|it| Ok(it.open_table(ROWS)?.get(&[key][..])?.unwrap().value() == [key; 100_000]));
+        let scrub = || {
+            let mut next = Some(0);
+            while let Some(offset) = next {
+                next = disk.file.scrub(offset)?;
+            }
+            io::Result::Ok(())
+        };
+        (1..100).for_each(write);
+        scrub().unwrap();
+
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes.chunks_mut(4096).filter(|page| **page == [7; 4096]).for_each(|page| page[9] ^= 1);
+        std::fs::write(&path, bytes).unwrap();
+        assert!((8..100).all(|key| read(key).unwrap()) && !disk.file.has_failed());
+        assert!(read(7).is_err() && disk.file.has_failed() && scrub().is_err());
+    }
 
     #[test]
     fn a_file_of_another_version_is_refused_and_stays_where_it_is() {

@@ -12,7 +12,7 @@ use timeouts::DEAF_AFTER;
 use tokio::time::{sleep, timeout};
 use transport::Channel;
 
-use super::{Voter, leases::Leases, queue::Queue};
+use super::{Voter, epochs::Proposal, leases::Leases, queue::Queue};
 use crate::{Member, MemberState, Snapshot, Step, node::CatalogNode, state::Command, ticket::Word};
 
 const TICK: Duration = timeouts::LEADER_TICK;
@@ -230,7 +230,10 @@ impl Voter {
         if !new.is_empty() {
             self.change(ChangeMembers::AddNodes(new)).await?;
         }
-        // A node gets its vote only once it has caught up, and so has shown that it is there.
+        // A node gets its vote only once it has caught up, and so has shown that it is there. So must a majority of all
+        // that are wanted: a change that they cannot commit cannot be taken back either, and stops the catalog.
+        let is_in_service = |node: &&NodeId| self.office.lock().judge.out_of_service_for(**node).is_none();
+        let in_service: Vec<_> = wanted.iter().filter(is_in_service).collect();
         let goal = self.raft.data_metrics().borrow_watched().last_log;
         let caught_up = |metrics: &openraft::RaftMetrics<super::Types>| {
             let has_goal = |node| {
@@ -241,6 +244,7 @@ impl Voter {
                     .is_some_and(|matched| *matched >= goal)
             };
             wanted.difference(&current).all(has_goal)
+                && in_service.iter().filter(|node| has_goal(node)).count() > wanted.len() / 2
         };
         self.raft.wait(Some(TICK)).metrics(caught_up, "new voters catch up").await.map_err(Error::internal)?;
         self.change(ChangeMembers::ReplaceAllVoters(wanted)).await
@@ -272,7 +276,7 @@ impl Voter {
 
     /// For upkeep, which is simply tried again on a later tick if it fails.
     async fn propose(&self, command: Command) {
-        if let Err(error) = self.raft.client_write(command).await {
+        if let Err(error) = self.raft.client_write(Proposal { draw: self.draw, command }).await {
             tracing::debug!("the catalog's upkeep must wait: {error}");
         }
     }

@@ -6,7 +6,7 @@ use std::{
 
 use futures::{Stream, TryStreamExt, stream};
 use openraft::{
-    LogState, RaftLogReader,
+    EntryPayload, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
 use redb::{Durability, ReadableTable, TableDefinition};
@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use super::{
     LogEntry, LogId, Types, Vote,
     disk::{Disk, blocking},
+    machine,
 };
 use crate::state::rows::decode;
 
@@ -139,6 +140,11 @@ impl RaftLogStorage<Types> for Log {
         I::IntoIter: Send,
     {
         let entries: Vec<_> = entries.into_iter().collect();
+        for entry in &entries {
+            if let EntryPayload::Membership(voters) = &entry.payload {
+                self.0.set_voters(voters);
+            }
+        }
         self.write(move |transaction| {
             let mut log = transaction.open_table(LOG)?;
             for entry in entries {
@@ -153,6 +159,10 @@ impl RaftLogStorage<Types> for Log {
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         let start = last.map_or(0, |last| last.index + 1);
+        let disk = self.0.clone();
+        if blocking(move || machine::progress(&disk.rows()?)).await?.last_log_id.is_some_and(|it| it.index >= start) {
+            return Err(io::Error::other("the leader has another history: it lacks entries that were committed"));
+        }
         self.write(move |transaction| Ok(transaction.open_table(LOG)?.retain_in(start.., |_, _| false)?)).await
     }
 

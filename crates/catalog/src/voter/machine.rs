@@ -15,7 +15,9 @@ use tokio::sync::{Mutex, watch};
 use super::{
     LogEntry, Progress, Types,
     disk::{Disk, blocking},
+    epochs::{self, Epoch},
 };
+use crate::HistoryMark;
 use crate::state::{
     Command, Intents, Outcome, State,
     inventory::Inventory,
@@ -50,6 +52,8 @@ pub struct Machine {
 #[derive(Clone, Debug, Default)]
 pub struct Applied {
     pub version: Version,
+    /// That of `version`.
+    pub epoch: Epoch,
     pub gc_watermark: Version,
     pub intents: Intents,
     /// The size of the log entries that this process has applied.
@@ -59,12 +63,26 @@ pub struct Applied {
 impl Machine {
     pub fn open(disk: Disk) -> io::Result<Self> {
         let state = State::load(&disk.rows()?)?;
-        let applied = watch::Sender::new(Applied::of(&state));
+        let applied = watch::Sender::new(Applied::of(&state, &disk.rows()?)?);
         Ok(Self { disk, applied, state: Arc::new(RwLock::new(Some(state))), scanning: Arc::default() })
     }
 
     pub fn applied(&self) -> watch::Receiver<Applied> {
         self.applied.subscribe()
+    }
+
+    /// Whether this history has that version. None if it has not come so far, or cannot be read.
+    pub async fn contains(&self, mark: HistoryMark) -> Option<bool> {
+        let (version, epoch) = {
+            let applied = self.applied.borrow();
+            (applied.version, applied.epoch)
+        };
+        match mark.version {
+            later if later > version => None,
+            recent if recent >= epoch.first => Some(mark.digest == epoch.digest),
+            _ if mark == HistoryMark::default() => Some(true),
+            earlier => Some(self.read(move |_, rows| epochs::mark_of(rows, earlier)).await.ok()? == mark),
+        }
     }
 
     /// Runs `work` on the state and its rows as they are at one moment.
@@ -101,11 +119,11 @@ impl Machine {
         blocking(move || {
             let mut slot = this.state.write();
             let mut state = slot.take().ok_or_else(broken)?;
-            let result = this
-                .disk
-                .write(durability, |transaction| Ok(work(&mut state, &mut Rows(transaction.open_table(ROWS)?))?))?;
-            this.applied
-                .send_modify(|applied| *applied = Applied { log_bytes: applied.log_bytes, ..Applied::of(&state) });
+            let (result, now) = this.disk.write(durability, |transaction| {
+                let mut rows = Rows(transaction.open_table(ROWS)?);
+                Ok((work(&mut state, &mut rows)?, Applied::of(&state, &rows)?))
+            })?;
+            this.applied.send_modify(|applied| *applied = Applied { log_bytes: applied.log_bytes, ..now });
             *slot = Some(state);
             Ok(result)
         })
@@ -142,15 +160,19 @@ fn apply_entries(state: &mut State, rows: &mut Rows, entries: Vec<LogEntry>) -> 
     let mut outcomes = Vec::new();
     for entry in entries {
         progress.last_log_id = Some(entry.log_id);
+        let (before, author) = (state.records.version, epochs::author_of(&entry));
         outcomes.push(match entry.payload {
             EntryPayload::Blank => Ok(0),
-            EntryPayload::Normal(command) => state.apply(rows, command)?,
+            EntryPayload::Normal(proposal) => state.apply(rows, proposal.command)?,
             EntryPayload::Membership(membership) => {
                 let voters = Command::SetVoters(membership.voter_ids().collect());
                 progress.last_membership = openraft::StoredMembership::new(Some(entry.log_id), membership);
                 state.apply(rows, voters)?
             }
         });
+        if state.records.version > before {
+            epochs::extend(rows, before, author)?;
+        }
     }
     rows.write(&Space::Applied.key([]), &progress)?;
     Ok(outcomes)
@@ -216,13 +238,18 @@ impl RaftSnapshotBuilder<Types> for Machine {
 }
 
 impl Applied {
-    fn of(state: &State) -> Self {
-        Self {
+    pub fn mark(&self) -> HistoryMark {
+        HistoryMark { version: self.version, digest: self.epoch.digest }
+    }
+
+    fn of(state: &State, rows: &impl ReadRows) -> io::Result<Self> {
+        Ok(Self {
             version: state.records.version,
+            epoch: Epoch::of(rows, state.records.version)?,
             gc_watermark: state.records.gc_watermark,
             intents: state.intents().clone(),
             log_bytes: 0,
-        }
+        })
     }
 }
 

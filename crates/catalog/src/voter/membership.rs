@@ -1,16 +1,19 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    path::PathBuf,
-    sync::Arc,
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
-use itertools::Itertools;
 use model::{Error, NodeId, Result, SqlState, Version};
-use openraft::{RaftLogReader, async_runtime::WatchReceiver, raft::VoteRequest, storage::RaftLogStorage};
+use openraft::{async_runtime::WatchReceiver, raft::VoteRequest};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::{
@@ -22,23 +25,34 @@ use transport::{Channel, Transport};
 use super::{
     Raft, Vote, Voter,
     disk::{Disk, blocking},
+    file::Unreadable,
     log::Log,
     machine::Machine,
-    network::{Appended, Ballot, Message, Network, receive, receive_image},
+    network::{Appended, Ballot, Message, Network, Testified, receive, receive_image},
     raft_config,
+    recovery::only_copy_lost,
     register::Register,
-    vote_fence::{Testimony, VoteFence, fencing_vote, latest_voters},
+    vote_fence::{Standing, Testimony},
 };
-use crate::{Snapshot, node::CatalogNode};
+use crate::{HistoryMark, Snapshot, history::other_history, identity::Badge, node::CatalogNode};
 
 const FILE: &str = "voter.redb";
 
-/// How long a voter is given to testify. All are waited for that long, even when fewer would do: one that holds the
-/// only other copy of an entry still on its way to a majority makes the vote fence safer.
-const TESTIMONY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Where a damaged file is set aside.
+const DAMAGED_FILE: &str = "voter.damaged";
+
+/// A file that gives errors when it is read counts as damaged at this many tries in a row. A disk may be away for a moment.
+const UNREADABLE_TRIES: usize = 3;
+
+/// The rest between two readings of the whole file, and between two stretches of it.
+const SCRUB_EVERY: Duration = Duration::from_secs(if cfg!(test) { 2 } else { 600 });
+const SCRUB_PAUSE: Duration = Duration::from_millis(20);
+
+/// How long a new leader's first message waits for the comparison of their histories.
+const VOUCH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The pause between rounds of asking, and between looks at the running Raft.
-const PAUSE: Duration = Duration::from_millis(250);
+pub const PAUSE: Duration = Duration::from_millis(250);
 
 /// The pause before a voter whose disk failed tries again.
 const RECOVER_AFTER: Duration = Duration::from_secs(5);
@@ -49,16 +63,35 @@ pub struct Membership {
     disk: Mutex<Option<Disk>>,
     voter: watch::Sender<Option<Arc<Voter>>>,
     /// The voter that last called on this node, and when.
-    called: watch::Sender<Option<(NodeId, Instant)>>,
-    register: Register,
+    pub(super) called: watch::Sender<Option<(NodeId, Instant)>>,
+    pub(super) register: Register,
     /// Enough voters have testified for this process to know of every earlier one that has voted.
-    has_witnesses: watch::Sender<bool>,
+    pub(super) has_witnesses: watch::Sender<bool>,
+    /// The addresses that an operator has written off, and when.
+    pub(super) gone: Mutex<BTreeMap<SocketAddr, Instant>>,
+    /// Whether this process has ever tried to open the file.
+    has_taken_part: AtomicBool,
+    unreadable_tries: AtomicUsize,
+}
+
+/// Whether a voter has left anything in the directory.
+pub fn has_files(dir: &Path) -> io::Result<bool> {
+    Ok(dir.join(FILE).try_exists()? || dir.join(DAMAGED_FILE).try_exists()?)
 }
 
 impl Membership {
     pub fn new(dir: PathBuf, transport: Transport) -> Self {
-        let (disk, voter, called, has_witnesses) = Default::default();
-        Self { dir, disk, voter, called, register: Register::new(transport), has_witnesses }
+        let (disk, voter, called, has_witnesses, gone, has_taken_part, unreadable_tries) = Default::default();
+        let register = Register::new(transport);
+        Self { dir, disk, voter, called, register, has_witnesses, gone, has_taken_part, unreadable_tries }
+    }
+
+    pub(super) fn path(&self) -> PathBuf {
+        self.dir.join(FILE)
+    }
+
+    pub(super) fn network(&self, node: &CatalogNode) -> Network {
+        Network { transport: node.transport.clone(), vote_fence: Arc::default(), register: self.register.clone() }
     }
 
     pub async fn await_witnesses(&self) {
@@ -83,15 +116,19 @@ impl Membership {
     }
 
     /// Runs Raft whenever this node has a part in it.
-    pub async fn run(&self, node: &CatalogNode, founding: bool) -> Infallible {
-        let mut wanted = founding || self.dir.join(FILE).exists();
+    pub async fn run(&self, node: &CatalogNode, mut founding: bool) -> Infallible {
+        let is_listed = node.directory.voters().contains(&node.id);
+        let mut wanted = founding || is_listed || has_files(&self.dir).unwrap_or(true);
         loop {
             let mut called = self.called.subscribe();
             while !wanted && called.borrow_and_update().is_none() {
                 let _ = called.changed().await;
             }
-            let result = self.take_part(node, founding).await;
+            let result = self.take_part(node, &mut founding).await;
             self.leave().await;
+            if node.client.halted.borrow().is_some() {
+                return std::future::pending().await;
+            }
             self.called.send_replace(None);
             wanted = result.is_err();
             if let Err(error) = result {
@@ -108,9 +145,42 @@ impl Membership {
         self.disk.lock().take();
     }
 
-    async fn take_part(&self, node: &CatalogNode, founding: bool) -> Result<()> {
-        let path = self.dir.join(FILE);
-        let disk = blocking(move || Disk::open(&path)).await?;
+    /// A damaged file is set aside, unless it is the only one. To start with none is no worse than with an old one.
+    async fn open(&self, node: &CatalogNode) -> Result<Disk> {
+        self.has_taken_part.store(true, SeqCst);
+        let (path, aside) = (self.path(), self.dir.join(DAMAGED_FILE));
+        let is_damage = |error: &io::Error| match error.get_ref().is_some_and(|inner| inner.is::<Unreadable>()) {
+            true => self.unreadable_tries.fetch_add(1, SeqCst) + 1 >= UNREADABLE_TRIES,
+            false => error.kind() == io::ErrorKind::InvalidData,
+        };
+        let disk = match blocking(move || Disk::open(&path)).await {
+            Err(error) if is_damage(&error) => {
+                let path = self.path();
+                if node.knows_no_peer() {
+                    return Err(node.halt(only_copy_lost(&path, format_args!("is damaged: {error}"))));
+                }
+                tracing::error!("{} is damaged, and will be rebuilt from the other voters: {error}", path.display());
+                blocking(move || std::fs::rename(&path, aside).and_then(|()| Disk::open(&path))).await?
+            }
+            opened => opened?,
+        };
+        self.unreadable_tries.store(0, SeqCst);
+        let (me, claimed) = (Badge { cluster: node.cluster, node: node.id }, disk.clone());
+        let owner = blocking(move || claimed.claim(me)).await?;
+        if owner != me {
+            let message =
+                format!("{} belongs to {owner}, but the identity beside it is that of {me}", self.path().display());
+            return Err(node.halt(
+                Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+                    .with_hint("Put the files of one node together. To add a new node, give it an empty directory."),
+            ));
+        }
+        Ok(disk)
+    }
+
+    /// A cluster is founded once: `founding` is cleared as soon as there is a log, which this node may later lose.
+    async fn take_part(&self, node: &CatalogNode, founding: &mut bool) -> Result<()> {
+        let disk = self.open(node).await?;
         self.register.load(disk.clone()).await?;
         *self.disk.lock() = Some(disk.clone());
         let mut log = Log(disk.clone());
@@ -119,61 +189,28 @@ impl Membership {
         node.directory.remember(&stored);
 
         let own = self.testify().await?;
-        let founding = founding && own.last_log.is_none();
-        let network =
-            Network { transport: node.transport.clone(), vote_fence: Arc::default(), register: self.register.clone() };
-        if !founding {
-            if own.voters.voter_ids().eq([node.id]) {
-                sleep(timeouts::LONE_VOTER_LISTENS_FOR).await;
-            }
-            let mut logged = Instant::now();
-            let vote_fence = loop {
-                // Only witnesses that have recorded this process's incarnation give it a vote fence.
-                let is_recorded = node.transport.incarnation().is_some();
-                let (own, others) = tokio::select! {
-                    heard = self.hear_witnesses(node, &network) => heard?,
-                    () = node.transport.incarnated(), if !is_recorded => continue,
-                };
-                if logged.elapsed() > timeouts::RELEARN_VOTE_FENCE_AFTER {
-                    logged = Instant::now();
-                    tracing::info!(%own, others = summary(&others), "this voter waits for more witnesses");
-                }
-                match (VoteFence::learn(node.id, &own, &others), fencing_vote(node.id, &own, &others)) {
-                    (Some(_), _) if !is_recorded => {
-                        self.has_witnesses.send_replace(true);
-                        node.transport.incarnated().await;
-                        continue;
-                    }
-                    (Some(vote_fence), None) => break vote_fence,
-                    (Some(_), Some(vote)) => {
-                        let ask = async |&witness| network.peer(witness).call(Message::Fence(vote)).await;
-                        let answers = timeout(TESTIMONY_TIMEOUT, join_all(others.keys().map(ask))).await;
-                        // A leader that the others still hear is left in peace.
-                        if answers.is_ok_and(|answers| !answers.contains(&Ok(false))) {
-                            raise_vote(&mut log, Some(vote)).await?;
-                        }
-                    }
-                    (None, _) => {}
-                }
-                sleep(PAUSE).await;
-            };
-            self.register.save(log.0.clone()).await?;
-            raise_vote(&mut log, vote_fence.vote).await?;
+        log.0.set_voters(own.voters.membership());
+        let founds = std::mem::take(founding) && own.last_log.is_none();
+        let network = self.network(node);
+        if !founds {
+            let vote_fence = self.learn_vote_fence(node, &network, &mut log, &stored).await?;
             *network.vote_fence.lock() = vote_fence;
         }
 
         let raft = Raft::new(node.id, Arc::new(raft_config()), network.clone(), log, machine.clone())
             .await
             .map_err(Error::internal)?;
-        let voter = Arc::new(Voter { raft, machine, vote_fence: network.vote_fence.clone(), office: Mutex::default() });
+        let (office, compared, vote_fence) = (Mutex::default(), Mutex::default(), network.vote_fence.clone());
+        let voter = Arc::new(Voter { raft, machine, vote_fence, office, draw: rand::random(), compared });
         self.voter.send_replace(Some(voter.clone()));
-        if founding {
+        if founds {
             voter.raft.initialize(BTreeSet::from([node.id])).await.map_err(Error::internal)?;
         }
         tokio::select! {
             result = self.watch_over(node, &voter, &network) => result,
             result = voter.lead_when_elected(node) => result,
             result = voter.trim_log() => result,
+            result = scrub(&voter.machine.disk) => result,
             () = pass_on_versions(node, &voter) => Ok(()),
         }
     }
@@ -186,6 +223,12 @@ impl Membership {
             let last_log = voter.raft.data_metrics().borrow_watched().last_log;
             let may_stand = last_log >= voter.vote_fence.lock().last_log;
             voter.raft.runtime_config().elect(may_stand);
+            if may_stand && voter.vote_fence.lock().last_log.is_some() {
+                self.testify().await?;
+            }
+            if voter.machine.disk.file.has_failed() {
+                return Err(Error::new(SqlState::DATA_CORRUPTED, "a page of its file is damaged, or cannot be read"));
+            }
             voter.raft.metrics().borrow_watched().running_state.clone().map_err(Error::internal)?;
             if may_stand && !voter.is_leader() && voter.raft.voter_ids().eq([node.id]) {
                 voter.raft.trigger().elect(false).await.map_err(Error::internal)?;
@@ -200,82 +243,25 @@ impl Membership {
                 return Ok(());
             }
             if !voter.is_leader() && called.max(learned).elapsed() > timeouts::RELEARN_VOTE_FENCE_AFTER {
-                // Only the word of others may lower it.
-                let (own, others) = self.hear_witnesses(node, network).await?;
-                if let Some(vote_fence) =
-                    VoteFence::learn(node.id, &own, &others).filter(|vote_fence| vote_fence.vote.is_some())
-                {
-                    voter.vote_fence.lock().last_log = vote_fence.last_log;
-                    // Voters whose vote fence is in a later term refuse a candidate without naming that term. If this
-                    // one has the longest log, nobody else may stand, so it must catch up with the term by itself.
-                    if let Some(vote) = vote_fence.raised(own.vote) {
-                        voter.raft.vote(VoteRequest::new(vote, last_log)).await.map_err(Error::internal)?;
-                    }
-                }
-                let vote_fence = voter.vote_fence.lock().last_log.map(tracing::field::display);
-                tracing::info!(%own, vote_fence, others = summary(&others), "no leader calls");
+                self.relearn_vote_fence(node, voter, network).await?;
                 learned = Instant::now();
             }
             sleep(PAUSE).await;
         }
     }
 
-    /// Asks every voter that it knows of, and every further one that their answers name.
-    async fn hear_witnesses(
-        &self,
-        node: &CatalogNode,
-        network: &Network,
-    ) -> Result<(Testimony, BTreeMap<NodeId, Testimony>)> {
-        let is_recording = node.transport.incarnation().is_some();
-        self.register.note(node.id);
-        let own = self.testify().await?;
-        let mut others = BTreeMap::new();
-        let mut asked = BTreeSet::from([node.id]);
-        let caller = self.called.borrow().map(|(caller, _)| caller);
-        loop {
-            let named: BTreeSet<_> =
-                latest_voters(&own, &others).voter_ids().chain(node.directory.voters()).chain(caller).collect();
-            let first_voters = latest_voters(&own, &others).membership().get_joint_config().first().cloned();
-            let first_voters = &first_voters.unwrap_or_default();
-            let hear = async |voter| match network.peer(voter).call(Message::Testify(self.register.all())).await {
-                Ok(answer) => Some(answer),
-                // A voter that was wiped and has joined anew would be waited for in vain. It testifies as the empty disk
-                // that it is. But voters that have merely swapped addresses have lost nothing.
-                Err(_) => {
-                    node.successor_of(voter).await.filter(|new| !first_voters.contains(new)).map(|_| Default::default())
-                }
-            };
-            let ask = |voter| timeout(TESTIMONY_TIMEOUT, hear(voter)).map(move |answer| (voter, answer));
-            let mut answers: FuturesUnordered<_> = named.difference(&asked).copied().map(ask).collect();
-            asked.extend(named);
-            if answers.is_empty() {
-                return Ok((own, others));
-            }
-            while let Some((voter, answer)) = answers.next().await {
-                if let Ok(Some((testimony, addresses, incarnations))) = answer {
-                    self.register.learn(&incarnations);
-                    node.directory.fill_in(addresses);
-                    others.insert(voter, testimony);
-                }
-                // This round only tells of earlier incarnations, so it need not wait for a silent voter.
-                if !is_recording && VoteFence::learn(node.id, &own, &others).is_some() {
-                    return Ok((own, others));
-                }
-            }
+    /// Only from a file that is open, and has recorded the asker's start. No file is not the same as an empty one.
+    pub(super) async fn testify(&self) -> Result<Testimony> {
+        let disk = self.disk.lock().clone().ok_or_else(not_ready)?;
+        self.register.save(disk.clone()).await?;
+        let running = self.voter().map(|voter| (voter.vote_fence.lock().last_log, voter.vote_fence.clone()));
+        let mut testimony = blocking(move || Testimony::read(&disk)).await?;
+        if let Some((_, vote_fence)) = running.filter(|(goal, _)| testimony.last_log >= *goal) {
+            // From here on it is like a voter that never stopped, whose own log tells whom it may vote for.
+            vote_fence.lock().last_log = None;
+            testimony.standing = Standing::Recovered;
         }
-    }
-
-    /// A node that has no voter database yet keeps its record in memory, and saves it before it votes.
-    async fn testify(&self) -> Result<Testimony> {
-        let disk = self.disk.lock().clone();
-        match disk {
-            Some(disk) => {
-                self.register.save(disk.clone()).await?;
-                Ok(blocking(move || Testimony::read(&disk)).await?)
-            }
-            None if self.dir.join(FILE).exists() => Err(not_ready()),
-            None => Ok(Testimony::default()),
-        }
+        Ok(testimony)
     }
 
     /// Answers another voter's messages, one after the other.
@@ -292,8 +278,16 @@ impl Membership {
             Message::Testify(incarnations) => {
                 self.register.learn(&incarnations);
                 self.register.note(from);
-                sent(self.testify().await.map(|own| (own, node.directory.voter_addresses(true), self.register.all())))
+                if !self.has_taken_part.load(SeqCst) {
+                    self.called.send_replace(Some((from, Instant::now())));
+                }
+                let testimony = self.testify().await?;
+                let address = |voter| Some((voter, *node.directory.addresses_of(voter).first()?));
+                let known = testimony.voters.voter_ids().filter_map(address).collect();
+                let (fresh, incarnations) = (node.directory.voter_addresses(true), self.register.all());
+                sent(Ok::<_, Error>(Testified { testimony, fresh, known, incarnations }))
             }
+            Message::Vouch(mark) => sent(Ok::<_, Error>(self.voter().ok_or_else(not_ready)?.vouch_for(mark).await)),
             Message::Fence(vote) => match self.voter() {
                 Some(voter) => {
                     let request = VoteRequest::new(vote, voter.raft.data_metrics().borrow_watched().last_log);
@@ -305,13 +299,13 @@ impl Membership {
                     Err(not_ready())
                 }
             },
-            Message::Append(request) => {
-                sent(self.called_by(from).await?.raft.append_entries(request).await.map(Appended::from))
-            }
+            Message::Append(request) => sent(
+                self.called_by(node, from, request.vote).await?.raft.append_entries(request).await.map(Appended::from),
+            ),
             Message::Image(vote, meta) => {
                 let snapshot = receive_image(channel, &self.dir).await?;
                 sent(
-                    self.called_by(from)
+                    self.called_by(node, from, vote)
                         .await?
                         .raft
                         .install_full_snapshot(vote, openraft::Snapshot { meta, snapshot })
@@ -338,13 +332,25 @@ impl Membership {
         }
     }
 
-    async fn called_by(&self, leader: NodeId) -> Result<Arc<Voter>> {
+    async fn called_by(&self, node: &CatalogNode, leader: NodeId, vote: Vote) -> Result<Arc<Voter>> {
         self.called.send_replace(Some((leader, Instant::now())));
         let mut voter = self.voter.subscribe();
         if voter.borrow_and_update().is_none() {
             let _ = timeout(PAUSE, voter.changed()).await;
         }
-        self.voter().ok_or_else(not_ready)
+        let voter = self.voter().ok_or_else(not_ready)?;
+        // Raft tells entries apart by term and index, which two histories may share.
+        let applied = voter.machine.applied().borrow().mark();
+        if *voter.compared.lock() != Some(vote) && applied != HistoryMark::default() {
+            match timeout(VOUCH_TIMEOUT, self.network(node).peer(leader).call(Message::Vouch(applied))).await {
+                Ok(Ok(Some(false))) => return Err(node.halt(other_history(applied))),
+                Ok(Ok(None)) => return Ok(voter),
+                // If there is no answer, the node's own requests make the comparison.
+                _ => {}
+            }
+        }
+        *voter.compared.lock() = Some(vote);
+        Ok(voter)
     }
 
     fn willing(&self, candidate: NodeId, request: &VoteRequest<super::Types>) -> Result<Arc<Voter>> {
@@ -362,12 +368,17 @@ impl Membership {
     }
 }
 
-/// Only while Raft is not running.
-async fn raise_vote(log: &mut Log, vote: Option<Vote>) -> Result<()> {
-    if let Some(vote) = (VoteFence { vote, last_log: None }).raised(log.read_vote().await?) {
-        log.save_vote(&vote).await?;
+/// Damage in pages that nobody reads would otherwise add up, unseen, on one voter after another.
+async fn scrub(disk: &Disk) -> Result<()> {
+    loop {
+        sleep(SCRUB_EVERY).await;
+        let mut next = Some(0);
+        while let Some(offset) = next {
+            let file = disk.file.clone();
+            next = blocking(move || file.scrub(offset)).await?;
+            sleep(SCRUB_PAUSE).await;
+        }
     }
-    Ok(())
 }
 
 /// A voter follows the feed like any node, from itself.
@@ -376,10 +387,6 @@ async fn pass_on_versions(node: &CatalogNode, voter: &Voter) {
     while applied.changed().await.is_ok() {
         node.follower.announce(applied.borrow_and_update().version);
     }
-}
-
-fn summary(testimonies: &BTreeMap<NodeId, Testimony>) -> String {
-    testimonies.iter().map(|(voter, testimony)| format!("node {voter}: {testimony}")).join("; ")
 }
 
 fn sent<T: Serialize>(answer: Result<T, impl std::fmt::Display>) -> Result<Bytes> {

@@ -1,6 +1,8 @@
 //! The part of the catalog that only the few voters run: Raft, the state on disk, and the leader's duties.
 
 mod disk;
+mod epochs;
+mod file;
 mod leader;
 mod leases;
 mod log;
@@ -8,6 +10,7 @@ mod machine;
 mod membership;
 mod network;
 mod queue;
+mod recovery;
 mod register;
 mod verdicts;
 mod vote_fence;
@@ -15,18 +18,19 @@ mod vote_fence;
 use std::sync::Arc;
 
 use health::Evidence;
-pub use membership::Membership;
+pub use membership::{Membership, has_files};
 use model::{Error, NodeId, Result, Version};
 use openraft::{EmptyNode, ReadPolicy, SnapshotPolicy, async_runtime::WatchReceiver, type_config::alias};
 use parking_lot::Mutex;
 
-use self::{leader::Office, machine::Machine, vote_fence::VoteFence};
+use self::{epochs::Proposal, leader::Office, machine::Machine, vote_fence::VoteFence};
 use crate::{
+    HistoryMark,
     protocol::{Answer, Pinned, Request, Writes},
     state::{Command, Outcome, feed::PIECE_BYTES, objects},
 };
 
-openraft::declare_raft_types!(pub Types: D = Command, R = Outcome, NodeId = NodeId, Node = EmptyNode);
+openraft::declare_raft_types!(pub Types: D = Proposal, R = Outcome, NodeId = NodeId, Node = EmptyNode);
 
 type Raft = openraft::Raft<Types, Machine>;
 type LogEntry = alias::EntryOf<Types>;
@@ -67,6 +71,10 @@ pub struct Voter {
     machine: Machine,
     vote_fence: Arc<Mutex<VoteFence>>,
     office: Mutex<Office>,
+    /// For each `Proposal`.
+    draw: u64,
+    /// The last leader whose history this voter has compared with its own.
+    compared: Mutex<Option<Vote>>,
 }
 
 impl Voter {
@@ -75,17 +83,67 @@ impl Voter {
     }
 
     pub async fn answer(&self, from: NodeId, request: Request) -> Answer {
-        match self.try_answer(from, request).await {
+        let answer = match request {
+            Request::After(seen, request) => match self.shares_history(seen, &request).await {
+                Some(true) => self.try_answer(from, *request).await,
+                Some(false) => Some(Answer::OtherHistory),
+                None => None,
+            },
+            request => self.try_answer(from, request).await,
+        };
+        match answer {
             Some(answer) => answer,
             None => Answer::AskAnother { leader: self.raft.current_leader().await },
         }
+    }
+
+    /// None if another voter should be asked. Only the leader says no, since any other may be the one that is wrong.
+    async fn shares_history(&self, seen: HistoryMark, request: &Request) -> Option<bool> {
+        if self.is_leader() {
+            return self.leads_history_with(seen).await;
+        }
+        request.needed_version()?;
+        if self.machine.applied().borrow().epoch.digest == seen.digest {
+            return Some(true);
+        }
+        self.reach(seen.version).await?;
+        self.machine.contains(seen).await.filter(|contains| *contains)
+    }
+
+    /// A version is missing only if it still is once a majority has confirmed the leader, and it has applied all commits.
+    async fn leads_history_with(&self, mark: HistoryMark) -> Option<bool> {
+        if self.machine.contains(mark).await == Some(true) {
+            return Some(true);
+        }
+        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+        if self.machine.applied().borrow().version < mark.version {
+            return Some(false);
+        }
+        self.machine.contains(mark).await
+    }
+
+    /// For a follower that holds back its answers meanwhile, which a new leader needs before it can apply anything.
+    async fn vouch_for(&self, mark: HistoryMark) -> Option<bool> {
+        if let Some(contains) = self.machine.contains(mark).await {
+            return Some(contains);
+        }
+        let (applied, vote) = {
+            let metrics = self.raft.metrics();
+            let metrics = metrics.borrow_watched();
+            (metrics.last_applied, metrics.vote)
+        };
+        applied.filter(|applied| applied.leader_id == vote.leader_id)?;
+        self.leads_history_with(mark).await
     }
 
     async fn try_answer(&self, from: NodeId, request: Request) -> Option<Answer> {
         Some(match request {
             Request::Pull { position, through } => {
                 self.reach(through).await?;
-                let piece = self.machine.read(move |state, rows| state.update(rows, from, &position, PIECE_BYTES));
+                let piece = self.machine.read(move |state, rows| {
+                    let update = state.update(rows, from, &position, PIECE_BYTES)?;
+                    epochs::mark_of(rows, update.version).map(|mark| (update, mark))
+                });
                 Answer::done(&piece.await.ok()?)
             }
             Request::Segments { version, manifest, table, after } => {
@@ -116,19 +174,20 @@ impl Voter {
             _ if !self.is_leader() => return None,
             Request::Pin { loans } => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
-                let version = self.machine.applied().borrow().version;
+                let mark = self.machine.applied().borrow().mark();
                 let mut office = self.office.lock();
                 let ticket_lent = loans.is_some_and(|in_use| office.queue.lend(from, in_use));
                 // Logins and health checks pin too, and strangers must not be able to clear a slow node of its blame.
                 if loans.is_some() {
                     office.judge.count_statement();
                 }
-                Answer::done(&Pinned { version, verdicts: office.judge.verdicts(), ticket_lent })
+                Answer::done(&Pinned { mark, verdicts: office.judge.verdicts(), ticket_lent })
             }
             Request::LatestIncarnation => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
                 Answer::done(&self.machine.read(move |state, _| Ok(state.incarnation(from))).await.ok()?)
             }
+            Request::Contains(mark) => Answer::done(&self.leads_history_with(mark).await?),
             Request::Writes => {
                 // Any applied state will do, however stale: an intent that is over stays over.
                 let applied = self.machine.applied().borrow().clone();
@@ -140,7 +199,7 @@ impl Voter {
             }
             Request::Propose(command) => {
                 let returning = if let Command::Return { node, .. } = command { Some(node) } else { None };
-                let outcome = self.raft.client_write(command).await.ok()?.data;
+                let outcome = self.raft.client_write(Proposal { draw: self.draw, command }).await.ok()?.data;
                 if let Some(node) = returning {
                     self.office.lock().judge.hear(node, Evidence::Starting);
                 }
@@ -159,7 +218,12 @@ impl Voter {
                 evidence.into_iter().for_each(|evidence| judge.hear(from, evidence));
                 Answer::done(&())
             }
-            Request::Compare(_) | Request::Bulletin(_) | Request::Vitals | Request::TimeLink(_) | Request::Ballast => {
+            Request::After(..)
+            | Request::Compare(_)
+            | Request::Bulletin(_)
+            | Request::Vitals
+            | Request::TimeLink(_)
+            | Request::Ballast => {
                 return None;
             }
         })

@@ -1,6 +1,7 @@
 use std::{
     fs::File,
     io::{self, BufReader, Read, Seek, Write},
+    net::SocketAddr,
     path::Path,
     sync::Arc,
 };
@@ -25,9 +26,9 @@ use super::{
     disk::blocking,
     machine::{Image, Piece},
     register::{Incarnations, Register},
-    vote_fence::VoteFence,
+    vote_fence::{Testimony, VoteFence},
 };
-use crate::state::rows::decode;
+use crate::{HistoryMark, state::rows::decode};
 
 /// What voters say to each other. Each is answered by a `Result`.
 #[derive(Serialize, Deserialize)]
@@ -40,11 +41,21 @@ pub enum Message {
     TransferLeader(TransferLeaderRequest<Types>, Incarnations),
     /// Followed by the image's pieces and an empty one.
     Image(Vote, Progress),
-    /// Asks the voter to record these, and then for its `Testimony`, the voters' addresses and its own record. It gives
-    /// them even before its Raft has started.
+    /// Asks the voter to record these, and then for a `Testified`. It gives that even before its Raft has started.
     Testify(Incarnations),
     /// Asks the voter to take on this vote, which no candidate is after. It says no while it hears from a leader.
     Fence(Vote),
+    /// Asks a leader whether its history has what the sender has applied. It answers None if it cannot tell yet.
+    Vouch(HistoryMark),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Testified {
+    pub testimony: Testimony,
+    /// The voters' addresses that the witness has heard since it started, and all that it knows.
+    pub fresh: Vec<(NodeId, SocketAddr)>,
+    pub known: Vec<(NodeId, SocketAddr)>,
+    pub incarnations: Incarnations,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -213,6 +224,7 @@ pub async fn receive_image(channel: &mut Channel, dir: &Path) -> Result<Image> {
         file = blocking(move || {
             let bytes = model::encode(&piece);
             file.write_all(&bytes.len().to_le_bytes())?;
+            file.write_all(&crc32fast::hash(&bytes).to_le_bytes())?;
             file.write_all(&bytes).map(|()| file)
         })
         .await?;
@@ -225,9 +237,12 @@ pub async fn receive_image(channel: &mut Channel, dir: &Path) -> Result<Image> {
 }
 
 fn read_piece(file: &mut BufReader<File>) -> io::Result<Option<Piece>> {
-    let mut length = [0; size_of::<usize>()];
+    let (mut length, mut sum, mut bytes) = ([0; size_of::<usize>()], [0; size_of::<u32>()], Vec::new());
     file.read_exact(&mut length)?;
-    let mut bytes = vec![0; usize::from_le_bytes(length)];
-    file.read_exact(&mut bytes)?;
+    file.read_exact(&mut sum)?;
+    file.take(usize::from_le_bytes(length) as u64).read_to_end(&mut bytes)?;
+    if crc32fast::hash(&bytes) != u32::from_le_bytes(sum) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the state that was received is damaged on the disk"));
+    }
     Ok(Some(decode::<Piece>(&bytes)?).filter(|piece| !piece.is_empty()))
 }

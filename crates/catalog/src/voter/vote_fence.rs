@@ -1,6 +1,9 @@
 //! A voter cannot tell that its disk was rolled back to an old copy. Were it to vote as if it had never seen what it
 //! forgot, it could help elect a leader that lacks a committed entry. So at every start it first asks the other voters
 //! how far things had come. That is its *vote fence*: it votes for no candidate whose term or log is behind it.
+//!
+//! The others may have forgotten too. So, as in the recovery of Viewstamped Replication, a witness counts only once its
+//! log has reached its own vote fence. Without enough of those, all voters must testify.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,6 +22,18 @@ pub struct Testimony {
     pub vote: Option<Vote>,
     pub last_log: Option<LogId>,
     pub voters: Voters,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// Its disk may be an old one.
+    #[default]
+    Starting,
+    /// An operator has said that whatever it had is gone for good.
+    Gone,
+    /// Its log has reached its vote fence since it started, so it has forgotten nothing that counts.
+    Recovered,
 }
 
 /// At least as high as every vote and entry that this voter helped to a majority before it started.
@@ -41,7 +56,12 @@ impl Testimony {
                 }
             }
         }
-        Ok(Self { vote: log.vote()?, last_log: log.state()?.last_log_id, voters })
+        Ok(Self { vote: log.vote()?, last_log: log.state()?.last_log_id, voters, standing: Standing::Starting })
+    }
+
+    /// Whether the disk is known to have forgotten, and no operator has accepted that.
+    pub fn is_blank(&self) -> bool {
+        self.last_log.is_none() && self.standing != Standing::Gone
     }
 }
 
@@ -50,7 +70,7 @@ impl fmt::Display for Testimony {
         let (Some(vote), Some(last_log)) = (self.vote, self.last_log) else { return f.write_str("no log") };
         let sets = self.voters.membership().get_joint_config().iter();
         let voters = Vec::from_iter(sets.map(|set| Vec::from_iter(set.iter().map(|voter| voter.0))));
-        write!(f, "vote {vote}, log through {last_log}, voters {voters:?}")
+        write!(f, "vote {vote}, log through {last_log}, voters {voters:?}, {:?}", self.standing)
     }
 }
 
@@ -84,19 +104,16 @@ pub fn fencing_vote(me: NodeId, own: &Testimony, others: &BTreeMap<NodeId, Testi
 }
 
 impl VoteFence {
-    /// None unless the others who testified meet every majority that this node can have been part of.
+    /// None unless the recovered witnesses meet every majority that this node can have been part of, or all have testified.
     pub fn learn(me: NodeId, own: &Testimony, others: &BTreeMap<NodeId, Testimony>) -> Option<Self> {
         let is_met = |voters: &BTreeSet<NodeId>| {
-            let testimony = |voter: NodeId| if voter == me { Some(own) } else { others.get(&voter) };
-            let is_blank = |voter: NodeId| testimony(voter).is_some_and(|testimony| testimony.last_log.is_none());
-            // One voter may have forgotten. An empty disk shows that it has, so a second one proves nothing.
-            let blanks_count = voters.iter().filter(|&&voter| is_blank(voter)).count() <= 1;
-            let is_witness = |voter| others.contains_key(&voter) && (blanks_count || !is_blank(voter));
-            let silent = voters.iter().filter(|&&voter| voter != me && !is_witness(voter)).count();
-            // With two empty disks we know who forgot. To suspect this disk too would be to wait for witnesses that do
-            // not exist.
-            let is_suspected = voters.contains(&me) && (blanks_count || is_blank(me));
-            silent == 0 || silent + usize::from(is_suspected) <= voters.len() / 2
+            let testimony = |voter: &NodeId| if *voter == me { Some(own) } else { others.get(voter) };
+            let is_recovered = |voter: &&NodeId| others.get(voter).is_some_and(|it| it.standing == Standing::Recovered);
+            let may_have_forgotten = voters.len() - voters.iter().filter(is_recovered).count();
+            // If a majority of the disks is empty, a commit may be on none of the rest.
+            let blank = voters.iter().filter_map(testimony).filter(|it| it.is_blank()).count();
+            may_have_forgotten <= voters.len() / 2
+                || voters.iter().all(|voter| testimony(voter).is_some()) && blank <= voters.len() / 2
         };
         let configurations = latest_voters(own, others).membership().get_joint_config();
         // A leader that has just given up its vote may have the longest log. It cannot stand, so nobody could reach that.
@@ -137,7 +154,8 @@ mod tests {
     fn testimony(voters: u32, term: u64, index: u64) -> Testimony {
         let membership = Membership::new_with_defaults(vec![nodes(voters).collect()], []);
         let vote = Some(Vote::new_committed(term, NodeId(0)));
-        Testimony { vote, last_log: entry(term, index), voters: Voters::new(entry(1, voters.into()), membership) }
+        let voters = Voters::new(entry(1, voters.into()), membership);
+        Testimony { vote, last_log: entry(term, index), voters, standing: Standing::Recovered }
     }
 
     /// A majority has accepted entry 200 from the leader of term 3, and then node 0, one of them, is rolled back to the
@@ -184,6 +202,25 @@ mod tests {
             assert_eq!(accidents(count, true), 0, "{count} voters");
         }
         assert!(accidents(3, false) > 0 && accidents(5, false) > 0);
+    }
+
+    /// Each of the others has the entry, never had it, has forgotten it, is blank, or has it and is silent.
+    #[test]
+    fn no_mix_of_old_and_empty_disks_gives_a_vote_fence_below_a_commit_that_a_voter_has() {
+        for count in 2..=5 {
+            let all = (1 << count) - 1;
+            let old = Testimony { standing: Standing::Starting, ..testimony(all, 1, 100) };
+            for mix in 0..5_u32.pow(count - 1) {
+                let kinds = Vec::from_iter((1..count).map(|node| (NodeId(node), mix / 5_u32.pow(node - 1) % 5)));
+                let acknowledged = 1 + kinds.iter().filter(|(_, kind)| *kind != 1).count() as u32;
+                let is_held = kinds.iter().any(|(_, kind)| [0, 4].contains(kind));
+                let disks = [testimony(all, 3, 200), testimony(all, 2, 150), old.clone(), Testimony::default()];
+                let others = kinds.iter().filter_map(|&(node, kind)| Some((node, disks.get(kind as usize)?.clone())));
+                if let Some(vote_fence) = VoteFence::learn(NodeId(0), &old, &others.collect()) {
+                    assert!(acknowledged <= count / 2 || !is_held || vote_fence.last_log == entry(3, 200), "{kinds:?}");
+                }
+            }
+        }
     }
 
     #[test]

@@ -1,0 +1,29 @@
+//! Tells two histories of the catalog apart.
+//!
+//! A version is only a number. If every voter that had a commit forgets it, later commits get the same numbers again.
+//! So each version also has a digest of the history up to it (`voter::epochs`). A node sends the latest that it has seen
+//! with its requests, and stops for good when the leader's history does not contain that.
+
+use model::{Error, SqlState, Version};
+use serde::{Deserialize, Serialize};
+
+/// One version of one history. The default is the empty catalog, with which every history begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HistoryMark {
+    pub(crate) version: Version,
+    /// Of two marks with the same digest, the later one's history contains the earlier one.
+    pub(crate) digest: u64,
+}
+
+pub fn other_history(seen: HistoryMark) -> Error {
+    let message =
+        format!("the cluster's catalog has another history than this node, which has seen version {}", seen.version);
+    Error::new(SqlState::DATA_CORRUPTED, message)
+        .with_detail(
+            "The voters have lost commits, as when all of them come back on old disks. This node has deleted nothing.",
+        )
+        .with_hint(
+            "To get those commits back, stop all nodes and give the voters their latest disks. To give them up, keep a \
+             copy of this directory, remove catalog/memo and any catalog/voter.redb from it, and start the node again.",
+        )
+}
