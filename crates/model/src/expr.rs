@@ -113,9 +113,25 @@ impl Expr {
     pub const TRUE: Self = Self::Literal(Value::Boolean(true), Type::Boolean);
     pub const FALSE: Self = Self::Literal(Value::Boolean(false), Type::Boolean);
 
+    /// Executors recurse over an expression, so binding and planning fail rather than make a deeper one. It is twice
+    /// what a query may have, which leaves room for their rewrites.
+    pub const MAX_DEPTH: usize = 600;
+
     pub fn call(function: Function, args: impl Into<Vec<Self>>, ty: Type) -> Self {
         crate::interrupt::poll();
-        Self::Call { function, args: args.into(), ty }
+        Self::Call { function, args: args.into(), ty }.within_depth()
+    }
+
+    fn within_depth(self) -> Self {
+        crate::interrupt::limit_depth(|| self.depth() > Self::MAX_DEPTH);
+        self
+    }
+
+    pub fn depth(&self) -> usize {
+        match self {
+            Self::Call { args, .. } => 1 + args.iter().map(Self::depth).max().unwrap_or(0),
+            _ => 1,
+        }
     }
 
     pub fn compare(self, comparison: Comparison, other: Self) -> Self {
@@ -168,10 +184,14 @@ impl Expr {
 
     /// A copy in which each outermost part for which `replacement` has an answer is replaced by it.
     pub fn replace(&self, replacement: &mut impl FnMut(&Self) -> Option<Self>) -> Self {
+        self.replace_parts(replacement).within_depth()
+    }
+
+    fn replace_parts(&self, replacement: &mut impl FnMut(&Self) -> Option<Self>) -> Self {
         replacement(self).unwrap_or_else(|| match self {
             Self::Call { function, args, ty } => Self::Call {
                 function: *function,
-                args: args.iter().map(|arg| arg.replace(replacement)).collect(),
+                args: args.iter().map(|arg| arg.replace_parts(replacement)).collect(),
                 ty: *ty,
             },
             leaf => leaf.clone(),

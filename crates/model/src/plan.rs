@@ -82,6 +82,16 @@ pub struct Plan {
     pub columns: Vec<Column>,
 }
 
+impl Plan {
+    /// Every node recurses over a plan to decode and to run it. This allows four operators for each of a query's levels.
+    pub const MAX_DEPTH: usize = 1200;
+
+    pub fn depth(&self) -> usize {
+        crate::interrupt::poll();
+        1 + self.inputs.iter().map(Self::depth).max().unwrap_or(0)
+    }
+}
+
 impl Clone for Plan {
     fn clone(&self) -> Self {
         // The inputs come first, so that no deep plan grows all the way down without a poll.

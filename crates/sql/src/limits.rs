@@ -1,6 +1,6 @@
 //! What keeps a hostile or runaway statement from exhausting a stack or a node's memory.
 
-use model::{Error, SqlState};
+use model::{Error, Result, SqlState};
 
 /// Tokens and syntax trees take up to about 250 bytes for each byte of text, so this is the most that is parsed in
 /// one piece. The rows of an INSERT are parsed a few at a time, and do not count.
@@ -32,6 +32,10 @@ pub const BYTES_PER_WRITTEN_OUT_BYTE: usize = 32;
 /// Bounds the depth of a syntax tree, which is dropped recursively on whatever stack its last owner has.
 pub const MAX_SYNTAX_DEPTH: usize = 1500;
 
+/// Tokens in a row that no comma, AND, OR, WHEN, join or set operation parts, counted through the brackets among them.
+/// Each could add a level to the tree. This allows ten for each level of an expression of `MAX_DEPTH`.
+pub const MAX_RUN_TOKENS: usize = 10 * MAX_DEPTH;
+
 /// The parser backtracks. This many tries for each token allow for that, and stop it from taking exponential time.
 pub const MAX_TRIES_PER_TOKEN: usize = 50;
 
@@ -57,11 +61,12 @@ pub const MAX_PARAMETERS: usize = u16::MAX as usize;
 /// no limit.
 pub const MAX_LISTED_SERIES_ROWS: usize = 100_000;
 
-/// Room for the deepest recursion that the limits above allow. Only the pages that are touched cost memory.
+/// Room for the recursion that `interrupt::poll` allows, and for what the limits above allow between two polls. Only the
+/// pages that are touched cost memory.
 pub const STACK_BYTES: usize = 64 << 20;
 
-pub fn on_large_stack<T>(work: impl FnOnce() -> T) -> T {
-    stacker::maybe_grow(STACK_BYTES / 2, STACK_BYTES, work)
+pub fn on_large_stack<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    stacker::maybe_grow(STACK_BYTES / 2, STACK_BYTES, || model::interrupt::shallow(work))
 }
 
 pub fn too_complex(detail: impl Into<String>) -> Error {

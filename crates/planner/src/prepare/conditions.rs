@@ -6,6 +6,9 @@ use model::{Column, Comparison, Expr, Function, Type, Value};
 /// An expression that would grow by more stays where it is, and reads the computed columns.
 const MAX_SUBSTITUTED_PARTS: usize = 1000;
 
+/// So does one that would become deeper. The rest of `Expr::MAX_DEPTH` is for the rewrites that cannot be left out.
+const MAX_SUBSTITUTED_DEPTH: usize = Expr::MAX_DEPTH / 2;
+
 /// Whether it may be tried on rows that the query would have dropped before reaching it.
 ///
 /// `WHERE b.y <> 0` must keep guarding `a.x / a.y` across a join on `y`, so divisions and casts may not. Arithmetic
@@ -39,18 +42,19 @@ pub fn substitute(expr: &Expr, definitions: &[(Column, Expr)]) -> Expr {
 }
 
 /// Whether `expr` stays small with the definitions written into it. Through a chain of subqueries that each read a
-/// column twice, it would double at every step.
+/// column twice, it would double at every step. Through any chain, the depths of the definitions would add up.
 pub fn is_worth_substituting(expr: &Expr, definitions: &[(Column, Expr)]) -> bool {
-    let mut added = 0;
+    let (mut added, mut deepest) = (0, 0);
     expr.walk(&mut |part| {
         if let Expr::Column(column) = part
             && added <= MAX_SUBSTITUTED_PARTS
             && let Some((_, by @ Expr::Call { .. })) = definitions.iter().find(|(defined, _)| defined == column)
         {
             by.walk(&mut |_| added += 1);
+            deepest = deepest.max(by.depth());
         }
     });
-    added <= MAX_SUBSTITUTED_PARTS
+    added <= MAX_SUBSTITUTED_PARTS && (deepest == 0 || expr.depth() + deepest <= MAX_SUBSTITUTED_DEPTH)
 }
 
 pub fn is_not_null(column: Column) -> Expr {

@@ -19,7 +19,7 @@ use crate::{
         estimate::{Estimate, Matching},
     },
     prepare::{
-        conditions::{equality, is_movable, substitute},
+        conditions::{equality, is_movable, is_worth_substituting, substitute},
         graph::{Graph, Set},
         tree::LogicalNode,
     },
@@ -58,7 +58,8 @@ impl Learned {
 
     /// The same, said of the input from which `exprs` compute columns.
     pub fn below(&self, exprs: &[(Column, Expr)]) -> Self {
-        let conditions = self.conditions.iter().map(|it| substitute(it, exprs)).filter(is_movable).collect();
+        let small = self.conditions.iter().filter(|it| is_worth_substituting(it, exprs));
+        let conditions = small.map(|it| substitute(it, exprs)).filter(is_movable).collect();
         let renamed = |key: &JoinKey| match substitute(&key.left.into(), exprs) {
             Expr::Column(left) => Some(JoinKey { left, ..*key }),
             _ => None,

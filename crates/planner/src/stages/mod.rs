@@ -157,6 +157,7 @@ impl Planner {
         if jobs.is_empty() {
             jobs.push(self.job(&plan, if matches!(self.goal, Goal::Answer) { Sink::Answer } else { Sink::Write }));
         }
+        model::interrupt::limit_depth(|| jobs.iter().any(|job| job.plan.depth() > model::plan::Plan::MAX_DEPTH));
         let stage = Stage { jobs };
         self.validator.check(&stage)?;
         self.rounds.push(Round { plan, holds, samples, measurements: vec![], profile: Profile::default() });

@@ -117,7 +117,7 @@ fn settle(plan: &mut Logical, places: &mut [Place]) -> Result<()> {
             }
         }
     });
-    if depth(plan) > MAX_DEPTH || tree::any_expr(plan, &|expr| expr_depth(expr) > MAX_DEPTH) {
+    if depth(plan) > MAX_DEPTH || tree::any_expr(plan, &|expr| expr.depth() > MAX_DEPTH) {
         return Err(too_complex(format!("Its operators or expressions are nested more than {MAX_DEPTH} deep.")));
     }
     Ok(())
@@ -125,11 +125,4 @@ fn settle(plan: &mut Logical, places: &mut [Place]) -> Result<()> {
 
 fn depth(plan: &Logical) -> usize {
     1 + plan.inputs().into_iter().map(depth).max().unwrap_or(0)
-}
-
-fn expr_depth(expr: &Expr) -> usize {
-    match expr {
-        Expr::Call { args, .. } => 1 + args.iter().map(expr_depth).max().unwrap_or(0),
-        _ => 1,
-    }
 }

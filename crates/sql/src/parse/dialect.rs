@@ -95,6 +95,8 @@ impl Dialect for Postgres {
 
     /// Saying no lets `a JOIN b JOIN c ON x ON y` nest, but would also nest the joins that follow a NATURAL one.
     fn supports_left_associative_joins_without_parens(&self) -> bool {
+        // It is asked at each join, which recurses without any other call to us.
+        model::interrupt::poll();
         self.has_natural_join
     }
 
@@ -154,7 +156,8 @@ impl Dialect for Postgres {
 
     fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Parse<Expr>> {
         use Keyword::*;
-        if left_depth(left) > crate::limits::MAX_DEPTH {
+        model::interrupt::poll();
+        if super::depth::is_too_deep(left) {
             return Some(Err(ParserError::RecursionLimitExceeded));
         }
         let boxed = || Box::new(left.clone());
@@ -226,38 +229,4 @@ fn after_brackets<'p>(parser: &'p Parser, start: usize) -> &'p Token {
         depth > 0 && *token(at) != Token::EOF
     });
     token(start + inside.count() + 1)
-}
-
-/// The parser builds `1 + 1 + ..` in a loop, which its limit on recursion does not see.
-fn left_depth(mut expr: &Expr) -> usize {
-    use Expr::*;
-    let mut depth = 0;
-    while let BinaryOp { left, .. }
-    | AnyOp { left, .. }
-    | AllOp { left, .. }
-    | AtTimeZone { timestamp: left, .. }
-    | Between { expr: left, .. }
-    | Cast { expr: left, .. }
-    | InList { expr: left, .. }
-    | InSubquery { expr: left, .. }
-    | InUnnest { expr: left, .. }
-    | Like { expr: left, .. }
-    | ILike { expr: left, .. }
-    | SimilarTo { expr: left, .. }
-    | IsNormalized { expr: left, .. }
-    | IsDistinctFrom(left, _)
-    | IsNotDistinctFrom(left, _)
-    | IsNull(left)
-    | IsNotNull(left)
-    | IsTrue(left)
-    | IsNotTrue(left)
-    | IsFalse(left)
-    | IsNotFalse(left)
-    | IsUnknown(left)
-    | IsNotUnknown(left)
-    | Nested(left) = expr
-    {
-        (expr, depth) = (left, depth + 1);
-    }
-    depth
 }

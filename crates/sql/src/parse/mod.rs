@@ -4,6 +4,7 @@
 mod alter;
 mod copy;
 mod cursors;
+mod depth;
 mod dialect;
 mod modify;
 mod names;
@@ -50,9 +51,7 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
 fn without_panics<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| on_large_stack(work))).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        let bug = Error::internal(format!("the parser panicked: {}", text.unwrap_or("no message")));
-        // An interrupt unwinds too.
-        Err(panic.downcast().map_or(bug, |interrupt| *interrupt))
+        Err(Error::internal(format!("the parser panicked: {}", text.unwrap_or("no message"))))
     })
 }
 

@@ -7,7 +7,7 @@ use sqlparser::{
 };
 
 use super::dialect::Postgres;
-use crate::limits::{MAX_PIECE_BYTES, MAX_SYNTAX_DEPTH, too_complex};
+use crate::limits::{MAX_PIECE_BYTES, too_complex};
 
 /// Words that have a meaning in other dialects, and are ordinary names in PostgreSQL.
 #[rustfmt::skip]
@@ -89,12 +89,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         }
         tokens.push(token);
     }
-    // The parser's limit on recursion does not see chains of these.
-    if tokens.iter().filter(|token| is_any(&token.token, &["union", "intersect", "except", "join"])).count()
-        > MAX_SYNTAX_DEPTH
-    {
-        return Err(too_complex(format!("It has more than {MAX_SYNTAX_DEPTH} joins and set operations.")));
-    }
+    super::depth::check_tokens(&tokens)?;
     Ok(tokens)
 }
 
