@@ -110,7 +110,23 @@ impl Key {
 
 impl Records {
     pub fn extend(&mut self, entries: impl IntoIterator<Item = Entry>) {
-        entries.into_iter().for_each(|entry| self.insert(entry));
+        for entry in entries {
+            let key = entry.0.0.clone();
+            self.insert(entry);
+            self.forget_old_password(&key);
+        }
+    }
+
+    /// Removes and returns the last entry but one of a user, if all that it changed was the password. Logins go by the
+    /// latest, so no snapshot can tell. Otherwise anybody could fill every node, by changing theirs behind an open one.
+    pub fn forget_old_password(&mut self, key: &Key) -> Option<(Key, Version)> {
+        let mut history = self.entries.range((key.clone(), Version(0))..=(key.clone(), Version(u64::MAX))).rev();
+        let ((entry, Some(Record::User(old))), (_, Some(Record::User(older)))) = (history.nth(1)?, history.next()?)
+        else {
+            return None;
+        };
+        let entry = ((old.id, old.right) == (older.id, older.right)).then(|| entry.clone())?;
+        self.entries.remove_entry(&entry).map(|(entry, _)| entry)
     }
 
     pub fn insert(&mut self, ((key, version), record): Entry) {
@@ -211,5 +227,27 @@ impl Records {
             self.entries.remove(entry);
         }
         forgotten
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::Right;
+
+    use super::*;
+    use crate::Verifier;
+
+    #[test]
+    fn changes_of_a_password_leave_no_history_and_those_of_rights_do() {
+        let entry = |version: u64| {
+            let (iterations, salt) = (1.try_into().unwrap(), version.to_be_bytes().into());
+            let verifier = Verifier { iterations, salt, stored_key: [0; 32], server_key: [0; 32] };
+            let right = if version < 500 { Right::Read } else { Right::Write };
+            let user = User { id: 1, name: "ann".into(), right, verifier };
+            ((Key::User("ann".into()), Version(version)), Some(Record::User(Arc::new(user))))
+        };
+        let mut records = Records::default();
+        records.extend((1..=1000).map(entry));
+        assert_eq!(Vec::from_iter(records.after(Version(0))), [1, 500, 1000].map(entry));
     }
 }

@@ -176,9 +176,12 @@ impl State {
             self.ledger.listings += manifests::edit(rows, edit, version)?;
         }
         for (key, record) in records {
-            let entry: Entry = ((key, version), record);
+            let entry: Entry = ((key.clone(), version), record);
             rows.write(&record_key(&entry.0), &entry)?;
             self.records.insert(entry);
+            if let Some(forgotten) = self.records.forget_old_password(&key) {
+                rows.erase(&record_key(&forgotten))?;
+            }
         }
         self.records.version = version;
         Ok(())
