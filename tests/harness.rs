@@ -45,6 +45,7 @@ pub struct NodeEntry {
     pub listen: String,
     pub sql: String,
     pub http: String,
+    pub flight: String,
     pub log: PathBuf,
 }
 

@@ -162,3 +162,18 @@ async fn sql_reaches_none_of_a_node_s_files() {
     client.run("CREATE TABLE \"../../written.csv\" AS SELECT 1 AS a").await;
     assert!(!Path::new(&written).exists());
 }
+
+#[tokio::test]
+async fn a_directory_that_others_could_read_is_closed_at_the_start() {
+    let cluster = Cluster::start(1).await;
+    let data = cluster.node(1).data;
+    cluster.kill([1]).await;
+    fs::set_permissions(&data, fs::Permissions::from_mode(0o755)).unwrap();
+    cluster.launcher("restart --node n1").await;
+    cluster.connect(1).await.run("CREATE TABLE t AS SELECT 1 AS x").await;
+    let segments = cluster.segments(1).into_keys().collect::<Vec<_>>();
+    assert!(!segments.is_empty());
+    for path in segments.iter().chain([&data]) {
+        assert_eq!(data.join(path).metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    }
+}

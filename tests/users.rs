@@ -4,7 +4,7 @@ use std::fs;
 
 use futures::future::join_all;
 
-use crate::harness::{Client, Cluster, refusal};
+use crate::harness::{Client, Cluster, eventually, refusal};
 
 pub async fn log_in(
     cluster: &Cluster,
@@ -125,4 +125,23 @@ async fn only_its_user_or_an_admin_cancels_a_query() {
         };
         assert_eq!(tokio::join!(victim.state(crate::admission::ENDLESS), cancel).0, "57014");
     }
+}
+
+#[tokio::test]
+async fn a_dropped_user_gets_no_more_rows_and_loses_the_session() {
+    let cluster = Cluster::start(2).await;
+    let root = with_users(&cluster).await;
+    let (holder, mut pager) =
+        (log_in(&cluster, 2, "ann", "pw-ann").await.unwrap(), log_in(&cluster, 2, "ann", "pw-ann").await.unwrap());
+    let query = "SELECT * FROM generate_series(1, 10) ORDER BY 1";
+    holder.run(&format!("DECLARE c CURSOR WITH HOLD FOR {query}")).await;
+    assert_eq!(holder.row("FETCH 1 FROM c").await, "1");
+    let transaction = pager.postgres.transaction().await.unwrap();
+    let portal = transaction.bind(query, &[]).await.unwrap();
+    assert_eq!(transaction.query_portal(&portal, 1).await.unwrap().len(), 1);
+
+    root.run("DROP USER ann").await;
+    assert_eq!(holder.state("FETCH 1 FROM c").await, "28000");
+    assert_eq!(refusal(transaction.query_portal(&portal, 1).await).code().code(), "28000");
+    eventually("the session is closed", async || holder.is_closed()).await;
 }

@@ -130,6 +130,11 @@ def test_ingest_in_each_mode(cursor):
 
 
 @flight_only
+def test_ingest_in_very_small_batches(cursor):
+    table = pa.table({"x": pa.array(range(50_000), pa.int32())})
+    assert cursor.adbc_ingest("t", table.to_reader(max_chunksize=5)) == 50_000
+
+
 def test_ingest_takes_other_arrow_types(cursor):
     columns = [
         (pa.array([255], pa.uint8()), "255"),

@@ -1,11 +1,14 @@
 //! Whatever arrives at a node's ports, it lives, keeps to its budget and goes on serving.
 
 mod clients;
+mod depth;
 mod expressions;
+mod fairness;
 mod hoarding;
 mod keys;
 mod logins;
 mod peers;
+mod strangers;
 mod threads;
 mod widths;
 

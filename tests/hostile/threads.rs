@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Constants that take longer to fold than any test waits, in one synchronous call.
-fn endless() -> String {
+pub fn endless() -> String {
     let sum = |outer| list(50, " + ", |inner| format!("length(md5(repeat('x', {})))", 30_000_000 - 50 * outer - inner));
     format!("SELECT {}", list(120, ", ", sum))
 }

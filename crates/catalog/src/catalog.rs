@@ -126,17 +126,30 @@ impl Catalog {
     }
 
     /// The same round trip also brings an admission ticket for a short statement, unless those are scarce.
-    pub async fn pin_with_ticket(&self) -> Result<(Pin, Option<Ticket>)> {
+    pub async fn pin_with_ticket(&self, user: &str) -> Result<(Pin, Option<Ticket>)> {
         let (loan, others) = Loan::new(self.node.clone());
         let pinned: Pinned = self.node.client.ask(Request::Pin { loans: Some(others) }).await?;
-        let ticket = pinned.ticket_lent.then(|| loan.into_ticket());
+        let ticket = pinned.ticket_lent.then(|| loan.into_ticket(user));
         Ok((self.pin_at(pinned).await?, ticket))
     }
 
     /// Waits in the cluster's queue. Hold no other ticket meanwhile. `gives_way` promises to heed
     /// `Ticket::wanted_back`.
-    pub async fn ticket(&self, class: Class, gives_way: bool) -> Result<Ticket> {
-        Ticket::wait_for(self.node.clone(), class, gives_way).await
+    pub async fn ticket(&self, user: &str, class: Class, gives_way: bool) -> Result<Ticket> {
+        Ticket::wait_for(self.node.clone(), user, class, gives_way).await
+    }
+
+    /// A short ticket, even if all are taken.
+    pub fn ticket_out_of_turn(&self, user: &str) -> Ticket {
+        Ticket::kept(self.node.clone(), user, Class::Short, true, None)
+    }
+
+    /// While a user's statements get no thread on this node, their tickets and their places in the queue go to others.
+    pub fn set_held_up(&self, user: &str, is_held_up: bool) {
+        let change = |users: &mut std::collections::BTreeSet<_>| {
+            if is_held_up { users.insert(user.into()) } else { users.remove(user) }
+        };
+        self.node.held_up_users.send_if_modified(change);
     }
 
     async fn pin_at(&self, Pinned { mark, verdicts, .. }: Pinned) -> Result<Pin> {

@@ -61,6 +61,8 @@ pub struct CatalogNode {
     pub tickets: TicketLimits,
     /// Tickets that came with pins and are in use, or were just asked for.
     pub loans: AtomicUsize,
+    /// Those whose statements get no thread on this node, and so can neither use a ticket nor give it back.
+    pub held_up_users: tokio::sync::watch::Sender<std::collections::BTreeSet<String>>,
     pub closed: CancellationToken,
 }
 
@@ -90,6 +92,7 @@ impl CatalogNode {
             holdings: Mutex::default(),
             tickets,
             loans: AtomicUsize::new(0),
+            held_up_users: Default::default(),
             closed,
         });
         let memo = node.memo.read()?;

@@ -46,8 +46,9 @@ pub struct TicketLimits {
     pub heavy: usize,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Claim {
+    pub user: String,
     pub class: Class,
     pub gives_way: bool,
     /// The statement is running already, on a loan or by leave of an earlier leader.
@@ -76,14 +77,27 @@ impl Ticket {
         self.wanted_back.clone().cancelled_owned()
     }
 
-    pub(crate) async fn wait_for(node: Arc<CatalogNode>, class: Class, gives_way: bool) -> Result<Self> {
+    pub(crate) async fn wait_for(node: Arc<CatalogNode>, user: &str, class: Class, gives_way: bool) -> Result<Self> {
         let (tell, outcome) = oneshot::channel();
-        let wanted_back = CancellationToken::new();
-        let keeper = Keeper { node, class, gives_way, waiter: Some(tell), wanted_back: wanted_back.clone() };
-        let ticket = Self { class, wanted_back, _keeper: AbortOnDropHandle::new(tokio::spawn(keeper.run())) };
+        let ticket = Self::kept(node, user, class, gives_way, Some(tell));
         outcome.await.map_err(Error::internal)?.map(|()| ticket)
     }
+
+    /// Without a `waiter` it is not asked for, and the leader is only told of it.
+    pub(crate) fn kept(
+        node: Arc<CatalogNode>,
+        user: &str,
+        class: Class,
+        gives_way: bool,
+        waiter: Option<Waiter>,
+    ) -> Self {
+        let (user, wanted_back) = (user.into(), CancellationToken::new());
+        let keeper = Keeper { node, user, class, gives_way, waiter, wanted_back: wanted_back.clone() };
+        Self { class, wanted_back, _keeper: AbortOnDropHandle::new(tokio::spawn(keeper.run())) }
+    }
 }
+
+type Waiter = oneshot::Sender<Result<()>>;
 
 impl Loan {
     /// With the number of the node's other loans.
@@ -92,10 +106,16 @@ impl Loan {
         (Self(node), others)
     }
 
-    pub fn into_ticket(self) -> Ticket {
+    pub fn into_ticket(self, user: &str) -> Ticket {
         let (class, wanted_back) = (Class::Short, CancellationToken::new());
-        let keeper =
-            Keeper { node: self.0.clone(), class, gives_way: true, waiter: None, wanted_back: wanted_back.clone() };
+        let keeper = Keeper {
+            node: self.0.clone(),
+            user: user.into(),
+            class,
+            gives_way: true,
+            waiter: None,
+            wanted_back: wanted_back.clone(),
+        };
         let keeper = tokio::spawn(async move {
             sleep(LOAN_LASTS).await;
             drop(self);
@@ -114,16 +134,19 @@ impl Drop for Loan {
 /// Keeps a claim before whichever node leads.
 struct Keeper {
     node: Arc<CatalogNode>,
+    user: String,
     class: Class,
     gives_way: bool,
     /// Until the ticket is granted.
-    waiter: Option<oneshot::Sender<Result<()>>>,
+    waiter: Option<Waiter>,
     wanted_back: CancellationToken,
 }
 
 impl Keeper {
     async fn run(mut self) {
+        let (user, mut held_up) = (self.user.clone(), self.node.held_up_users.subscribe());
         loop {
+            held_up.wait_for(|users| !users.contains(&user)).await.ok();
             if let Some(leader) = self.node.client.leader() {
                 let channel = self.node.transport.open(leader, Service::Tickets);
                 let replaced = replaced(self.node.clone(), leader);
@@ -133,6 +156,7 @@ impl Keeper {
                         return self.tell(Err(refusal));
                     },
                     () = replaced => {}
+                    _ = held_up.wait_for(|users| users.contains(&user)) => continue,
                 }
                 sleep(RECLAIM_PAUSE).await;
             }
@@ -146,7 +170,12 @@ impl Keeper {
 
     /// Returns when the leader refuses the claim, or is the leader no more.
     async fn claim(&mut self, mut channel: Channel) -> Result<Option<Error>> {
-        let claim = Claim { class: self.class, gives_way: self.gives_way, held: self.waiter.is_none() };
+        let claim = Claim {
+            user: self.user.clone(),
+            class: self.class,
+            gives_way: self.gives_way,
+            held: self.waiter.is_none(),
+        };
         channel.send(model::encode(&claim)).await?;
         while let Some(word) = channel.recv().await? {
             match model::decode(&word)? {

@@ -17,7 +17,7 @@ pub struct Coordinator {
     pub(crate) uncommitted: Account,
     pub(crate) uncommitted_statistics: Account,
     /// The threads that run queries.
-    pub(crate) workers: usize,
+    pub workers: usize,
 }
 
 impl Coordinator {

@@ -53,7 +53,13 @@ pub struct Run {
 impl Run {
     pub fn new(scope: Scope, view: View, lent: Option<Ticket>, id: QueryId) -> Self {
         let account = scope.node.governor.account_within(scope.memory_kib);
-        let ticket = AdmissionTicket::new(scope.node.catalog.clone(), scope.node.workers, lent, &view.snapshot);
+        let ticket = AdmissionTicket::new(
+            scope.node.catalog.clone(),
+            scope.user.clone(),
+            scope.node.workers,
+            lent,
+            &view.snapshot,
+        );
         Self {
             scope,
             view,

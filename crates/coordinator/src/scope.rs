@@ -12,6 +12,8 @@ const PLANNING_POOL_PERCENT: usize = 50;
 #[derive(Clone)]
 pub struct Scope {
     pub node: Arc<Coordinator>,
+    /// In whose turn it runs.
+    pub user: Arc<str>,
     pub settings: planner::Settings,
     pub memory_kib: Option<u32>,
     pub canceller: Canceller,

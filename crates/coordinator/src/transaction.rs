@@ -119,7 +119,7 @@ impl Transaction {
 
     /// Takes the snapshot if this is the first statement. A ticket that comes with it is the statement's, so that an
     /// idle transaction holds none.
-    pub async fn view(&mut self, node: &Coordinator, writes: bool) -> Result<(View, Option<Ticket>)> {
+    pub async fn view(&mut self, node: &Coordinator, user: &str, writes: bool) -> Result<(View, Option<Ticket>)> {
         if writes && self.read_only == Some(true) {
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
         }
@@ -129,7 +129,7 @@ impl Transaction {
         }
         let mut lent = None;
         if self.pin.is_none() {
-            let (pin, ticket) = node.unless_unfit(node.catalog.pin_with_ticket()).await?;
+            let (pin, ticket) = node.unless_unfit(node.catalog.pin_with_ticket(user)).await?;
             (self.pin, lent) = (Some(Arc::new(pin)), ticket);
         }
         Ok((self.peek(node).await?, lent))

@@ -17,7 +17,7 @@ use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
 use http::HeaderValue;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
-use session::{ANYBODY, ClientMemory, DATABASE, Grant, Session, TransactionStatus};
+use session::{ANYBODY, ClientMemory, DATABASE, Grant, Login, Session, TransactionStatus};
 use tokio::{
     sync::{Notify, watch},
     time::Instant,
@@ -43,6 +43,7 @@ pub struct Clients {
 pub struct Client {
     id: u128,
     pub user: String,
+    pub login: Login,
     pub memory: ClientMemory,
     /// Calls take turns with it.
     session: tokio::sync::Mutex<Session>,
@@ -115,6 +116,15 @@ impl Attached {
     pub fn new(from: IpAddr) -> Self {
         Self { from, sessions: Mutex::default(), place: OnceLock::new(), logged_in: Notify::new() }
     }
+
+    /// Of the session that was attached last.
+    pub fn login(&self) -> Option<Login> {
+        self.sessions.lock().front().map(|(_, attachment)| attachment.0.login.clone())
+    }
+
+    pub fn is_logged_in(&self) -> bool {
+        self.place.get().is_some()
+    }
 }
 
 /// A session holds things only while it has a connection. After that it is its user and its settings.
@@ -179,11 +189,13 @@ impl Clients {
             header = Some(HeaderValue::try_from(format!("Bearer {token}")).map_err(Error::internal)?);
         }
         let attachment = client.attach();
-        if attached.place.get().is_none() {
-            attached.place.set(frontend.limits.for_connection(&client.user)?).ok();
-            attached.logged_in.notify_one();
+        let Attached { sessions, place, logged_in, .. } = attached;
+        // Locked first, so that whoever hears of the login finds its session.
+        let mut attached = sessions.lock();
+        if place.get().is_none() {
+            place.set(frontend.limits.for_connection(&client.user)?).ok();
+            logged_in.notify_one();
         }
-        let mut attached = attached.sessions.lock();
         // Of two first calls that come at once, both keep their sessions.
         attached.retain(|(own, to)| to.0.id != client.id && (*own != header || to.0.holds_anything()));
         if attached.len() >= SESSIONS_PER_CONNECTION {
@@ -227,8 +239,16 @@ impl Clients {
         let (attachment, waiting) = Default::default();
         let state = Mutex::new(State { last_handle: rand::random::<u64>() / 2, ..State::default() });
         let (user, memory) = (session.login().name().into(), session.memory().clone());
-        let client =
-            Arc::new(Client { id: rand::random(), user, memory, session: session.into(), waiting, attachment, state });
+        let client = Arc::new(Client {
+            id: rand::random(),
+            user,
+            login: session.login(),
+            memory,
+            session: session.into(),
+            waiting,
+            attachment,
+            state,
+        });
         let mut by_id = self.by_id.lock();
         if by_id.len() >= self.limit {
             let detached = by_id.values().filter_map(|it| Some((&*it.user, (it.state.lock().detached?, it.id))));

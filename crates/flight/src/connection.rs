@@ -3,9 +3,9 @@
 use std::{future::poll_fn, net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use h2::{RecvStream, server::SendResponse};
+use h2::server::SendResponse;
 use http::{Request, header::AUTHORIZATION};
-use model::Result;
+use model::{Result, Right};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -18,6 +18,7 @@ use crate::{
     FlightFrontend, answer,
     clients::{Attached, Caller},
     grpc::{Incoming, Outgoing, lost},
+    intake::Intake,
     service::{self, Call},
     status,
 };
@@ -40,8 +41,16 @@ const TLS_HANDSHAKE: u8 = 22;
 pub async fn serve(frontend: Arc<FlightFrontend>, socket: TcpStream, from: IpAddr, place: Place) -> Result<()> {
     // Dropping it undoes the sessions' transactions.
     let attached = Arc::new(Attached::new(from));
+    let engine = frontend.engine.clone();
+    let welcome = async {
+        place.hold_for(attached.logged_in.notified()).await?;
+        loop {
+            engine.until_void(&attached.login()?).await;
+            attached.login()?.require(engine.authenticator(), Right::Read).ok()?;
+        }
+    };
     tokio::select! {
-        None = place.hold_for(attached.logged_in.notified()) => Err(lost("nobody logged in")),
+        None::<()> = welcome => Err(lost("nobody is logged in")),
         ended = secure(frontend, socket, &attached) => ended,
     }
 }
@@ -64,21 +73,26 @@ async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     attached: &Arc<Attached>,
 ) -> Result<()> {
+    let (reader, writer) = tokio::io::split(socket);
+    let (mut intake, reader) = Intake::new(reader);
     let handshake = h2::server::Builder::new()
         .initial_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_concurrent_streams(CALLS_PER_CONNECTION)
         .max_send_buffer_size(WINDOW_BYTES as usize)
         .max_header_list_size(HEADERS_BYTES)
-        .handshake(socket);
+        // An honest client may send many small frames, and with the intake none of them waits in `h2`.
+        .data_frame_budget(usize::MAX)
+        .handshake(tokio::io::join(reader, writer));
     let mut connection = handshake.await.map_err(lost)?;
     let mut calls = JoinSet::new();
     loop {
         tokio::select! {
-            accepted = connection.accept() => {
+            accepted = poll_fn(|context| intake.poll(attached.is_logged_in(), || connection.poll_accept(context))) => {
                 let Some((request, mut response)) = accepted.transpose().map_err(lost)? else { return Ok(()) };
                 // A call that the client resets no longer counts for HTTP/2, but its task has yet to notice.
                 if calls.len() < 2 * CALLS_PER_CONNECTION as usize {
+                    let request = request.map(|stream| Incoming::new(intake.add(stream)));
                     calls.spawn(call(frontend.clone(), attached.clone(), request, response));
                 } else {
                     response.send_reset(h2::Reason::REFUSED_STREAM);
@@ -93,12 +107,11 @@ async fn converse(
 async fn call(
     frontend: Arc<FlightFrontend>,
     attached: Arc<Attached>,
-    request: Request<RecvStream>,
+    request: Request<Incoming>,
     mut response: SendResponse<Bytes>,
 ) {
-    let ((head, body), arrived) = (request.into_parts(), tokio::time::Instant::now());
-    let mut incoming = Incoming::new(body);
-    let (mut token, mut follows_commit) = (None, false);
+    let ((head, mut incoming), arrived) = (request.into_parts(), tokio::time::Instant::now());
+    let (mut token, mut login, mut follows_commit) = (None, None, false);
     let work = async {
         let method = service::method(head.uri.path());
         let found = frontend.clients.find(&frontend, &attached, head.headers.get(AUTHORIZATION), method == "Handshake");
@@ -110,8 +123,9 @@ async fn call(
         let place = frontend.limits.for_call(&client.user).await.inspect_err(|_| {
             follows_commit |= method == "DoAction" && client.state.lock().has_just_committed();
         })?;
-        let (threads, frontend, method) = (&frontend.session_threads, frontend.clone(), head.uri);
-        let reply = threads.run(|canceller| async move {
+        let (threads, engine, frontend, method) =
+            (&frontend.session_threads, &frontend.engine, frontend.clone(), head.uri);
+        let reply = threads.run(engine, login.insert(client.login.clone()).clone(), |canceller| async move {
             let call = Call {
                 frontend: &frontend,
                 client: &client,
@@ -133,7 +147,7 @@ async fn call(
     let token = token.as_deref().filter(|_| outcome.is_ok());
     let Ok(mut outgoing) = Outgoing::start(response, token, place, frontend.limits.account.clone()) else { return };
     let has_rows = outcome.as_ref().is_ok_and(service::Reply::has_rows);
-    let threads = frontend.session_threads.clone();
+    let (threads, engine) = (frontend.session_threads.clone(), frontend.engine.clone());
     let send = async move {
         let sent = match outcome {
             Ok(reply) => reply.send(&mut outgoing, &frontend.limits.account).await,
@@ -144,5 +158,8 @@ async fn call(
         Ok(())
     };
     // After a panic the call has no trailers, which the client takes for an error.
-    if has_rows { threads.run(|_| send).await } else { send.await }.ok();
+    match login.filter(|_| has_rows) {
+        Some(login) => threads.run(&engine, login, |_| send).await.ok(),
+        None => send.await.ok(),
+    };
 }

@@ -4,17 +4,18 @@ use std::{fmt, future::poll_fn, sync::Arc, time::Duration};
 
 use arrow::buffer::MutableBuffer;
 use bytes::{Buf, Bytes};
-use h2::{RecvStream, SendStream, server::SendResponse};
+use h2::{SendStream, server::SendResponse};
 use http::{
     Response,
     header::{AUTHORIZATION, CONTENT_TYPE},
 };
 use memory::{Account, Reservation};
 use model::{Error, Result, SqlState};
+use parking_lot::Mutex;
 use session::{ClientMemory, Grant, MessageGrant};
 use tokio::time::timeout;
 
-use crate::{limits::until_admitted, status};
+use crate::{intake::Body, limits::until_admitted, status};
 
 const PREFIX_BYTES: usize = 5;
 
@@ -26,25 +27,21 @@ const STALL: Duration = Duration::from_secs(30);
 
 /// What the client sends in one call.
 pub struct Incoming {
-    stream: RecvStream,
+    body: Arc<Mutex<Body>>,
     unread: Bytes,
 }
 
 impl Incoming {
-    pub fn new(stream: RecvStream) -> Self {
-        Self { stream, unread: Bytes::new() }
+    pub fn new(body: Arc<Mutex<Body>>) -> Self {
+        Self { body, unread: Bytes::new() }
     }
 
     /// False only if the client has said that it is done. A call that was reset or cut off is an error.
     pub async fn has_more(&mut self) -> Result<bool> {
-        while self.unread.is_empty() {
-            let Some(piece) = self.stream.data().await else {
-                return if self.stream.is_end_stream() { Ok(false) } else { Err(lost("the call was cut off")) };
-            };
-            self.unread = piece.map_err(lost)?;
-            self.stream.flow_control().release_capacity(self.unread.len()).map_err(lost)?;
+        if self.unread.is_empty() {
+            self.unread = poll_fn(|context| self.body.lock().poll_take(context)).await?.unwrap_or_default();
         }
-        Ok(true)
+        Ok(!self.unread.is_empty())
     }
 
     /// The bytes are aligned for any Arrow array.

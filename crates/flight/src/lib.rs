@@ -9,6 +9,7 @@ mod clients;
 mod connection;
 mod grpc;
 mod ingest;
+mod intake;
 mod limits;
 mod metadata;
 mod service;
@@ -68,10 +69,9 @@ impl FlightFrontend {
 
     /// HTTP/2 and logins are served on the runtime on which this runs, and each call on the session threads.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
-        let lobby = Lobby::new(self.limits.connection_count() / CONNECTIONS_PER_STRANGER, LOG_IN_WITHIN);
+        let mut lobby = Lobby::new(self.limits.connection_count() / CONNECTIONS_PER_STRANGER, LOG_IN_WITHIN);
         loop {
-            let (socket, from) = transport::accept(&listener).await;
-            let (frontend, place) = (self.clone(), lobby.enter(from).await);
+            let ((socket, from, place), frontend) = (lobby.next(&listener).await, self.clone());
             tokio::spawn(async move {
                 if let Err(error) = connection::serve(frontend, socket, from, place).await {
                     tracing::debug!(%error, "a Flight connection ended");

@@ -11,6 +11,9 @@ use tokio::time::{sleep, timeout};
 /// buffers and the headers of its calls.
 const POOL_BYTES_PER_CONNECTION: usize = 1 << 20;
 
+/// Connections may come to this part of the process's descriptors.
+const CONNECTIONS_DESCRIPTORS_DIVISOR: usize = 16;
+
 /// One call may run for each this much of the pool. It holds a small message, or a piece of an answer.
 const POOL_BYTES_PER_CALL: usize = 1 << 20;
 
@@ -33,13 +36,12 @@ pub struct Limits {
 
 impl Limits {
     pub fn new(governor: &Arc<Governor>) -> Self {
-        let one_for_each = |bytes| {
-            let common = governor.pool_bytes().div_ceil(bytes);
-            Quota::new(QuotaLimits { common, spare: SPARE, spare_per_user: SPARE_PER_USER })
-        };
+        let quota = |common| Quota::new(QuotaLimits { common, spare: SPARE, spare_per_user: SPARE_PER_USER });
+        let one_for_each = |bytes| governor.pool_bytes().div_ceil(bytes);
+        let descriptors = transport::share_of_descriptors(CONNECTIONS_DESCRIPTORS_DIVISOR);
         Self {
-            connections: one_for_each(POOL_BYTES_PER_CONNECTION),
-            calls: one_for_each(POOL_BYTES_PER_CALL),
+            connections: quota(one_for_each(POOL_BYTES_PER_CONNECTION).min(descriptors)),
+            calls: quota(one_for_each(POOL_BYTES_PER_CALL)),
             account: governor.account(),
         }
     }

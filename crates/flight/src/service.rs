@@ -123,6 +123,7 @@ pub async fn reply(call: Call<'_>, path: &str, incoming: &mut Incoming) -> Resul
         }
         "DoGet" => {
             let Ticket { ticket } = decode(&request(call, incoming).await?)?;
+            call.client.login.require(call.frontend.engine.authenticator(), session::Right::Read)?;
             Ok(Reply { answer: Some(Answer::claim(call.client, &ticket)?), ..Reply::default() })
         }
         "DoPut" => Ok(Reply::of(&PutResult { app_metadata: put(call, incoming).await?.into() })),

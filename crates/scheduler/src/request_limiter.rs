@@ -12,6 +12,8 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::{Quota, QuotaLimits};
+
 /// A statement that needs no more than this never queues behind a larger one. The backstop counts what it holds.
 const SMALL_STATEMENT_BYTES: usize = 400 << 10;
 
@@ -28,7 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// Statements that read the cluster's history at once. Each holds a few copies of up to 2 MiB.
-const READERS_OF_HISTORY: usize = 4;
+const READERS_OF_HISTORY: QuotaLimits = QuotaLimits { common: 3, spare: 2, spare_per_user: 1 };
 
 /// A reader that runs for longer no longer counts, or a few of them could hide every statement, themselves included.
 const READER_COUNTS_FOR: Duration = Duration::from_secs(2);
@@ -39,7 +41,7 @@ pub struct RequestLimiter {
     /// Large statements ask in the order of their arrival.
     line: Mutex<()>,
     copies: Semaphore,
-    readers: Arc<Semaphore>,
+    readers: Quota,
 }
 
 /// A place among the readers of the history, until it is dropped or has counted for long enough.
@@ -48,12 +50,7 @@ pub type Reading = AbortOnDropHandle<()>;
 impl RequestLimiter {
     pub fn new(governor: &Arc<Governor>) -> Self {
         let copies = Semaphore::new(governor.pool_bytes().div_ceil(POOL_BYTES_PER_COPY));
-        Self {
-            account: governor.account(),
-            line: Mutex::new(()),
-            readers: Arc::new(Semaphore::new(READERS_OF_HISTORY)),
-            copies,
-        }
+        Self { account: governor.account(), line: Mutex::new(()), readers: Quota::new(READERS_OF_HISTORY), copies }
     }
 
     /// Waits until there is memory to parse and plan `text`.
@@ -97,9 +94,9 @@ impl RequestLimiter {
     }
 
     /// Runs `gather` once there is a place.
-    pub async fn for_history(&self, gather: impl Future<Output = Result<()>>) -> Result<Reading> {
-        let place = timeout(PATIENCE, self.readers.clone().acquire_owned()).await;
-        let place = place.map_err(|_| busy("too many statements read the history"))?.map_err(Error::internal)?;
+    pub async fn for_history(&self, user: &str, gather: impl Future<Output = Result<()>>) -> Result<Reading> {
+        let place = timeout(PATIENCE, self.readers.take(user, 1)).await;
+        let place = place.map_err(|_| busy("too many statements read the history"))?;
         gather.await?;
         let keep = async move {
             sleep(READER_COUNTS_FOR).await;

@@ -11,6 +11,7 @@ const SHORT_ROWS_PER_WORKER: f64 = 1_000_000.0;
 /// leader. It waits before its first stage, and so while it holds nothing on any other node.
 pub struct AdmissionTicket {
     catalog: Catalog,
+    user: Arc<str>,
     /// The threads that run queries on a node.
     workers: usize,
     granted: Option<Ticket>,
@@ -22,8 +23,14 @@ pub struct AdmissionTicket {
 
 impl AdmissionTicket {
     /// `lent` is the ticket that came with the statement's snapshot, if any.
-    pub fn new(catalog: Catalog, workers: usize, lent: Option<Ticket>, snapshot: &Arc<Snapshot>) -> Self {
-        Self { catalog, workers, granted: lent, overstayed: false, needs: Some(snapshot.clone()) }
+    pub fn new(
+        catalog: Catalog,
+        user: Arc<str>,
+        workers: usize,
+        lent: Option<Ticket>,
+        snapshot: &Arc<Snapshot>,
+    ) -> Self {
+        Self { catalog, user, workers, granted: lent, overstayed: false, needs: Some(snapshot.clone()) }
     }
 
     pub fn class_for(&self, rows_per_node: f64) -> Class {
@@ -43,7 +50,7 @@ impl AdmissionTicket {
             Some(ticket) => ticket,
             None => tokio::select! {
                 biased;
-                ticket = self.catalog.ticket(class, class == Class::Short || can_pause) => ticket?,
+                ticket = self.catalog.ticket(&self.user, class, class == Class::Short || can_pause) => ticket?,
                 error = Box::pin(stalled_in_queue(&self.catalog, self.needs.as_deref())) => return Err(error),
             },
         };

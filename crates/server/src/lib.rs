@@ -16,6 +16,7 @@ pub use executor::Workers;
 pub use model::Error;
 pub use node::{ClientThreads, Config, Server, assemble};
 pub use probes::{Pool, ProbedThreads};
+pub use session::SPARE_SESSION_THREADS;
 pub use shards::Policy;
 pub use tls::Tls;
 pub use transport::{Secret, WIRE};

@@ -3,7 +3,7 @@ use std::{
     fs::{DirBuilder, File, TryLockError},
     io,
     net::SocketAddr,
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -268,8 +268,7 @@ fn ticket_limits(pool_bytes: usize, threads: usize) -> TicketLimits {
 
 /// Two processes on one directory would vote twice as one node. The lock ends with the process, however it ends.
 fn lock(dir: &Path) -> Result<File> {
-    // It will hold every row, and what is kept of passwords.
-    let file = DirBuilder::new().recursive(true).mode(0o700).create(dir).and_then(|()| File::create(dir.join("lock")));
+    let file = make_private(dir).and_then(|()| File::create(dir.join("lock")));
     let file = file.map_err(|error| failed(format!("cannot use {}", dir.display()), error))?;
     match file.try_lock() {
         Ok(()) => Ok(file),
@@ -278,6 +277,21 @@ fn lock(dir: &Path) -> Result<File> {
         }
         Err(TryLockError::Error(error)) => Err(failed(format!("cannot lock {}", dir.display()), error)),
     }
+}
+
+/// It holds every row, and what is kept of passwords. A mount point or a container's volume exists already, and is open.
+fn make_private(dir: &Path) -> io::Result<()> {
+    const OWNER_ALONE: u32 = 0o700;
+    const STICKY: u32 = 0o1000;
+    DirBuilder::new().recursive(true).mode(OWNER_ALONE).create(dir)?;
+    let mode = dir.metadata()?.permissions().mode();
+    // A sticky one, as /tmp is, is meant to be shared, and closing it would break other programs.
+    if mode & 0o077 != 0
+        && (mode & STICKY != 0 || std::fs::set_permissions(dir, PermissionsExt::from_mode(OWNER_ALONE)).is_err())
+    {
+        return Err(io::Error::other("other accounts may use it. Give --data a directory of its own inside it"));
+    }
+    Ok(())
 }
 
 /// Binds without listening, so that a port that is taken shows before the node has joined a cluster.

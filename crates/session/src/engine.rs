@@ -8,11 +8,14 @@ use scheduler::{ClientQuotas, RequestLimiter};
 use system::{System, Tally, Vitals};
 use transport::Transport;
 
+use crate::turns::Turns;
+
 /// What all sessions of a node share, and all that its frontends know of it.
 pub struct Engine {
     pub(crate) coordinator: Arc<Coordinator>,
     pub(crate) system: System,
     pub(crate) client_quotas: ClientQuotas,
+    pub(crate) turns: Turns,
     authenticator: Authenticator,
     limiter: Arc<RequestLimiter>,
 }
@@ -25,6 +28,7 @@ impl Engine {
             authenticator: Authenticator::new(catalog.clone(), transport.has_secret()),
             system: System::start(transport, catalog.clone(), governor.clone(), limiter.clone()),
             client_quotas: ClientQuotas::new(governor),
+            turns: Turns::new(coordinator.workers),
             limiter,
             coordinator: Arc::new(coordinator),
         })

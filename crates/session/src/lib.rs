@@ -17,6 +17,7 @@ mod settings;
 mod statement;
 mod threads;
 mod transaction;
+mod turns;
 
 pub use access::{Authenticator, Challenge, Login, new_verifier};
 pub use coordinator::{Canceller, CopyIn, Outcome};
@@ -27,6 +28,7 @@ pub use session::{Session, TransactionStatus};
 pub use statement::Description;
 pub use system::BUCKET_SECONDS;
 pub use threads::SessionThreads;
+pub use turns::SPARE_SESSION_THREADS;
 
 /// A cluster is one database. This is its name at the frontends whose clients give none.
 pub const DATABASE: &str = "shardline";

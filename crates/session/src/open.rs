@@ -1,11 +1,19 @@
-//! The ways in which a frontend opens a session.
+//! The ways in which a frontend opens a session, and what ends one whose user is gone.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use access::Login;
-use model::Result;
+use coordinator::Outcome;
+use futures::StreamExt;
+use model::{Result, Right};
+use tokio::time::sleep;
 
 use crate::{Engine, Session};
+
+const LOOK_FOR_USER_EVERY: Duration = Duration::from_secs(2);
+
+/// A session outlives its user by this long, so that a client that is at work hears why its statements fail.
+const VOID_SESSION_LASTS: Duration = Duration::from_secs(20);
 
 impl Engine {
     /// For a frontend that is given the password itself.
@@ -20,5 +28,21 @@ impl Engine {
 
     pub fn session_of(self: &Arc<Self>, login: Login, database: &str) -> Session {
         Session::new(self.clone(), login, database)
+    }
+
+    /// Completes when a frontend should close the login's connection, which would keep its place, snapshot and cursors.
+    pub async fn until_void(&self, login: &Login) {
+        while login.require(self.authenticator(), Right::Read).is_ok() {
+            sleep(LOOK_FOR_USER_EVERY).await;
+        }
+        sleep(VOID_SESSION_LASTS).await;
+    }
+
+    /// A client may take days to read an answer. Its rows end as soon as this node hears that the user was dropped.
+    pub(crate) fn while_allowed(self: &Arc<Self>, login: &Login, outcome: Outcome) -> Outcome {
+        let Outcome::Rows { columns, batches } = outcome else { return outcome };
+        let (engine, login) = (self.clone(), login.clone());
+        let batches = batches.map(move |batch| login.require(engine.authenticator(), Right::Read).and(batch));
+        Outcome::Rows { columns, batches: batches.boxed() }
     }
 }

@@ -86,6 +86,10 @@ impl Session {
         }
     }
 
+    pub fn engine(&self) -> &Arc<Engine> {
+        &self.engine
+    }
+
     pub fn login(&self) -> Login {
         self.login.clone()
     }
@@ -279,6 +283,7 @@ impl Session {
         let work = request.execute(&mut self.transaction, parsed, Parameters::Values(parameters));
         let mut outcome = request.caller.scope.guard(catch_panic(work)).await?;
         self.transaction.work.count_changes(&self.memory)?;
+        outcome = self.engine.while_allowed(&self.login, outcome);
         if let Some(cursor) = parsed.declares() {
             let answer = mem::replace(&mut outcome, Outcome::done("DECLARE CURSOR"));
             self.cursors.declare(cursor, answer.counted(&self.memory)?, &self.memory)?;
@@ -316,6 +321,7 @@ impl Session {
     fn scope(&self) -> Scope {
         Scope {
             node: self.engine.coordinator.clone(),
+            user: self.login.name().into(),
             settings: self.settings.planner,
             memory_kib: self.settings.query_memory_kib,
             canceller: self.canceller.child(),

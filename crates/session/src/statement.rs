@@ -67,8 +67,8 @@ impl Request {
             transaction.require(engine, login, parsed.right())?;
             Ok((system::bind(&engine.system, caller, &view, parsed, parameters, &mut ticket).await, view, ticket))
         };
-        let (bound, view, ticket) = bound.await.inspect_err(|error| record.end(Some(error)))?;
-        let (statement, _reading) = match bound {
+        let (bound, view, mut ticket) = bound.await.inspect_err(|error| record.end(Some(error)))?;
+        let (statement, reading) = match bound {
             Ok((bound, reading)) => (bound.statement, reading),
             Err(refusal) => {
                 drop(ticket);
@@ -77,6 +77,10 @@ impl Request {
                 return answer.map(|answer| Outcome::Rows { columns: answer.columns, batches: answer.batches });
             }
         };
+        // An admin must be able to see which statements have taken the tickets.
+        if reading.is_some() && login.require(engine.authenticator(), Right::Admin).is_ok() {
+            ticket = Some(engine.catalog().ticket_out_of_turn(login.name()));
+        }
         let mut run = Run::new(scope.clone(), view, ticket, record.id());
         run.part = parsed.part();
         let is_fingerprinted = !matches!(statement, Statement::AlterTable(_)) && run.part.is_none();

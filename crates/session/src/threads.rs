@@ -1,7 +1,12 @@
+use std::sync::Arc;
+
+use access::Login;
 use coordinator::Canceller;
 use model::{Error, Result};
 use tokio::runtime::Handle;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use crate::Engine;
 
 /// The threads for all work whose size a client decides: parsing, binding, planning, decoding and encoding rows.
 ///
@@ -11,13 +16,18 @@ pub struct SessionThreads(pub Handle);
 
 impl SessionThreads {
     /// Dropping the future drops `work` where it waits, and cancels its `Canceller`, which stops it where it computes.
-    pub async fn run<T, Work>(&self, work: impl FnOnce(Canceller) -> Work) -> Result<T>
+    pub async fn run<T, Work>(
+        &self,
+        engine: &Arc<Engine>,
+        login: Login,
+        work: impl FnOnce(Canceller) -> Work,
+    ) -> Result<T>
     where
         T: Send + 'static,
         Work: Future<Output = Result<T>> + Send + 'static,
     {
         let token = CancellationToken::new();
         let (canceller, _cancels) = (Canceller::under(&token), token.drop_guard());
-        AbortOnDropHandle::new(self.0.spawn(work(canceller))).await.map_err(Error::internal)?
+        AbortOnDropHandle::new(self.0.spawn(engine.in_turns(login, work(canceller)))).await.map_err(Error::internal)?
     }
 }

@@ -19,7 +19,7 @@ pub struct UserTransaction {
 impl UserTransaction {
     /// As `Transaction::view`.
     pub async fn view(&mut self, engine: &Engine, caller: &Caller, writes: bool) -> Result<(View, Option<Ticket>)> {
-        let view = self.work.view(&engine.coordinator, writes).await;
+        let view = self.work.view(&engine.coordinator, &caller.scope.user, writes).await;
         if let (None, Some(snapshot)) = (&self.listing, self.work.pinned()) {
             self.listing = Some(engine.system.transactions.list(&caller.environment, snapshot.clone()));
         }

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
+use nix::sys::stat::{Mode, umask};
 use server::{ClientThreads, Config, Server, Start};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -81,6 +82,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     arguments.logging.start()?;
+    // Whatever the node writes is for its owner alone.
+    umask(Mode::S_IRWXG | Mode::S_IRWXO);
 
     let memory_bytes = arguments.memory.map_or_else(|| machine::memory().0 / 4 * 3, |size| size.0);
     ensure!(memory_bytes >= LEAST_MEMORY.0, "a node needs at least {LEAST_MEMORY}");

@@ -8,7 +8,7 @@
 
 use std::{io, time::Duration};
 
-use server::{ClientThreads, ProbedThreads, Workers};
+use server::{ClientThreads, ProbedThreads, SPARE_SESSION_THREADS, Workers};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{allocator::release_thread_memory, long_turns::leave_pool};
@@ -21,7 +21,8 @@ const HEAVY_NICENESS: i32 = 10;
 const SPARE_BLOCKING_THREADS: usize = 3;
 
 /// Threads that have left a pool of workers in a long turn, for each that it has. A statement may take one for each.
-const LONG_TURNS_PER_THREAD: usize = 8;
+/// So this is above the most admission tickets of a class, or one user's statements could stop the pool.
+const LONG_TURNS_PER_THREAD: usize = 80;
 
 /// An idle thread for disk work ends after this long, and its memory goes back.
 const BLOCKING_THREAD_IDLE: Duration = Duration::from_secs(5);
@@ -84,6 +85,7 @@ impl Runtimes {
             control: builder("control").enable_io().build()?,
             listener: builder("listener").worker_threads(threads.div_ceil(THREADS_PER_LISTENER)).enable_io().build()?,
             session: builder("session")
+                .worker_threads(threads + SPARE_SESSION_THREADS)
                 .on_thread_start(memory::use_helper_for_spill_files)
                 .event_interval(SESSION_EVENT_INTERVAL)
                 .enable_io()

@@ -10,6 +10,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::{cluster::Cluster, history::History, runner::Runner, scenarios::Scene};
 
+/// That of the statements which are to queue. Another user's would be let past.
+const USER: &str = "simulation";
+
 /// A COMMIT whose rows another transaction has come near makes several calls to the catalog. Its node is cut off for
 /// most of the deadline, gets through for a moment, and is cut off again. That moment ends after each call in turn.
 #[test]
@@ -48,7 +51,7 @@ fn a_commit_whose_calls_each_wait_for_the_catalog_is_answered_in_time() {
 /// Claims more tickets of the class than there are, so that statements queue until `time` is over.
 async fn fill_queue(node: &Engine, class: Class, time: Duration) {
     let hold = async || {
-        let _ticket = node.catalog().ticket(class, class == Class::Short).await;
+        let _ticket = node.catalog().ticket(USER, class, class == Class::Short).await;
         sleep(time).await;
     };
     let _ = timeout(time, join_all((0..100).map(|_| hold()))).await;
@@ -57,7 +60,7 @@ async fn fill_queue(node: &Engine, class: Class, time: Duration) {
 /// Leaves one short ticket free for a moment. Whoever takes it is the latest holder, and must give way if it overstays.
 async fn crowd_short_tickets(node: Arc<Engine>) {
     let mut held = Vec::new();
-    while let Ok(ticket) = timeout(Duration::from_millis(100), node.catalog().ticket(Class::Short, true)).await {
+    while let Ok(ticket) = timeout(Duration::from_millis(100), node.catalog().ticket(USER, Class::Short, true)).await {
         held.push(ticket);
     }
     held.pop();

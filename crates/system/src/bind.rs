@@ -68,7 +68,7 @@ pub async fn bind(
         true => {
             // This may take seconds, for which other statements can have the ticket.
             *ticket = None;
-            Some(system.limiter.for_history(ask).await?)
+            Some(system.limiter.for_history(&scope.user, ask).await?)
         }
         false => ask.await.map(|()| None)?,
     };

@@ -35,7 +35,7 @@ mod version;
 pub use carrier::{Carrier, Delivery};
 pub use channel::{Channel, Receiver, Sender};
 pub use frame::sample_frames;
-pub use lobby::{Lobby, Place, accept};
+pub use lobby::{Lobby, Place, accept, host_of, share_of_descriptors};
 pub use node::Transport;
 pub use one_way::{Link, MAX_ONE_WAY_BYTES, OneWayHandler, Watch};
 pub use pipe::Pipe;

@@ -1,24 +1,38 @@
 //! Where connections wait until they have proven who they are.
 //!
-//! If a full lobby stopped accepting, silent strangers could keep everybody out. So a newcomer takes the place of the
-//! longest waiter from the address that has the most.
+//! A lobby never stops accepting, since the kernel's backlog serves strangers and users alike, in order. A connection for
+//! which there is no place stands in line, unread, where it costs only its descriptor. Places go to the address that has
+//! fewest, and are taken from the one that has most. Among equals the newest goes first, so it never waits for a crowd that
+//! came before it.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, HashMap},
-    net::IpAddr,
+    net::{IpAddr, Ipv6Addr},
     sync::Arc,
     time::Duration,
 };
 
+use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    sync::Notify,
     time::{Instant, sleep, timeout_at},
 };
 
 /// Nobody is turned out sooner, so that a crowd of real clients does not turn one another out.
 const GRACE: Duration = Duration::from_millis(500);
+
+/// While some stand in line, this is how soon the end of a grace or of their patience is noticed.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// The line is half as long as there are places. But even a small lobby has room for a large team that reconnects at once.
+const LEAST_ROOM: usize = 768;
+
+/// A lobby's places may each take this part of the process's descriptors, and so may its line. All three lobbies then take
+/// three eighths, and with the sessions they leave a quarter for files and other nodes.
+const DESCRIPTORS_DIVISOR: usize = 16;
 
 /// Accepting fails when the node is out of file descriptors, and would fail again at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -34,62 +48,152 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, IpAddr) {
     }
 }
 
-pub struct Lobby {
-    places: Arc<Semaphore>,
-    patience: Duration,
-    waiting: Arc<Mutex<Waiting>>,
+/// One in `divisor` of the files and sockets that this process may have open.
+pub fn share_of_descriptors(divisor: usize) -> usize {
+    let limit = getrlimit(Resource::RLIMIT_NOFILE).ok().and_then(|(soft, _)| usize::try_from(soft).ok());
+    limit.unwrap_or(usize::MAX).div_ceil(divisor)
 }
 
-/// By address, and then by the order of arrival.
-#[derive(Default)]
-struct Waiting {
+/// What counts as one address. An IPv6 host may use any that begins with its network's 64 bits.
+pub fn host_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+pub struct Lobby<S = TcpStream> {
+    places: usize,
+    longest_line: usize,
+    patience: Duration,
     arrivals: u64,
-    from: HashMap<IpAddr, BTreeMap<u64, (Instant, Arc<Notify>)>>,
+    /// With when each came.
+    line: Crowds<(Instant, S, IpAddr)>,
+    inside: Arc<Inside>,
+}
+
+#[derive(Default)]
+struct Inside {
+    /// With when each got its place, and the means to turn it out.
+    holders: Mutex<Crowds<(Instant, Arc<Notify>)>>,
+    left: Notify,
+}
+
+/// By host, and then by the order of arrival.
+struct Crowds<T> {
+    from: HashMap<IpAddr, BTreeMap<u64, T>>,
+    len: usize,
 }
 
 pub struct Place {
-    waiting: Arc<Mutex<Waiting>>,
-    address: IpAddr,
+    inside: Arc<Inside>,
+    host: IpAddr,
     arrival: u64,
     deadline: Instant,
     turned_out: Arc<Notify>,
-    _permit: OwnedSemaphorePermit,
 }
 
 impl Lobby {
-    /// Nobody stays for longer than `patience`, however empty it is.
+    /// Accepts connections until one of them has a place.
+    pub async fn next(&mut self, listener: &TcpListener) -> (TcpStream, IpAddr, Place) {
+        let mut next_look = Instant::now();
+        loop {
+            if next_look <= Instant::now() {
+                self.expire(Instant::now());
+                next_look = Instant::now() + LOOK_EVERY;
+            }
+            if let Some(admitted) = self.admit(Instant::now()) {
+                return admitted;
+            }
+            tokio::select! {
+                biased;
+                () = self.inside.left.notified(), if self.line.len > 0 => {}
+                (socket, from) = accept(listener) => self.arrive(socket, from, Instant::now()),
+                () = sleep(LOOK_EVERY), if self.line.len > 0 => {}
+            }
+        }
+    }
+}
+
+impl<S> Lobby<S> {
+    /// Nobody stands in line, or keeps a place, for longer than `patience`.
     pub fn new(places: usize, patience: Duration) -> Self {
-        Self { places: Arc::new(Semaphore::new(places)), patience, waiting: Arc::default() }
+        let descriptors = share_of_descriptors(DESCRIPTORS_DIVISOR);
+        let places = places.min(descriptors);
+        let longest_line = LEAST_ROOM.saturating_sub(places).max(places / 2).min(descriptors);
+        Self { places, longest_line, patience, arrivals: 0, line: Crowds::default(), inside: Arc::default() }
     }
 
-    /// Waits for no longer than `GRACE`.
-    pub async fn enter(&self, address: IpAddr) -> Place {
-        let mut free = std::pin::pin!(self.places.clone().acquire_owned());
-        let permit = match self.next_to_go() {
-            Some((since, turn_out)) => match timeout_at(since + GRACE, &mut free).await {
-                Ok(permit) => permit,
-                Err(_) => {
-                    turn_out.notify_one();
-                    free.await
-                }
-            },
-            None => free.await,
-        };
-        let (now, turned_out, mut waiting) = (Instant::now(), Arc::new(Notify::new()), self.waiting.lock());
-        waiting.arrivals += 1;
-        let (arrival, deadline) = (waiting.arrivals, now + self.patience);
-        waiting.from.entry(address).or_default().insert(arrival, (now, turned_out.clone()));
-        let _permit = permit.expect("it is never closed");
-        Place { waiting: self.waiting.clone(), address, arrival, deadline, turned_out, _permit }
+    fn arrive(&mut self, socket: S, from: IpAddr, now: Instant) {
+        self.arrivals += 1;
+        self.line.insert(host_of(from), self.arrivals, (now, socket, from));
+        if self.line.len > self.longest_line
+            && let Some((host, arrival, _)) = self.line.first_of_largest()
+        {
+            self.line.remove(host, arrival);
+        }
     }
 
-    fn next_to_go(&self) -> Option<(Instant, Arc<Notify>)> {
-        if self.places.available_permits() > 0 {
+    fn expire(&mut self, now: Instant) {
+        let Crowds { from, len } = &mut self.line;
+        from.retain(|_, crowd| {
+            while let Some(oldest) = crowd.first_entry().filter(|oldest| oldest.get().0 + self.patience <= now) {
+                oldest.remove();
+                *len -= 1;
+            }
+            !crowd.is_empty()
+        });
+    }
+
+    /// The next in line, if a place is free. If none is, it may tell a holder to leave.
+    fn admit(&mut self, now: Instant) -> Option<(S, IpAddr, Place)> {
+        let mut holders = self.inside.holders.lock();
+        let newest = self.line.from.iter().filter_map(|(host, crowd)| Some((*host, *crowd.last_key_value()?.0)));
+        let (host, arrival) = newest.min_by_key(|&(host, arrival)| (holders.count(host), Reverse(arrival)))?;
+        if holders.len >= self.places {
+            let (busiest, first, (since, turn_out)) = holders.first_of_largest()?;
+            if *since + GRACE <= now && (first < arrival || holders.count(busiest) > holders.count(host) + 1) {
+                turn_out.notify_one();
+            }
             return None;
         }
-        let waiting = self.waiting.lock();
-        let firsts = waiting.from.values().filter_map(|crowd| Some((crowd.len(), crowd.first_key_value()?)));
-        firsts.max_by_key(|(count, (arrival, _))| (*count, u64::MAX - **arrival)).map(|(_, (_, first))| first.clone())
+        let ((_, socket, from), turned_out) = (self.line.remove(host, arrival)?, Arc::new(Notify::new()));
+        holders.insert(host, arrival, (now, turned_out.clone()));
+        let deadline = now + self.patience;
+        Some((socket, from, Place { inside: self.inside.clone(), host, arrival, deadline, turned_out }))
+    }
+}
+
+impl<T> Default for Crowds<T> {
+    fn default() -> Self {
+        Self { from: HashMap::new(), len: 0 }
+    }
+}
+
+impl<T> Crowds<T> {
+    fn insert(&mut self, host: IpAddr, arrival: u64, entry: T) {
+        self.from.entry(host).or_default().insert(arrival, entry);
+        self.len += 1;
+    }
+
+    fn remove(&mut self, host: IpAddr, arrival: u64) -> Option<T> {
+        let crowd = self.from.get_mut(&host)?;
+        let entry = crowd.remove(&arrival)?;
+        if crowd.is_empty() {
+            self.from.remove(&host);
+        }
+        self.len -= 1;
+        Some(entry)
+    }
+
+    fn count(&self, host: IpAddr) -> usize {
+        self.from.get(&host).map_or(0, BTreeMap::len)
+    }
+
+    fn first_of_largest(&self) -> Option<(IpAddr, u64, &T)> {
+        let firsts = self.from.iter().filter_map(|(host, crowd)| Some((crowd.len(), host, crowd.first_key_value()?)));
+        let (_, host, (arrival, entry)) = firsts.max_by_key(|&(count, _, (arrival, _))| (count, Reverse(arrival)))?;
+        Some((*host, *arrival, entry))
     }
 }
 
@@ -106,27 +210,48 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let mut waiting = self.waiting.lock();
-        let crowd = waiting.from.entry(self.address).or_default();
-        crowd.remove(&self.arrival);
-        if crowd.is_empty() {
-            waiting.from.remove(&self.address);
-        }
+        self.inside.holders.lock().remove(self.host, self.arrival);
+        self.inside.left.notify_one();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
-    #[tokio::test]
-    async fn the_most_crowded_address_loses_its_oldest_place() {
-        let (lobby, mut waiters) = (Lobby::new(3, Duration::from_secs(3600)), Vec::new());
-        for host in [1, 2, 2, 2, 3] {
-            let place = lobby.enter([10, 0, 0, host].into()).await;
-            waiters.push(tokio::spawn(place.hold_for(std::future::pending::<()>())));
+    /// Each group of hosts arrives at once, a grace after the one before. Gives the positions of those who have the three
+    /// places a grace after the last, and how many then stand in line.
+    fn outcome(groups: &[&[u8]]) -> (Vec<usize>, usize) {
+        let (mut lobby, mut now) = (Lobby::new(3, Duration::from_secs(3600)), Instant::now());
+        let (mut holders, mut positions) = (BTreeMap::<usize, Place>::new(), 0..);
+        lobby.longest_line = 8;
+        for group in groups.iter().chain([&&[][..]]) {
+            for host in group.iter().map(Some).chain([None; 8]) {
+                host.inspect(|&&host| lobby.arrive(positions.next().unwrap(), [10, 0, 0, host].into(), now));
+                for _ in 0..2 {
+                    holders.extend(lobby.admit(now).map(|(position, _, place)| (position, place)));
+                    holders.retain(|_, place| place.turned_out.notified().now_or_never().is_none());
+                }
+            }
+            now += GRACE;
         }
-        let gone: Vec<_> = waiters.iter().map(|waiter| waiter.is_finished()).collect();
-        assert_eq!(gone, [false, true, true, false, false]);
+        (holders.into_keys().collect(), lobby.line.len)
+    }
+
+    #[test]
+    fn the_most_crowded_address_loses_its_oldest_place() {
+        assert_eq!(outcome(&[&[1, 2, 2], &[2], &[3]]), (vec![0, 3, 4], 0));
+    }
+
+    #[test]
+    fn a_newcomer_waits_for_one_grace_whatever_crowd_came_before_it_and_the_line_is_bounded() {
+        let (one_host, many_hosts) = ([9; 100], Vec::from_iter(100..200));
+        for (crowd, newcomer) in [(&one_host[..], 1), (&one_host, 9), (&many_hosts, 1)] {
+            let (holders, line) = outcome(&[&[crowd, &[newcomer]].concat()]);
+            assert!(holders.contains(&100) && line <= 8, "{holders:?} {line}");
+        }
+        assert!(outcome(&[&[&[9; 3], &[1][..], &one_host].concat()]).0.contains(&3));
     }
 }

@@ -27,7 +27,7 @@ use crate::{
 /// Every node of a large cluster may dial in the same millisecond, and a dropped attempt waits a second.
 const LISTEN_BACKLOG: i32 = 4096;
 
-/// Sockets that have not yet proven who they are. Strangers cannot take more of our files than this.
+/// Sockets that are being asked to prove who they are.
 const MAX_GREETINGS: usize = 2048;
 
 /// Data that the kernel may hold unsent for a socket. The rest waits with us, where control frames can pass it.
@@ -53,10 +53,9 @@ pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 
 pub async fn accept_all(listener: std::net::TcpListener, node: Weak<TransportNode>) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
-    let lobby = Lobby::new(MAX_GREETINGS, timeouts::HANDSHAKE);
+    let mut lobby = Lobby::new(MAX_GREETINGS, timeouts::HANDSHAKE);
     loop {
-        let (stream, from) = crate::accept(&listener).await;
-        let (node, place) = (node.clone(), lobby.enter(from).await);
+        let ((stream, _, place), node) = (lobby.next(&listener).await, node.clone());
         tokio::spawn(async move {
             let Some((connection, proven)) = Box::pin(place.hold_for(greet(stream, node))).await.flatten() else {
                 return;

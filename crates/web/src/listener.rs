@@ -21,7 +21,7 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 use tokio_util::task::AbortOnDropHandle;
 
-/// One more ends the oldest, so connections that merely sit there cannot keep a health check out.
+/// One more ends the oldest of the address that has most, so connections that merely sit there cannot keep a health check out.
 const CONNECTIONS: usize = 64;
 
 /// For a request's line and headers. No request has a body, and none is ever read.
@@ -45,18 +45,19 @@ const TLS_HANDSHAKE: u8 = 0x16;
 const TLS_NEEDED: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: 13\r\n\r\nUse https://\n";
 
 pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) -> Infallible {
-    let mut open = VecDeque::<AbortOnDropHandle<_>>::new();
+    let mut open = VecDeque::<(IpAddr, AbortOnDropHandle<_>)>::new();
     loop {
         let (socket, from) = transport::accept(&listener).await;
-        open.retain(|connection| !connection.is_finished());
+        open.retain(|(_, connection)| !connection.is_finished());
+        let crowd = |at: &usize| open.iter().filter(|(host, _)| *host == open[*at].0).count();
         if open.len() == CONNECTIONS
-            && let Some(oldest) = open.pop_front()
+            && let Some((_, oldest)) = (0..CONNECTIONS).rev().max_by_key(crowd).and_then(|at| open.remove(at))
         {
             oldest.abort();
             let _ = oldest.await;
         }
         let connection = timeout(CONNECTION_LIFE, greet(socket, from, tls.clone(), routes.clone()));
-        open.push_back(AbortOnDropHandle::new(tokio::spawn(connection)));
+        open.push_back((transport::host_of(from), AbortOnDropHandle::new(tokio::spawn(connection))));
     }
 }
 

@@ -76,7 +76,8 @@ impl Reader {
         statement: String,
         threads: &SessionThreads,
     ) -> Result<Bytes> {
-        let work = threads.run(|canceller| async move {
+        let engine = session.engine().clone();
+        let work = threads.run(&engine, session.login(), |canceller| async move {
             session.set_canceller(canceller);
             let _turn = self.turns.acquire().await;
             let mut json = Json { text: "[".into(), memory: session.memory().nothing() };

@@ -1,5 +1,6 @@
 use std::collections::VecDeque;
 
+use itertools::Itertools;
 use model::NodeId;
 use tokio::sync::watch;
 
@@ -18,7 +19,9 @@ const OVERSTAY_TICKS: usize = 4;
 /// all again would only add to the crowd.
 const CROWDED_OVERSTAY_TICKS: usize = 30;
 
-/// Who may run, and who is next. Each class has its own admission tickets, and is served in the order of arrival.
+/// Who may run, and who is next. Each class has its own admission tickets. The next goes to the user who holds
+/// fewest, and among that user's statements to the first that came. While one user holds all, perhaps for ever, there is
+/// one more for somebody else.
 ///
 /// A statement holds one ticket or waits for one, never both, and a ticket is good on every node. So nobody waits for
 /// something that a waiter holds. Only the leader knows the queue: its successor hears from holders and waiters again.
@@ -45,6 +48,7 @@ struct Line {
 /// A statement that holds a ticket or waits for one. It ends when the receiver of `word` is dropped.
 struct Claimant {
     word: watch::Sender<Word>,
+    user: String,
     gives_way: bool,
     held_ticks: usize,
 }
@@ -73,18 +77,18 @@ impl Queue {
     }
 
     /// Call `advance` after dropping the receiver.
-    pub fn claim(&mut self, Claim { class, gives_way, held }: Claim) -> watch::Receiver<Word> {
+    pub fn claim(&mut self, Claim { user, class, gives_way, held }: Claim) -> watch::Receiver<Word> {
         let line = if class == Class::Short { &mut self.short } else { &mut self.heavy };
         let (word, heard) = watch::channel(Word::Wait);
-        let claimant = Claimant { word, gives_way, held_ticks: 0 };
+        let claimant = Claimant { word, user, gives_way, held_ticks: 0 };
         if held {
             line.holders.push(claimant);
-        } else if line.waiting.len() < MAX_WAITING {
-            line.waiting.push_back(claimant);
         } else {
-            claimant.word.send_replace(Word::Full);
+            line.waiting.push_back(claimant);
         }
         self.advance();
+        self.short.shorten();
+        self.heavy.shorten();
         heard
     }
 
@@ -112,12 +116,34 @@ impl Line {
             }
         }
         self.waiting.retain(|claimant| !claimant.word.is_closed());
-        while self.holders.len() + lent < self.tickets {
-            let is_full = self.holders.iter().filter(|claimant| claimant.gives_way).count() >= self.giving_tickets;
-            let next = self.waiting.iter().position(|claimant| !(claimant.gives_way && is_full));
-            let Some(claimant) = next.and_then(|at| self.waiting.remove(at)) else { return };
+        while let Some(claimant) = self.next(lent).and_then(|at| self.waiting.remove(at)) {
             claimant.word.send_replace(Word::Granted);
             self.holders.push(claimant);
+        }
+    }
+
+    /// The waiter that may have a ticket now.
+    fn next(&self, lent: usize) -> Option<usize> {
+        let held = self.holders.iter().counts_by(|claimant| &claimant.user);
+        let is_free = self.holders.len() + lent < self.tickets;
+        if !is_free && (held.len() != 1 || self.tickets == 0) {
+            return None;
+        }
+        let is_full = self.holders.iter().filter(|claimant| claimant.gives_way).count() >= self.giving_tickets;
+        let waiting =
+            self.waiting.iter().enumerate().filter(|(_, claimant)| !(claimant.gives_way && is_full && is_free));
+        let (own, at) = waiting.map(|(at, claimant)| (held.get(&claimant.user).copied().unwrap_or(0), at)).min()?;
+        (is_free || own == 0).then_some(at)
+    }
+
+    /// A line that is too long loses the last of the user who has most in it.
+    fn shorten(&mut self) {
+        if self.waiting.len() > MAX_WAITING {
+            let counts = self.waiting.iter().counts_by(|claimant| &claimant.user);
+            let last = self.waiting.iter().position_max_by_key(|claimant| counts[&claimant.user]);
+            if let Some(refused) = last.and_then(|at| self.waiting.remove(at)) {
+                refused.word.send_replace(Word::Full);
+            }
         }
     }
 
@@ -148,7 +174,28 @@ mod tests {
     }
 
     fn claim(queue: &mut Queue, class: Class, count: usize) -> Vec<watch::Receiver<Word>> {
-        (0..count).map(|_| queue.claim(Claim { class, gives_way: class == Class::Short, held: false })).collect()
+        claim_as("ann", queue, class, count)
+    }
+
+    fn claim_as(user: &str, queue: &mut Queue, class: Class, count: usize) -> Vec<watch::Receiver<Word>> {
+        let claim = Claim { user: user.into(), class, gives_way: class == Class::Short, held: false };
+        (0..count).map(|_| queue.claim(claim.clone())).collect()
+    }
+
+    #[test]
+    fn a_user_with_every_ticket_and_a_full_line_keeps_nobody_else_waiting() {
+        let mut queue = queue();
+        let mut hog = claim(&mut queue, Class::Heavy, 6);
+        let mut others =
+            [claim_as("bob", &mut queue, Class::Heavy, 1), claim_as("eve", &mut queue, Class::Heavy, 1)].concat();
+        assert_eq!(words(&hog), [Granted, Granted, Wait, Wait, Wait, Full]);
+        assert_eq!(words(&others), [Granted, Wait]);
+        hog.drain(..2);
+        queue.advance();
+        assert_eq!((words(&hog[..2]), words(&others)), (vec![Granted, Wait], vec![Granted, Wait]));
+        others.remove(0);
+        queue.advance();
+        assert_eq!((words(&hog[..2]), words(&others)), (vec![Granted, Wait], vec![Granted]));
     }
 
     fn words(claims: &[watch::Receiver<Word>]) -> Vec<Word> {
@@ -205,7 +252,9 @@ mod tests {
     #[test]
     fn loads_leave_half_of_the_heavy_tickets_to_queries_and_give_way_only_to_each_other() {
         let mut queue = queue();
-        let load = |queue: &mut Queue| queue.claim(Claim { class: Class::Heavy, gives_way: true, held: false });
+        let load = |queue: &mut Queue| {
+            queue.claim(Claim { user: "ann".into(), class: Class::Heavy, gives_way: true, held: false })
+        };
         let (mut loads, mut queries) = (vec![load(&mut queue)], claim(&mut queue, Class::Heavy, 2));
         (0..10).for_each(|_| queue.tick());
         assert_eq!((words(&loads), words(&queries)), (vec![Granted], vec![Granted, Wait]));
@@ -219,7 +268,8 @@ mod tests {
     #[test]
     fn a_new_leader_counts_the_tickets_that_the_last_one_granted() {
         let mut queue = queue();
-        let _held = [(); 3].map(|()| queue.claim(Claim { class: Class::Heavy, gives_way: false, held: true }));
+        let _held = [(); 3]
+            .map(|()| queue.claim(Claim { user: "ann".into(), class: Class::Heavy, gives_way: false, held: true }));
         assert_eq!(words(&claim(&mut queue, Class::Heavy, 1)), [Wait]);
     }
 }

@@ -20,6 +20,7 @@ use arrow_flight::{
 };
 use futures::{StreamExt, future::join_all, stream};
 use prost::Message;
+use tokio::{io::AsyncWriteExt, net::TcpStream};
 use tonic::{Request, Status, transport::Channel};
 
 use super::{attack, client, statements, values::Values};
@@ -41,6 +42,8 @@ enum Call {
     /// Sends the data into a new table, and never ends the stream.
     Ingest(Vec<FlightData>),
     Handshake(Vec<u8>),
+    /// Sends these bytes with no login, and then nothing.
+    Frames(Vec<u8>),
 }
 
 pub fn script(values: &Values) -> (String, attack::Script) {
@@ -64,6 +67,7 @@ pub fn script(values: &Values) -> (String, attack::Script) {
             let sql = dice.pick(&["SELECT * FROM wide".into(), format!("SELECT '{}'", "a".repeat(bytes / 32))]);
             (format!("many prepared statements of {} bytes", sql.len()), Call::Prepare(sql))
         }
+        5 if dice.chance(70) => frames(values),
         5 => (format!("a handshake of {bytes} bytes"), Call::Handshake(vec![0; bytes])),
         _ => {
             let (title, data) = data(values);
@@ -75,6 +79,30 @@ pub fn script(values: &Values) -> (String, attack::Script) {
     };
     let streams = dice.pick(&[1, 1, 20]);
     (format!("{title}, on {streams} streams"), attack::Script::Flight(Script { call: call.into(), streams }))
+}
+
+/// Calls whose wrong passwords wait for each other, and then a few HTTP/2 frames again and again.
+fn frames(values: &Values) -> (String, Call) {
+    const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    const GUESS: &[u8] = b"\x83\x86\x84\0\x0dauthorization\x0aBasic YTpi";
+    const DATA: u8 = 0;
+    const HEADERS: u8 = 1;
+    const END_HEADERS: u8 = 4;
+    const UNKNOWN: u8 = 99;
+    let dice = values.dice;
+    let frame = |kind: u8, flags: u8, stream: u32, body: &[u8]| {
+        [&(body.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), body].concat()
+    };
+    let calls: Vec<_> = (0..16).map(|at| frame(HEADERS, END_HEADERS, 2 * at + 1, GUESS)).collect();
+    // A type, a stream and a length. The others are a priority, a reset, settings, a ping and a window's update.
+    let others = [(2, 31, 5), (3, 29, 4), (4, 0, 6), (6, 0, 8), (8, 0, 4), (UNKNOWN, 0, 16 << 10)];
+    let kinds = [(DATA, 31, dice.pick(&[0, 1, 1, 200])), dice.pick(&others), (UNKNOWN, 0, dice.pick(&[0, 16 << 10]))];
+    let kinds = [&kinds[..], &[(DATA, dice.pick(&[1, 31]), dice.pick(&[1, 4096]))]].concat();
+    let round: Vec<_> =
+        kinds.iter().flat_map(|&(kind, stream, bytes)| frame(kind, 0, stream, &vec![1; bytes])).collect();
+    let times = values.size((16 << 20) / round.len());
+    let bytes = [PREFACE, &calls.concat(), &round.repeat(times)].concat();
+    (format!("a stranger's HTTP/2 frames {kinds:?}, {times} times"), Call::Frames(bytes))
 }
 
 /// A schema and one batch.
@@ -126,12 +154,18 @@ impl Script {
                 Call::Fetch(command) => command.value.len(),
                 Call::Prepare(sql) => sql.len(),
                 Call::Bind(data) | Call::Ingest(data) => data.iter().map(Message::encoded_len).sum(),
-                Call::Handshake(payload) => payload.len(),
+                Call::Handshake(bytes) | Call::Frames(bytes) => bytes.len(),
             }
     }
 
     /// Gives the gRPC codes of the calls that failed. An internal error of the node's is given as its SQLSTATE.
     pub async fn run(&self, address: SocketAddr, reads: bool) -> Result<client::Errors> {
+        if let Call::Frames(bytes) = &*self.call {
+            let mut socket = TcpStream::connect(address).await?;
+            // The node may close the connection at any point.
+            socket.write_all(bytes).await.ok();
+            return std::future::pending().await;
+        }
         let channel = Channel::from_shared(format!("http://{address}"))?.connect().await?;
         let client = FlightServiceClient::new(channel).max_decoding_message_size(usize::MAX);
         let outcomes = join_all((0..self.streams).map(|_| self.call.make(client.clone(), reads))).await;
@@ -175,6 +209,7 @@ impl Call {
                 let request = HandshakeRequest { protocol_version: 0, payload: payload.clone().into() };
                 client.handshake(logged_in(stream::iter([request]))).await.map(drop)
             }
+            Self::Frames(_) => unreachable!("they are sent without a client"),
         }
     }
 }

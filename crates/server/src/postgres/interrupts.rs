@@ -42,6 +42,10 @@ impl Interrupts {
     /// Cancels everything once the client has closed its end.
     pub async fn watch_for_hangup(&self) {
         self.stream.hung_up().await;
+        self.cancel_all();
+    }
+
+    pub fn cancel_all(&self) {
         self.connection.cancel();
     }
 

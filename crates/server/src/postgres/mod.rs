@@ -38,6 +38,9 @@ const TLS_SESSION_BYTES: usize = 96 << 10;
 /// Sessions may come to this part of the pool, which makes about 500 on a node of 128 MiB.
 const SESSIONS_POOL_DIVISOR: usize = 2;
 
+/// And to this part of the process's descriptors.
+const SESSIONS_DESCRIPTORS_DIVISOR: usize = 4;
+
 /// Sessions beyond the limit, so that one user cannot shut the others out.
 const SPARE_SESSIONS: usize = 32;
 const SPARE_SESSIONS_PER_USER: usize = 2;
@@ -79,26 +82,28 @@ impl PostgresFrontend {
         let tls = tls.map(|tls| FrontendTls { acceptor: tls.config(&["postgresql"]).into(), end_point: tls.end_point });
         let session_bytes = if tls.is_some() { TLS_SESSION_BYTES } else { SESSION_BYTES };
         let common = governor.pool_bytes() / SESSIONS_POOL_DIVISOR / session_bytes;
+        let common = common.min(transport::share_of_descriptors(SESSIONS_DESCRIPTORS_DIVISOR));
         let places = Quota::new(QuotaLimits { common, spare: SPARE_SESSIONS, spare_per_user: SPARE_SESSIONS_PER_USER });
         Self { engine, governor, threads, session_threads, places, sessions: Mutex::default(), tls, stop }
     }
 
     /// Clients log in on the runtime on which this runs, which then watches them while their sessions run elsewhere.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
-        let lobby = Lobby::new(self.places.limits().common, STARTUP_WAIT);
+        let mut lobby = Lobby::new(self.places.limits().common, STARTUP_WAIT);
         let _probes = AbortOnDropHandle::new(tokio::spawn(self.clone().probe_clients()));
         loop {
-            let (socket, from) = transport::accept(&listener).await;
-            let (frontend, place) = (self.clone(), lobby.enter(from).await);
+            let ((socket, from, place), frontend) = (lobby.next(&listener).await, self.clone());
             tokio::spawn(async move {
                 let greeting = Box::pin(startup::greet(frontend.clone(), socket, from));
                 let Some(connection) = place.hold_for(greeting).await.flatten().map(Box::new) else { return };
-                let interrupts = connection.interrupts();
+                let (interrupts, login) = (connection.interrupts(), connection.session.login());
+                let conversation = frontend.engine.in_turns(login.clone(), connection.converse());
                 // What a client has sent ahead is not started once it has left.
-                let session = AbortOnDropHandle::new(frontend.session_threads.0.spawn(connection.converse()));
+                let session = AbortOnDropHandle::new(frontend.session_threads.0.spawn(conversation));
                 tokio::select! {
                     _ = session => {}
                     () = interrupts.watch_for_hangup() => {}
+                    () = frontend.engine.until_void(&login) => interrupts.cancel_all(),
                 }
             });
         }

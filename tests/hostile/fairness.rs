@@ -1,0 +1,84 @@
+//! One user takes all that can be had, for ever, and the others go on working.
+
+use std::time::Duration;
+
+use super::threads::endless;
+use crate::{
+    admission::{ENDLESS, HEAVY},
+    harness::{Client, Cluster, eventually, patiently},
+    memory::{REFERENCE, numbers},
+    users::log_in,
+};
+
+/// Starts `sql` in so many sessions of a new user on the first node. Dropping them ends it.
+async fn hog(cluster: &Cluster, user: &str, sessions: usize, sql: &str) -> Vec<Client> {
+    cluster.connect(1).await.run(&format!("CREATE USER {user} PASSWORD 'pw'")).await;
+    let mut clients = Vec::new();
+    for _ in 0..sessions {
+        clients.push(log_in(cluster, 1, user, "pw").await.unwrap());
+    }
+    for client in &clients {
+        drop(client.simple_query_raw(sql).await.unwrap());
+    }
+    clients
+}
+
+async fn running(admin: &Client, user: &str) -> Vec<String> {
+    admin.rows(&format!("SELECT id FROM shardline.queries WHERE username = '{user}' AND state = 'running'")).await
+}
+
+#[tokio::test]
+async fn a_user_who_computes_in_many_sessions_leaves_a_thread_for_others_and_any_number_leave_one_for_admins() {
+    let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
+    let admin = numbers(&cluster, 1000).await;
+    admin.run("CREATE USER ann PASSWORD 'pw'").await;
+    let _first = hog(&cluster, "first", 6, &endless()).await;
+    eventually("it runs", async || !running(&admin, "first").await.is_empty()).await;
+    assert_eq!(log_in(&cluster, 1, "ann", "pw").await.unwrap().row("SELECT count(*) FROM t").await, "1000");
+
+    let _second = hog(&cluster, "second", 6, &endless()).await;
+    eventually("it runs", async || !running(&admin, "second").await.is_empty()).await;
+    let cancel_all = async || {
+        let ids = running(&admin, "second").await;
+        for id in &ids {
+            // It may have ended since.
+            patiently(admin.simple_query(&format!("CANCEL QUERY {id}"))).await.ok();
+        }
+        ids.is_empty()
+    };
+    eventually("they end", cancel_all).await;
+}
+
+#[tokio::test]
+async fn a_user_who_computes_in_many_sessions_does_not_make_the_node_unwell() {
+    let cluster = Cluster::start_with(3, "--memory 2GiB --threads 1").await;
+    let observer = cluster.connect(2).await;
+    let _hog = hog(&cluster, "hog", 6, &endless()).await;
+    for _ in 0..12 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(observer.rows("SELECT reason FROM shardline.nodes WHERE reason LIKE '%session%'").await, [""; 0]);
+    }
+    assert!(!running(&observer, "hog").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_user_who_has_every_heavy_ticket_keeps_no_other_waiting() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (admin, _hog) = (cluster.connect(1).await, hog(&cluster, "hog", 6, ENDLESS).await);
+    let queued = "SELECT count(*) FROM shardline.queries WHERE username = 'hog' AND state = 'queued'";
+    eventually("all but two wait", async || admin.row(queued).await == "4").await;
+    assert_eq!(admin.row(HEAVY).await, "5000000");
+}
+
+#[tokio::test]
+async fn a_user_whose_statements_never_wait_leaves_the_workers_serving() {
+    let cluster = Cluster::start_with(1, "--memory 1GiB --threads 1").await;
+    let admin = numbers(&cluster, 1000).await;
+    let slow = "SELECT count(*) FROM t WHERE repeat('a', 1000000) || i LIKE '%' || repeat('a_', 100000) || 'b%'";
+    let _hog = hog(&cluster, "hog", 11, slow).await;
+    eventually("all of them run", async || running(&admin, "hog").await.len() == 11).await;
+    for _ in 0..3 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(admin.row("SELECT count(*) FROM t").await, "1000");
+    }
+}
