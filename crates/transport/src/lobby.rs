@@ -217,8 +217,6 @@ impl Drop for Place {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
     /// Each group of hosts arrives at once, a grace after the one before. Gives the positions of those who have the three
@@ -232,7 +230,7 @@ mod tests {
                 host.inspect(|&&host| lobby.arrive(positions.next().unwrap(), [10, 0, 0, host].into(), now));
                 for _ in 0..2 {
                     holders.extend(lobby.admit(now).map(|(position, _, place)| (position, place)));
-                    holders.retain(|_, place| place.turned_out.notified().now_or_never().is_none());
+                    holders.retain(|_, place| !std::pin::pin!(place.turned_out.notified()).enable());
                 }
             }
             now += GRACE;
