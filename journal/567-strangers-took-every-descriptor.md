@@ -4,8 +4,8 @@
 
 **Cause.** Lobbies and sessions were sized by memory alone.
 
-**Fix.** Each has a share of `RLIMIT_NOFILE` too: an eighth for each of the three lobbies with its line, a quarter for SQL sessions, and a sixteenth for Flight connections. The rest is for files and
-other nodes. Spill files have no share of their own.
+**Fix.** Each has a share of `RLIMIT_NOFILE` too: seven sixteenths for the three lobbies with their lines, a quarter for SQL sessions, and a sixteenth for Flight connections. The rest is for files and
+other nodes. Spill files have no share of their own. At first all lobbies had equal shares, and 2,000 nodes that dialed at once overflowed theirs, so the nodes' port has the largest.
 
 **Test.** `strangers_leave_descriptors_for_sessions_and_files` in `tests/hostile/strangers.rs`.
 

@@ -31,6 +31,7 @@ use transport::Lobby;
 
 /// Connections on which nobody has logged in yet have places of their own, and only for this long.
 const CONNECTIONS_PER_STRANGER: usize = 4;
+const STRANGERS_DESCRIPTORS_DIVISOR: usize = 32;
 const LOG_IN_WITHIN: Duration = Duration::from_secs(20);
 
 pub struct FlightFrontend {
@@ -69,7 +70,11 @@ impl FlightFrontend {
 
     /// HTTP/2 and logins are served on the runtime on which this runs, and each call on the session threads.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
-        let mut lobby = Lobby::new(self.limits.connection_count() / CONNECTIONS_PER_STRANGER, LOG_IN_WITHIN);
+        let mut lobby = Lobby::new(
+            self.limits.connection_count() / CONNECTIONS_PER_STRANGER,
+            STRANGERS_DESCRIPTORS_DIVISOR,
+            LOG_IN_WITHIN,
+        );
         loop {
             let ((socket, from, place), frontend) = (lobby.next(&listener).await, self.clone());
             tokio::spawn(async move {

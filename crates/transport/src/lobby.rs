@@ -30,9 +30,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// The line is half as long as there are places. But even a small lobby has room for a large team that reconnects at once.
 const LEAST_ROOM: usize = 768;
 
-/// A lobby's places may each take this part of the process's descriptors, and so may its line. All three lobbies then take
-/// three eighths, and with the sessions they leave a quarter for files and other nodes.
-const DESCRIPTORS_DIVISOR: usize = 16;
+/// A line may take this part of the process's descriptors. The three lobbies then take less than half with their places, and
+/// with the sessions they leave a quarter for files and other nodes.
+const LINE_DESCRIPTORS_DIVISOR: usize = 32;
 
 /// Accepting fails when the node is out of file descriptors, and would fail again at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -116,10 +116,11 @@ impl Lobby {
 }
 
 impl<S> Lobby<S> {
-    /// Nobody stands in line, or keeps a place, for longer than `patience`.
-    pub fn new(places: usize, patience: Duration) -> Self {
-        let descriptors = share_of_descriptors(DESCRIPTORS_DIVISOR);
-        let places = places.min(descriptors);
+    /// Nobody stands in line, or keeps a place, for longer than `patience`. The places take at most one in `divisor` of the
+    /// process's descriptors.
+    pub fn new(places: usize, divisor: usize, patience: Duration) -> Self {
+        let descriptors = share_of_descriptors(LINE_DESCRIPTORS_DIVISOR);
+        let places = places.min(share_of_descriptors(divisor));
         let longest_line = LEAST_ROOM.saturating_sub(places).max(places / 2).min(descriptors);
         Self { places, longest_line, patience, arrivals: 0, line: Crowds::default(), inside: Arc::default() }
     }
@@ -222,7 +223,7 @@ mod tests {
     /// Each group of hosts arrives at once, a grace after the one before. Gives the positions of those who have the three
     /// places a grace after the last, and how many then stand in line.
     fn outcome(groups: &[&[u8]]) -> (Vec<usize>, usize) {
-        let (mut lobby, mut now) = (Lobby::new(3, Duration::from_secs(3600)), Instant::now());
+        let (mut lobby, mut now) = (Lobby::new(3, 1, Duration::from_secs(3600)), Instant::now());
         let (mut holders, mut positions) = (BTreeMap::<usize, Place>::new(), 0..);
         lobby.longest_line = 8;
         for group in groups.iter().chain([&&[][..]]) {

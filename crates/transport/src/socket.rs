@@ -29,6 +29,7 @@ const LISTEN_BACKLOG: i32 = 4096;
 
 /// Sockets that are being asked to prove who they are.
 const MAX_GREETINGS: usize = 2048;
+const GREETINGS_DESCRIPTORS_DIVISOR: usize = 4;
 
 /// Data that the kernel may hold unsent for a socket. The rest waits with us, where control frames can pass it.
 #[cfg(target_os = "linux")]
@@ -53,7 +54,7 @@ pub fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 
 pub async fn accept_all(listener: std::net::TcpListener, node: Weak<TransportNode>) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
-    let mut lobby = Lobby::new(MAX_GREETINGS, timeouts::HANDSHAKE);
+    let mut lobby = Lobby::new(MAX_GREETINGS, GREETINGS_DESCRIPTORS_DIVISOR, timeouts::HANDSHAKE);
     loop {
         let ((stream, _, place), node) = (lobby.next(&listener).await, node.clone());
         tokio::spawn(async move {

@@ -47,6 +47,7 @@ const SPARE_SESSIONS_PER_USER: usize = 2;
 
 /// A connection that has not logged in keeps its place for no longer than this.
 const STARTUP_WAIT: Duration = Duration::from_secs(30);
+const STRANGERS_DESCRIPTORS_DIVISOR: usize = 16;
 
 /// How often a client that has sent far ahead is asked whether it is still there.
 const PROBE_EVERY: Duration = Duration::from_millis(250);
@@ -89,7 +90,7 @@ impl PostgresFrontend {
 
     /// Clients log in on the runtime on which this runs, which then watches them while their sessions run elsewhere.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
-        let mut lobby = Lobby::new(self.places.limits().common, STARTUP_WAIT);
+        let mut lobby = Lobby::new(self.places.limits().common, STRANGERS_DESCRIPTORS_DIVISOR, STARTUP_WAIT);
         let _probes = AbortOnDropHandle::new(tokio::spawn(self.clone().probe_clients()));
         loop {
             let ((socket, from, place), frontend) = (lobby.next(&listener).await, self.clone());
