@@ -147,6 +147,19 @@ async fn a_split_stores_nothing_for_added_columns() {
 }
 
 #[tokio::test]
+async fn a_few_rows_with_a_value_in_the_last_added_column_do_not_widen_all_others() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT n AS k FROM generate_series(1, 60000) n DISTRIBUTED REPLICATED").await;
+    client.run(&format!("ALTER TABLE t {}", list(1500, ",", |at| format!("ADD c{at} integer")))).await;
+    client.run("INSERT INTO t (k, c1499) VALUES (1, 1), (2, 2); DELETE FROM t WHERE k % 2 = 0").await;
+    until_deleted_rows_are_dropped(&client).await;
+    assert_eq!(client.row("SELECT count(*), sum(c1499) FROM t").await, "30001|1");
+    let bytes = about_t(&client, "bytes").await;
+    assert!(bytes < 1 << 20, "{bytes}");
+}
+
+#[tokio::test]
 async fn thousands_of_segments_are_read_by_many_scans_at_once_and_then_merged() {
     let cluster = Cluster::start_with(1, SMALLEST).await;
     cluster.close_gate("compact");

@@ -32,6 +32,9 @@ const REST_PER_NODE: Duration = Duration::from_millis(50);
 /// A segment is rewritten once one row in this many is deleted. That costs at most four rows written for each one dropped.
 const DECAYED_ONE_IN: u64 = 5;
 
+/// What dropping deleted rows may add, by storing rows from before and after an `ADD COLUMN` together.
+const ADDED_NULLS: u64 = 1 << 20;
+
 /// A load keeps every core busy and a client waiting. Meanwhile a merge of this many bytes is put off, unless it has this
 /// many segments, so that loads without end do not put it off for ever.
 const PATIENT_BYTES: u64 = 512 << 10;
@@ -202,12 +205,26 @@ impl Shards {
                         break;
                     }
                 }
-                segments = first_run(&window, &decayed).to_vec();
+                segments = self.of_like_width(snapshot, table, first_run(&window, &decayed)).await?.to_vec();
             }
         }
         let small: Vec<_> = small_vectors(&mut vectors).iter().map(|vector| vector.id).collect();
         vectors.retain(|vector| small.contains(&vector.id) || segments.iter().any(|segment| vector.overlaps(segment)));
         Ok((!segments.is_empty() || !vectors.is_empty()).then_some(Job { shard, segments, vectors }))
+    }
+
+    /// The first of `run`, as far as storing them together does not add many NULLs to those that lack later columns.
+    async fn of_like_width<'a>(&self, snapshot: &Snapshot, table: &Table, run: &'a [Segment]) -> Result<&'a [Segment]> {
+        let (mut rows, mut width, mut values) = (0, 0, 0);
+        for (at, segment) in run.iter().enumerate() {
+            let (files, repair) = self.files(self.placed(snapshot, [segment]), table.columns.len());
+            let used = self.0.scanner.used_columns(files, repair).await? as u64;
+            (rows, width, values) = (rows + segment.rows, used.max(width), values + segment.rows * used);
+            if rows * width - values > ADDED_NULLS {
+                return Ok(&run[..at]);
+            }
+        }
+        Ok(run)
     }
 
     async fn is_decayed(
