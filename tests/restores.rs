@@ -300,3 +300,17 @@ async fn the_longest_view_that_is_accepted_is_restored() {
     tool(&new, &["restore", cluster.dir().join("saved").to_str().unwrap()]).await.unwrap();
     assert_eq!(new.connect(1).await.rows(NAMES).await, names);
 }
+
+#[tokio::test]
+async fn a_full_catalog_is_saved_by_the_smallest_node() {
+    let cluster = Cluster::start_with(1, SMALLEST).await;
+    let client = cluster.connect(1).await;
+    for batch in 0..399 {
+        client.run(&list(50, "; ", |at| format!("CREATE SCHEMA {}_{batch}_{at}", "s".repeat(55)))).await;
+    }
+    client.run("CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS SELECT * FROM t").await;
+    tool(&cluster, &["backup", "saved"]).await.unwrap();
+    let manifest: serde_json::Value =
+        serde_json::from_slice(&fs::read(cluster.dir().join("saved/manifest.json")).unwrap()).unwrap();
+    assert_eq!(["schemas", "tables", "views"].map(|kind| manifest[kind].as_array().unwrap().len()), [19_951, 1, 1]);
+}

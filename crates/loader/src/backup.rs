@@ -12,7 +12,7 @@ use crate::{
     new_file,
     output::{FILE_BYTES, Output},
     row_bar,
-    rows::{Rows, Sizes},
+    rows::{Objects, Rows},
     store::Location,
 };
 
@@ -56,20 +56,20 @@ impl Backup {
 
     async fn save(&self, connection: &Connection, root: &Location, outputs: &mut Vec<Output>) -> Result<Manifest> {
         connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
-        let mut manifest = without_rows(connection).await?;
+        let objects = Objects::list(connection).await?;
+        let mut manifest = without_rows(connection, &objects).await?;
         self.without.apply(&mut manifest)?;
         expression::set_value_limit(connection.value_limits_bytes().await?[1]);
         definitions::check(&manifest)?;
         // Rows that were stored while the nodes had more memory are saved too.
         expression::set_value_limit(usize::MAX);
-        let sizes = Sizes::of_all(connection).await?;
-        let progress = row_bar(String::new(), Some(sizes.all_rows()));
+        let progress = row_bar(String::new(), Some(objects.all_rows()));
         for saved in &mut manifest.tables {
             let table = saved.full_name();
             progress.set_message(format!("saving {table}"));
             outputs.push(Output::new(root.join(&saved.folder)?, None, Some(self.file_bytes)));
             let output = outputs.last_mut().expect("one was just added");
-            let rows = Rows::of_relation(connection, &table, &sizes, self.file_bytes).await?;
+            let rows = Rows::of_relation(connection, &table, &objects, self.file_bytes).await?;
             output.write(connection, &rows, &progress).await.with_context(|| format!("cannot save {table}"))?;
             saved.rows = rows.expected.with_context(|| format!("the cluster has no count for {table}"))?;
             saved.files = std::mem::take(&mut output.saved);
@@ -79,20 +79,19 @@ impl Backup {
 }
 
 /// Each statement is asked for by itself, since together they may be larger than a node's memory.
-async fn without_rows(connection: &Connection) -> Result<Manifest> {
-    let objects = connection.rows("SELECT kind, schema, name FROM shardline.objects ORDER BY position").await?;
+async fn without_rows(connection: &Connection, objects: &Objects) -> Result<Manifest> {
     let (taken_at, (schemas, tables, views)) = (connection.value("SELECT now()").await?, Default::default());
     let mut manifest = Manifest { format: FORMAT.version, taken_at, schemas, tables, views, checksum: None };
-    for [kind, schema, name] in objects {
-        let full_name = FullName::new(&schema, &name);
+    for (kind, full_name) in &objects.names {
+        let FullName { schema, name } = full_name.clone();
         let sql =
-            format!("SELECT statement FROM shardline.definition_of({})", literal(&sql::quote_full_name(&full_name)));
+            format!("SELECT statement FROM shardline.definition_of({})", literal(&sql::quote_full_name(full_name)));
         let statement = async || connection.value(&sql).await.with_context(|| format!("cannot save {full_name}"));
         match kind.as_str() {
             "schema" => manifest.schemas.push(sql::schema_definition(&schema)),
             "view" => manifest.views.push(statement().await?),
             "table" => {
-                let (folder, statement) = (folder(manifest.tables.len() + 1, &full_name), statement().await?);
+                let (folder, statement) = (folder(manifest.tables.len() + 1, full_name), statement().await?);
                 manifest.tables.push(SavedTable { schema, name, statement, rows: 0, folder, files: Vec::new() });
             }
             _ => bail!("the cluster has a {kind}, which this version cannot save"),

@@ -10,7 +10,7 @@ use crate::{
     interruptible,
     output::{FILE_BYTES, Output},
     row_bar,
-    rows::{Rows, Sizes},
+    rows::{Objects, Rows},
     store::{Format, Location},
 };
 
@@ -64,6 +64,6 @@ impl Export {
             return Rows::of_query(connection, source).await;
         }
         let relation = connection.relation(source).await?.with_context(|| format!("there is no table {source}"))?;
-        Rows::of_relation(connection, &relation.name, &Sizes::of_all(connection).await?, self.file_bytes).await
+        Rows::of_relation(connection, &relation.name, &Objects::list(connection).await?, self.file_bytes).await
     }
 }

@@ -20,6 +20,9 @@ use crate::{
 /// Chunks that are being parsed while the one before is written.
 const CHUNKS_AHEAD: usize = 4;
 
+/// The smallest node could not list a full catalog in one statement.
+const OBJECTS_AT_ONCE: usize = 2000;
+
 pub struct Rows {
     pub columns: Vec<TableColumn>,
     /// The COPY statements that give them.
@@ -28,24 +31,34 @@ pub struct Rows {
     pub expected: Option<u64>,
 }
 
-/// What the catalog says of the snapshot's tables. Asking reads all of them, so it is done once.
-pub struct Sizes {
+/// The snapshot's schemas, tables and views.
+pub struct Objects {
+    /// The kind and the name of each, in an order in which they can be made.
+    pub names: Vec<(String, FullName)>,
     /// The rows, and the bytes unless it is replicated.
     tables: BTreeMap<FullName, (u64, Option<u64>)>,
     shards: u64,
 }
 
-impl Sizes {
-    pub async fn of_all(connection: &Connection) -> Result<Self> {
-        let mut tables = BTreeMap::new();
-        let sql = "SELECT schema, name, rows, bytes, distribution = 'REPLICATED' FROM shardline.tables";
-        for [schema, name, rows, bytes, is_replicated] in connection.rows(sql).await? {
-            tables.insert(FullName { schema, name }, (rows.parse()?, (is_replicated != "t").then_some(bytes.parse()?)));
+impl Objects {
+    pub async fn list(connection: &Connection) -> Result<Self> {
+        let shards = connection.value("SELECT count(DISTINCT shard) FROM shardline.shards").await?.parse()?;
+        let (mut names, mut tables) = (Vec::new(), BTreeMap::new());
+        loop {
+            let listed = names.len();
+            let source = format!("shardline.objects({}, {OBJECTS_AT_ONCE})", listed + 1);
+            let sql = format!("SELECT kind, schema, name, rows, bytes, is_replicated FROM {source} ORDER BY position");
+            for [kind, schema, name, rows, bytes, is_replicated] in connection.rows(&sql).await? {
+                let name = FullName { schema, name };
+                if kind == "table" {
+                    tables.insert(name.clone(), (rows.parse()?, (is_replicated != "t").then_some(bytes.parse()?)));
+                }
+                names.push((kind, name));
+            }
+            if names.len() < listed + OBJECTS_AT_ONCE {
+                return Ok(Self { names, tables, shards });
+            }
         }
-        Ok(Self {
-            tables,
-            shards: connection.value("SELECT count(DISTINCT shard) FROM shardline.shards").await?.parse()?,
-        })
     }
 
     pub fn all_rows(&self) -> u64 {
@@ -63,13 +76,18 @@ impl Rows {
         Ok(Self { columns, statements: vec![format!("COPY ({query}\n) TO STDOUT (FORMAT binary)")], expected: None })
     }
 
-    /// A node keeps a whole answer on its disk before it sends any, so a large table is asked for a few shards at a time.
-    pub async fn of_relation(connection: &Connection, name: &FullName, sizes: &Sizes, part_bytes: u64) -> Result<Self> {
+    /// A node keeps a whole answer on its disk before it sends any, so a large table is asked for in parts.
+    pub async fn of_relation(
+        connection: &Connection,
+        name: &FullName,
+        objects: &Objects,
+        part_bytes: u64,
+    ) -> Result<Self> {
         let quoted = sql::quote_full_name(name);
         let mut rows = Self::of_query(connection, &format!("SELECT * FROM {quoted}")).await?;
-        if let Some(&(count, bytes)) = sizes.tables.get(name) {
+        if let Some(&(count, bytes)) = objects.tables.get(name) {
             rows.expected = Some(count);
-            let parts = bytes.unwrap_or(0).div_ceil(part_bytes.max(1)).min(sizes.shards);
+            let parts = bytes.unwrap_or(0).div_ceil(part_bytes.max(1)).min(objects.shards);
             if parts > 1 {
                 let copy = |part| format!("COPY {quoted} TO STDOUT (FORMAT binary, PART '{part}/{parts}')");
                 rows.statements = (1..=parts).map(copy).collect();

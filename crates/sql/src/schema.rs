@@ -27,6 +27,11 @@ pub trait Schema {
         self.views().find(|view| view.name == *name)
     }
 
+    /// The rows of `shardline.objects(first, count)`, which only a node has.
+    fn objects(&self, _first: usize, _count: usize) -> Option<SystemTable> {
+        None
+    }
+
     /// Its schema is one of `SYSTEM_SCHEMAS`.
     fn system_table(&self, name: &FullName) -> Option<SystemTable>;
 }

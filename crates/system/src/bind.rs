@@ -121,6 +121,10 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.view(name)
     }
 
+    fn objects(&self, first: usize, count: usize) -> Option<SystemTable> {
+        Some(crate::views::objects(&self.facts.view.snapshot, first, count))
+    }
+
     fn system_table(&self, name: &FullName) -> Option<SystemTable> {
         if name.schema != "shardline" {
             return None;

@@ -1,5 +1,6 @@
 //! `shardline.columns_of('name')` and `shardline.definition_of('name')`, which describe one table or view. Unlike
-//! `pg_catalog`, they read no other definition, so they work however large the catalog is.
+//! `pg_catalog`, they read no other definition, so they work however large the catalog is. So does
+//! `shardline.objects(first, count)`, which lists a few names.
 
 use model::{Error, Expr, FullName, Result, Type, Value, logical::Logical};
 
@@ -43,6 +44,20 @@ impl Binder<'_> {
         };
         let rows = statement.into_iter().map(|statement| vec![Value::Text(statement)]).collect();
         Ok(self.description(label, &[("statement", Type::Text)], rows))
+    }
+
+    pub fn objects(&mut self, label: &str, args: &[Expr]) -> Result<(Logical, Vec<Field>)> {
+        super::refuse(&[(self.defined_view.is_some(), "shardline.objects in a view")])?;
+        let objects = match *args {
+            [Expr::Literal(Value::Int(first @ 1..), _), Expr::Literal(Value::Int(count @ 0..), _)] => {
+                self.schema.objects(first as usize, count as usize)
+            }
+            _ => None,
+        };
+        let objects =
+            objects.ok_or_else(|| Error::unsupported("shardline.objects with anything but a position and a count"))?;
+        let fields: Vec<_> = objects.columns.iter().map(|column| (column.name.as_str(), column.ty)).collect();
+        Ok(self.description(label, &fields, objects.rows))
     }
 
     fn described(&self, function: &str, args: &[Expr]) -> Result<Option<(FullName, Named)>> {

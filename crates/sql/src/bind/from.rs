@@ -144,16 +144,18 @@ impl Binder<'_> {
         to_left: &Scope,
     ) -> Result<Relation> {
         let written = Name::new(name)?;
-        let is_definition = written.name == "definition_of";
-        let describes =
-            written.schema.as_deref() == Some("shardline") && (is_definition || written.name == "columns_of");
+        let describes = written.schema.as_deref() == Some("shardline")
+            && ["columns_of", "definition_of", "objects"].contains(&written.name.as_str());
         let name = if describes { written.name } else { built_in(name)? };
         refuse(&[(!describes && name != "generate_series", &format!("the function {name} in FROM"))])?;
         let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
-        let label = alias.as_ref().map_or(name, |alias| identifier(&alias.name));
+        let label = alias.as_ref().map_or(name.clone(), |alias| identifier(&alias.name));
         if describes {
-            let (plan, fields) =
-                if is_definition { self.definition_of(&label, &args)? } else { self.columns_of(&label, &args)? };
+            let (plan, fields) = match name.as_str() {
+                "columns_of" => self.columns_of(&label, &args)?,
+                "definition_of" => self.definition_of(&label, &args)?,
+                _ => self.objects(&label, &args)?,
+            };
             return self.labelled(plan, fields, label, alias);
         }
         let (plan, column, falling) = self.series(&label, args)?;

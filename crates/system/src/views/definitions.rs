@@ -1,44 +1,82 @@
-//! `shardline.objects` lists the snapshot's schemas, tables and views in an order in which they can be made.
-//! `shardline.definitions` adds the statements that make them, and so must have room for all of those.
+//! `shardline.definitions`: the statements that make the snapshot's schemas, tables and views, in an order that works.
+//! It must have room for all of those. `shardline.objects(first, count)` gives some of its rows, without the statements.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, iter, sync::Arc};
 
 use catalog::Snapshot;
-use model::{FullName, Type, Value, View, interrupt};
+use model::{Distribution, FullName, Table, Type, Value, View, interrupt};
 use sql::SystemTable;
 
 use super::facts::{table, text};
 use crate::user_tables::UserTables;
 
-const COLUMNS: [(&str, Type); 5] = [
-    ("position", Type::Integer),
-    ("kind", Type::Text),
-    ("schema", Type::Text),
-    ("name", Type::Text),
-    ("statement", Type::Text),
-];
+enum Object {
+    Schema(String),
+    Table(Arc<Table>),
+    View(FullName),
+}
 
 pub fn definitions(snapshot: &Snapshot) -> SystemTable {
-    table(COLUMNS, rows(snapshot))
+    let row = |(object, position): (Object, _)| {
+        let statement = match &object {
+            Object::Schema(name) => sql::schema_definition(name),
+            Object::Table(table) => sql::table_definition(table),
+            Object::View(name) => sql::view_definition(&*snapshot.view(name)?, &UserTables(snapshot)),
+        };
+        let [kind, schema, name] = object.names();
+        Some([Value::Int(position), kind, schema, name, text(statement)])
+    };
+    let columns = [
+        ("position", Type::Integer),
+        ("kind", Type::Text),
+        ("schema", Type::Text),
+        ("name", Type::Text),
+        ("statement", Type::Text),
+    ];
+    table(columns, in_order(snapshot).filter_map(row))
 }
 
-pub fn objects(snapshot: &Snapshot) -> SystemTable {
-    let [columns @ .., _] = COLUMNS;
-    table(columns, rows(snapshot).map(|[row @ .., _]| row))
+/// Positions count from one.
+pub fn objects(snapshot: &Snapshot, first: usize, count: usize) -> SystemTable {
+    let row = |(object, position): (Object, _)| {
+        let [rows, bytes, is_replicated] = match &object {
+            Object::Table(table) => [
+                Value::Int(snapshot.rows(table.id) as i64),
+                Value::Int(snapshot.bytes(table.id) as i64),
+                Value::Boolean(table.distribution == Distribution::Replicated),
+            ],
+            _ => [Value::Null, Value::Null, Value::Null],
+        };
+        let [kind, schema, name] = object.names();
+        [Value::Int(position), kind, schema, name, rows, bytes, is_replicated]
+    };
+    let columns = [
+        ("position", Type::Integer),
+        ("kind", Type::Text),
+        ("schema", Type::Text),
+        ("name", Type::Text),
+        ("rows", Type::BigInt),
+        ("bytes", Type::BigInt),
+        ("is_replicated", Type::Boolean),
+    ];
+    table(columns, in_order(snapshot).skip(first.saturating_sub(1)).take(count).map(row))
 }
 
-fn rows(snapshot: &Snapshot) -> impl Iterator<Item = [Value; 5]> {
-    let schemas =
-        snapshot.schemas().map(|name| [text("schema"), text(&name), Value::Null, text(sql::schema_definition(&name))]);
-    let tables = snapshot
-        .tables()
-        .map(|table| [text("table"), text(&table.schema), text(&table.name), text(sql::table_definition(&table))]);
-    let views = sources_first(snapshot).into_iter().filter_map(|name| snapshot.view(&name)).map(|view| {
-        let statement = sql::view_definition(&view, &UserTables(snapshot));
-        [text("view"), text(&view.name.schema), text(&view.name.name), text(statement)]
-    });
-    let rows = schemas.chain(tables).chain(views).zip(1..);
-    rows.map(|([kind, schema, name, statement], at)| [Value::Int(at), kind, schema, name, statement])
+fn in_order(snapshot: &Snapshot) -> impl Iterator<Item = (Object, i64)> {
+    let (schemas, tables) = (snapshot.schemas().map(Object::Schema), snapshot.tables().map(Object::Table));
+    let views = iter::once_with(|| sources_first(snapshot)).flatten().map(Object::View);
+    schemas.chain(tables).chain(views).inspect(|_| interrupt::poll()).zip(1..)
+}
+
+impl Object {
+    /// Its kind, schema and name.
+    fn names(&self) -> [Value; 3] {
+        match self {
+            Self::Schema(name) => [text("schema"), text(name), Value::Null],
+            Self::Table(table) => [text("table"), text(&table.schema), text(&table.name)],
+            Self::View(name) => [text("view"), text(&name.schema), text(&name.name)],
+        }
+    }
 }
 
 fn sources_first(snapshot: &Snapshot) -> Vec<FullName> {

@@ -6,6 +6,7 @@ mod definitions;
 mod facts;
 
 pub use activity::Reads;
+pub use definitions::objects;
 pub use facts::{Facts, Heard};
 use sql::SystemTable;
 
@@ -15,7 +16,6 @@ impl Facts<'_> {
             "shards" => Some(self.shards()),
             "tables" => Some(self.sizes()),
             "definitions" => Some(definitions::definitions(&self.view.snapshot)),
-            "objects" => Some(definitions::objects(&self.view.snapshot)),
             "users" => Some(self.users()),
             "nodes" => Some(self.nodes()),
             "memory" => Some(self.memory()),
