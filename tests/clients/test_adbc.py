@@ -135,6 +135,7 @@ def test_ingest_in_very_small_batches(cursor):
     assert cursor.adbc_ingest("t", table.to_reader(max_chunksize=5)) == 50_000
 
 
+@flight_only
 def test_ingest_takes_other_arrow_types(cursor):
     columns = [
         (pa.array([255], pa.uint8()), "255"),
