@@ -4,7 +4,7 @@ use std::{cell::Cell, fs};
 
 use crate::{
     files::{EVERY_TYPE, tool},
-    harness::Cluster,
+    harness::{Cluster, refusal},
     restores::as_older,
 };
 
@@ -76,6 +76,36 @@ async fn all_comes_back_in_a_cluster_of_another_size() {
     assert_eq!(after.state("INSERT INTO every (b) VALUES (true)").await, "23502");
     assert!(restore().await.unwrap_err().contains("already exists"));
     assert!(tool(&old, &["backup", "saved"]).await.unwrap_err().contains("is not empty"));
+}
+
+#[tokio::test]
+async fn computed_numerics_and_the_times_in_views_come_back_as_they_were() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client
+        .run(
+            "CREATE TABLE base (small numeric(6,2), large numeric(16,2));
+             INSERT INTO base VALUES (1.50, 7), (2, 500000000000);
+             CREATE TABLE computed AS SELECT min(small) / 7 AS ratio, min(small)::numeric(30,25) / 7 AS finer,
+                 variance(large) AS spread, sum(small) AS total FROM base;
+             SET TIME ZONE 'Asia/Tokyo';
+             CREATE VIEW moments AS SELECT timestamptz '2024-01-01' AS new_year, 'now'::timestamptz AS made;
+             SET TIME ZONE 'UTC'",
+        )
+        .await;
+    let (all, folder) = ("SELECT * FROM computed, moments", cluster.dir().join("saved"));
+    let before = client.row(all).await;
+    assert!(before.contains("|3.50|2023-12-31 15:00:00+00|"), "{before}");
+    tool(&cluster, &["backup", folder.to_str().unwrap()]).await.unwrap();
+    client.run("DROP TABLE base, computed; DROP VIEW moments").await;
+    tool(&cluster, &["restore", folder.to_str().unwrap()]).await.unwrap();
+    assert_eq!(client.row(all).await, before);
+    assert_eq!(client.state("UPDATE computed SET total = 1.005").await, "22003");
+    assert_eq!(refusal(client.copy("COPY computed (total) FROM STDIN", "1.005\n").await).code().code(), "22003");
+    client.run("CREATE TABLE finer AS SELECT 1.005 AS total; CREATE TABLE totals AS SELECT total FROM computed").await;
+    tool(&cluster, &["export", "finer", "finer.parquet"]).await.unwrap();
+    let complaint = tool(&cluster, &["load", "totals", "finer.parquet"]).await.unwrap_err();
+    assert!(complaint.contains("holds 2 digits after the point"), "{complaint}");
 }
 
 #[tokio::test]

@@ -36,6 +36,46 @@ async fn a_prepared_statement_is_described_and_sees_each_new_snapshot() {
 }
 
 #[tokio::test]
+async fn a_prepared_statement_fails_once_its_columns_have_other_names_or_sizes() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let rebuild = async |columns| client.run(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t ({columns})")).await;
+    rebuild("a numeric(5,2), b numeric(5,2)").await;
+    let plain = client.prepare("SELECT * FROM t").await.unwrap();
+    // The scale of its last column depends on the parameter's value, which is no change.
+    let rounding = client.prepare("SELECT *, round(a, $1) FROM t").await.unwrap();
+    for (columns, is_same) in [
+        ("a numeric(5,2), b numeric(5,2)", true),
+        ("b numeric(5,2), a numeric(5,2)", false),
+        ("a numeric(5,2), b numeric(7,4)", false),
+    ] {
+        rebuild(columns).await;
+        for outcome in [client.query(&plain, &[]).await, client.query(&rounding, &[&1]).await] {
+            match is_same {
+                true => assert!(outcome.unwrap().is_empty()),
+                false => assert_eq!(refusal(outcome).code().code(), "0A000", "{columns}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_parameter_is_not_taken_for_a_date_where_postgres_keeps_its_time() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (day date, at timestamp)").await;
+    for (sql, expected) in [
+        ("SELECT 1 FROM t WHERE day < $1", Type::DATE),
+        ("SELECT $1::timestamp FROM t WHERE day < $1", Type::TIMESTAMP),
+        ("SELECT 1 FROM t WHERE day IN ($1, timestamp '2024-01-01')", Type::TIMESTAMP),
+        ("SELECT 1 FROM t WHERE $1 - interval '1 hour' IN (SELECT at FROM t WHERE at < $1)", Type::TIMESTAMP),
+        ("SELECT 1 FROM t WHERE day = date($1) AND at < $1", Type::TIMESTAMPTZ),
+    ] {
+        assert_eq!(client.prepare(sql).await.unwrap().params(), [expected], "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn portals_fetched_in_parts_lose_no_rows() {
     let cluster = Cluster::start(3).await;
     let mut client = cluster.connect(1).await;

@@ -212,3 +212,16 @@ SELECT json_build_object('e', ARRAY[p]) FROM c -- refused
 SELECT current_setting('TimeZone'), current_setting('nothing', true), current_schemas(true), current_schema
 SELECT count(*), max(indexrelid), coalesce(sum(indnatts), 0) FROM pg_index WHERE indrelid = 's.orders'::regclass
 SELECT name, (SELECT count(*) + 1 FROM pg_enum), (SELECT coalesce(max(enumlabel), 'none') FROM pg_enum), p NOT IN (SELECT 1 FROM pg_enum), (SELECT 1 FROM pg_enum UNION SELECT 2) FROM c
+SELECT count(*) FROM c HAVING EXISTS (SELECT 1 FROM pg_tables WHERE tablename = 'nothing')
+SELECT * FROM (SELECT t, count(*) FROM c GROUP BY ROLLUP (t)) totals WHERE 1 = 2
+SELECT to_regclass('2024_totals') IS NULL, to_regclass(' S . "Line items"')::text, to_regclass('s."a""b"') IS NULL
+SELECT 'timestamp(3) with time zone'::regtype, 'character varying (3)'::regtype, 'float(10)'::regtype
+SELECT to_regclass('information_schema.nothing') -- refused
+SELECT row_number() OVER (w ORDER BY n) FROM c WINDOW w AS (PARTITION BY t) -- refused
+SELECT t, count(*) FROM c GROUP BY GROUPING SETS ((t), (1, nullable)) -- refused
+SELECT string_agg(DISTINCT name, ',' ORDER BY name), string_agg(DISTINCT name, ',' ORDER BY name DESC) FROM c -- refused
+SELECT (SELECT max(c.n)) FROM c -- refused
+SELECT j.* FROM (c a JOIN c b USING (name)) j -- refused
+SELECT lag(n, NULL) OVER (ORDER BY n) FROM c -- refused
+SELECT to_regclass('information_schema.columns')::text, 'pg_views'::regclass
+SELECT to_regclass('pg_stat_activity') -- refused

@@ -5,4 +5,5 @@ CREATE TABLE s.customers (id integer NOT NULL, name text NOT NULL, "Émile" varc
 CREATE TABLE s."Line items" ("a_b" real, "a%b" double precision, "a\b" numeric, "it's" uuid, "select" numeric(5,0), "Name" varchar);
 CREATE TABLE s.one (id bytea);
 CREATE TABLE "Other one".orders (id interval, at timestamp);
+CREATE TABLE "2024_totals" (id integer);
 CREATE VIEW s.big AS SELECT id, total FROM s.orders WHERE total > 100;

@@ -5,10 +5,7 @@ use std::fmt;
 use arrow::datatypes::i256;
 use model::{Accuracy, Error, Numeric, Result, SqlState, Type};
 
-use crate::{
-    formats::digits::write_padded,
-    typing::numeric::{LEAST_FLOATING_SCALE, MOST_FLOATING_SCALE},
-};
+use crate::{formats::digits::write_padded, typing::numeric::FLOATING_SCALE};
 
 pub const MAX_DIGITS: u8 = 38;
 
@@ -19,9 +16,8 @@ pub const NARROW_DIGITS: u8 = 18;
 /// PostgreSQL keeps 16 however small the result is. To ask for those would refuse ordinary ratios such as 1 / 3000.
 const LEAST_SIGNIFICANT_DIGITS: u8 = 6;
 
-/// Subtracting two rounded results that should be equal can leave two of the last digits. They are four once the
-/// difference is made a percentage, as in `100 * (new - old) / old`.
-const RESIDUE_DIGITS: u8 = 4;
+/// Two rounded results that should be equal can each be off by a unit in the last place.
+pub const RESIDUE_UNITS: u8 = 2;
 
 const POWERS: [i128; MAX_DIGITS as usize + 1] = {
     let mut powers = [1; MAX_DIGITS as usize + 1];
@@ -56,11 +52,14 @@ pub fn is_faint(digits: i128, of: Numeric) -> bool {
     of.is_floating() && fits(digits, LEAST_SIGNIFICANT_DIGITS - 1)
 }
 
-/// Whether an operand may be nothing but the errors of rounded terms that cancelled. Zero is then as good a result as any.
+/// Whether the last place of this type can hold the errors of rounded terms that cancelled.
+pub fn has_residues(of: Numeric) -> bool {
+    of.accuracy == Accuracy::Cancelling && of.scale == FLOATING_SCALE
+}
+
+/// Whether a value is within the rounding error of its terms, so that not even its sign is known. It then counts as zero.
 pub fn is_residue(digits: i128, of: Numeric) -> bool {
-    of.accuracy == Accuracy::Cancelling
-        && (LEAST_FLOATING_SCALE..=MOST_FLOATING_SCALE).contains(&of.scale)
-        && fits(digits, RESIDUE_DIGITS)
+    has_residues(of) && digits.unsigned_abs() <= RESIDUE_UNITS.into()
 }
 
 pub fn underflow() -> Error {
@@ -69,6 +68,12 @@ pub fn underflow() -> Error {
             "The result is so small that fewer than {LEAST_SIGNIFICANT_DIGITS} of its digits would be kept."
         ))
         .with_hint("Round it, or compute in double precision.")
+}
+
+/// For a value that would lose places in a type that does not round.
+pub fn too_many_places(to: Numeric) -> Error {
+    let message = format!("a numeric with no declared scale holds {} digits after the point", to.scale);
+    Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message).with_hint("Round the value, or declare numeric(p, s).")
 }
 
 pub fn overflow() -> Error {
@@ -149,12 +154,7 @@ impl Decimal {
     /// A declared scale rounds, as in PostgreSQL. A scale of our own choosing must not.
     #[inline]
     pub fn assigned_to(self, to: Numeric) -> Option<i128> {
-        if to.is_floating() { self.exactly_as(to) } else { self.rounded_to(to) }
-    }
-
-    /// Whether rounding it to a scale of our own choosing would leave too little of it.
-    pub fn fades_in(self, to: Numeric) -> bool {
-        self.at_scale(to.scale).is_some_and(|digits| is_faint(digits, to)) && self.exactly_as(to).is_none()
+        if to.rounds() { self.rounded_to(to) } else { self.exactly_as(to) }
     }
 
     pub fn trimmed(mut self) -> Self {
@@ -282,6 +282,7 @@ pub fn from_float(value: f64, significant: usize, to: Numeric) -> Result<i128> {
     let written = crate::formats::Written::parse(text.as_bytes())?;
     match written.assigned_to(Numeric { accuracy: Accuracy::Declared, ..to })? {
         digits if is_faint(digits, to) && written.assigned_to(to).is_err() => Err(underflow()),
+        _ if to.accuracy == Accuracy::Unrounded => written.assigned_to(to),
         digits => Ok(digits),
     }
 }

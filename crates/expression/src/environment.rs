@@ -1,6 +1,9 @@
 //! The connection's clock and time zone.
 
-use std::fmt;
+use std::{
+    fmt,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use chrono::{Datelike, Offset, TimeZone as _};
 use chrono_tz::{OffsetName, TZ_VARIANTS, Tz, TzOffset};
@@ -13,18 +16,40 @@ use crate::calendar::{self, DAY_MICROS, SECOND_MICROS};
 pub struct Environment {
     /// Microseconds since 1970, UTC.
     pub now: i64,
+    /// When the statement began, where `now` is when its transaction did.
+    pub statement_start: i64,
     pub time_zone: TimeZone,
     pub user: String,
     pub database: String,
     pub backend_pid: i32,
     /// The schemas in which a name without one is looked for. The first that exists takes new tables.
     pub search_path: Vec<String>,
+    /// Within the text of a view, whose literals got their values when it was created.
+    pub literal_clock: Option<Arc<LiteralClock>>,
+}
+
+/// The time and the zone by which quoted times are read, in place of the connection's.
+#[derive(Debug)]
+pub struct LiteralClock {
+    pub now: i64,
+    pub time_zone: TimeZone,
+    /// Whether the value of some literal may have depended on it.
+    pub was_read: AtomicBool,
 }
 
 impl Default for Environment {
     fn default() -> Self {
         let (user, database, search_path) = (String::new(), String::new(), vec![model::PUBLIC.into()]);
-        Self { now: 0, time_zone: TimeZone::default(), user, database, backend_pid: 0, search_path }
+        Self {
+            now: 0,
+            statement_start: 0,
+            time_zone: TimeZone::default(),
+            user,
+            database,
+            backend_pid: 0,
+            search_path,
+            literal_clock: None,
+        }
     }
 }
 

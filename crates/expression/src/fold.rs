@@ -31,7 +31,7 @@ fn hides_small_values(function: Function, args: &[Expr], ty: Type) -> bool {
         Function::Builtin(id) => matches!(builtins::get(id).name(), "round" | "trunc"),
         other => other == Function::Cast,
     };
-    cuts && decimal::shape(ty).is_some_and(|to| !to.is_floating() && to.scale < from.scale)
+    cuts && decimal::shape(ty).is_some_and(|to| to.rounds() && to.scale < from.scale)
 }
 
 /// Lets the terms of `expr` round to their scale as to a declared one, so that `round(x::numeric, 2)` takes any float.

@@ -29,7 +29,7 @@ mod typing;
 
 pub use builtins::{function_signatures, key_bucket, key_range, signatures};
 pub use display::display;
-pub use environment::{Environment, TimeZone};
+pub use environment::{Environment, LiteralClock, TimeZone};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};
 pub use fold::fold;
 pub use formats::{ColumnBuilder, ColumnWriter, admit, parse_binary, parse_text};

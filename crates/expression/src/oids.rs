@@ -50,7 +50,7 @@ pub fn length(ty: Type) -> i16 {
 pub fn modifier(ty: Type) -> i32 {
     match ty {
         Type::Varchar(Some(length)) => length as i32 + MODIFIER_OFFSET,
-        Type::Numeric(Numeric { precision, scale, accuracy: Accuracy::Declared }) => {
+        Type::Numeric(Numeric { precision, scale, accuracy: Accuracy::Declared | Accuracy::Unrounded }) => {
             (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_OFFSET
         }
         _ => -1,

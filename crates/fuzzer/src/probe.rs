@@ -51,6 +51,37 @@ impl Probe {
         }
     }
 
+    /// Writes into a column that CREATE TABLE AS has made, and reads the value back. It leaves `table` behind.
+    pub fn stored(dice: &Dice, table: &str) -> Self {
+        let column = dice.pick(&[
+            "0::numeric",
+            "0.0",
+            "price",
+            "price::numeric",
+            "price::numeric(9,1)",
+            "price + 1",
+            "price * 1.5",
+            "-price",
+            "sum(price) OVER ()",
+            "sum(units) OVER ()",
+            "round(price, 1)",
+            "coalesce(price, 0)",
+            "price / units",
+        ]);
+        let value = dice.pick(&["7", "12.5", "0.37", "1.005", "'-2.0005'", "1e-9", "0.125::float8", "123456789.5"]);
+        let write = dice.pick(&["UPDATE @ SET v = #", "DELETE FROM @; INSERT INTO @ VALUES (#)"]);
+        // Without the OFFSET, PostgreSQL would fold the expression, and take the type of the constant that is left.
+        let setting = format!(
+            "DROP TABLE IF EXISTS @; \
+             CREATE TABLE @ AS SELECT {column} AS v FROM (SELECT 10.25::numeric(8,2) AS price, 3::bigint AS units OFFSET 0) q; {write}"
+        );
+        Self {
+            setting: setting.replace('@', table).replace('#', value),
+            sql: format!("SELECT v FROM {table}"),
+            rounds: false,
+        }
+    }
+
     pub async fn ask(&self, client: &Client) -> Outcome {
         let value = answer::rows(client, &format!("{}; {}", self.setting, self.sql)).await?.remove(0).remove(0);
         Ok((answer::types(client, &self.sql).await?.remove(0), value))

@@ -23,6 +23,9 @@ pub const QUERIES_PER_SEED: u64 = 400;
 /// A probe reads no table and runs once, so these cost little beside the queries.
 const PROBES_PER_SEED: u64 = 2000;
 
+/// Those that follow them write into a table, and so take longer.
+const STORING_PROBES_PER_SEED: u64 = 20;
+
 /// One query in so many is also explained, to count what the plans contain.
 const EXPLAIN_EVERY: u64 = 8;
 
@@ -134,8 +137,10 @@ impl Campaign {
     async fn probe(&self, seed: u64, tally: &Mutex<Tally>) -> Result<()> {
         let (postgres, node) = (connect(&self.postgres).await?, NodeClient::connect(&self.clusters[0][0], "").await?);
         postgres.batch_execute(ORACLE_SETTINGS).await?;
-        for number in (QUERIES_PER_SEED..QUERIES_PER_SEED + PROBES_PER_SEED).take_while(|_| !self.is_over(tally)) {
-            let (probe, client) = (Probe::new(&Dice::new(seed, number, HashSet::new())), node.client().await);
+        let (storing, table) = (QUERIES_PER_SEED + PROBES_PER_SEED, format!("w{seed}_stored"));
+        for number in (QUERIES_PER_SEED..storing + STORING_PROBES_PER_SEED).take_while(|_| !self.is_over(tally)) {
+            let (dice, client) = (Dice::new(seed, number, HashSet::new()), node.client().await);
+            let probe = if number < storing { Probe::new(&dice) } else { Probe::stored(&dice, &table) };
             let (expected, actual) = tokio::join!(probe.ask(&postgres), probe.ask(&client));
             match &expected {
                 Err(error) if ["lost", "hung"].contains(&error.state.as_str()) => return Err(failed(error.clone())),
@@ -154,6 +159,9 @@ impl Campaign {
                     fs::write(file, format!("# {title}\n\n{}", probe.to_slt(&expected)))?;
                 }
             }
+        }
+        for client in [&postgres, &*node.client().await] {
+            answer::rows(client, &format!("DROP TABLE IF EXISTS {table}")).await.map_err(failed)?;
         }
         Ok(())
     }

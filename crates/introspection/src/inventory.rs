@@ -8,6 +8,7 @@ pub struct Inventory {
     pub database: String,
     /// Microseconds since 1970, UTC.
     pub now: i64,
+    pub statement_start: i64,
     pub time_zone: String,
     pub backend_pid: i32,
     pub settings: Vec<(String, String)>,

@@ -178,13 +178,23 @@ impl Connection {
 
     /// `name` is as it would be written in SQL.
     pub async fn relation(&self, name: &str) -> Result<Option<Relation>> {
-        let sql =
-            format!("SELECT schema, relation, not_null FROM shardline.columns_of({}) ORDER BY position", literal(name));
+        let sql = format!(
+            "SELECT schema, relation, type, not_null FROM shardline.columns_of({}) ORDER BY position",
+            literal(name)
+        );
         let rows = self.rows(&sql).await?;
-        let Some([schema, name, _]) = rows.first() else { return Ok(None) };
+        let Some([schema, name, _, _]) = rows.first() else { return Ok(None) };
         let name = FullName::new(schema, name);
         let mut columns = self.columns(&format!("SELECT * FROM {}", sql::quote_full_name(&name))).await?;
-        columns.iter_mut().zip(&rows).for_each(|(column, [.., not_null])| column.not_null = not_null == "t");
+        for (column, [.., declaration, not_null]) in columns.iter_mut().zip(&rows) {
+            column.not_null = not_null == "t";
+            // The protocol's description cannot say this, and a file's values are converted before they are sent.
+            if let model::Type::Numeric(numeric) = &mut column.ty
+                && declaration.ends_with("NOT ROUNDED")
+            {
+                numeric.accuracy = model::Accuracy::Unrounded;
+            }
+        }
         Ok(Some(Relation { name, columns }))
     }
 

@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use expression::TimeZone;
 use formats::{Chunk, Cutter, Parser, Tuples};
 use futures::{Stream, TryStreamExt, stream};
-use model::{FullName, TableColumn, Type};
+use model::{FullName, TableColumn};
 use sql::{CopyFormat, CopyOptions};
 use tokio::task::spawn_blocking;
 use tokio_postgres::CopyOutStream;
@@ -101,17 +101,10 @@ impl Rows {
         connection: &Connection,
         sql: &str,
     ) -> Result<impl Stream<Item = Result<RecordBatch>> + use<>> {
-        // A quotient may have two more places than a column of `numeric`, and is rounded to those.
-        let declared = |column: &TableColumn| match column.ty {
-            Type::Numeric(numeric) => {
-                TableColumn { ty: Type::numeric(numeric.precision, numeric.scale), ..column.clone() }
-            }
-            _ => column.clone(),
-        };
         let parser = Arc::new(Parser {
             origin: "the answer".into(),
             table: String::new(),
-            columns: self.columns.iter().map(declared).collect(),
+            columns: self.columns.clone(),
             options: CopyOptions::of(CopyFormat::Binary),
             time_zone: TimeZone::default(),
         });

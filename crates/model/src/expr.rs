@@ -4,7 +4,7 @@ use crate::{Type, Value};
 
 /// A bound scalar expression. Every cast is explicit, so the arguments of a call have the types that it needs.
 #[derive(Debug, Eq, Hash, Serialize, Deserialize)]
-#[expect(clippy::derived_hash_with_manual_eq, reason = "it compares what the derived one would")]
+#[expect(clippy::derived_hash_with_manual_eq, reason = "what it takes for equal hashes equally")]
 pub enum Expr {
     Column(Column),
     Literal(Value, Type),
@@ -96,6 +96,10 @@ impl PartialEq for Expr {
     fn eq(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Column(ours), Self::Column(theirs)) => ours == theirs,
+            // 0 and -0 are equal values, and yet a cast to text tells them apart.
+            (Self::Literal(Value::Float(ours), our_type), Self::Literal(Value::Float(theirs), ty)) => {
+                our_type == ty && ours.0.to_bits() == theirs.0.to_bits()
+            }
             (Self::Literal(ours, our_type), Self::Literal(theirs, ty)) => our_type == ty && ours == theirs,
             (
                 Self::Call { function, args, ty },

@@ -25,7 +25,7 @@ pub use right::Right;
 pub use row_id::{RowId, RowIds, SegmentKind};
 pub use shard_map::{Assignment, Replica, Shard, ShardMap};
 pub use stats::{ColumnStats, TableStats};
-pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewSource};
+pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewClock, ViewSource};
 pub use types::{Accuracy, Numeric, Type, schema_of};
 pub use value::{Float, Value};
 

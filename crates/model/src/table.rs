@@ -52,6 +52,16 @@ pub struct View {
     pub sql: String,
     pub columns: Vec<TableColumn>,
     pub sources: Vec<ViewSource>,
+    /// There if its text has a literal whose value depends on it, such as `'now'` or a `timestamptz`.
+    pub written: Option<ViewClock>,
+}
+
+/// When a view was created, and under what time zone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewClock {
+    /// Microseconds since 1970, UTC.
+    pub now: i64,
+    pub time_zone: String,
 }
 
 /// A table or a view that a view's text names, as it was when that view was created.

@@ -42,11 +42,13 @@ pub struct Numeric {
 pub enum Accuracy {
     /// Exact, at a scale that follows from what the user wrote.
     Declared,
+    /// As `Declared`, but of a column whose scale nobody chose, so that what is stored in it must not be rounded.
+    Unrounded,
     /// Exact, at a scale of our choosing, as is a `numeric` with no precision.
     Exact,
     /// Rounded to a scale of our choosing, as is a quotient. It has several significant digits, or else is exact.
     Rounded,
-    /// Computed from a sum or a difference of rounded values. If those cancel, only their rounding errors are left.
+    /// A sum or a difference of rounded values. If those cancel, only their rounding errors are left.
     Cancelling,
 }
 
@@ -55,12 +57,22 @@ impl Accuracy {
     pub fn of_sum(self) -> Self {
         if self == Self::Rounded { Self::Cancelling } else { self }
     }
+
+    /// That of values whose last places are never taken for the rounding errors of a sum.
+    pub fn settled(self) -> Self {
+        self.min(Self::Rounded)
+    }
 }
 
 impl Numeric {
     /// Whether the scale is our choice and not the user's, so that trailing zeros are not printed.
     pub fn is_floating(self) -> bool {
-        self.accuracy != Accuracy::Declared
+        self.accuracy >= Accuracy::Exact
+    }
+
+    /// Whether a value with more places is rounded on its way into this type. Otherwise it is an error.
+    pub fn rounds(self) -> bool {
+        self.accuracy == Accuracy::Declared
     }
 
     pub fn is_exact(self) -> bool {

@@ -129,8 +129,12 @@ impl Session {
     }
 
     pub fn environment(&self) -> Environment {
+        let now = self.transaction.work.now();
+        let is_later_statement = matches!(self.block, Block::Explicit { .. });
         Environment {
-            now: self.transaction.work.now(),
+            now,
+            statement_start: if is_later_statement { coordinator::now_micros().max(now) } else { now },
+            literal_clock: None,
             time_zone: self.settings.time_zone,
             user: self.login.name().into(),
             database: self.database.clone(),

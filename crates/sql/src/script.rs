@@ -1,7 +1,10 @@
 //! Tables and views, written back as the statements that make them.
 
+use expression::{ColumnWriter, TimeZone};
 use itertools::Itertools;
-use model::{Accuracy, Distribution, FullName, Numeric, PUBLIC, Table, TableColumn, Type, View, ViewSource};
+use model::{
+    Accuracy, Distribution, FullName, Numeric, PUBLIC, Table, TableColumn, Type, Value, View, ViewClock, ViewSource,
+};
 
 use crate::Schema;
 
@@ -61,7 +64,14 @@ pub fn create_view(view: &View, now: impl Fn(&ViewSource) -> Option<(FullName, V
         sources if sources.is_empty() => sources,
         sources => format!(" SOURCES ({sources})"),
     };
-    format!("CREATE VIEW {}{sources} AS {}", quote_full_name(&view.name), view.sql)
+    let written = view.written.as_ref().map(written_at).unwrap_or_default();
+    format!("CREATE VIEW {}{sources}{written} AS {}", quote_full_name(&view.name), view.sql)
+}
+
+fn written_at(ViewClock { now, time_zone }: &ViewClock) -> String {
+    let (column, mut instant) = (Value::to_array(Type::TimestampTz, [&Value::Int(*now)]), Vec::new());
+    ColumnWriter::new(&column, Type::TimestampTz, TimeZone::default()).write_text(0, &mut instant);
+    format!(" WRITTEN AT '{}' IN '{time_zone}'", String::from_utf8_lossy(&instant))
 }
 
 /// The type with its length, or its precision and scale.
@@ -69,6 +79,9 @@ pub fn declaration(ty: Type) -> String {
     match ty {
         Type::Numeric(Numeric { precision, scale, accuracy: Accuracy::Declared }) => {
             format!("numeric({precision},{scale})")
+        }
+        Type::Numeric(Numeric { precision, scale, accuracy: Accuracy::Unrounded }) => {
+            format!("numeric({precision},{scale}) NOT ROUNDED")
         }
         Type::Varchar(Some(length)) => format!("varchar({length})"),
         Type::Unknown => Type::Text.to_string(),

@@ -90,6 +90,7 @@ fn inventory(caller: &Caller, session: &SessionState, view: &View, limit_bytes: 
         user: environment.user.clone(),
         database: environment.database.clone(),
         now: environment.now,
+        statement_start: environment.statement_start,
         time_zone: environment.time_zone.to_string(),
         backend_pid: environment.backend_pid,
         settings: session.settings.clone(),

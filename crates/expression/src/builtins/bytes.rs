@@ -19,7 +19,7 @@ pub const ALL: &[Builtin] = &[
     total!("substring substr", (bytes: Bytea, from: Int) -> Bytea, between(bytes, from, i64::MAX)),
     fallible!("substring substr", (bytes: Bytea, from: Int, count: Int) -> Bytea,
         between(bytes, from, i64::from(from) + i64::from(u32::try_from(count).map_err(|_| negative_length())?))),
-    total!("position", (needle: Bytea, bytes: Bytea) -> Int,
+    total!("position", (bytes: Bytea, needle: Bytea) -> Int,
         memchr::memmem::find(bytes, needle).map_or(0, |at| at as i32 + 1)),
     fallible!("get_byte", (bytes: Bytea, at: Int) -> Int, get_byte(bytes, at)?),
     fallible!("encode", (bytes: Bytea, format: Text) -> Text, encode(bytes, format)?),

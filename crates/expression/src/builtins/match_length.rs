@@ -24,6 +24,7 @@ fn preference(pattern: &Ast) -> Option<MatchLength> {
         Ast::Alternation(_) => Some(MatchLength::Longest),
         Ast::Concat(parts) => parts.asts.iter().find_map(preference),
         Ast::Group(group) => preference(&group.ast),
+        Ast::Repetition(repeated) if is_never(&repeated.op.kind) => None,
         Ast::Repetition(repeated) if is_exact(&repeated.op.kind) => preference(&repeated.ast),
         Ast::Repetition(repeated) => Some(if repeated.greedy { MatchLength::Longest } else { MatchLength::Shortest }),
         _ => None,
@@ -44,4 +45,9 @@ fn choices(pattern: &Ast) -> usize {
 
 fn is_exact(quantifier: &RepetitionKind) -> bool {
     matches!(quantifier, RepetitionKind::Range(RepetitionRange::Exactly(_)))
+}
+
+/// PostgreSQL drops what is repeated no times, and its preference with it.
+fn is_never(quantifier: &RepetitionKind) -> bool {
+    matches!(quantifier, RepetitionKind::Range(RepetitionRange::Exactly(0) | RepetitionRange::Bounded(0, 0)))
 }

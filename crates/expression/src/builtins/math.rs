@@ -72,6 +72,7 @@ pub const ALL: &[Builtin] = &[
     total!("abs @", (x: Numeric) -> Numeric, Decimal::new(x.digits.abs(), x.scale)).returning(|args| args[0].ty()),
     total!("pg_size_pretty", (bytes: Big) -> Text, pretty_size(Decimal::new(bytes, 0))),
     total!("pg_size_pretty", (bytes: Numeric) -> Text, pretty_size(bytes)),
+    total!("pg_size_pretty_trimmed", (bytes: Numeric) -> Text, pretty_size(bytes.trimmed())),
     total!("sign", (x: Numeric) -> Numeric, Decimal::new(x.digits.signum(), 0)).returning(|_| Type::numeric(1, 0)),
     total!("round", (x: Numeric) -> Numeric, exact(x.cut(0, true))?).returning(cut_type),
     total!("trunc", (x: Numeric) -> Numeric, exact(x.cut(0, false))?).returning(cut_type),
@@ -228,7 +229,14 @@ fn float_bucket(x: f64, low: f64, high: f64, count: i32) -> Result<i32> {
     if valid && (low.min(high)..low.max(high)).contains(&x) && !(scaled.is_finite() && width.is_finite()) {
         return Err(Fault::Overflow.error(Type::Double));
     }
-    bucket_number(valid.then(|| (scaled / width).floor() as i128), count)
+    // Rounding must not move a value that is outside the bounds into a bucket.
+    let (is_before, is_after) = if low < high { (x < low, x >= high) } else { (x > low, x <= high) };
+    let inside = match (is_before, is_after) {
+        (true, _) => -1,
+        (_, true) => count.into(),
+        _ => (scaled / width).floor() as i128,
+    };
+    bucket_number(valid.then_some(inside), count)
 }
 
 fn bucket(x: Decimal, low: Decimal, high: Decimal, count: i32) -> Result<i32> {

@@ -65,7 +65,8 @@ fn like_escape(pattern: &str, escape: Option<char>) -> String {
 
 fn similar_to(pattern: &str, escape: Option<char>) -> Result<String> {
     let mut out = String::from("^(?:");
-    let (mut characters, mut in_brackets) = (pattern.chars(), false);
+    // Brackets nest, as in `[[:alpha:]%]`, and `members` is where those of the outermost begin.
+    let (mut characters, mut depth, mut members) = (pattern.chars(), 0, 0);
     while let Some(c) = characters.next() {
         match c {
             _ if Some(c) == escape => match characters.next() {
@@ -73,11 +74,19 @@ fn similar_to(pattern: &str, escape: Option<char>) -> Result<String> {
                 next => out.extend(next.into_iter().flat_map(|next| ['\\', next])),
             },
             '\\' => out.push_str("\\\\"),
-            '[' | ']' => {
-                in_brackets = c == '[';
+            '[' if depth == 0 => {
+                out.push(c);
+                (depth, members) = (1, out.len());
+            }
+            _ if depth > 0 => {
+                match c {
+                    '[' => depth += 1,
+                    // As the first member, it closes nothing.
+                    ']' if !matches!(&out[members..], "" | "^") => depth -= 1,
+                    _ => {}
+                }
                 out.push(c);
             }
-            _ if in_brackets => out.push(c),
             '%' => out.push_str(".*"),
             '_' => out.push('.'),
             '(' => out.push_str("(?:"),

@@ -68,9 +68,14 @@ fn ranges(call: &Call, mix: impl Fn(u64) -> u64) -> Result<ArrayRef> {
     Ok(Arc::new(Int64Array::from_iter_values(buckets)))
 }
 
+/// A third argument is the zone in which the first, a local time, is compared with the second, an instant.
 fn null_if(call: &Call) -> Result<ArrayRef> {
     let value = run::spread(call.args[0].clone(), call.rows)?;
-    Ok(compute::nullif(&value, &run::compare(Comparison::Equal, &value, &call.args[1])?)?)
+    let compared = match call.args.get(2) {
+        Some(zone) => cast_in_zone(&Call { args: &[value.clone(), zone.clone()], ty: Type::TimestampTz, ..*call })?,
+        None => value.clone(),
+    };
+    Ok(compute::nullif(&value, &run::compare(Comparison::Equal, &compared, &call.args[1])?)?)
 }
 
 /// NULLs are passed over.

@@ -35,7 +35,7 @@ pub const ALL: &[Builtin] = &[
     fallible!("overlay", (text: Text, new: Text, from: Int) -> Text, overlay(text, new, from, new.chars().count() as i32)?),
     fallible!("overlay", (text: Text, new: Text, from: Int, count: Int) -> Text, overlay(text, new, from, count)?),
     total!("strpos", (text: Text, needle: Text) -> Int, position(text, needle)),
-    total!("position", (needle: Text, text: Text) -> Int, position(text, needle)),
+    total!("position", (text: Text, needle: Text) -> Int, position(text, needle)),
     total!("starts_with ^@", (text: Text, start: Text) -> Bool, text.starts_with(start)),
     total!("btrim trim", (text: Text) -> Text, text.trim_matches(' ')),
     total!("ltrim", (text: Text) -> Text, text.trim_start_matches(' ')),

@@ -9,6 +9,8 @@ mod number;
 mod time;
 mod writer;
 
+use std::sync::atomic::Ordering::Relaxed;
+
 pub use builder::ColumnBuilder;
 pub use bytes::{read_bytea, read_hex, write_hex};
 pub use foreign::admit;
@@ -29,10 +31,16 @@ pub fn parse_text(field: &[u8], ty: Type, environment: &Environment) -> Result<(
     if let Type::Numeric(_) = ty {
         return own_numeric(&Written::parse(field)?);
     }
-    if let Some(value) = relative_time(field, ty, environment) {
+    let clock = environment.literal_clock.as_ref();
+    let (now, time_zone) = clock.map_or((environment.now, environment.time_zone), |it| (it.now, it.time_zone));
+    let relative = relative_time(field, ty, now, time_zone);
+    if let Some(clock) = clock.filter(|_| relative.is_some() || ty == Type::TimestampTz) {
+        clock.was_read.store(true, Relaxed);
+    }
+    if let Some(value) = relative {
         return Ok((Value::Int(value), ty));
     }
-    let mut builder = ColumnBuilder::new(ty, environment.time_zone);
+    let mut builder = ColumnBuilder::new(ty, time_zone);
     builder.append_text(field)?;
     Ok((Value::from_array(&builder.finish(), 0), ty))
 }
@@ -53,16 +61,16 @@ fn own_numeric(written: &Written) -> Result<(Value, Type)> {
 }
 
 /// The words that stand for a time near the statement's own.
-fn relative_time(field: &[u8], ty: Type, environment: &Environment) -> Option<i64> {
-    let now = environment.time_zone.to_local(environment.now);
+fn relative_time(field: &[u8], ty: Type, instant: i64, time_zone: TimeZone) -> Option<i64> {
+    let now = time_zone.to_local(instant);
     let today = calendar::midnight(calendar::day_of(now));
     let words = [("now", now), ("today", today), ("yesterday", today - DAY_MICROS), ("tomorrow", today + DAY_MICROS)];
     let (word, local) = words.into_iter().find(|(word, _)| field.trim_ascii().eq_ignore_ascii_case(word.as_bytes()))?;
     match ty {
         Type::Date => Some(calendar::day_of(local).into()),
         Type::Timestamp => Some(local),
-        Type::TimestampTz if word == "now" => Some(environment.now),
-        Type::TimestampTz => Some(environment.time_zone.to_instant(local)),
+        Type::TimestampTz if word == "now" => Some(instant),
+        Type::TimestampTz => Some(time_zone.to_instant(local)),
         _ => None,
     }
 }

@@ -137,9 +137,8 @@ impl<'a> Written<'a> {
             let push = |size: i128, digit| size.checked_mul(10)?.checked_add(i128::from(digit));
             digits.by_ref().take(kept).try_fold(0, push).ok_or_else(decimal::overflow)?
         };
-        if to.is_floating() && digits.clone().any(|digit| digit != 0) {
-            let message = format!("a numeric with no declared scale holds {} digits after the point", to.scale);
-            return Err(Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message).with_hint("Declare numeric(p, s)."));
+        if !to.rounds() && digits.clone().any(|digit| digit != 0) {
+            return Err(decimal::too_many_places(to));
         }
         if wanted >= 0 && digits.next().is_some_and(|digit| digit >= 5) {
             size = size.saturating_add(1);

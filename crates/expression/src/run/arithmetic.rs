@@ -50,6 +50,12 @@ pub fn binary(function: Function, call: &Call) -> Result<ArrayRef> {
         (Type::Real, _) => floats!(function, call, Float32Type, f32),
         (Type::Double, _) => floats!(function, call, Float64Type, f64),
         (Type::Numeric(result), &[Type::Numeric(left), Type::Numeric(right)]) => {
+            let args = match function {
+                Function::Multiply => [without_residues(&call.args[0], left)?, without_residues(&call.args[1], right)?],
+                Function::Divide => [without_residues(&call.args[0], left)?, call.args[1].clone()],
+                _ => [call.args[0].clone(), call.args[1].clone()],
+            };
+            let call = &Call { args: &args, ..*call };
             if always_fits(function, left, right, result) {
                 unchecked_decimals(function, call, left, right, result)
             } else {
@@ -76,6 +82,14 @@ pub fn negate(call: &Call) -> Result<ArrayRef> {
 #[inline]
 fn divisor<T: Default + PartialEq>(value: T) -> Result<T, Fault> {
     if value == T::default() { Err(Fault::DivisionByZero) } else { Ok(value) }
+}
+
+/// Scaling a rounding error would make it look like a value, or fail for having too few digits.
+fn without_residues(array: &ArrayRef, of: Numeric) -> Result<ArrayRef> {
+    if !decimal::has_residues(of) {
+        return Ok(array.clone());
+    }
+    map::<Decimal128Type, Decimal128Type>(array, Type::Numeric(of), |a| Ok(if is_residue(a, of) { 0 } else { a }))
 }
 
 fn unchecked_decimals(function: Function, call: &Call, left: Numeric, right: Numeric, to: Numeric) -> Result<ArrayRef> {
@@ -107,10 +121,7 @@ fn checked_decimals(function: Function, call: &Call, left: Numeric, right: Numer
             true => Err(Fault::Underflow),
             false => Ok(digits),
         };
-    let sum = |a: i128, b: i128| {
-        let fades = |digits, of: Numeric| !is_residue(digits, of) && Decimal::new(digits, of.scale).fades_in(to);
-        unless_faded(fit(l(a).plus(r(b), to.scale))?, &|| fades(a, left) || fades(b, right))
-    };
+    let sum = |a: i128, b: i128| fit(l(a).plus(r(b), to.scale));
     match function {
         Function::Add => zip::<Decimal128Type>(call, sum),
         Function::Subtract => zip::<Decimal128Type>(call, |a, b| sum(a, b.wrapping_neg())),
@@ -119,14 +130,11 @@ fn checked_decimals(function: Function, call: &Call, left: Numeric, right: Numer
         }
         Function::Multiply => zip::<Decimal128Type>(call, |a, b| {
             let product = fit(l(a).times(r(b), to.scale))?;
-            let is_noise = || is_residue(a, left) || is_residue(b, right);
-            unless_faded(product, &|| !is_noise() && !Decimal::new(product, to.scale).is_product_of(l(a), r(b)))
+            unless_faded(product, &|| !Decimal::new(product, to.scale).is_product_of(l(a), r(b)))
         }),
         Function::Divide => zip::<Decimal128Type>(call, |a, b| {
             let quotient = fit(l(a).over(r(divisor(b)?), to.scale))?;
-            unless_faded(quotient, &|| {
-                !is_residue(a, left) && !l(a).is_product_of(Decimal::new(quotient, to.scale), r(b))
-            })
+            unless_faded(quotient, &|| !l(a).is_product_of(Decimal::new(quotient, to.scale), r(b)))
         }),
         _ => zip::<Decimal128Type>(call, |a, b| fit(l(a).remainder(r(divisor(b)?), to.scale))),
     }

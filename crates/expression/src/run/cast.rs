@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{array::*, compute, datatypes::*};
-use model::{Accuracy, Error, Numeric, Result, Type};
+use model::{Error, Numeric, Result, Type};
 
 use super::kernel::{Fault, map};
 use crate::{
@@ -103,19 +103,14 @@ fn from_numeric(array: &ArrayRef, from: Numeric, to: Type) -> Result<ArrayRef> {
             factor => map::<Decimal128Type, Decimal128Type>(array, to, |digits| Ok(digits.wrapping_mul(factor))),
         },
         Type::Numeric(numeric) => {
-            // The last digits of a quotient were rounded already, so it may lose some.
-            let rounding = if from.is_exact() { numeric } else { Numeric { accuracy: Accuracy::Declared, ..numeric } };
-            map::<Decimal128Type, Decimal128Type>(array, to, |digits| match value(digits).assigned_to(rounding) {
-                None => Err(Fault::Overflow),
-                Some(kept)
-                    if decimal::is_faint(kept, numeric)
-                        && value(digits).fades_in(numeric)
-                        && !decimal::is_residue(digits, from) =>
-                {
-                    Err(Fault::Underflow)
-                }
-                Some(kept) => Ok(kept),
-            })
+            let assign = |digits| {
+                value(digits).assigned_to(numeric).ok_or_else(|| match value(digits).rounded_to(numeric) {
+                    Some(_) => decimal::too_many_places(numeric),
+                    None => Fault::Overflow.error(to),
+                })
+            };
+            let array: Decimal128Array = array.as_primitive::<Decimal128Type>().try_unary(assign)?;
+            Ok(Arc::new(array.with_data_type(to.arrow())))
         }
         _ => to_integer::<Decimal128Type>(array, to, |digits| value(digits).at_scale(0)?.try_into().ok()),
     }

@@ -2,7 +2,7 @@
 
 use model::{Accuracy, Expr, Numeric, Result, Type, Value};
 
-use super::{call, numeric, undefined};
+use super::{call, conditional, numeric, undefined};
 use crate::{
     Environment, builtins,
     decimal::{self, MAX_DIGITS},
@@ -18,6 +18,12 @@ pub enum Spread {
 
 /// A variance is a square, so it needs more digits before the point than a quotient does. This leaves it 24.
 const LEAST_VARIANCE_SCALE: u8 = 14;
+
+/// Beyond the places of a square, so that the variance of values that differ in their last place has digits left.
+const VARIANCE_EXTRA_PLACES: u8 = 10;
+
+/// The errors of so many terms stay below the smallest rounded value that is no error, so one such among zeros is never lost.
+const MOST_ERRING_TERMS: i64 = 40_000;
 
 /// The output type of `Aggregate::Sum` over a column of this type.
 pub fn sum_type(input: Type) -> Result<Type> {
@@ -37,7 +43,16 @@ pub fn average(sum: Expr, count: Expr) -> Result<Expr> {
     let environment = &Environment::default();
     let count = call("nullif", vec![count, Expr::Literal(Value::Int(0), Type::BigInt)], environment)?;
     let sum = if decimal::shape(sum.ty()).is_some() { numeric::own(sum, environment)? } else { sum };
-    call("/", vec![sum, count], environment)
+    let quotient = call("/", vec![sum.clone(), count.clone()], environment)?;
+    let Some(terms) = decimal::shape(sum.ty()).filter(|&terms| decimal::has_residues(terms)) else {
+        return Ok(quotient);
+    };
+    // Each term may bring a rounding error, so their mean is known no better than one of them.
+    let error = Expr::Literal(Value::Numeric(decimal::RESIDUE_UNITS.into()), Type::numeric(terms.scale, terms.scale));
+    let count = call("least", vec![count, Expr::Literal(Value::Int(MOST_ERRING_TERMS), Type::BigInt)], environment)?;
+    let bounds = vec![call("abs", vec![sum], environment)?, call("*", vec![error, count], environment)?];
+    let zero = Expr::Literal(Value::Numeric(0), quotient.ty());
+    conditional::case(vec![(call("<=", bounds, environment)?, zero)], Some(quotient), environment)
 }
 
 /// Finishes a variance or a standard deviation. `input` is the type of the user's argument. If that is a float, `state`
@@ -59,7 +74,7 @@ pub fn spread(kind: Spread, state: Expr, input: Type) -> Result<Expr> {
             builtins::EXACT_VARIANCE,
             numeric::sized(
                 2 * whole_digits,
-                scale.min(numeric::MOST_FLOATING_SCALE + 2 * values.scale),
+                scale.min(numeric::FLOATING_SCALE.max(2 * values.scale + VARIANCE_EXTRA_PLACES)),
                 Accuracy::Rounded,
             ),
         )

@@ -25,7 +25,7 @@ const VERSION: &str = concat!("PostgreSQL 15.0 (Shardline ", env!("CARGO_PKG_VER
 /// Operators: `+ - * / % ^ || = <> != < <= > >= ~ ~* !~ !~* ~~ ~~* !~~ !~~* & | # << >> @ |/ ||/ ^@`, and the words
 /// `and`, `or`, `not`, `is null`, `is not null`, `is distinct from`, `is not distinct from`.
 ///
-/// Special syntax: `extract(field_as_text, x)`, `position(needle, text)`, `substring(text, from [, count])`,
+/// Special syntax: `extract(field_as_text, x)`, `position(text, needle)`, `substring(text, from [, count])`,
 /// `btrim`/`ltrim`/`rtrim(text [, characters])`, `overlay(text, new, from [, count])`, `timezone(zone, x)` for AT TIME
 /// ZONE, `x ~~ like_escape(pattern, escape)`, `x ~ similar_to_escape(pattern [, escape])`, and `current_date` and its
 /// kin with no arguments. `coalesce`, `nullif`, `greatest` and `least` go through here too.
@@ -56,6 +56,13 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
         }
         ("concat" | "concat_ws" | "format", 1..) => printing(name, args, environment),
         ("||", 2) => overload::resolve(name, concatenated(args, environment)?, environment),
+        ("pg_size_pretty", 1) if matches!(args[0].ty(), Type::Numeric(numeric) if numeric.is_floating()) => {
+            overload::resolve("pg_size_pretty_trimmed", args, environment)
+        }
+        // PostgreSQL takes these for a SIMILAR pattern and its escape.
+        ("substring", 3) if args[0].ty() != Type::Bytea && args[1..].iter().all(|arg| arg.ty() == Type::Unknown) => {
+            Err(Error::unsupported("substring(text, text, text)").with_hint("Cast the position to integer."))
+        }
         ("pg_typeof", 1) => Ok(text(args[0].ty())),
         ("+" | "-" | "*" | "/" | "%" | "mod", 1 | 2) if args.iter().all(|arg| arg.ty() == Type::Unknown) => {
             Err(overload::ambiguous(name, &vec![Type::Unknown; args.len()]))
@@ -92,9 +99,10 @@ fn comparison_named(name: &str) -> Option<Comparison> {
 fn connection_value(name: &str, environment: &Environment) -> Option<Expr> {
     let local = || environment.time_zone.to_local(environment.now);
     Some(match name {
-        "now" | "current_timestamp" | "transaction_timestamp" | "statement_timestamp" => {
+        "now" | "current_timestamp" | "transaction_timestamp" => {
             Expr::Literal(Value::Int(environment.now), Type::TimestampTz)
         }
+        "statement_timestamp" => Expr::Literal(Value::Int(environment.statement_start), Type::TimestampTz),
         "localtimestamp" => Expr::Literal(Value::Int(local()), Type::Timestamp),
         "current_date" => Expr::Literal(Value::Int(calendar::day_of(local()).into()), Type::Date),
         "current_user" | "session_user" | "current_role" | "user" => text(&environment.user),

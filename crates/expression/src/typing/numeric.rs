@@ -15,15 +15,13 @@ use crate::{
     is_volatile, parse_text,
 };
 
+/// The scale of `numeric` and of rounded results. With one for all of them, a quotient keeps its value whatever it meets.
 /// It leaves 20 digits before the point: room for any bigint.
-pub const LEAST_FLOATING_SCALE: u8 = 18;
-
-/// What PostgreSQL gives a quotient below one.
-pub const MOST_FLOATING_SCALE: u8 = 20;
+pub const FLOATING_SCALE: u8 = 18;
 
 /// `numeric` with no precision. An explicit cast of an integer or a numeric to it keeps the value's own scale.
 pub const ANY_NUMERIC: Type =
-    Type::Numeric(Numeric { precision: MAX_DIGITS, scale: LEAST_FLOATING_SCALE, accuracy: Accuracy::Exact });
+    Type::Numeric(Numeric { precision: MAX_DIGITS, scale: FLOATING_SCALE, accuracy: Accuracy::Exact });
 
 /// An integer, bigint or numeric. It may have a sign.
 pub fn number_literal(text: &str) -> Result<Expr> {
@@ -91,20 +89,23 @@ pub fn sized(whole_digits: u8, scale: u8, accuracy: Accuracy) -> Numeric {
 }
 
 /// The scale of a rounded result. It never drops digits of an exact operand.
-fn floating_scale(whole_digits: u8, operands: [Numeric; 2]) -> u8 {
-    let room = MAX_DIGITS.saturating_sub(whole_digits).clamp(LEAST_FLOATING_SCALE, MOST_FLOATING_SCALE);
-    operands.iter().filter(|operand| operand.is_exact()).map(|operand| operand.scale).fold(room, u8::max)
+fn floating_scale(operands: [Numeric; 2]) -> u8 {
+    operands.iter().filter(|operand| operand.is_exact()).map(|operand| operand.scale).fold(FLOATING_SCALE, u8::max)
 }
 
 /// A type for the values of both.
 pub fn common(a: Numeric, b: Numeric) -> Numeric {
     let whole_digits = whole(a).max(whole(b));
-    let scale = a.scale.max(b.scale).min(floating_scale(whole_digits, [a, b]));
-    if a == b { a } else { sized(whole_digits, scale, a.accuracy.max(b.accuracy)) }
+    let scale = a.scale.max(b.scale);
+    // The last places of the other may be true ones, which must not be taken for rounding errors.
+    let has_true_last_places = |it: Numeric| it.scale >= FLOATING_SCALE && it.accuracy != Accuracy::Cancelling;
+    let accuracy = a.accuracy.max(b.accuracy);
+    let accuracy = if has_true_last_places(a) || has_true_last_places(b) { accuracy.settled() } else { accuracy };
+    if a == b { a } else { sized(whole_digits, scale, accuracy) }
 }
 
 pub fn quotient(whole_digits: u8, operands: [Numeric; 2]) -> Numeric {
-    sized(whole_digits, floating_scale(whole_digits, operands), operands[0].accuracy.max(Accuracy::Rounded))
+    sized(whole_digits, floating_scale(operands), Accuracy::Rounded)
 }
 
 /// Both arguments are numerics.
@@ -116,9 +117,9 @@ pub fn arithmetic(function: Function, args: Vec<Expr>) -> Result<Expr> {
     let result = match function {
         Function::Add | Function::Subtract => sized(whole(a).max(whole(b)) + 1, common(a, b).scale, accuracy.of_sum()),
         Function::Multiply => match (whole(a) + whole(b), a.scale + b.scale) {
-            (digits, scale) if accuracy != Accuracy::Declared => match floating_scale(digits, [a, b]) {
-                kept if kept < scale => sized(digits, kept, accuracy.max(Accuracy::Rounded)),
-                _ => sized(digits, scale, accuracy),
+            (digits, scale) if accuracy >= Accuracy::Exact => match floating_scale([a, b]) {
+                kept if kept < scale => sized(digits, kept, Accuracy::Rounded),
+                _ => sized(digits, scale, accuracy.settled()),
             },
             (digits, scale) if scale <= MAX_DIGITS => sized(digits, scale, accuracy),
             _ => return Err(Error::unsupported("a product with more than 38 digits after the point")),

@@ -5,6 +5,7 @@
 
 mod expr;
 mod from;
+mod identities;
 mod order;
 mod select;
 mod subquery;
@@ -87,6 +88,9 @@ pub fn query(dice: &Dice, relations: &[Relation]) -> Query {
         true => generator.over_sorted_subquery(&scope),
         false => generator.query(&scope, None, true),
     };
+    if let Some(sql) = dice.maybe(4, || generator.identity_query()).flatten() {
+        return Query { sql, ordered: false, may_fail: false };
+    }
     Query { sql: relation.sql, ordered, may_fail: generator.may_fail.get() }
 }
 

@@ -11,9 +11,8 @@ use datafusion::{
     logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility},
 };
 use model::{Error, Result, SqlState};
-use sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 
-use super::{arrays, directory::Directory, output::raise, syntax::parts, values};
+use super::{arrays, directory::Directory, output::raise, syntax::quoted, values};
 
 pub fn function(name: &str, body: Body, directory: &Arc<Directory>) -> ScalarUDF {
     Function {
@@ -68,11 +67,32 @@ impl Call<'_> {
         self.number(at)?.try_into().ok()
     }
 
-    /// The first argument as SQL would read it.
+    /// The first argument, split at its dots. Unlike in SQL, a part needs no quotes to begin with a digit or hold a sign.
     pub fn name(&self) -> Option<Vec<String>> {
-        let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(&self.text(0)?).ok()?;
-        let name = parser.parse_object_name(false).ok()?;
-        (parser.peek_token().token == sqlparser::tokenizer::Token::EOF).then(|| parts(&name))
+        let (text, mut parts) = (self.text(0)?, Vec::new());
+        let mut rest = text.trim_ascii();
+        loop {
+            let mut part = String::new();
+            if rest.starts_with('"') {
+                // A doubled quote stands for one.
+                while let Some(inside) = rest.strip_prefix('"') {
+                    let piece;
+                    (piece, rest) = inside.split_once('"')?;
+                    part.push_str(piece);
+                    part.extend(rest.starts_with('"').then_some('"'));
+                }
+            } else {
+                let end = rest.find(|letter: char| letter == '.' || letter.is_ascii_whitespace());
+                let word;
+                (word, rest) = rest.split_at(end.unwrap_or(rest.len()));
+                part = word.to_ascii_lowercase();
+            }
+            parts.push(sql::identifier(&quoted(Some(part).filter(|part| !part.is_empty())?)));
+            if rest.is_empty() {
+                return Some(parts);
+            }
+            rest = rest.trim_ascii_start().strip_prefix('.')?.trim_ascii_start();
+        }
     }
 
     /// The first argument is an OID already, or a name that must exist.

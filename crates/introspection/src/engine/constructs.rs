@@ -168,7 +168,7 @@ fn construct(expr: Expr) -> Result<Expr, String> {
         }
         E::Ceil { expr, field } if field == plain_rounding => call("ceil", [*expr]),
         E::Floor { expr, field } if field == plain_rounding => call("floor", [*expr]),
-        E::Position { expr, r#in } => call("position", [*expr, *r#in]),
+        E::Position { expr, r#in } => call("position", [*r#in, *expr]),
         E::Substring { expr, substring_from, substring_for, .. } => {
             let from = substring_from.map_or_else(|| number(1), |from| *from);
             call("substring", [*expr, from].into_iter().chain(substring_for.map(|count| *count)))

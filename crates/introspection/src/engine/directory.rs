@@ -106,11 +106,16 @@ impl Directory {
         if let Some(item) = name.strip_suffix("[]") {
             return self.type_oid(&format!("_{}", self.types.get(&self.type_oid(item)?)?));
         }
-        let name = match name.split('(').next().unwrap_or(name) {
+        // A modifier may stand in the middle, as in `timestamp(3) with time zone`.
+        let (before, rest) = name.split_once('(').unwrap_or((name, ")"));
+        let (modifier, after) = rest.split_once(')')?;
+        let words = before.split_whitespace().chain(after.split_whitespace()).collect::<Vec<_>>().join(" ");
+        let name = match words.as_str() {
             "int" => "int4",
-            "decimal" => "numeric",
+            "decimal" | "dec" => "numeric",
             "char" => "bpchar",
-            _ if name == "float" => "float8",
+            "float" if modifier.trim().parse().is_ok_and(|bits: u8| bits <= 24) => "float4",
+            "float" => "float8",
             other => other,
         };
         self.types

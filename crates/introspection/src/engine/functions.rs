@@ -8,7 +8,7 @@ use model::{Distribution, Error, Result, Right, SqlState};
 use super::{
     calls::{Body, Call, function},
     directory::{Directory, OWNER, hashed_oid},
-    relations::{catalog_relations, is_catalog_relation},
+    relations::{catalog_relations, catalog_views, is_catalog_relation, is_provided},
     types,
 };
 use crate::{Kind, Relation};
@@ -57,8 +57,8 @@ const CATALOG_FUNCTIONS: &[(&str, Body)] = &[
         Body::Text(|_| Ok(None)),
     ),
     // A cast to one of these types calls the function of its name.
-    ("regclass", Body::Named(|call| call.look_up(relation_oid, SqlState::UNDEFINED_TABLE, "relation"), relation_name)),
-    ("to_regclass", Body::Named(|call| Ok(relation_oid(call)), relation_name)),
+    ("regclass", Body::Named(existing_relation, relation_name)),
+    ("to_regclass", Body::Named(|call| check_known(call).map(|()| relation_oid(call)), relation_name)),
     ("regtype", Body::Named(|call| call.look_up(type_oid, SqlState::UNDEFINED_OBJECT, "type"), Directory::type_name)),
     ("to_regtype", Body::Named(|call| Ok(type_oid(call)), Directory::type_name)),
     (
@@ -85,8 +85,29 @@ fn body(functions: &[(&str, Body)], wanted: &str) -> Option<Body> {
 
 impl Call<'_> {
     fn relation(&self) -> Result<Option<&Relation>> {
-        let oid = self.look_up(relation_oid, SqlState::UNDEFINED_TABLE, "relation")?;
+        let oid = existing_relation(self)?;
         Ok(oid.and_then(|oid| self.directory.relations.get(&oid)))
+    }
+}
+
+fn existing_relation(call: &Call) -> Result<Option<i32>> {
+    check_known(call)?;
+    call.look_up(relation_oid, SqlState::UNDEFINED_TABLE, "relation")
+}
+
+/// We have only some of PostgreSQL's own relations, and cannot say whether another exists there.
+fn check_known(call: &Call) -> Result<()> {
+    let Some(name) = call.name() else { return Ok(()) };
+    let may_be_its_own = match &name[..] {
+        [alone] => alone.starts_with("pg_") && call.directory.relation_oid(&name).is_none(),
+        [database, _, _] if *database != call.directory.database => {
+            return Err(Error::unsupported(format!("naming another database, as in {},", name.join("."))));
+        }
+        _ => is_catalog_relation(&name),
+    };
+    match may_be_its_own && !is_provided(&name) {
+        true => Err(Error::unsupported(format!("the table {}", name.join(".")))),
+        false => Ok(()),
     }
 }
 
@@ -113,7 +134,8 @@ fn role_oid(call: &Call) -> Option<i32> {
 
 fn relation_name(directory: &Directory, oid: i32) -> Option<String> {
     let Some(Relation { schema, name, .. }) = directory.relations.get(&oid) else {
-        return catalog_relations().find(|name| hashed_oid(name) == oid).map(Into::into);
+        let is_it = |name: &&str| hashed_oid(name.rsplit('.').next().unwrap_or(name)) == oid;
+        return catalog_relations().chain(catalog_views()).find(is_it).map(Into::into);
     };
     Some(match directory.is_visible(oid)? {
         true => directory.quote(name),

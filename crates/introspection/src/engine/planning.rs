@@ -53,6 +53,8 @@ impl<'a> Planner<'a> {
     pub fn new(library: &'a Library, inventory: Inventory) -> model::Result<Self> {
         let environment = Arc::new(Environment {
             now: inventory.now,
+            statement_start: inventory.statement_start,
+            literal_clock: None,
             time_zone: TimeZone::parse(&inventory.time_zone)?,
             user: inventory.user.clone(),
             database: inventory.database.clone(),

@@ -12,9 +12,13 @@ use datafusion::{
     logical_expr::{self, ExprSchemable, LogicalPlan, utils::merge_schema},
 };
 use sqlparser::ast::{
-    Expr, JoinConstraint, JoinOperator, OrderByKind, Query, Select, SelectItem, SetExpr, SetOperator, SetQuantifier,
-    TableFactor, TableWithJoins, Visit, Visitor, visit_expressions,
+    DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, JoinConstraint, JoinOperator,
+    NamedWindowDefinition, NamedWindowExpr, OrderByKind, Query, Select, SelectItem, SetExpr, SetOperator,
+    SetQuantifier, TableFactor, TableWithJoins, UnaryOperator, Value, Visit, Visitor, WindowSpec, WindowType,
+    visit_expressions,
 };
+
+use super::syntax::{last_part, unnested};
 
 pub fn check_syntax(query: &Query) -> Result<()> {
     query.visit(&mut Finder).break_value().map_or(Ok(()), refuse)
@@ -30,6 +34,11 @@ pub fn check_types(plan: &LogicalPlan) -> Result<()> {
                     return refuse("a UNION of text and another type");
                 }
             }
+        }
+        if let LogicalPlan::Aggregate(aggregate) = node
+            && aggregate.aggr_expr.iter().any(|call| call.contains_outer() && !call.any_column_refs())
+        {
+            return refuse("an aggregate of an outer query's columns");
         }
         let schema = merge_schema(&node.inputs());
         node.apply_expressions(|expr| {
@@ -48,6 +57,8 @@ fn refuse<T>(what: &str) -> Result<T> {
     Err(DataFusionError::NotImplemented(what.into()))
 }
 
+const INHERITED_WINDOW: &str = "a window that builds on a named one";
+
 struct Finder;
 
 fn refuse_if(found: bool, what: &'static str) -> ControlFlow<&'static str> {
@@ -58,14 +69,29 @@ impl Visitor for Finder {
     type Break = &'static str;
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
+        refuse_if(has_distinct_beside_other_order(query), "an aggregate with DISTINCT beside one with another order")?;
         refuse_if(counts_duplicates(&query.body), "EXCEPT ALL or INTERSECT ALL")?;
         refuse_if(sorts_by_hidden_column(query), "ORDER BY an expression of a name that the SELECT gives anew")
     }
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
         refuse_if(select.into.is_some(), "SELECT INTO")?;
+        let builds_on_another = |NamedWindowDefinition(_, window): &NamedWindowDefinition| {
+            !matches!(window, NamedWindowExpr::WindowSpec(WindowSpec { window_name: None, .. }))
+        };
+        refuse_if(select.named_window.iter().any(builds_on_another), INHERITED_WINDOW)?;
         let has_star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
         select.from.iter().try_for_each(|from| check_joins(from, has_star))
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Self::Break> {
+        match expr {
+            Expr::GroupingSets(sets) | Expr::Cube(sets) | Expr::Rollup(sets) => {
+                refuse_if(sets.iter().flatten().any(has_position), "a position within grouping sets")
+            }
+            Expr::Function(function) => check_window_call(function),
+            _ => ControlFlow::Continue(()),
+        }
     }
 
     fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<Self::Break> {
@@ -94,9 +120,56 @@ fn check_joins(from: &TableWithJoins, has_star: bool) -> ControlFlow<&'static st
         }
     }
     from.joins.iter().map(|join| &join.relation).chain([&from.relation]).try_for_each(|factor| match factor {
-        TableFactor::NestedJoin { table_with_joins, .. } => check_joins(table_with_joins, has_star),
+        // Under an alias, `alias.*` would have the keys twice.
+        TableFactor::NestedJoin { table_with_joins, alias } => {
+            check_joins(table_with_joins, has_star || alias.is_some())
+        }
         _ => ControlFlow::Continue(()),
     })
+}
+
+fn has_position(key: &Expr) -> bool {
+    match unnested(key) {
+        Expr::Tuple(keys) => keys.iter().any(has_position),
+        key => is_number(key),
+    }
+}
+
+fn is_number(expr: &Expr) -> bool {
+    match unnested(expr) {
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => is_number(expr),
+        Expr::Value(value) => matches!(value.value, Value::Number(..)),
+        _ => false,
+    }
+}
+
+/// DataFusion drops what a window inherits, and takes a count that is NULL or not a constant for its default.
+fn check_window_call(function: &Function) -> ControlFlow<&'static str> {
+    let inherits = matches!(function.over, Some(WindowType::WindowSpec(WindowSpec { window_name: Some(_), .. })));
+    refuse_if(inherits, INHERITED_WINDOW)?;
+    let FunctionArguments::List(list) = &function.args else { return ControlFlow::Continue(()) };
+    let count = match last_part(&function.name).as_str() {
+        "lag" | "lead" | "nth_value" => list.args.get(1),
+        "ntile" => list.args.first(),
+        _ => None,
+    };
+    let is_plain = |arg: &FunctionArg| matches!(arg, FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) if is_number(it));
+    refuse_if(count.is_some_and(|count| !is_plain(count)), "anything but a number as the count of a window function")
+}
+
+/// DataFusion sorts once for all aggregates, and one with DISTINCT then loses its own order.
+fn has_distinct_beside_other_order(query: &Query) -> bool {
+    let (mut orders, mut has_distinct) = (Vec::new(), false);
+    let _ = visit_expressions(query, |expr| {
+        if let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = expr
+            && !list.clauses.is_empty()
+        {
+            has_distinct |= list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+            orders.push(list.clauses.clone());
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    has_distinct && orders.iter().any(|order| *order != orders[0])
 }
 
 fn counts_duplicates(body: &SetExpr) -> bool {

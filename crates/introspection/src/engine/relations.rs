@@ -66,11 +66,22 @@ pub fn catalog_relations() -> impl Iterator<Item = &'static str> {
     PG_CATALOG_TABLES.iter().copied().chain(FILLED.map(|(name, _)| name))
 }
 
+/// With their schema, unless that is `pg_catalog`.
+pub fn catalog_views() -> impl Iterator<Item = &'static str> {
+    let names = VIEWS.split("CREATE VIEW ").skip(1).filter_map(|rest| rest.split(' ').next());
+    names.map(|name| name.trim_start_matches("pg_catalog."))
+}
+
 pub fn is_catalog_relation(name: &[String]) -> bool {
     match name {
         [name] => catalog_relations().any(|known| known == name) || view("pg_catalog", name).is_some(),
         _ => matches!(schema_and_name(name).0, "pg_catalog" | "information_schema"),
     }
+}
+
+pub fn is_provided(name: &[String]) -> bool {
+    let (schema, name) = schema_and_name(name);
+    schema == "pg_catalog" && catalog_relations().any(|known| known == name) || view(schema, name).is_some()
 }
 
 pub fn is_always_empty(name: &[String], library: &Library) -> bool {

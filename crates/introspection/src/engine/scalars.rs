@@ -43,6 +43,10 @@ pub const ALL: &str = "all of";
 pub const SUMMAND: &str = "summand of";
 pub const AVERAGE: &str = "average of";
 
+/// DataFusion's sum wraps around at 128 bits, so a longer term is an error. It would take over a billion of these, which is
+/// more than a query has time for.
+const SUMMAND_DIGITS: u8 = 29;
+
 pub fn function(name: &str, environment: &Arc<Environment>) -> ScalarUDF {
     Untyped { name: name.into(), signature: any_arguments(), environment: Unkeyed(environment.clone()) }.into()
 }
@@ -179,6 +183,14 @@ impl Untyped {
             (SUMMAND, 1, _) => {
                 let value = operand(0)?;
                 let ty = expression::sum_type(value.ty())?;
+                let value = match value.ty() {
+                    Type::Numeric(own) if own.precision > SUMMAND_DIGITS => {
+                        let precision = SUMMAND_DIGITS.max(own.scale);
+                        let narrow = Type::Numeric(model::Numeric { precision, ..own });
+                        expression::cast(value, narrow, Coercion::Implicit, environment)?
+                    }
+                    _ => value,
+                };
                 expression::cast(value, ty, Coercion::Implicit, environment)?
             }
             (AVERAGE, 2, _) => expression::average(operand(0)?, operand(1)?)?,

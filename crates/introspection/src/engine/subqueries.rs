@@ -26,8 +26,8 @@ use datafusion::{
     error::Result,
     execution::SessionState,
     logical_expr::{
-        ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Subquery,
-        expr_rewriter::NamePreserver, utils::merge_schema,
+        ColumnarValue, Expr, LogicalPlan, LogicalPlanBuilder, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+        Subquery, expr_rewriter::NamePreserver, utils::merge_schema,
     },
     physical_plan::collect,
 };
@@ -74,6 +74,10 @@ pub fn runnable(plan: LogicalPlan, state: &Arc<SessionState>) -> Result<LogicalP
     };
     let plan = plan.transform_up(|node| match node {
         LogicalPlan::Limit(_) => node.map_expressions(as_number),
+        // No condition is pushed below a limit. Below an aggregation that has a row even for no input, it would be wrong.
+        LogicalPlan::Aggregate(ref aggregate) if matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
+            LogicalPlanBuilder::from(node).limit(0, Some(i32::MAX as usize))?.build().map(Transformed::yes)
+        }
         _ => Ok(Transformed::no(node)),
     });
     Ok(plan?.data)

@@ -37,7 +37,7 @@ pub fn our_type(data_type: &DataType, form: Form) -> Option<Type> {
         // Arrow cannot say that a scale is our own choice, but nobody else chooses one so large.
         DataType::Decimal128(precision, scale @ 0..) => {
             let floating = matches!(ANY_NUMERIC, Type::Numeric(any) if scale as u8 >= any.scale);
-            let accuracy = if floating { Accuracy::Cancelling } else { Accuracy::Declared };
+            let accuracy = if floating { Accuracy::Rounded } else { Accuracy::Declared };
             Type::Numeric(Numeric { precision, scale: scale as u8, accuracy })
         }
         DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => Type::Text,

@@ -69,6 +69,10 @@ impl Learned {
 
     /// What drops whole groups of an aggregation by `columns`.
     pub fn of_groups(&self, columns: &[Column]) -> Self {
+        // With no keys there is a row even when nothing is left, and its values would be wrong.
+        if columns.is_empty() {
+            return Self::default();
+        }
         let conditions = self.conditions.iter().filter(|it| crate::prepare::normalize::drops_whole_groups(it, columns));
         let keys = self.with_keys(|key| columns.contains(&key.left).then_some(*key));
         Self { conditions: conditions.cloned().collect(), keys }

@@ -244,8 +244,15 @@ impl Connection {
         };
         let Some(answer) = self.execute(&parsed, parameters, formats).await? else { return Ok(Progress::Done) };
         // The client will read the rows by the description that it was given, perhaps of a table since dropped.
-        let oid = |(_, ty): &(String, Type)| oids::oid(*ty);
-        if !answer.columns.iter().map(oid).eq(statement.columns.iter().flatten().map(oid)) {
+        let described = statement.columns.as_deref().unwrap_or_default();
+        let mut is_unchanged = looks_alike(&answer.columns, described, oids::modifier);
+        // A result's scale can follow from a parameter's value, so only a new description shows whether it has changed.
+        if !is_unchanged && !parameters.is_empty() && looks_alike(&answer.columns, described, |_| 0) {
+            let declared: Vec<_> = statement.parameters.iter().map(|&(_, ty)| Some(ty)).collect();
+            let now = self.wire.while_connected(self.session.describe(&parsed, &declared)).await?;
+            is_unchanged = looks_alike(&now.columns.unwrap_or_default(), described, oids::modifier);
+        }
+        if !is_unchanged {
             return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
         }
         Ok(Progress::Rows(answer.cursor))
@@ -260,6 +267,12 @@ impl Connection {
         }
         self.wire.send(CloseComplete::new())
     }
+}
+
+/// Whether two results have the same names and types, and the same `modifier` of each type.
+fn looks_alike(one: &[(String, Type)], other: &[(String, Type)], modifier: fn(Type) -> i32) -> bool {
+    let look = |ty: Type| (oids::oid(ty), modifier(ty));
+    one.len() == other.len() && one.iter().zip(other).all(|(a, b)| a.0 == b.0 && look(a.1) == look(b.1))
 }
 
 fn no_statement(name: &str) -> Error {

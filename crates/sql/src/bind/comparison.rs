@@ -82,7 +82,7 @@ impl Binder<'_> {
         if row_items(value).is_none() {
             let mut list = self.exprs(list)?;
             self.unify_constants(row[0].ty(), &mut list)?;
-            return Ok(self.parameters.learn(expression::in_list(row.remove(0), list, self.environment)?));
+            return Ok(self.parameters.learn(expression::in_list(row.remove(0), list, &self.environment)?));
         }
         let tests = list.iter().map(|item| self.row(item).and_then(|item| self.compare_rows(row.clone(), "=", item)));
         Ok(tree::any(tests.collect::<Result<Vec<_>>>()?))
@@ -90,7 +90,8 @@ impl Binder<'_> {
 
     /// Several constants in a list meet the value in one type. So a quoted time beside a timestamp is not cut to a date.
     fn unify_constants(&mut self, value: Type, list: &mut [Expr]) -> Result<()> {
-        let mut constants = list.iter_mut().filter(|item| self.reads(item).is_empty()).collect_vec();
+        let mut constants =
+            list.iter_mut().filter(|item| item.ty() == Type::Unknown || self.reads(item).is_empty()).collect_vec();
         let types = constants.iter().map(|item| item.ty()).chain([value]).unique().collect_vec();
         let ty = match expression::common_type(&types) {
             // This cast keeps the scale of each.
@@ -135,12 +136,15 @@ impl Binder<'_> {
             None if items.is_empty() => {
                 return fail(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array");
             }
-            None => (expression::common_type_of(&items, self.environment)?, Coercion::Implicit),
+            None => (expression::common_type_of(&items, &self.environment)?, Coercion::Implicit),
         };
         let items = items.into_iter().map(|item| self.cast(item, ty, coercion)).collect::<Result<Vec<_>>>()?;
+        // Unlike an IN list, an array keeps its type, and a real meets other numbers as a double.
+        let is_widened = value.ty() == Type::Real && ty != Type::Real;
+        let value = if is_widened { self.cast(value, Type::Double, Coercion::Implicit)? } else { value };
         let value = self.once(value);
         if matches!((operator, all), ("=", false) | ("<>", true)) && !items.is_empty() {
-            return Ok(negate_if(all, self.parameters.learn(expression::in_list(value, items, self.environment)?)));
+            return Ok(negate_if(all, self.parameters.learn(expression::in_list(value, items, &self.environment)?)));
         }
         let tests = items.into_iter().map(|item| self.call(operator, vec![value.clone(), item]));
         let tests = tests.collect::<Result<Vec<_>>>()?;
@@ -187,7 +191,7 @@ impl Binder<'_> {
     fn against_subquery(&mut self, left: &ast::Expr, operator: &str, query: &ast::Query, all: bool) -> Result<Expr> {
         const OPPOSITES: [(&str, &str); 6] =
             [("=", "<>"), ("<>", "="), ("<", ">="), (">=", "<"), (">", "<="), ("<=", ">")];
-        let (left, rows) = (self.row_once(left)?, self.query(query)?);
+        let (rows, left) = (self.query(query)?, self.row_once(left)?);
         let (plan, fields) = self.fields(rows)?;
         if left.len() != fields.len() {
             let how = if left.len() < fields.len() { "many" } else { "few" };

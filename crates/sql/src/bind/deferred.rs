@@ -8,7 +8,7 @@ use model::{
     logical::{JoinKind, Logical},
 };
 
-use super::Binder;
+use super::{Binder, RowOrder, guards::Guarded};
 use crate::{
     limits::MAX_INLINED_NODES,
     lower::{Question, Subquery, tree},
@@ -19,6 +19,8 @@ pub struct Deferred {
     pub work: Work,
     /// What it became, and the columns that were added for that.
     resolved: Option<(Expr, Vec<Column>)>,
+    /// What stands for it under some guards, so that mentions with the same guards are still evaluated once.
+    pub guarded: Vec<Guarded>,
 }
 
 #[derive(Clone)]
@@ -26,18 +28,24 @@ pub enum Work {
     Subquery(Subquery),
     /// An expression that is mentioned several times and must be evaluated once.
     Once(Expr),
-    /// A function in the select list that gives several rows: they, and their one column.
-    Series(Logical, Column),
+    /// A function in the select list that gives several rows: they, their one column, and whether its values fall.
+    Series {
+        plan: Logical,
+        column: Column,
+        falling: bool,
+    },
 }
 
 impl Binder<'_> {
     pub fn defer(&mut self, name: &str, work: Work) -> Expr {
         let ty = match &work {
             Work::Subquery(Subquery { question: Question::Any(expr), .. }) | Work::Once(expr) => expr.ty(),
-            Work::Subquery(Subquery { question: Question::Value(column), .. }) | Work::Series(_, column) => column.ty,
+            Work::Subquery(Subquery { question: Question::Value(column), .. }) | Work::Series { column, .. } => {
+                column.ty
+            }
         };
         let placeholder = self.builder.names.column(name, ty);
-        self.deferred.insert(placeholder, Deferred { work, resolved: None });
+        self.deferred.insert(placeholder, Deferred { work, resolved: None, guarded: Vec::new() });
         placeholder.into()
     }
 
@@ -65,7 +73,7 @@ impl Binder<'_> {
         let through = |column: Column| match self.deferred.get(&column).map(|deferred| &deferred.work) {
             None => vec![column],
             Some(Work::Once(expr)) => self.reads(expr),
-            Some(Work::Series(..)) => Vec::new(),
+            Some(Work::Series { .. }) => Vec::new(),
             Some(Work::Subquery(Subquery { plan, question: Question::Value(_) })) => tree::outer_columns(plan),
             Some(Work::Subquery(Subquery { plan, question: Question::Any(test) })) => {
                 let (own, mut read) = (tree::delivered(plan), self.reads(test));
@@ -74,6 +82,16 @@ impl Binder<'_> {
             }
         };
         expr.columns().into_iter().flat_map(through).collect()
+    }
+
+    /// Whether `expr` has a volatile operand that was set aside to be evaluated once.
+    pub fn has_volatile_operand(&self, expr: &Expr) -> bool {
+        self.placeholders(expr).iter().any(|placeholder| match &self.deferred[placeholder].work {
+            Work::Once(inner) | Work::Subquery(Subquery { question: Question::Any(inner), .. }) => {
+                expression::is_volatile(inner) || self.has_volatile_operand(inner)
+            }
+            _ => false,
+        })
     }
 
     pub fn placeholders(&self, expr: &Expr) -> Vec<Column> {
@@ -119,9 +137,10 @@ impl Binder<'_> {
     fn attach(&mut self, plan: &mut Logical, work: Work, in_filter: bool) -> Result<Expr> {
         let value = match work {
             Work::Once(expr) => return Ok(self.compute(plan, vec![expr])?[0].into()),
-            Work::Series(series, column) => {
+            Work::Series { plan: series, column, falling } => {
                 let (series, renaming) = self.builder.copy(&series)?;
                 *plan = tree::join(JoinKind::Inner, tree::take(plan), series, []);
+                self.block().series_order = Some(RowOrder::as_generated(renaming[&column], falling));
                 renaming[&column].into()
             }
             Work::Subquery(subquery) => match self.instantiate(plan, &subquery)? {

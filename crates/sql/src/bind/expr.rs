@@ -83,7 +83,7 @@ impl Binder<'_> {
                 let args = vec![Expr::Literal(Value::Text(field), Type::Text), self.expr(expr)?];
                 self.call("extract", args)
             }
-            E::Position { expr, r#in } => self.call_on("position", [&**expr, r#in]),
+            E::Position { expr, r#in } => self.call_on("position", [&**r#in, expr]),
             E::Substring { expr, substring_from, substring_for, special: _, shorthand: _ } => {
                 let one = ast::Expr::value(ast::Value::Number("1".into(), false));
                 let from = substring_from.as_deref().or(substring_for.as_ref().map(|_| &one));
@@ -145,7 +145,7 @@ impl Binder<'_> {
         if expr.ty() == ty {
             return Ok(expr);
         }
-        Ok(self.parameters.learn(expression::cast(expr, ty, coercion, self.environment)?))
+        Ok(self.parameters.learn(expression::cast(expr, ty, coercion, &self.environment)?))
     }
 
     fn cast_as_written(&mut self, expr: Expr, (ty, second_digits): (Type, Option<u64>)) -> Result<Expr> {
@@ -159,7 +159,7 @@ impl Binder<'_> {
     }
 
     pub fn call(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
-        Ok(self.parameters.learn(expression::call(name, args, self.environment)?))
+        Ok(self.parameters.learn(expression::call(name, args, &self.environment)?))
     }
 
     fn call_on<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Expr> {
@@ -283,7 +283,7 @@ impl Binder<'_> {
             branches.push((condition, self.expr(result)?));
         }
         let otherwise = otherwise.map(|otherwise| self.expr(otherwise)).transpose()?;
-        Ok(self.parameters.learn(expression::case(branches, otherwise, self.environment)?))
+        Ok(self.parameters.learn(expression::case(branches, otherwise, &self.environment)?))
     }
 }
 

@@ -117,6 +117,7 @@ impl Binder<'_> {
         let mut relation = match named {
             Named::Table(table) => {
                 let fields = fields_for(&table.columns);
+                self.note_declared(fields.iter().map(|field| field.column));
                 let columns = fields.iter().map(|field| field.column).enumerate().collect();
                 self.labelled(Logical::Scan { table, alias: label.clone(), columns }, fields, label, alias)?
             }

@@ -1,7 +1,7 @@
 //! A call in SQL's syntax, which may be of a scalar function, an aggregate, a window function or a series.
 
 use expression::Coercion;
-use model::{Error, Expr, Result, SqlState};
+use model::{Error, Expr, Result, SqlState, Type};
 use sqlparser::ast;
 
 use super::{Binder, aggregate, fail, refuse, window};
@@ -99,6 +99,11 @@ impl Binder<'_> {
             ("nullif" | "greatest" | "least", _) => {
                 let args = args.into_iter().map(|arg| self.once(arg)).collect();
                 self.call(name, args)
+            }
+            // Of a parameter, this is no cast but the function that takes a timestamptz.
+            ("date", _) if matches!(&args[..], [Expr::Column(stand_in)] if stand_in.ty == Type::Unknown) => {
+                let instant = self.cast(args.remove(0), Type::TimestampTz, Coercion::Implicit)?;
+                self.cast(instant, Type::Date, Coercion::Explicit)
             }
             (_, Some(ty)) if args.len() == 1 => self.cast(args.remove(0), ty, Coercion::Explicit),
             _ => self.call(name, args),

@@ -1,6 +1,10 @@
 //! GROUP BY, and the rule that what comes after it may read only keys and aggregates.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    mem::{Discriminant, discriminant},
+    ops::ControlFlow,
+};
 
 use itertools::Itertools;
 use model::{Aggregate, AggregateCall, Column, Error, Expr, Result, SqlState, Type, Value, logical::Logical};
@@ -36,9 +40,15 @@ pub struct Grouped {
 
 type Sets = Vec<Vec<usize>>;
 
+/// Each key, with the ways in which it was written.
+type Keys = Vec<(Expr, HashSet<Spelling>)>;
+
+type Spelling = Vec<(Discriminant<ast::Expr>, Option<String>)>;
+
 impl Binder<'_> {
     /// In `SELECT x AS a, x AS b .. GROUP BY a, ROLLUP (b)` there are two keys, and a grouping set may leave out one of
-    /// them. So each repetition of an output gets a placeholder of its own.
+    /// them. So each repetition of an output gets a placeholder of its own. So does a constant, which as a key must not
+    /// be taken for equal constants elsewhere.
     pub fn tell_outputs_apart(&mut self, group_by: &[ast::Expr], outputs: &mut [(String, Expr)]) -> Result<()> {
         use ast::Expr::{Cube, GroupingSets, Rollup};
         if !group_by.iter().any(|item| matches!(item, GroupingSets(_) | Rollup(_) | Cube(_))) {
@@ -46,7 +56,7 @@ impl Binder<'_> {
         }
         let mut seen = HashSet::new();
         for (name, expr) in outputs {
-            if !seen.insert(expr.clone()) {
+            if !seen.insert(expr.clone()) || is_typed_constant(expr) {
                 let value = self.typed(expr.clone())?;
                 *expr = self.defer(name, Work::Once(value));
             }
@@ -61,10 +71,12 @@ impl Binder<'_> {
             check_count(sets.len() * more.len())?;
             sets = sets.iter().cartesian_product(&more).map(|(set, more)| union(&[set, more])).collect();
         }
-        Ok(GroupBy { keys, sets })
+        let is_merged = sets.len() > 1 && keys.iter().any(|(_, spellings)| spellings.len() > 1);
+        super::refuse(&[(is_merged, "grouping sets that spell one key in two ways")])?;
+        Ok(GroupBy { keys: keys.into_iter().map(|(key, _)| key).collect(), sets })
     }
 
-    fn sets(&mut self, item: &ast::Expr, outputs: &[(String, Expr)], keys: &mut Vec<Expr>) -> Result<Sets> {
+    fn sets(&mut self, item: &ast::Expr, outputs: &[(String, Expr)], keys: &mut Keys) -> Result<Sets> {
         let (units, cube): (Vec<Vec<&ast::Expr>>, _) =
             match (item, plain_call(item, "rollup"), plain_call(item, "cube")) {
                 (ast::Expr::GroupingSets(sets), ..) => {
@@ -91,7 +103,7 @@ impl Binder<'_> {
     }
 
     /// The positions of `items` in `keys`, to which the new ones are added.
-    fn keys(&mut self, items: Vec<&ast::Expr>, outputs: &[(String, Expr)], keys: &mut Vec<Expr>) -> Result<Vec<usize>> {
+    fn keys(&mut self, items: Vec<&ast::Expr>, outputs: &[(String, Expr)], keys: &mut Keys) -> Result<Vec<usize>> {
         let mut positions = Vec::new();
         for item in items {
             let key = match unnested(item) {
@@ -116,10 +128,16 @@ impl Binder<'_> {
             if block.windows.iter().any(|part| read.contains(&part.output)) {
                 return fail(SqlState::WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
             }
-            positions.push(keys.iter().position(|earlier| *earlier == key).unwrap_or_else(|| {
-                keys.push(key);
+            // A constant that is written out again means the first output that has it.
+            let same = outputs.iter().map(|(_, output)| output).find(|output| *self.original(output) == key);
+            let key = same.filter(|_| is_typed_constant(&key)).cloned().unwrap_or(key);
+            let at = keys.iter().position(|(earlier, _)| *earlier == key).unwrap_or_else(|| {
+                keys.push((key, HashSet::new()));
                 keys.len() - 1
-            }));
+            });
+            let (key, spellings) = &mut keys[at];
+            spellings.extend(spelling(item, key));
+            positions.push(at);
         }
         Ok(positions)
     }
@@ -164,7 +182,9 @@ impl Binder<'_> {
         let keys = keys.into_iter().map(Expr::from);
         // A key that repeats an output also serves the expression itself, unless a later entry here does.
         let replacements = originals.into_iter().zip(keys.clone()).rev().chain(exprs.into_iter().zip(keys));
-        let replacements = replacements.filter(|(key, _)| set.is_some() || !matches!(key, Expr::Literal(..))).collect();
+        let replacements = replacements
+            .filter(|(key, _)| !is_typed_constant(key) && (set.is_some() || !matches!(key, Expr::Literal(..))))
+            .collect();
         Ok(Grouped { replacements, hidden })
     }
 
@@ -199,7 +219,7 @@ impl Binder<'_> {
         let mut work = self.deferred[&placeholder].work.clone();
         match &mut work {
             Work::Once(expr) => *expr = self.regroup(expr, grouped)?,
-            Work::Series(..) => {}
+            Work::Series { .. } => {}
             Work::Subquery(subquery) => {
                 let mut renaming = tree::Renaming::new();
                 for column in tree::outer_columns(&subquery.plan) {
@@ -237,6 +257,32 @@ fn grouping_value(args: &[Expr], keys: &[Expr], sets: &Sets, set: Option<Column>
 fn union(sets: &[impl AsRef<[usize]>]) -> Vec<usize> {
     model::interrupt::poll();
     sets.iter().flat_map(AsRef::as_ref).copied().collect()
+}
+
+/// A literal of unknown type is left out: only a whole output can be one, and its reader may still give it a type.
+fn is_typed_constant(expr: &Expr) -> bool {
+    expr.ty() != Type::Unknown && expr.columns().is_empty() && !expression::is_volatile(expr)
+}
+
+/// The operations of a key as they are written, unless it only names an output. Binding makes one expression of `x`
+/// and `+x`, or of `a % b` and `mod(a, b)`, which are two keys to PostgreSQL.
+fn spelling(item: &ast::Expr, key: &Expr) -> Option<Spelling> {
+    use ast::Expr as E;
+    if matches!(unnested(item), E::Identifier(_) | E::Value(_)) {
+        return matches!(key, Expr::Column(_)).then(Vec::new);
+    }
+    let mut parts = Vec::new();
+    let _ = ast::visit_expressions(item, |part| {
+        let name = match part {
+            E::Function(function) => function.name.0.last().map(|name| name.to_string().to_lowercase()),
+            _ => None,
+        };
+        if !matches!(part, E::Nested(_) | E::Identifier(_) | E::CompoundIdentifier(_)) {
+            parts.push((discriminant(part), name));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Some(parts)
 }
 
 fn check_count(sets: usize) -> Result<()> {

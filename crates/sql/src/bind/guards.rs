@@ -9,6 +9,14 @@ use model::{Column, Expr, Function, logical::Logical};
 use super::{Binder, deferred::Work};
 use crate::lower::{Question, Subquery, tree};
 
+/// A subquery that reads `masked` columns, which are NULL where one of `guards` does not hold.
+#[derive(Clone)]
+pub struct Guarded {
+    guards: Vec<Expr>,
+    masked: Vec<Column>,
+    placeholder: Expr,
+}
+
 impl Binder<'_> {
     /// `expr` matters only for the rows of `plan` that meet all of `guards`.
     pub fn guard_subqueries(&mut self, plan: &mut Logical, expr: &mut Expr, guards: &[Expr]) {
@@ -49,7 +57,9 @@ impl Binder<'_> {
         let Work::Subquery(subquery) = &self.deferred[&placeholder].work else { return None };
         let (present, mut hazards) = (tree::delivered(plan), Vec::new());
         tree::walk(&subquery.plan, &mut |operator| {
-            hazards.extend(tree::exprs(operator).into_iter().flat_map(tree::hazards))
+            hazards.extend(tree::exprs(operator).into_iter().flat_map(tree::hazards));
+            // What a template does with its arguments cannot be seen from here.
+            hazards.extend(self.builder.as_call(operator).into_iter().flat_map(|call| call.arguments));
         });
         if let Question::Any(test) = &subquery.question {
             hazards.extend(tree::hazards(test));
@@ -59,16 +69,22 @@ impl Binder<'_> {
         if guards.is_empty() || hazards.is_empty() {
             return None;
         }
+        let guards = guards.into_iter().cloned().collect_vec();
+        let serves = |it: &&Guarded| it.guards == guards && it.masked.iter().all(|column| present.contains(column));
+        if let Some(earlier) = self.deferred[&placeholder].guarded.iter().find(serves) {
+            return Some(earlier.placeholder.clone());
+        }
         let Subquery { plan: mut inner, mut question } = subquery.clone();
-        let masked =
-            hazards.iter().map(|&column| tree::when(Expr::all(guards.iter().copied().cloned()), column.into()));
+        let masked = hazards.iter().map(|&column| tree::when(Expr::all(guards.clone()), column.into()));
         let masked = self.builder.compute(plan, masked.collect_vec());
-        let renaming = hazards.into_iter().zip(masked).collect();
+        let renaming = hazards.into_iter().zip(masked.clone()).collect();
         tree::rename(&mut inner, &renaming);
         if let Question::Any(test) = &mut question {
             *test = tree::renamed(test, &renaming);
         }
         let name = self.builder.names.of(placeholder).to_owned();
-        Some(self.defer(&name, Work::Subquery(Subquery { plan: inner, question })))
+        let new = self.defer(&name, Work::Subquery(Subquery { plan: inner, question }));
+        self.deferred.get_mut(&placeholder)?.guarded.push(Guarded { guards, masked, placeholder: new.clone() });
+        Some(new)
     }
 }

@@ -139,7 +139,12 @@ impl Binder<'_> {
         }
         // An outer join cannot filter afterwards. A subquery that reads one side only is evaluated on that side.
         let mut for_each_pair = Vec::new();
+        let is_volatile = with_subqueries.iter().any(|part| self.has_volatile_operand(part));
         for mut part in with_subqueries {
+            if self.has_volatile_operand(&part) {
+                for_each_pair.push(part);
+                continue;
+            }
             let sides = |binder: &Self, expr: &Expr, plans: [&Logical; 2]| {
                 let read = binder.reads(expr);
                 plans.map(|side| side.columns().iter().any(|column| read.contains(column)))
@@ -160,16 +165,21 @@ impl Binder<'_> {
             (if self.placeholders(&part).is_empty() { &mut on } else { &mut for_each_pair }).push(part);
         }
         if kind == Kind::Full {
-            super::refuse(&[(
-                !for_each_pair.is_empty(),
-                "a subquery that reads both sides of a FULL JOIN, in its ON,",
-            )])?;
+            super::refuse(&[
+                (is_volatile, "a volatile operand that is compared twice, in the ON of a FULL JOIN,"),
+                (!for_each_pair.is_empty(), "a subquery that reads both sides of a FULL JOIN, in its ON,"),
+            ])?;
             return Ok(tree::join(JoinKind::Full, left, right, on));
         }
         // One that reads both makes the whole condition part of the right side, which is then lateral.
         if !for_each_pair.is_empty() {
             right = tree::filter(right, std::mem::take(&mut on));
             right = self.filter(right, Expr::all(for_each_pair))?;
+            let preserved = tree::delivered(&left);
+            super::refuse(&[(
+                is_volatile && !tree::any_expr(&right, &|expr| tree::reads(expr, &preserved)),
+                "a volatile operand that is compared twice, in an ON that ignores the preserved side of its join,",
+            )])?;
         }
         self.builder.lateral(JoinKind::Left, left, right, Expr::all(on))
     }

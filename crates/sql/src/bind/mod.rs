@@ -24,6 +24,7 @@ mod select;
 mod series;
 mod set_operation;
 mod statements;
+mod stored_types;
 mod values;
 mod views;
 mod window;
@@ -59,7 +60,7 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
 
 struct Binder<'a> {
     schema: &'a dyn Schema,
-    environment: &'a Environment,
+    environment: Environment,
     parameters: parameters::Inference<'a>,
     builder: Builder,
     /// The SELECTs that enclose what is being bound, outermost first.
@@ -92,10 +93,10 @@ struct Rows {
 }
 
 impl<'a> Binder<'a> {
-    fn new(schema: &'a dyn Schema, environment: &'a Environment, parameters: Parameters<'a>) -> Self {
+    fn new(schema: &'a dyn Schema, environment: &Environment, parameters: Parameters<'a>) -> Self {
         Self {
             schema,
-            environment,
+            environment: environment.clone(),
             parameters: parameters::Inference::new(parameters),
             builder: Builder::default(),
             blocks: Vec::new(),

@@ -62,6 +62,13 @@ impl RowOrder {
         self
     }
 
+    /// After each row has been repeated for the values of a series, which a sorted answer shows in their order.
+    pub fn repeated(self, series: Self) -> Self {
+        let keys = series.breaking_ties_of(&self.keys);
+        let is_all_shown = self.shown > 0 && self.shown == self.keys.len();
+        Self { shown: if is_all_shown { keys.len() } else { self.shown }, keys, ..self }
+    }
+
     pub fn renamed(&self, renaming: &Renaming) -> Self {
         Self { keys: self.keys.iter().map(|key| SortKey { column: renaming[&key.column], ..*key }).collect(), ..*self }
     }

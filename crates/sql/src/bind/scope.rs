@@ -6,7 +6,7 @@ use itertools::Itertools;
 use model::{Column, Error, Expr, Result, SqlState};
 use sqlparser::ast;
 
-use super::{Binder, aggregate::Part, fail, window::WindowPart};
+use super::{Binder, RowOrder, aggregate::Part, fail, window::WindowPart};
 
 /// One level of a query: the names of its FROM, and what its expressions have asked of it so far.
 pub struct Block {
@@ -20,7 +20,11 @@ pub struct Block {
     /// The subqueries of the select list, so that GROUP BY and ORDER BY can repeat them and mean the same.
     /// Each has its part of `Binder::mentions`.
     pub subqueries: Vec<(ast::Expr, Expr, Range<usize>)>,
+    /// The keys of its windows. Each is evaluated once, however many calls are ordered or partitioned by it.
+    pub window_keys: Vec<(ast::Expr, Expr)>,
     pub has_series: bool,
+    /// The order of the select list's series, once that has been joined to the rows.
+    pub series_order: Option<RowOrder>,
 }
 
 /// Where in its block an expression stands, which decides whether it may hold aggregates and window functions.
@@ -95,7 +99,9 @@ impl Binder<'_> {
             windows: Vec::new(),
             named_windows: Vec::new(),
             subqueries: Vec::new(),
+            window_keys: Vec::new(),
             has_series: false,
+            series_order: None,
         });
         let result = bind(self);
         self.blocks.pop();

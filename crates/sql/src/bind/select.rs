@@ -12,7 +12,13 @@ use super::{
     refuse,
     scope::{Clause, Field},
 };
-use crate::{limits::MAX_COLUMNS, lower::tree, parse::identifier};
+use crate::{
+    limits::MAX_COLUMNS,
+    lower::{Scale, tree},
+    parse::identifier,
+};
+
+type Outputs = Vec<(String, Expr)>;
 
 impl Binder<'_> {
     pub fn select(&mut self, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Rows> {
@@ -32,12 +38,15 @@ impl Binder<'_> {
         let ast::GroupByExpr::Expressions(group_by, _) = &select.group_by else {
             return Err(Error::unsupported("GROUP BY ALL"));
         };
+        // The clauses are bound in PostgreSQL's order, because the first use of a parameter gives it its type.
+        self.name_windows(&select.named_window)?;
+        let (mut outputs, scales) = self.select_list(&select.projection)?;
         if let Some(condition) = &select.selection {
+            let subqueries = std::mem::take(&mut self.block().subqueries);
             let condition = self.in_clause(Clause::Plain("WHERE"), |binder| binder.condition(condition, "WHERE"))?;
             plan = self.filter(plan, condition)?;
+            self.block().subqueries = subqueries;
         }
-        self.name_windows(&select.named_window)?;
-        let mut outputs = self.select_list(&select.projection)?;
         self.tell_outputs_apart(group_by, &mut outputs)?;
         let having = |having| self.in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"));
         let mut having = select.having.as_ref().map(having).transpose()?;
@@ -48,6 +57,9 @@ impl Binder<'_> {
             "generate_series in a select list with DISTINCT ON",
         )])?;
         let keys = self.group_by(group_by, &outputs)?;
+        if group_by.is_empty() {
+            self.reuse_window_keys(&mut outputs, &mut order, &mut distinct_on);
+        }
 
         let block = self.block();
         let grouped =
@@ -79,6 +91,8 @@ impl Binder<'_> {
         } else {
             arrival.sorted_by(order)
         };
+        let order = self.with_series_order(&plan, order)?;
+        self.note_scales(&mut plan, &mut outputs, scales);
         Ok(Rows { plan, outputs, order })
     }
 
@@ -108,11 +122,11 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn select_list(&mut self, items: &[ast::SelectItem]) -> Result<Vec<(String, Expr)>> {
+    fn select_list(&mut self, items: &[ast::SelectItem]) -> Result<(Outputs, Vec<Option<Scale>>)> {
         use ast::{SelectItem::*, SelectItemQualifiedWildcardKind::ObjectName};
         let all = |fields: &[Field]| fields.iter().map(|field| (field.name.clone(), field.column.into())).collect_vec();
         let plain = ast::WildcardAdditionalOptions::default();
-        let mut outputs = Vec::new();
+        let (mut outputs, mut scales) = (Vec::new(), Vec::new());
         for item in items {
             match item {
                 UnnamedExpr(expr) => {
@@ -137,6 +151,10 @@ impl Binder<'_> {
                 }
                 other => return fail(SqlState::SYNTAX_ERROR, format!("syntax error in \"{other}\"")),
             }
+            scales.extend(outputs[scales.len()..].iter().map(|(_, bound)| match item {
+                UnnamedExpr(expr) | ExprWithAlias { expr, .. } => self.written_scale(expr, bound),
+                _ => self.scale_of(bound),
+            }));
             if outputs.len() > MAX_COLUMNS {
                 return fail(
                     SqlState::TOO_MANY_COLUMNS,
@@ -144,7 +162,7 @@ impl Binder<'_> {
                 );
             }
         }
-        Ok(outputs)
+        Ok((outputs, scales))
     }
 
     /// Checks that DISTINCT and ORDER BY agree, and gives the keys of a DISTINCT ON.

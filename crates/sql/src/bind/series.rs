@@ -7,7 +7,7 @@ use model::{
     logical::{Logical, Series},
 };
 
-use super::{Binder, deferred::Work, expr::quoted, fail, function::no_such_function, refuse, scope::Clause};
+use super::{Binder, RowOrder, deferred::Work, expr::quoted, fail, function::no_such_function, refuse, scope::Clause};
 use crate::limits::MAX_LISTED_SERIES_ROWS;
 
 impl Binder<'_> {
@@ -17,8 +17,18 @@ impl Binder<'_> {
             (block.clause != Clause::Output, "generate_series outside FROM and the select list"),
             (std::mem::replace(&mut block.has_series, true), "more than one generate_series in a select list"),
         ])?;
-        let (plan, column, _) = self.series("generate_series", args)?;
-        Ok(self.defer("generate_series", Work::Series(plan, column)))
+        let (plan, column, falling) = self.series("generate_series", args)?;
+        Ok(self.defer("generate_series", Work::Series { plan, column, falling }))
+    }
+
+    /// The order of a SELECT's rows, and then that in which the series of its select list repeats each of them.
+    pub fn with_series_order(&mut self, plan: &Logical, order: RowOrder) -> Result<RowOrder> {
+        let block = self.block();
+        refuse(&[(block.has_series && block.series_order.is_none(), "a generate_series whose values are not used")])?;
+        Ok(match block.series_order.take() {
+            Some(series) if series.columns().all(|column| plan.columns().contains(&column)) => order.repeated(series),
+            _ => order,
+        })
     }
 
     /// The rows, their column, and whether its values fall.
@@ -26,7 +36,7 @@ impl Binder<'_> {
         use Type::*;
         let types = args.iter().map(Expr::ty).collect_vec();
         let ends = expression::common_type(types.get(..2).unwrap_or_default());
-        let (ty, step_type) = match (ends, expression::common_type_of(&args, self.environment), &types[..]) {
+        let (ty, step_type) = match (ends, expression::common_type_of(&args, &self.environment), &types[..]) {
             (_, Ok(SmallInt | Integer), [_, _] | [_, _, _]) => (Integer, Integer),
             (_, Ok(ty @ (BigInt | Numeric(_))), [_, _] | [_, _, _]) => (ty, ty),
             (Ok(Timestamp), _, [_, _, Interval | Unknown]) => (Timestamp, Interval),

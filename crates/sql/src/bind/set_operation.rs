@@ -3,13 +3,13 @@
 use expression::Coercion;
 use itertools::{Itertools, izip};
 use model::{
-    Column, Error, Result, SortKey, SqlState, Type,
+    Column, Error, Expr, Result, SortKey, SqlState, Type,
     logical::{JoinKind, Logical, WindowFunction},
 };
 use sqlparser::ast::{self, SetOperator, SetQuantifier};
 
 use super::{Binder, RowOrder, Rows, fail};
-use crate::lower::{bigint, tree};
+use crate::lower::{Scale, bigint, tree};
 
 type Input = (Logical, Vec<Column>);
 
@@ -41,8 +41,12 @@ impl Binder<'_> {
         }
         let names = left.outputs.iter().map(|(name, _)| name.clone()).collect_vec();
         let types = izip!(&left.outputs, &right.outputs)
-            .map(|((_, a), (_, b))| expression::common_type_of([a, b], self.environment));
+            .map(|((_, a), (_, b))| expression::common_type_of([a, b], &self.environment));
         let types = types.collect::<Result<Vec<_>>>()?;
+        let scale = |((_, a), (_, b)): (&(String, Expr), &(String, Expr))| {
+            self.scale_of(a).filter(|&own| Some(own) == self.scale_of(b) && (own == Scale::Any || a.ty() == b.ty()))
+        };
+        let scales = izip!(&left.outputs, &right.outputs).map(scale).collect();
         let orders = [left.order.shown_keys(), right.order.shown_keys()];
         let (left, right) = (self.with_types(left, &types)?, self.with_types(right, &types)?);
         let mut order = RowOrder::default();
@@ -59,8 +63,10 @@ impl Binder<'_> {
             SetOperator::Intersect => self.matching(JoinKind::Semi, all, left, right),
             SetOperator::Except | SetOperator::Minus => self.matching(JoinKind::Anti, all, left, right),
         };
-        let plan = if all { plan } else { tree::distinct(plan, columns.clone()) };
-        Ok(Rows { plan, outputs: izip!(names, columns.into_iter().map(Into::into)).collect(), order })
+        let mut plan = if all { plan } else { tree::distinct(plan, columns.clone()) };
+        let mut outputs = izip!(names, columns.into_iter().map(Into::into)).collect_vec();
+        self.note_scales(&mut plan, &mut outputs, scales);
+        Ok(Rows { plan, outputs, order })
     }
 
     fn with_types(&mut self, Rows { mut plan, outputs, .. }: Rows, types: &[Type]) -> Result<Input> {

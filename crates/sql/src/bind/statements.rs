@@ -88,7 +88,7 @@ impl Binder<'_> {
         let (columns, query) = match contents {
             Contents::Columns(columns) => (columns.clone(), None),
             Contents::Query { names, query, with_data } => {
-                let mut rows = self.query(query)?;
+                let mut rows = self.query_to_store(query)?;
                 rename_outputs(&mut rows, names)?;
                 rows.order = Default::default();
                 if !with_data {

@@ -25,7 +25,7 @@ impl Binder<'_> {
         let Ok(width) = rows.iter().map(Vec::len).all_equal_value() else { return unequal_lengths() };
         let mut columns = Vec::new();
         for at in 0..width {
-            let ty = expression::common_type_of(rows.iter().map(|row| &row[at]), self.environment)?;
+            let ty = expression::common_type_of(rows.iter().map(|row| &row[at]), &self.environment)?;
             columns.push(self.builder.names.column(format!("column{}", at + 1), ty));
         }
         // The planner drops the rows' numbers unless something depends on their order.

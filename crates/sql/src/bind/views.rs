@@ -1,9 +1,10 @@
 //! Defining views, and writing them out where they are read.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use expression::{LiteralClock, TimeZone};
 use itertools::Itertools;
-use model::{Error, Result, SqlState, TableColumn, View};
+use model::{Error, Result, SqlState, TableColumn, View, ViewClock};
 
 use super::{
     Binder, Rows, fail,
@@ -20,9 +21,15 @@ impl Binder<'_> {
     pub fn create_view(&self, definition: &ViewDefinition) -> Result<Statement> {
         let ViewDefinition { columns: listed, query, text, .. } = definition;
         let (name, or_replace) = (self.new_name(&definition.name)?, definition.or_replace);
-        let mut binder = Binder::new(self.schema, self.environment, Parameters::NONE);
+        let mut binder = Binder::new(self.schema, &self.environment, Parameters::NONE);
         binder.defined_view = Some((name.clone(), Vec::new()));
         binder.listed_sources.clone_from(&definition.sources);
+        let written = definition.written.clone().unwrap_or_else(|| ViewClock {
+            now: self.environment.now,
+            time_zone: self.environment.time_zone.to_string(),
+        });
+        let clock = literal_clock(&written)?;
+        binder.environment.literal_clock = Some(clock.clone());
         let mut rows = binder.query(query)?;
         rename_outputs(&mut rows, listed)?;
         let column = |field: Field| TableColumn { name: field.name, ty: field.column.ty, not_null: false };
@@ -36,7 +43,8 @@ impl Binder<'_> {
             listed => format!("SELECT * FROM ({text}\n) AS {} ({listed})", quote_name(&name.name)),
         };
         let sources = binder.defined_view.map(|(_, sources)| sources).unwrap_or_default();
-        let view = Arc::new(View { name, sql, columns, sources });
+        let written = clock.was_read.load(Relaxed).then_some(written);
+        let view = Arc::new(View { name, sql, columns, sources, written });
         // A backup has it in other words, which are a little longer and may be deeper.
         let saved = crate::create_view(&view, |_| None);
         if !listed.is_empty() || saved.len() > crate::limits::MAX_PIECE_BYTES {
@@ -57,11 +65,18 @@ impl Binder<'_> {
         let Some(Syntax::Query(query)) = parsed.first().map(|parsed| parsed.syntax()) else {
             return Err(Error::internal("a view's text is not a query"));
         };
+        let clock = view.written.as_ref().map(literal_clock).transpose()?;
+        let readers_clock = std::mem::replace(&mut self.environment.literal_clock, clock);
         self.open_views.push(view);
         let outside = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes));
         let rows = self.query(query);
         (self.blocks, self.ctes) = outside;
         self.open_views.pop();
+        self.environment.literal_clock = readers_clock;
         rows
     }
+}
+
+fn literal_clock(ViewClock { now, time_zone }: &ViewClock) -> Result<Arc<LiteralClock>> {
+    Ok(Arc::new(LiteralClock { now: *now, time_zone: TimeZone::parse(time_zone)?, was_read: false.into() }))
 }

@@ -9,7 +9,9 @@ use model::{
 use sqlparser::ast::{self, WindowFrameBound, WindowFrameUnits};
 
 use super::{
-    Binder, RowOrder, aggregate, fail,
+    Binder, RowOrder, aggregate,
+    expr::unnested,
+    fail,
     function::{Call, no_such_function},
     query::Order,
     refuse,
@@ -123,7 +125,7 @@ impl Binder<'_> {
             }
             _ => return no_such_function(name, &args),
         };
-        let Ok(ty) = expression::common_type_of(values.iter().copied(), self.environment) else {
+        let Ok(ty) = expression::common_type_of(values.iter().copied(), &self.environment) else {
             return no_such_function(name, &args);
         };
         let values = values.into_iter().map(|value| self.cast(value.clone(), ty, Coercion::Implicit));
@@ -132,7 +134,8 @@ impl Binder<'_> {
 
     fn window_part(&mut self, name: &str, function: WindowFunction, args: Vec<Expr>, over: Over, ty: Type) -> Column {
         let same = |part: &&WindowPart| (part.function, &part.args, &part.over) == (function, &args, &over);
-        if let Some(part) = self.block().windows.iter().find(same) {
+        let is_volatile = args.iter().any(expression::is_volatile);
+        if let Some(part) = self.block().windows.iter().find(same).filter(|_| !is_volatile) {
             return part.output;
         }
         let output = match function {
@@ -185,7 +188,9 @@ impl Binder<'_> {
             ast::WindowType::NamedWindow(name) => self.named_window(name)?,
             ast::WindowType::WindowSpec(spec) => self.inherit(spec)?,
         };
-        let (partition, mut order) = (self.exprs(&partition_by)?, self.orders(&order_by)?);
+        let partition = partition_by.iter().map(|key| self.window_key(key)).collect::<Result<_>>()?;
+        let order = order_by.iter().map(|key| Order::new(self.window_key(&key.expr)?, key));
+        let mut order = order.collect::<Result<Vec<_>>>()?;
         let ast::WindowFrame { units, start_bound, end_bound } = window_frame.unwrap_or_default();
         let end_bound = end_bound.unwrap_or(WindowFrameBound::CurrentRow);
         let place = |bound: &WindowFrameBound| match bound {
@@ -203,6 +208,32 @@ impl Binder<'_> {
         }
         let ends = [self.frame_end(units, &start_bound, &mut order)?, self.frame_end(units, &end_bound, &mut order)?];
         Ok(Over { partition, order, ends })
+    }
+
+    /// Drawn anew for each call, a volatile key would give the sum and the count of one average different orders.
+    fn window_key(&mut self, key: &ast::Expr) -> Result<Expr> {
+        let key = unnested(key);
+        if let Some((_, bound)) = self.block().window_keys.iter().find(|(earlier, _)| earlier == key) {
+            return Ok(bound.clone());
+        }
+        let mut bound = self.expr(key)?;
+        if expression::is_volatile(&bound) {
+            bound = self.once(bound);
+        }
+        if !self.placeholders(&bound).is_empty() {
+            self.block().window_keys.push((key.clone(), bound.clone()));
+        }
+        Ok(bound)
+    }
+
+    /// As in PostgreSQL, a window's volatile key has the values of the first output, and of the sort keys, that repeat it.
+    pub fn reuse_window_keys(&mut self, outputs: &mut [(String, Expr)], order: &mut [Order], distinct_on: &mut [Expr]) {
+        for (_, key) in std::mem::take(&mut self.block().window_keys) {
+            let written = self.original(&key);
+            let output = outputs.iter_mut().map(|(_, expr)| expr).find(|expr| *expr == written);
+            let keys = order.iter_mut().map(|key| &mut key.expr).chain(&mut *distinct_on);
+            keys.filter(|expr| *expr == written).chain(output).for_each(|expr| *expr = key.clone());
+        }
     }
 
     fn frame_end(&mut self, units: WindowFrameUnits, bound: &WindowFrameBound, order: &mut [Order]) -> Result<End> {

@@ -3,13 +3,15 @@
 //! The *domain* is the distinct values that the outer columns take. The subquery is computed for all of them at
 //! once: the domain is joined in at the bottom, and its columns keep the values' rows apart in every operator above.
 
+use std::{cell::RefCell, collections::HashMap};
+
 use itertools::izip;
 use model::{
     AggregateCall, Column, Expr, Function, Result, Type,
     logical::{JoinKind, Logical, WindowFunction},
 };
 
-use super::{Builder, Columns, bigint, nulls, pull::Pulled, tree};
+use super::{Builder, Columns, bigint, nulls, pull::Pulled, sharing::Call, tree};
 
 struct Domain {
     /// To be copied for each use.
@@ -18,6 +20,17 @@ struct Domain {
     columns: Vec<Column>,
     outer: Vec<Column>,
     never_null: Vec<bool>,
+    /// The templates that have been computed over it, so that all their readers get the same rows.
+    computed: RefCell<HashMap<Call, Computed>>,
+}
+
+#[derive(Clone)]
+struct Computed {
+    /// To be copied for each use.
+    rows: Logical,
+    /// The columns of `rows` that stand for the template's own.
+    columns: tree::Renaming,
+    keys: Vec<Column>,
 }
 
 impl Domain {
@@ -58,7 +71,7 @@ impl Builder {
         let columns: Vec<_> = outer.iter().map(|column| renaming[column]).collect();
         let rows = self.share(tree::distinct(copy, columns.clone()), columns.clone(), false)?;
         let never_null = outer.iter().map(|column| known.contains(column)).collect();
-        let domain = Domain { rows, columns, outer, never_null };
+        let domain = Domain { rows, columns, outer, never_null, computed: RefCell::default() };
         let (plan, keys) = self.push(plan, &domain)?;
         Ok((Pulled { plan, conditions: domain.same(&domain.outer, &keys), exprs: Vec::new() }, keys))
     }
@@ -70,6 +83,9 @@ impl Builder {
 
     /// The rows of `plan` for every value of the domain, and the columns that say for which.
     fn push(&mut self, plan: Logical, domain: &Domain) -> Result<(Logical, Vec<Column>)> {
+        if let Some(call) = self.as_call(&plan).filter(|_| domain.affects(&plan)) {
+            return self.push_call(&plan, call, domain);
+        }
         Ok(match plan {
             Logical::Filter { input, condition } if domain.affects(&plan) => {
                 let (input, keys) = self.push(*input, domain)?;
@@ -116,6 +132,26 @@ impl Builder {
                 (tree::join(JoinKind::Inner, all, independent, []), keys)
             }
         })
+    }
+
+    fn push_call(&mut self, plan: &Logical, call: Call, domain: &Domain) -> Result<(Logical, Vec<Column>)> {
+        let Logical::Shared { columns: read, .. } = plan.inputs()[0] else { unreachable!("a call reads its template") };
+        let known = domain.computed.borrow().get(&call).cloned();
+        let computed = match known {
+            Some(computed) => computed,
+            None => {
+                let (expanded, columns) = self.expand(&call)?;
+                let (pushed, keys) = self.push(expanded, domain)?;
+                let kept = read.iter().map(|(source, _)| columns[source]).chain(keys.iter().copied()).collect();
+                let computed = Computed { rows: self.share(pushed, kept, false)?, columns, keys };
+                domain.computed.borrow_mut().insert(call, computed.clone());
+                computed
+            }
+        };
+        let (mut rows, copied) = self.copy(&computed.rows)?;
+        let as_read = read.iter().map(|(source, column)| (copied[&computed.columns[source]], *column));
+        tree::rename(&mut rows, &as_read.collect());
+        Ok((rows, computed.keys.iter().map(|key| copied[key]).collect()))
     }
 
     fn push_join(

@@ -11,7 +11,7 @@ mod sharing;
 mod subquery;
 pub mod tree;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 pub use grouping::is_one_of;
 use model::{
@@ -33,6 +33,17 @@ pub struct Builder {
     pub names: Names,
     shared: Vec<sharing::Shared>,
     relations: usize,
+    /// Kept only for a query that makes a table.
+    pub scales: Option<HashMap<Column, Scale>>,
+}
+
+/// What the user wrote of a numeric column's scale.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scale {
+    /// `numeric(p, s)`
+    Declared,
+    /// `numeric`
+    Any,
 }
 
 impl Builder {
@@ -47,7 +58,15 @@ impl Builder {
 
     /// A new column with the same name and type.
     pub fn twin(&mut self, column: Column) -> Column {
-        self.names.column(self.names.of(column).to_owned(), column.ty)
+        let twin = self.names.column(self.names.of(column).to_owned(), column.ty);
+        self.note_scale(twin, self.scales.as_ref().and_then(|scales| scales.get(&column).copied()));
+        twin
+    }
+
+    pub fn note_scale(&mut self, column: Column, scale: Option<Scale>) {
+        if let (Some(scales), Some(scale)) = (&mut self.scales, scale) {
+            scales.insert(column, scale);
+        }
     }
 
     pub fn describe(&self, expr: &Expr) -> String {

@@ -73,6 +73,9 @@ impl Builder {
         if !tree::any_expr(&plan, &|expr| tree::reads(expr, outer)) {
             return Some(Pulled::plain(plan));
         }
+        if self.as_call(&plan).is_some() {
+            return None;
+        }
         let needed = tree::mentioned(&mut plan);
         match plan {
             Logical::Filter { input, condition } => self.pull(*input, outer)?.filter(&condition, outer),

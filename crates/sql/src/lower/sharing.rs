@@ -1,7 +1,7 @@
 //! Results that are read more than once, and the last pass over a query.
 
 use model::{
-    Column, Error, Expr, Result, SortKey,
+    Aggregate, AggregateCall, Column, Error, Expr, Function, Result, SortKey, Type,
     logical::{Logical, Query},
 };
 
@@ -16,24 +16,49 @@ pub struct Shared {
     pub never_null: Columns,
     /// It stays apart even if it is read only once.
     materialized: bool,
+    /// The outer columns that it reads. With any, it is only a template, which `domain` turns into a shared result.
+    parameters: Vec<Column>,
 }
 
 impl Builder {
     /// A plan that delivers `columns` of `plan`, and of which every `copy` delivers the same rows.
     ///
-    /// A plan with outer columns has no single result that could be held, so each copy computes it again.
+    /// A plan with outer columns has no single result that could be held. If it is repeatable, each copy computes it
+    /// again. Otherwise the copies are *calls* of one template, which is computed once for all outer values as soon as
+    /// those are known.
     pub fn share(&mut self, mut plan: Logical, columns: Vec<Column>, materialized: bool) -> Result<Logical> {
-        if !tree::outer_columns(&plan).is_empty() {
+        let parameters = tree::outer_columns(&plan);
+        if !parameters.is_empty() {
             if tree::is_volatile(&plan) {
                 return Err(Error::unsupported("a volatile function in a correlated subquery that is read twice"));
             }
-            return Ok(plan);
+            if is_repeatable(&plan) {
+                return Ok(plan);
+            }
         }
         // Whatever is already written in terms of `columns` now reads them from the reference.
         let columns: Vec<_> = tree::unique(columns).into_iter().map(|column| (self.twin(column), column)).collect();
         tree::rename(&mut plan, &columns.iter().map(|&(source, column)| (column, source)).collect());
-        self.shared.push(Shared { never_null: self.never_null(&plan), plan, materialized });
-        Ok(Logical::Shared { index: self.shared.len() - 1, columns })
+        let condition = passing(&parameters);
+        self.shared.push(Shared { never_null: self.never_null(&plan), plan, materialized, parameters });
+        Ok(tree::filter(Logical::Shared { index: self.shared.len() - 1, columns }, condition))
+    }
+
+    /// If `operator` calls a template: which, and with what outer columns.
+    pub fn as_call(&self, operator: &Logical) -> Option<Call> {
+        let Logical::Filter { input, condition: Expr::Call { args, .. } } = operator else { return None };
+        let Logical::Shared { index, .. } = **input else { return None };
+        let is_template = !self.shared[index].parameters.is_empty();
+        is_template.then(|| Call { template: index, arguments: args.iter().flat_map(Expr::columns).collect() })
+    }
+
+    /// The template's plan over the call's arguments, and what stands there for each of the template's columns.
+    pub(super) fn expand(&mut self, call: &Call) -> Result<(Logical, Renaming)> {
+        let Shared { plan, parameters, .. } = &self.shared[call.template];
+        let (plan, parameters) = (plan.clone(), parameters.clone());
+        let (mut plan, renaming) = self.copy(&plan)?;
+        tree::rename(&mut plan, &parameters.into_iter().zip(call.arguments.iter().copied()).collect());
+        Ok((plan, renaming))
     }
 
     /// As `share`, in place, except that a table is read again: that is cheaper than holding it.
@@ -73,7 +98,10 @@ impl Builder {
             }
         }
         let (mut kept, mut places) = (Vec::new(), Vec::new());
-        for (Shared { mut plan, materialized, .. }, readers) in shared.into_iter().zip(readers) {
+        for (Shared { mut plan, materialized, parameters, .. }, readers) in shared.into_iter().zip(readers) {
+            if readers > 0 && !parameters.is_empty() {
+                return Err(Error::internal("a correlated subquery was left without its outer rows"));
+            }
             if readers > 0 {
                 settle(&mut plan, &mut places)?;
             }
@@ -87,6 +115,34 @@ impl Builder {
         settle(&mut root, &mut places)?;
         Ok(Query { shared: kept, root, output, order, names })
     }
+}
+
+/// One reading of a template.
+#[derive(PartialEq, Eq, Hash)]
+pub struct Call {
+    template: usize,
+    pub arguments: Vec<Column>,
+}
+
+/// A condition that is always true and reads `arguments`. Under it, a call counts as reading those outer columns, and
+/// follows when they are renamed.
+fn passing(arguments: &[Column]) -> Option<Expr> {
+    let mentions = arguments.iter().map(|&column| tree::is_null(column.into()));
+    let args: Vec<_> = [Expr::TRUE].into_iter().chain(mentions).collect();
+    (!arguments.is_empty()).then(|| Expr::call(Function::Or, args, Type::Boolean))
+}
+
+/// Whether it gives the same rows in whatever order its operators meet theirs. A limit or a window may choose among
+/// ties, a sum of floats rounds by its order, and either of 0 and -0 may stand for a group.
+fn is_repeatable(plan: &Logical) -> bool {
+    let is_exact = |column: &Column| !column.ty.has_equal_spellings();
+    let is_orderless = |call: &AggregateCall| call.function != Aggregate::StringAgg && call.args.iter().all(is_exact);
+    let own = match plan {
+        Logical::Limit { .. } | Logical::Window { .. } => false,
+        Logical::Aggregate { keys, calls, .. } => keys.iter().all(is_exact) && calls.iter().all(is_orderless),
+        _ => true,
+    };
+    own && plan.inputs().into_iter().all(is_repeatable)
 }
 
 enum Place {

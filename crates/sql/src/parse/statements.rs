@@ -245,7 +245,13 @@ impl Reader<'_> {
         };
         refuse_constraints(self)?;
         self.refuse(&["like"], place)?;
-        let (name, ty) = (self.word()?, sql_type(&self.data_type()?)?);
+        let (name, mut ty) = (self.word()?, sql_type(&self.data_type()?)?);
+        if let model::Type::Numeric(numeric) = &mut ty
+            && numeric.rounds()
+            && self.eat("not rounded")
+        {
+            numeric.accuracy = model::Accuracy::Unrounded;
+        }
         let mut not_null = None;
         loop {
             refuse_constraints(self)?;

@@ -40,6 +40,14 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         let message = format!("trailing junk after numeric literal at or near \"{number}{junk}\"");
         return Err(Error::new(SqlState::SYNTAX_ERROR, message));
     }
+    // `U&"name"` would be read as `u & "name"`.
+    let is_quoted = |next: &Token| matches!(next, Token::Word(word) if word.quote_style.is_some());
+    if raw
+        .windows(3)
+        .any(|it| is_any(&it[0].token, &["u"]) && it[1].token == Token::Ampersand && is_quoted(&it[2].token))
+    {
+        return Err(Error::unsupported("a name with Unicode escapes"));
+    }
     raw.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let mut tokens: Vec<TokenWithSpan> = Vec::with_capacity(raw.len());
     let mut raw = raw.into_iter();
@@ -101,7 +109,7 @@ struct Brackets {
 }
 
 impl Brackets {
-    /// Names what ends at `token`, if it is valid in PostgreSQL and `sqlparser` would call it a syntax error.
+    /// Names what ends at `token`, if it is valid in PostgreSQL and `sqlparser` would misread it or call it a syntax error.
     fn unreadable(&mut self, before: &[TokenWithSpan], token: &Token, after: &[TokenWithSpan]) -> Option<&'static str> {
         let follows = |at: usize, words: &[&str]| at > 0 && is_any(&before[at - 1].token, words);
         let ends_with = |first, second| follows(before.len(), second) && follows(before.len() - 1, first);
@@ -130,6 +138,18 @@ impl Brackets {
             && is_names(&before[self.closed + 1..before.len() - 1])
         {
             Some("a name for the columns of USING")
+        } else if *token == Token::Comma
+            && self.open.last().is_some_and(|&at| {
+                follows(at, &["trim"])
+                    && before.get(at + 1).is_some_and(|it| is_any(&it.token, &["leading", "trailing"]))
+            })
+        {
+            Some("trim with LEADING or TRAILING and a comma, rather than FROM,")
+        } else if follows(before.len(), &["escape"])
+            && matches!(token, Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) | Token::Placeholder(_))
+            && after.first().is_some_and(|next| matches!(next.token, Token::DoubleColon | Token::StringConcat))
+        {
+            Some("an expression after ESCAPE")
         } else {
             None
         }

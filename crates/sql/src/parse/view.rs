@@ -1,6 +1,7 @@
 //! The grammar of CREATE VIEW.
 
-use model::{FullName, Result};
+use expression::Environment;
+use model::{FullName, Result, Type, Value, ViewClock};
 use sqlparser::ast;
 
 use super::reader::{Name, Reader};
@@ -11,6 +12,7 @@ pub struct ViewDefinition {
     pub or_replace: bool,
     pub columns: Vec<String>,
     pub sources: Vec<ListedSource>,
+    pub written: Option<ViewClock>,
     pub query: Box<ast::Query>,
     pub text: String,
 }
@@ -29,10 +31,20 @@ impl Reader<'_> {
         let (name, columns) = (self.name()?, self.column_names()?.unwrap_or_default());
         self.refuse(&["with"], "CREATE VIEW")?;
         let sources = if self.eat("sources") { self.in_parentheses(Self::listed_source)? } else { Vec::new() };
+        let written = if self.eat("written at") { Some(self.view_clock()?) } else { None };
         self.expect("as")?;
         let (text, query) = (self.rest(), self.query()?);
         self.refuse(&["with check option", "with local check option", "with cascaded check option"], "a view")?;
-        Ok(ViewDefinition { name, or_replace, columns, sources, query, text })
+        Ok(ViewDefinition { name, or_replace, columns, sources, written, query, text })
+    }
+
+    /// `'instant' IN 'zone'`
+    fn view_clock(&mut self) -> Result<ViewClock> {
+        let instant =
+            expression::parse_text(self.option_value()?.as_bytes(), Type::TimestampTz, &Environment::default());
+        let (Value::Int(now), _) = instant? else { unreachable!("an instant is a number") };
+        self.expect("in")?;
+        Ok(ViewClock { now, time_zone: self.option_value()? })
     }
 
     /// `schema.name (columns) AS meant`, or `name IN schema (columns) AS meant` if the text leaves the schema out.

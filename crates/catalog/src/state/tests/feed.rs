@@ -12,7 +12,10 @@ use crate::state::{
 
 fn create_view(name: &str, text_bytes: usize) -> Change {
     let (name, sql) = (FullName::new("public", name), "x".repeat(text_bytes));
-    Change::CreateView { view: Arc::new(View { name, sql, columns: Vec::new(), sources: Vec::new() }), replace: true }
+    Change::CreateView {
+        view: Arc::new(View { name, sql, columns: Vec::new(), sources: Vec::new(), written: None }),
+        replace: true,
+    }
 }
 
 fn create_table(id: u32) -> Change {

@@ -234,8 +234,13 @@ fn a_refused_commit_changes_nothing_and_stays_refused() {
     let mut bench = Bench::new(3);
     let (intent, before) = (bench.begin(), bench.state.records.version);
     let mut changes = add(&segment(intent, ORDERS, &bench.shard()));
-    let view =
-        model::View { name: model::FullName::public("regions"), sql: String::new(), columns: vec![], sources: vec![] };
+    let view = model::View {
+        name: model::FullName::public("regions"),
+        sql: String::new(),
+        columns: vec![],
+        sources: vec![],
+        written: None,
+    };
     changes.push(Change::CreateView { view: view.into(), replace: true });
     assert_eq!(refusal(bench.commit(intent, changes.clone())), SqlState::DUPLICATE_TABLE);
     assert_eq!((bench.state.records.version, bench.state.ledger.listings), (before, 0));

@@ -1,0 +1,78 @@
+//! The types that CREATE TABLE AS gives to numerics.
+//!
+//! Every numeric expression has a scale here, but in PostgreSQL only a declared column, or a cast to `numeric(p, s)`,
+//! hands one on to a new table. Any other column keeps all that is written to it later, so ours must not round either.
+
+use expression::{ANY_NUMERIC, Coercion};
+use itertools::{Itertools, izip};
+use model::{Accuracy, Column, Expr, Numeric, Result, Type, logical::Logical};
+use sqlparser::ast;
+
+use super::{Binder, Rows, expr::unnested};
+use crate::{
+    lower::{Scale, tree},
+    parse::sql_type,
+};
+
+impl Binder<'_> {
+    /// What the text says of the scale of an item of a select list.
+    pub fn written_scale(&self, item: &ast::Expr, bound: &Expr) -> Option<Scale> {
+        match unnested(item) {
+            ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => self.scale_of(bound),
+            ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
+                Some(if sql_type(data_type).ok()? == ANY_NUMERIC { Scale::Any } else { Scale::Declared })
+            }
+            _ => None,
+        }
+    }
+
+    pub fn scale_of(&self, output: &Expr) -> Option<Scale> {
+        let Expr::Column(column) = output else { return None };
+        self.builder.scales.as_ref()?.get(column).copied()
+    }
+
+    /// Notes the `scales` of a query's outputs. `x` and `x::numeric` are one column, so an output may need a copy.
+    pub fn note_scales(&mut self, plan: &mut Logical, outputs: &mut [(String, Expr)], scales: Vec<Option<Scale>>) {
+        let mut copies = Vec::new();
+        for ((name, output), scale) in izip!(outputs, scales) {
+            if self.builder.scales.is_some()
+                && matches!(output.ty(), Type::Numeric(_))
+                && self.scale_of(output) != scale
+            {
+                let copy = self.builder.names.column(&*name, output.ty());
+                self.builder.note_scale(copy, scale);
+                copies.push((copy, std::mem::replace(output, copy.into())));
+            }
+        }
+        *plan = tree::map(tree::take(plan), copies);
+    }
+
+    pub fn note_declared(&mut self, columns: impl Iterator<Item = Column>) {
+        columns.for_each(|column| self.builder.note_scale(column, Some(Scale::Declared)));
+    }
+
+    /// The query of a CREATE TABLE AS, with its outputs in the types of the new columns.
+    pub fn query_to_store(&mut self, query: &ast::Query) -> Result<Rows> {
+        self.builder.scales = Some(Default::default());
+        let mut rows = self.query(query)?;
+        let types = rows.outputs.iter().map(|(_, it)| stored_type(it.ty(), self.scale_of(it))).collect_vec();
+        for ((_, output), ty) in izip!(&mut rows.outputs, types) {
+            *output = self.cast(output.clone(), ty, Coercion::Assignment)?;
+        }
+        Ok(rows)
+    }
+}
+
+/// One that a CREATE TABLE can name, so that a backup restores it.
+fn stored_type(ty: Type, scale: Option<Scale>) -> Type {
+    let (Type::Numeric(own), Type::Numeric(any)) = (ty, ANY_NUMERIC) else { return ty };
+    let has_room = |whole_digits| whole_digits <= any.precision - any.scale;
+    let is_any = own.scale == any.scale || own.scale < any.scale && has_room(own.precision - own.scale);
+    match scale {
+        _ if own.is_floating() && is_any => ANY_NUMERIC,
+        Some(Scale::Declared) if !own.is_floating() => ty,
+        Some(Scale::Any) if own.scale <= any.scale => ANY_NUMERIC,
+        // It keeps its scale, so that a sum of cents still prints as 10.50.
+        _ => Type::Numeric(Numeric { precision: any.precision, scale: own.scale, accuracy: Accuracy::Unrounded }),
+    }
+}
