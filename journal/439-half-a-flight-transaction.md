@@ -7,8 +7,8 @@
 **Fix.** Every successful reply to a call without a token offers one, and the driver presents it from then on. A token whose session is gone gets 28P01.
 
 The same ingest committed by itself when the reply to a commit or a rollback was lost, since the driver then begins no new transaction. If that call was cut off,
-or the session's next call comes on another connection, such an ingest is now refused. A reply that merely comes after the client's own timeout cannot be noticed by the node.
+or the session's next call comes on another connection or after half of its `grpc-timeout`, such an ingest is now refused. Refusing it always would refuse a client that has just turned autocommit on.
 
 **Test.** `tests/clients/test_flight_sessions.py`: `test_a_driver_without_a_handshake_..` and `test_an_ingest_does_not_commit_by_itself_..`.
 
-**Cost.** After a restart such a client must connect again, as one with a Handshake always had to.
+**Cost.** After a restart such a client must connect again, as one with a Handshake always had to. One that has a timeout, turns autocommit on, waits and then ingests gets 55000 until it runs a statement.

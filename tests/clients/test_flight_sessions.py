@@ -3,6 +3,7 @@
 import base64
 import os
 import signal
+import time
 from pathlib import Path
 
 import adbc_driver_flightsql.dbapi as flightsql
@@ -73,9 +74,10 @@ class Client:
         list(call := self.channel.stream_stream(SERVICE + "DoPut")(iter([request]), metadata=self.headers))
         return call
 
-    def act(self, name, body=b""):
+    def act(self, name, body=b"", timeout=None):
         request = field(1, b"type.googleapis.com/arrow.flight.protocol.sql.Action" + name + b"Request") + field(2, body)
-        return list(self.channel.unary_stream(SERVICE + "DoAction")(field(1, name) + field(2, request), metadata=self.headers))
+        action = self.channel.unary_stream(SERVICE + "DoAction")
+        return list(action(field(1, name) + field(2, request), metadata=self.headers, timeout=timeout))
 
     def begin(self):
         return self.act(b"BeginTransaction")[0][-8:]
@@ -154,7 +156,25 @@ def test_an_ingest_does_not_commit_by_itself_when_the_reply_to_a_commit_may_be_l
     client.channel.close()
     later.headers = client.headers
     assert later.ingest(messages(pa.table({"id": [1]}))) == "55000"
-    assert ids() == []
+
+    # The node cannot know whether its reply came before the client's timeout.
+    client = Client(cluster, later.channel)
+    later.headers = client.headers
+    client.act(b"EndTransaction", field(1, client.begin()) + COMMIT, timeout=10)
+    time.sleep(6)
+    assert state(client.update, "SELECT 1", b"a transaction that has ended") == "55000"
+    assert later.ingest(messages(pa.table({"id": [2]}))) == "55000"
+    client.end(client.begin(), COMMIT)
+    assert later.ingest(messages(pa.table({"id": [3]}))) is None
+    assert ids() == [3]
+
+
+def test_an_empty_batch_of_parameters_does_not_write_the_last_ones_again(cluster, ids):
+    with adbc(cluster, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute("INSERT INTO t VALUES ($1)", [1])
+        with pytest.raises(Error, match="42P02"):
+            cursor.execute("INSERT INTO t VALUES ($1)", pa.record_batch({"id": pa.array([], pa.int64())}))
+    assert ids() == [1]
 
 
 def test_an_answer_that_cannot_be_kept_or_fetched_does_not_deny_a_commit(cluster, ids):
@@ -162,6 +182,9 @@ def test_an_answer_that_cannot_be_kept_or_fetched_does_not_deny_a_commit(cluster
     wrote, read = client.ticket("INSERT INTO t VALUES (0); SELECT 1"), client.ticket("SELECT 1")
     client.fetch(wrote), client.fetch(read)
     assert (state(client.fetch, wrote), state(client.fetch, read)) == ("40003", "34000")
+    stranger = Client(cluster, Raw.channel_to(cluster), logs_in=False)
+    stranger.headers = [("authorization", "Bearer 0.0")]
+    assert (state(stranger.fetch, wrote), state(stranger.fetch, read)) == ("40003", "28P01")
 
     wide, saved = ", ".join(f"1 AS c{at}" for at in range(1000)), [0]
     with psycopg.connect(cluster.dsn, autocommit=True) as hoarder:

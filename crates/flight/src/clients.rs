@@ -75,14 +75,26 @@ pub struct State {
     detached: Option<Instant>,
 }
 
-/// Whether the session's last turn was the end of a transaction. Drivers begin the next one at once.
+/// Whether a transaction has ended, and the session has neither begun one nor run a statement since.
+/// Drivers begin the next one at once.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Ending {
     #[default]
     No,
-    Answered,
+    /// If the call had a timeout, a client that comes back so late may have stopped waiting for the reply.
+    Answered { doubtful_from: Option<Instant> },
     /// The call was cut off, or the connection after it. The client may believe that a transaction is open.
     PerhapsUnheard,
+}
+
+impl Ending {
+    pub fn may_be_unheard(self) -> bool {
+        match self {
+            Self::No => false,
+            Self::Answered { doubtful_from } => doubtful_from.is_some_and(|from| from <= Instant::now()),
+            Self::PerhapsUnheard => true,
+        }
+    }
 }
 
 /// A call's session.
@@ -295,7 +307,7 @@ impl Client {
         let _waiting = self.waiting.subscribe();
         let mut session = self.session.lock().await;
         session.close_interrupted_cursors();
-        Turn { session, succeeded: false, ending: std::mem::take(&mut self.state.lock().ending) }
+        Turn { session, succeeded: false }
     }
 
     /// For a call that has the turn and waits for its client's rows. A driver whose source of rows has failed may leave
@@ -321,7 +333,7 @@ impl Client {
         *shared = Arc::downgrade(&attachment);
         let mut state = self.state.lock();
         state.detached = None;
-        if state.ending == Ending::Answered {
+        if state.ending != Ending::No {
             state.ending = Ending::PerhapsUnheard;
         }
         attachment
@@ -332,8 +344,6 @@ impl Client {
 pub struct Turn<'a> {
     session: tokio::sync::MutexGuard<'a, Session>,
     succeeded: bool,
-    /// Of the turn before it.
-    pub ending: Ending,
 }
 
 impl Turn<'_> {

@@ -17,7 +17,7 @@ use transport::Place;
 use crate::{
     FlightFrontend, answer,
     clients::{Attached, Caller},
-    grpc::{Incoming, Outgoing, lost},
+    grpc::{Incoming, Outgoing, lost, timeout_of},
     intake::Intake,
     service::{self, Call},
     status,
@@ -119,6 +119,7 @@ async fn call(
         follows_commit = method == "DoGet" && answer::follows_commit(&mut incoming).await;
         let Caller { client, token: offered } = found?;
         token.clone_from(&offered);
+        let timeout = timeout_of(&head.headers);
         // A driver's commit is two actions: it ends one transaction, and begins the next.
         let place = frontend.limits.for_call(&client.user).await.inspect_err(|_| {
             follows_commit |= method == "DoAction" && client.state.lock().has_just_committed();
@@ -131,6 +132,7 @@ async fn call(
                 client: &client,
                 canceller: &canceller,
                 arrived,
+                timeout,
                 offered_token: offered.as_deref(),
             };
             // Boxed, so that a call that waits for its place holds no room for a running statement.

@@ -6,7 +6,7 @@ use arrow::buffer::MutableBuffer;
 use bytes::{Buf, Bytes};
 use h2::{SendStream, server::SendResponse};
 use http::{
-    Response,
+    HeaderMap, Response,
     header::{AUTHORIZATION, CONTENT_TYPE},
 };
 use memory::{Account, Reservation};
@@ -168,6 +168,22 @@ pub fn frame(message: &impl prost::Message) -> Bytes {
     frame.extend((bytes as u32).to_be_bytes());
     message.encode_raw(&mut frame);
     frame.into()
+}
+
+/// What the header `grpc-timeout` says: up to eight digits, and a unit.
+pub fn timeout_of(headers: &HeaderMap) -> Option<Duration> {
+    let text = headers.get("grpc-timeout")?.to_str().ok()?;
+    let (number, unit) = text.split_at(text.len().checked_sub(1)?);
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(number.parse().ok()?)
 }
 
 pub fn violation(message: impl fmt::Display) -> Error {

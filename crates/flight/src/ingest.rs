@@ -25,12 +25,12 @@ impl Call<'_> {
     pub async fn ingest(self, command: &CommandStatementIngest, upload: &mut Upload<'_>) -> Result<i64> {
         let mut turn = self.turn(command.transaction_id.as_deref()).await?;
         // ADBC's ingest names no transaction, and must not commit by itself while its client has autocommit off.
-        if turn.ending == Ending::PerhapsUnheard && turn.transaction_status() == TransactionStatus::Idle {
-            self.client.state.lock().ending = turn.ending;
+        if self.client.state.lock().ending.may_be_unheard() && turn.transaction_status() == TransactionStatus::Idle {
             return Err(ended()
                 .with_detail("The reply to its commit or rollback may have been lost.")
                 .with_hint("Begin a transaction, run any other statement, or connect again."));
         }
+        self.client.state.lock().ending = Ending::No;
         let deadline = turn.times_out_at();
         let (statements, memory) = self.read(&mut turn, &script(command, &upload.columns)?).await?;
         let mut last = None;

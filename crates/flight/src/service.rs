@@ -1,6 +1,6 @@
 //! What each of Flight's methods does, and which command or action a request holds.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use arrow::datatypes::Schema;
 use arrow_flight::{
@@ -47,6 +47,8 @@ pub struct Call<'a> {
     pub canceller: &'a Canceller,
     /// When the listener saw it. Its first statement's timeout counts from then.
     pub arrived: Instant,
+    /// For how long the client waits for its reply.
+    pub timeout: Option<Duration>,
     /// What its reply will offer, if it has brought no token. Other clients may then be using the same session.
     pub offered_token: Option<&'a str>,
 }

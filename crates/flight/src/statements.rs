@@ -72,6 +72,10 @@ impl<'a> Call<'a> {
         let (prepared, mut turn) = self.turn_of(name).await?;
         let parameters = prepared.parameters.lock().clone();
         let ran = self.execute(&mut turn, &prepared.text, parameters.as_ref().map_or(&[], |kept| &kept.0)).await?;
+        // ADBC sends no parameters at all for an empty batch, and the last ones would be written again.
+        if matches!(ran, Ran::Changed(_)) {
+            *prepared.parameters.lock() = None;
+        }
         ran.commit(turn).await
     }
 
@@ -95,7 +99,7 @@ impl<'a> Call<'a> {
         turn.commit().await.map(|()| changed)
     }
 
-    /// Keeps the parameters for the executions that follow.
+    /// Keeps the parameters for the executions that follow, up to the first that is no query.
     pub async fn bind(self, name: &[u8], upload: &mut Upload<'_>) -> Result<()> {
         let (prepared, mut bound) = (self.prepared(name)?, None);
         *prepared.parameters.lock() = None;
@@ -165,7 +169,7 @@ impl<'a> Call<'a> {
         if turn.transaction_status() != TransactionStatus::Idle {
             turn.pass();
             return Err(Error::unsupported("a second transaction in one session"));
-        } else if is_late && turn.ending == Ending::No {
+        } else if is_late && self.client.state.lock().ending == Ending::No {
             return Err(stopping());
         }
         {
@@ -178,7 +182,7 @@ impl<'a> Call<'a> {
         own_statement(&mut turn, "BEGIN").await?;
         let mut state = self.client.state.lock();
         let name = state.new_handle();
-        (state.transaction, state.is_transaction_late) = (Some(name), is_late);
+        (state.transaction, state.is_transaction_late, state.ending) = (Some(name), is_late, Ending::No);
         turn.pass();
         Ok(handle_bytes(name))
     }
@@ -198,7 +202,6 @@ impl<'a> Call<'a> {
                 _ => (!is_open).then(|| Err(ended())),
             };
             if let Some(outcome) = settled {
-                state.ending = turn.ending;
                 turn.pass();
                 return outcome;
             } else if commit && status == TransactionStatus::Failed {
@@ -219,8 +222,10 @@ impl<'a> Call<'a> {
             own_statement(&mut turn, "BEGIN").await?;
             return outcome;
         }
+        // The client's clock started before the call arrived.
+        let doubtful_from = self.timeout.and_then(|timeout| self.arrived.checked_add(timeout / 2));
         let mut state = self.client.state.lock();
-        (state.ending, state.token_of_transaction) = (Ending::Answered, None);
+        (state.ending, state.token_of_transaction) = (Ending::Answered { doubtful_from }, None);
         turn.pass();
         Ok(())
     }
@@ -248,6 +253,7 @@ impl<'a> Call<'a> {
     async fn execute(self, session: &mut Session, text: &str, parameters: &[(Value, Type)]) -> Result<Ran> {
         let (statements, _memory) = self.read(session, text).await?;
         let mut ran = Ran::Changed(-1);
+        self.client.state.lock().ending = Ending::No;
         for statement in statements {
             session.start_batch();
             ran = match session.execute(&statement, parameters).await? {
