@@ -82,3 +82,23 @@ async fn a_user_whose_statements_never_wait_leaves_the_workers_serving() {
         assert_eq!(admin.row("SELECT count(*) FROM t").await, "1000");
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_user_s_cursors_leave_descriptors_for_others() {
+    let cluster = super::strangers::node_with_few_descriptors().await;
+    let (admin, hogs) = (cluster.connect(1).await, hog(&cluster, "hog", 10, "").await);
+    let mut refused = 0;
+    for (at, client) in hogs.iter().cycle().take(600).enumerate() {
+        let sql = format!(
+            "DECLARE c{at} CURSOR WITH HOLD FOR SELECT repeat(md5(i::text), 10) FROM generate_series(1, 4000) i"
+        );
+        refused += usize::from(patiently(client.simple_query(&sql)).await.is_err());
+        if refused == 3 {
+            break;
+        }
+    }
+    assert!(refused > 0 && crate::gauge::open_files(&cluster.node(1)).len() < 400);
+    admin.run("CREATE TABLE t AS SELECT 1 AS x").await;
+    assert_eq!(admin.row("SELECT x FROM t").await, "1");
+}

@@ -80,12 +80,17 @@ async fn a_flight_client_does_not_wait_behind_the_silent_connections_of_another_
     assert!(greeted < 500, "{greeted} strangers came first");
 }
 
-#[tokio::test]
-async fn strangers_leave_descriptors_for_sessions_and_files() {
+pub async fn node_with_few_descriptors() -> Cluster {
     let (cluster, mut up) = (Cluster::unstarted(), Command::new("prlimit"));
     up.arg("--nofile=512:512").arg(shardline().as_std().get_program());
     up.args("cluster up --port 0 --nodes 1 --memory 1GiB --threads 1 --dir".split(' ')).arg(cluster.dir());
     assert!(up.output().await.unwrap().status.success());
+    cluster
+}
+
+#[tokio::test]
+async fn strangers_leave_descriptors_for_sessions_and_files() {
+    let cluster = node_with_few_descriptors().await;
     let (node, mut crowds) = (cluster.node(1), Vec::new());
     for address in [&node.sql, &node.flight, &node.listen] {
         crowds.push(silent_crowd(address, 600).await);

@@ -34,6 +34,7 @@ impl Outcome {
         Ok(match self {
             Self::Rows { columns, batches } => {
                 let held = memory.hold(ANSWER_BYTES + columns.len() * ANSWER_COLUMN_BYTES, "another answer")?;
+                let held = (held, memory.place_for_answer()?);
                 Self::Rows { columns, batches: batches.inspect(move |_| _ = &held).boxed() }
             }
             Self::CopyIn(mut copy) => {

@@ -22,6 +22,10 @@ const POOL_DIVISOR: usize = 4;
 /// However large the pool. Decoding a message keeps a thread for as long as it takes to check all of its text.
 const MOST_MESSAGE_BYTES: usize = 1 << 30;
 
+/// Answers beyond the limit, so that one user cannot shut the others out.
+const SPARE_ANSWERS: usize = 16;
+const SPARE_ANSWERS_PER_USER: usize = 4;
+
 /// A client that has waited this long is better off with an error, since another node may have room.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -30,16 +34,23 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct ClientQuotas {
     kept: Quota,
     messages: Quota,
+    answers: Quota,
     /// One for all clients: with one each, a crowd of them would shrink every query's share to nothing.
     account: Account,
 }
 
 impl ClientQuotas {
-    pub fn new(governor: &Arc<Governor>) -> Self {
+    /// `answers` may be unread at once.
+    pub fn new(governor: &Arc<Governor>, answers: usize) -> Self {
         let common = (governor.pool_bytes() / POOL_DIVISOR).next_multiple_of(1 << 20);
         Self {
             kept: Quota::new(QuotaLimits { common, spare: common / 4, spare_per_user: common / 16 }),
             messages: Quota::new(QuotaLimits { common, spare: common / 4, spare_per_user: common / 16 }),
+            answers: Quota::new(QuotaLimits {
+                common: answers,
+                spare: SPARE_ANSWERS,
+                spare_per_user: SPARE_ANSWERS_PER_USER,
+            }),
             account: governor.account(),
         }
     }
@@ -83,6 +94,14 @@ impl ClientMemory {
     pub fn hold(&self, bytes: usize, what: &str) -> Result<Held> {
         let mut held = self.nothing();
         held.resize(bytes, what).map(|()| held)
+    }
+
+    /// An answer keeps its spill files open until it has been read.
+    pub fn place_for_answer(&self) -> Result<Grant> {
+        self.0.quotas.answers.try_take(&self.0.user, 1).ok_or_else(|| {
+            Error::new(SqlState::INSUFFICIENT_RESOURCES, "too many cursors and unread answers on this node")
+                .with_hint("Close cursors, connect to another node, or raise the limit on open files.")
+        })
     }
 
     pub fn nothing(&self) -> Held {
@@ -151,7 +170,7 @@ mod tests {
     #[test]
     fn sessions_share_one_limit_which_the_governor_sees() {
         let governor = Governor::new(64 << 20, std::env::temp_dir()).unwrap();
-        let quotas = ClientQuotas::new(&governor);
+        let quotas = ClientQuotas::new(&governor, 1);
         let hold = |user, bytes| quotas.for_session(user).hold(INCLUDED_BYTES + bytes, "it").ok();
         let hog: Vec<_> = std::iter::from_fn(|| hold("hog", 1 << 20)).collect();
         assert_eq!(governor.used_bytes(), 17 << 20);

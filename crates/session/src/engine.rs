@@ -10,6 +10,9 @@ use transport::Transport;
 
 use crate::turns::Turns;
 
+/// One unread answer for each session that the descriptors allow. Each may keep two spill files.
+const ANSWERS_DESCRIPTORS_DIVISOR: usize = 4;
+
 /// What all sessions of a node share, and all that its frontends know of it.
 pub struct Engine {
     pub(crate) coordinator: Arc<Coordinator>,
@@ -27,7 +30,7 @@ impl Engine {
         Arc::new(Self {
             authenticator: Authenticator::new(catalog.clone(), transport.has_secret()),
             system: System::start(transport, catalog.clone(), governor.clone(), limiter.clone()),
-            client_quotas: ClientQuotas::new(governor),
+            client_quotas: ClientQuotas::new(governor, transport::share_of_descriptors(ANSWERS_DESCRIPTORS_DIVISOR)),
             turns: Turns::new(coordinator.workers),
             limiter,
             coordinator: Arc::new(coordinator),
