@@ -17,7 +17,8 @@ tidies up, and a late piece or commit is refused because its stage is closed.
 | Commit table by table | It is not all or nothing. |
 
 **Tests.** `restores::more_files_than_a_node_could_describe_are_restored`, `restores::nobody_sees_a_staged_transaction_..`, and `state/tests/stages.rs` in the catalog.
-Two ignored tests restore 10,000 tables into three nodes, and 100 into 400. The second has not been run.
+Two ignored tests restore 10,000 tables into three nodes, and 100 into 400; neither has been run. By hand, 10,000 tables of 100 rows went into three nodes of
+128 MiB in 572 s on a busy machine, and no node passed 38 MiB.
 
 **Cost.** The `catalog` and `wire` formats have two more changes and two more kinds of object. Finding a table or view by name takes one more read of the node's
 catalog. A restore needs the catalog's leader for each piece, and not only at its end. Its names are taken while it runs, and for up to a lease after its node dies.

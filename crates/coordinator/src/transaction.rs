@@ -12,11 +12,9 @@ use crate::{Coordinator, premises};
 /// What a segment takes beside its summary, with the copies that statements and the commit make of it.
 const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
 
-/// The share of the pool that the segments of all open transactions may take.
+/// The share of the pool that the segments of all open transactions may take. Their statistics have what is left of it:
+/// with more, the node would stop admitting the very statements that end those transactions.
 const SEGMENTS_ONE_IN: usize = 2;
-
-/// And the share for the statistics of their rows.
-const STATISTICS_ONE_IN: usize = 2;
 
 /// What a change takes beside its lists and texts.
 const CHANGE_BYTES: usize = 256;
@@ -190,17 +188,17 @@ impl Transaction {
         }
         let memory = self.memory.get_or_insert_with(|| node.uncommitted.reservation());
         reserve_for(memory, self.writes.iter().flat_map(|(_, written)| &written.segments))?;
-        self.count_statistics(&node.uncommitted_statistics);
+        self.count_statistics(&node.uncommitted_statistics, node.uncommitted.used_bytes());
         Ok(rows)
     }
 
     /// Statistics decide no answer, so those that have no room are dropped. ANALYZE makes them again.
-    fn count_statistics(&mut self, account: &Account) {
+    fn count_statistics(&mut self, account: &Account, segments_bytes: usize) {
         let memory = self.statistics_memory.get_or_insert_with(|| account.reservation());
         memory.resize(0);
         for (_, written) in &mut self.writes {
             let bytes = written.statistics.as_ref().map_or(0, |statistics| statistics.memory_bytes());
-            if account.used_bytes() + bytes <= account.governor().pool_bytes() / STATISTICS_ONE_IN {
+            if segments_bytes + account.used_bytes() + bytes <= account.governor().pool_bytes() / SEGMENTS_ONE_IN {
                 memory.resize(memory.bytes() + bytes);
             } else {
                 written.statistics = None;
@@ -318,4 +316,27 @@ fn change_bytes(change: &Change) -> usize {
 
 pub fn now_micros() -> i64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use memory::Governor;
+    use model::{Distribution, FullName, Type};
+    use statistics::Collector;
+
+    use super::*;
+
+    #[test]
+    fn statistics_give_way_to_segments() {
+        let (dir, statistics) = (tempfile::tempdir().unwrap(), Collector::new([Type::Text; 8], 0));
+        let bytes = statistics.memory_bytes();
+        let account = Governor::new(4 * bytes, dir.path().into()).unwrap().account();
+        let table = Arc::new(Table::new(TableId(1), FullName::public("t"), Vec::new(), Distribution::Replicated));
+        let writes = vec![(table, Written { statistics: Some(statistics), ..Written::default() })];
+        let mut transaction = Transaction { writes, ..Transaction::default() };
+        for (segments_bytes, kept_bytes) in [(bytes, bytes), (bytes + 1, 0)] {
+            transaction.count_statistics(&account, segments_bytes);
+            assert_eq!(account.used_bytes(), kept_bytes);
+        }
+    }
 }
