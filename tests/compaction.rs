@@ -123,6 +123,22 @@ async fn compaction_keeps_the_order_of_the_load() {
 }
 
 #[tokio::test]
+async fn a_shard_that_has_lost_a_file_does_not_keep_the_others_from_being_compacted() {
+    let cluster = Cluster::start(1).await;
+    cluster.close_gate("compact");
+    let client = cluster.connect(1).await;
+    // This table's first round is held at the gate, so the other's begins only once its file is gone.
+    client.run("CREATE TABLE first AS SELECT 1 AS id; DELETE FROM first").await;
+    cluster.held_at("compact").await;
+    let earlier = cluster.segments(1);
+    fragmented(&client, "BY (id)").await;
+    let [before, _] = stored(&client).await;
+    fs::remove_file(cluster.segments(1).into_keys().find(|file| !earlier.contains_key(file)).unwrap()).unwrap();
+    cluster.open_gate("compact");
+    eventually("the other shards are merged", async || stored(&client).await[0] < before / 2).await;
+}
+
+#[tokio::test]
 async fn deletions_and_open_transactions_outlast_a_split_and_a_move() {
     let cluster = Cluster::start(3).await;
     let [client, winner, loser] = [cluster.connect(1).await, cluster.connect(2).await, cluster.connect(3).await];

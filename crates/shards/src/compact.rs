@@ -100,20 +100,22 @@ impl Shards {
         let latest = self.0.catalog.latest();
         // The definition must be as new as the segments, which may have a column that was added a moment ago.
         let Some(table) = &latest.table_by_id(table) else { return Ok(false) };
-        let (mut jobs, mut has_work) = (Vec::new(), false);
+        // A shard whose job fails, as over a lost file, does not hold up the others.
+        let (mut jobs, mut has_work, mut outcome) = (Vec::new(), false, Ok(()));
         for shard in self.own_replicas(&latest).into_iter().map(|(shard, _)| shard) {
             if self.may_compact(&latest, shard) && !tidy.contains(&shard.id) {
-                match self.find_job(&latest, table, shard.id, account).await? {
-                    Some(job) => jobs.push((shard, job)),
-                    None => tidy.push(shard.id),
+                match self.find_job(&latest, table, shard.id, account).await {
+                    Ok(Some(job)) => jobs.push((shard, job)),
+                    Ok(None) => tidy.push(shard.id),
+                    Err(error) => outcome = Err(error),
                 }
             }
             has_work |= !jobs.is_empty();
             if jobs.iter().map(|(_, job)| job.listings()).sum::<usize>() >= JOB_SEGMENTS {
-                self.do_jobs(&latest, table, std::mem::take(&mut jobs), pace, account).await?;
+                outcome = self.do_jobs(&latest, table, std::mem::take(&mut jobs), pace, account).await.and(outcome);
             }
         }
-        self.do_jobs(&latest, table, jobs, pace, account).await.map(|()| has_work)
+        self.do_jobs(&latest, table, jobs, pace, account).await.and(outcome).map(|()| has_work)
     }
 
     /// One commit, with those of the jobs that can be done now.
@@ -138,14 +140,20 @@ impl Shards {
         }
         let intent = catalog.begin_write().await?;
         gate::pass("compact").await;
-        let (mut written, mut removals) = (Written::default(), Vec::new());
+        let (mut written, mut removals, mut outcome) = (Written::default(), Vec::new(), Ok(()));
         for (shard, job) in jobs {
             let replaced = || job.segments.iter().chain(&job.vectors);
             self.0
                 .throttle
                 .pass(replaced().map(|segment| segment.bytes).sum::<u64>() * shard.replicas.len() as u64, pace)
                 .await;
-            let new = self.rewrite(latest, table, &job, intent.id(), account).await?;
+            let new = match self.rewrite(latest, table, &job, intent.id(), account).await {
+                Ok(new) => new,
+                Err(error) => {
+                    outcome = Err(error);
+                    continue;
+                }
+            };
             // A majority is enough for new rows, but old ones must not end up with fewer replicas than they had.
             if new.segments.iter().all(|segment| shard.replicas.iter().all(|replica| segment.holders.contains(replica)))
             {
@@ -154,8 +162,11 @@ impl Shards {
                 written.merge(new);
             }
         }
+        if removals.is_empty() && outcome.is_err() {
+            return outcome;
+        }
         gate::pass("compacted").await;
-        self.commit(&intent, latest.version(), vec![(table.clone(), written)], removals).await.map(drop)
+        self.commit(&intent, latest.version(), vec![(table.clone(), written)], removals).await.and(outcome)
     }
 
     /// It is the job of the replica that queries read. A shard that is being copied or cut is left alone, or that work
