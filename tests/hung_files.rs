@@ -1,16 +1,21 @@
 //! A call on a file holds its thread while the disk hangs, but must not hold a statement. Each fault lasts to the end.
 #![cfg(target_os = "linux")]
 
-use std::{fs, pin::pin};
+use std::{fs, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt, future::join_all};
+use tokio::time::timeout;
 use tokio_postgres::error::SqlState;
 
 use crate::{
     harness::{Cluster, patiently, refusal},
+    known_bug,
     memory::numbers,
 };
+
+/// Of 100 KB each, these are more than a node keeps in memory.
+const VIEWS: usize = 100;
 
 async fn start(nodes: usize, threads: usize) -> Cluster {
     let mut cluster = Cluster::unstarted();
@@ -85,4 +90,26 @@ async fn a_client_whose_answer_is_in_a_spill_file_that_hangs_gets_an_error() {
         Ok(())
     };
     assert_turned_away(patiently(first_error).await);
+}
+
+/// The node's copy of a large catalog is on its disk, and the session thread that binds a statement reads it itself.
+#[tokio::test]
+async fn a_statement_that_reads_a_large_catalog_from_a_disk_that_hangs_gets_an_error() {
+    let cluster = start(1, 1).await;
+    let client = cluster.connect(1).await;
+    for at in 0..VIEWS {
+        client.run(&format!("CREATE VIEW v{at} AS SELECT '{}'", "v".repeat(100_000))).await;
+    }
+    hang(&cluster, 1, "catalog/reads-hang");
+    let read_all = async {
+        for at in 0..VIEWS {
+            client.simple_query(&format!("SELECT count(*) FROM v{at}")).await?;
+        }
+        Ok(())
+    };
+    let outcome = timeout(Duration::from_secs(30), read_all).await;
+    known_bug::shows(
+        "a statement gets an answer or an error while reads of the catalog hang",
+        outcome.map(assert_turned_away).is_ok(),
+    );
 }

@@ -92,6 +92,8 @@ impl Monitor {
 
     pub fn woke(&mut self, wake: Wake) {
         self.wakes.add(wake, self.now);
+        // The process may be stopped again before its next tick.
+        self.unsent.has_vitals |= wake.delay >= BADLY_STARVED_DELAY && self.symptom().is_some();
     }
 
     /// Some work has got a sync done, so the disk is at worst slow.
@@ -265,8 +267,12 @@ mod tests {
                 '(' => monitor.probe_waits(&Resource::Disk),
                 ')' | '!' => monitor.probe_ended(&Resource::Disk, event == '!'),
                 'y' => monitor.synced(),
-                'p' | 'l' | 'b' => {
-                    let delay = Duration::from_millis(if event == 'p' { 1 } else { 300 });
+                'p' | 'l' | 'b' | 'v' => {
+                    let delay = Duration::from_millis(match event {
+                        'p' => 1,
+                        'v' => 2500,
+                        _ => 300,
+                    });
                     monitor.woke(Wake { delay, had_cpu: event == 'b' })
                 }
                 's' => monitor.found_silent(PEER),
@@ -319,13 +325,14 @@ mod tests {
         assert_eq!(shown, format!("++++++++--{}++", "-".repeat(19)));
     }
 
-    /// A wake is prompt, late, or late in a process that is busy.
+    /// A wake is prompt, late, very late, or late in a process that is busy.
     #[test]
     fn a_node_is_starved_only_if_nearly_every_wake_is_late_and_it_gets_little_cpu() {
         let starved = |events| transcript(events, |monitor| if monitor.symptom().is_some() { 'x' } else { '-' });
         assert_eq!(starved("ppllllplpp"), "-----xxx--");
         assert_eq!(starved("lpplplplpllp"), "------------");
         assert_eq!(starved("bbbbbbbb"), "--------");
+        assert_eq!(starved("pvppvvppvpvp"), "-----xx---x-");
     }
 
     #[test]

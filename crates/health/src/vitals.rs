@@ -4,12 +4,19 @@
 use std::{collections::VecDeque, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use timeouts::{PROBE_STALLED_AFTER, STARVED_DELAY, VITALS_WINDOW};
+use timeouts::{
+    BADLY_STARVED_DELAY, DISK_STALLED_AGAIN_AFTER, LONG_STOP, PROBE_STALLED_AFTER, STARVED_DELAY, VITALS_WINDOW,
+};
 
 use crate::Ailment;
 
-/// The CPU's reading is the second shortest delay of so many wakes. One pause delays only one of them.
+/// The most wakes that the CPU's reading depends on.
 const WAKES: usize = 5;
+
+/// A node is starved if so many of its last so many wakes were this late. One pause delays only one of them. The longer
+/// the delays, the fewer it takes, since statements wait meanwhile.
+const STARVED_IF: [(usize, usize, Duration); 3] =
+    [(4, WAKES, STARVED_DELAY), (2, 2, BADLY_STARVED_DELAY), (2, 3, LONG_STOP)];
 
 /// Something without which a node's work does not end.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +41,7 @@ pub struct Reading {
     pub longest: Duration,
     /// Whether the last probe that ended gave an error.
     pub is_failing: bool,
+    pub is_stalled: bool,
     /// Whether it has been stalled within `VITALS_WINDOW`.
     pub was_stalled: bool,
 }
@@ -43,7 +51,7 @@ impl Reading {
     pub fn symptom(&self) -> Option<Ailment> {
         match self.is_failing {
             true => Some(Ailment::Failing(self.resource.clone())),
-            false => (self.waiting >= self.resource.stalled_after()).then(|| Ailment::Stalled(self.resource.clone())),
+            false => self.is_stalled.then(|| Ailment::Stalled(self.resource.clone())),
         }
     }
 
@@ -56,10 +64,6 @@ impl Reading {
 impl Resource {
     pub fn is_disk(&self) -> bool {
         matches!(self, Self::Disk | Self::Files)
-    }
-
-    fn stalled_after(&self) -> Duration {
-        if *self == Self::Cpu { STARVED_DELAY } else { PROBE_STALLED_AFTER }
     }
 }
 
@@ -104,8 +108,12 @@ impl Probes {
     pub fn reading(&self, resource: Resource, now: Duration) -> Reading {
         let waiting = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
         let recent = self.waits.iter().filter(|(ended, _)| now - *ended < VITALS_WINDOW);
-        let longest = recent.map(|(_, wait)| *wait).fold(waiting, Duration::max);
-        Reading { resource, waiting, longest, is_failing: self.is_failing, was_stalled: longest >= PROBE_STALLED_AFTER }
+        let waits = recent.map(|(_, wait)| *wait).chain([waiting]);
+        let longest = waits.clone().fold(waiting, Duration::max);
+        let recurs = resource == Resource::Disk && waits.filter(|&wait| wait >= DISK_STALLED_AGAIN_AFTER).count() >= 2;
+        let limit = if recurs { DISK_STALLED_AGAIN_AFTER } else { PROBE_STALLED_AFTER };
+        let (is_stalled, was_stalled) = (waiting >= limit, longest >= limit);
+        Reading { resource, waiting, longest, is_failing: self.is_failing, is_stalled, was_stalled }
     }
 }
 
@@ -136,11 +144,14 @@ impl Wakes {
     }
 
     fn usual_delay(&self) -> Duration {
-        let mut delays = [Duration::ZERO; WAKES];
-        let latest = self.recent.iter().rev().map(|(_, wake)| if wake.had_cpu { Duration::ZERO } else { wake.delay });
-        delays.iter_mut().zip(latest).for_each(|(slot, delay)| *slot = delay);
-        delays.sort_unstable();
-        delays[1]
+        let delay_by = |(late, of, least): (usize, usize, Duration)| {
+            let mut delays = [Duration::ZERO; WAKES];
+            let latest = self.recent.iter().rev().take(of);
+            delays.iter_mut().zip(latest).filter(|(_, it)| !it.1.had_cpu).for_each(|(slot, it)| *slot = it.1.delay);
+            delays.sort_unstable();
+            Some(delays[WAKES - late]).filter(|&delay| of == WAKES || delay >= least)
+        };
+        STARVED_IF.into_iter().filter_map(delay_by).max().unwrap_or_default()
     }
 
     /// None before the first wake.
@@ -150,6 +161,7 @@ impl Wakes {
             waiting: self.usual_delay(),
             longest: self.recent.iter().map(|(_, wake)| wake.delay).max()?,
             is_failing: false,
+            is_stalled: self.usual_delay() >= STARVED_DELAY,
             was_stalled: self.last_starved.is_some_and(|at| now - at < VITALS_WINDOW),
         })
     }

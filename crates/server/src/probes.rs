@@ -4,7 +4,7 @@
 use std::{convert::Infallible, pin::pin, time::Duration};
 
 use catalog::Catalog;
-use health::{Resource, Wake};
+use health::{Monitor, Resource, Wake};
 use memory::FileCalls;
 use model::NodeId;
 use nix::sys::{
@@ -12,7 +12,7 @@ use nix::sys::{
     time::TimeValLike,
 };
 use shards::Shards;
-use timeouts::{CONNECTION_TICK, PROBE_EVERY, STARVED_DELAY, WAKE_EVERY};
+use timeouts::{CONNECTION_TICK, PROBE_EVERY, SLOW_DISK_PROBE_EVERY, STARVED_DELAY, VITALS_WINDOW, WAKE_EVERY};
 use tokio::{
     runtime::Handle,
     time::{Instant, sleep, timeout},
@@ -110,6 +110,7 @@ async fn probe<Task: Future<Output = bool>, Work: PartialEq + Copy>(
     // Nodes that share a disk, and started together, must not all sync together. The others keep in step, however
     // long each takes, so that one wake-up of this thread starts them all.
     let (started, mut first_disk_pause) = (Instant::now(), Some(PROBE_EVERY.mul_f64(rand::random())));
+    let mut is_slow_until = started;
     loop {
         let (mut task, mut last_seen) = (pin!(task()), None);
         let works = loop {
@@ -119,11 +120,16 @@ async fn probe<Task: Future<Output = bool>, Work: PartialEq + Copy>(
             if let Ok(works) = timeout(CONNECTION_TICK, &mut task).await {
                 break works;
             }
+            is_slow_until = Instant::now() + VITALS_WINDOW;
         };
         health.update_quietly(|monitor| monitor.probe_ended(&resource, !works));
         let into_period = Duration::from_nanos((started.elapsed().as_nanos() % PROBE_EVERY.as_nanos()) as u64);
-        let is_disk = resource == Resource::Disk;
-        sleep(if is_disk { first_disk_pause.take().unwrap_or(PROBE_EVERY) } else { PROBE_EVERY - into_period }).await;
+        let pause = match resource {
+            Resource::Disk if Instant::now() < is_slow_until => SLOW_DISK_PROBE_EVERY,
+            Resource::Disk => first_disk_pause.take().unwrap_or(PROBE_EVERY),
+            _ => PROBE_EVERY - into_period,
+        };
+        sleep(pause).await;
     }
 }
 
@@ -137,7 +143,9 @@ async fn probe_cpu(health: Health) -> Infallible {
         sleep(nap).await;
         let had_cpu = cpu_time().saturating_sub(cpu_before) > began.elapsed() / STARVED_CPU_ONE_IN;
         delay = began.elapsed().saturating_sub(nap);
-        health.update_quietly(|monitor| monitor.woke(Wake { delay, had_cpu }));
+        let woke = |monitor: &mut Monitor| monitor.woke(Wake { delay, had_cpu });
+        // Those who wait for it may not get to see another tick for seconds.
+        if delay >= STARVED_DELAY { health.update(woke) } else { health.update_quietly(woke) }
     }
 }
 

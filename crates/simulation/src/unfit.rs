@@ -90,6 +90,33 @@ fn a_node_whose_link_loses_large_packets_is_left_out_until_it_recovers() {
     Runner::new(0..6).expect_no_failure(|seed, root| is_left_out_until_it_recovers(seed, root, narrow, REASON));
 }
 
+/// No stop is long enough for the node to be found silent. The seeds go through the leader and another voter.
+#[test]
+fn a_node_that_runs_only_between_long_stops_holds_up_nobody_for_long() {
+    Runner::new(0..12).expect_no_failure(|seed, root| {
+        let (victim, (stop, run)) =
+            (1 + seed as usize % 2 * 2, [(2500, 20), (1500, 3), (2500, 100)][seed as usize % 3]);
+        let Scene { mut cluster, mut history } = Scene::new(seed, root, 5);
+        let (struck, others, mut sent) = (cluster.now(), cluster.machines_but(&[victim]), Vec::new());
+        while cluster.now() < struck + 3 * PROMISED_AVOIDANCE {
+            cluster.set_paused(victim, true);
+            for _ in 0..stop / 500 {
+                let (send, machine) = ([History::read, History::write][sent.len() / 4 % 2], others[sent.len() % 4]);
+                sent.push((cluster.now(), send(&mut history, &mut cluster, machine)));
+                cluster.run_for(Duration::from_millis(500));
+            }
+            cluster.set_paused(victim, false);
+            cluster.run_for(Duration::from_millis(run));
+        }
+        history.check();
+        for (sent, reply) in sent {
+            let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("no answer since {sent:?}"));
+            let story = format!("from {sent:?} to {ended:?}, after a fault at {struck:?}: {outcome:?}");
+            assert!(outcome.is_ok() && *ended <= (struck + PROMISED_AVOIDANCE).max(sent + PROMPT), "{story}");
+        }
+    });
+}
+
 #[test]
 fn when_most_nodes_are_starved_none_is_blamed() {
     Runner::new(0..4).expect_no_failure(|seed, root| {

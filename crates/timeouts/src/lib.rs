@@ -127,6 +127,12 @@ pub const PROBE_EVERY: Duration = seconds(2);
 /// A probe that has seen no progress for this long is reported. A busy disk or thread takes far less.
 pub const PROBE_STALLED_AFTER: Duration = seconds(4);
 
+/// The same for a disk whose probe has waited this long once already within `VITALS_WINDOW`.
+pub const DISK_STALLED_AGAIN_AFTER: Duration = seconds(2);
+
+/// A disk that has kept a probe waiting for a tick is probed this often for a while, to see its stalls in full length.
+pub const SLOW_DISK_PROBE_EVERY: Duration = millis(250);
+
 /// A disk that has finished no sync for this long hangs, however its peers fare. Its node then turns work away by itself,
 /// since there may be no leader to give a verdict.
 pub const DISK_HANGS_AFTER: Duration = seconds(16);
@@ -140,7 +146,10 @@ pub const STARVED_DELAY: Duration = millis(50);
 /// Others avoid a starved node, but it turns its own clients away only if some wake was also this late.
 pub const BADLY_STARVED_DELAY: Duration = millis(500);
 
-/// Such a node that no leader has answered for this long turns its clients away without a verdict.
+/// Two wakes that are this late, close together, show a node that runs only between stops.
+pub const LONG_STOP: Duration = millis(1500);
+
+/// A badly starved node that no leader has answered for this long turns its clients away without a verdict.
 pub const STARVED_AND_LEADERLESS_FOR: Duration = seconds(12);
 
 /// A node remembers its probes for this long. They are what a stalled peer is compared with, and it is well again only

@@ -116,7 +116,7 @@ impl Pages {
     /// What was never written reads as zeros.
     fn read_file(&self, mut offset: u64, mut out: &mut [u8]) -> io::Result<()> {
         while let Some(file) = self.0.file.get().filter(|_| !out.is_empty()) {
-            match file.read_at(out, offset) {
+            match memory::file_call(|| file.read_at(out, offset)) {
                 Ok(0) => break,
                 Ok(read) => (offset, out) = (offset + read as u64, &mut out[read..]),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}

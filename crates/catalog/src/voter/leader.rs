@@ -84,7 +84,9 @@ impl Voter {
         let is_fit =
             |voter: &NodeId| matches!(verdicts.get(voter), None | Some(Verdict::Straggler | Verdict::Starting));
         let others = self.raft.voter_ids().filter(|voter| *voter != node.id && is_fit(voter));
-        let ask = |voter| async move { timeout(HEIR_TIMEOUT, node.compare_with(voter)).await.ok()?.then_some(voter) };
+        let ask = |voter| async move {
+            timeouts::timeout_in_ticks(HEIR_TIMEOUT, node.compare_with(voter)).await?.then_some(voter)
+        };
         let answering = join_all(others.map(ask)).await.into_iter().flatten();
         let matched = self.raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
         let Some(heir) = answering.max_by_key(|voter| matched.get(voter).copied()) else { return };

@@ -4,11 +4,14 @@
 use std::{convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream, stream::FuturesUnordered};
-use health::{Action, Bulletin, Evidence, Judge, LinkTimes, Verdict};
+use health::{Action, Bulletin, Evidence, Judge, LinkTimes, Monitor, Verdict};
 use model::NodeId;
 use serde::de::DeserializeOwned;
 use timeouts::{BULLETIN_TIMEOUT, HAND_OVER_TIMEOUT, JUDGE_TICK, LINK_TEST_TIMEOUT, SURVEY_TIMEOUT, timeout_in_ticks};
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::{
+    sync::Notify,
+    time::{MissedTickBehavior, interval, sleep, timeout},
+};
 
 use super::{Voter, leader::CONCURRENT_CALLS};
 use crate::{
@@ -19,25 +22,36 @@ use crate::{
 impl Voter {
     pub(super) async fn judge_nodes(&self, node: &CatalogNode) -> Infallible {
         self.office.lock().judge = node.transport.health().read(|monitor| Judge::succeeding(monitor.unwell()));
+        // Each step wakes the next. For a leader that is starved of CPU, every sleep between them would last seconds.
+        let (has_acted, has_spread) = (Notify::new(), Notify::new());
         tokio::select! {
-            never = self.tick_judge(node) => never,
-            never = self.send_bulletins(node) => never,
-            never = self.resign_when_unfit(node) => never,
+            never = self.tick_judge(node, &has_acted) => never,
+            never = self.send_bulletins(node, &has_acted, &has_spread) => never,
+            never = self.resign_when_unfit(node, &has_spread) => never,
         }
     }
 
-    async fn tick_judge(&self, node: &CatalogNode) -> Infallible {
+    async fn tick_judge(&self, node: &CatalogNode, has_acted: &Notify) -> Infallible {
         let (mut ticks, mut actions) = (interval(JUDGE_TICK), FuturesUnordered::new());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let (health, mut is_well) = (node.transport.health(), true);
         loop {
+            let tick = async {
+                tokio::select! {
+                    biased;
+                    _ = ticks.tick() => {}
+                    _ = health.until(Monitor::symptom), if is_well => {}
+                }
+            };
             tokio::select! {
                 biased;
-                Some(()) = actions.next() => {}
-                _ = ticks.tick() => {
+                Some(()) = actions.next() => has_acted.notify_waiters(),
+                () = tick => {
                     let snapshot = node.follower.latest();
                     let members = snapshot.members().iter().map(|it| health::Member { id: it.id, domain: &it.domain });
                     // Its own report would take several turns of a thread that may be starved.
-                    let own = node.transport.health().read(|monitor| monitor.symptom().map(|_| monitor.vitals()));
+                    let own = health.read(|monitor| monitor.symptom().map(|_| monitor.vitals()));
+                    is_well = own.is_none();
                     own.into_iter().for_each(|vitals| self.office.lock().judge.hear(node.id, Evidence::Vitals(vitals)));
                     let due = self.office.lock().judge.tick(&members.collect::<Vec<_>>());
                     actions.extend(due.into_iter().map(|action| self.act(node, action)));
@@ -72,9 +86,9 @@ impl Voter {
     }
 
     /// One after the other, so that no node hears an earlier one after a later.
-    async fn send_bulletins(&self, node: &CatalogNode) -> Infallible {
+    async fn send_bulletins(&self, node: &CatalogNode, has_acted: &Notify, has_spread: &Notify) -> Infallible {
         loop {
-            sleep(JUDGE_TICK).await;
+            let _ = timeout(JUDGE_TICK, has_acted.notified()).await;
             let Some(mut bulletin) = self.office.lock().judge.take_bulletin() else { continue };
             if self.may_be_cut_off() {
                 continue;
@@ -82,6 +96,7 @@ impl Voter {
             // Everybody needs the leader, so it is replaced and not suspected. Its heir will come to the same verdict.
             bulletin.lossy.retain(|other| *other != node.id);
             self.spread(node, bulletin).await;
+            has_spread.notify_waiters();
         }
     }
 
@@ -97,13 +112,15 @@ impl Voter {
     }
 
     /// If Raft itself is waiting for the disk, this fails. But then its heartbeats stop too, and the others elect a leader.
-    async fn resign_when_unfit(&self, node: &CatalogNode) -> Infallible {
+    async fn resign_when_unfit(&self, node: &CatalogNode, has_spread: &Notify) -> Infallible {
         loop {
-            sleep(JUDGE_TICK).await;
+            let is_known = timeout(JUDGE_TICK, has_spread.notified()).await.is_ok();
             let verdict = self.office.lock().judge.verdicts().remove(&node.id);
             if let Some(Verdict::Unwell(_) | Verdict::LossyLink) = verdict {
                 // The bulletin goes first, since this term ends with the handover.
-                sleep(2 * JUDGE_TICK).await;
+                if !is_known {
+                    let _ = timeout(2 * JUDGE_TICK, has_spread.notified()).await;
+                }
                 tokio::join!(timeout_in_ticks(HAND_OVER_TIMEOUT, self.hand_over(node)), sleep(HAND_OVER_TIMEOUT));
             }
         }

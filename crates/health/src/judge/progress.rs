@@ -79,7 +79,8 @@ impl Progress {
         unheard.retain(|node| answers.iter().all(|(peer, _)| peer != node));
         // Under overload the peers that answer in time are the luckiest, and the others are as starved as any.
         let (waiting, longest) = (Duration::MAX, Duration::MAX);
-        let starved = vec![Reading { resource: Resource::Cpu, waiting, longest, is_failing: false, was_stalled: true }];
+        let (resource, is_failing, is_stalled, was_stalled) = (Resource::Cpu, false, true, true);
+        let starved = vec![Reading { resource, waiting, longest, is_failing, is_stalled, was_stalled }];
         let answers = [answers, &Vec::from_iter(unheard.into_iter().map(|node| (node, starved.clone())))].concat();
         for (node, readings) in take(&mut self.pending) {
             let peers = || answers.iter().filter(|(peer, _)| *peer != node).flat_map(|(_, readings)| readings);

@@ -116,7 +116,14 @@ impl Court {
 fn disk(waiting: Duration, longest: Option<Duration>) -> Vec<Reading> {
     let longest = longest.unwrap_or_default();
     let was_stalled = longest >= timeouts::PROBE_STALLED_AFTER;
-    vec![Reading { resource: DISK, waiting, longest, is_failing: false, was_stalled }]
+    vec![Reading {
+        resource: DISK,
+        waiting,
+        longest,
+        is_failing: false,
+        is_stalled: waiting >= timeouts::PROBE_STALLED_AFTER,
+        was_stalled,
+    }]
 }
 
 #[test]
