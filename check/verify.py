@@ -10,16 +10,11 @@ import workload
 
 ERROR_WITHIN_S = 30
 AVOIDED_WITHIN_S = 10
-STARVED_AVOIDED_WITHIN_S = 15
-# The faults whose node must be avoided: what a breach is called, and the time allowed.
-UNWELL = {
-    "hung_disk": ("waited for a hung disk", AVOIDED_WITHIN_S),
-    "large_packets_lost": ("waited for an unwell node", AVOIDED_WITHIN_S),
-    "large_packets_of_leader_lost": ("waited for an unwell node", AVOIDED_WITHIN_S),
-    "full_disk_of_busy_leader": ("waited for an unwell node", AVOIDED_WITHIN_S),
-    "starved": ("waited for an unwell node", STARVED_AVOIDED_WITHIN_S),
-    "starved_leader": ("waited for an unwell node", STARVED_AVOIDED_WITHIN_S),
-}
+# The faults whose node must be avoided, and what a breach is called.
+UNWELL = {"hung_disk": "waited for a hung disk"} | dict.fromkeys(
+    ["large_packets_lost", "large_packets_of_leader_lost", "full_disk_of_busy_leader", "starved", "starved_leader"],
+    "waited for an unwell node",
+)
 LEAST_AVAILABILITY = 0.99
 KINDS = {"read", "wide", "bump", "load", "correction", "replicated", "insert", "insert select", "copy", "update", "delete"}
 EXAMPLES = 4  # Of each broken promise. One bug can break thousands of answers.
@@ -87,8 +82,7 @@ def check_unwell_nodes(operations, faults, drains, broken):
     """What waited for the node when it was to be avoided must end without it. After that, each of the other nodes must
     serve a read and a write. Each has clients that stay with it, so that depends on nobody's choice of nodes."""
     for fault in (fault for fault in faults if fault["kind"] in UNWELL):
-        promise, within_s = UNWELL[fault["kind"]]
-        avoided = fault["broken"] + within_s
+        promise, avoided = UNWELL[fault["kind"]], fault["broken"] + AVOIDED_WITHIN_S
         others = [o for o in operations if o["node"] not in fault["nodes"] and o["kind"] in KINDS - {"wide"}]
         for operation in others:
             if any(s["start"] < avoided and fault["undone"] < s["end"] for s in operation["statements"]):

@@ -85,6 +85,8 @@ pub(crate) struct Probes {
     waiting_since: Option<Duration>,
     /// When each recent wait ended, and how long it was.
     waits: VecDeque<(Duration, Duration)>,
+    /// When the last two probes ended that had waited for `DISK_STALLED_AGAIN_AFTER` to their end.
+    slow_ends: [Option<Duration>; 2],
     is_failing: bool,
 }
 
@@ -96,6 +98,9 @@ impl Probes {
     }
 
     pub fn end(&mut self, now: Duration, has_failed: bool) {
+        if self.waiting_since.is_some_and(|since| now - since >= DISK_STALLED_AGAIN_AFTER) {
+            self.slow_ends = [self.slow_ends[1], Some(now)];
+        }
         self.end_wait(now);
         self.is_failing = has_failed;
     }
@@ -108,9 +113,9 @@ impl Probes {
     pub fn reading(&self, resource: Resource, now: Duration) -> Reading {
         let waiting = self.waiting_since.map_or(Duration::ZERO, |since| now - since);
         let recent = self.waits.iter().filter(|(ended, _)| now - *ended < VITALS_WINDOW);
-        let waits = recent.map(|(_, wait)| *wait).chain([waiting]);
-        let longest = waits.clone().fold(waiting, Duration::max);
-        let recurs = resource == Resource::Disk && waits.filter(|&wait| wait >= DISK_STALLED_AGAIN_AFTER).count() >= 2;
+        let longest = recent.map(|(_, wait)| *wait).fold(waiting, Duration::max);
+        let slow = self.slow_ends.iter().flatten().filter(|&&ended| now - ended < VITALS_WINDOW).count();
+        let recurs = resource == Resource::Disk && slow + usize::from(waiting >= DISK_STALLED_AGAIN_AFTER) >= 2;
         let limit = if recurs { DISK_STALLED_AGAIN_AFTER } else { PROBE_STALLED_AFTER };
         let (is_stalled, was_stalled) = (waiting >= limit, longest >= limit);
         Reading { resource, waiting, longest, is_failing: self.is_failing, is_stalled, was_stalled }

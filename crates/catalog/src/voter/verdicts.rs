@@ -22,6 +22,9 @@ use crate::{
 impl Voter {
     pub(super) async fn judge_nodes(&self, node: &CatalogNode) -> Infallible {
         self.office.lock().judge = node.transport.health().read(|monitor| Judge::succeeding(monitor.unwell()));
+        // The last leader may have lost its office because it is too slow to say that it is unwell.
+        let predecessor = node.client.leader().filter(|&leader| leader != node.id);
+        self.office.lock().judge.hear(node.id, Evidence::Failed(Vec::from_iter(predecessor)));
         // Each step wakes the next. For a leader that is starved of CPU, every sleep between them would last seconds.
         let (has_acted, has_spread) = (Notify::new(), Notify::new());
         tokio::select! {
@@ -91,7 +94,11 @@ impl Voter {
             let _ = timeout(JUDGE_TICK, has_acted.notified()).await;
             let Some(mut bulletin) = self.office.lock().judge.take_bulletin() else { continue };
             if self.may_be_cut_off() {
-                continue;
+                // A starved leader has heard no majority for long whenever it gets to run. It may still accuse itself.
+                if bulletin.unwell.iter().all(|(unwell, _)| *unwell != node.id) {
+                    continue;
+                }
+                (bulletin.silent, bulletin.lossy) = Default::default();
             }
             // Everybody needs the leader, so it is replaced and not suspected. Its heir will come to the same verdict.
             bulletin.lossy.retain(|other| *other != node.id);
