@@ -70,13 +70,13 @@ impl CatalogNode {
         let health = self.transport.health();
         let ailment = |monitor: &Monitor| {
             // Such a node may never hear its verdict.
-            let is_cut_off = monitor.was_badly_starved() && self.client.leaderless_for() >= STARVED_AND_LEADERLESS_FOR;
+            let is_cut_off = monitor.is_badly_starved() && self.client.leaderless_for() >= STARVED_AND_LEADERLESS_FOR;
             let disk = monitor.own_disk_hangs(self.id).then_some(Ailment::Stalled(Resource::Disk));
             let ailment = disk.or_else(|| monitor.certain_ailment()).or_else(|| monitor.own_ailment(self.id));
             let ailment = ailment.or(is_cut_off.then_some(Ailment::Stalled(Resource::Cpu)))?;
-            // A verdict outlasts its cause by some seconds. But a starved node looks well whenever it has little to do.
+            // A verdict outlasts its cause by some seconds. But a starved node has prompt wakes now and then.
             let is_cpu = *ailment.resource() == Resource::Cpu;
-            let lasts = if is_cpu { monitor.was_badly_starved() } else { monitor.symptom().is_some() };
+            let lasts = if is_cpu { monitor.is_badly_starved() } else { monitor.symptom().is_some() };
             (lasts && matches!(&ailment, Ailment::Stalled(resource) if needs(resource))).then_some(ailment)
         };
         loop {

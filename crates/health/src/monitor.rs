@@ -200,11 +200,10 @@ impl Monitor {
         reading(Resource::Disk).filter(hangs).into_iter().chain(reading(Resource::Link)).find_map(|it| it.symptom())
     }
 
-    /// Whether this node's own probe has found it so starved in the last seconds that its statements will hardly end.
-    pub fn was_badly_starved(&self) -> bool {
-        self.wakes
-            .reading(self.now)
-            .is_some_and(|reading| reading.was_stalled && reading.longest >= BADLY_STARVED_DELAY)
+    /// Whether this node's own probe has found it so starved that its statements will hardly end, and that is not over.
+    pub fn is_badly_starved(&self) -> bool {
+        let was_bad = |reading: Reading| reading.was_stalled && reading.longest >= BADLY_STARVED_DELAY;
+        self.wakes.reading(self.now).is_some_and(was_bad) && !self.wakes.are_prompt_again()
     }
 
     /// Why this node is unfit to work, with or without a verdict.
@@ -333,6 +332,11 @@ mod tests {
         assert_eq!(starved("lpplplplpllp"), "------------");
         assert_eq!(starved("bbbbbbbb"), "--------");
         assert_eq!(starved("pvppvvppvpvp"), "-----xx---x-");
+    }
+
+    #[test]
+    fn a_node_that_was_starved_turns_no_client_away_once_its_wakes_are_prompt() {
+        assert_eq!(transcript("vvpvpppp", |monitor| if monitor.is_badly_starved() { 'x' } else { '-' }), "-xxxxx--");
     }
 
     #[test]

@@ -13,6 +13,9 @@ use crate::Ailment;
 /// The most wakes that the CPU's reading depends on.
 const WAKES: usize = 5;
 
+/// After so many in a row, a node that was starved serves its own clients again. They take less than `UNWELL_WAIT`.
+const PROMPT_WAKES: usize = 3;
+
 /// A node is starved if so many of its last so many wakes were this late. One pause delays only one of them. The longer
 /// the delays, the fewer it takes, since statements wait meanwhile.
 const STARVED_IF: [(usize, usize, Duration); 3] =
@@ -157,6 +160,10 @@ impl Wakes {
             Some(delays[WAKES - late]).filter(|&delay| of == WAKES || delay >= least)
         };
         STARVED_IF.into_iter().filter_map(delay_by).max().unwrap_or_default()
+    }
+
+    pub fn are_prompt_again(&self) -> bool {
+        self.recent.iter().rev().take(PROMPT_WAKES).all(|(_, wake)| wake.had_cpu || wake.delay < STARVED_DELAY)
     }
 
     /// None before the first wake.
