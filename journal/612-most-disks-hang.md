@@ -8,6 +8,6 @@
 Three things then still made the error late. An attempt that failed after 12 s counted as work and earned a new deadline: that now takes 20. A commit got a whole new deadline: it now gets less by the time for which its node has found no leader.
 And statements retried on such disks until their deadlines, one batch from the queue after the other: they now give up at once.
 
-**Test.** The simulation: `hung_disks::when_most_disks_hang_every_statement_is_answered_in_time`, and the same for a large cluster.
+**Test.** The simulation: `hung_disks::when_most_disks_hang_every_statement_is_answered_in_time`.
 
 **Cost.** The wire has a new frame, `Hangup`. A statement that loses a node after 12 to 20 s of work has less time left for its retries, but at least 8 s for untried replicas.

@@ -7,8 +7,8 @@ use futures::future::join_all;
 use health::{Ailment, Evidence, Monitor, Resource};
 use model::{Error, NodeId, Result, SqlState};
 use timeouts::{
-    EVIDENCE_TIMEOUT, NOTICE_EVERY, NOTICE_TIMEOUT, RING_PROBE_EVERY, SERVING_NOTICE_TIMEOUT,
-    STARVED_AND_LEADERLESS_FOR, UNWELL_WAIT,
+    EVIDENCE_TIMEOUT, NOTICE_EVERY, NOTICE_TIMEOUT, RING_PROBE_EVERY, SERVING_NOTICE_TIMEOUT, STARVED_GIVES_UP_AFTER,
+    UNWELL_WAIT,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -70,7 +70,7 @@ impl CatalogNode {
         let health = self.transport.health();
         let ailment = |monitor: &Monitor| {
             // Such a node may never hear its verdict.
-            let is_cut_off = monitor.is_badly_starved() && self.client.leaderless_for() >= STARVED_AND_LEADERLESS_FOR;
+            let is_cut_off = monitor.is_badly_starved() && self.client.leaderless_for() >= STARVED_GIVES_UP_AFTER;
             let disk = monitor.own_disk_hangs(self.id).then_some(Ailment::Stalled(Resource::Disk));
             let ailment = disk.or_else(|| monitor.certain_ailment()).or_else(|| monitor.own_ailment(self.id));
             let ailment = ailment.or(is_cut_off.then_some(Ailment::Stalled(Resource::Cpu)))?;

@@ -8,6 +8,7 @@ use std::{
 use catalog::{Class, Ticket};
 use executor::{Attempt, Finished, Terms};
 use futures::{StreamExt, TryStreamExt, stream};
+use health::Monitor;
 use memory::Account;
 use model::{
     Assignment, AttemptId, Batches, Distribution, Error, Expr, NodeId, QueryId, Result, SqlState, Table, TableId,
@@ -17,7 +18,7 @@ use model::{
 use planner::{Context, Goal, Planner};
 use scheduler::AdmissionTicket;
 use shards::Written;
-use timeouts::{Deadline, LEAST_TIME_FOR_OTHER_REPLICAS, STALL_LIMIT};
+use timeouts::{Deadline, LEAST_TIME_FOR_OTHER_REPLICAS, STALL_LIMIT, STARVED_GIVES_UP_AFTER};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -138,6 +139,7 @@ impl Run {
         let mut retries = Retries::new(Failover::new(snapshot.shard_map(), unwell), catalog);
         // The time in the queue is left out here, because the queue counts it, and only during an outage.
         let (mut began, mut queued_before) = (Instant::now(), tracker.queued());
+        let first_began = began;
         loop {
             let node = self.scope.node.clone();
             let error = match node.unless_unfit(Box::pin(self.try_once(&work, &retries))).await {
@@ -163,6 +165,12 @@ impl Run {
             }
             let Some(culprit) = error.culprit.filter(|_| work.can_start_again()) else { return Err(error) };
             tracing::warn!(query = %self.id, %error, "an attempt failed");
+            // Such a node needs seconds for each step, so the deadline would pass unnoticed.
+            if first_began.elapsed() >= STARVED_GIVES_UP_AFTER
+                && retries.catalog.health().read(Monitor::is_badly_starved)
+            {
+                return Err(error.with_hint("This node is starved of CPU. Connect to another."));
+            }
             self.lacks_files |= error.is_bad_replica && culprit == retries.catalog.me();
             let ran_for = began.elapsed().saturating_sub(tracker.queued().saturating_sub(queued_before));
             (began, queued_before) = (Instant::now(), tracker.queued());

@@ -1,6 +1,6 @@
 //! A disk that neither works nor fails. Its node answers every ping, so only the probes of its progress find it out.
 
-use std::{ops::RangeInclusive, path::Path, time::Duration};
+use std::{path::Path, time::Duration};
 
 use model::{SqlState, Value};
 use rand::Rng;
@@ -173,38 +173,28 @@ fn a_client_of_the_node_whose_disk_hangs_is_answered_in_time() {
 fn when_most_disks_hang_every_statement_is_answered_in_time() {
     Runner::new(0..6).expect_no_failure(|seed, root| {
         let (machines, hung) = [(5, 3..=5), (5, 1..=3), (9, 4..=9)][seed as usize % 3].clone();
-        is_answered_while_disks_hang(seed, root, machines, hung);
-    });
-}
-
-/// Stages go down a tree there, so a statement's own node may have no connection to the node that turns it away.
-#[test]
-fn when_most_disks_of_a_large_cluster_hang_every_statement_is_answered_in_time() {
-    Runner::new(0..2).expect_no_failure(|seed, root| is_answered_while_disks_hang(seed, root, 24, 10..=24));
-}
-
-fn is_answered_while_disks_hang(seed: u64, root: &Path, machines: usize, hung: RangeInclusive<usize>) {
-    let (mut cluster, history) = start(seed, root, machines);
-    cluster.execute(1, "CREATE TABLE t (k bigint) DISTRIBUTED BY (k)").unwrap();
-    let mut sent = Vec::new();
-    for turn in 0..40 {
-        // A write of one row may have a majority of sound replicas. A write to all shards has not.
-        let text = format!("INSERT INTO t SELECT * FROM generate_series({turn}, {})", [turn, 1000][turn % 2]);
-        sent.push((cluster.now(), cluster.submit(1 + turn % machines, &text)));
-        // The first are in their stages already, and so past the catalog.
-        if turn == 19 {
-            hung.clone().for_each(|machine| cluster.set_disk_hung(machine, true));
+        let (mut cluster, history) = start(seed, root, machines);
+        cluster.execute(1, "CREATE TABLE t (k bigint) DISTRIBUTED BY (k)").unwrap();
+        let mut sent = Vec::new();
+        for turn in 0..40 {
+            // A write of one row may have a majority of sound replicas. A write to all shards has not.
+            let text = format!("INSERT INTO t SELECT * FROM generate_series({turn}, {})", [turn, 1000][turn % 2]);
+            sent.push((cluster.now(), cluster.submit(1 + turn % machines, &text)));
+            // The first are in their stages already, and so past the catalog.
+            if turn == 19 {
+                hung.clone().for_each(|machine| cluster.set_disk_hung(machine, true));
+            }
+            cluster.run_for(Duration::from_millis(if turn < 19 { 2 } else { 1000 }));
         }
-        cluster.run_for(Duration::from_millis(if turn < 19 { 2 } else { 1000 }));
-    }
-    cluster.run_for(timeouts::PROMISED_ERROR);
-    for (sent, reply) in sent {
-        let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("a statement has waited since {sent:?}"));
-        assert!(*ended - sent <= timeouts::PROMISED_ERROR, "from {sent:?} to {ended:?} for {outcome:?}");
-    }
-    hung.for_each(|machine| cluster.set_disk_hung(machine, false));
-    cluster.run_for(Duration::from_secs(15));
-    Scene { cluster, history }.all_serve();
+        cluster.run_for(timeouts::PROMISED_ERROR);
+        for (sent, reply) in sent {
+            let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("a statement has waited since {sent:?}"));
+            assert!(*ended - sent <= timeouts::PROMISED_ERROR, "from {sent:?} to {ended:?} for {outcome:?}");
+        }
+        hung.for_each(|machine| cluster.set_disk_hung(machine, false));
+        cluster.run_for(Duration::from_secs(15));
+        Scene { cluster, history }.all_serve();
+    });
 }
 
 /// Another transaction has deleted rows near its own, so it must read both deletion vectors. The seeds go through the

@@ -149,8 +149,9 @@ pub const BADLY_STARVED_DELAY: Duration = millis(500);
 /// Two wakes that are this late, close together, show a node that runs only between stops.
 pub const LONG_STOP: Duration = millis(1500);
 
-/// A badly starved node that no leader has answered for this long turns its clients away without a verdict.
-pub const STARVED_AND_LEADERLESS_FOR: Duration = seconds(12);
+/// A badly starved node turns its clients away without a verdict if no leader has answered it for this long. Nor does it
+/// make another attempt at a statement that is this old.
+pub const STARVED_GIVES_UP_AFTER: Duration = seconds(12);
 
 /// A node remembers its probes for this long. They are what a stalled peer is compared with, and it is well again only
 /// when all of them were prompt.
@@ -353,7 +354,7 @@ const _: () = {
 
     // A request outlasts a deposed leader, a silent voter and an election, and its error still comes in time.
     assert!(fits(&[VOTER_ANSWER, SILENCE_LIMIT, ELECTION], STALL_LIMIT));
-    assert!(fits(&[VOTER_CATCH_UP], VOTER_ANSWER) && fits(&[VOTER_ANSWER, ELECTION], STARVED_AND_LEADERLESS_FOR));
+    assert!(fits(&[VOTER_CATCH_UP], VOTER_ANSWER) && fits(&[VOTER_ANSWER, ELECTION], STARVED_GIVES_UP_AFTER));
     // A stage outlasts one voter that does not answer, and its wait is not taken for work.
     assert!(fits(&[VOTER_ANSWER, VOTER_CATCH_UP], STAGE_CATCH_UP));
     assert!(fits(&[STAGE_CATCH_UP, DEADLINE_TICK], LONG_ATTEMPT));
