@@ -7,7 +7,7 @@
 **Fix.** An idle thread sleeps twice a second, and notes by the clock how late it wakes. That is the same for every role, so a busy leader does not stand out. The leader's check of a suspect also fetches its vitals, a leader hands its own straight to its judge, and a deadline's tick counts as long as it took, up to 2 s.
 Overload blames nobody: several wakes must be late, the process must have had under a tenth of a core, its usual delay must be four times the median peer's worst, and a peer that misses the survey counts as starved.
 
-**Test.** The simulation: the four tests of starved nodes in `unfit.rs`. Five idle nodes on 32 cores, at loads of up to 249, showed a usual delay of at most 18 ms, where 50 are needed.
+**Test.** The simulation: the tests of starved nodes in `unfit.rs`. Five idle nodes on 32 cores, at loads of up to 249, showed a usual delay of at most 18 ms, where 50 are needed.
 
 A test of stragglers stopped a node for 1.2 s again and again, with no time between, and expected it to stay `up`. Such a node is starved. So `routing.rs` now has two tests: with a second between the stops the node must be up and quarantined, and with the old timing it must be quarantined or starved, and never down.
 
@@ -18,3 +18,6 @@ Real nodes then still waited 19 s: after each stop the leader had heard no major
 
 `check/` showed two more faults with a hundredth of a core. The node turned its own clients away for ten seconds after it had recovered, which now ends after three prompt wakes.
 And one of their errors came after 34.5 s, so a badly starved node makes no new attempt at a statement that is 12 s old.
+
+**Still open.** With half a millisecond in every 2.5 s on average, two of six seeds leave one of the node's own clients waiting for over 30 s.
+`the_clients_of_a_node_that_hardly_ever_runs_are_answered_in_time` shows that, and is expected to fail.

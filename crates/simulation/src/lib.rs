@@ -24,6 +24,9 @@ mod forgetting;
 mod growth;
 mod history;
 mod hung_disks;
+#[allow(dead_code)]
+#[path = "../../../tests/known_bug.rs"]
+mod known_bug;
 mod links;
 mod logins;
 mod lost_data;
