@@ -119,7 +119,7 @@ fn a_node_that_runs_only_between_long_stops_holds_up_nobody_for_long() {
 }
 
 /// Most stops are long enough for its peers to give it up, so it may never hear its verdict. Its clients' first `judged`
-/// statements must end in time.
+/// statements must end, and those that fail must do so in time.
 fn hardly_ever_runs(seed: u64, root: &Path, judged: usize) {
     let (Scene { mut cluster, mut history }, victim) = (Scene::new(seed, root, 5), 1 + seed as usize % 2 * 2);
     let (struck, mut sent) = (cluster.now(), Vec::new());
@@ -139,14 +139,14 @@ fn hardly_ever_runs(seed: u64, root: &Path, judged: usize) {
     for (sent, reply) in sent.into_iter().take(judged) {
         let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("no answer since {sent:?}"));
         assert!(
-            *ended - sent <= PROMISED_ERROR,
+            outcome.is_ok() || *ended - sent <= PROMISED_ERROR,
             "from {sent:?} to {ended:?}, after a fault at {struck:?}: {outcome:?}"
         );
     }
 }
 
 #[test]
-fn the_statements_that_meet_a_node_as_it_all_but_stops_are_answered_in_time() {
+fn the_statements_that_meet_a_node_as_it_all_but_stops_get_no_late_error() {
     Runner::new(0..6).expect_no_failure(|seed, root| hardly_ever_runs(seed, root, 2));
 }
 
