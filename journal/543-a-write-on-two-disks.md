@@ -10,6 +10,7 @@ segments that were confirmed on two. Three copies with stand-ins are enough for 
 An ordinary incoming replica would have done too, but each restart of a node would then have copied all of its shards.
 
 **Test.** `copies::a_write_is_on_three_disks_although_replicas_are_down` and `copies::a_write_on_two_disks_gets_its_third_as_soon_as_a_node_can_take_it`.
+A simulation demanded that a write fail while two replicas hang. It now demands that only if too few nodes can stand in, and otherwise three copies.
 
 **Cost.** While a replica is out, each of its segments is sent and synced once more, after the others, and a shard's first such write adds an entry to the catalog's log.
 Meanwhile a voter reads all listings every 10 seconds. The catalog's format and the wire's changed.

@@ -4,7 +4,7 @@
 
 **Cause.** Placement knew nothing of room.
 
-**Fix.** A node tells the catalog when it is full: when its probe cannot write a byte, or a replica did not fit (`shards/src/room.rs`). Placement gives it no new replica
+**Fix.** A node tells the catalog when it is full: when its probe cannot write a byte, or a replica or a split did not fit (`shards/src/room.rs`). Placement gives it no new replica
 while another node could take one. Shards on a full node are moved without the split that would come first, since that needs room.
 
 **Test.** `scarcity::writes_and_repair_go_around_a_full_disk`, `scarcity::nodes_that_are_added_relieve_full_disks`, and `a_full_node_keeps_its_replicas_and_gets_no_more` in `placement`.

@@ -53,18 +53,22 @@ async fn a_write_is_on_three_disks_although_replicas_are_down() {
     let cluster = Cluster::start(5).await;
     let client = with_table(&cluster).await;
     eventually("all vote", async || client.row("SELECT bool_and(is_voter) FROM shardline.nodes").await == "t").await;
-    for last in [4, 3] {
-        cluster.kill([last + 1]).await;
-        let before = copies(&cluster, 1..=last);
-        client.run(&format!("INSERT INTO t {ROWS}")).await;
-        let mut written = copies(&cluster, 1..=last);
-        written.retain(|name, _| !before.contains_key(name));
-        assert!(written.values().all(|files| files.len() >= 3), "{written:?}");
+    // No copy is made later.
+    cluster.close_gate("fetch");
+    for node in [5, 4] {
+        cluster.kill([node]).await;
+        client.run(&format!("CREATE TABLE t{node} AS {ROWS}")).await;
+        let state = format!("SELECT state FROM shardline.nodes WHERE node = 'n{node}'");
+        eventually("it is known to be down", async || client.row(&state).await == "down").await;
+        let short = client.rows("SELECT name FROM shardline.replication").await;
+        assert!(short.contains(&"t".into()) && !short.contains(&format!("t{node}")), "{short:?}");
     }
-    assert_eq!(client.row(COUNT).await, "6000");
+    let all = "SELECT count(*) FROM (SELECT * FROM t4 UNION ALL SELECT * FROM t5) t WHERE v = md5(k::text)";
+    assert_eq!(client.row(all).await, "4000");
+    cluster.open_gate("fetch");
     cluster.launcher("up").await;
     balanced(&client, 5).await;
-    assert_eq!(client.row(COUNT).await, "6000");
+    assert_eq!(client.row(all).await, "4000");
 }
 
 #[tokio::test]
@@ -119,8 +123,13 @@ async fn a_node_makes_its_folders_again_and_is_unwell_while_it_cannot_create_fil
     let state = "SELECT state FROM shardline.nodes WHERE node = 'n3'";
     eventually("it is unwell", async || client.row(state).await == "unwell").await;
     client.run(&format!("INSERT INTO t {ROWS}")).await;
+    let owner = cluster.node(3).data.join("shards/owner");
+    fs::remove_file(&owner).unwrap();
     fs::remove_file(partial).unwrap();
-    eventually("it has caught up", async || cluster.segments(3).len() == cluster.segments(1).len()).await;
+    let short = "SELECT * FROM shardline.replication";
+    eventually("it has caught up", async || client.rows(short).await.is_empty()).await;
+    eventually("it has claimed its segments again", async || fs::read(&owner).is_ok_and(|it| !it.is_empty())).await;
+    cluster.launcher("restart --node n3").await;
 }
 
 #[tokio::test]
@@ -142,6 +151,20 @@ async fn a_lost_file_holds_up_no_move_and_no_other_shards_split() {
     eventually("the last shard is split", async || client.row(shards).await == "24").await;
     balanced(&client, 5).await;
     assert_eq!(client.row(COUNT).await, "2000");
+}
+
+#[tokio::test]
+async fn a_lost_file_holds_up_no_compaction_of_other_shards() {
+    let cluster = Cluster::start(1).await;
+    cluster.close_gate("compact");
+    let client = with_table(&cluster).await;
+    fs::remove_file(cluster.segments(1).pop_first().unwrap().0).unwrap();
+    for _ in 0..4 {
+        client.run("INSERT INTO t SELECT n, '' FROM generate_series(1, 100) n").await;
+    }
+    cluster.open_gate("compact");
+    let segments = "SELECT segments < 15 FROM shardline.tables";
+    eventually("three shards of four are compacted", async || client.row(segments).await == "t").await;
 }
 
 #[tokio::test]

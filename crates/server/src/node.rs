@@ -222,6 +222,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
         catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, tickets };
     let catalog = Catalog::open(catalog).await?;
     ownership::claim(&catalog_dir, &segments_dir)?;
+    tokio::spawn(ownership::keep_claim(catalog_dir, segments_dir.clone()));
     let shards =
         Shards::open(segments_dir, catalog.clone(), transport.clone(), &governor, workers.short.clone()).await?;
     probes::start(&transport, &catalog, &shards, probed);

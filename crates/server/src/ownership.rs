@@ -1,12 +1,14 @@
 //! A node deletes the segments that its catalog does not list. So it must never run on another's.
 
 use std::{
+    convert::Infallible,
     fs::{self, File},
     io::{self, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use model::{Error, Result, SqlState};
+use timeouts::PROBE_EVERY;
 
 /// Among the folders of segments. It has one line, which names the cluster and the node.
 const FILE: &str = "owner";
@@ -40,13 +42,30 @@ pub fn check(catalog_dir: &Path, segments_dir: &Path) -> Result<()> {
 
 /// Call it after `check`, and before the first segment is written.
 pub fn claim(catalog_dir: &Path, segments_dir: &Path) -> Result<()> {
-    let node = catalog::owner_of(catalog_dir)?.ok_or_else(|| Error::internal("the node's identity is gone"))?;
-    let path = segments_dir.join(FILE);
     // Without segments it is written again, since an earlier process may have failed to sync it.
     if has_segments(segments_dir)? {
         return Ok(());
     }
     fs::create_dir_all(segments_dir)?;
+    write(catalog_dir, segments_dir)
+}
+
+/// A running node whose folders vanish fetches its segments again, and must be able to start on those.
+pub async fn keep_claim(catalog_dir: PathBuf, segments_dir: PathBuf) -> Infallible {
+    loop {
+        tokio::time::sleep(PROBE_EVERY).await;
+        let (catalog_dir, segments_dir) = (catalog_dir.clone(), segments_dir.clone());
+        let renew = move || match segments_dir.join(FILE).metadata() {
+            Ok(found) if found.len() > 0 => Ok(()),
+            _ => write(&catalog_dir, &segments_dir),
+        };
+        let _ = tokio::task::spawn_blocking(renew).await;
+    }
+}
+
+fn write(catalog_dir: &Path, segments_dir: &Path) -> Result<()> {
+    let node = catalog::owner_of(catalog_dir)?.ok_or_else(|| Error::internal("the node's identity is gone"))?;
+    let path = segments_dir.join(FILE);
     // In place, so that a node whose disk is full can start again.
     let (mut file, line) = (File::options().write(true).create(true).truncate(false).open(path)?, format!("{node}\n"));
     file.write_all(line.as_bytes())?;

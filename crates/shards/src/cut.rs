@@ -76,9 +76,10 @@ impl Shards {
         let pin = self.0.catalog.pin().await?;
         let is_down = |holder: &Replica| pin.down().contains(&holder.node);
         for segment in &mut segments {
-            // A stand-in may be kept for another segment's sake, on a node that will never return.
+            // A stand-in may be kept for another segment's sake, on a node that is full or will never return.
             let stand_ins = pin.snapshot().stand_ins(segment.shard);
-            let is_spare = |holder: &Replica| stand_ins.contains(holder) && is_down(holder);
+            let is_full = |node| pin.snapshot().member(node).is_some_and(|member| member.is_full);
+            let is_spare = |holder: &Replica| stand_ins.contains(holder) && (is_down(holder) || is_full(holder.node));
             if segment.holders.iter().filter(|holder| !is_spare(holder)).count() >= placement::REPLICAS {
                 segment.holders.retain(|holder| !is_spare(holder));
             }
@@ -146,7 +147,11 @@ impl Shards {
     /// The holder's side of `cut`.
     pub(crate) async fn cut_here(&self, cut: &Cut, replica: Replica) -> Result<Vec<Segment>> {
         let _turn = self.0.cutting.lock().await;
-        let pieces = self.charged(async |account| self.divide_file(cut, replica, &account).await).await?;
+        let pieces = self.charged(async |account| self.divide_file(cut, replica, &account).await).await;
+        if pieces.as_ref().is_err_and(|error| error.state == SqlState::DISK_FULL) {
+            self.lacks_room_for_shard(cut.segment.shard);
+        }
+        let pieces = pieces?;
         if pieces.iter().map(|piece| piece.rows).sum::<u64>() != cut.segment.rows {
             return Err(Error::internal(format!("the pieces of segment {:?} do not add up to it", cut.segment.id)));
         }

@@ -124,7 +124,8 @@ impl Rebalancer<'_> {
             let indivisible = &self.report().await?.indivisible;
             let is_full = |replica: &Replica| snapshot.member(replica.node).is_some_and(|member| member.is_full);
             let is_stuck = |id: ShardId| {
-                indivisible.contains(&id) || snapshot.shard(id).is_some_and(|it| it.replicas.iter().any(is_full))
+                indivisible.contains(&id)
+                    || snapshot.shard(id).is_some_and(|it| it.replicas.iter().chain(snapshot.incoming(id)).any(is_full))
             };
             let stuck: Vec<_> = splitting.into_iter().filter(|&shard| is_stuck(shard)).map(Step::Uncut).collect();
             if !stuck.is_empty() {

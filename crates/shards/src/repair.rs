@@ -68,9 +68,10 @@ impl Shards {
                 gate::pass("hold").await;
                 catalog.take_steps(vec![Step::Hold { shard, replica, segments, confirmed }]).await?;
             }
-            if let Some(bytes) = lacks_room_for {
-                let all = || catalog.kept_segments(shard).map(|segment| segment.bytes).sum();
-                self.0.room.lacks(if latest.incoming(shard).contains(&replica) { all() } else { bytes });
+            match lacks_room_for {
+                Some(_) if latest.incoming(shard).contains(&replica) => self.lacks_room_for_shard(shard),
+                Some(bytes) => self.0.room.lacks(bytes),
+                None => {}
             }
         }
         if lacks_only_lost && catalog.latest().incoming(shard).contains(&replica) {

@@ -7,6 +7,7 @@ use std::{
 };
 
 use catalog::Step;
+use model::ShardId;
 use parking_lot::Mutex;
 use storage::Disk;
 use timeouts::PROBE_EVERY;
@@ -39,6 +40,11 @@ impl Room {
 }
 
 impl Shards {
+    /// A new replica and a split each need room for all of the shard.
+    pub(crate) fn lacks_room_for_shard(&self, shard: ShardId) {
+        self.0.room.lacks(self.0.catalog.kept_segments(shard).map(|segment| segment.bytes).sum());
+    }
+
     pub(crate) async fn report_room(&self) -> Infallible {
         loop {
             let (me, is_full) = (self.0.me, self.0.room.is_full.load(Relaxed));

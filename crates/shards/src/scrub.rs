@@ -70,10 +70,11 @@ impl Shards {
                 let position =
                     [start, is_replicated(&segment).into(), table, id.intent.0, id.writer.0.into(), id.number];
                 if position > *after {
-                    self.0.throttle.pass(segment.bytes, pace).await;
                     self.check(FileId::in_replica(&segment, replica), &segment).await?;
                     *after = position;
                     self.write_bookmark(Bookmark::After(position)).await;
+                    // Afterwards, so that even a short run of the node gets further.
+                    self.0.throttle.pass(segment.bytes, pace).await;
                 }
             }
             // If it has been split meanwhile, the rest of its segments are now those of its pieces.
