@@ -1,6 +1,7 @@
 """Whose session a Flight call gets, and what it is told of a commit."""
 
 import base64
+import contextlib
 import os
 import signal
 import time
@@ -150,6 +151,19 @@ def test_a_commit_that_is_repeated_gets_its_first_outcome(cluster, ids):
     assert ids() == [2]
 
 
+def test_a_restart_does_not_deny_a_commit(cluster, ids):
+    client = Client(cluster, Raw.channel_to(cluster))
+    client.update("INSERT INTO t VALUES (1)", transaction := client.begin())
+    client.end(transaction, COMMIT)
+    os.kill(cluster.nodes[0]["pid"], signal.SIGKILL)
+    cluster.launcher("restart", "--node", "n1")
+    client.channel = Raw.channel_to(cluster)
+    # One client sends its commit again, and a driver goes on with the second half of its own.
+    assert (state(client.end, transaction, COMMIT), state(client.begin)) == ("40003", "40003")
+    assert (state(client.end, transaction, ROLLBACK), state(client.update, "SELECT 1")) == ("28P01", "28P01")
+    assert ids() == [1]
+
+
 def test_an_ingest_does_not_commit_by_itself_when_the_reply_to_a_commit_may_be_lost(cluster, ids):
     client, later = Client(cluster, Raw.channel_to(cluster)), Raw(cluster)
     client.end(client.begin(), COMMIT)
@@ -174,6 +188,15 @@ def test_an_empty_batch_of_parameters_does_not_write_the_last_ones_again(cluster
         cursor.execute("INSERT INTO t VALUES ($1)", [1])
         with pytest.raises(Error, match="42P02"):
             cursor.execute("INSERT INTO t VALUES ($1)", pa.record_batch({"id": pa.array([], pa.int64())}))
+    assert ids() == [1]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a known bug: the driver sends its last parameters again")
+def test_an_empty_list_of_parameters_does_not_write_the_last_ones_again(cluster, ids):
+    with adbc(cluster, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute("INSERT INTO t VALUES ($1)", [1])
+        with contextlib.suppress(Error):
+            cursor.execute("INSERT INTO t VALUES ($1)", [])
     assert ids() == [1]
 
 
@@ -212,6 +235,21 @@ def test_a_commit_on_a_stopping_node_succeeds(cluster, ids):
             cursor.adbc_ingest("t", pa.table({"id": [2]}), mode="append")
     finally:
         keeper.end(kept, ROLLBACK)
+        cluster.launcher("restart", "--node", "n1")
+    assert ids() == [1]
+
+
+def test_a_stopping_node_waits_for_the_second_half_of_a_slow_drivers_commit(cluster, ids):
+    client, log = Client(cluster, Raw.channel_to(cluster)), Path(cluster.nodes[0]["log"])
+    client.update("INSERT INTO t VALUES (1)", transaction := client.begin())
+    stops = log.read_text().count(" stopping")
+    os.kill(cluster.nodes[0]["pid"], signal.SIGTERM)
+    try:
+        eventually(lambda: log.read_text().count(" stopping") > stops)
+        client.end(transaction, COMMIT)
+        time.sleep(1)
+        assert state(client.begin) is None
+    finally:
         cluster.launcher("restart", "--node", "n1")
     assert ids() == [1]
 

@@ -34,6 +34,9 @@ const TOKEN_OUTLIVES_CONNECTION: Duration = Duration::from_secs(24 * 3600);
 /// An upload that has been silent for this long ends, if another call of its session waits.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 
+/// A node that is stopping waits this long for the second call of a driver's commit, which begins the next transaction.
+const BEGINS_WITHIN: Duration = Duration::from_secs(5);
+
 /// The node's sessions.
 pub struct Clients {
     by_id: Mutex<HashMap<u128, Arc<Client>>>,
@@ -82,7 +85,7 @@ pub enum Ending {
     #[default]
     No,
     /// If the call had a timeout, a client that comes back so late may have stopped waiting for the reply.
-    Answered { doubtful_from: Option<Instant> },
+    Answered { at: Instant, doubtful_from: Option<Instant> },
     /// The call was cut off, or the connection after it. The client may believe that a transaction is open.
     PerhapsUnheard,
 }
@@ -91,7 +94,7 @@ impl Ending {
     pub fn may_be_unheard(self) -> bool {
         match self {
             Self::No => false,
-            Self::Answered { doubtful_from } => doubtful_from.is_some_and(|from| from <= Instant::now()),
+            Self::Answered { doubtful_from, .. } => doubtful_from.is_some_and(|from| from <= Instant::now()),
             Self::PerhapsUnheard => true,
         }
     }
@@ -218,13 +221,16 @@ impl Clients {
         Ok(Caller { client, token })
     }
 
-    /// Whether any session has a transaction open, or an answer waiting.
+    /// Whether any session has a transaction open or an answer waiting, or is in the middle of a driver's commit.
     pub fn hold_work(&self) -> bool {
         self.by_id.lock().values().any(|client| {
             let in_transaction = |session: &Session| session.transaction_status() == TransactionStatus::Open;
             let is_open = client.session.try_lock().is_ok_and(|session| in_transaction(&session));
             let state = client.state.lock();
-            is_open && !state.is_transaction_late || !state.answers.is_empty()
+            let may_begin = matches!(state.ending, Ending::Answered { at, .. } if at.elapsed() < BEGINS_WITHIN);
+            is_open && !state.is_transaction_late
+                || !state.answers.is_empty()
+                || may_begin && state.has_just_committed() && state.detached.is_none()
         })
     }
 
@@ -243,7 +249,7 @@ impl Clients {
             (is_fresh && is_valid).then(|| (state.is_claimed, state.offer) = (true, offer))?;
             Some(client.clone())
         };
-        claim().ok_or_else(|| unknown("the session is gone: its token has expired, or is another node's"))
+        claim().ok_or_else(gone)
     }
 
     /// A full table forgets a session that has no connection, as nearly half of them do: the oldest of the user with most.
@@ -397,6 +403,10 @@ pub fn needs_token(what: &str) -> Error {
     Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, format!("{what} needs the session's token"))
         .with_detail("Clients that share a connection cannot be told apart without it.")
         .with_hint("Log in with a Handshake, and send the `authorization` header of its reply with each call.")
+}
+
+pub fn gone() -> Error {
+    unknown("the session is gone: its token has expired, or is another node's")
 }
 
 fn unknown(message: &str) -> Error {

@@ -16,7 +16,7 @@ use transport::Place;
 
 use crate::{
     FlightFrontend, answer,
-    clients::{Attached, Caller},
+    clients::{self, Attached, Caller},
     grpc::{Incoming, Outgoing, lost, timeout_of},
     intake::Intake,
     service::{self, Call},
@@ -117,6 +117,10 @@ async fn call(
         let found = frontend.clients.find(&frontend, &attached, head.headers.get(AUTHORIZATION), method == "Handshake");
         let found = found.await;
         follows_commit = method == "DoGet" && answer::follows_commit(&mut incoming).await;
+        let is_gone = found.as_ref().is_err_and(|error| *error == clients::gone());
+        if is_gone && method == "DoAction" && service::may_follow_commit(&mut incoming).await {
+            return Err(status::commit_forgotten(&clients::gone()));
+        }
         let Caller { client, token: offered } = found?;
         token.clone_from(&offered);
         let timeout = timeout_of(&head.headers);

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::{intake::Body, limits::until_admitted, status};
 
-const PREFIX_BYTES: usize = 5;
+pub const PREFIX_BYTES: usize = 5;
 
 /// The limit on calls allows for a message of this size in each, so it never waits behind another.
 const SMALL_MESSAGE_BYTES: usize = 64 << 10;

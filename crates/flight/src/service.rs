@@ -21,7 +21,7 @@ use crate::{
     FlightFrontend,
     answer::{Answer, schema_bytes},
     clients::{Client, Turn, handle},
-    grpc::{Incoming, Outgoing, frame, violation},
+    grpc::{Incoming, Outgoing, PREFIX_BYTES, frame, violation},
     statements::Ran,
     upload::Upload,
 };
@@ -34,6 +34,9 @@ const REQUEST_COPIES: usize = 2;
 
 /// The other commands hold lists, which take many times their size once decoded.
 const COMMAND_BYTES: usize = 16 << 10;
+
+/// The actions that begin and end a transaction are shorter than this, with gRPC's prefix.
+const TRANSACTION_ACTION_BYTES: usize = 256;
 
 /// `CloseSessionResult { status: CLOSED }`, for which `arrow_flight` has no type.
 const SESSION_CLOSED: &[u8] = &[8, 1];
@@ -197,6 +200,19 @@ async fn act(call: Call<'_>, action: Action) -> Result<Option<Vec<u8>>> {
         other => return Err(Error::unsupported(format!("the action {other}"))),
     };
     Ok(Some(result.encode_to_vec()))
+}
+
+/// Whether an action may be a commit that is sent again, or the second half of a driver's commit. It stays unread.
+pub async fn may_follow_commit(incoming: &mut Incoming) -> bool {
+    let start = incoming.peek(TRANSACTION_ACTION_BYTES).await;
+    let message = start.get(PREFIX_BYTES..).filter(|_| start.len() < TRANSACTION_ACTION_BYTES);
+    let Some(action) = message.and_then(|message| Action::decode(message).ok()) else { return false };
+    let end = || decode::<ActionEndTransactionRequest>(&decode::<Any>(&action.body)?.value);
+    match action.r#type.as_str() {
+        "BeginTransaction" => true,
+        "EndTransaction" => end().is_ok_and(|request| request.action() == EndTransaction::Commit),
+        _ => false,
+    }
 }
 
 /// The only message of a call.

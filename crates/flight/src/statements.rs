@@ -11,6 +11,7 @@ use model::{Error, Result, SqlState, Type, Value};
 use parking_lot::Mutex;
 use session::{Description, Held, Outcome, Session, TransactionStatus};
 use sql::{Parsed, SessionCommand};
+use tokio::time::Instant;
 
 use crate::{
     answer::{Answer, Offer, schema_bytes},
@@ -225,7 +226,7 @@ impl<'a> Call<'a> {
         // The client's clock started before the call arrived.
         let doubtful_from = self.timeout.and_then(|timeout| self.arrived.checked_add(timeout / 2));
         let mut state = self.client.state.lock();
-        (state.ending, state.token_of_transaction) = (Ending::Answered { doubtful_from }, None);
+        (state.ending, state.token_of_transaction) = (Ending::Answered { at: Instant::now(), doubtful_from }, None);
         turn.pass();
         Ok(())
     }

@@ -30,6 +30,13 @@ pub fn after_commit(error: &Error) -> Error {
         .with_hint("Do not run it again.")
 }
 
+/// The outcome of a commit is kept with its session, and ends with it.
+pub fn commit_forgotten(error: &Error) -> Error {
+    Error::new(SqlState::COMPLETION_UNKNOWN, "a commit that was sent before this call may or may not have taken effect")
+        .with_detail(&error.message)
+        .with_hint("Connect again, and look for its rows before you run it again.")
+}
+
 const SQLSTATE: http::HeaderName = http::HeaderName::from_static("sqlstate");
 
 fn text(error: &Error) -> String {
