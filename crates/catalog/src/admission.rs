@@ -87,7 +87,7 @@ pub async fn identify(
             let founding = matches!(start, Start::Init);
             let badge = founding.then(|| Badge { cluster: rand::random(), node: FOUNDER });
             let voters = badge.iter().map(|badge| (badge.node, profile.address)).collect();
-            let identity = Identity { token: rand::random(), badge, founding, voters };
+            let identity = Identity { token: rand::random(), badge, founding, voters, drained: Vec::new() };
             identity.save(dir)?;
             identity
         }

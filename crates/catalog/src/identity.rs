@@ -28,6 +28,8 @@ pub struct Identity {
     pub founding: bool,
     /// Where the voters were last known to be.
     pub voters: Vec<(NodeId, SocketAddr)>,
+    /// Where the nodes were that have been drained. They may still be among the addresses to join.
+    pub drained: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

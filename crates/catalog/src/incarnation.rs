@@ -77,6 +77,7 @@ impl CatalogNode {
             if node != self.id {
                 self.directory.hear_greeting(node, running);
             }
+            self.outsiders.lock().insert(address);
             let message = format!("this directory is a copy of that of node {node}, which is running at {running}");
             return Err(Error::new(SqlState::OBJECT_IN_USE, message).with_hint(HINT));
         }

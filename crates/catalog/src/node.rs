@@ -1,4 +1,5 @@
 use std::{
+    collections::BTreeSet,
     convert::Infallible,
     net::SocketAddr,
     path::PathBuf,
@@ -45,6 +46,8 @@ pub struct CatalogNode {
     pub profile: Profile,
     /// The addresses that it was told to join.
     pub seeds: Vec<SocketAddr>,
+    /// Addresses at which no voter can be: those of drained nodes, and of clones that were turned away.
+    pub outsiders: Mutex<BTreeSet<SocketAddr>>,
     /// Until the identity on the disk says that the cluster is founded, the next start could found it again.
     pub is_founding: watch::Sender<bool>,
     /// Another node has shown another digest, as is usual for a moment after an election.
@@ -79,6 +82,7 @@ impl CatalogNode {
             cluster: badge.cluster,
             profile,
             seeds: start.seeds().to_vec(),
+            outsiders: Mutex::new(identity.drained.iter().copied().collect()),
             is_founding: watch::Sender::new(identity.founding),
             memo: Arc::new(MemoFile::new(&dir, badge)),
             writing_memo: Arc::default(),
@@ -272,8 +276,19 @@ impl CatalogNode {
         let mut changes = self.follower.changes();
         loop {
             let voters = self.directory.voter_addresses(false);
-            if voters != identity.voters {
-                let (changed, dir) = (Identity { voters, ..identity.clone() }, dir.clone());
+            let (latest, mut drained) = (self.follower.latest(), identity.drained.clone());
+            for member in latest.members() {
+                match member.state {
+                    MemberState::Active => drained.retain(|&address| address != member.address),
+                    MemberState::Draining | MemberState::Drained if !drained.contains(&member.address) => {
+                        drained.push(member.address)
+                    }
+                    _ => {}
+                }
+            }
+            drop(latest);
+            if (&voters, &drained) != (&identity.voters, &identity.drained) {
+                let (changed, dir) = (Identity { voters, drained, ..identity.clone() }, dir.clone());
                 match tokio::task::spawn_blocking(move || changed.save(&dir).map(|()| changed)).await {
                     Ok(Ok(saved)) => identity = saved,
                     failed => tracing::warn!("the voters' addresses could not be saved: {failed:?}"),

@@ -205,6 +205,31 @@ fn a_first_node_on_a_disk_from_when_it_was_alone_waits_for_the_peers_that_it_was
     });
 }
 
+#[test]
+fn voters_on_disks_from_a_smaller_cluster_wait_for_the_peers_that_they_were_told_of() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 2 + seed as usize % 2);
+        let first = cluster.machines();
+        let old = Vec::from_iter(first.iter().map(|&machine| cluster.copy_disk(machine)));
+        let later = [cluster.add_machine(), cluster.add_machine()];
+        later.into_iter().for_each(|machine| cluster.start(machine));
+        cluster.await_all_up();
+        create(&mut cluster, 1, "v");
+        cluster.run_for(SETTLE / 10);
+
+        cluster.isolate(&first);
+        first.iter().for_each(|&machine| cluster.cut_power(machine));
+        for (&machine, old) in first.iter().zip(&old) {
+            cluster.restore_disk(machine, old);
+            cluster.start(machine);
+        }
+        cluster.run_for(SETTLE);
+        never_denies(&mut cluster, 1, "v");
+        cluster.heal();
+        all_have(&mut cluster, "v");
+    });
+}
+
 /// All voters return on old disks. A node without a vote remembers what they had, in its memory or only on its disk.
 #[test]
 fn a_node_that_meets_another_history_stops_and_the_others_go_on() {

@@ -66,6 +66,11 @@ impl State {
         Ok(self.publish(rows, draft)?)
     }
 
+    /// Any higher id was given after this state.
+    pub fn last_node(&self) -> NodeId {
+        NodeId(self.ledger.last_node)
+    }
+
     pub fn incarnation(&self, node: NodeId) -> Incarnation {
         Draft::default().started(&self.records, node).map(|started| started.incarnation).unwrap_or_default()
     }

@@ -186,6 +186,7 @@ impl Membership {
         let mut log = Log(disk.clone());
         let machine = blocking(move || Machine::open(disk)).await?;
         let stored = machine.read(|state, _| Ok(Snapshot::new(&state.records, state.records.version, None))).await?;
+        let last_node = machine.read(|state, _| Ok(state.last_node())).await?;
         node.directory.remember(&stored);
 
         let own = self.testify().await?;
@@ -193,7 +194,7 @@ impl Membership {
         let founds = std::mem::take(founding) && own.last_log.is_none();
         let network = self.network(node);
         if !founds {
-            let vote_fence = self.learn_vote_fence(node, &network, &mut log, &stored).await?;
+            let vote_fence = self.learn_vote_fence(node, &network, &mut log, (&stored, last_node)).await?;
             *network.vote_fence.lock() = vote_fence;
         }
 

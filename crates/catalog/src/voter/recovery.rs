@@ -28,16 +28,17 @@ const TESTIMONY_TIMEOUT: Duration = Duration::from_secs(1);
 type Testimonies = BTreeMap<NodeId, Testimony>;
 
 impl Membership {
-    /// Waits for enough witnesses, however long that takes. `stored` is the state on this voter's disk.
+    /// Waits for enough witnesses, however long that takes. `stored` is the state on this voter's disk, and the last id
+    /// that it has given.
     pub(super) async fn learn_vote_fence(
         &self,
         node: &CatalogNode,
         network: &Network,
         log: &mut Log,
-        stored: &Snapshot,
+        stored: (&Snapshot, NodeId),
     ) -> Result<VoteFence> {
         let own = self.testify().await?;
-        if own.last_log.is_none() && node.knows_no_peer() || is_alone(node.id, &own, &Testimonies::new()) {
+        if own.last_log.is_none() && node.knows_no_peer() || own.voters.voter_ids().eq([node.id]) {
             sleep(timeouts::LONE_VOTER_LISTENS_FOR).await;
         }
         let mut logged = Instant::now();
@@ -51,11 +52,14 @@ impl Membership {
             if own.last_log.is_none() && others.is_empty() && node.knows_no_peer() {
                 return Err(node.halt(only_copy_lost(&self.path(), "is missing or empty")));
             }
-            let unheard = match is_alone(node.id, &own, &others) {
+            let vote_fence = VoteFence::learn(node.id, &own, &others);
+            // Only a voter with the longest log can be elected, so the others need not wait as well.
+            let may_lead = vote_fence.is_some_and(|vote_fence| own.last_log >= vote_fence.last_log);
+            let unheard = match may_lead && may_have_grown(&own, &others) {
                 true => self.unheard_peers(node, stored, &others).await,
                 false => Vec::new(),
             };
-            let vote_fence = VoteFence::learn(node.id, &own, &others).filter(|_| unheard.is_empty());
+            let vote_fence = vote_fence.filter(|_| unheard.is_empty());
             if vote_fence.is_none() && logged.elapsed() > timeouts::RELEARN_VOTE_FENCE_AFTER {
                 logged = Instant::now();
                 explain_wait(node, &own, &others, unheard);
@@ -137,16 +141,25 @@ impl Membership {
         self.gone.lock().get(address).is_some_and(|said| said.elapsed() < timeouts::WORD_OF_LOSS_LASTS)
     }
 
-    /// A disk that names one voter may be from before the others joined. Only they can say so.
-    async fn unheard_peers(&self, node: &CatalogNode, stored: &Snapshot, others: &Testimonies) -> Vec<SocketAddr> {
+    /// The disks of a few voters may all be from before the other nodes joined. Only those can say so.
+    async fn unheard_peers(
+        &self,
+        node: &CatalogNode,
+        (stored, last_node): (&Snapshot, NodeId),
+        others: &Testimonies,
+    ) -> Vec<SocketAddr> {
         let address_of = |peer| node.directory.addresses_of(peer).first().copied();
-        let members = stored.members().iter().filter(|it| it.id != node.id && it.state == MemberState::Active);
-        let peers = members.filter_map(|member| address_of(member.id)).chain(node.other_seeds());
+        let is_unheard = |peer: &NodeId| *peer != node.id && !others.contains_key(peer);
+        let members = stored.members().iter().filter(|it| it.state == MemberState::Active && is_unheard(&it.id));
+        let is_stranger = |seed: &SocketAddr| {
+            !node.outsiders.lock().contains(seed) && stored.members().iter().all(|member| member.address != *seed)
+        };
+        let peers = members.filter_map(|member| address_of(member.id)).chain(node.other_seeds().filter(is_stranger));
         let peers: BTreeSet<_> = peers.filter(|address| !self.is_gone(address)).collect();
         let is_silent = async |address| matches!(node.presence_at(address).await, Presence::Silent).then_some(address);
         let silent = join_all(peers.into_iter().map(is_silent)).await.into_iter().flatten();
         // The answers have added to these. A voter whose address nobody has told yet is waited for all the same.
-        let voters = node.directory.voters().into_iter().filter(|it| *it != node.id && !others.contains_key(it));
+        let voters = node.directory.voters().into_iter().filter(|it| *it > last_node && is_unheard(it));
         silent.chain(voters.map(|voter| address_of(voter).unwrap_or(([0; 4], 0).into()))).unique().collect()
     }
 
@@ -202,10 +215,7 @@ impl Membership {
                     let testimony = others.entry(voter).or_default();
                     testimony.standing = testimony.standing.max(Standing::Gone);
                 }
-                if may_end_early
-                    && !is_alone(node.id, own, &others)
-                    && VoteFence::learn(node.id, own, &others).is_some()
-                {
+                if may_end_early && !may_have_grown(own, &others) && VoteFence::learn(node.id, own, &others).is_some() {
                     return others;
                 }
             }
@@ -213,8 +223,10 @@ impl Membership {
     }
 }
 
-fn is_alone(me: NodeId, own: &Testimony, others: &Testimonies) -> bool {
-    latest_voters(own, others).voter_ids().eq([me])
+/// Whether there is room for more voters, and no witness can be trusted to know of them.
+fn may_have_grown(own: &Testimony, others: &Testimonies) -> bool {
+    latest_voters(own, others).voter_ids().count() < placement::MAX_VOTERS
+        && others.values().all(|other| other.standing != Standing::Recovered)
 }
 
 /// Whether none of them refused. A leader that the others still hear is left in peace.
