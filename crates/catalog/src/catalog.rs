@@ -406,6 +406,14 @@ impl Catalog {
         voter.reach(version).await.is_some()
     }
 
+    pub(crate) async fn own_statistics(&self, table: TableId) -> Option<bytes::Bytes> {
+        let request = Request::Statistics { version: Version(0), table };
+        match self.node.membership.voter()?.answer(self.me(), request).await {
+            crate::protocol::Answer::Done(answer) => model::decode(&answer).unwrap(),
+            _ => None,
+        }
+    }
+
     /// As after an error of the disk. The voter tries to start again a few seconds later.
     pub(crate) async fn stop_voter(&self) {
         self.node.membership.leave().await;

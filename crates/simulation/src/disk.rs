@@ -30,7 +30,10 @@ struct Durable {
     names: BTreeSet<(OsString, u64)>,
 }
 
-/// Files whose next sync fails.
+/// More than any transaction of the catalog writes that has only small rows.
+pub const LARGE_SYNC_BYTES: usize = 256 << 10;
+
+/// Files whose next large sync fails.
 static FAILING: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 
 /// What the disk has where a sync has failed, by inode and offset. As in Linux, no later sync writes those bytes.
@@ -39,7 +42,8 @@ static UNWRITTEN: Mutex<BTreeMap<(u64, usize), u8>> = Mutex::new(BTreeMap::new()
 /// Says whether it succeeded.
 pub fn sync(file: &File) -> bool {
     let inode = file.metadata().unwrap().ino();
-    let fails = FAILING.lock().remove(&inode);
+    let unsynced = DURABLE.lock().get(&inode).map_or(0, |it| it.overwritten.iter().map(|(_, old)| old.len()).sum());
+    let fails = unsynced >= LARGE_SYNC_BYTES && FAILING.lock().remove(&inode);
     if fails {
         for (offset, old) in DURABLE.lock()[&inode].overwritten.iter().rev() {
             UNWRITTEN.lock().extend((*offset..).zip(old).map(|(at, byte)| ((inode, at), *byte)));
@@ -51,7 +55,7 @@ pub fn sync(file: &File) -> bool {
     !fails
 }
 
-pub fn fail_next_sync(path: &Path) {
+pub fn fail_next_large_sync(path: &Path) {
     FAILING.lock().insert(path.metadata().unwrap().ino());
 }
 

@@ -296,9 +296,10 @@ fn a_voter_with_another_history_stops_and_keeps_its_log() {
 fn what_was_written_before_a_failed_sync_is_written_again_before_it_is_believed() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
         let mut cluster = Cluster::found(seed, root, 1);
-        disk::fail_next_sync(&cluster.voter_file(1));
+        disk::fail_next_large_sync(&cluster.voter_file(1));
         // The entry is in the cache, so the voter finds it when it opens its file again.
-        create(&mut cluster, 1, "first");
+        cluster.execute(1, &format!("CREATE VIEW first AS SELECT '{}'", "x".repeat(disk::LARGE_SYNC_BYTES))).unwrap();
+        assert!(cluster.now() > Duration::from_secs(5), "no sync has failed");
         create(&mut cluster, 1, "second");
         disk::forget_failed_writes(&cluster.voter_file(1));
         cluster.cut_power(1);

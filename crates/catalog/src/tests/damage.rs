@@ -51,11 +51,16 @@ async fn a_bit_that_flips_under_a_running_voter_is_not_sent_to_another() {
     let (other, leader) = (cluster.create_table(0, "other").await, cluster.leader().await);
     let away = (leader + 1) % 3;
     cluster.stop(away).await;
-    let table = cluster.create_table(leader, "the_name_that_flips").await;
+    let (table, statistics) = (cluster.create_table(leader, "orders").await.id, "a text that flips ".repeat(3000));
+    let change = Change::SetStatistics { table, statistics: statistics.clone().into() };
+    cluster.node(leader).commit(&cluster.node(leader).begin_write().await.unwrap(), vec![change]).await.unwrap();
     crowd_out(&cluster, leader, other.id).await;
-    flip(&cluster.dir(leader).join("voter.redb"), b"the_name_that_flips");
+    let leader = cluster.leader().await;
+    flip(&cluster.dir(leader).join("voter.redb"), b"a text that flips");
     cluster.restart(&[away]).await;
-    assert_eq!(cluster.node(away).latest().table_by_id(table.id).unwrap().name, table.name);
+    let (catalog, version) = (cluster.node(away), cluster.node(away).latest().version());
+    eventually(async || catalog.own_state_reaches(version).await).await;
+    assert!(catalog.own_statistics(table).await == Some(statistics.into()));
 }
 
 #[tokio::test]
