@@ -105,7 +105,9 @@ async fn nodes_that_missed_much_catch_up_from_the_state() {
     // Of 300 entries the log keeps only the last, so the voter can catch up only from a snapshot of the state.
     eventually(async || cluster.node(leader).kept_log().count() < 100).await;
     assert!(*cluster.node(leader).kept_log().start() > known + 100);
-    cluster.restart(&[voter, follower]).await;
+    // One after the other. A voter that was away for long gives its vote to a node that is back before it.
+    cluster.restart(&[voter]).await;
+    cluster.restart(&[follower]).await;
     assert_eq!(cluster.count(follower, &table).await.unwrap(), 2400);
     let version = cluster.node(leader).latest().version();
     eventually(async || cluster.node(voter).own_state_reaches(version).await).await;
