@@ -6,7 +6,7 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream};
 use health::{Evidence, Judge, Verdict};
-use model::{Error, NodeId, Result};
+use model::{Error, Incarnation, NodeId, Result};
 use openraft::{ChangeMembers, EmptyNode, ServerState, async_runtime::WatchReceiver};
 use timeouts::DEAF_AFTER;
 use tokio::time::{sleep, timeout};
@@ -290,7 +290,15 @@ fn removals(snapshot: &Snapshot) -> Vec<Step> {
         let shards = snapshot.shard_map().shards.iter();
         shards.flat_map(|shard| snapshot.all_replicas(shard)).any(|replica| replica.node == node)
     };
-    let superseded =
-        snapshot.members().iter().filter(|member| member.state == MemberState::Superseded).map(|member| member.id);
+    // A node that never heard of its new id may have been given the old one since, to make a majority.
+    let may_be_back = |old: &Member| {
+        let has_never_run = |new: &Member| snapshot.started(new.id).incarnation == Incarnation::default();
+        snapshot
+            .members()
+            .iter()
+            .any(|new| new.address == old.address && new.state == MemberState::Active && has_never_run(new))
+    };
+    let superseded = snapshot.members().iter().filter(|it| it.state == MemberState::Superseded && !may_be_back(it));
+    let superseded = superseded.map(|member| member.id);
     superseded.filter(|node| !snapshot.voters().contains(node) && !has_replicas(*node)).map(Step::Remove).collect()
 }
