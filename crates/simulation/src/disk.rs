@@ -31,7 +31,7 @@ struct Durable {
 }
 
 /// More than any transaction of the catalog writes that has only small rows.
-pub const LARGE_SYNC_BYTES: usize = 256 << 10;
+pub const LARGE_SYNC_BYTES: usize = 192 << 10;
 
 /// Files whose next large sync fails.
 static FAILING: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
