@@ -10,4 +10,4 @@
 **Test.** `tests/sql/stored_numerics.slt`, and the fuzzer's comparisons of quotients.
 
 **Cost.** Quotients of narrow types have two places fewer, so they are refused as too small from 10^-13 and no longer from 10^-15. Variances of up to 4 places have 18 too.
-As text, `2 / 3.0` had PostgreSQL's 20 places and no longer has: two recorded cases in `numbers.txt` now say so. With 20 places for all, `numeric` could not hold every bigint.
+As text, `2 / 3.0` had PostgreSQL's 20 places and no longer has: two cases moved from `numbers.txt` to the expected failures in `tests/known_answers.rs`. With 20 places for all, `numeric` could not hold every bigint.

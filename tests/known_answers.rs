@@ -10,6 +10,13 @@ use crate::{
 /// Each statement, with the first value that PostgreSQL 15 gives, or its error.
 const DIFFERENCES: &[(&str, &str)] = &[
     ("SELECT round(price / days * used, 2) FROM rents WHERE id = 1", "23.48"),
+    ("SELECT (2::numeric(5,0) / 3)::text", "0.66666666666666666667"),
+    ("SELECT (1::numeric(5,0) / 3 * 3)::text", "0.99999999999999999999"),
+    ("SELECT variance(days) = variance(days::bigint) FROM rents", "t"),
+    ("UPDATE totals SET total = total * 1.1; SELECT total FROM totals", "26.125"),
+    ("UPDATE totals SET share = 0.37; SELECT share FROM totals", "0.37"),
+    ("SELECT string_agg(n::text, '') FROM (SELECT generate_series(1, 2) AS n FROM rents) q", "12121212"),
+    ("SELECT count(*) FROM (SELECT generate_series(1, 3) + NULL) q", "1"),
     ("SELECT round(1 / 3e10 * 1e12, 12)", "33.333333333333"),
     ("SELECT count(*) FROM rents WHERE rate * rate = 0.0000123456789 * 0.0000123456789", "1"),
     ("SELECT 1.23456789012345e-7::float8::numeric = 0.000000123456789012345", "t"),
@@ -34,6 +41,7 @@ async fn documented_differences_give_postgresql_s_answers() {
         "CREATE TABLE rents (id int, price numeric(10, 2), days int, used int, rate numeric, x float8)",
         "INSERT INTO rents VALUES (1, 15.65, 14, 21, 1.50, 1e20), (2, 8.10, 7, 18, 0.0000123456789, 1),
             (3, NULL, 30, 14, 2, -1e20), (4, 0, 1, 1, 0, 1)",
+        "CREATE TABLE totals AS SELECT sum(price) AS total, 0.0 AS share FROM rents",
         "CREATE TABLE seconds AS SELECT '2024-01-01'::timestamp(0) AS at",
         "INSERT INTO seconds VALUES ('2024-01-01 00:00:00.6')",
     ] {

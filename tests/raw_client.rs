@@ -6,7 +6,10 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::harness::{Cluster, patiently};
+use crate::{
+    harness::{Cluster, patiently},
+    known_bug,
+};
 
 pub const STARTUP: &[u8] = b"\0\0\0\x18\0\x03\0\0user\0shardline\0\0";
 
@@ -124,6 +127,31 @@ async fn conversations_go_as_with_postgres() {
     for (messages, replies) in conversations {
         assert_eq!(client.ask(messages).await, *replies, "{}", messages[0].escape_ascii());
     }
+}
+
+#[tokio::test]
+async fn a_parameter_with_more_places_than_the_column_beside_it_is_no_change_of_the_result() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    client.ask(&[b"QCREATE TABLE t (price numeric(6,2)); INSERT INTO t VALUES (NULL)\0"]).await;
+    for sql in [
+        "SELECT coalesce(price, $1) FROM t",
+        "SELECT CASE WHEN price > 0 THEN price ELSE $1 END FROM t",
+        "SELECT price FROM t WHERE price > 0 UNION ALL SELECT $1",
+    ] {
+        let (parse, bind) = (format!("P\0{sql}\0\0\0"), b"B\0\0\0\0\0\x01\0\0\0\x051.005\0\0");
+        assert_eq!(client.ask(&[parse.as_bytes(), bind, EXECUTE, SYNC]).await, "1 2 D:1.005 C:SELECT 1 Z:I", "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn each_statement_of_a_pipeline_has_its_own_start() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    let parse = b"P\0SELECT statement_timestamp() > transaction_timestamp()\0\0\0";
+    let replies = client.ask(&[b"P\0CREATE TABLE t (a int)\0\0\0", BIND, EXECUTE, parse, BIND, EXECUTE, SYNC]).await;
+    assert!(replies.ends_with("C:SELECT 1 Z:I"), "{replies}");
+    known_bug::shows("statement_timestamp() advances within a pipeline", replies.contains("D:t"));
 }
 
 #[tokio::test]

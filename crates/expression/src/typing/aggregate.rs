@@ -70,14 +70,10 @@ pub fn spread(kind: Spread, state: Expr, input: Type) -> Result<Expr> {
     let whole_digits = numeric::whole(values) + 1;
     let (name, result) = if is_variance {
         let scale = MAX_DIGITS.saturating_sub(2 * whole_digits).max(LEAST_VARIANCE_SCALE);
-        (
-            builtins::EXACT_VARIANCE,
-            numeric::sized(
-                2 * whole_digits,
-                scale.min(numeric::FLOATING_SCALE.max(2 * values.scale + VARIANCE_EXTRA_PLACES)),
-                Accuracy::Rounded,
-            ),
-        )
+        // That of quotients must fit in a `numeric`, as they do.
+        let wanted = if values.is_exact() { 2 * values.scale + VARIANCE_EXTRA_PLACES } else { 0 };
+        let scale = scale.min(numeric::FLOATING_SCALE.max(wanted));
+        (builtins::EXACT_VARIANCE, numeric::sized(2 * whole_digits, scale, Accuracy::Rounded))
     } else {
         (builtins::EXACT_DEVIATION, numeric::quotient(whole_digits, [values; 2]))
     };

@@ -42,6 +42,8 @@ struct Statement {
     text: String,
     /// Each with the OID under which the client knows it.
     parameters: Vec<(u32, Type)>,
+    /// The types that the client gave, from which `columns` were described.
+    declared: Vec<Option<Type>>,
     columns: Option<Vec<(String, Type)>>,
     _memory: Held,
 }
@@ -131,9 +133,11 @@ impl Connection {
         let parameters: Vec<_> = types.into_iter().enumerate().map(with_oid).collect();
 
         let columns_bytes: usize = columns.iter().flatten().map(|column| size_of_val(column) + column.0.len()).sum();
-        let bytes = ENTRY_BYTES + name.len() + text.len() + size_of_val(&parameters[..]) + columns_bytes;
+        let types_bytes = size_of_val(&parameters[..]) + size_of_val(&declared[..]);
+        let bytes = ENTRY_BYTES + name.len() + text.len() + types_bytes + columns_bytes;
         memory.resize(bytes, "another prepared statement")?;
-        self.prepared.statements.insert(name, Arc::new(Statement { text, parameters, columns, _memory: memory }));
+        let statement = Statement { text, parameters, declared, columns, _memory: memory };
+        self.prepared.statements.insert(name, Arc::new(statement));
         self.wire.send(ParseComplete::new())
     }
 
@@ -248,8 +252,7 @@ impl Connection {
         let mut is_unchanged = looks_alike(&answer.columns, described, oids::modifier);
         // A result's scale can follow from a parameter's value, so only a new description shows whether it has changed.
         if !is_unchanged && !parameters.is_empty() && looks_alike(&answer.columns, described, |_| 0) {
-            let declared: Vec<_> = statement.parameters.iter().map(|&(_, ty)| Some(ty)).collect();
-            let now = self.wire.while_connected(self.session.describe(&parsed, &declared)).await?;
+            let now = self.wire.while_connected(self.session.describe(&parsed, &statement.declared)).await?;
             is_unchanged = looks_alike(&now.columns.unwrap_or_default(), described, oids::modifier);
         }
         if !is_unchanged {

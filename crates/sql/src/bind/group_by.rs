@@ -76,6 +76,21 @@ impl Binder<'_> {
         Ok(GroupBy { keys: keys.into_iter().map(|(key, _)| key).collect(), sets })
     }
 
+    /// A window's whole key means the grouping key that is written alike, even if that is a constant.
+    pub fn match_constant_key(&self, expr: &mut Expr, GroupBy { keys, sets }: &GroupBy) -> Result<()> {
+        if sets.len() > 1
+            && is_typed_constant(expr)
+            && let Some(key) = keys.iter().find(|key| self.original(key) == expr)
+        {
+            super::refuse(&[(
+                key == expr,
+                "a constant key of both a window and a grouping set, unless it is selected,",
+            )])?;
+            *expr = key.clone();
+        }
+        Ok(())
+    }
+
     fn sets(&mut self, item: &ast::Expr, outputs: &[(String, Expr)], keys: &mut Keys) -> Result<Sets> {
         let (units, cube): (Vec<Vec<&ast::Expr>>, _) =
             match (item, plain_call(item, "rollup"), plain_call(item, "cube")) {

@@ -66,6 +66,9 @@ impl Binder<'_> {
             !group_by.is_empty() || having.is_some() || !block.aggregates.is_empty() || !block.groupings.is_empty();
         let mut windows = std::mem::take(&mut block.windows);
         if grouped {
+            for key in windows.iter_mut().flat_map(|part| part.keys_mut()) {
+                self.match_constant_key(key, &keys)?;
+            }
             let mut grouped = self.group(&mut plan, keys, &arrival)?;
             arrival = arrival.through(&plan);
             let exprs = outputs.iter_mut().map(|(_, expr)| expr).chain(order.iter_mut().map(|key| &mut key.expr));
@@ -78,6 +81,7 @@ impl Binder<'_> {
         self.add_windows(&mut plan, windows, &arrival)?;
 
         let distinct = select.distinct == Some(ast::Distinct::Distinct);
+        let repeated = self.repeated_by_series(&plan, &outputs);
         self.project(&mut plan, &mut outputs, &mut order, &mut distinct_on, distinct)?;
         let order = sort_keys(&order, order.iter().flat_map(|key| key.expr.columns()));
         let order = if distinct {
@@ -91,7 +95,7 @@ impl Binder<'_> {
         } else {
             arrival.sorted_by(order)
         };
-        let order = self.with_series_order(&plan, order)?;
+        let order = self.with_series_order(&plan, order, repeated)?;
         self.note_scales(&mut plan, &mut outputs, scales);
         Ok(Rows { plan, outputs, order })
     }

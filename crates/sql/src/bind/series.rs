@@ -8,7 +8,7 @@ use model::{
 };
 
 use super::{Binder, RowOrder, deferred::Work, expr::quoted, fail, function::no_such_function, refuse, scope::Clause};
-use crate::limits::MAX_LISTED_SERIES_ROWS;
+use crate::{limits::MAX_LISTED_SERIES_ROWS, lower::tree};
 
 impl Binder<'_> {
     pub fn series_in_select_list(&mut self, args: Vec<Expr>) -> Result<Expr> {
@@ -21,12 +21,28 @@ impl Binder<'_> {
         Ok(self.defer("generate_series", Work::Series { plan, column, falling }))
     }
 
+    /// The columns of `plan` that a select list shows beside its series, if it has one.
+    pub fn repeated_by_series(&mut self, plan: &Logical, outputs: &[(String, Expr)]) -> Vec<Column> {
+        if !self.block().has_series {
+            return Vec::new();
+        }
+        let present = tree::delivered(plan);
+        outputs.iter().flat_map(|(_, output)| self.reads(output)).filter(|it| present.contains(it)).unique().collect()
+    }
+
     /// The order of a SELECT's rows, and then that in which the series of its select list repeats each of them.
-    pub fn with_series_order(&mut self, plan: &Logical, order: RowOrder) -> Result<RowOrder> {
+    /// Rows that `order` leaves tied are told apart by the `repeated` columns, so that the copies of each stay together.
+    pub fn with_series_order(&mut self, plan: &Logical, order: RowOrder, repeated: Vec<Column>) -> Result<RowOrder> {
+        let present = tree::delivered(plan);
+        let repeated = repeated.into_iter().filter(|column| present.contains(column));
+        let rows =
+            repeated.fold(RowOrder::default(), |rows, column| rows.joined(RowOrder::as_generated(column, false)));
         let block = self.block();
         refuse(&[(block.has_series && block.series_order.is_none(), "a generate_series whose values are not used")])?;
         Ok(match block.series_order.take() {
-            Some(series) if series.columns().all(|column| plan.columns().contains(&column)) => order.repeated(series),
+            Some(series) if series.columns().all(|it| present.contains(&it) && !order.columns().contains(&it)) => {
+                order.repeated(rows.joined(series))
+            }
             _ => order,
         })
     }

@@ -47,6 +47,10 @@ enum End {
 }
 
 impl WindowPart {
+    pub fn keys_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.over.partition.iter_mut().chain(self.over.order.iter_mut().map(|key| &mut key.expr))
+    }
+
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
         let Over { partition, order, ends } = &mut self.over;
         let ends = ends.iter_mut().flat_map(|end| match end {
