@@ -113,6 +113,25 @@ def test_passwords_and_rights(cluster, sql):
     sql("DROP USER reader")
 
 
+def test_a_dropped_user_gets_no_rows_for_an_earlier_ticket(cluster, sql):
+    sql("CREATE USER leaver PASSWORD 'pw'")
+    with pa.flight.connect(f"grpc://{cluster.nodes[0]['flight']}") as client:
+        options = pa.flight.FlightCallOptions(headers=[client.authenticate_basic_token("leaver", "pw")])
+
+        def ticket(rows):
+            query = field(1, f"SELECT md5(i::text) FROM generate_series(1, {rows}) i".encode())
+            command = pa.flight.FlightDescriptor.deserialize(descriptor(b"CommandStatementQuery", query))
+            return client.get_flight_info(command, options).endpoints[0].ticket
+
+        begun = client.do_get(ticket(2_000_000), options)
+        begun.read_chunk()
+        unused = ticket(1)
+        sql("DROP USER leaver")
+        for read in [begun.read_all, lambda: client.do_get(unused, options).read_all()]:
+            with pytest.raises(pa.ArrowException, match="was dropped"):
+                read()
+
+
 def test_tls(start_cluster, tmp_path, monkeypatch):
     certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
     make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=node -addext subjectAltName=DNS:node".split()

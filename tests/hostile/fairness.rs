@@ -6,7 +6,8 @@ use super::threads::endless;
 use crate::{
     admission::{ENDLESS, HEAVY},
     harness::{Client, Cluster, eventually, patiently},
-    memory::{REFERENCE, numbers},
+    known_bug,
+    memory::{REFERENCE, list, numbers},
     users::log_in,
 };
 
@@ -83,11 +84,66 @@ async fn a_user_whose_statements_never_wait_leaves_the_workers_serving() {
     }
 }
 
+#[tokio::test]
+async fn a_user_whose_long_statements_take_all_memory_for_parsing_leaves_some_for_others() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let keys = |count| list(count, ", ", |at| at.to_string());
+    let (admin, endless) = (numbers(&cluster, 10).await, format!("{ENDLESS} g(i) WHERE i IN ({})", keys(15_000)));
+    let _hog = hog(&cluster, "hog", 4, &endless).await;
+    eventually("it runs", async || !running(&admin, "hog").await.is_empty()).await;
+    // Those in line give up only after a minute.
+    admin.run("SET statement_timeout = '40s'").await;
+    let count = |listed| format!("SELECT count(*) FROM t WHERE i IN ({})", keys(listed));
+    assert_eq!(admin.row(&count(500)).await, "10");
+
+    admin.run("SET statement_timeout = '4s'").await;
+    let answer = patiently(admin.simple_query(&count(3000))).await;
+    known_bug::may_show("a very long statement does not wait for those of another user", answer.is_ok());
+}
+
+#[tokio::test]
+async fn a_canceled_statement_ends_while_another_session_of_its_user_computes() {
+    let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
+    let (admin, _first) = (cluster.connect(1).await, hog(&cluster, "hog", 1, ENDLESS).await);
+    eventually("it runs", async || running(&admin, "hog").await.len() == 1).await;
+    let (id, second) = (running(&admin, "hog").await.remove(0), log_in(&cluster, 1, "hog", "pw").await.unwrap());
+    drop(second.simple_query_raw(&endless()).await.unwrap());
+    eventually("both run", async || running(&admin, "hog").await.len() == 2).await;
+    admin.run(&format!("CANCEL QUERY {id}")).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    known_bug::may_show("a canceled statement ends at once", !running(&admin, "hog").await.contains(&id));
+
+    admin.run("DROP USER hog").await;
+    eventually("dropping the user ends both", async || running(&admin, "hog").await.is_empty()).await;
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_user_s_cursors_leave_descriptors_for_others() {
-    let cluster = super::strangers::node_with_few_descriptors().await;
+    let cluster = super::strangers::node_with_descriptors(512).await;
     let (admin, hogs) = (cluster.connect(1).await, hog(&cluster, "hog", 10, "").await);
+    declare_cursors_until_refused(&hogs).await;
+    assert!(crate::gauge::open_files(&cluster.node(1)).len() < 400);
+    admin.run("CREATE TABLE t AS SELECT 1 AS x").await;
+    assert_eq!(admin.row("SELECT x FROM t").await, "1");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_user_at_every_limit_and_strangers_on_every_port_leave_descriptors() {
+    let cluster = super::strangers::node_with_descriptors(512).await;
+    let (node, hogs, mut crowds) = (cluster.node(1), hog(&cluster, "hog", 120, "").await, Vec::new());
+    declare_cursors_until_refused(&hogs).await;
+    for address in [&node.sql, &node.flight, &node.listen] {
+        crowds.push(super::strangers::silent_crowd(address, 150).await);
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let ran_out = std::fs::read_to_string(node.log).unwrap().contains("cannot accept");
+    known_bug::may_show("a user and strangers together leave descriptors", !ran_out);
+}
+
+#[cfg(target_os = "linux")]
+async fn declare_cursors_until_refused(hogs: &[Client]) {
     let mut refused = 0;
     for (at, client) in hogs.iter().cycle().take(600).enumerate() {
         let sql = format!(
@@ -98,7 +154,5 @@ async fn a_user_s_cursors_leave_descriptors_for_others() {
             break;
         }
     }
-    assert!(refused > 0 && crate::gauge::open_files(&cluster.node(1)).len() < 400);
-    admin.run("CREATE TABLE t AS SELECT 1 AS x").await;
-    assert_eq!(admin.row("SELECT x FROM t").await, "1");
+    assert!(refused > 0);
 }

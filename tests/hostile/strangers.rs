@@ -35,7 +35,7 @@ fn call(stream: u32, authorization: &str) -> Vec<u8> {
 }
 
 /// Silent connections from another address than that of the honest clients.
-async fn silent_crowd(address: &str, count: usize) -> Vec<TcpStream> {
+pub async fn silent_crowd(address: &str, count: usize) -> Vec<TcpStream> {
     let most_files = getrlimit(Resource::RLIMIT_NOFILE).unwrap().1;
     setrlimit(Resource::RLIMIT_NOFILE, most_files.min(1 << 16), most_files).unwrap();
     let mut crowd = Vec::new();
@@ -80,17 +80,35 @@ async fn a_flight_client_does_not_wait_behind_the_silent_connections_of_another_
     assert!(greeted < 500, "{greeted} strangers came first");
 }
 
-pub async fn node_with_few_descriptors() -> Cluster {
+#[tokio::test]
+async fn silent_connections_of_another_address_do_not_end_one_to_the_console() {
+    let cluster = Cluster::start(1).await;
+    let mut client = TcpStream::connect(cluster.node(1).http).await.unwrap();
+    let mut crowd = silent_crowd(&cluster.node(1).http, 70).await;
+    assert!(patiently(crowd[0].read_u8()).await.is_err());
+    client.write_all(b"GET /health HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+    assert_eq!(patiently(client.read_u8()).await.unwrap(), b'H');
+}
+
+pub async fn node_with_descriptors(limit: usize) -> Cluster {
     let (cluster, mut up) = (Cluster::unstarted(), Command::new("prlimit"));
-    up.arg("--nofile=512:512").arg(shardline().as_std().get_program());
+    up.arg(format!("--nofile={limit}:{limit}")).arg(shardline().as_std().get_program());
     up.args("cluster up --port 0 --nodes 1 --memory 1GiB --threads 1 --dir".split(' ')).arg(cluster.dir());
     assert!(up.output().await.unwrap().status.success());
     cluster
 }
 
 #[tokio::test]
+async fn three_hundred_slow_logins_do_not_turn_one_another_out_at_a_common_limit_on_open_files() {
+    let cluster = node_with_descriptors(4096).await;
+    let team = silent_crowd(&cluster.node(1).sql, 300).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(team.iter().filter(|client| client.try_read(&mut [0]).is_ok()).count(), 0);
+}
+
+#[tokio::test]
 async fn strangers_leave_descriptors_for_sessions_and_files() {
-    let cluster = node_with_few_descriptors().await;
+    let cluster = node_with_descriptors(512).await;
     let (node, mut crowds) = (cluster.node(1), Vec::new());
     for address in [&node.sql, &node.flight, &node.listen] {
         crowds.push(silent_crowd(address, 600).await);

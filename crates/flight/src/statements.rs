@@ -6,10 +6,9 @@ use arrow::{array::RecordBatch, datatypes::Schema};
 use arrow_flight::sql::{ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult};
 use bytes::Bytes;
 use formats::columns;
-use memory::Reservation;
 use model::{Error, Result, SqlState, Type, Value};
 use parking_lot::Mutex;
-use session::{Description, Held, Outcome, Session, TransactionStatus};
+use session::{Description, Held, Outcome, Session, StatementMemory, TransactionStatus};
 use sql::{Parsed, SessionCommand};
 use tokio::time::Instant;
 
@@ -270,7 +269,7 @@ impl<'a> Call<'a> {
     }
 
     /// The reservation is for as long as the statements are kept.
-    pub async fn read(self, session: &mut Session, text: &str) -> Result<(Vec<Parsed>, Reservation)> {
+    pub async fn read(self, session: &mut Session, text: &str) -> Result<(Vec<Parsed>, StatementMemory)> {
         if text.contains('\0') {
             return Err(violation("a statement holds a zero byte"));
         }

@@ -14,5 +14,5 @@ mod ticket;
 
 pub use client_memory::{ClientMemory, ClientQuotas, Held, MessageGrant};
 pub use quota::{Grant, Quota, QuotaLimits, first_of_largest_user};
-pub use request_limiter::{Reading, RequestLimiter};
+pub use request_limiter::{Reading, RequestLimiter, StatementMemory};
 pub use ticket::AdmissionTicket;

@@ -12,13 +12,18 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Quota, QuotaLimits};
+use crate::{Grant, Quota, QuotaLimits};
 
 /// A statement that needs no more than this never queues behind a larger one. The backstop counts what it holds.
 const SMALL_STATEMENT_BYTES: usize = 400 << 10;
 
 /// Large statements together may take this part of the pool, so that they can still be run.
 const STATEMENTS_POOL_PERCENT: usize = 75;
+
+/// One user's statements may hold all of that for ever. So after this long in line, a statement may use a spare part of the pool.
+const SPARE_AFTER: Duration = Duration::from_secs(1);
+const SPARE_POOL_DIVISOR: usize = 12;
+const SPARE_PER_USER_POOL_DIVISOR: usize = 32;
 
 /// One COPY may run for each this much of the pool. Its lines, batches and encoders come to about a third of it.
 const POOL_BYTES_PER_COPY: usize = 12 << 20;
@@ -40,8 +45,21 @@ pub struct RequestLimiter {
     account: Account,
     /// Large statements ask in the order of their arrival.
     line: Mutex<()>,
+    spare: Quota,
     copies: Semaphore,
     readers: Quota,
+}
+
+/// For a statement's syntax tree and plan, until it is dropped.
+pub struct StatementMemory {
+    reservation: Reservation,
+    _spare: Option<Grant>,
+}
+
+impl StatementMemory {
+    pub fn bytes(&self) -> usize {
+        self.reservation.bytes()
+    }
 }
 
 /// A place among the readers of the history, until it is dropped or has counted for long enough.
@@ -50,11 +68,17 @@ pub type Reading = AbortOnDropHandle<()>;
 impl RequestLimiter {
     pub fn new(governor: &Arc<Governor>) -> Self {
         let copies = Semaphore::new(governor.pool_bytes().div_ceil(POOL_BYTES_PER_COPY));
-        Self { account: governor.account(), line: Mutex::new(()), readers: Quota::new(READERS_OF_HISTORY), copies }
+        let spare = Quota::new(QuotaLimits {
+            common: 0,
+            spare: governor.pool_bytes() / SPARE_POOL_DIVISOR,
+            spare_per_user: governor.pool_bytes() / SPARE_PER_USER_POOL_DIVISOR,
+        });
+        let readers = Quota::new(READERS_OF_HISTORY);
+        Self { account: governor.account(), line: Mutex::new(()), spare, readers, copies }
     }
 
     /// Waits until there is memory to parse and plan `text`.
-    pub async fn for_statement(&self, text: &str) -> Result<Reservation> {
+    pub async fn for_statement(&self, user: &str, text: &str) -> Result<StatementMemory> {
         let (governor, mut reservation) = (self.account.governor(), self.account.reservation());
         let (bytes, most_bytes) = (sql::memory_needed(text), self.most_statement_bytes());
         if bytes > most_bytes {
@@ -66,17 +90,36 @@ impl RequestLimiter {
             while !(governor.admits() && (in_line.is_none() || fits())) {
                 sleep(LOOK_EVERY).await;
             }
+            StatementMemory { reservation, _spare: None }
         };
-        timeout(PATIENCE, wait).await.map_err(|_| busy("this node has no memory for another statement just now"))?;
-        Ok(reservation)
+        tokio::select! {
+            biased;
+            memory = timeout(PATIENCE, wait) => {
+                memory.map_err(|_| busy("this node has no memory for another statement just now"))
+            }
+            memory = self.out_of_line(user, bytes) => Ok(memory),
+        }
     }
 
-    /// Parses until `check` fails. `reservation` is from `for_statement`, which only estimates. So the syntax trees are
-    /// charged as they are allocated, and it grows to what they took.
+    async fn out_of_line(&self, user: &str, bytes: usize) -> StatementMemory {
+        loop {
+            sleep(SPARE_AFTER).await;
+            let mut reservation = self.account.reservation();
+            if self.account.governor().admits()
+                && let Some(spare) = self.spare.try_take(user, bytes)
+                && reservation.try_grow(bytes)
+            {
+                return StatementMemory { reservation, _spare: Some(spare) };
+            }
+        }
+    }
+
+    /// Parses until `check` fails. `for_statement` only estimates. So the syntax trees are
+    /// charged as they are allocated, and the reservation grows to what they took.
     pub fn parse(
         &self,
         text: &str,
-        reservation: &mut Reservation,
+        StatementMemory { reservation, .. }: &mut StatementMemory,
         check: impl Fn() -> Result<()> + Send + 'static,
     ) -> Result<Vec<Parsed>> {
         let most_bytes = self.most_statement_bytes();

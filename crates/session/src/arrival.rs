@@ -3,8 +3,8 @@
 //! `statement_timeout` counts all of that: the waits for a thread and for memory, the parsing and the sending. If it began later, each
 //! statement of a crowd would get its whole time after those before it had used up theirs.
 
-use memory::Reservation;
 use model::{Result, SqlState};
+use scheduler::StatementMemory;
 use sql::Parsed;
 use tokio::time::Instant;
 
@@ -21,16 +21,19 @@ impl Session {
     }
 
     /// Waits until the node has memory for the statements. The reservation is for as long as they are kept.
-    pub fn parse<'a>(&mut self, text: &'a str) -> impl Future<Output = Result<(Vec<Parsed>, Reservation)>> + use<'a> {
+    pub fn parse<'a>(
+        &mut self,
+        text: &'a str,
+    ) -> impl Future<Output = Result<(Vec<Parsed>, StatementMemory)>> + use<'a> {
         self.arrived.get_or_insert_with(Instant::now);
         let deadline = match text.len() <= ALWAYS_PARSED_BYTES {
             true => self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
             false => self.times_out_at(),
         };
-        let (engine, canceller) = (self.engine.clone(), self.canceller());
+        let (engine, login, canceller) = (self.engine.clone(), self.login(), self.canceller());
         async move {
             canceller.check(deadline)?;
-            let mut memory = canceller.guard(deadline, engine.limiter().for_statement(text)).await?;
+            let mut memory = canceller.guard(deadline, engine.limiter().for_statement(login.name(), text)).await?;
             let statements = engine.limiter().parse(text, &mut memory, move || canceller.check(deadline));
             if let Some(error) = statements.as_ref().err().filter(|error| error.state != SqlState::QUERY_CANCELED) {
                 // The text is left out, since it could hold a password.

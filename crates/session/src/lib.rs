@@ -23,7 +23,9 @@ pub use access::{Authenticator, Challenge, Login, new_verifier};
 pub use coordinator::{Canceller, CopyIn, Outcome};
 pub use engine::Engine;
 pub use model::Right;
-pub use scheduler::{ClientMemory, Grant, Held, MessageGrant, Quota, QuotaLimits, first_of_largest_user};
+pub use scheduler::{
+    ClientMemory, Grant, Held, MessageGrant, Quota, QuotaLimits, StatementMemory, first_of_largest_user,
+};
 pub use session::{Session, TransactionStatus};
 pub use statement::Description;
 pub use system::BUCKET_SECONDS;

@@ -31,7 +31,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 const LEAST_ROOM: usize = 768;
 
 /// A line may take this part of the process's descriptors. The three lobbies then take less than half with their places, and
-/// with the sessions they leave a quarter for files and other nodes.
+/// with the sessions they leave a fifth for files and other nodes.
 const LINE_DESCRIPTORS_DIVISOR: usize = 32;
 
 /// Accepting fails when the node is out of file descriptors, and would fail again at once.

@@ -1,13 +1,12 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use memory::Reservation;
 use model::{Error, Result, SqlState, Type, Value};
 use pgwire::messages::{
     PgWireFrontendMessage as Request,
     response::{self, CommandComplete, EmptyQueryResponse, ReadyForQuery},
     startup::ParameterStatus,
 };
-use session::{Held, Outcome, Session, TransactionStatus};
+use session::{Held, Outcome, Session, StatementMemory, TransactionStatus};
 use sql::{Parsed, SessionCommand};
 use tokio::time::Instant;
 
@@ -236,7 +235,7 @@ impl Connection {
     }
 
     /// The memory is for as long as the statements are kept.
-    pub(super) async fn read(&mut self, text: &str) -> Result<(Vec<Parsed>, (Reservation, Held))> {
+    pub(super) async fn read(&mut self, text: &str) -> Result<(Vec<Parsed>, (StatementMemory, Held))> {
         let (statements, memory) = Box::pin(self.wire.while_connected(self.session.parse(text))).await?;
         self.wire.release_message();
         // A short text has reserved nothing. But these are kept while the client reads, or does not.

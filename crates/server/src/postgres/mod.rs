@@ -47,7 +47,7 @@ const SPARE_SESSIONS_PER_USER: usize = 2;
 
 /// A connection that has not logged in keeps its place for no longer than this.
 const STARTUP_WAIT: Duration = Duration::from_secs(30);
-const STRANGERS_DESCRIPTORS_DIVISOR: usize = 16;
+const STRANGERS_DESCRIPTORS_DIVISOR: usize = 10;
 
 /// How often a client that has sent far ahead is asked whether it is still there.
 const PROBE_EVERY: Duration = Duration::from_millis(250);
