@@ -105,22 +105,25 @@ async fn a_user_whose_long_statements_take_all_memory_for_parsing_leaves_some_fo
 async fn a_canceled_statement_ends_while_another_session_of_its_user_computes() {
     let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
     let (admin, _first) = (cluster.connect(1).await, hog(&cluster, "hog", 1, ENDLESS).await);
-    eventually("it runs", async || running(&admin, "hog").await.len() == 1).await;
-    let (id, second) = (running(&admin, "hog").await.remove(0), log_in(&cluster, 1, "hog", "pw").await.unwrap());
+    let listed = async || {
+        admin.rows("SELECT id FROM shardline.queries WHERE username = 'hog' AND state IN ('queued', 'running')").await
+    };
+    eventually("it has begun", async || listed().await.len() == 1).await;
+    let (id, second) = (listed().await.remove(0), log_in(&cluster, 1, "hog", "pw").await.unwrap());
     drop(second.simple_query_raw(&endless()).await.unwrap());
-    eventually("both run", async || running(&admin, "hog").await.len() == 2).await;
+    eventually("both have begun", async || listed().await.len() == 2).await;
     admin.run(&format!("CANCEL QUERY {id}")).await;
     tokio::time::sleep(Duration::from_secs(3)).await;
-    known_bug::may_show("a canceled statement ends at once", !running(&admin, "hog").await.contains(&id));
+    known_bug::may_show("a canceled statement ends at once", !listed().await.contains(&id));
 
     admin.run("DROP USER hog").await;
-    eventually("dropping the user ends both", async || running(&admin, "hog").await.is_empty()).await;
+    eventually("dropping the user ends both", async || listed().await.is_empty()).await;
 }
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_user_s_cursors_leave_descriptors_for_others() {
-    let cluster = super::strangers::node_with_descriptors(512).await;
+    let cluster = super::strangers::node_with_descriptors(512, "128MiB").await;
     let (admin, hogs) = (cluster.connect(1).await, hog(&cluster, "hog", 10, "").await);
     declare_cursors_until_refused(&hogs).await;
     assert!(crate::gauge::open_files(&cluster.node(1)).len() < 400);
@@ -131,17 +134,18 @@ async fn a_user_s_cursors_leave_descriptors_for_others() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_user_at_every_limit_and_strangers_on_every_port_leave_descriptors() {
-    let cluster = super::strangers::node_with_descriptors(512).await;
-    let (node, hogs, mut crowds) = (cluster.node(1), hog(&cluster, "hog", 120, "").await, Vec::new());
+    let cluster = super::strangers::node_with_descriptors(256, "128MiB").await;
+    let (node, hogs, mut crowds) = (cluster.node(1), hog(&cluster, "hog", 64, "").await, Vec::new());
     declare_cursors_until_refused(&hogs).await;
-    for address in [&node.sql, &node.flight, &node.listen] {
-        crowds.push(super::strangers::silent_crowd(address, 150).await);
+    for (address, count) in [(&node.sql, 40), (&node.flight, 20), (&node.listen, 80), (&node.http, 64)] {
+        crowds.push(super::strangers::silent_crowd(address, count).await);
     }
     tokio::time::sleep(Duration::from_secs(2)).await;
     let ran_out = std::fs::read_to_string(node.log).unwrap().contains("cannot accept");
     known_bug::may_show("a user and strangers together leave descriptors", !ran_out);
 }
 
+/// They keep files only on a node whose memory is too small for their rows.
 #[cfg(target_os = "linux")]
 async fn declare_cursors_until_refused(hogs: &[Client]) {
     let mut refused = 0;

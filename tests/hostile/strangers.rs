@@ -90,17 +90,17 @@ async fn silent_connections_of_another_address_do_not_end_one_to_the_console() {
     assert_eq!(patiently(client.read_u8()).await.unwrap(), b'H');
 }
 
-pub async fn node_with_descriptors(limit: usize) -> Cluster {
+pub async fn node_with_descriptors(limit: usize, memory: &str) -> Cluster {
     let (cluster, mut up) = (Cluster::unstarted(), Command::new("prlimit"));
     up.arg(format!("--nofile={limit}:{limit}")).arg(shardline().as_std().get_program());
-    up.args("cluster up --port 0 --nodes 1 --memory 1GiB --threads 1 --dir".split(' ')).arg(cluster.dir());
+    up.args(format!("cluster up --port 0 --nodes 1 --memory {memory} --threads 1 --dir").split(' ')).arg(cluster.dir());
     assert!(up.output().await.unwrap().status.success());
     cluster
 }
 
 #[tokio::test]
 async fn three_hundred_slow_logins_do_not_turn_one_another_out_at_a_common_limit_on_open_files() {
-    let cluster = node_with_descriptors(4096).await;
+    let cluster = node_with_descriptors(4096, "1GiB").await;
     let team = silent_crowd(&cluster.node(1).sql, 300).await;
     tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     assert_eq!(team.iter().filter(|client| client.try_read(&mut [0]).is_ok()).count(), 0);
@@ -108,7 +108,7 @@ async fn three_hundred_slow_logins_do_not_turn_one_another_out_at_a_common_limit
 
 #[tokio::test]
 async fn strangers_leave_descriptors_for_sessions_and_files() {
-    let cluster = node_with_descriptors(512).await;
+    let cluster = node_with_descriptors(512, "1GiB").await;
     let (node, mut crowds) = (cluster.node(1), Vec::new());
     for address in [&node.sql, &node.flight, &node.listen] {
         crowds.push(silent_crowd(address, 600).await);
