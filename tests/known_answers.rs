@@ -12,6 +12,11 @@ const DIFFERENCES: &[(&str, &str)] = &[
     ("SELECT round(price / days * used, 2) FROM rents WHERE id = 1", "23.48"),
     ("SELECT (2::numeric(5,0) / 3)::text", "0.66666666666666666667"),
     ("SELECT (1::numeric(5,0) / 3 * 3)::text", "0.99999999999999999999"),
+    (
+        "SELECT abs(sum(d) / count(*)) < 1
+         FROM (SELECT n * 1.37 / 7 - avg(n * 1.37 / 7) OVER () AS d FROM generate_series(1, 200) n) q",
+        "t",
+    ),
     ("SELECT variance(days) = variance(days::bigint) FROM rents", "t"),
     ("UPDATE totals SET total = total * 1.1; SELECT total FROM totals", "26.125"),
     ("UPDATE totals SET share = 0.37; SELECT share FROM totals", "0.37"),

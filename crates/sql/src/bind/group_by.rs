@@ -76,6 +76,12 @@ impl Binder<'_> {
         Ok(GroupBy { keys: keys.into_iter().map(|(key, _)| key).collect(), sets })
     }
 
+    /// A constant that is written out again means the first output that has it.
+    pub fn constant_output(&self, key: &Expr, outputs: &[(String, Expr)]) -> Option<Expr> {
+        let same = outputs.iter().map(|(_, output)| output).find(|output| self.original(output) == key);
+        same.filter(|_| is_typed_constant(key)).cloned()
+    }
+
     /// A window's whole key means the grouping key that is written alike, even if that is a constant.
     pub fn match_constant_key(&self, expr: &mut Expr, GroupBy { keys, sets }: &GroupBy) -> Result<()> {
         if sets.len() > 1
@@ -143,9 +149,7 @@ impl Binder<'_> {
             if block.windows.iter().any(|part| read.contains(&part.output)) {
                 return fail(SqlState::WINDOWING_ERROR, "window functions are not allowed in GROUP BY");
             }
-            // A constant that is written out again means the first output that has it.
-            let same = outputs.iter().map(|(_, output)| output).find(|output| *self.original(output) == key);
-            let key = same.filter(|_| is_typed_constant(&key)).cloned().unwrap_or(key);
+            let key = self.constant_output(&key, outputs).unwrap_or(key);
             let at = keys.iter().position(|(earlier, _)| *earlier == key).unwrap_or_else(|| {
                 keys.push((key, HashSet::new()));
                 keys.len() - 1

@@ -51,6 +51,13 @@ impl Binder<'_> {
         let having = |having| self.in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"));
         let mut having = select.having.as_ref().map(having).transpose()?;
         let mut order = self.order_by(order_by, &outputs)?;
+        if select.distinct == Some(ast::Distinct::Distinct) {
+            for key in &mut order {
+                if let Some(output) = self.constant_output(&key.expr, &outputs) {
+                    key.expr = output;
+                }
+            }
+        }
         let mut distinct_on = self.distinct(&select.distinct, &outputs, &order)?;
         refuse(&[(
             self.block().has_series && !distinct_on.is_empty(),
