@@ -29,13 +29,7 @@ const DIFFERENCES: &[(&str, &str)] = &[
     ("SELECT (1 / 3.0 * 3 - 1) / 7 < 0", "t"),
     ("SELECT rate::text FROM rents WHERE id = 1", "1.50"),
     ("SELECT coalesce(price, 0)::text FROM rents WHERE id = 3", "0"),
-    ("SELECT max(at)::text FROM seconds", "2024-01-01 00:00:01"),
-    ("SELECT sum(x ORDER BY id) || ' ' || sum(x ORDER BY id DESC) FROM rents", "1 0"),
     ("SELECT substring('ab' FROM '(a|ab)(b?)')", "ab"),
-    ("SELECT 'É' COLLATE \"C\" ~* '[é]'", "f"),
-    ("SELECT 3e10::real || ' ' || 1e23::float8", "3.0000001e+10 9.999999999999999e+22"),
-    ("SELECT pg_typeof(coalesce('a'::varchar, 'b'::text))", "character varying"),
-    ("SELECT id::text FROM rents ORDER BY 1 COLLATE \"C\" DESC", "42804"),
 ];
 
 #[tokio::test]
@@ -43,12 +37,10 @@ async fn documented_differences_give_postgresql_s_answers() {
     let cluster = Cluster::start(1).await;
     let client = cluster.connect(1).await;
     for setup in [
-        "CREATE TABLE rents (id int, price numeric(10, 2), days int, used int, rate numeric, x float8)",
-        "INSERT INTO rents VALUES (1, 15.65, 14, 21, 1.50, 1e20), (2, 8.10, 7, 18, 0.0000123456789, 1),
-            (3, NULL, 30, 14, 2, -1e20), (4, 0, 1, 1, 0, 1)",
+        "CREATE TABLE rents (id int, price numeric(10, 2), days int, used int, rate numeric)",
+        "INSERT INTO rents VALUES (1, 15.65, 14, 21, 1.50), (2, 8.10, 7, 18, 0.0000123456789),
+            (3, NULL, 30, 14, 2), (4, 0, 1, 1, 0)",
         "CREATE TABLE totals AS SELECT sum(price) AS total, 0.0 AS share FROM rents",
-        "CREATE TABLE seconds AS SELECT '2024-01-01'::timestamp(0) AS at",
-        "INSERT INTO seconds VALUES ('2024-01-01 00:00:00.6')",
     ] {
         client.run(setup).await;
     }

@@ -136,9 +136,11 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
     let (mut rest, mut groups, mut wide_ranges) = (pattern, 0, 0);
     // Where the open bracket's members begin: a `]` right there is one of them.
     let mut brackets: Option<usize> = None;
+    let mut opened_at = 0;
     while let Some(c) = rest.chars().next() {
         rest = &rest[c.len_utf8()..];
         if brackets.is_none() {
+            memory::check()?;
             check_quantifier(c, rest)?;
         }
         match (c, brackets) {
@@ -167,6 +169,7 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
             ('[', None) => {
                 let negated = rest.starts_with('^');
                 rest = &rest[usize::from(negated)..];
+                opened_at = out.len();
                 out.push_str(if negated { "[^" } else { "[" });
                 out.push_str(if negated && by_line { "\\n" } else { "" });
                 brackets = Some(out.len());
@@ -177,9 +180,15 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
             }
             (']', Some(start)) if out.len() > start => {
                 brackets = None;
-                out.push(c);
+                if any_case && (!out[start..].is_ascii() || out[start..].contains("\\x{")) {
+                    let members = in_both_ascii_cases(&out.split_off(start));
+                    out.insert_str(opened_at, "(?-i:");
+                    out.extend([&members, "])"]);
+                } else {
+                    out.push(c);
+                }
             }
-            ('[' | ']' | '&' | '~', Some(_)) => out.extend(['\\', c]),
+            ('[' | ']' | '^' | '&' | '~', Some(_)) => out.extend(['\\', c]),
             ('{', None) if !rest.starts_with(|next: char| next.is_ascii_digit()) => out.push_str("\\{"),
             ('(', None) if rest.starts_with('?') && !rest.starts_with("?:") => {
                 return Err(Error::unsupported("a regular expression with lookaround or embedded options"));
@@ -200,6 +209,15 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
         }
     }
     Ok(out)
+}
+
+/// The members of a bracket, and the other case of each ASCII letter among them. The library would fold all letters.
+fn in_both_ascii_cases(members: &str) -> String {
+    let class = format!("[{members}]");
+    // A class that is invalid is reported when the whole pattern is compiled.
+    let Ok(regex) = ::regex::Regex::new(&class) else { return class };
+    let letters = ('a'..='z').chain('A'..='Z').filter(|letter| regex.is_match(letter.encode_utf8(&mut [0; 4])));
+    class.chars().chain(letters.flat_map(|letter| [letter.to_ascii_lowercase(), letter.to_ascii_uppercase()])).collect()
 }
 
 /// Reads `u` and four hexadecimal digits, `U` and eight, or `x` and all that follow, where the library would take two.

@@ -75,13 +75,30 @@ where
     } else if wide == 0.0 || (1e-4..plain_below.into()).contains(&wide.abs()) {
         return put!(out, "{value}");
     }
-    let text = format!("{value:e}");
+    let mut text = format!("{value:e}");
+    let significand_bits = if size_of::<T>() == size_of::<f32>() { f32::MANTISSA_DIGITS } else { f64::MANTISSA_DIGITS };
+    // A number halfway to the next float reads back only by the rule for ties. PostgreSQL prints more digits instead.
+    for places in text.bytes().take_while(|&byte| byte != b'e').filter(u8::is_ascii_digit).count()..17 {
+        if !is_halfway(&text, significand_bits) {
+            break;
+        }
+        text = format!("{value:.places$e}");
+    }
     let (digits, exponent) = text.split_once('e').expect("it was printed with an exponent");
     match exponent.parse::<i32>().expect("an exponent is an integer") {
         // The real nearest to 0.0001 lies just below it.
         -4 => put!(out, "{value}"),
         exponent => put!(out, "{digits}e{exponent:+03}"),
     }
+}
+
+/// Whether a number such as `3e10` is whole, and has just one significant bit more than a float holds.
+fn is_halfway(text: &str, significand_bits: u32) -> bool {
+    let Ok(Written { whole, fraction, exponent, .. }) = Written::parse(text.as_bytes()) else { return false };
+    let digits = whole.iter().chain(fraction).fold(0, |number, digit| number * 10 + u64::from(digit - b'0'));
+    let fives = u32::try_from(exponent - fraction.len() as i64).ok().and_then(|tens| 5_u64.checked_pow(tens));
+    let odd = fives.and_then(|fives| fives.checked_mul(digits >> digits.trailing_zeros()));
+    odd.is_some_and(|odd| odd.ilog2() == significand_bits)
 }
 
 /// A decimal as it was written, of any length.

@@ -123,6 +123,10 @@ pub fn common_type(types: &[Type]) -> Result<Type> {
     })?;
     Ok(match common {
         Type::Unknown => Type::Text,
+        // Each converts to the other, so the first decides.
+        Type::Text if matches!(types.iter().find(|&&ty| ty != Type::Unknown), Some(Type::Varchar(_))) => {
+            Type::Varchar(None)
+        }
         // A quoted literal may be longer than the others' limit.
         Type::Varchar(_) if types.contains(&Type::Unknown) => Type::Varchar(None),
         ty => ty,

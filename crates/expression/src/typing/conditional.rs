@@ -30,8 +30,10 @@ fn condition(expr: Expr, word: &str, environment: &Environment) -> Result<Expr> 
 
 pub fn case(branches: Vec<(Expr, Expr)>, otherwise: Option<Expr>, environment: &Environment) -> Result<Expr> {
     let (conditions, mut results): (Vec<_>, Vec<_>) = branches.into_iter().unzip();
-    results.push(otherwise.unwrap_or(Expr::Literal(Value::Null, Type::Unknown)));
-    let results = unify(results, environment)?;
+    // As in PostgreSQL, ELSE comes first when their type is chosen.
+    results.insert(0, otherwise.unwrap_or(Expr::Literal(Value::Null, Type::Unknown)));
+    let mut results = unify(results, environment)?;
+    results.rotate_left(1);
     let ty = results[0].ty();
     let mut conditions = conditions.into_iter().map(|when| condition(when, "CASE/WHEN", environment));
     let mut args = Vec::new();

@@ -76,6 +76,10 @@ impl Binder<'_> {
             };
             order.iter_mut().zip(positions).for_each(|(key, at)| key.expr = recipe.args[at].clone());
         }
+        let is_of_floats = recipe.args.iter().any(|arg| matches!(arg.ty(), Type::Real | Type::Double));
+        let adds = |function| !matches!(function, Aggregate::Count | Aggregate::Min | Aggregate::Max);
+        let adds_floats = is_of_floats && recipe.parts.iter().any(|part| adds(part.0));
+        refuse(&[(adds_floats && !order.is_empty(), "ORDER BY in a sum or an average of floats")])?;
         let mut outputs = Vec::new();
         for &(function, name, ty) in &recipe.parts {
             let distinct = call.distinct && !matches!(function, Aggregate::Min | Aggregate::Max);

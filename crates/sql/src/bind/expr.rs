@@ -97,7 +97,13 @@ impl Binder<'_> {
                 self.call_on("overlay", [&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()))
             }
             E::Collate { expr, collation } => match Name::new(collation)?.name.as_str() {
-                "C" | "POSIX" | "default" | "ucs_basic" => self.expr(expr),
+                "C" | "POSIX" | "default" | "ucs_basic" => match self.expr(expr)? {
+                    text if matches!(text.ty(), Type::Text | Type::Varchar(_) | Type::Unknown) => Ok(text),
+                    other => fail(
+                        SqlState::DATATYPE_MISMATCH,
+                        format!("collations are not supported by type {}", other.ty()),
+                    ),
+                },
                 other => Err(Error::unsupported(format!("the collation \"{other}\""))),
             },
             E::Case { operand, conditions, else_result, case_token: _, end_token: _ } => {

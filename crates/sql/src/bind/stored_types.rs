@@ -5,13 +5,13 @@
 
 use expression::{ANY_NUMERIC, Coercion};
 use itertools::{Itertools, izip};
-use model::{Accuracy, Column, Expr, Numeric, Result, Type, logical::Logical};
+use model::{Accuracy, Column, Error, Expr, Numeric, Result, Type, logical::Logical};
 use sqlparser::ast;
 
 use super::{Binder, Rows, expr::unnested};
 use crate::{
     lower::{Scale, tree},
-    parse::sql_type,
+    parse::cast_type,
 };
 
 impl Binder<'_> {
@@ -20,7 +20,10 @@ impl Binder<'_> {
         match unnested(item) {
             ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => self.scale_of(bound),
             ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
-                Some(if sql_type(data_type).ok()? == ANY_NUMERIC { Scale::Any } else { Scale::Declared })
+                match cast_type(data_type).ok()? {
+                    (_, Some(..6)) => Some(Scale::Seconds),
+                    (ty, _) => Some(if ty == ANY_NUMERIC { Scale::Any } else { Scale::Declared }),
+                }
             }
             _ => None,
         }
@@ -36,7 +39,7 @@ impl Binder<'_> {
         let mut copies = Vec::new();
         for ((name, output), scale) in izip!(outputs, scales) {
             if self.builder.scales.is_some()
-                && matches!(output.ty(), Type::Numeric(_))
+                && matches!(output.ty(), Type::Numeric(_) | Type::Timestamp | Type::TimestampTz | Type::Interval)
                 && self.scale_of(output) != scale
             {
                 let copy = self.builder.names.column(&*name, output.ty());
@@ -55,6 +58,10 @@ impl Binder<'_> {
     pub fn query_to_store(&mut self, query: &ast::Query) -> Result<Rows> {
         self.builder.scales = Some(Default::default());
         let mut rows = self.query(query)?;
+        if rows.outputs.iter().any(|(_, it)| self.scale_of(it) == Some(Scale::Seconds)) {
+            return Err(Error::unsupported("a column with a precision of seconds")
+                .with_hint("Cast the rounded value once more, as in x::timestamp(0)::timestamp."));
+        }
         let types = rows.outputs.iter().map(|(_, it)| stored_type(it.ty(), self.scale_of(it))).collect_vec();
         for ((_, output), ty) in izip!(&mut rows.outputs, types) {
             *output = self.cast(output.clone(), ty, Coercion::Assignment)?;

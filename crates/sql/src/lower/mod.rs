@@ -44,6 +44,8 @@ pub enum Scale {
     Declared,
     /// `numeric`
     Any,
+    /// `timestamp(p)` or `interval(p)`, with so few digits of a second that it rounds.
+    Seconds,
 }
 
 impl Builder {
