@@ -4,7 +4,12 @@ use std::fs;
 
 use futures::future::join_all;
 
-use crate::harness::{Client, Cluster, eventually, refusal};
+use crate::{
+    gauge::anonymous_bytes,
+    harness::{Client, Cluster, eventually, refusal},
+    known_bug,
+    memory::{REFERENCE, list},
+};
 
 pub async fn log_in(
     cluster: &Cluster,
@@ -144,4 +149,20 @@ async fn a_dropped_user_gets_no_more_rows_and_loses_the_session() {
     assert_eq!(holder.state("FETCH 1 FROM c").await, "28000");
     assert_eq!(refusal(transaction.query_portal(&portal, 1).await).code().code(), "28000");
     eventually("the session is closed", async || holder.is_closed()).await;
+}
+
+#[tokio::test]
+async fn changes_of_rights_behind_an_open_snapshot_take_no_memory() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (admin, reader) = (cluster.connect(1).await, cluster.connect(1).await);
+    admin.run(&list(100, ";", |at| format!("CREATE USER u{at} PASSWORD 'pw'"))).await;
+    reader.run("BEGIN; SELECT 1").await;
+    let churn = async |rounds| {
+        for right in ["write", "read"].iter().cycle().take(rounds) {
+            admin.run(&list(100, ";", |at| format!("ALTER USER u{at} RIGHTS {right}"))).await;
+        }
+        anonymous_bytes(&cluster.node(1))
+    };
+    let (before, after) = (churn(50).await, churn(200).await);
+    known_bug::may_show("an open snapshot does not make the memory grow", after < before + (5 << 20));
 }
