@@ -9,7 +9,10 @@ use arrow::{array::BooleanArray, compute::filter_record_batch};
 use catalog::{Change, IntentId, Segment, Snapshot};
 use futures::{StreamExt, TryStreamExt, future::ready};
 use memory::Account;
-use model::{Batches, Column, Distribution, Error, Result, SegmentKind, Shard, ShardId, Table, TableId, Version};
+use model::{
+    Batches, Column, Distribution, Error, Result, RowId, SegmentKind, Shard, ShardId, Table, TableId, Version,
+    hash::remix,
+};
 use storage::{RowSet, ScanRequest, row_ids};
 use tokio::time::sleep;
 
@@ -31,6 +34,9 @@ const REST_PER_NODE: Duration = Duration::from_millis(50);
 
 /// A segment is rewritten once one row in this many is deleted. That costs at most four rows written for each one dropped.
 const DECAYED_ONE_IN: u64 = 5;
+
+/// Ids stay together in runs of this many when they are divided into parts, since neighbours take little room in a set.
+const NEIGHBOURING_IDS: u64 = 1024;
 
 /// What dropping deleted rows may add, by storing rows from before and after an `ADD COLUMN` together.
 const ADDED_NULLS: u64 = 1 << 20;
@@ -96,7 +102,13 @@ impl Shards {
     }
 
     /// Does a job for each of this node's shards that needs one. Returns whether any does.
-    async fn compact(&self, table: TableId, tidy: &mut Vec<ShardId>, pace: Pace, account: &Account) -> Result<bool> {
+    pub(crate) async fn compact(
+        &self,
+        table: TableId,
+        tidy: &mut Vec<ShardId>,
+        pace: Pace,
+        account: &Account,
+    ) -> Result<bool> {
         let latest = self.0.catalog.latest();
         // The definition must be as new as the segments, which may have a column that was added a moment ago.
         let Some(table) = &latest.table_by_id(table) else { return Ok(false) };
@@ -271,15 +283,28 @@ impl Shards {
             load.put(SegmentKind::Compacted, &batch).await?;
         }
 
-        let (mut dropped, mut deleted) =
-            (RowSet::new(account), self.deleted_ids(snapshot, table, replaced(), account)?);
-        while let Some(batch) = deleted.try_next().await? {
-            dropped.add(&batch);
-        }
-        let mut named = self.read_vectors(self.placed(snapshot, &job.vectors), table, account)?;
-        while let Some(batch) = named.try_next().await? {
-            let stays: BooleanArray = row_ids(&batch, 0).map(|id| Some(!dropped.contains(id))).collect();
-            load.put(SegmentKind::Deletions, &filter_record_batch(&batch, &stays)?).await?;
+        // If the dropped ids are too many for one set, they are taken in parts, each of which is halved until it fits.
+        let mut parts = vec![0..=u64::MAX];
+        while let Some(part) = parts.pop() {
+            let is_in_part = |id: &RowId| part.contains(&remix(id.write, id.number / NEIGHBOURING_IDS));
+            let (mut dropped, mut deleted) =
+                (RowSet::new(account), self.deleted_ids(snapshot, table, replaced(), account)?);
+            while !dropped.is_full()
+                && let Some(batch) = deleted.try_next().await?
+            {
+                dropped.insert(row_ids(&batch, 0).filter(is_in_part).collect());
+            }
+            if dropped.is_full() {
+                let middle = part.start().midpoint(*part.end());
+                parts.extend([*part.start()..=middle, middle + 1..=*part.end()]);
+                continue;
+            }
+            let mut named = self.read_vectors(self.placed(snapshot, &job.vectors), table, account)?;
+            while let Some(batch) = named.try_next().await? {
+                let stays = row_ids(&batch, 0).map(|id| Some(is_in_part(&id) && !dropped.contains(id)));
+                load.put(SegmentKind::Deletions, &filter_record_batch(&batch, &BooleanArray::from_iter(stays))?)
+                    .await?;
+            }
         }
 
         let written = load.finish().await?;

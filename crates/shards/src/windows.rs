@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use arrow::buffer::BooleanBuffer;
 use async_stream::try_stream;
 use catalog::{Segment, Snapshot};
 use futures::{StreamExt, TryStreamExt, future::ready, stream::BoxStream};
 use memory::{Account, Reservation};
-use model::{Batches, Error, Result, SegmentKind, ShardId, Table};
-use storage::{Groups, RowSet, ScanRequest};
+use model::{Batches, Error, Result, RowIds, SegmentKind, ShardId, Table};
+use storage::{Groups, ScanRequest};
 use tokio::sync::Mutex;
 
 use crate::Shards;
@@ -15,7 +16,7 @@ use crate::Shards;
 /// With the bounds of their columns, they take 750 KB at most.
 const WINDOW_SEGMENTS: usize = if cfg!(test) { 8 } else { 256 };
 
-/// A window that comes with the ids of its deleted rows also ends at this many rows, which bounds those ids.
+/// A window that comes with a bit for each of its rows also ends at this many rows.
 const WINDOW_ROWS: u64 = 8 << 20;
 
 /// What a scan keeps for a listing beside its summary.
@@ -25,8 +26,8 @@ const LISTING_BYTES: usize = 1024;
 struct Window {
     /// Segments of rows, in the order of their rows' ids within each shard, and the vectors that bear on them.
     listed: Vec<Segment>,
-    /// In place of the vectors, if the shard has too many to be listed at once.
-    deleted: Option<RowSet>,
+    /// The live rows of each segment, in place of the vectors, if the shard has too many to be listed at once.
+    live: Option<Vec<BooleanBuffer>>,
     /// How many of the scan's shards earlier windows have covered.
     shards_before: usize,
     is_last: bool,
@@ -53,12 +54,13 @@ impl Shards {
         let progress = Arc::new(Groups::new(shards.len()));
         let mut windows = self.clone().windows(snapshot.clone(), table.clone(), shards, account.clone());
         let (node, request, account) = (self.clone(), Arc::new(request), account.clone());
-        let open = move |Window { listed, deleted, .. }| {
+        let open = move |Window { listed, live, .. }| {
             let mut reservation = account.reservation();
-            reservation.resize(listed.iter().map(|segment| LISTING_BYTES + segment.summary.len()).sum());
+            let listed_bytes = listed.iter().map(|segment| LISTING_BYTES + segment.summary.len());
+            reservation.resize(listed_bytes.chain(live.iter().flatten().map(|bits| bits.len() / 8)).sum());
             let (files, repair) = node.files(node.placed(&snapshot, &listed), table.columns.len());
             let (streams, groups) =
-                node.0.scanner.scan_without(deleted, files, request.clone(), workers, &account, repair)?;
+                node.0.scanner.scan_live(live, files, request.clone(), workers, &account, repair)?;
             let reservation = Arc::new(reservation);
             Ok((Vec::from_iter(streams.into_iter().map(|rows| holding(reservation.clone(), rows))), groups))
         };
@@ -118,7 +120,10 @@ impl Shards {
                             let bearing = few.iter().filter(|vector| bears_on(vector, &window.listed));
                             window.listed.extend(Vec::from_iter(bearing.cloned()));
                         }
-                        None => window.deleted = Some(self.deleted_in(&window.listed, vectors(), &snapshot, &account).await?),
+                        None => {
+                            let live = self.live_in(&window.listed, vectors(), &snapshot, &table, &account);
+                            window.live = Some(live.await?);
+                        }
                     }
                     yield window;
                 }
@@ -127,24 +132,25 @@ impl Shards {
         })
     }
 
-    /// The ids that the vectors name within the ranges of the segments, which are in the order of their first ids.
-    async fn deleted_in(
+    /// The rows of each segment that none of the vectors names.
+    async fn live_in(
         &self,
         segments: &[Segment],
         vectors: BoxStream<'static, Result<Segment>>,
-        snapshot: &Snapshot,
+        snapshot: &Arc<Snapshot>,
+        table: &Table,
         account: &Account,
-    ) -> Result<RowSet> {
-        let (ranges, mut deleted) = (Vec::from_iter(segments.iter().map(|segment| segment.ids)), RowSet::new(account));
-        let mut unread = vectors.try_filter(|vector| ready(bears_on(vector, segments))).fuse();
-        loop {
-            let vectors: Vec<_> = unread.by_ref().take(WINDOW_SEGMENTS).try_collect().await?;
-            if vectors.is_empty() {
-                return Ok(deleted);
-            }
-            let (files, repair) = self.files(self.placed(snapshot, &vectors), 0);
-            self.0.scanner.add_named(&mut deleted, files, &ranges, account, repair).await?;
-        }
+    ) -> Result<Vec<BooleanBuffer>> {
+        let ids = segments.iter().map(|segment| segment.ids).reduce(RowIds::with).unwrap_or_default();
+        let (node, seen, listed, reader) = (self.clone(), snapshot.clone(), segments.to_vec(), account.clone());
+        let bearing = vectors.try_filter(move |vector| ready(bears_on(vector, &listed)));
+        let named = bearing.try_chunks(WINDOW_SEGMENTS).map(move |vectors| {
+            let (files, repair) = node.files(node.placed(&seen, &vectors.map_err(|failed| failed.1)?), 0);
+            node.0.scanner.ids_within(files.into_iter().enumerate().collect(), ids, &reader, repair)
+        });
+        let (files, repair) = self.files(self.placed(snapshot, segments), table.columns.len());
+        let files = Vec::from_iter(files.into_iter().enumerate());
+        self.0.scanner.live_rows(&files, named.try_flatten().boxed(), account, repair).await
     }
 }
 

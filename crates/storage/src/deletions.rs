@@ -10,7 +10,7 @@ use arrow::{
     buffer::BooleanBuffer,
     datatypes::Int64Type,
 };
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use memory::{Account, Reservation};
 use model::{
     Batches, Column, ColumnId, Comparison, Expr, Function, Result, RowId, RowIds, SegmentKind, TableId, Type, Value,
@@ -20,6 +20,9 @@ use model::{
 use crate::{Repair, ScanRequest, Scanner, SegmentFile};
 
 const WORD_BITS: u64 = 64;
+
+/// A set of ids is full at this many words, which take 3 MiB. They hold six million ids in a row, or as many as these far apart.
+const FULL_WORDS: usize = 100_000;
 
 /// The ids in the two columns from `position` on.
 pub fn row_ids(batch: &RecordBatch, position: usize) -> impl Iterator<Item = RowId> {
@@ -46,69 +49,46 @@ impl Scanner {
         Ok(false)
     }
 
-    /// A bit for each row of the segment, set unless one of the vectors names it. Each file comes with its position.
-    pub(crate) async fn live_rows(
+    /// For each segment a bit for each row, set unless `named` has its id. Each file comes with its position.
+    pub async fn live_rows(
         &self,
-        (position, segment): (usize, SegmentFile),
-        stored_columns: usize,
-        vectors: Vec<(usize, SegmentFile)>,
+        segments: &[(usize, SegmentFile)],
+        named: Batches,
         account: &Account,
         repair: Repair,
-    ) -> Result<BooleanBuffer> {
-        let mut named = RowSet::new(account);
-        let mut batches = self.ids_within(vectors, segment.ids, account, repair.clone())?;
-        while let Some(batch) = batches.try_next().await? {
-            named.add(&batch);
+    ) -> Result<Vec<BooleanBuffer>> {
+        let mut live = Vec::from_iter(segments.iter().map(|(_, file)| BooleanBuffer::new_set(file.rows as usize)));
+        let mut unread = named.fuse();
+        loop {
+            let mut named = RowSet::new(account);
+            while !named.is_full()
+                && let Some(batch) = unread.try_next().await?
+            {
+                named.add(&batch);
+            }
+            if named.words.is_empty() {
+                return Ok(live);
+            }
+            for (segment, live) in segments.iter().zip(&mut live) {
+                *live = &*live & &self.unnamed_rows(segment, &named, account, repair.clone()).await?;
+            }
         }
-        self.unnamed_rows((position, segment), stored_columns, &named, account, repair).await
     }
 
-    /// Adds the ids that the vectors name within any of `ranges`, which are in the order of their first ids.
-    pub async fn add_named(
+    async fn unnamed_rows(
         &self,
-        named: &mut RowSet,
-        vectors: Vec<SegmentFile>,
-        ranges: &[RowIds],
-        account: &Account,
-        repair: Repair,
-    ) -> Result<()> {
-        // Ranges may overlap, so each is listed with the farthest that it or any before it reaches.
-        let mut reach = ranges.to_vec();
-        (1..reach.len()).for_each(|at| reach[at].last = reach[at].last.max(reach[at - 1].last));
-        let is_within = |id: &RowId| {
-            reach[..reach.partition_point(|range| range.first <= *id)].last().is_some_and(|range| *id <= range.last)
-        };
-        let Some(all) = ranges.iter().copied().reduce(RowIds::with) else { return Ok(()) };
-        let mut batches = self.ids_within(vectors.into_iter().enumerate().collect(), all, account, repair)?;
-        while let Some(batch) = batches.try_next().await? {
-            named.insert(row_ids(&batch, 0).filter(is_within).collect());
-        }
-        Ok(())
-    }
-
-    /// A bit for each row of the segment, set unless it is among the `named`.
-    pub(crate) async fn unnamed_rows(
-        &self,
-        (position, segment): (usize, SegmentFile),
-        stored_columns: usize,
+        segment @ (_, file): &(usize, SegmentFile),
         named: &RowSet,
         account: &Account,
         repair: Repair,
     ) -> Result<BooleanBuffer> {
-        let mut live = BooleanBufferBuilder::new(segment.rows as usize);
-        if named.words.is_empty() {
-            live.append_n(segment.rows as usize, true);
-        } else if segment.kind == SegmentKind::Loaded {
-            let RowIds { first, last } = segment.ids;
+        let mut live = BooleanBufferBuilder::new(file.rows as usize);
+        if file.kind == SegmentKind::Loaded {
+            let RowIds { first, last } = file.ids;
             named.mark((first.number..=last.number).map(|number| RowId { number, ..first }), &mut live);
         } else {
-            let mut ids = self.integers(
-                vec![(position, segment)],
-                stored_columns - 2..stored_columns,
-                Expr::TRUE,
-                account,
-                repair,
-            )?;
+            let positions = file.table_columns..file.table_columns + 2;
+            let mut ids = self.integers(vec![segment.clone()], positions, Expr::TRUE, account, repair)?;
             while let Some(batch) = ids.try_next().await? {
                 named.mark(row_ids(&batch, 0), &mut live);
             }
@@ -117,7 +97,7 @@ impl Scanner {
     }
 
     /// The ids in the vectors that are within this range.
-    fn ids_within(
+    pub fn ids_within(
         &self,
         files: Vec<(usize, SegmentFile)>,
         ids: RowIds,
@@ -134,6 +114,7 @@ impl Scanner {
         };
         let from = not_beyond(ids.first, Comparison::Greater, Comparison::GreaterOrEqual);
         let to = not_beyond(ids.last, Comparison::Less, Comparison::LessOrEqual);
+        let files = files.into_iter().map(|(position, file)| (position, file.as_stored())).collect();
         self.integers(files, 0..2, Expr::all(from.into_iter().chain(to)), account, repair)
     }
 
@@ -149,8 +130,7 @@ impl Scanner {
         let delivered: Vec<_> = positions.clone().map(bigint).collect();
         let scan =
             Scan { table: TableId(0), columns: positions.zip(delivered.clone()).collect(), filter, shards: None };
-        let as_rows = |(position, file): (usize, SegmentFile)| (position, file.as_stored());
-        let (listed_at, files): (Vec<_>, Vec<_>) = files.into_iter().map(as_rows).unzip();
+        let (listed_at, files): (Vec<_>, Vec<_>) = files.into_iter().unzip();
         let repair = Arc::new(move |position: usize| repair(listed_at[position]));
         Ok(self.scan(files, ScanRequest::new(&scan, &delivered, Vec::new())?, 1, account, repair)?.0.remove(0))
     }
@@ -159,7 +139,7 @@ impl Scanner {
 /// The write, and the row's number divided by 64.
 type Word = (u64, u64);
 
-/// Row ids as a sparse bitmap. Those of one segment take a few bits each at most.
+/// Row ids as a sparse bitmap. Neighbours take a few bits each, and ids that lie far apart dozens of bytes.
 pub struct RowSet {
     words: HashMap<Word, u64>,
     reservation: Reservation,
@@ -175,7 +155,11 @@ impl RowSet {
         self.insert(row_ids(batch, 0).collect());
     }
 
-    fn insert(&mut self, ids: Vec<RowId>) {
+    pub fn is_full(&self) -> bool {
+        self.words.len() >= FULL_WORDS
+    }
+
+    pub fn insert(&mut self, ids: Vec<RowId>) {
         for ids in ids.chunk_by(|&one, &other| word_of(one) == word_of(other)) {
             *self.words.entry(word_of(ids[0])).or_default() |= ids.iter().fold(0, |bits, &id| bits | bit_of(id));
         }

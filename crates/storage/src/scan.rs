@@ -13,7 +13,7 @@ use memory::{Account, Cache};
 use model::{BATCH_BYTES, BATCH_ROWS, Batches, Expr, Result, RowIds, SegmentKind, SqlState, TableId, plan::Scan};
 
 use crate::{
-    Fingerprint, RowSet, ScanRequest,
+    Fingerprint, ScanRequest,
     chunk_reader::PageSource,
     group_reader::GroupReader,
     index::{Bounds, Extent, Group, Index, Summary},
@@ -76,8 +76,8 @@ struct Work {
     request: Arc<ScanRequest>,
     sources: Vec<Source>,
     vectors: Vec<(usize, SegmentFile)>,
-    /// The deleted rows, if the caller has read the vectors itself.
-    named: Option<RowSet>,
+    /// The live rows of each file, if the caller has read the vectors itself.
+    live: Option<Vec<BooleanBuffer>>,
     /// Whether it reads the deleted rows instead of the live ones.
     deleted: bool,
     groups: Arc<Groups>,
@@ -132,20 +132,20 @@ impl Scanner {
         account: &Account,
         repair: Repair,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
-        self.scan_without(None, files, Arc::new(request), workers, account, repair)
+        self.scan_live(None, files, Arc::new(request), workers, account, repair)
     }
 
-    /// As `scan`. If the `deleted` rows are given, they stand in place of any vectors.
-    pub fn scan_without(
+    /// As `scan`. If the `live` rows of each file are given, they stand in place of any vectors.
+    pub fn scan_live(
         &self,
-        deleted: Option<RowSet>,
+        live: Option<Vec<BooleanBuffer>>,
         files: Vec<SegmentFile>,
         request: Arc<ScanRequest>,
         workers: usize,
         account: &Account,
         repair: Repair,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
-        let work = Arc::new(Work { named: deleted, ..self.work(files, request, repair)? });
+        let work = Arc::new(Work { live, ..self.work(files, request, repair)? });
         let rows: u64 = work.sources.iter().map(|source| source.file.rows).sum();
         let streams =
             (0..workers.min(rows as usize / BATCH_ROWS).max(1)).map(|_| worker(work.clone(), account.clone()));
@@ -199,7 +199,7 @@ impl Scanner {
             request,
             sources,
             vectors,
-            named: None,
+            live: None,
             deleted: false,
             groups,
             repair,
@@ -227,12 +227,9 @@ impl Work {
     }
 
     /// A bit for each row of the source that says whether to read it. None means all of them.
-    async fn wanted(&self, source: &Source, index: &Index, account: &Account) -> Result<Option<Arc<BooleanBuffer>>> {
-        let (segment, stored_columns) = (|| (source.position, source.file.clone()), index.groups[0].chunks.len());
-        if let Some(named) = &self.named {
-            let live =
-                self.scanner.unnamed_rows(segment(), stored_columns, named, account, self.repair.clone()).await?;
-            return Ok(Some(Arc::new(live)));
+    async fn wanted(&self, source: &Source, account: &Account) -> Result<Option<Arc<BooleanBuffer>>> {
+        if let Some(live) = &self.live {
+            return Ok(Some(Arc::new(live[source.position].clone())));
         }
         let SegmentFile { ids, hashes, .. } = source.file;
         let bears = |vector: &SegmentFile| {
@@ -248,8 +245,9 @@ impl Work {
         let live = match shared.upgrade().or_else(|| self.scanner.live.get_or_make(key.clone(), || Err(())).ok()) {
             Some(live) => live,
             None => {
-                let live =
-                    self.scanner.live_rows(segment(), stored_columns, vectors, account, self.repair.clone()).await?;
+                let named = self.scanner.ids_within(vectors, ids, account, self.repair.clone())?;
+                let segment = [(source.position, source.file.clone())];
+                let live = self.scanner.live_rows(&segment, named, account, self.repair.clone()).await?.remove(0);
                 let bytes = live.inner().capacity() + size_of_val(&key[..]) + CACHE_ENTRY_BYTES;
                 self.scanner.live.get_or_make(key, || Ok::<_, model::Error>((Arc::new(live), bytes)))?
             }
@@ -286,7 +284,7 @@ fn worker(work: Arc<Work>, account: Account) -> Batches {
                 Some((_, opened)) => opened,
                 None => {
                     let opened = work.open_or_repair(source).await?;
-                    wanted = work.wanted(source, &opened.1, &account).await?;
+                    wanted = work.wanted(source, &account).await?;
                     opened
                 }
             };
