@@ -1,0 +1,39 @@
+# What the fixes cost
+
+**Question.** The entries from 400 on each mend a bug, and most name a cost. What do they cost together, against `adb05c9`? All the fixes stay, whatever they cost.
+
+## Waits, bytes and memory
+
+Not measured.
+
+## Availability, and what is now refused
+
+These come from the entries and from reading the code. The times and sizes are limits that the code sets, not measurements.
+
+| when | what it costs now | entries |
+|---|---|---|
+| All voters restart, or two while a third is down | The catalog waits for every voter, without limit, or until `shardline gone` names it. With up to four voters, a restart of all also waits for a silent `--join` address. | [401](401-two-old-disks.md), [404](404-alone-on-an-old-disk.md) |
+| A node has segments but no identity; a node is drained beside a dead one | The first needs an operator. The drain waits until the dead node is back or replaced. | [409](409-segments-without-an-identity.md), [411](411-a-drain-beside-a-dead-node.md) |
+| A replica is down, or moves | Its new segments are sent and synced once more. A move reads the shard on three more nodes, and frees its space later. | [540](540-a-drain-and-the-last-sound-copy.md), [543](543-a-write-on-two-disks.md) |
+| A disk is nearly full | A 16th of it, at most 1 GiB, is kept free. Spills leave twice that, and so are refused sooner. | [544](544-full-disks-for-good.md), [545](545-spills-on-a-shared-disk.md) |
+| A file hangs for good; the catalog cannot be reached | The file takes its whole node out of service. A `FETCH` from a held cursor fails. | [617](617-reads-that-hang.md), [570](570-a-dropped-user-fetched-rows.md) |
+| Changes of tables and views overlap other transactions | 40001 for a transaction that empties or drops a table beside writers (`load --truncate` too), a write across a rename, and a view made while it or one below it is replaced. | [430](430-truncate-removed-unseen-rows.md), [432](432-write-into-a-renamed-table.md), [433](433-drop-of-an-unseen-view.md), [434](434-two-commits-broke-a-view.md) |
+| Flight clients | 55000 for `SET` without a token. 40003 for a commit whose session is gone, even if nothing was written. A stop may wait 5 s longer. | [437](437-flight-logins-shared-a-session.md), [448](448-restart-denied-a-flight-commit.md), [449](449-stop-between-two-commit-calls.md) |
+| Quotients | Narrow ones have 18 places, not 20, and are refused below 10^-13, not 10^-15. Storing or exporting some rounded results needs a cast. | [461](461-create-table-as-rounded.md), [462](462-backup-rounded-quotients.md), [463](463-equal-quotients-differed.md), [635](635-a-column-of-rounded-seconds.md) |
+| Queries that could be answered wrongly, or overflow a stack | Some queries of `pg_catalog`, ordered sums of floats, and very deep expressions and chains of views are refused. | [469](469-catalog-queries-answered-wrongly.md), [634](634-an-ordered-sum-of-floats.md), [560](560-a-statement-overflowed-the-parser.md), [561](561-views-over-views.md) |
+| Backups and restores | Rows too long to restore are refused. S3 must support `If-None-Match`. Commits wait while a failed restore is dropped. | [502](502-a-row-too-long-to-restore.md), [504](504-two-backups-into-one-folder.md), [500](500-a-restore-of-many-files.md) |
+| Few descriptors, or little memory | At a limit of 1,024 a node takes 256 SQL sessions. A small node uses fewer cores. A relay has less memory for statements. | [567](567-strangers-took-every-descriptor.md), [582](582-more-threads-than-memory.md), [620](620-rings-and-stars.md) |
+
+Two costs were measured singly. A table of 900 text columns that compress well takes 52 MiB of disk, where it took 25 ([523](523-a-sparse-wide-table.md)).
+While a failed restore of 10,000 tables was dropped, a `CREATE TABLE` waited 3 s on a busy machine ([500](500-a-restore-of-many-files.md)).
+
+## Formats
+
+| [format](../compatibility/README.md) | version | main changes | what was made by `adb05c9` |
+|---|---|---|---|
+| `wire` | 15 → 16 | a checksum in each frame, 5 bytes ([520](520-a-flipped-bit-between-nodes.md)); about 12 bytes of history in each request ([405](405-two-histories.md)); listings in pages ([528](528-all-listings-at-once.md)) | Its nodes and new ones refuse each other. |
+| `catalog` | 9 → 10 | epochs ([405](405-two-histories.md)), owners of files ([410](410-the-log-of-another-cluster.md)), conditions of a commit ([430](430-truncate-removed-unseen-rows.md)), staged restores ([500](500-a-restore-of-many-files.md)), stand-in replicas ([543](543-a-write-on-two-disks.md)) | A new node does not start on its directory. |
+| `segment` | 1 → 2 | bounded row groups ([523](523-a-sparse-wide-table.md)), one more byte in each summary ([525](525-a-compaction-without-end.md)), splits ([527](527-a-split-of-added-columns.md)) | The same. |
+| `backup` | 1 → 2 | a checksum in the manifest ([503](503-a-checksum-for-the-manifest.md)) | It still restores, though its manifest has no checksum. |
+
+`launcher` did not change. **So there is no upgrade in place, and no rolling one:** make a backup with the old build's own tool ([501](501-a-backup-of-many-views.md)), and restore it into a new cluster.
