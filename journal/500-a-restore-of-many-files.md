@@ -24,4 +24,5 @@ Two ignored tests restore 10,000 tables into three nodes, and 100 into 400; neit
 catalog. A restore needs the catalog's leader for each piece, and not only at its end. Its names are taken while it runs, and for up to a lease after its node dies.
 Dropping a failed restore is one command, during which nothing else commits: with 10,000 tables, of which 1,490 had rows, a `CREATE TABLE` waited 3 s on a busy machine.
 
-**What stays.** An ordinary transaction is still refused with 53200, before it commits, once its files would take a quarter of the budget.
+**What stays.** An ordinary transaction is still refused with 53200, before it commits, once its files would take a quarter of the budget. So is one COPY,
+also in a restore, which begins a new one every 4 GiB. This is a known issue, and `memory::a_transaction_of_thousands_of_segments_..` marks it as expected to fail.

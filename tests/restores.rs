@@ -9,6 +9,7 @@ use crate::{
     files::tool,
     gauge::Gauge,
     harness::{Client, Cluster, eventually},
+    known_bug,
     memory::{REFERENCE, SMALLEST, list},
 };
 
@@ -163,7 +164,8 @@ async fn what_an_older_backup_cannot_give_back_is_named_and_can_be_left_out() {
     for name in ["\"public\".\"bad\"", "\"public\".\"Too.long\""] {
         for check in [&["--check"][..], &[]] {
             let complaint = tool(&new, &[&arguments, check].concat()).await.unwrap_err();
-            assert!(complaint.contains(&format!("--without '{name}'")), "{complaint}");
+            let advice = format!("only if it fails there every time, go on without it: --without '{name}'");
+            assert!(complaint.contains(&advice), "{complaint}");
         }
         arguments.extend(["--without", name]);
     }
@@ -299,6 +301,21 @@ async fn the_longest_view_that_is_accepted_is_restored() {
     let new = Cluster::start_with(1, REFERENCE).await;
     tool(&new, &["restore", cluster.dir().join("saved").to_str().unwrap()]).await.unwrap();
     assert_eq!(new.connect(1).await.rows(NAMES).await, names);
+}
+
+#[tokio::test]
+async fn a_view_that_has_outgrown_its_statement_is_named_and_can_be_left_out() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (client, column) = (cluster.connect(1).await, "c".repeat(60));
+    client.run(&format!("CREATE TABLE t AS SELECT 1 AS {column}")).await;
+    client.run(&format!("CREATE VIEW v AS SELECT '{}' AS a FROM t", "x".repeat((256 << 10) - 64))).await;
+    // The view's statement must now list the columns that the table had.
+    client.run("ALTER TABLE t ADD added integer").await;
+    assert_eq!(client.row("SELECT count(*) FROM v").await, "1");
+    let saved = tool(&cluster, &["backup", "all"]).await;
+    known_bug::shows("every view can be backed up", saved.is_ok());
+    assert!(saved.unwrap_err().contains("--without '\"public\".\"v\"'"));
+    tool(&cluster, &["backup", "saved", "--without", "v"]).await.unwrap();
 }
 
 #[tokio::test]

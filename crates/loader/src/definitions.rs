@@ -65,10 +65,11 @@ fn made_by(statement: &str) -> Option<&str> {
     rest.split(ends_name).next()
 }
 
-/// Says which object a failure is about, and the way around it.
+/// Says which object a failure is about, and the way around it. The object may be sound, as when a node has failed.
 pub fn cannot_restore(statement: &str) -> String {
     let Some(name) = made_by(statement) else { return statement.into() };
-    format!("cannot restore {name} (to go on without it, say --without '{}')", name.replace('\'', "'\\''"))
+    let quoted = name.replace('\'', "'\\''");
+    format!("cannot restore {name} (only if it fails there every time, go on without it: --without '{quoted}')")
 }
 
 /// Binds every statement as a node would, and gives the tables in their order.
