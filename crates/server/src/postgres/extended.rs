@@ -42,8 +42,8 @@ struct Statement {
     text: String,
     /// Each with the OID under which the client knows it.
     parameters: Vec<(u32, Type)>,
-    /// The types that the client gave, from which `columns` were described.
-    declared: Vec<Option<Type>>,
+    /// Whether the client gave each one's type. `columns` were described from those that it did.
+    is_declared: Vec<bool>,
     columns: Option<Vec<(String, Type)>>,
     _memory: Held,
 }
@@ -133,10 +133,11 @@ impl Connection {
         let parameters: Vec<_> = types.into_iter().enumerate().map(with_oid).collect();
 
         let columns_bytes: usize = columns.iter().flatten().map(|column| size_of_val(column) + column.0.len()).sum();
-        let types_bytes = size_of_val(&parameters[..]) + size_of_val(&declared[..]);
+        let is_declared = Vec::from_iter(declared.iter().map(Option::is_some));
+        let types_bytes = size_of_val(&parameters[..]) + size_of_val(&is_declared[..]);
         let bytes = ENTRY_BYTES + name.len() + text.len() + types_bytes + columns_bytes;
         memory.resize(bytes, "another prepared statement")?;
-        let statement = Statement { text, parameters, declared, columns, _memory: memory };
+        let statement = Statement { text, parameters, is_declared, columns, _memory: memory };
         self.prepared.statements.insert(name, Arc::new(statement));
         self.wire.send(ParseComplete::new())
     }
@@ -252,7 +253,9 @@ impl Connection {
         let mut is_unchanged = looks_alike(&answer.columns, described, oids::modifier);
         // A result's scale can follow from a parameter's value, so only a new description shows whether it has changed.
         if !is_unchanged && !parameters.is_empty() && looks_alike(&answer.columns, described, |_| 0) {
-            let now = self.wire.while_connected(self.session.describe(&parsed, &statement.declared)).await?;
+            let types = statement.parameters.iter().zip(&statement.is_declared);
+            let declared = Vec::from_iter(types.map(|(&(_, ty), is_declared)| is_declared.then_some(ty)));
+            let now = self.wire.while_connected(self.session.describe(&parsed, &declared)).await?;
             is_unchanged = looks_alike(&now.columns.unwrap_or_default(), described, oids::modifier);
         }
         if !is_unchanged {
