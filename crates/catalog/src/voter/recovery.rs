@@ -17,7 +17,7 @@ use super::{
     log::Log,
     membership::{Membership, PAUSE},
     network::{Message, Network, Testified},
-    vote_fence::{Standing, Testimony, VoteFence, fencing_vote, latest_voters},
+    vote_fence::{Standing, Testimony, VoteFence, deciding_sets, fencing_vote, latest_voters},
 };
 use crate::{MemberState, Snapshot, admission::Presence, node::CatalogNode};
 
@@ -186,8 +186,12 @@ impl Membership {
         let (mut others, mut asked) = (Testimonies::new(), BTreeSet::from([node.id]));
         let caller = self.called.borrow().map(|(caller, _)| caller);
         loop {
-            let named: BTreeSet<_> =
-                latest_voters(own, &others).voter_ids().chain(node.directory.voters()).chain(caller).collect();
+            let named: BTreeSet<_> = deciding_sets(own, &others)
+                .into_iter()
+                .flatten()
+                .chain(node.directory.voters())
+                .chain(caller)
+                .collect();
             let first_voters = latest_voters(own, &others).membership().get_joint_config().first().cloned();
             let first_voters = &first_voters.unwrap_or_default();
             let hear = async |voter| match network.peer(voter).call(Message::Testify(self.register.all())).await {

@@ -22,6 +22,8 @@ pub struct Testimony {
     pub vote: Option<Vote>,
     pub last_log: Option<LogId>,
     pub voters: Voters,
+    /// Those before `voters`, unless this disk shows that the change was committed.
+    pub earlier_voters: Option<Voters>,
     pub standing: Standing,
 }
 
@@ -47,16 +49,22 @@ impl Testimony {
     pub fn read(disk: &Disk) -> io::Result<Self> {
         let log = Log(disk.clone());
         let progress = machine::progress(&disk.rows()?)?;
-        let mut voters = progress.last_membership;
+        let (mut voters, mut earlier_voters) = (progress.last_membership, None);
         let mut batch = log.batch_from(progress.last_log_id.map_or(0, |applied| applied.index + 1))?;
         while let Some(next) = batch.last().map(|last| last.log_id.index + 1) {
             for entry in std::mem::replace(&mut batch, log.batch_from(next)?) {
                 if let EntryPayload::Membership(membership) = entry.payload {
-                    voters = Voters::new(Some(entry.log_id), membership);
+                    earlier_voters = Some(std::mem::replace(&mut voters, Voters::new(Some(entry.log_id), membership)));
                 }
             }
         }
-        Ok(Self { vote: log.vote()?, last_log: log.state()?.last_log_id, voters, standing: Standing::Starting })
+        Ok(Self {
+            vote: log.vote()?,
+            last_log: log.state()?.last_log_id,
+            voters,
+            earlier_voters,
+            standing: Standing::Starting,
+        })
     }
 
     /// Whether the disk is known to have forgotten, and no operator has accepted that.
@@ -80,6 +88,17 @@ pub fn latest_voters<'a>(own: &'a Testimony, others: &'a BTreeMap<NodeId, Testim
     &accounts.max_by_key(|testimony| (testimony.last_log, *testimony.voters.log_id())).unwrap_or(own).voters
 }
 
+/// Every set of voters of which a majority may still decide. Raft adds or removes one voter with no joint configuration.
+/// Until that is committed, voters that have not heard of it can elect a leader by the earlier set.
+pub fn deciding_sets(own: &Testimony, others: &BTreeMap<NodeId, Testimony>) -> Vec<BTreeSet<NodeId>> {
+    let latest = latest_voters(own, others);
+    let sets = |voters: &Voters| voters.membership().get_joint_config().clone();
+    let accounts = others.values().chain([own]).filter(|testimony| testimony.voters.log_id() == latest.log_id());
+    let earlier: Option<Vec<_>> = accounts.map(|testimony| testimony.earlier_voters.as_ref()).collect();
+    let earlier = earlier.and_then(|all| all.first().map(|voters| sets(voters))).filter(|sets| sets.len() == 1);
+    [sets(latest), earlier.unwrap_or_default()].concat()
+}
+
 /// A vote that the witnesses must first take on, if any.
 ///
 /// A leader that did not testify may hold this voter's forgotten acknowledgment of an entry that no witness has yet, and
@@ -100,7 +119,7 @@ pub fn fencing_vote(me: NodeId, own: &Testimony, others: &BTreeMap<NodeId, Testi
             || rest().all(|voter| others.contains_key(voter))
             || rest().filter(|voter| !is_fenced(voter)).count() < voters.len() / 2
     };
-    (!latest_voters(own, others).membership().get_joint_config().iter().all(is_safe)).then_some(fence)
+    (!deciding_sets(own, others).iter().all(is_safe)).then_some(fence)
 }
 
 impl VoteFence {
@@ -118,7 +137,7 @@ impl VoteFence {
         let configurations = latest_voters(own, others).membership().get_joint_config();
         // A leader that has just given up its vote may have the longest log. It cannot stand, so nobody could reach that.
         let votes = |(witness, _): &(&NodeId, &Testimony)| configurations.iter().any(|voters| voters.contains(witness));
-        (!configurations.is_empty() && configurations.iter().all(is_met)).then(|| Self {
+        (!configurations.is_empty() && deciding_sets(own, others).iter().all(is_met)).then(|| Self {
             vote: others.values().filter_map(|other| other.vote).max_by_key(|vote| vote.leader_id),
             last_log: others.iter().filter(votes).filter_map(|(_, other)| other.last_log).max(),
         })
@@ -155,7 +174,7 @@ mod tests {
         let membership = Membership::new_with_defaults(vec![nodes(voters).collect()], []);
         let vote = Some(Vote::new_committed(term, NodeId(0)));
         let voters = Voters::new(entry(1, voters.into()), membership);
-        Testimony { vote, last_log: entry(term, index), voters, standing: Standing::Recovered }
+        Testimony { vote, last_log: entry(term, index), voters, earlier_voters: None, standing: Standing::Recovered }
     }
 
     /// A majority has accepted entry 200 from the leader of term 3, and then node 0, one of them, is rolled back to the
@@ -239,6 +258,18 @@ mod tests {
     fn a_disk_from_a_smaller_cluster_must_ask_the_present_voters() {
         let others = BTreeMap::from([(NodeId(1), testimony(0b11111, 2, 200))]);
         assert_eq!(VoteFence::learn(NodeId(0), &testimony(0b11, 1, 100), &others), None);
+    }
+
+    /// Voter 2 is silent. With an earlier process of voter 0, it is a majority of the three.
+    #[test]
+    fn the_earlier_voters_count_until_a_change_is_known_to_be_committed() {
+        let (own, committed) = (testimony(0b111, 1, 100), testimony(0b1111, 2, 200));
+        let pending = Testimony { earlier_voters: Some(own.voters.clone()), ..committed.clone() };
+        let learns = |first: &Testimony| {
+            let others = [(NodeId(1), first.clone()), (NodeId(3), pending.clone())];
+            VoteFence::learn(NodeId(0), &own, &others.into()).is_some()
+        };
+        assert!(!learns(&pending) && learns(&committed));
     }
 
     #[test]

@@ -1,0 +1,11 @@
+# A clone beside a change of one voter
+
+**How it showed.** In a fresh seed of `random_faults_with_a_clone`, both sides of a partition committed, and the digests then stopped the catalog.
+
+**Cause.** Raft adds one voter with no joint configuration. A clone took its vote fence from two of the four voters of a change that was not committed, while its original and the third made a majority of the earlier three.
+
+**Fix.** Until some disk shows that a change is committed, the witnesses must meet the majorities of the earlier voters too.
+
+**Test.** `catalog`: `the_earlier_voters_count_until_a_change_is_known_to_be_committed`.
+
+**Cost.** A restart in the middle of such a change may wait for one more voter. Testimony has a new field.
