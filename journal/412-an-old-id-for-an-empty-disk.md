@@ -6,7 +6,7 @@
 
 **Fix.** That node first hears the voters, and gives an id by the latest account, once no silent voter can have a later one. Testimony now carries the addresses that a witness has only from its disk.
 
-A replaced member is also kept until its successor has run: seed 6 of `the_cluster_comes_back_whenever_all_nodes_restart` had a node miss the answer to its join, take the old id to make a majority, and be refused as removed.
+A replaced member is also kept until its successor has run: seed 6 of `the_cluster_comes_back_whenever_all_nodes_restart` had a node miss the answer to its join, take the old id to make a majority, and be refused as removed. [416](416-a-join-whose-answer-was-lost.md) has the rest of that.
 
 **Test.** `simulation`: `an_empty_disk_takes_the_place_of_the_latest_voter_at_its_address`.
 

@@ -4,8 +4,8 @@
 
 **Cause.** Raft adds one voter with no joint configuration. A clone took its vote fence from two of the four voters of a change that was not committed, while its original and the third made a majority of the earlier three.
 
-**Fix.** Until some disk shows that a change is committed, the witnesses must meet the majorities of the earlier voters too.
+**Fix.** Until some disk shows that a change is committed, the witnesses must meet the majorities of the earlier voters too. The log names those that are waited for, and an empty disk can take the place of one.
 
-**Test.** `catalog`: `the_earlier_voters_count_until_a_change_is_known_to_be_committed`.
+**Test.** `catalog`: `the_earlier_voters_count_until_a_change_is_known_to_be_committed`. It fails without the fix.
 
 **Cost.** A restart in the middle of such a change may wait for one more voter. Testimony has a new field.

@@ -152,7 +152,7 @@ impl CatalogNode {
                 let join = Command::Join { token: identity.token, profile: profile.clone() };
                 self.insist::<u64>(Request::Propose(join)).await?;
             }
-            let back = Command::Return { node: self.id, incarnation, profile };
+            let back = Command::Return { node: self.id, token: identity.token, incarnation, profile };
             let version = Version(self.insist(Request::Propose(back)).await?);
             while self.follower.reach(version).await.is_err() {}
             Ok(())

@@ -7,7 +7,7 @@ use rand::{Rng, seq::SliceRandom};
 
 use crate::{
     cluster::{Cluster, PATIENCE},
-    disk,
+    disk, known_bug,
     runner::Runner,
 };
 
@@ -25,6 +25,11 @@ fn never_denies(cluster: &mut Cluster, machine: usize, view: &str) {
     {
         assert_eq!(error.state, SqlState::NODE_UNAVAILABLE, "{error:?}");
     }
+}
+
+fn denies(cluster: &mut Cluster, machine: usize, view: &str) -> bool {
+    let select = format!("SELECT * FROM {view}");
+    cluster.is_up(machine) && cluster.execute(machine, &select).is_err_and(|it| it.state == SqlState::UNDEFINED_TABLE)
 }
 
 fn all_have(cluster: &mut Cluster, view: &str) {
@@ -227,6 +232,46 @@ fn voters_on_disks_from_a_smaller_cluster_wait_for_the_peers_that_they_were_told
         never_denies(&mut cluster, 1, "v");
         cluster.heal();
         all_have(&mut cluster, "v");
+    });
+}
+
+/// Nothing tells it from a cluster of one.
+#[test]
+fn a_first_node_that_was_told_of_no_peers_serves_no_old_disk() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 1);
+        cluster.may_halt = true;
+        let old = cluster.copy_disk(1);
+        let others = [cluster.add_machine(), cluster.add_machine()];
+        others.into_iter().for_each(|machine| cluster.join(machine, [1]));
+        cluster.await_all_up();
+        create(&mut cluster, 1, "v");
+        cluster.cut_power(1);
+        cluster.restore_disk(1, &old);
+        cluster.isolate(&[1]);
+        cluster.join(1, []);
+        cluster.run_for(SETTLE / 2);
+        known_bug::shows("a first node on an old disk denies no commit", !denies(&mut cluster, 1, "v"));
+    });
+}
+
+/// Each paused process is a snapshot of a virtual machine, and its clone is what that machine did until it was restored.
+#[test]
+fn voters_that_are_restored_with_their_memory_lose_no_commit() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 3);
+        cluster.run_for(SETTLE / 10);
+        let restored = [2, 3];
+        restored.into_iter().for_each(|machine| cluster.set_paused(machine, true));
+        let twins = restored.map(|machine| cluster.clone_machine(machine));
+        cluster.isolate(&restored);
+        twins.into_iter().for_each(|twin| cluster.join(twin, [1]));
+        assert!(cluster.run_until(PATIENCE, |cluster| twins.iter().all(|&twin| cluster.is_up(twin))));
+        create(&mut cluster, 1, "v");
+        twins.into_iter().for_each(|twin| cluster.cut_power(twin));
+        restored.into_iter().for_each(|machine| cluster.set_paused(machine, false));
+        cluster.run_for(SETTLE);
+        known_bug::shows("voters that are restored with their memory deny no commit", !denies(&mut cluster, 2, "v"));
     });
 }
 

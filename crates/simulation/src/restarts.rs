@@ -75,6 +75,43 @@ fn three_voters_of_five_that_remember_start_beside_two_empty_disks() {
     });
 }
 
+/// The answer to its join is lost, and then there is no majority, so it is given the id that it had before. It stays away
+/// until the member that its join made is down, or lost too.
+#[test]
+fn a_wiped_node_that_loses_power_while_it_joins_comes_back_as_one_member() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 3);
+        let ids = |cluster: &mut Cluster| {
+            cluster.execute(1, "SELECT id FROM shardline.nodes WHERE node = 'n3' ORDER BY id").unwrap().concat()
+        };
+        let old_id = ids(&mut cluster);
+        cluster.cut_power(3);
+        cluster.wipe(3);
+        [1, 2].into_iter().for_each(|machine| cluster.set_disk_hung(machine, true));
+        cluster.start(3);
+        cluster.run_for(Duration::from_millis(300));
+        cluster.cut_power(3);
+        [1, 2].into_iter().for_each(|machine| cluster.set_disk_hung(machine, false));
+        cluster.run_for(Duration::from_millis(300));
+        assert_eq!(ids(&mut cluster).len(), 2, "the join did not commit");
+
+        [1, 2].into_iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.machines().into_iter().for_each(|machine| cluster.start(machine));
+        assert!(cluster.run_until(LONGEST_START, |cluster| cluster.voter_file(3).exists()));
+        cluster.kill(3);
+        cluster.write_off(1, 3);
+        cluster.await_all_up();
+        cluster.run_for(Duration::from_secs([10, 60][seed as usize % 2]));
+
+        cluster.start(3);
+        cluster.await_all_up();
+        cluster.run_for(LONGEST_START);
+        assert_eq!(ids(&mut cluster), old_id);
+        let voters = cluster.execute(3, "SELECT count(*) FROM shardline.nodes WHERE is_voter AND state = 'up'");
+        assert_eq!(voters.unwrap(), [[Value::Int(3)]]);
+    });
+}
+
 fn run(seed: u64, root: &Path) {
     let mut cluster = Cluster::found(seed, root, MACHINES.0 + seed as usize % (MACHINES.1 - MACHINES.0 + 1));
     cluster.longest_disk_wait = Duration::from_millis(*[2, 10, 50].choose(&mut cluster.random).unwrap());

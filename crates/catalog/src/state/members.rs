@@ -16,7 +16,7 @@ use crate::{
 
 impl State {
     pub(super) fn join(&mut self, rows: &mut Rows, token: u128, profile: Profile) -> Result<NodeId, Fault> {
-        let token = Space::Token.key([(token >> 64) as u64, token as u64]);
+        let token = token_key(token);
         if let Some(node) = rows.read(&token)? {
             // Once it has run, it tells of itself only under an incarnation. This is a late duplicate, or a clone's.
             if self.incarnation(node) == Incarnation::default() {
@@ -64,6 +64,22 @@ impl State {
         }
         self.put_member(&mut draft, Member::new(node, profile, state));
         Ok(self.publish(rows, draft)?)
+    }
+
+    /// A node that was given a missed voter's id has also asked for a new one, and that request may commit before or after
+    /// this. Either way it must leave no second member at the node's address.
+    pub(super) fn bind_token(&mut self, rows: &mut Rows, token: u128, node: NodeId) -> io::Result<()> {
+        let (token, mut draft) = (token_key(token), Draft::default());
+        if let Some(given) = rows.read::<NodeId>(&token)? {
+            if given == node || self.incarnation(given) != Incarnation::default() {
+                return Ok(());
+            }
+            if let Some(unused) = draft.member(&self.records, given).cloned() {
+                self.put_member(&mut draft, Member { state: MemberState::Superseded, ..unused });
+            }
+        }
+        rows.write(&token, &node)?;
+        self.publish(rows, draft)
     }
 
     /// Any higher id was given after this state.
@@ -165,6 +181,10 @@ impl State {
         }
         self.publish(rows, draft)
     }
+}
+
+fn token_key(token: u128) -> Vec<u8> {
+    Space::Token.key([(token >> 64) as u64, token as u64])
 }
 
 pub(super) fn no_such_node(node: NodeId) -> Error {

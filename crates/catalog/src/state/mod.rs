@@ -81,6 +81,7 @@ pub enum Command {
     /// A member has started again. Like all commands that make no id, it answers with the version.
     Return {
         node: NodeId,
+        token: u128,
         incarnation: Incarnation,
         profile: Profile,
     },
@@ -143,7 +144,10 @@ impl State {
             Command::BeginWrite => return Ok(self.begin_write(rows)?.0),
             Command::Commit { intent, changes } => return self.commit(rows, intent, &changes),
             Command::KeepPart(part) => self.keep_part(rows, part)?,
-            Command::Return { node, incarnation, profile } => self.readmit(rows, node, incarnation, profile)?,
+            Command::Return { node, token, incarnation, profile } => {
+                self.readmit(rows, node, incarnation, profile)?;
+                self.bind_token(rows, token, node)?
+            }
             Command::SetVoters(voters) => {
                 let mut draft = Draft::default();
                 draft.put_if_new(&self.records, Key::Voters, Record::Voters(voters));

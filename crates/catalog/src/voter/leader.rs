@@ -293,10 +293,8 @@ fn removals(snapshot: &Snapshot) -> Vec<Step> {
     // A node that never heard of its new id may have been given the old one since, to make a majority.
     let may_be_back = |old: &Member| {
         let has_never_run = |new: &Member| snapshot.started(new.id).incarnation == Incarnation::default();
-        snapshot
-            .members()
-            .iter()
-            .any(|new| new.address == old.address && new.state == MemberState::Active && has_never_run(new))
+        let mut successors = snapshot.members().iter().filter(|new| new.address == old.address);
+        successors.any(|new| matches!(new.state, MemberState::Active | MemberState::Lost) && has_never_run(new))
     };
     let superseded = snapshot.members().iter().filter(|it| it.state == MemberState::Superseded && !may_be_back(it));
     let superseded = superseded.map(|member| member.id);

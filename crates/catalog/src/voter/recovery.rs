@@ -117,7 +117,7 @@ impl Membership {
         let others = self.ask_witnesses(node, &self.network(node), &own, false).await;
         let latest = latest_voters(&own, &others);
         let is_there = |voter: &NodeId| *voter != node.id && node.directory.addresses_of(*voter).contains(&address);
-        let voter = latest.voter_ids().filter(is_there).max()?;
+        let voter = deciding_sets(&own, &others).into_iter().flatten().filter(is_there).max()?;
         for voters in latest.membership().get_joint_config() {
             let testimony = |voter: NodeId| if voter == node.id { Some(&own) } else { others.get(&voter) };
             let remembering = voters.iter().filter_map(|&it| testimony(it)?.last_log).count();
@@ -249,7 +249,7 @@ async fn raise_vote(log: &mut Log, vote: Option<Vote>) -> Result<()> {
 }
 
 fn explain_wait(node: &CatalogNode, own: &Testimony, others: &Testimonies, unheard_peers: Vec<SocketAddr>) {
-    let voters: BTreeSet<_> = latest_voters(own, others).voter_ids().chain(node.directory.voters()).collect();
+    let voters: BTreeSet<_> = deciding_sets(own, others).into_iter().flatten().chain(node.directory.voters()).collect();
     let addresses = |is_meant: &dyn Fn(Option<&Testimony>) -> bool| {
         let meant =
             voters.iter().filter(|&&voter| is_meant(if voter == node.id { Some(own) } else { others.get(&voter) }));

@@ -225,7 +225,9 @@ fn a_token_joins_once_and_a_new_one_supersedes_the_node_at_its_address() {
     assert_eq!(bench.join(2, 2), Ok(2));
     assert_eq!(bench.join(99, 2), Ok(4));
     assert_eq!(bench.snapshot().member(NodeId(2)).unwrap().state, MemberState::Superseded);
-    bench.apply(Command::Return { node: NodeId(2), incarnation: Default::default(), profile: profile(20) }).unwrap();
+    bench
+        .apply(Command::Return { node: NodeId(2), token: 2, incarnation: Default::default(), profile: profile(20) })
+        .unwrap();
     assert!(bench.snapshot().members().iter().all(|member| member.state == MemberState::Active));
 }
 
@@ -313,7 +315,14 @@ fn a_replica_and_its_successor_in_the_same_domain_are_not_enough_for_a_write() {
     bench.join(4, 4).unwrap();
     for node in 1..=4 {
         let profile = Profile { domain: format!("machine{}", node % 3), ..profile(node) };
-        bench.apply(Command::Return { node: NodeId(node.into()), incarnation: Default::default(), profile }).unwrap();
+        bench
+            .apply(Command::Return {
+                node: NodeId(node.into()),
+                token: node.into(),
+                incarnation: Default::default(),
+                profile,
+            })
+            .unwrap();
     }
     let loaded = bench.segments(bench.snapshot().version(), ManifestId::Shard(bench.shard().id), ORDERS).unwrap();
     let new = bench.begin_replica(NodeId(4));

@@ -7,7 +7,7 @@ use super::*;
 impl Bench {
     fn start(&mut self, node: NodeId, number: u64) -> Outcome {
         let incarnation = Incarnation { number, draw: 0 };
-        self.apply(Command::Return { node, incarnation, profile: profile(node.0 as u16) })
+        self.apply(Command::Return { node, token: node.0.into(), incarnation, profile: profile(node.0 as u16) })
     }
 
     fn version(&self) -> Version {
@@ -77,4 +77,20 @@ fn only_a_later_incarnation_changes_a_member() {
     assert_eq!(refusal(bench.start(NodeId(2), 4)), SqlState::OBJECT_IN_USE);
     assert_eq!(bench.join(2, 20), Ok(2));
     assert_eq!(bench.version().0, started);
+}
+
+#[test]
+fn the_join_of_a_node_that_took_an_old_id_leaves_no_second_member() {
+    for is_late in [false, true] {
+        let mut bench = Bench::new(3);
+        if !is_late {
+            bench.join(99, 2).unwrap();
+        }
+        let incarnation = Incarnation { number: 1, draw: 0 };
+        bench.apply(Command::Return { node: NodeId(2), token: 99, incarnation, profile: profile(2) }).unwrap();
+        assert_eq!(bench.join(99, 2), Ok(2));
+        let snapshot = bench.snapshot();
+        let active = snapshot.members().iter().filter(|member| member.state == MemberState::Active);
+        assert_eq!(Vec::from_iter(active.map(|member| member.id.0)), [1, 2, 3]);
+    }
 }
