@@ -4,11 +4,45 @@
 
 ## Waits, bytes and memory
 
-Not measured.
+`adb05c9` and the build with the fixes up to entry 635 ran in turn, three times each, on a virtual machine of 32 cores that did nothing else. Every answer was checked and right.
+
+```sh
+shardline bench --nodes 16 --memory 128MiB --gb 2.76 --seed 1 --dir D --idle 5
+shardline bench --nodes 16 --memory 128MiB --gb 2.76 --seed 1 --dir D --per-hour 150000 --seconds 15 --calm
+shardline cluster up --nodes 4 --memory 128MiB --dir E    # then 300 INSERTs from one psql, each its own commit
+```
+
+| | `adb05c9` | with the fixes | ratio of medians |
+|---|---|---|---|
+| load of 2.93 GB, s | 4.7, 4.3, 4.5 | 5.2, 4.4, 5.8 | 1.16 |
+| each query alone, geometric mean: wait, ms | 34, 33, 38 | 38, 33, 42 | 1.12 |
+| CPU, s | 0.292, 0.287, 0.323 | 0.327, 0.290, 0.354 | 1.12 |
+| bytes moved, MB | 0.367, 0.368, 0.377 | 0.375, 0.371, 0.375 | 1.02 |
+| on loopback, MB | 0.478, 0.476, 0.483 | 0.490, 0.484, 0.489 | 1.02 |
+| peak of a node, with the load, MiB | 70.4, 73.1, 68.9 | 65.2, 66.5, 65.7 | 0.93 |
+| the mix of 663 queries: median of short ones, ms | 38, 39, 48 | 39, 41, 50 | 1.05 |
+| of medium ones | 80, 82, 97 | 87, 84, 107 | 1.06 |
+| of heavy ones | 95, 102, 122 | 103, 113, 133 | 1.11 |
+| slowest 1% of short ones, ms | 198, 192, 266 | 207, 240, 366 | 1.21 |
+| of medium ones | 249, 259, 454 | 322, 323, 574 | 1.25 |
+| of heavy ones | 340, 314, 417 | 333, 384, 500 | 1.13 |
+| CPU for each query, s | 0.31, 0.32, 0.36 | 0.33, 0.33, 0.36 | 1.03 |
+| peak of a node, MiB | 62.6, 63.9, 65.5 | 68.3, 68.8, 67.5 | 1.07 |
+| start of the 16 loaded nodes, s | 2.9, 1.9, 2.7 | 3.2, 2.9, 3.2 | 1.19 |
+| an idle node's CPU, % of a core | 0.366, 0.356, 0.369 | 0.492, 0.411, 0.563 | 1.34 |
+| its bytes a second | 202, 180, 1141 | 238, 4186, 232 | 1.18 |
+| its memory at most, MiB | 33.9, 36.2, 38.3 | 35.3, 31.4, 27.7 | 0.87 |
+| 300 INSERTs of one row, s | 4.01, 3.27, 4.15 | 3.25, 3.48, 4.23 | 0.87 |
+
+Every run with the fixes put more on loopback, used more CPU when idle, and held more memory in the mix than any run without them. Its peak with the load was lower.
+Loads and queries were mostly slower in each pair, but the ranges overlap, so three runs do not settle by how much. The INSERTs show no difference beyond the noise.
+In the third pair the old build waited 15 s for the host's cores and the new one 47 s, where the others waited 1 to 5. The idle figures cover only 5 s soon after the load, and two runs had a burst of bytes that we did not trace.
+
+**Not measured:** more than 16 nodes, a cluster of one (which now syncs twice for each entry), spills, wide tables, Flight, TLS, backups, moves, anything under faults, later commits, and what any one fix adds.
 
 ## Availability, and what is now refused
 
-These come from the entries and from reading the code. The times and sizes are limits that the code sets, not measurements.
+These come from the entries, which name further and smaller costs. The times and sizes are limits that the code sets, not measurements.
 
 | when | what it costs now | entries |
 |---|---|---|
