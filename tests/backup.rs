@@ -5,6 +5,7 @@ use std::{cell::Cell, fs};
 use crate::{
     files::{EVERY_TYPE, tool},
     harness::{Cluster, refusal},
+    known_bug,
     restores::as_older,
 };
 
@@ -106,6 +107,30 @@ async fn computed_numerics_and_the_times_in_views_come_back_as_they_were() {
     tool(&cluster, &["export", "finer", "finer.parquet"]).await.unwrap();
     let complaint = tool(&cluster, &["load", "totals", "finer.parquet"]).await.unwrap_err();
     assert!(complaint.contains("holds 2 digits after the point"), "{complaint}");
+}
+
+#[tokio::test]
+async fn an_older_backup_keeps_computed_numerics_unrounded_and_the_zones_of_views() {
+    let cluster = Cluster::start(1).await;
+    let (client, folder) = (cluster.connect(1).await, cluster.dir().join("saved"));
+    let view = "CREATE VIEW moments AS SELECT timestamptz '2024-01-01' AS new_year";
+    client.run(&format!("CREATE TABLE totals AS SELECT 1.25 AS total; SET TIME ZONE 'Asia/Tokyo'; {view}")).await;
+    tool(&cluster, &["backup", folder.to_str().unwrap()]).await.unwrap();
+    client.run("SET TIME ZONE 'UTC'; DROP TABLE totals; DROP VIEW moments").await;
+
+    // The first format has neither of these clauses.
+    let path = folder.join("manifest.json");
+    let mut manifest = fs::read_to_string(&path).unwrap().replace(" NOT ROUNDED", "");
+    let (from, last_word) = (manifest.find(" WRITTEN AT ").unwrap(), "'Asia/Tokyo'");
+    manifest.replace_range(from..from + manifest[from..].find(last_word).unwrap() + last_word.len(), "");
+    fs::write(&path, as_older(manifest.as_bytes(), |_| ())).unwrap();
+    tool(&cluster, &["restore", folder.to_str().unwrap()]).await.unwrap();
+
+    let new_year = client.row("SELECT * FROM moments").await;
+    known_bug::shows("a view from an older backup keeps its zone", new_year == "2023-12-31 15:00:00+00");
+    let is_refused = client.simple_query("UPDATE totals SET total = 1.005").await.is_err();
+    let is_kept = client.row("SELECT total = 1.005 FROM totals").await == "t";
+    known_bug::shows("a computed column from an older backup does not round", is_refused || is_kept);
 }
 
 #[tokio::test]

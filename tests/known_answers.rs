@@ -30,6 +30,21 @@ const DIFFERENCES: &[(&str, &str)] = &[
     ("SELECT rate::text FROM rents WHERE id = 1", "1.50"),
     ("SELECT coalesce(price, 0)::text FROM rents WHERE id = 3", "0"),
     ("SELECT substring('ab' FROM '(a|ab)(b?)')", "ab"),
+    ("SELECT U&'\\212A' COLLATE \"C\" ~* 'k'", "f"),
+    ("SELECT min(id::text COLLATE \"C\") FROM rents", "1"),
+    ("SELECT DISTINCT ON (5::int) 5::int FROM rents GROUP BY ROLLUP (1)", "5"),
+    ("SELECT count(*) FROM rents WHERE price / 7e14 > 0", "2"),
+    ("INSERT INTO rents (id, rate) SELECT 5, 1.0000000000000000001 / 3; SELECT count(*) FROM rents", "5"),
+    (
+        "CREATE TABLE times AS SELECT * FROM (VALUES ('2020-01-01'::timestamp(0))) v (at);
+         INSERT INTO times VALUES ('2021-01-01 00:00:00.7'); SELECT max(at) FROM times",
+        "2021-01-01 00:00:01",
+    ),
+    ("SELECT count(*) FROM pg_attribute WHERE attrelid = 'totals'::regclass", "8"),
+    (
+        "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'totals'::regclass AND attnum = 1",
+        "numeric",
+    ),
 ];
 
 #[tokio::test]

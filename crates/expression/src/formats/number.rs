@@ -65,7 +65,7 @@ fn out_of_range(field: &[u8], ty: Type) -> Error {
 /// The fewest digits that read back as the same value, with an exponent from `plain_below` up.
 pub fn write_float<T>(value: T, plain_below: T, out: &mut Vec<u8>)
 where
-    T: fmt::Display + fmt::LowerExp + Into<f64> + Copy,
+    T: fmt::Display + fmt::LowerExp + std::str::FromStr + Into<f64> + Copy,
 {
     let wide: f64 = value.into();
     if wide.is_nan() {
@@ -73,9 +73,20 @@ where
     } else if wide.is_infinite() {
         return put!(out, "{}Infinity", if wide < 0.0 { "-" } else { "" });
     } else if wide == 0.0 || (1e-4..plain_below.into()).contains(&wide.abs()) {
-        return put!(out, "{value}");
+        let start = out.len();
+        put!(out, "{value}");
+        let places = out[start..].iter().rev().position(|&byte| byte == b'.').unwrap_or(0);
+        if let Some(even) = even_neighbour(value, places as i32, || format!("{value:.places$}")) {
+            out.truncate(start);
+            out.extend_from_slice(even.as_bytes());
+        }
+        return;
     }
     let mut text = format!("{value:e}");
+    if let Ok(Written { fraction, exponent, .. }) = Written::parse(text.as_bytes()) {
+        let (digits, places) = (fraction.len(), (fraction.len() as i64 - exponent) as i32);
+        text = even_neighbour(value, places, || format!("{value:.digits$e}")).unwrap_or(text);
+    }
     let significand_bits = if size_of::<T>() == size_of::<f32>() { f32::MANTISSA_DIGITS } else { f64::MANTISSA_DIGITS };
     // A number halfway to the next float reads back only by the rule for ties. PostgreSQL prints more digits instead.
     for places in text.bytes().take_while(|&byte| byte != b'e').filter(u8::is_ascii_digit).count()..17 {
@@ -90,6 +101,15 @@ where
         -4 => put!(out, "{value}"),
         exponent => put!(out, "{digits}e{exponent:+03}"),
     }
+}
+
+/// Of two shortest forms that are equally near, Rust takes the larger, and PostgreSQL the even one, as `rounded` does.
+fn even_neighbour<T>(value: T, places: i32, rounded: impl FnOnce() -> String) -> Option<String>
+where
+    T: std::str::FromStr + Into<f64> + Copy,
+{
+    let is_tie = places > 0 && (value.into() * 2_f64.powi(places)).fract().abs() == 0.5;
+    is_tie.then(rounded).filter(|text| text.parse::<T>().is_ok_and(|read| read.into() == value.into()))
 }
 
 /// Whether a number such as `3e10` is whole, and has just one significant bit more than a float holds.
