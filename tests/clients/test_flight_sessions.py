@@ -164,6 +164,17 @@ def test_a_restart_does_not_deny_a_commit(cluster, ids):
     assert ids() == [1]
 
 
+def test_a_new_session_does_not_deny_the_commit_of_a_client_without_a_token(cluster, ids):
+    client = Client(cluster, Raw.channel_to(cluster), logs_in=False)
+    client.update("INSERT INTO t VALUES (1)", transaction := client.begin())
+    client.end(transaction, COMMIT)
+    os.kill(cluster.nodes[0]["pid"], signal.SIGKILL)
+    cluster.launcher("restart", "--node", "n1")
+    client.channel = Raw.channel_to(cluster)
+    assert state(client.end, transaction, COMMIT) == "40003"
+    assert ids() == [1]
+
+
 def test_an_ingest_does_not_commit_by_itself_when_the_reply_to_a_commit_may_be_lost(cluster, ids):
     client, later = Client(cluster, Raw.channel_to(cluster)), Raw(cluster)
     client.end(client.begin(), COMMIT)
