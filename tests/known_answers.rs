@@ -32,7 +32,7 @@ const DIFFERENCES: &[(&str, &str)] = &[
     ("SELECT substring('ab' FROM '(a|ab)(b?)')", "ab"),
     ("SELECT U&'\\212A' COLLATE \"C\" ~* 'k'", "f"),
     ("SELECT min(id::text COLLATE \"C\") FROM rents", "1"),
-    ("SELECT DISTINCT ON (5::int) 5::int FROM rents GROUP BY ROLLUP (1)", "5"),
+    ("SELECT count(*) FROM (SELECT DISTINCT 5::int FROM rents GROUP BY ROLLUP (1)) q", "1"),
     ("SELECT count(*) FROM rents WHERE price / 7e14 > 0", "2"),
     ("INSERT INTO rents (id, rate) SELECT 5, 1.0000000000000000001 / 3; SELECT count(*) FROM rents", "5"),
     (
