@@ -71,6 +71,9 @@ impl Client {
     async fn keep_asking<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         let any_voter = request.needed_version().is_some();
         let answered = if any_voter { &self.source } else { &self.leader };
+        // The later pieces of an update come from whoever gave the first. This node's own voter may never get that far.
+        let is_continued = matches!(&request, Request::Pull { position, .. } if position.cursor.is_some());
+        let own_voter_first = any_voter && !is_continued;
         if self.detour_began.lock().take_if(|began| began.elapsed() >= DETOUR).is_some() {
             *self.source.lock() = None;
         }
@@ -85,7 +88,7 @@ impl Client {
         };
         let (mut pause, mut open_calls) = (timeouts::CATALOG_RETRY_FIRST, BTreeMap::new());
         loop {
-            let mut untried = self.candidates(*answered.lock(), any_voter);
+            let mut untried = self.candidates(*answered.lock(), own_voter_first);
             let mut tried = Vec::new();
             while let Some(voter) = untried.pop() {
                 if tried.contains(&voter) {
@@ -159,7 +162,7 @@ impl Client {
     }
 
     /// The voters, the most promising last.
-    fn candidates(&self, answered: Option<NodeId>, any_voter: bool) -> Vec<NodeId> {
+    fn candidates(&self, answered: Option<NodeId>, own_voter_first: bool) -> Vec<NodeId> {
         let mut voters = self.directory.voters();
         // Nodes start at different voters, which spreads the feed over them.
         let turn = (self.me.0 as usize).checked_rem(voters.len()).unwrap_or(0);
@@ -168,7 +171,7 @@ impl Client {
         voters.sort_by_key(|&voter| {
             (Some(voter) != silent && !self.transport.health().is_suspected(voter), voter == self.me)
         });
-        if !(any_voter && voters.contains(&self.me)) {
+        if !(own_voter_first && voters.contains(&self.me)) {
             voters.extend(answered);
         }
         voters

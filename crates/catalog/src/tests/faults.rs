@@ -114,6 +114,28 @@ async fn nodes_that_missed_much_catch_up_from_the_state() {
     assert_eq!(cluster.count(voter, &table).await.unwrap(), 2400);
 }
 
+/// Its own Raft never gets further. To wait for that before each of some hundred pieces would outlast the test's patience.
+#[tokio::test]
+async fn a_node_that_lost_its_vote_while_it_was_down_does_not_wait_for_its_own_voter() {
+    let mut cluster = Cluster::start(6).await;
+    let table = cluster.create_table(0, "orders").await;
+    let (leader, follower) = (cluster.leader().await, cluster.follower());
+    let away = (0..6).find(|node| ![leader, follower].contains(node)).unwrap();
+    let id = cluster.node(away).me();
+    cluster.stop(away).await;
+    eventually(async || !cluster.node(leader).latest().voters().contains(&id)).await;
+    let shards = cluster.node(leader).latest().shard_map().shards.clone();
+    let intent = cluster.node(leader).begin_write().await.unwrap();
+    let segments = (0..).zip(shards.iter().cycle().take(400 * shards.len())).map(|(number, shard)| {
+        let mut segment = super::segment(intent.id(), table.id, shard);
+        segment.id.number = number;
+        segment
+    });
+    cluster.node(leader).commit(&intent, super::add(cluster.node(leader), segments.collect())).await.unwrap();
+    cluster.restart(&[away]).await;
+    assert_eq!(cluster.count(away, &table).await.unwrap(), 400 * shards.len());
+}
+
 #[tokio::test]
 async fn a_few_large_entries_shorten_the_log_as_many_small_ones_do() {
     let mut cluster = Cluster::start(3).await;
