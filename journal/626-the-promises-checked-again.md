@@ -10,8 +10,7 @@ two old or empty disks at once, and storms in which two faults were always in fo
 **Open, and without a test.**
 
 - With the disks of three of five voters frozen, three writes that began with the fault got their errors after 36 to 38 seconds. An earlier run of that fault was in time.
-  The likely cause, from reading: the hang is noticed after 18.5 seconds of the node's own ticks, which a busy machine stretches. An attempt that fails after 20 counts as work, and earns a new deadline
-  ([612](612-most-disks-hang.md)). It should earn none if it ends because a disk has hung for long.
-- In a ring and in a star of links, one of 912 and one of 1,255 statements failed with `rows came long before their plan, and were dropped`. Both came just after the links were back. The cause was not looked for.
+  The likely cause is fixed ([627](627-a-hung-disk-passed-for-work.md)), but the fault has not been repeated since.
+- In a ring and in a star of links, one of 912 and one of 1,255 statements failed with `rows came long before their plan, and were dropped`. Both came just after the links were back. That error names no node, so the statement is not tried again.
 
 **Undecided.** Statements on sound nodes waited 9 to 15 seconds beside a node that was starved, lost large packets, had a full disk or hanging reads, or was out of file descriptors. That needs a quiet machine.

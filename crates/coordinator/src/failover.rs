@@ -5,7 +5,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use model::{Assignment, Error, NodeId, Result, ShardMap, SqlState};
-use timeouts::{FAILURE_NOTICED_WITHIN, LEAST_TIME_FOR_OTHER_REPLICAS, LONG_ATTEMPT, RETRY_PAUSE, STALL_LIMIT};
+use timeouts::{
+    DISK_HANGS_AFTER, FAILURE_NOTICED_WITHIN, LEAST_TIME_FOR_OTHER_REPLICAS, LONG_ATTEMPT, RETRY_PAUSE, STALL_LIMIT,
+};
 
 /// When one more node than this is out of disk space or of file descriptors, it is the statement that is too large, and
 /// fewer nodes would not help it.
@@ -88,7 +90,8 @@ impl<'a> Failover<'a> {
         let mut time_left = time_left.saturating_sub(ran_for);
         if is_new && ran_for >= LONG_ATTEMPT {
             // The statement had got over its earlier failures, and was working until shortly before this one.
-            (self.outage, time_left) = (None, STALL_LIMIT - FAILURE_NOTICED_WITHIN);
+            let unnoticed = if has_hung_for_long { DISK_HANGS_AFTER } else { FAILURE_NOTICED_WITHIN };
+            (self.outage, time_left) = (None, STALL_LIMIT - unnoticed);
             self.failed.clear();
         }
 
@@ -237,6 +240,14 @@ mod tests {
         let mut after = |node| failover.after(Failure { has_hung_for_long: true, ..failure(silent(NodeId(node))) });
         assert!(after(1).is_ok() && after(2).is_ok());
         assert_eq!(after(3).unwrap_err().message, "shard 0 has no reachable replica");
+    }
+
+    #[test]
+    fn the_wait_for_a_disk_that_has_hung_for_long_was_no_progress() {
+        let map = map();
+        let failure = Failure { has_hung_for_long: true, ran_for: LONG_ATTEMPT, ..failure(silent(NodeId(1))) };
+        let retry = Failover::new(&map, []).after(failure).unwrap();
+        assert!(LONG_ATTEMPT + retry.time_left <= timeouts::PROMISED_ERROR);
     }
 
     #[test]
