@@ -8,4 +8,4 @@ Both are open, and are known issues in the README.
 
 **Test.** `simulation`, expected to fail: `voters_that_are_restored_with_their_memory_lose_no_commit`, `a_first_node_that_was_told_of_no_peers_serves_no_old_disk`.
 
-**Left to try.** When such a first node meets the others again, the histories are not mixed, but the sound majority may be the side that stops: in the runs with 40 commits on the lone node, its higher term deposed their leader. A sole voter that is called by an id which its history never gave could stop instead.
+**Left to try.** When such a first node meets the others again, the sound majority may be the side that stops, if the lone node has the higher term ([418](418-another-history-without-a-call.md)). A sole voter that is called by an id which its history never gave could stop instead.

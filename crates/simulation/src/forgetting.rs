@@ -235,7 +235,7 @@ fn voters_on_disks_from_a_smaller_cluster_wait_for_the_peers_that_they_were_told
     });
 }
 
-/// Nothing tells it from a cluster of one.
+/// Nothing tells it from a cluster of one. Once it hears the others it must stop, and they must have lost nothing.
 #[test]
 fn a_first_node_that_was_told_of_no_peers_serves_no_old_disk() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
@@ -252,6 +252,14 @@ fn a_first_node_that_was_told_of_no_peers_serves_no_old_disk() {
         cluster.join(1, []);
         cluster.run_for(SETTLE / 2);
         known_bug::shows("a first node on an old disk denies no commit", !denies(&mut cluster, 1, "v"));
+
+        // It has no address at which to ask their leader about its history.
+        (0..[1, 40][seed as usize % 2]).for_each(|number| create(&mut cluster, 1, &format!("alone{number}")));
+        cluster.heal();
+        assert!(cluster.run_until(SETTLE, |cluster| !cluster.exits(1).is_empty()), "it went on");
+        cluster.kill(1);
+        all_have(&mut cluster, "v");
+        assert!(others.iter().all(|&machine| cluster.exits(machine).is_empty()));
     });
 }
 

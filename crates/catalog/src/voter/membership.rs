@@ -300,9 +300,13 @@ impl Membership {
                     Err(not_ready())
                 }
             },
-            Message::Append(request) => sent(
-                self.called_by(node, from, request.vote).await?.raft.append_entries(request).await.map(Appended::from),
-            ),
+            Message::Append(request) => {
+                let voter = self.called_by(node, from, request.vote).await?;
+                if voter.is_contradicted_by(&request) {
+                    return Err(node.halt(other_history(voter.machine.applied().borrow().mark())));
+                }
+                sent(voter.raft.append_entries(request).await.map(Appended::from))
+            }
             Message::Image(vote, meta) => {
                 let snapshot = receive_image(channel, &self.dir).await?;
                 sent(

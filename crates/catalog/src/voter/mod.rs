@@ -15,7 +15,7 @@ mod register;
 mod verdicts;
 mod vote_fence;
 
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 
 use health::Evidence;
 pub use membership::{Membership, has_files};
@@ -134,6 +134,22 @@ impl Voter {
         };
         applied.filter(|applied| applied.leader_id == vote.leader_id)?;
         self.leads_history_with(mark).await
+    }
+
+    /// Raft would overwrite committed entries with those of such a leader. This tells without a call to the leader, whose
+    /// address an old disk may lack. A deposed leader may differ in entries that were never committed.
+    fn is_contradicted_by(&self, request: &openraft::raft::AppendEntriesRequest<Types>) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let Some(applied) = metrics.last_applied else { return false };
+        let fit_one_log = |id: LogId| match id.index.cmp(&applied.index) {
+            Ordering::Less => id.leader_id <= applied.leader_id,
+            Ordering::Equal => id.leader_id == applied.leader_id,
+            Ordering::Greater => id.leader_id >= applied.leader_id,
+        };
+        let entries = request.entries.iter().map(|entry| entry.log_id);
+        request.vote.leader_id >= metrics.vote.leader_id.max(applied.leader_id)
+            && !entries.chain(request.prev_log_id).chain(request.leader_commit).all(fit_one_log)
     }
 
     async fn try_answer(&self, from: NodeId, request: Request) -> Option<Answer> {
