@@ -9,3 +9,5 @@
 **Test.** `catalog`: `the_earlier_voters_count_until_a_change_is_known_to_be_committed`. It fails without the fix.
 
 **Cost.** A restart in the middle of such a change may wait for one more voter. Testimony has a new field.
+
+**A bug of the first version.** Of four voters, Raft also replaces one with no joint configuration. If a wiped voter had just been replaced so by its successor, a restart of all waited for the wiped one for ever (seed 7006 of `the_cluster_comes_back_whenever_all_nodes_restart`). A voter that is only among the earlier ones now counts as empty once its successor answers. No test forces that moment.

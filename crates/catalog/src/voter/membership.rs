@@ -344,6 +344,10 @@ impl Membership {
             let _ = timeout(PAUSE, voter.changed()).await;
         }
         let voter = self.voter().ok_or_else(not_ready)?;
+        // Raft turns a deposed leader away. If that one has another history, it is the one that must stop.
+        if vote.leader_id < voter.raft.metrics().borrow_watched().vote.leader_id {
+            return Ok(voter);
+        }
         // Raft tells entries apart by term and index, which two histories may share.
         let applied = voter.machine.applied().borrow().mark();
         if *voter.compared.lock() != Some(vote) && applied != HistoryMark::default() {

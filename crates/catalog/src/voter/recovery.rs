@@ -194,12 +194,14 @@ impl Membership {
                 .collect();
             let first_voters = latest_voters(own, &others).membership().get_joint_config().first().cloned();
             let first_voters = &first_voters.unwrap_or_default();
+            let still_voting = &BTreeSet::from_iter(latest_voters(own, &others).voter_ids());
             let hear = async |voter| match network.peer(voter).call(Message::Testify(self.register.all())).await {
                 Ok(answer) => Some(answer),
                 // A voter that was wiped and has joined anew would be waited for in vain. It testifies as the empty disk
                 // that it is. But voters that have merely swapped addresses have lost nothing.
                 Err(_) => {
-                    node.successor_of(voter).await.filter(|new| !first_voters.contains(new)).map(|_| Default::default())
+                    let has_replaced = |new: &NodeId| !first_voters.contains(new) || !still_voting.contains(&voter);
+                    node.successor_of(voter).await.filter(has_replaced).map(|_| Default::default())
                 }
             };
             let ask = |voter| timeout(TESTIMONY_TIMEOUT, hear(voter)).map(move |answer| (voter, answer));
