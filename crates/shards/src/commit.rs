@@ -52,6 +52,16 @@ impl Shards {
         if is_spoiled(&segments, &latest) {
             return Err(too_few_holders());
         }
+        // A node may have come back since a segment was written to two disks.
+        let is_owed = |segment: &Segment, node| {
+            segment.holders.len() < placement::REPLICAS && segment.holders.iter().all(|holder| holder.node != node)
+        };
+        let short: Vec<_> =
+            segments.iter().filter(|it| !is_rewrite && it.holders.len() < placement::REPLICAS).collect();
+        let in_reach = match short.is_empty() {
+            true => Vec::new(),
+            false => self.nodes_in_reach(&latest, |node| short.iter().any(|segment| is_owed(segment, node))).await,
+        };
         // The catalog would accept two holders of three, but with only two failure domains they might share one.
         let is_overtaken = |segment: &Segment| {
             let is_new = |replica: &Replica| replica.generation > read.0 && !segment.holders.contains(replica);
@@ -59,6 +69,7 @@ impl Shards {
             let is_dropped = |holder: &Replica| latest.all_replicas(shard).all(|replica| replica != holder);
             shard.replicas.iter().any(is_new)
                 || segment.holders.iter().any(is_dropped)
+                || in_reach.iter().any(|&node| is_owed(segment, node))
                 || has_restarted_holder(segment, read, &latest)
         };
         let mut overtaken: Vec<_> = segments.extract_if(.., |segment| is_overtaken(segment)).collect();
@@ -229,7 +240,7 @@ impl Shards {
         }
         drop(answers);
         let copy = async |stand_in| ask(&stand_in).await.1;
-        self.find_stand_ins(&sources, &mut segment.holders, copy).await?;
+        self.find_stand_ins(&sources, &mut segment.holders, Vec::new(), copy).await?;
         Ok(segment)
     }
 }

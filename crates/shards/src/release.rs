@@ -2,15 +2,24 @@
 //!
 //! What the catalog knows of a file may be as old as the last scrub. So a replica that is no longer wanted first becomes a
 //! stand-in, which keeps its files. It is dropped once the nodes that stay have read their copies of those from disk.
+//! Before that, it looks for files of its own of which the catalog does not know.
 
 use catalog::{Member, MemberState, Segment, Snapshot, Step, wanted_copies};
-use futures::future::try_join_all;
-use model::{NodeId, Replica, Result, Shard, ShardId, Version};
+use futures::future::{join_all, try_join_all};
+use model::{Error, NodeId, Replica, Result, Shard, ShardId, SqlState, Version};
 use placement::REPLICAS;
 use serde::{Deserialize, Serialize};
+use storage::Fingerprint;
+use tokio::task::spawn_blocking;
 use transport::Service;
 
-use crate::{Shards, place::FileId, throttle::Pace, transfer::Request};
+use crate::{
+    Shards,
+    place::{FileId, fingerprint},
+    repair::batches,
+    throttle::Pace,
+    transfer::Request,
+};
 
 /// Stand-ins that a shard could do without, if the files of those that stay are sound.
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,22 +50,60 @@ impl Release {
 
 impl Shards {
     /// Gives the steps that drop those for which all the nodes that stay have vouched.
-    pub(crate) async fn prepare_release(self, release: Release) -> Result<Vec<Step>> {
+    pub(crate) async fn prepare_release(self, release: Release, down: Vec<NodeId>) -> Result<Vec<Step>> {
         let ask = async |&replica: &Replica| -> Result<Vec<Replica>> {
             let request = Request::Verify(Box::new(release.clone()), replica);
             self.0.request(replica.node, self.0.transport.call(replica.node, Service::Shards, &request)).await
         };
-        let answers = try_join_all(release.staying.iter().map(ask)).await?;
-        let spare = release.leaving.iter().filter(|leaving| answers.iter().all(|spare| spare.contains(leaving)));
-        Ok(spare.map(|&replica| Step::Drop { shard: release.shard, replica }).collect())
+        let latest = self.0.catalog.latest();
+        let consents = async |leaving: &Replica| {
+            let is_there = |member: &Member| matches!(member.state, MemberState::Active | MemberState::Draining);
+            let is_up = !down.contains(&leaving.node) && latest.member(leaving.node).is_some_and(is_there);
+            (!is_up || ask(leaving).await.is_ok_and(|spare| spare.contains(leaving))).then_some(*leaving)
+        };
+        let mut spare: Vec<_> = join_all(release.leaving.iter().map(consents)).await.into_iter().flatten().collect();
+        if !spare.is_empty() {
+            let answers = try_join_all(release.staying.iter().map(ask)).await?;
+            spare.retain(|leaving| answers.iter().all(|spare| spare.contains(leaving)));
+        }
+        Ok(spare.into_iter().map(|replica| Step::Drop { shard: release.shard, replica }).collect())
     }
 
-    /// The side of a node that stays. It gives those that can leave, as far as its own files go.
+    /// The side of a node that leaves: whether it has a file that may be sound, and for which it is not listed, as after a
+    /// read that failed once. Those that are sound get listed, so that the others' copies of them are read too.
+    async fn has_unlisted_files(&self, release: &Release, replica: Replica) -> Result<bool> {
+        let (catalog, mut has_some) = (&self.0.catalog, false);
+        let confirmed = catalog.latest().version();
+        for batch in batches(catalog.unheld_segments(release.shard)) {
+            let disk = self.0.disk.clone();
+            let read = move |segment| (Fingerprint::of(&FileId::in_replica(&segment, replica).path(&disk)), segment);
+            let found = spawn_blocking(move || Vec::from_iter(batch.into_iter().map(read))).await;
+            let mut segments = Vec::new();
+            for (found, segment) in found.map_err(Error::internal)? {
+                match found {
+                    Ok(found) if found == fingerprint(&segment) => segments.push((segment.table, segment.id)),
+                    Ok(_) => {}
+                    Err(error) => has_some |= error.state != SqlState::DATA_CORRUPTED && segment.holders.is_empty(),
+                }
+            }
+            if !segments.is_empty() {
+                has_some = true;
+                catalog.take_steps(vec![Step::Hold { shard: release.shard, replica, segments, confirmed }]).await?;
+            }
+        }
+        Ok(has_some)
+    }
+
+    /// Gives those that can leave, as far as this node's own files go.
     pub(crate) async fn verify_here(&self, release: &Release, replica: Replica) -> Result<Vec<Replica>> {
-        let (catalog, _turn) = (&self.0.catalog, self.0.verifying.lock().await);
+        let catalog = &self.0.catalog;
         if catalog.latest().version() < release.version {
             catalog.pin().await?;
         }
+        if release.leaving.contains(&replica) {
+            return Ok(Vec::from_iter((!self.has_unlisted_files(release, replica).await?).then_some(replica)));
+        }
+        let _turn = self.0.verifying.lock().await;
         // Files are not read in vain while the catalog would refuse anyway.
         let mut spare = self.spare(release, replica, release.leaving.clone()).await;
         if spare.is_empty() {

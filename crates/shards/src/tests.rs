@@ -26,6 +26,8 @@ use crate::{
     place::{FileId, fingerprint},
 };
 
+mod copies;
+
 const POOL_BYTES: usize = 8 << 20;
 
 /// Only a test that has failed waits this long.

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use catalog::{IntentId, Segment, Snapshot};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream::FuturesUnordered};
 use memory::Account;
-use model::{Batches, Error, Replica, Result, RowId, RowIds, SegmentKind, Table};
+use model::{Batches, Error, Replica, Result, RowId, RowIds, SegmentKind, SqlState, Table};
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::NewFile;
@@ -90,7 +90,7 @@ impl Shards {
         let store = |replica| self.store(&segment, &source, replica).map(move |done| (replica, done)).boxed();
         stores.extend(waiting.iter().copied().filter(|&replica| Some(replica) != ours).map(store));
 
-        let (mut holders, mut failure, mut majority_at) = (Vec::new(), None, None);
+        let (mut holders, mut failure, mut majority_at) = (Vec::new(), None::<Error>, None);
         loop {
             if holders.iter().chain(&waiting).filter(|replica| replicas.contains(replica)).count() < majority {
                 stores.extend(reserves.iter().copied().map(store));
@@ -108,6 +108,8 @@ impl Shards {
             waiting.retain(|&other| other != replica);
             match outcome {
                 Ok(()) => holders.push(replica),
+                // Whichever fails last, a replica that is out of reach is the cause that waiting may cure.
+                Err(_) if failure.as_ref().is_some_and(|first| first.state == SqlState::NODE_UNAVAILABLE) => {}
                 Err(error) => failure = Some(error),
             }
             if holders.iter().filter(|holder| replicas.contains(holder)).count() >= majority {
@@ -118,7 +120,10 @@ impl Shards {
         let copy = |stand_in| self.store(&segment, &source, stand_in);
         let has_all = replicas.iter().filter(|replica| holders.contains(replica)).count()
             >= replicas.len().max(placement::REPLICAS);
-        let searched = if has_all { Ok(()) } else { self.find_stand_ins(&segment, &mut holders, copy).await };
+        waiting.retain(|_| majority_at.is_some_and(|at| at.elapsed() >= STRAGGLER_WAIT));
+        let stragglers = waiting.iter().map(|replica| replica.node).collect();
+        let searched =
+            if has_all { Ok(()) } else { self.find_stand_ins(&segment, &mut holders, stragglers, copy).await };
         let latest = self.0.catalog.latest();
         let is_enough = majority_at.is_some() || latest.are_enough(latest.shard_at(segment.hashes.0), &holders);
         match (is_enough, failure) {

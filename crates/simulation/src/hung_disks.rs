@@ -144,10 +144,7 @@ fn a_write_is_not_acknowledged_while_two_of_its_three_replicas_hang_and_too_few_
         cluster.run_for(PROMISED_AVOIDANCE * seed as u32);
         let sent = cluster.now();
         let error = cluster.execute(1, "INSERT INTO a SELECT -1, i FROM generate_series(1, 1000) i").unwrap_err();
-        // The error is that of the last replica to fail, which may be the one that can create no files.
-        let lacks_replicas = error.detail.as_ref().is_some_and(|detail| detail.starts_with("A write needs 2 of the 3"));
-        let is_refused_by_disk = error.state == SqlState::IO_ERROR && lacks_replicas;
-        assert!(error.state == SqlState::NODE_UNAVAILABLE || is_refused_by_disk, "{error:?}");
+        assert_eq!(error.state, SqlState::NODE_UNAVAILABLE, "{error:?}");
         assert!(cluster.now() - sent <= timeouts::PROMISED_ERROR, "the error took {:?}", cluster.now() - sent);
         assert_eq!(cluster.execute(1, "SELECT count(*) FROM a WHERE w < 0").unwrap(), [[Value::Int(0)]]);
     });

@@ -308,7 +308,13 @@ impl<'base> Commit<'base> {
         if segment.hashes.0 < placed.shard.start || segment.hashes.1 > placed.last {
             return Err(Error::internal(format!("segment {:?} has rows outside shard {}", segment.id, segment.shard)));
         }
+        let named = segment.holders.len();
         segment.holders = placed.all_replicas().filter(|replica| segment.holders.contains(replica)).copied().collect();
+        // The writer counts on a copy that is about to be deleted, and can make another.
+        if segment.holders.len() < named.min(placement::REPLICAS) {
+            let message = format!("a holder of the new rows has left shard {}", segment.shard);
+            return Err(Error::new(SqlState::STALE_HOLDERS, message));
+        }
         let has_restarted = |holder: &mut Replica| !self.draft.upholds(self.base, holder.node, self.confirmed);
         // A majority is enough for new rows, but old ones must not end up with fewer replicas than they had.
         if segment.holders.extract_if(.., has_restarted).count() > 0 && self.has_removed {

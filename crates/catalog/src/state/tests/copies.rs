@@ -96,3 +96,15 @@ fn what_is_left_of_a_file_that_no_node_has_sound_is_given_up_only_by_a_drain() {
     bench.step(Step::Drain(old.node)).unwrap();
     bench.step(Step::Drop { shard: shard.id, replica: old }).unwrap();
 }
+
+#[test]
+fn a_commit_is_refused_if_the_stand_in_with_its_third_copy_has_been_dropped() {
+    let mut bench = Bench::new(4);
+    let (intent, shard, stand_in) = (bench.begin(), bench.shard(), bench.stand_in());
+    let holders = vec![shard.replicas[0], shard.replicas[1], stand_in];
+    let mut staged = Segment { holders, ..segment(intent, ORDERS, &shard) };
+    bench.step(Step::Drop { shard: shard.id, replica: stand_in }).unwrap();
+    assert_eq!(refusal(bench.commit(intent, add(&staged))), SqlState::STALE_HOLDERS);
+    staged.holders.push(bench.stand_in());
+    bench.commit(intent, add(&staged)).unwrap();
+}

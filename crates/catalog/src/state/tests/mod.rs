@@ -301,6 +301,8 @@ fn a_load_that_a_move_overtook_must_top_up() {
     bench.step(Step::Drop { shard: shard.id, replica: shard.replicas[0] }).unwrap();
     assert_eq!(refusal(bench.commit(intent, add(&staged))), SqlState::STALE_HOLDERS);
     staged.holders.push(new);
+    assert_eq!(refusal(bench.commit(intent, add(&staged))), SqlState::STALE_HOLDERS, "it counts on three");
+    staged.holders.remove(0);
     let version = Version(bench.commit(intent, add(&staged)).unwrap());
     assert_eq!(
         bench.segments(version, ManifestId::Shard(shard.id), ORDERS).unwrap()[0].holders,
