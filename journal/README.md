@@ -163,3 +163,189 @@ One entry for each key decision: the problem, the options with their numbers, th
 **Builds, formats and other people's files**
 - [335](335-format-versions.md) Format versions that nobody has to remember
 - [336](336-tables-that-look-like-folders.md) Tables that look like folders
+
+## Bugs
+
+One entry for each: how it showed, its cause, the fix, its test and the cost. [700](700-what-the-fixes-cost.md) sums up the costs.
+
+**Tests and checks**
+- [350](350-tests-that-shared-a-limit.md) Tests that shared a limit of their process
+- [351](351-cubic-planning.md) Planning was cubic in the keys of a join
+- [352](352-an-oracle-that-is-wrong.md) An oracle that is wrong
+
+**The catalog**
+- [400](400-a-second-catalog.md) A founder that founded again
+- [401](401-two-old-disks.md) Two old disks vouched for each other
+- [402](402-empty-disks-half-caught-up.md) Empty disks that had only begun to catch up
+- [403](403-a-detached-disk-is-not-empty.md) A detached disk testified as empty
+- [404](404-alone-on-an-old-disk.md) A first node, alone on an old disk
+- [405](405-two-histories.md) Two histories with the same numbers
+- [406](406-a-failed-sync-in-the-cache.md) A failed sync was believed from the cache
+- [407](407-the-last-commit-of-a-lone-node.md) A flipped bit undid the last commit
+- [408](408-a-flipped-bit-in-a-running-voter.md) Damage in a running voter was passed on
+- [409](409-segments-without-an-identity.md) Segments without an identity were deleted
+- [410](410-the-log-of-another-cluster.md) The log of another cluster was let in
+- [411](411-a-drain-beside-a-dead-node.md) A drain beside a dead node
+- [412](412-an-old-id-for-an-empty-disk.md) An empty disk got an old id
+- [413](413-fenced-by-its-own-past.md) A node was fenced by its own earlier start
+- [414](414-all-voters-changed.md) A node never found the new voters
+- [415](415-a-change-of-one-voter.md) A clone beside a change of one voter
+- [416](416-a-join-whose-answer-was-lost.md) A join whose answer was lost
+- [417](417-what-no-voter-can-tell.md) Two rollbacks that no node can tell
+- [418](418-another-history-without-a-call.md) Another history, when its leader cannot be asked
+
+**Transactions**
+- [430](430-truncate-removed-unseen-rows.md) A TRUNCATE removed rows that its transaction never saw
+- [431](431-update-after-truncate.md) An UPDATE brought rows back after a TRUNCATE
+- [432](432-write-into-a-renamed-table.md) A write landed in a table that had been rotated away
+- [433](433-drop-of-an-unseen-view.md) A DROP removed a view that it never saw
+- [434](434-two-commits-broke-a-view.md) Two commits left a view that could not be read
+- [435](435-set-local-in-a-string.md) SET LOCAL was ignored in a string of statements
+- [436](436-failed-fetch-skipped-rows.md) A FETCH that failed skipped its rows
+- [437](437-flight-logins-shared-a-session.md) Two Flight logins shared a session
+- [438](438-stale-flight-handles.md) A stale Flight handle named another statement
+- [439](439-half-a-flight-transaction.md) Half an ADBC transaction was committed after a restart
+- [440](440-adbc-commit-on-a-stopping-node.md) ADBC's commit failed on a stopping node, and was saved
+- [441](441-flight-denied-a-commit.md) Flight denied a commit whose outcome was unknown
+- [442](442-flight-error-after-a-commit.md) Flight gave an error for a write that it had committed
+- [443](443-load-failed-when-it-could-not-print.md) A load failed after its commit because it could not print
+- [444](444-abandoned-ingest.md) An abandoned ingest kept its session for ever
+- [445](445-attempt-numbers-wrapped.md) The number of an attempt wrapped
+- [446](446-lapsed-lease-reported-as-lost-data.md) A lapsed lease was reported as lost data
+- [447](447-empty-parameters-wrote-again.md) An empty batch of parameters wrote the last ones again
+- [448](448-restart-denied-a-flight-commit.md) After a restart, Flight denied a commit that was saved
+- [449](449-stop-between-two-commit-calls.md) A stopping node ended in the middle of a driver's commit
+
+**Answers**
+- [460](460-correlated-rows-computed-twice.md) Rows of a correlated subquery were computed twice
+- [461](461-create-table-as-rounded.md) CREATE TABLE AS made columns that rounded later rows
+- [462](462-backup-rounded-quotients.md) A backup rounded stored quotients
+- [463](463-equal-quotients-differed.md) Equal quotients differed
+- [464](464-true-difference-taken-for-noise.md) A true difference was taken for rounding noise
+- [465](465-view-read-times-in-readers-zone.md) A view read its quoted times by its reader's clock
+- [466](466-prepared-statement-mislabelled-columns.md) A prepared statement gave values under the wrong names
+- [467](467-parameter-cut-to-a-date.md) A parameter was cut to a date
+- [468](468-volatile-keys-and-operands.md) Volatile window keys and join operands were drawn too often or too seldom
+- [469](469-catalog-queries-answered-wrongly.md) Eleven kinds of queries on the catalog were answered wrongly
+- [470](470-small-wrong-answers.md) Small wrong answers in expressions and rewrites
+- [471](471-parameter-taken-for-a-changed-result.md) A parameter was taken for a change of a prepared statement's result
+- [472](472-series-mixed-the-copies-of-rows.md) A series in a select list mixed the copies of different rows
+- [473](473-window-missed-a-constant-key.md) A window missed the constant key of a grouping set
+- [474](474-variance-of-quotients-did-not-fit.md) The variance of quotients could not be stored
+- [475](475-floats-between-two-shortest-forms.md) Floats between two shortest forms
+- [476](476-a-commit-without-a-token-was-denied.md) Flight denied the saved commit of a client without a token
+- [630](630-a-collation-on-a-position.md) A collation on a position
+- [631](631-floats-printed-halfway.md) Floats that printed as a halfway number
+- [632](632-case-within-brackets.md) Case within brackets
+- [633](633-text-beside-varchar.md) Text beside varchar
+- [634](634-an-ordered-sum-of-floats.md) An ordered sum of floats
+- [635](635-a-column-of-rounded-seconds.md) A column of rounded seconds
+
+**Backups and loads**
+- [500](500-a-restore-of-many-files.md) A restore of many files
+- [501](501-a-backup-of-many-views.md) A backup of many long views
+- [502](502-a-row-too-long-to-restore.md) A row too long to restore
+- [503](503-a-checksum-for-the-manifest.md) A checksum for the manifest
+- [504](504-two-backups-into-one-folder.md) Two backups into one folder
+- [505](505-a-file-that-passed-for-its-header.md) A file that passed for its header
+- [506](506-the-end-of-a-copy.md) The end of a COPY
+- [507](507-partitions-named-one-by-one.md) Partitions named one by one
+- [508](508-files-that-a-load-passed-over.md) Files that a load passed over
+- [509](509-an-object-with-a-folder-s-name.md) An object with a folder's name
+- [510](510-links-into-a-delta-table.md) Links into a Delta table
+- [511](511-parts-across-a-split.md) Parts across a split
+- [512](512-cluster-up-after-a-drain.md) `cluster up` after a drain
+- [513](513-a-transaction-that-crawled.md) A transaction that crawled
+- [514](514-advice-to-leave-out-a-sound-table.md) Advice to leave out a sound table
+
+**Segments**
+- [520](520-a-flipped-bit-between-nodes.md) A flipped bit between two nodes
+- [521](521-a-flipped-bit-in-a-spill-file.md) A flipped bit in a spill file
+- [522](522-long-bounds.md) Long values were copied into the catalog
+- [523](523-a-sparse-wide-table.md) A sparse wide table could not be read
+- [524](524-a-compaction-of-documents.md) A compaction of documents passed the budget
+- [525](525-a-compaction-without-end.md) A compaction without end
+- [526](526-an-update-of-a-wide-table.md) An update of a wide table passed the budget
+- [527](527-a-split-of-added-columns.md) A split left a table with added columns unreadable
+- [528](528-all-listings-at-once.md) All listings of a shard at once
+- [529](529-one-shard-stopped-a-compaction.md) One shard stopped the compaction of a whole table
+- [530](530-ids-that-lie-far-apart.md) Deleted rows whose ids lie far apart
+
+**Replicas**
+- [540](540-a-drain-and-the-last-sound-copy.md) A drain deleted the last sound copy
+- [541](541-an-incoming-replica-with-the-last-copy.md) An incoming replica was dropped with the last copy
+- [542](542-the-scrub-read-the-cache.md) The scrub read the cache
+- [543](543-a-write-on-two-disks.md) A write was confirmed on two disks although other nodes were free
+- [544](544-full-disks-for-good.md) Full disks stayed full
+- [545](545-spills-on-a-shared-disk.md) One query filled the disk that nodes share
+- [546](546-repair-waited-for-a-full-disk.md) Repair waited for a full disk
+- [547](547-a-node-that-cannot-create-files.md) A node that could not create files stayed up
+- [548](548-one-lost-file-stopped-growth.md) One lost file stopped all growth
+- [549](549-a-lost-replicated-table-was-hidden.md) A lost replicated table was not shown as lost
+- [550](550-the-scrub-and-restarts.md) The scrub never ran on a node that kept restarting
+- [551](551-commits-failed-during-splits.md) Commits failed while shards were split
+- [552](552-commits-waited-for-a-paused-node.md) Commits waited for a paused node during a split
+- [553](553-two-lost-nodes-stopped-other-tables.md) Two lost nodes stopped writes to other tables
+- [554](554-the-sweep-stopped-at-one-file.md) The sweep stopped at the first file that it could not delete
+- [555](555-a-shunned-node-did-not-stand-in.md) A write stayed on two disks although a third node could take it
+- [556](556-a-drain-gave-up-an-unlisted-copy.md) A drain gave up a sound copy that the catalog had written off
+- [557](557-the-code-of-a-write-without-replicas.md) The code of a write that lacked replicas depended on which failed last
+
+**Security**
+- [560](560-a-statement-overflowed-the-parser.md) One statement overflowed the parser's stack
+- [561](561-views-over-views.md) Views over views overflowed the binder's stack
+- [562](562-a-pushed-down-condition-grew-too-deep.md) A pushed-down condition grew too deep
+- [563](563-brackets-ignored-the-timeout.md) Many brackets ignored the timeout
+- [564](564-strangers-filled-memory-through-flight.md) Strangers filled memory through the Flight port
+- [565](565-small-batches-ended-a-flight-connection.md) Small batches ended a Flight connection
+- [566](566-idle-strangers-delayed-logins.md) Idle strangers kept others from logging in
+- [567](567-strangers-took-every-descriptor.md) Strangers took every file descriptor
+- [568](568-a-reader-kept-the-admin-waiting.md) A reader kept the admin from listing and canceling
+- [569](569-a-reader-got-a-node-declared-lost.md) A reader got a sound node declared lost
+- [570](570-a-dropped-user-fetched-rows.md) A dropped user went on fetching rows
+- [571](571-password-changes-filled-every-node.md) Password changes filled every node
+- [572](572-an-open-data-directory.md) A data directory that existed stayed open to everybody
+- [573](573-cursors-took-every-descriptor.md) A reader's cursors took every file descriptor
+- [574](574-long-statements-kept-others-from-being-parsed.md) One user's long statements kept others from being parsed
+- [575](575-guesses-delayed-other-addresses.md) Wrong passwords delayed logins from other addresses
+- [576](576-a-team-lost-logins-to-the-share-of-descriptors.md) A team lost logins to the share of descriptors
+
+**Memory**
+- [580](580-empty-fields-of-a-copy.md) Empty fields of a COPY
+- [581](581-idle-threads-kept-memory.md) Idle threads kept the memory
+- [582](582-more-threads-than-memory.md) More threads than the memory allows
+- [583](583-a-copy-for-every-float-key.md) A join copied its table for every float key
+- [584](584-a-list-of-long-keys.md) A list of long keys
+- [585](585-a-sketch-for-every-key.md) A sketch for each of thousands of keys
+- [586](586-rows-sent-without-credit.md) Rows sent without credit
+- [587](587-one-sort-key-many-times.md) One sort key, many times
+- [588](588-floods-outlived-their-clients.md) Floods outlived their clients
+- [589](589-a-timeout-in-a-long-row.md) A timeout in the middle of a long row
+- [590](590-long-steps.md) Long steps between two checks
+- [591](591-a-thread-that-does-not-grow.md) A thread that allocates without growing
+- [592](592-parameters-before-their-room.md) Parameters were made before their room was granted
+- [593](593-a-date-of-two-megabytes.md) A date of two megabytes
+- [594](594-half-a-row-and-no-spill-quota.md) Half a row, and no spill quota
+- [595](595-padded-rows-had-no-width.md) Padded rows had no width
+- [596](596-declared-types-kept-twice.md) A prepared statement kept its declared types twice
+
+**Stalls**
+- [610](610-the-verdict-on-hung-disks.md) The check's verdict on hung disks depended on chance
+- [611](611-a-node-that-cannot-follow-the-catalog.md) A full disk under a changing catalog held up every node
+- [612](612-most-disks-hang.md) No answer while most disks hung
+- [613](613-a-node-that-loses-large-packets.md) A node whose links lose large packets stayed in service
+- [614](614-a-starved-node.md) A node that is starved of CPU held up the others
+- [615](615-own-reads-on-a-full-disk.md) A full disk failed its own clients' reads
+- [616](616-a-commit-on-a-hung-disk.md) A commit that compared deleted rows waited for its hung disk
+- [617](617-reads-that-hang.md) Reads that hang were not noticed
+- [618](618-a-copy-into-a-hung-disk.md) A COPY into a node whose disk hangs never ended
+- [619](619-an-answer-in-a-spill-file-that-hangs.md) A spill file that hangs held the thread that answers clients
+- [620](620-rings-and-stars.md) A ring or a star of links failed statements
+- [621](621-a-disk-that-hangs-again-and-again.md) A disk that hangs for three seconds at a time stayed in service
+- [622](622-the-rows-of-a-copy-dropped-when-needed.md) A COPY's rows were dropped at the moment they were needed
+- [623](623-a-lost-link-that-only-rows-cross.md) A lost link that only rows cross held shuffles for 15 seconds
+- [624](624-a-large-catalog-on-a-disk-that-hangs.md) Open: a large catalog on a disk whose reads hang
+- [625](625-a-former-voter-waited-for-itself.md) A former voter waited for itself before each piece of the catalog
+- [626](626-the-promises-checked-again.md) The promises, checked again
+- [627](627-a-hung-disk-passed-for-work.md) The wait for a hung disk passed for work
+- [628](628-a-plan-that-came-late.md) A plan that came late was not tried again

@@ -84,7 +84,9 @@ impl Exchanges {
         attempts.early.retain(|&(early, _)| early != id);
         let traffic = attempts.find(&self.0.node, id).unwrap_or_else(|| {
             let traffic = Traffic::new(self.0.node.clone(), id);
-            traffic.fail(Error::new(SqlState::NODE_UNAVAILABLE, "rows came long before their plan, and were dropped"));
+            // With a culprit, the statement is tried again without the node that its plan could not reach in time.
+            let error = Error::new(SqlState::NODE_UNAVAILABLE, "rows came long before their plan, and were dropped");
+            traffic.fail(error.blaming(traffic.me));
             traffic
         });
         Attempt::new(traffic, account, assignment, self.0.attempts.clone())

@@ -264,6 +264,13 @@ async fn frames_that_come_before_their_attempt_are_kept_and_those_after_it_are_n
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_plan_that_comes_after_its_attempt_was_given_up_names_its_node() {
+    let nodes = cluster(2);
+    drop(nodes[1].attempt());
+    assert_eq!(nodes[1].attempt().failed().await.culprit, Some(NodeId(1)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_broken_connection_fails_both_ends_and_never_ends_the_stream() {
     for killed in [0, 1] {
         let (nodes, exchange) = (cluster(2), gather(0, 0));

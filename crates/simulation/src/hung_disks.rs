@@ -6,7 +6,7 @@ use model::{SqlState, Value};
 use rand::Rng;
 use timeouts::PROMISED_AVOIDANCE;
 
-use crate::{cluster::Cluster, history::History, runner::Runner, scenarios::Scene};
+use crate::{cluster::Cluster, history::History, known_bug, runner::Runner, scenarios::Scene};
 
 /// A statement that takes this long has waited for the disk.
 const PROMPT: Duration = Duration::from_secs(1);
@@ -217,6 +217,24 @@ fn a_commit_that_compares_deletions_does_not_wait_for_its_own_hung_disk() {
         assert!(error.iter().all(|error| error.message == "this node is unwell: its disk hangs"));
         let rows = if error.is_some() { 999 } else { 997 };
         assert_eq!(cluster.execute(1, "SELECT count(*) FROM t").unwrap(), [[Value::Int(rows)]]);
+    });
+}
+
+#[test]
+fn statement_timeout_ends_a_commit_that_compares_deletions_on_a_hung_disk() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 5);
+        cluster.execute(1, "CREATE TABLE t AS SELECT 1 AS k, n FROM generate_series(1, 1000) n").unwrap();
+        cluster.holds_commits.send_replace(true);
+        let sql = "SET statement_timeout = 1500; BEGIN; DELETE FROM t WHERE n IN (1, 900); COMMIT";
+        let commit = cluster.submit(2, sql);
+        cluster.run_for(Duration::from_millis(500));
+        cluster.execute(1, "DELETE FROM t WHERE n = 500").unwrap();
+
+        cluster.set_disk_hung(2, true);
+        cluster.holds_commits.send_replace(false);
+        cluster.run_for(Duration::from_millis(2500));
+        known_bug::shows("statement_timeout ends a commit that compares deletions", commit.get().is_some());
     });
 }
 
