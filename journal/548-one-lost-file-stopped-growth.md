@@ -12,3 +12,5 @@ stay among its replicas. Once the file is back or its table is dropped, the shar
 **Test.** `copies::a_lost_file_holds_up_no_move_and_no_other_shards_split`, which also shows what is open, and `copies::a_lost_file_holds_up_no_compaction_of_other_shards`.
 
 **Cost.** During a split a voter reads all listings every 10 seconds.
+
+**A changed test.** `repair::a_segment_that_is_missing_everywhere_..` demanded that the move stay stuck. It now demands that the move ends, that XX001 stays, and that the files can still be put back.

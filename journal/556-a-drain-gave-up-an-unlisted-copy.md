@@ -11,4 +11,4 @@ It also stays while it has a file that cannot be read, of a segment that no node
 **Test.** `tests::copies::a_drain_keeps_the_last_copy_while_it_cannot_be_read_and_lists_it_once_it_can`, in `shards`.
 
 **Cost.** One more request before each drop, and one attempt to open a file for each segment that the stand-in does not hold.
-A drain past such an unreadable file ends only when the table is dropped, the file is removed, or the node is stopped.
+A drain past such an unreadable file ends only when the table is dropped or the file is removed. [Entry 558](558-a-drain-of-a-node-that-is-down.md) has the node that is down.

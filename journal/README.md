@@ -290,6 +290,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [555](555-a-shunned-node-did-not-stand-in.md) A write stayed on two disks although a third node could take it
 - [556](556-a-drain-gave-up-an-unlisted-copy.md) A drain gave up a sound copy that the catalog had written off
 - [557](557-the-code-of-a-write-without-replicas.md) The code of a write that lacked replicas depended on which failed last
+- [558](558-a-drain-of-a-node-that-is-down.md) A drain gave up the last copy on a node that was down
+- [559](559-a-lost-node-seemed-empty.md) A lost node seemed to have no replicas before they were dropped
 
 **Security**
 - [560](560-a-statement-overflowed-the-parser.md) One statement overflowed the parser's stack

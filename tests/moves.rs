@@ -182,3 +182,16 @@ async fn shards_that_leave_a_paused_node_and_come_back_survive_the_late_delete()
     .await;
     shop.check(&client).await;
 }
+
+#[tokio::test]
+async fn a_lost_node_has_its_replicas_until_they_are_dropped() {
+    let cluster = Cluster::start_with(4, "--memory 256MiB --threads 2 --lost-after 2").await;
+    let (_shop, client) = (Shop::open(&cluster).await, cluster.connect(1).await);
+    cluster.close_gate("release");
+    cluster.kill([4]).await;
+    let listed = "SELECT count(*) FROM shardline.shards WHERE node = 'n4'";
+    eventually("no shard lists it", async || client.row(listed).await == "0").await;
+    assert_eq!(client.row("SELECT state, replicas > 0 FROM shardline.nodes WHERE node = 'n4'").await, "lost|t");
+    cluster.open_gate("release");
+    balanced(&client, 3).await;
+}

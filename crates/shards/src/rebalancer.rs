@@ -206,7 +206,7 @@ impl Rebalancer<'_> {
                 && !self.releasing.contains_key(&shard.id)
                 && let Some(release) = Release::of(snapshot, shard, down, pace)
             {
-                let (id, prepared) = (shard.id, self.shards.clone().prepare_release(release, down.to_vec()));
+                let (id, prepared) = (shard.id, self.shards.clone().prepare_release(release));
                 self.releasing.insert(id, None);
                 self.releases.spawn(async move { (id, prepared.await) });
             }

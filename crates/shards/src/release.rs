@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 use transport::Service;
 
 use crate::{
-    Shards,
+    Shards, gate,
     place::{FileId, fingerprint},
     repair::batches,
     throttle::Pace,
@@ -28,6 +28,8 @@ pub(crate) struct Release {
     shard: ShardId,
     leaving: Vec<Replica>,
     staying: Vec<Replica>,
+    /// Those of `leaving` whose nodes are down, and so cannot be asked for their files.
+    silent: Vec<Replica>,
     pace: Pace,
 }
 
@@ -40,17 +42,19 @@ impl Release {
         };
         let takes_files = |replica: &Replica| working(replica).is_some_and(|member| !member.is_full);
         let is_whole = shard.replicas.iter().filter(|replica| takes_files(replica)).count() >= REPLICAS;
-        let (mut staying, leaving): (Vec<_>, Vec<_>) =
+        let (mut staying, leaving): (Vec<Replica>, Vec<Replica>) =
             snapshot.stand_ins(shard.id).iter().partition(|stand_in| !is_whole && takes_files(stand_in));
         staying.extend(shard.replicas.iter().filter(|replica| working(replica).is_some()));
         let (version, is_due) = (snapshot.version(), !leaving.is_empty() && !staying.is_empty());
-        is_due.then_some(Self { version, shard: shard.id, leaving, staying, pace })
+        let silent = leaving.iter().filter(|replica| down.contains(&replica.node)).copied().collect();
+        is_due.then_some(Self { version, shard: shard.id, leaving, staying, silent, pace })
     }
 }
 
 impl Shards {
     /// Gives the steps that drop those for which all the nodes that stay have vouched.
-    pub(crate) async fn prepare_release(self, release: Release, down: Vec<NodeId>) -> Result<Vec<Step>> {
+    pub(crate) async fn prepare_release(self, release: Release) -> Result<Vec<Step>> {
+        gate::pass("release").await;
         let ask = async |&replica: &Replica| -> Result<Vec<Replica>> {
             let request = Request::Verify(Box::new(release.clone()), replica);
             self.0.request(replica.node, self.0.transport.call(replica.node, Service::Shards, &request)).await
@@ -58,7 +62,7 @@ impl Shards {
         let latest = self.0.catalog.latest();
         let consents = async |leaving: &Replica| {
             let is_there = |member: &Member| matches!(member.state, MemberState::Active | MemberState::Draining);
-            let is_up = !down.contains(&leaving.node) && latest.member(leaving.node).is_some_and(is_there);
+            let is_up = !release.silent.contains(leaving) && latest.member(leaving.node).is_some_and(is_there);
             (!is_up || ask(leaving).await.is_ok_and(|spare| spare.contains(leaving))).then_some(*leaving)
         };
         let mut spare: Vec<_> = join_all(release.leaving.iter().map(consents)).await.into_iter().flatten().collect();
@@ -129,9 +133,11 @@ impl Shards {
             return Vec::new();
         }
         let is_draining = |node| latest.member(node).is_some_and(|member| member.state == MemberState::Draining);
+        // Only a node that has looked at its own files may give up one that nobody is known to hold.
+        let gives_up = |it: Replica| is_draining(it.node) && !release.silent.contains(&it);
         let wanted = wanted_copies(latest.members());
         for segment in self.0.catalog.kept_segments(release.shard) {
-            leaving.retain(|&it| !segment.needs(it, is_draining(it.node), &release.staying, wanted));
+            leaving.retain(|&it| !segment.needs(it, gives_up(it), &release.staying, wanted));
             if leaving.is_empty() {
                 break;
             }

@@ -40,9 +40,13 @@ impl Cluster {
     }
 
     async fn drops(&self, shard: ShardId) -> Vec<Step> {
+        self.drops_beside(shard, &[]).await
+    }
+
+    async fn drops_beside(&self, shard: ShardId, down: &[NodeId]) -> Vec<Step> {
         let latest = self.nodes[0].0.catalog.latest();
-        let release = Release::of(&latest, latest.shard(shard).unwrap(), &[], Pace::Full).unwrap();
-        self.nodes[0].clone().prepare_release(release, Vec::new()).await.unwrap()
+        let release = Release::of(&latest, latest.shard(shard).unwrap(), down, Pace::Full).unwrap();
+        self.nodes[0].clone().prepare_release(release).await.unwrap()
     }
 }
 
@@ -101,6 +105,13 @@ async fn a_drain_keeps_the_last_copy_while_it_cannot_be_read_and_lists_it_once_i
     fs::write(&path, sound).unwrap();
     assert_eq!(cluster.drops(segment.shard).await, []);
     cluster.assert_holds(cluster.position(segment.holders[1].node), 0..1000).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drain_keeps_what_may_be_the_last_copy_while_its_node_is_down() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let (segment, leaving) = cluster.drain_unlisted_copy().await;
+    assert_eq!(cluster.drops_beside(segment.shard, &[leaving.node]).await, []);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -58,7 +58,11 @@ impl Facts<'_> {
             ("reason", Type::Text),
         ];
         let rows = snapshot.members().iter().map(|member| {
-            let replicas = snapshot.shard_map().shards.iter().flat_map(|shard| &shard.replicas);
+            // A replica has not left a lost or draining node until it has been dropped.
+            let is_leaving = matches!(member.state, MemberState::Lost | MemberState::Draining);
+            let stand_ins = |shard| snapshot.stand_ins(shard).iter().filter(|_| is_leaving);
+            let shards = snapshot.shard_map().shards.iter();
+            let replicas = shards.flat_map(|shard| shard.replicas.iter().chain(stand_ins(shard.id)));
             let verdict = self.view.verdict(member.id);
             let state = match member.state {
                 MemberState::Superseded => "replaced",
