@@ -9,8 +9,8 @@ listed all names at once, which a node of 64 MiB refused for 19,950 long ones. A
 
 A view within a few bytes of the longest statement could not be restored either, since a backup writes its name in full. `CREATE VIEW` now refuses a view
 whose saved statement would not parse. A later change can still make that statement too long or too complex, such as a renaming that it must spell out. So a
-backup binds all of its statements before it saves a row, and fails with the name of one that would not work. Such a view cannot be saved, which is a known
-issue: `restores::a_view_that_has_outgrown_its_statement_..` is expected to fail.
+backup binds all of its statements before it saves a row, and fails with the name of one that would not work. [515](515-a-view-of-many-tables.md) replaced that
+refusal, and saves such a view.
 
 **Tests.** `restores::more_views_than_a_node_could_list_are_saved_and_restored`, `restores::a_full_catalog_is_saved_by_the_smallest_node`, `restores::the_longest_view_that_is_accepted_is_restored`.
 

@@ -304,14 +304,84 @@ async fn the_longest_view_that_is_accepted_is_restored() {
 }
 
 #[tokio::test]
-async fn a_view_that_has_outgrown_its_statement_is_named_and_can_be_left_out() {
+async fn a_view_that_has_outgrown_its_statement_is_restored() {
     let cluster = Cluster::start_with(1, REFERENCE).await;
     let (client, column) = (cluster.connect(1).await, "c".repeat(60));
     client.run(&format!("CREATE TABLE t AS SELECT 1 AS {column}")).await;
     client.run(&format!("CREATE VIEW v AS SELECT '{}' AS a FROM t", "x".repeat((256 << 10) - 64))).await;
     // The view's statement must now list the columns that the table had.
-    client.run("ALTER TABLE t ADD added integer").await;
-    assert_eq!(client.row("SELECT count(*) FROM v").await, "1");
+    client.run(&format!("ALTER TABLE t ADD added integer; ALTER VIEW v RENAME TO {column}")).await;
+    comes_back(&cluster, REFERENCE, &format!("SELECT length(a) FROM {column}")).await;
+}
+
+/// Restores a backup into a new node, which must give the same rows.
+async fn comes_back(cluster: &Cluster, options: &str, query: &str) {
+    tool(cluster, &["backup", "saved"]).await.unwrap();
+    let new = Cluster::start_with(1, options).await;
+    let gauge = Gauge::start(&new);
+    tool(&new, &["restore", cluster.dir().join("saved").to_str().unwrap()]).await.unwrap();
+    for query in [NAMES, query] {
+        assert_eq!(new.connect(1).await.rows(query).await, cluster.connect(1).await.rows(query).await);
+    }
+    gauge.assert_within(if options == SMALLEST { 64 } else { 128 });
+}
+
+#[tokio::test]
+async fn a_view_of_hundreds_of_tables_is_restored() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (client, columns) = (cluster.connect(1).await, list(40, ", ", |at| format!("a_column_of_sales_{at} integer")));
+    client.run("CREATE SCHEMA days; SET search_path = days").await;
+    for month in 0..12 {
+        client.run(&list(30, "; ", |day| format!("CREATE TABLE d{} ({columns})", 30 * month + day))).await;
+    }
+    let days = list(360, " UNION ALL ", |day| format!("SELECT a_column_of_sales_0 FROM d{day}"));
+    client.run(&format!("CREATE VIEW year AS {days}; INSERT INTO d7 VALUES (7)")).await;
+    comes_back(&cluster, REFERENCE, "SELECT * FROM days.year").await;
+}
+
+#[tokio::test]
+async fn the_largest_view_that_a_node_accepts_is_restored_after_its_table_has_changed() {
+    let cluster = Cluster::start_with(1, SMALLEST).await;
+    let (client, columns) = (cluster.connect(1).await, list(1500, ", ", |at| format!("column_number_{at} integer")));
+    client.run(&format!("CREATE TABLE t ({columns})")).await;
+    let (mut fits, mut too_many) = (1, 100_000);
+    while too_many - fits > 1 {
+        let count = (fits + too_many) / 2;
+        let sql = format!("CREATE OR REPLACE VIEW v AS SELECT 1 IN ({}) AS a FROM t", list(count, ",", |_| "1".into()));
+        *(if client.batch_execute(&sql).await.is_ok() { &mut fits } else { &mut too_many }) = count;
+    }
+    assert!(fits > 5000, "{fits}");
+    client.run("ALTER TABLE t RENAME TO a_much_longer_name").await;
+    comes_back(&cluster, SMALLEST, "SELECT count(*) FROM a_much_longer_name").await;
+}
+
+#[tokio::test]
+async fn a_table_whose_statement_would_be_too_long_is_refused() {
+    let cluster = Cluster::start(1).await;
+    let (client, quotes) = (cluster.connect(1).await, "\"\"".repeat(59));
+    let columns = list(1600, ",", |at| format!("\"{quotes}{at}\" timestamp NOT NULL"));
+    let refusal = client.batch_execute(&format!("CREATE TABLE t ({columns})")).await.unwrap_err();
+    assert_eq!(refusal.as_db_error().unwrap().message(), "the definition is too long for a backup to restore");
+}
+
+#[tokio::test]
+async fn a_view_that_could_not_be_made_today_is_restored() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let client = cluster.connect(1).await;
+    // Such a series may have 100,000 rows, and this one gets there in 2011.
+    let hours = "SELECT * FROM generate_series(timestamp '2000-01-01', localtimestamp, interval '1 hour')";
+    client.run(&format!("CREATE VIEW hours WRITTEN AT '2000-01-02' IN 'UTC' AS {hours}")).await;
+    client.run("CREATE VIEW outer_view WRITTEN AT '2000-01-03' IN 'UTC' AS SELECT * FROM hours").await;
+    client.run("CREATE VIEW today AS SELECT current_date").await;
+    let dated = "SELECT count(*) FROM shardline.definitions WHERE statement LIKE '%WRITTEN AT%'";
+    assert_eq!(client.row(dated).await, "3");
+    comes_back(&cluster, REFERENCE, dated).await;
+}
+
+#[tokio::test]
+async fn a_view_that_only_some_users_can_read_is_named_and_can_be_left_out() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    cluster.connect(1).await.run("CREATE VIEW v AS SELECT 1 AS a LIMIT length(current_user) - 1").await;
     let saved = tool(&cluster, &["backup", "all"]).await;
     known_bug::shows("every view can be backed up", saved.is_ok());
     assert!(saved.unwrap_err().contains("--without '\"public\".\"v\"'"));

@@ -102,7 +102,7 @@ def test_logins_on_one_connection_have_their_own_sessions_and_handles(cluster, i
     one.update("INSERT INTO t VALUES (1); SET search_path = nowhere")
     other.update("INSERT INTO t VALUES (2)")
     other.begin(), other.ticket("SELECT 2")
-    assert (state(other.end, transaction, COMMIT), state(other.fetch, ticket)) == ("55000", "34000")
+    assert (state(other.end, transaction, COMMIT), state(other.fetch, ticket)) == ("40003", "34000")
     one.end(transaction, ROLLBACK)
     assert ids() == [2]
 
@@ -173,6 +173,18 @@ def test_a_new_session_does_not_deny_the_commit_of_a_client_without_a_token(clus
     client.channel = Raw.channel_to(cluster)
     assert state(client.end, transaction, COMMIT) == "40003"
     assert ids() == [1]
+
+
+def test_no_session_denies_a_commit_that_it_cannot_know_of(cluster, ids):
+    client = Client(cluster, Raw.channel_to(cluster))
+    for id in (1, 2):
+        client.update(f"INSERT INTO t VALUES ({id})", transaction := client.begin())
+        client.end(transaction, COMMIT)
+        first = transaction if id == 1 else first
+    client.end(undone := client.begin(), ROLLBACK)
+    assert (state(client.end, first, COMMIT), state(client.end, undone, COMMIT)) == ("40003", "55000")
+    assert state(Client(cluster, client.channel).end, transaction, COMMIT) == "40003"
+    assert ids() == [1, 2]
 
 
 def test_an_ingest_does_not_commit_by_itself_when_the_reply_to_a_commit_may_be_lost(cluster, ids):

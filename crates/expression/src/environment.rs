@@ -33,8 +33,15 @@ pub struct Environment {
 pub struct LiteralClock {
     pub now: i64,
     pub time_zone: TimeZone,
-    /// Whether the value of some literal may have depended on it.
+    /// Whether the value of some literal or other constant may have depended on the time or the zone.
     pub was_read: AtomicBool,
+}
+
+impl Environment {
+    /// Makes a view that is being created keep the time of its creation.
+    pub fn note_clock_read(&self) {
+        self.literal_clock.iter().for_each(|clock| clock.was_read.store(true, std::sync::atomic::Ordering::Relaxed));
+    }
 }
 
 impl Default for Environment {

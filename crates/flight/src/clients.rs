@@ -69,6 +69,8 @@ pub struct State {
     pub ending: Ending,
     /// It starts at random, so that a handle of another session, or of the node's last process, names nothing.
     last_handle: u64,
+    /// What `last_handle` started at.
+    origin: u64,
     /// The second part of the token. It changes with each call that brings none.
     offer: u64,
     /// Its token has been presented, or was given by a Handshake. No call without it comes here any more.
@@ -110,6 +112,11 @@ pub struct Caller {
 impl State {
     pub fn has_just_committed(&self) -> bool {
         self.ending != Ending::No && matches!(self.last_commit, Some((name, Ok(()))) if self.transaction == Some(name))
+    }
+
+    /// Whether this session gave the handle out, and has asked for no commit since.
+    pub fn is_known_uncommitted(&self, name: u64) -> bool {
+        self.last_commit.as_ref().map_or(self.origin, |(last, _)| *last) < name && name <= self.last_handle
     }
 
     pub fn new_handle(&mut self) -> u64 {
@@ -255,7 +262,8 @@ impl Clients {
     /// A full table forgets a session that has no connection, as nearly half of them do: the oldest of the user with most.
     fn admit(&self, session: Session) -> Arc<Client> {
         let (attachment, waiting) = Default::default();
-        let state = Mutex::new(State { last_handle: rand::random::<u64>() / 2, ..State::default() });
+        let origin = rand::random::<u64>() / 2;
+        let state = Mutex::new(State { last_handle: origin, origin, ..State::default() });
         let (user, memory) = (session.login().name().into(), session.memory().clone());
         let client = Arc::new(Client {
             id: rand::random(),

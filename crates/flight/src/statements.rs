@@ -199,8 +199,8 @@ impl<'a> Call<'a> {
                 Some((_, outcome)) if commit => Some(outcome),
                 Some((_, Ok(()))) => Some(Err(ended().with_detail("It was committed."))),
                 Some((_, Err(error))) if !is_open && error.state == SqlState::COMPLETION_UNKNOWN => Some(Err(error)),
-                // A client without a token is given a new session unawares, as after a restart.
-                None if commit && !is_open && self.offered_token.is_some() => {
+                // It may be older than the last commit, or be of a session that ended, as in a restart.
+                None if commit && !is_open && !state.is_known_uncommitted(name) => {
                     Some(Err(crate::status::commit_forgotten(&ended())))
                 }
                 _ => (!is_open).then(|| Err(ended())),

@@ -30,7 +30,7 @@ pub fn after_commit(error: &Error) -> Error {
         .with_hint("Do not run it again.")
 }
 
-/// The outcome of a commit is kept with its session, and ends with it.
+/// A session keeps the outcome of its last commit only, and that ends with it.
 pub fn commit_forgotten(error: &Error) -> Error {
     Error::new(SqlState::COMPLETION_UNKNOWN, "a commit that was sent before this call may or may not have taken effect")
         .with_detail(&error.message)

@@ -132,7 +132,7 @@ impl RequestLimiter {
         Ok(statements)
     }
 
-    fn most_statement_bytes(&self) -> usize {
+    pub fn most_statement_bytes(&self) -> usize {
         self.account.governor().pool_bytes() / 100 * STATEMENTS_POOL_PERCENT
     }
 

@@ -99,6 +99,10 @@ impl Request {
 
     async fn perform(&self, run: &mut Run, transaction: &mut UserTransaction, statement: Statement) -> Result<Outcome> {
         let Self { engine, login, .. } = self;
+        // A restore takes what older builds have accepted.
+        if !transaction.work.is_staged() {
+            sql::check_restorable(&statement, engine.limiter().most_statement_bytes())?;
+        }
         match statement {
             Statement::User(command) => self.change_users(&run.view, transaction, command).await,
             // Anybody may cancel their own statements, and an administrator anybody's.

@@ -20,8 +20,8 @@ pub use lower::tree::columns_read;
 pub use parse::{Parsed, identifier, memory_needed, names_in_list, parse, quote_name, sql_type};
 pub use schema::{MemorySchema, Schema, SystemTable};
 pub use script::{
-    create_table, create_view, declaration, distribution_text, quote, quote_full_name, schema_definition,
-    table_definition, view_definition,
+    check_restorable, create_table, create_view, declaration, distribution_text, quote, quote_full_name,
+    schema_definition, table_definition, view_definition,
 };
 pub use statement::{
     Alteration, Bound, CopyFormat, CopyOptions, Declaration, ForceQuote, Isolation, Motion, Parameters, Part, Password,

@@ -3,10 +3,15 @@
 use expression::{ColumnWriter, TimeZone};
 use itertools::Itertools;
 use model::{
-    Accuracy, Distribution, FullName, Numeric, PUBLIC, Table, TableColumn, Type, Value, View, ViewClock, ViewSource,
+    Accuracy, Distribution, Error, FullName, Numeric, PUBLIC, Result, SqlState, Table, TableColumn, Type, Value, View,
+    ViewClock, ViewSource,
 };
 
-use crate::Schema;
+use crate::{
+    Schema, Statement,
+    limits::{MAX_PIECE_BYTES, MAX_TEXT_BYTES},
+    parse::MAX_NAME_BYTES,
+};
 
 pub fn schema_definition(name: &str) -> String {
     format!("CREATE SCHEMA IF NOT EXISTS {}", quote(name))
@@ -25,6 +30,31 @@ pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
             Some((source.name.clone(), columns))
         }
     })
+}
+
+/// Refuses to make a table or view that a backup could not bring back, on a node whose statements may take `most_bytes`.
+/// A view's statement grows when the view or its sources are altered, so it counts as the longest that it can become.
+pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> {
+    let (text, longest_bytes) = match statement {
+        Statement::Explain { statement, .. } => return check_restorable(statement, most_bytes),
+        Statement::CreateTable { name, columns, distribution, .. } => {
+            let table = Table::new(Default::default(), name.clone(), columns.clone(), distribution.clone());
+            (table_definition(&table), MAX_PIECE_BYTES)
+        }
+        Statement::AlterTable(Some(alteration)) => (table_definition(&alteration.new), MAX_PIECE_BYTES),
+        Statement::CreateView { view, .. } => {
+            let word = "\"".repeat(MAX_NAME_BYTES);
+            let name = FullName::new(&word, &word);
+            let renamed = View { name: name.clone(), ..View::clone(view) };
+            (create_view(&renamed, |_| Some((name.clone(), Vec::new()))), MAX_TEXT_BYTES)
+        }
+        _ => return Ok(()),
+    };
+    if text.len() > longest_bytes.min(expression::value_limit_bytes()) || crate::memory_needed(&text) > most_bytes {
+        return Err(Error::new(SqlState::STATEMENT_TOO_COMPLEX, "the definition is too long for a backup to restore")
+            .with_hint("Use fewer or shorter names, or give the nodes more memory."));
+    }
+    Ok(())
 }
 
 /// `name` and `distribution` are SQL already.

@@ -98,13 +98,15 @@ fn comparison_named(name: &str) -> Option<Comparison> {
 /// These become literals, so every node and every stage of a statement sees the same value.
 fn connection_value(name: &str, environment: &Environment) -> Option<Expr> {
     let local = || environment.time_zone.to_local(environment.now);
+    let time = |value, ty| {
+        environment.note_clock_read();
+        Expr::Literal(Value::Int(value), ty)
+    };
     Some(match name {
-        "now" | "current_timestamp" | "transaction_timestamp" => {
-            Expr::Literal(Value::Int(environment.now), Type::TimestampTz)
-        }
-        "statement_timestamp" => Expr::Literal(Value::Int(environment.statement_start), Type::TimestampTz),
-        "localtimestamp" => Expr::Literal(Value::Int(local()), Type::Timestamp),
-        "current_date" => Expr::Literal(Value::Int(calendar::day_of(local()).into()), Type::Date),
+        "now" | "current_timestamp" | "transaction_timestamp" => time(environment.now, Type::TimestampTz),
+        "statement_timestamp" => time(environment.statement_start, Type::TimestampTz),
+        "localtimestamp" => time(local(), Type::Timestamp),
+        "current_date" => time(calendar::day_of(local()).into(), Type::Date),
         "current_user" | "session_user" | "current_role" | "user" => text(&environment.user),
         "current_database" | "current_catalog" => text(&environment.database),
         "current_schema" => environment.search_path.first().map_or(Expr::Literal(Value::Null, Type::Text), text),

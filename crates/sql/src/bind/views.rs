@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use expression::{LiteralClock, TimeZone};
+use expression::{Environment, LiteralClock, TimeZone};
 use itertools::Itertools;
 use model::{Error, Result, SqlState, TableColumn, View, ViewClock};
 
@@ -29,7 +29,9 @@ impl Binder<'_> {
             time_zone: self.environment.time_zone.to_string(),
         });
         let clock = literal_clock(&written)?;
-        binder.environment.literal_clock = Some(clock.clone());
+        // A restore makes the view as of its first day. On another, a constant such as a series up to now() may fail.
+        let (now, time_zone, literal_clock) = (clock.now, clock.time_zone, Some(clock.clone()));
+        binder.environment = Environment { now, statement_start: now, time_zone, literal_clock, ..binder.environment };
         let mut rows = binder.query(query)?;
         rename_outputs(&mut rows, listed)?;
         let column = |field: Field| TableColumn { name: field.name, ty: field.column.ty, not_null: false };
@@ -44,13 +46,11 @@ impl Binder<'_> {
         };
         let sources = binder.defined_view.map(|(_, sources)| sources).unwrap_or_default();
         let written = clock.was_read.load(Relaxed).then_some(written);
-        let view = Arc::new(View { name, sql, columns, sources, written });
-        // A backup has it in other words, which are a little longer and may be deeper.
-        let saved = crate::create_view(&view, |_| None);
-        if !listed.is_empty() || saved.len() > crate::limits::MAX_PIECE_BYTES {
-            parse(&saved)?;
+        // The text is now a little longer and deeper.
+        if !listed.is_empty() {
+            parse(&sql)?;
         }
-        Ok(Statement::CreateView { view, or_replace })
+        Ok(Statement::CreateView { view: Arc::new(View { name, sql, columns, sources, written }), or_replace })
     }
 
     /// A view sees none of the names of the query that uses it.
@@ -66,6 +66,9 @@ impl Binder<'_> {
             return Err(Error::internal("a view's text is not a query"));
         };
         let clock = view.written.as_ref().map(literal_clock).transpose()?;
+        if clock.is_some() {
+            self.environment.note_clock_read();
+        }
         let readers_clock = std::mem::replace(&mut self.environment.literal_clock, clock);
         self.open_views.push(view);
         let outside = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes));

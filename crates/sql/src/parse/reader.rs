@@ -11,7 +11,7 @@ use super::{dialect::Postgres, tokens};
 use crate::limits::{MAX_DEPTH, too_complex};
 
 /// PostgreSQL cuts names to this length.
-const MAX_NAME_BYTES: usize = 63;
+pub const MAX_NAME_BYTES: usize = 63;
 
 /// A cursor over the tokens of one statement.
 pub struct Reader<'a> {

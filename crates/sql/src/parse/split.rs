@@ -51,8 +51,94 @@ pub fn split(text: &str) -> Vec<StatementText<'_>> {
     statements
 }
 
+/// The parts of a CREATE VIEW, which are parsed one at a time. So none is too long when a backup writes the view's
+/// name in full, and lists the columns of hundreds of sources.
+pub struct ViewText<'a> {
+    /// From the start up to the view's name and columns.
+    pub head: &'a str,
+    /// What stands in the parentheses of SOURCES.
+    pub sources: Option<&'a str>,
+    /// What follows them, before AS.
+    pub clauses: &'a str,
+    /// It runs to the end of the text.
+    pub query: &'a str,
+}
+
+pub fn view_text(text: &str) -> Option<ViewText<'_>> {
+    let mut tokens = outer_tokens(text).take_while(|(_, token)| *token != ";").peekable();
+    let mut eat = |word: &str| tokens.next_if(|(_, token)| token.eq_ignore_ascii_case(word)).is_some();
+    if !(eat("create") && eat("or") == eat("replace") && eat("view")) {
+        return None;
+    }
+    let (mut is_name, mut head_end, mut listed) = (true, None, None);
+    while let Some((at, token)) = tokens.next() {
+        if std::mem::replace(&mut is_name, token == ".") {
+            continue;
+        } else if token.eq_ignore_ascii_case("sources") && head_end.is_none() {
+            let ((open, "("), (close, ")")) = (tokens.next()?, tokens.next()?) else { return None };
+            (head_end, listed) = (Some(at), Some(open + 1..close));
+        } else if token.eq_ignore_ascii_case("written") {
+            head_end.get_or_insert(at);
+        } else if token.eq_ignore_ascii_case("as") {
+            let head = &text[..head_end.unwrap_or(at)];
+            let clauses = &text[listed.as_ref().map_or(head.len(), |listed| listed.end + 1)..at];
+            let (sources, query) = (listed.map(|listed| &text[listed]), &text[at + token.len()..]);
+            return Some(ViewText { head, sources, clauses, query });
+        }
+    }
+    None
+}
+
+/// Cuts a list at its own commas.
+pub fn items(list: &str) -> impl Iterator<Item = &str> {
+    let ends = outer_tokens(list).filter_map(|(at, token)| (token == ",").then_some(at)).chain([list.len()]);
+    ends.scan(0, |start, end| Some(&list[std::mem::replace(start, end + 1)..end]))
+}
+
+/// The tokens that are not within parentheses, with their positions. A semicolon ends all parentheses.
+fn outer_tokens(text: &str) -> impl Iterator<Item = (usize, &str)> {
+    let (mut at, mut depth) = (0, 0usize);
+    std::iter::from_fn(move || {
+        while let Some(rest) = text.as_bytes().get(at..).filter(|rest| !rest.is_empty()) {
+            let (start, before, blank) = (at, depth, blank_length(rest));
+            at += blank.unwrap_or_else(|| token_length(rest)).min(rest.len());
+            depth = match rest[0] {
+                b'(' => depth + 1,
+                b')' => depth.saturating_sub(1),
+                b';' => 0,
+                _ => depth,
+            };
+            if blank.is_none() && before.min(depth) == 0 {
+                return Some((start, &text[start..at]));
+            }
+        }
+        None
+    })
+}
+
 /// About the most that parsing, binding and planning `text` take, all copies included.
 pub fn memory_needed(text: &str) -> usize {
+    let Some(ViewText { head, sources: Some(sources), clauses, query }) = view_text(text) else {
+        return memory_of_text(text);
+    };
+    // One source is parsed at a time, and only its names are kept.
+    let longest = items(sources).map(|item| weigh(item).1).max().unwrap_or(0);
+    let kept = sources.len() * BYTES_PER_TEXT_BYTE + items(sources).count() * BYTES_PER_TOKEN;
+    kept + raw_bytes(longest) + [head, clauses, query].map(memory_of_text).iter().sum::<usize>()
+}
+
+fn memory_of_text(text: &str) -> usize {
+    let (bytes, raw_tokens) = weigh(text);
+    // The raw tokens are those of one piece, and are gone before its tree is made.
+    text.len() * BYTES_PER_TEXT_BYTE + bytes.max(raw_bytes(raw_tokens))
+}
+
+fn raw_bytes(raw_tokens: usize) -> usize {
+    raw_tokens.min(MAX_PIECE_BYTES) * BYTES_PER_RAW_TOKEN
+}
+
+/// The bytes that the tokens of `text` come to, and the number of its raw tokens.
+fn weigh(text: &str) -> (usize, usize) {
     let (mut rest, mut bytes, mut raw_tokens) = (text.as_bytes(), 0, 0);
     let (mut starts_statement, mut is_insert, mut token_bytes) = (true, false, BYTES_PER_TOKEN);
     while !rest.is_empty() {
@@ -75,8 +161,7 @@ pub fn memory_needed(text: &str) -> usize {
             (starts_statement, bytes) = (token == b";", bytes + token_bytes);
         }
     }
-    // The raw tokens are those of one piece, and are gone before its tree is made.
-    text.len() * BYTES_PER_TEXT_BYTE + bytes.max(raw_tokens.min(MAX_PIECE_BYTES) * BYTES_PER_RAW_TOKEN)
+    (bytes, raw_tokens)
 }
 
 /// The length of the white space or the comment at the start of `rest`.

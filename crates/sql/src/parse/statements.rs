@@ -6,8 +6,8 @@ use sqlparser::tokenizer::Token;
 use super::{
     Cell, Contents, Distributed, Source, Syntax,
     reader::{Reader, read_all, switch},
-    split::StatementText,
-    sql_type, tokens,
+    split::{StatementText, view_text},
+    sql_type, tokens, view,
 };
 
 /// The first words of PostgreSQL's other statements: these are refused, where any other word is a syntax error.
@@ -33,7 +33,9 @@ fn refusal(statement: String) -> Error {
 }
 
 pub fn read(text: &StatementText) -> Result<Syntax> {
-    if let [first, rest @ ..] = &text.pieces[..]
+    if let Some(parts) = view_text(text.whole) {
+        return view::read(parts).map(Syntax::CreateView);
+    } else if let [first, rest @ ..] = &text.pieces[..]
         && !rest.is_empty()
         && let Ok(Syntax::Insert { table, columns, source: Source::Rows(mut rows) }) =
             read_all(first, |reader| reader.statement())
@@ -127,7 +129,6 @@ impl Reader<'_> {
         }
         match self.statement()? {
             Syntax::CreateTable { contents: Contents::Columns(_), .. }
-            | Syntax::CreateView(_)
             | Syntax::CreateSchema { .. }
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
@@ -179,7 +180,8 @@ impl Reader<'_> {
     fn create(&mut self) -> Result<Syntax> {
         let or_replace = self.eat("or replace");
         if self.eat("view") {
-            self.view_definition(or_replace).map(Syntax::CreateView)
+            // One that is well formed has been read in its parts.
+            self.view_name().and_then(|_| Err(self.unexpected()))
         } else if !or_replace && self.eat("table") {
             self.create_table()
         } else if !or_replace && self.eat("schema") {

@@ -4,7 +4,10 @@ use expression::Environment;
 use model::{FullName, Result, Type, Value, ViewClock};
 use sqlparser::ast;
 
-use super::reader::{Name, Reader};
+use super::{
+    reader::{Name, Reader, read_all},
+    split::{ViewText, items},
+};
 
 #[derive(Debug)]
 pub struct ViewDefinition {
@@ -26,16 +29,28 @@ pub struct ListedSource {
     pub meant: Name,
 }
 
-impl Reader<'_> {
-    pub fn view_definition(&mut self, or_replace: bool) -> Result<ViewDefinition> {
-        let (name, columns) = (self.name()?, self.column_names()?.unwrap_or_default());
-        self.refuse(&["with"], "CREATE VIEW")?;
-        let sources = if self.eat("sources") { self.in_parentheses(Self::listed_source)? } else { Vec::new() };
-        let written = if self.eat("written at") { Some(self.view_clock()?) } else { None };
-        self.expect("as")?;
-        let (text, query) = (self.rest(), self.query()?);
-        self.refuse(&["with check option", "with local check option", "with cascaded check option"], "a view")?;
+pub fn read(ViewText { head, sources, clauses, query }: ViewText) -> Result<ViewDefinition> {
+    let (or_replace, (name, columns)) = read_all(head, |reader| {
+        reader.expect("create")?;
+        let or_replace = reader.eat("or replace");
+        reader.expect("view")?;
+        Ok((or_replace, reader.view_name()?))
+    })?;
+    let sources = sources.into_iter().flat_map(items).map(|item| read_all(item, |reader| reader.listed_source()));
+    let sources = sources.collect::<Result<_>>()?;
+    let written = read_all(clauses, |reader| reader.eat("written at").then(|| reader.view_clock()).transpose())?;
+    read_all(query, |reader| {
+        let (text, query) = (reader.rest(), reader.query()?);
+        reader.refuse(&["with check option", "with local check option", "with cascaded check option"], "a view")?;
         Ok(ViewDefinition { name, or_replace, columns, sources, written, query, text })
+    })
+}
+
+impl Reader<'_> {
+    /// With the names of its columns.
+    pub fn view_name(&mut self) -> Result<(Name, Vec<String>)> {
+        let named = (self.name()?, self.column_names()?.unwrap_or_default());
+        self.refuse(&["with"], "CREATE VIEW").map(|()| named)
     }
 
     /// `'instant' IN 'zone'`
