@@ -1,5 +1,7 @@
 //! Tests on real node processes, through a PostgreSQL client. They are one binary because each binary costs a link.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "tests spawn as they like")]
+
 mod activity;
 mod admission;
 mod advice;

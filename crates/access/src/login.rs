@@ -3,6 +3,7 @@
 use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use catalog::{Catalog, Snapshot, User, Verifier};
+use memory::TheNode;
 use model::{Error, Result, Right, SqlState};
 use tokio::{
     sync::Mutex,
@@ -82,7 +83,7 @@ impl Authenticator {
                 return Err(login.refusal());
             }
             let (lock, password) = (self.hashing.clone().lock_owned().await, password.to_owned());
-            let hashed = tokio::task::spawn_blocking(move || (password::is_password(&verifier, &password), lock));
+            let hashed = memory::spawn_blocking(TheNode, move || (password::is_password(&verifier, &password), lock));
             match hashed.await.map_err(Error::internal)? {
                 (true, _) if login.user.is_some() => Ok(login),
                 _ => Err(login.refusal()),

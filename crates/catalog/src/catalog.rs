@@ -5,6 +5,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use health::{Evidence, Monitor, Resource};
+use memory::TheNode;
 use model::{Error, NodeId, Result, ShardId, SqlState, Table, TableId, Version};
 use timeouts::Deadline;
 use tokio::sync::watch;
@@ -70,11 +71,14 @@ impl Catalog {
         let closed = CancellationToken::new();
         let guard = closed.clone().drop_guard();
         let transport = config.transport.clone();
-        let started =
-            transport.io_runtime().spawn(closed.clone().run_until_cancelled_owned(CatalogNode::start(config, closed)));
+        let started = memory::spawn_on(
+            &transport.io_runtime(),
+            TheNode,
+            closed.clone().run_until_cancelled_owned(CatalogNode::start(config, closed)),
+        );
         let node = started.await.map_err(Error::internal)?.expect("only this function can cancel it")?;
         // Not on the catalog's own threads, which a disk that hangs must leave free for the feed.
-        tokio::spawn(node.closed.clone().run_until_cancelled_owned(node.clone().keep_memo()));
+        memory::spawn(TheNode, node.closed.clone().run_until_cancelled_owned(node.clone().keep_memo()));
         Ok(Self { node, _closes_with_the_last_handle: Arc::new(guard) })
     }
 
@@ -350,7 +354,7 @@ impl Catalog {
     /// full, and a thread is free for the next. Says whether those threads still run.
     pub async fn probe(&self) -> bool {
         self.node.follower.await_write().await;
-        self.node.transport.io_runtime().spawn_blocking(|| ()).await.is_ok()
+        memory::spawn_blocking_on(&self.node.transport.io_runtime(), TheNode, || ()).await.is_ok()
     }
 
     /// Gives the error for this node's clients, once a resource that their work `needs` has been found stalled here.

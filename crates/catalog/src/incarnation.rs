@@ -8,6 +8,7 @@
 use std::{convert::Infallible, net::SocketAddr, sync::Arc};
 
 use futures::future::join_all;
+use memory::TheNode;
 use model::{Error, Incarnation, NodeId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
@@ -62,7 +63,7 @@ impl CatalogNode {
         let write = async move {
             let turn = self.writing_memo.clone().lock_owned().await;
             let latest = move || Memo { incarnation: transport.latest_incarnation(me), seen: *seen.borrow() };
-            tokio::task::spawn_blocking(move || (file.write(latest), turn).0).await?
+            memory::spawn_blocking(TheNode, move || (file.write(latest), turn).0).await?
         };
         if let Ok(Err(error)) = timeout(timeouts::MEMO_EVERY, write).await {
             tracing::debug!("the memo for this node's next start could not be written: {error}");

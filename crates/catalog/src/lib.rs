@@ -7,6 +7,8 @@
 //! its `client`. Both keep what grows with the tables on disk, in the same layout (`state::rows`).
 //! `node` puts these together, and `Catalog` is the handle on it.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
+
 mod admission;
 mod catalog;
 mod change;

@@ -11,6 +11,7 @@ use std::{
 };
 
 use health::Monitor;
+use memory::TheNode;
 use model::{Error, NodeId, Result, SqlState, Version};
 use parking_lot::Mutex;
 use tokio::{
@@ -119,7 +120,7 @@ impl CatalogNode {
 
         // A disk from the time of the founding may be an old copy, of a cluster that the seeds are in.
         let (this, founding) = (self.clone(), identity.founding && self.other_seeds().next().is_none());
-        tokio::spawn(async move {
+        memory::spawn(TheNode, async move {
             tokio::select! {
                 () = this.closed.cancelled() => this.membership.leave().await,
                 never = this.membership.run(&this, founding) => match never {},
@@ -135,17 +136,20 @@ impl CatalogNode {
         }
 
         let this = self.clone();
-        tokio::spawn(self.closed.clone().run_until_cancelled_owned(async move {
-            tokio::join!(
-                this.renew_leases(),
-                this.watch_neighbour(),
-                this.send_evidence(),
-                this.forget_greetings(),
-                this.look_for_voters(),
-                this.check_history(),
-                this.save_voters(identity, dir)
-            )
-        }));
+        memory::spawn(
+            TheNode,
+            self.closed.clone().run_until_cancelled_owned(async move {
+                tokio::join!(
+                    this.renew_leases(),
+                    this.watch_neighbour(),
+                    this.send_evidence(),
+                    this.forget_greetings(),
+                    this.look_for_voters(),
+                    this.check_history(),
+                    this.save_voters(identity, dir)
+                )
+            }),
+        );
         let _ = timeout(MEMBERSHIP_TIMEOUT, self.await_membership()).await;
         Ok(())
     }
@@ -234,7 +238,7 @@ impl CatalogNode {
     pub fn tell(self: &Arc<Self>, request: Request) {
         let this = self.clone();
         let told = async move { this.client.ask::<()>(request).await };
-        self.transport.io_runtime().spawn(self.closed.clone().run_until_cancelled_owned(told));
+        memory::spawn_on(&self.transport.io_runtime(), TheNode, self.closed.clone().run_until_cancelled_owned(told));
     }
 
     /// Whether the other node answered.
@@ -289,7 +293,7 @@ impl CatalogNode {
             drop(latest);
             if (&voters, &drained) != (&identity.voters, &identity.drained) {
                 let (changed, dir) = (Identity { voters, drained, ..identity.clone() }, dir.clone());
-                match tokio::task::spawn_blocking(move || changed.save(&dir).map(|()| changed)).await {
+                match memory::spawn_blocking(TheNode, move || changed.save(&dir).map(|()| changed)).await {
                     Ok(Ok(saved)) => identity = saved,
                     failed => tracing::warn!("the voters' addresses could not be saved: {failed:?}"),
                 }

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use memory::TheNode;
 use model::{Error, NodeId, Result, SqlState};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::sleep};
@@ -93,7 +94,7 @@ impl Ticket {
     ) -> Self {
         let (user, wanted_back) = (user.into(), CancellationToken::new());
         let keeper = Keeper { node, user, class, gives_way, waiter, wanted_back: wanted_back.clone() };
-        Self { class, wanted_back, _keeper: AbortOnDropHandle::new(tokio::spawn(keeper.run())) }
+        Self { class, wanted_back, _keeper: AbortOnDropHandle::new(memory::spawn(TheNode, keeper.run())) }
     }
 }
 
@@ -116,7 +117,7 @@ impl Loan {
             waiter: None,
             wanted_back: wanted_back.clone(),
         };
-        let keeper = tokio::spawn(async move {
+        let keeper = memory::spawn(TheNode, async move {
             sleep(LOAN_LASTS).await;
             drop(self);
             keeper.run().await;

@@ -6,6 +6,7 @@ use std::{
 
 use arrow::array::RecordBatch;
 use futures::{FutureExt, Stream, StreamExt, future, stream};
+use memory::TheNode;
 use model::{Error, Result, Table, TableColumn, logical::Query};
 use scheduler::Held;
 use shards::Written;
@@ -56,7 +57,8 @@ impl CopyIn {
         let (target, deadline) = (table.clone(), Deadline::current());
         let ended = CancellationToken::new();
         let ends = ended.clone().drop_guard();
-        let write = tokio::spawn(async move {
+        // All of its work is under the watch of `guard`.
+        let write = memory::spawn(TheNode, async move {
             let _ends = ends;
             let scope = run.scope.clone();
             let work = deadline.within(write_in_rounds(&mut run, query, target, received));

@@ -10,7 +10,7 @@ use futures::{
     FutureExt, StreamExt,
     stream::{self, BoxStream},
 };
-use memory::Account;
+use memory::{Account, Owner, TheNode};
 use model::{
     Assignment, AttemptId, Batches, Column, Error, ExchangeId, NodeId, Result, SqlState, plan::Exchange, schema_of,
 };
@@ -74,9 +74,15 @@ impl Attempt {
         match Tree::of(self.traffic.id, exchange, &self.assignment) {
             Some(tree) => {
                 self.traffic.depend_on(tree.sources(self.traffic.me));
-                // Merging is work on rows, and stays on the caller's threads.
-                let _entered = (!tree.merges_on(self.traffic.me)).then(|| self.traffic.node.forwarding.enter());
-                self.traffic.spawn(relay::run(tree, reader(ReaderKind::Relay), schema(columns), self.account.clone()));
+                let merges = tree.merges_on(self.traffic.me);
+                let relay = relay::run(tree, reader(ReaderKind::Relay), schema(columns), self.account.clone());
+                if merges {
+                    // That is work on rows, and stays on the caller's threads. It may outlast this node's own stage.
+                    self.traffic.spawn(self.account.watch(), relay);
+                } else {
+                    let _entered = self.traffic.node.forwarding.enter();
+                    self.traffic.spawn(TheNode, relay);
+                }
             }
             None => self.traffic.depend_on(exchange.senders.resolve(&self.assignment).iter().copied()),
         }
@@ -212,9 +218,13 @@ impl Traffic {
     }
 
     /// Runs `task` until the attempt stops. Its error or panic fails the attempt.
-    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = Result<()>> + Send + 'static) {
-        let (traffic, task) = (self.clone(), std::panic::AssertUnwindSafe(task).catch_unwind());
-        tokio::spawn(async move {
+    pub fn spawn(
+        self: &Arc<Self>,
+        owner: impl Owner<Result<()>>,
+        task: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
+        let (traffic, task) = (self.clone(), std::panic::AssertUnwindSafe(owner.own(task)).catch_unwind());
+        memory::spawn(TheNode, async move {
             match traffic.stopped.run_until_cancelled(task).await {
                 Some(Ok(Err(error))) => traffic.fail(error),
                 Some(Err(_)) => traffic.fail(Error::internal("a task of an exchange panicked")),

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use memory::{Account, Governor};
+use memory::{Account, Governor, TheNode};
 use model::{Assignment, AttemptId, Error, NodeId, SqlState};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Semaphore};
@@ -132,7 +132,7 @@ impl Switchboard {
         if !known {
             attempts.early.push((id, 0));
             let attempts = self.attempts.clone();
-            self.node.transport.io_runtime().spawn(async move {
+            memory::spawn_on(&self.node.transport.io_runtime(), TheNode, async move {
                 tokio::time::sleep(EARLY_LIFETIME).await;
                 let mut attempts = attempts.lock();
                 if attempts.is_early(id) {

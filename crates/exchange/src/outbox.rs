@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use memory::{Account, Extent, Reservation, SpillFile};
+use memory::{Account, Extent, Reservation, SpillFile, TheNode};
 use model::{Error, NodeId, Result};
 use parking_lot::Mutex;
 use tokio::{
@@ -134,7 +134,8 @@ impl Outbox {
             if !queue.closed {
                 queue.parcels.push_back(parcel.clone());
                 if !std::mem::replace(&mut queue.pumping, true) {
-                    self.traffic.spawn(self.clone().pump(receiver));
+                    // It only passes on what is reserved, and may do so after the stage has ended.
+                    self.traffic.spawn(TheNode, self.clone().pump(receiver));
                 }
             }
         }

@@ -11,14 +11,13 @@ use arrow::{
     datatypes::Int64Type,
 };
 use futures::TryStreamExt;
-use memory::{Account, Reservation};
+use memory::{Account, Caller, Reservation, Tasks};
 use model::{
     Assignment, Batches, Column, Error, NodeId, Result,
     hash::key_hashes,
     plan::{Exceptions, Exchange, Hot},
 };
 use parking_lot::Mutex;
-use tokio::task::JoinSet;
 
 use crate::{
     RowCounts,
@@ -69,8 +68,9 @@ pub async fn send(
 }
 
 /// The tasks die with the returned future.
-async fn run_all(tasks: impl Iterator<Item = impl Future<Output = Result<()>> + Send + 'static>) -> Result<()> {
-    let mut tasks: JoinSet<_> = tasks.map(memory::inherit).collect();
+async fn run_all(parts: impl Iterator<Item = impl Future<Output = Result<()>> + Send + 'static>) -> Result<()> {
+    let mut tasks = Tasks::default();
+    parts.for_each(|part| tasks.spawn(Caller, part));
     while let Some(result) = tasks.join_next().await {
         result.map_err(Error::internal)??;
     }

@@ -82,11 +82,13 @@ impl Answer {
         let decode = move |frame: RecordBatch| {
             let (decoder, workers) = (decoder.clone(), workers.clone());
             async move {
+                // The stage has ended, and its watch with it.
+                let watch = decoder.account.watch();
                 if memory::batch_bytes(&frame) < HANDED_OVER_BYTES {
                     tokio::task::consume_budget().await;
-                    return decoder.decode(&frame);
+                    return watch.run(|| decoder.decode(&frame));
                 }
-                let decoded = workers.spawn(async move { decoder.decode(&frame) });
+                let decoded = memory::spawn_on(&workers, watch, async move { decoder.decode(&frame) });
                 // It may be ready at once, and the reader's thread has other work too.
                 tokio::task::yield_now().await;
                 decoded.await.map_err(Error::internal)?
@@ -97,12 +99,7 @@ impl Answer {
 }
 
 impl Decoder {
-    /// The stage has ended, and its watch with it.
     fn decode(&self, frame: &RecordBatch) -> Result<Batches> {
-        self.account.watch().run(|| self.decode_in_pieces(frame))
-    }
-
-    fn decode_in_pieces(&self, frame: &RecordBatch) -> Result<Batches> {
         let Layout { schema, positions } = &self.layout;
         let batch = exchange::decode(frame.column(0).as_binary::<i32>().value(0), schema)?.project(positions)?;
         if memory::batch_bytes(&batch) <= PIECE_BYTES {

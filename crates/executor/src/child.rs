@@ -40,7 +40,8 @@ async fn unpack(node: &ExecutorState, packed: &Bytes) -> Result<Orders> {
         return Orders::unpack(packed);
     }
     let (watch, packed) = (node.governor.account().watch(), packed.clone());
-    node.workers.short.spawn(async move { watch.run(|| Orders::unpack(&packed)) }).await.map_err(Error::internal)?
+    let unpack = async move { memory::interruptible(|| Orders::unpack(&packed))? };
+    memory::spawn_on(&node.workers.short, watch, unpack).await.map_err(Error::internal)?
 }
 
 async fn relay(

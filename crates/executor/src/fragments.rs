@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream::BoxStream};
-use memory::Watch;
+use memory::{Caller, Tasks, Watch};
 use model::{
     Batches, Column, Error, Result,
     plan::{Nodes, Sink},
 };
 use statistics::Collector;
-use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -28,8 +27,8 @@ use crate::{
 /// Making the pipelines compiles the user's expressions, so that is done on the workers' threads too.
 pub fn run(participant: Arc<Participant>, orders: Arc<Orders>, watch: Watch) -> BoxStream<'static, Result<Up>> {
     let workers = participant.node.workers.of(participant.terms.class).clone();
-    let start = async move { watch.run(|| start(&participant, &orders)) };
-    let started = AbortOnDropHandle::new(workers.spawn(start.in_current_span()));
+    let start = async move { memory::interruptible(|| start(&participant, &orders))? };
+    let started = AbortOnDropHandle::new(memory::spawn_on(&workers, watch, start.in_current_span()));
     started.map(|started| started.map_err(Error::internal)?).try_flatten_stream().boxed()
 }
 
@@ -39,15 +38,15 @@ fn start(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'s
     }
     let spilled_before = participant.account.spilled_bytes();
     let mut pipelines = Pipelines::new(participant, orders);
-    let mut tasks = JoinSet::new();
+    let mut tasks = Tasks::default();
     for job in orders.stage.jobs.iter().filter(|job| participant.is_among(&job.nodes)) {
         if let Sink::Answer = job.sink {
             let keep = keep_answer(participant.clone(), pipelines.answer(&job.plan)?);
-            tasks.spawn(memory::inherit(keep).in_current_span());
+            tasks.spawn(Caller, keep.in_current_span());
         } else {
             let rows = operators::merge(pipelines.fragment(&job.plan)?);
             let finish = finish_job(participant.clone(), job.sink.clone(), job.plan.columns.clone(), rows);
-            tasks.spawn(memory::inherit(finish).in_current_span());
+            tasks.spawn(Caller, finish.in_current_span());
         }
     }
     for (exchange, input) in orders.stage.exchanges() {
@@ -62,7 +61,7 @@ fn start(participant: &Arc<Participant>, orders: &Orders) -> Result<BoxStream<'s
             let send = async move {
                 Ok(Up::Sent(exchange.id, participant.exchanges.send(&exchange, &columns, streams).await?))
             };
-            tasks.spawn(memory::inherit(send).in_current_span());
+            tasks.spawn(Caller, send.in_current_span());
         }
     }
 

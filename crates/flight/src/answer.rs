@@ -11,7 +11,7 @@ use arrow::{
 use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, IpcMessage, SchemaAsIpc, Ticket};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use memory::Account;
+use memory::{Account, TheNode};
 use model::{Batches, Error, Result, SqlState};
 use session::Held;
 use tokio_util::task::AbortOnDropHandle;
@@ -71,7 +71,7 @@ impl Offer {
     pub fn keep(self, client: &Arc<Client>) -> FlightInfo {
         let (mut state, client) = (client.state.lock(), Arc::downgrade(client));
         let ticket = state.new_handle();
-        let _expiry = AbortOnDropHandle::new(tokio::spawn(async move {
+        let _expiry = AbortOnDropHandle::new(memory::spawn(TheNode, async move {
             tokio::time::sleep(TICKET_LIFE).await;
             client.upgrade().map(|client| client.state.lock().answers.remove(&ticket));
         }));

@@ -15,6 +15,7 @@ use std::{
 
 use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
 use http::HeaderValue;
+use memory::TheNode;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use session::{ANYBODY, ClientMemory, DATABASE, Grant, Login, Session, TransactionStatus};
@@ -162,7 +163,7 @@ impl Drop for Attachment {
         }
         // A call that has the session undoes the transaction when it is dropped, but it may just be ending.
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            runtime.spawn(async move { client.session.lock().await.fail() });
+            memory::spawn_on(&runtime, TheNode, async move { client.session.lock().await.fail() });
         }
     }
 }

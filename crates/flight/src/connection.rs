@@ -5,12 +5,12 @@ use std::{future::poll_fn, net::IpAddr, sync::Arc, time::Duration};
 use bytes::Bytes;
 use h2::server::SendResponse;
 use http::{Request, header::AUTHORIZATION};
+use memory::{Tasks, TheNode};
 use model::{Result, Right};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
-    task::JoinSet,
 };
 use transport::Place;
 
@@ -85,7 +85,7 @@ async fn converse(
         .data_frame_budget(usize::MAX)
         .handshake(tokio::io::join(reader, writer));
     let mut connection = handshake.await.map_err(lost)?;
-    let mut calls = JoinSet::new();
+    let mut calls = Tasks::default();
     loop {
         tokio::select! {
             accepted = poll_fn(|context| intake.poll(attached.is_logged_in(), || connection.poll_accept(context))) => {
@@ -93,7 +93,7 @@ async fn converse(
                 // A call that the client resets no longer counts for HTTP/2, but its task has yet to notice.
                 if calls.len() < 2 * CALLS_PER_CONNECTION as usize {
                     let request = request.map(|stream| Incoming::new(intake.add(stream)));
-                    calls.spawn(call(frontend.clone(), attached.clone(), request, response));
+                    calls.spawn(TheNode, call(frontend.clone(), attached.clone(), request, response));
                 } else {
                     response.send_reset(h2::Reason::REFUSED_STREAM);
                 }

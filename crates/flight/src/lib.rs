@@ -21,7 +21,7 @@ use std::{sync::Arc, time::Duration};
 
 use clients::Clients;
 use limits::Limits;
-use memory::Governor;
+use memory::{Governor, TheNode};
 use model::Result;
 use session::{Engine, SessionThreads};
 use tokio::net::TcpListener;
@@ -77,7 +77,7 @@ impl FlightFrontend {
         );
         loop {
             let ((socket, from, place), frontend) = (lobby.next(&listener).await, self.clone());
-            tokio::spawn(async move {
+            memory::spawn(TheNode, async move {
                 if let Err(error) = connection::serve(frontend, socket, from, place).await {
                     tracing::debug!(%error, "a Flight connection ended");
                 }

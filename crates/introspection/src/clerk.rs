@@ -6,7 +6,7 @@ use std::{
 };
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
-use memory::{Governor, Loan, Spool};
+use memory::{Governor, Loan, Spool, TheNode};
 use model::{Batches, Error, Result, SqlState, Type, Value, schema_of};
 use nix::sys::signal::Signal;
 use tokio::{
@@ -122,7 +122,7 @@ impl Clerk {
         let (questions, replies) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
         let process =
             Process { child, questions, replies, last_used: Instant::now(), alive: Arc::new(()), _memory: memory };
-        tokio::spawn(end_when_idle(self.process.clone(), Arc::downgrade(&process.alive)));
+        memory::spawn(TheNode, end_when_idle(self.process.clone(), Arc::downgrade(&process.alive)));
         Ok(process)
     }
 }

@@ -172,7 +172,7 @@ fn hand_over(job: Job) {
     let start = || {
         let (jobs, queue) = mpsc::channel::<Job>();
         let work = move || queue.into_iter().for_each(|job| job());
-        std::thread::Builder::new().name("spill".into()).spawn(work).ok().map(|_| jobs)
+        crate::spawn_thread("spill", crate::TheNode, work).ok().map(|_| jobs)
     };
     match HELPER.try_with(|helper| helper.get_or_init(start).clone()) {
         Ok(Some(jobs)) => drop(jobs.send(job)),

@@ -2,6 +2,8 @@
 //!
 //! It never knows what the memory is for.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
+
 mod backstop;
 mod cache;
 mod ceiling;
@@ -11,6 +13,7 @@ mod governor;
 mod loan;
 mod long_steps;
 pub mod record;
+mod spawn;
 mod spill_file;
 mod spool;
 mod watch;
@@ -23,11 +26,10 @@ pub use file_calls::{FileCalls, file_call, set_disk_hangs, use_helper_for_spill_
 pub use governor::{Account, Governor, Reservation};
 pub use loan::Loan;
 pub use long_steps::trace_steps_over;
+pub use spawn::{Caller, Owner, Tasks, TheNode, spawn, spawn_blocking, spawn_blocking_on, spawn_on, spawn_thread};
 pub use spill_file::{Extent, SpillFile};
 pub use spool::{Spool, Spooled};
-pub use watch::{
-    StopOnDrop, Watch, check, check_every, check_room, check_room_for, inherit, interruptible, observe_turns,
-};
+pub use watch::{StopOnDrop, Watch, check, check_every, check_room, check_room_for, interruptible, observe_turns};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},

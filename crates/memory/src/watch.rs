@@ -110,15 +110,15 @@ pub fn check_room_for(batch: &RecordBatch) -> Result<()> {
 
 /// `Watch::run` for the statement that this thread works for, if any. It is for long steps that poll but never check.
 pub fn interruptible<T>(work: impl FnOnce() -> T) -> Result<T> {
-    match CURRENT.with_borrow(Clone::clone) {
+    match current() {
         Some(watch) => watch.run(|| Ok(work())),
         None => Ok(work()),
     }
 }
 
-/// Makes a future that is about to be spawned work for the same statement as its caller.
-pub fn inherit<T, F: Future<Output = Result<T>>>(work: F) -> impl Future<Output = Result<T>> {
-    poll_for(CURRENT.with_borrow(Clone::clone), work)
+/// The statement that this thread works for.
+pub(crate) fn current() -> Option<Watch> {
+    CURRENT.with_borrow(Clone::clone)
 }
 
 impl Account {
@@ -234,7 +234,10 @@ pub(crate) fn out_of_memory(detail: &str) -> Error {
         .with_hint("Simplify the statement, run it when the cluster is less busy, or give the nodes more memory.")
 }
 
-fn poll_for<T>(watch: Option<Watch>, work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+pub(crate) fn poll_for<T>(
+    watch: Option<Watch>,
+    work: impl Future<Output = Result<T>>,
+) -> impl Future<Output = Result<T>> {
     let mut work = Some(Box::pin(work));
     poll_fn(move |context| {
         let running = work.as_mut().expect("it is not polled after it has failed").as_mut();
@@ -311,7 +314,7 @@ mod tests {
             grow(1000)?;
             inner.run(|| grow(50))?;
             freed(300);
-            Ok(inherit(async move { grow(20) }))
+            Ok(poll_for(current(), async move { grow(20) }))
         });
         std::thread::spawn(|| block_on(spawned.unwrap())).join().unwrap().unwrap();
         assert_eq!((outer.held_bytes(), inner.held_bytes()), (720, 50));

@@ -2,6 +2,8 @@
 //!
 //! Nothing here does I/O.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
+
 mod error;
 mod expr;
 pub mod format;

@@ -6,6 +6,8 @@
 //!
 //! They never know where rows come from or go to: no tables, no shards, no network.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
+
 mod accumulator;
 mod aggregate;
 mod batch;

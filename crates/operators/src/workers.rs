@@ -9,11 +9,9 @@ use std::{
 
 use async_stream::stream;
 use futures::{StreamExt, stream};
+use memory::{Caller, Tasks};
 use model::{Batches, Error};
-use tokio::{
-    sync::{Mutex, mpsc, watch},
-    task::JoinSet,
-};
+use tokio::sync::{Mutex, mpsc, watch};
 
 /// A thread works this long before other tasks get their turn. It bounds the wait for a cancel, and what a heavy query
 /// adds to each step of a short one.
@@ -29,7 +27,7 @@ pub fn merge(streams: Vec<Batches>) -> Batches {
     Box::pin(stream! {
         // Each worker also holds the batch that it waits to send.
         let (sender, mut receiver) = mpsc::channel(1);
-        let mut tasks = JoinSet::new();
+        let mut tasks = Tasks::default();
         for mut stream in streams {
             let sender = sender.clone();
             let forward = async move {
@@ -40,7 +38,7 @@ pub fn merge(streams: Vec<Batches>) -> Batches {
                 }
                 Ok(())
             };
-            tasks.spawn(tracing::Instrument::in_current_span(memory::inherit(forward)));
+            tasks.spawn(Caller, tracing::Instrument::in_current_span(forward));
         }
         drop(sender);
         while let Some(batch) = receiver.recv().await {

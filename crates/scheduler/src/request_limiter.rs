@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use memory::{Account, Governor, Reservation};
+use memory::{Account, Governor, Reservation, TheNode};
 use model::{Error, Result, SqlState};
 use sql::Parsed;
 use tokio::{
@@ -145,7 +145,7 @@ impl RequestLimiter {
             sleep(READER_COUNTS_FOR).await;
             drop(place);
         };
-        Ok(AbortOnDropHandle::new(tokio::spawn(keep)))
+        Ok(AbortOnDropHandle::new(memory::spawn(TheNode, keep)))
     }
 
     pub fn is_full_of_copies(&self) -> bool {

@@ -14,14 +14,13 @@ use coordinator::Coordinator;
 use exchange::Exchanges;
 use executor::{Executor, Workers};
 use flight::FlightFrontend;
-use memory::{Backstop, Governor};
+use memory::{Backstop, Governor, Tasks, TheNode};
 use model::{Error, Result, SqlState};
 use session::{Engine, SessionThreads};
 use shards::{Policy, Shards};
 use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::Handle,
-    task::JoinSet,
 };
 use tokio_util::task::AbortOnDropHandle;
 use transport::{Secret, Transport};
@@ -174,9 +173,11 @@ impl Server {
         self.console.open(self.engine.clone());
         let flight_listener = self.flight_socket.map(|socket| listen(socket, SQL_BACKLOG, threads)).transpose()?;
         tracing::info!(sql = %listener.local_addr()?, "serving");
-        let mut accepting = JoinSet::new();
-        accepting.spawn_on(self.postgres.clone().serve(listener), threads);
-        flight_listener.map(|listener| accepting.spawn_on(self.flight.clone().serve(listener), threads));
+        let mut accepting = Tasks::default();
+        accepting.spawn_on(threads, TheNode, self.postgres.clone().serve(listener));
+        if let Some(listener) = flight_listener {
+            accepting.spawn_on(threads, TheNode, self.flight.clone().serve(listener));
+        }
         tokio::select! {
             Some(ended) = accepting.join_next() => return ended.map_err(Error::internal)?,
             fenced = self.engine.catalog().fenced() => return Err(fenced),
@@ -222,7 +223,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
         catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, tickets };
     let catalog = Catalog::open(catalog).await?;
     ownership::claim(&catalog_dir, &segments_dir)?;
-    tokio::spawn(ownership::keep_claim(catalog_dir, segments_dir.clone()));
+    memory::spawn(TheNode, ownership::keep_claim(catalog_dir, segments_dir.clone()));
     let shards =
         Shards::open(segments_dir, catalog.clone(), transport.clone(), &governor, workers.short.clone()).await?;
     probes::start(&transport, &catalog, &shards, probed);
@@ -253,7 +254,11 @@ fn serve_http(
 ) -> Result<AbortOnDropHandle<Infallible>> {
     let listener = bind(address).and_then(|socket| listen(socket, HTTP_BACKLOG, threads));
     let listener = listener.map_err(|error| failed(format!("cannot listen on {address}"), error))?;
-    Ok(AbortOnDropHandle::new(threads.spawn(console.clone().serve(listener, tls.map(|tls| tls.config(&["http/1.1"]))))))
+    Ok(AbortOnDropHandle::new(memory::spawn_on(
+        threads,
+        TheNode,
+        console.clone().serve(listener, tls.map(|tls| tls.config(&["http/1.1"]))),
+    )))
 }
 
 /// These threads will learn what happens on the socket, and on every connection that it accepts.

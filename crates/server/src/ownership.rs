@@ -7,6 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use memory::TheNode;
 use model::{Error, Result, SqlState};
 use timeouts::PROBE_EVERY;
 
@@ -59,7 +60,7 @@ pub async fn keep_claim(catalog_dir: PathBuf, segments_dir: PathBuf) -> Infallib
             Ok(found) if found.len() > 0 => Ok(()),
             _ => write(&catalog_dir, &segments_dir),
         };
-        let _ = tokio::task::spawn_blocking(renew).await;
+        let _ = memory::spawn_blocking(TheNode, renew).await;
     }
 }
 

@@ -5,7 +5,7 @@ use std::{convert::Infallible, pin::pin, time::Duration};
 
 use catalog::Catalog;
 use health::{Monitor, Resource, Wake};
-use memory::FileCalls;
+use memory::{FileCalls, TheNode};
 use model::NodeId;
 use nix::sys::{
     resource::{UsageWho, getrusage},
@@ -41,18 +41,18 @@ pub struct ProbedThreads {
 pub fn start(transport: &Transport, catalog: &Catalog, shards: &Shards, ProbedThreads { pools, idle }: ProbedThreads) {
     let (io, health) = (transport.io_runtime(), transport.health());
     let threads = |name: &str| Resource::Threads(name.into());
-    idle.spawn(probe_cpu(health.clone()));
+    memory::spawn_on(&idle, TheNode, probe_cpu(health.clone()));
 
     let shards = shards.clone();
     let sync = move || {
         let shards = shards.clone();
-        let works = idle.spawn_blocking(move || shards.disk_works());
+        let works = memory::spawn_blocking_on(&idle, TheNode, move || shards.disk_works());
         async { works.await.unwrap_or(false) }
     };
-    io.spawn(probe(health.clone(), Resource::Disk, sync, || ()));
+    memory::spawn_on(&io, TheNode, probe(health.clone(), Resource::Disk, sync, || ()));
 
-    io.spawn(probe(health.clone(), Resource::Files, await_file_calls, || ()));
-    io.spawn(tell_of_hung_disk(health.clone(), catalog.me()));
+    memory::spawn_on(&io, TheNode, probe(health.clone(), Resource::Files, await_file_calls, || ()));
+    memory::spawn_on(&io, TheNode, tell_of_hung_disk(health.clone(), catalog.me()));
 
     // Without these a node learns of no new version, and every stage that it is sent waits for one.
     let catalog = catalog.clone();
@@ -60,16 +60,17 @@ pub fn start(transport: &Transport, catalog: &Catalog, shards: &Shards, ProbedTh
         let catalog = catalog.clone();
         async move { catalog.probe().await }
     };
-    io.spawn(probe(health.clone(), threads("catalog"), follow, || ()));
+    memory::spawn_on(&io, TheNode, probe(health.clone(), threads("catalog"), follow, || ()));
 
     // These check and sync the segments that other nodes send.
     let files = Handle::current();
-    io.spawn(probe(health.clone(), threads("file"), move || ran(files.spawn_blocking(|| ())), || ()));
+    let call = move || ran(memory::spawn_blocking_on(&files, TheNode, || ()));
+    memory::spawn_on(&io, TheNode, probe(health.clone(), threads("file"), call, || ()));
 
     for (name, runtime) in pools {
         let pool = runtime.clone();
-        let task = move || ran(pool.spawn(async {}));
-        io.spawn(probe(health.clone(), threads(name), task, move || busy_time(&runtime)));
+        let task = move || ran(memory::spawn_on(&pool, TheNode, async {}));
+        memory::spawn_on(&io, TheNode, probe(health.clone(), threads(name), task, move || busy_time(&runtime)));
     }
 }
 

@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use access::Login;
 use coordinator::Canceller;
+use memory::TheNode;
 use model::{Error, Result};
 use tokio::runtime::Handle;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -28,6 +29,8 @@ impl SessionThreads {
     {
         let token = CancellationToken::new();
         let (canceller, _cancels) = (Canceller::under(&token), token.drop_guard());
-        AbortOnDropHandle::new(self.0.spawn(engine.in_turns(login, work(canceller)))).await.map_err(Error::internal)?
+        // Each statement in `work` has a watch of its own.
+        let task = memory::spawn_on(&self.0, TheNode, engine.in_turns(login, work(canceller)));
+        AbortOnDropHandle::new(task).await.map_err(Error::internal)?
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! It never knows how anything works.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
+
 mod allocator;
 mod bench;
 mod cluster;

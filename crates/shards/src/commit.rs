@@ -7,6 +7,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use health::Resource;
+use memory::Caller;
 use model::{Error, Replica, Result, SegmentKind, SqlState, Table, TableId, Version};
 use timeouts::Deadline;
 use tokio::time::Instant;
@@ -138,7 +139,7 @@ impl Shards {
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        let work = AbortOnDropHandle::new(self.0.workers.spawn(memory::inherit(Deadline::current().within(work))));
+        let work = AbortOnDropHandle::new(memory::spawn_on(&self.0.workers, Caller, Deadline::current().within(work)));
         tokio::select! {
             biased;
             outcome = work => outcome.map_err(Error::internal)?,

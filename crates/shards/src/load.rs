@@ -5,11 +5,10 @@ use arrow::{
     compute::{filter_record_batch, is_not_null},
 };
 use catalog::{IntentId, Segment, SegmentId, Snapshot};
-use memory::{Account, Reservation};
+use memory::{Account, Caller, Reservation, Tasks};
 use model::{Error, Result, SegmentKind, SqlState, Table, Type, schema_of};
 use statistics::Collector;
 use storage::slices;
-use tokio::task::JoinSet;
 
 use crate::{
     Shards, Written,
@@ -37,7 +36,7 @@ pub(crate) struct Load<'a> {
     /// Where the ranges of hashes start that no segment may straddle: the shards, and the pieces of those being split.
     starts: Vec<u64>,
     pieces: BTreeMap<Slot, Piece>,
-    copying: JoinSet<Result<Segment>>,
+    copying: Tasks<Result<Segment>>,
     segments: Vec<Segment>,
     statistics: Collector,
     reservation: Reservation,
@@ -63,7 +62,7 @@ impl<'a> Load<'a> {
             intent,
             starts: starts(snapshot),
             pieces: BTreeMap::new(),
-            copying: JoinSet::new(),
+            copying: Tasks::default(),
             segments: Vec::new(),
             statistics: Collector::new(table.columns.iter().map(|column| column.ty), rand::random()),
             reservation: account.reservation(),
@@ -167,7 +166,7 @@ impl<'a> Load<'a> {
         // A counter would start again after a restart, which an intent can outlive.
         let id = SegmentId { intent: self.intent, writer: self.shards.0.me, number: rand::random() };
         let (segment, file) = piece.finish(id, |hash| self.snapshot.shard_at(hash).id)?;
-        self.copying.spawn(self.shards.clone().replicate(self.snapshot.clone(), segment, file));
+        self.copying.spawn(Caller, self.shards.clone().replicate(self.snapshot.clone(), segment, file));
         Ok(())
     }
 

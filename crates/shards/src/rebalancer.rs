@@ -12,13 +12,11 @@ use std::{
 
 use catalog::{Catalog, Member, MemberState, Replication, Snapshot, Step};
 use futures::future::join_all;
+use memory::{Tasks, TheNode};
 use model::{Error, NodeId, Replica, Result, Shard, ShardId, ShardMap};
 use placement::{Move, REPLICAS};
 use rand::seq::SliceRandom;
-use tokio::{
-    task::JoinSet,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Policy, Shards, gate, release::Release, stand_in, throttle::Pace, transfer::Request};
 
@@ -56,7 +54,7 @@ struct Rebalancer<'a> {
     /// Kept until it is carried out, since planning anew halfway would change its mind and copy more.
     plan: Vec<Move>,
     /// Each ends with the steps that its shard may take.
-    releases: JoinSet<(ShardId, Result<Vec<Step>>)>,
+    releases: Tasks<(ShardId, Result<Vec<Step>>)>,
     /// The shards among those, and those that rest, with the time when they ended.
     releasing: BTreeMap<ShardId, Option<Instant>>,
     report: Option<(Replication, Instant)>,
@@ -208,7 +206,7 @@ impl Rebalancer<'_> {
             {
                 let (id, prepared) = (shard.id, self.shards.clone().prepare_release(release));
                 self.releasing.insert(id, None);
-                self.releases.spawn(async move { (id, prepared.await) });
+                self.releases.spawn(TheNode, async move { (id, prepared.await) });
             }
         }
     }
@@ -285,7 +283,7 @@ async fn plan(snapshot: Arc<Snapshot>, is_splitting: bool) -> Result<Vec<Move>> 
         }
         moves
     };
-    tokio::task::spawn_blocking(plan).await.map_err(Error::internal)
+    memory::spawn_blocking(TheNode, plan).await.map_err(Error::internal)
 }
 
 /// Only the first replica's position matters: the order of the others is not worth a step.

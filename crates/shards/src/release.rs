@@ -6,11 +6,11 @@
 
 use catalog::{Member, MemberState, Segment, Snapshot, Step, wanted_copies};
 use futures::future::{join_all, try_join_all};
+use memory::TheNode;
 use model::{Error, NodeId, Replica, Result, Shard, ShardId, SqlState, Version};
 use placement::REPLICAS;
 use serde::{Deserialize, Serialize};
 use storage::Fingerprint;
-use tokio::task::spawn_blocking;
 use transport::Service;
 
 use crate::{
@@ -81,7 +81,7 @@ impl Shards {
         for batch in batches(catalog.unheld_segments(release.shard)) {
             let disk = self.0.disk.clone();
             let read = move |segment| (Fingerprint::of(&FileId::in_replica(&segment, replica).path(&disk)), segment);
-            let found = spawn_blocking(move || Vec::from_iter(batch.into_iter().map(read))).await;
+            let found = memory::spawn_blocking(TheNode, move || Vec::from_iter(batch.into_iter().map(read))).await;
             let mut segments = Vec::new();
             for (found, segment) in found.map_err(Error::internal)? {
                 match found {

@@ -8,8 +8,9 @@ use std::{
 };
 
 use catalog::{Segment, Step};
+use memory::TheNode;
 use model::{Error, Replica, Result, SqlState};
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::time::sleep;
 
 use crate::{
     Shards,
@@ -85,7 +86,7 @@ impl Shards {
 
     async fn read_bookmark(&self) -> Bookmark {
         let path = self.0.disk.note_path(BOOKMARK_FILE);
-        let Ok(Ok(text)) = spawn_blocking(move || fs::read(path)).await else {
+        let Ok(Ok(text)) = memory::spawn_blocking(TheNode, move || fs::read(path)).await else {
             let is_new = self.own_replicas(&self.0.catalog.latest()).is_empty();
             if !is_new {
                 return Bookmark::After(Position::default());
@@ -109,7 +110,7 @@ impl Shards {
         let (path, line) = (self.0.disk.note_path(BOOKMARK_FILE), format!("{text:127}\n"));
         let write =
             move || File::options().create(true).truncate(false).write(true).open(path)?.write_all(line.as_bytes());
-        let _ = spawn_blocking(write).await;
+        let _ = memory::spawn_blocking(TheNode, write).await;
     }
 
     /// Reads the file, and tells the catalog if it is bad, so that nobody counts on it while repair fetches it again.
@@ -172,7 +173,7 @@ impl Shards {
         }
         if let Some(lose) = self.loss(file, segment) {
             let catalog = self.0.catalog.clone();
-            tokio::spawn(async move { catalog.take_steps(vec![lose]).await });
+            memory::spawn(TheNode, async move { catalog.take_steps(vec![lose]).await });
         }
         let latest = self.0.catalog.latest();
         let name = latest.table_by_id(segment.table).map(|table| format!("\"{}.{}\"", table.schema, table.name));

@@ -11,7 +11,7 @@ use std::{
 };
 
 use catalog::{Change, Snapshot};
-use memory::{Account, Cache};
+use memory::{Account, Cache, TheNode};
 use model::{ColumnStats, Result, TableId, TableStats, Type, Value, Version};
 use statistics::Collector;
 use tokio::{
@@ -120,7 +120,7 @@ impl Shards {
         let Ok(permit) = self.0.statistics.reports.clone().try_acquire_owned() else { return };
         let (shards, latest) = (self.clone(), self.0.catalog.latest());
         let is_material = rows.rows() * MATERIAL_ONE_IN >= latest.rows(table);
-        let report = tokio::spawn(async move {
+        let report = memory::spawn(TheNode, async move {
             let _permit = permit;
             let mut keepers = latest.home_shard(table).replicas.clone();
             keepers.sort_by_cached_key(|replica| shards.0.is_suspect(replica.node));

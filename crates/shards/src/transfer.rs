@@ -4,6 +4,7 @@ use std::{fs::File, io::Write, os::unix::fs::FileExt, sync::atomic::Ordering};
 
 use catalog::{MemberState, Segment};
 use health::{Mark, Monitor};
+use memory::TheNode;
 use model::{Error, NodeId, Replica, Result, SqlState, TableId, Version, hash::range_of};
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
@@ -144,7 +145,7 @@ impl Shards {
     /// Reads the whole file. It fails only for a reason that says nothing about the file.
     pub(crate) async fn is_sound(&self, file: FileId, segment: &Segment) -> Result<bool> {
         let path = file.path(&self.0.disk);
-        match tokio::task::spawn_blocking(move || Fingerprint::of(&path)).await.map_err(Error::internal)? {
+        match memory::spawn_blocking(TheNode, move || Fingerprint::of(&path)).await.map_err(Error::internal)? {
             Err(error) if error.state == SqlState::INSUFFICIENT_RESOURCES => Err(error),
             found => Ok(found == Ok(fingerprint(segment))),
         }

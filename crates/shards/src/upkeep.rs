@@ -8,6 +8,7 @@ use std::{
 };
 
 use futures::TryStreamExt;
+use memory::TheNode;
 use model::{Error, Result, TableId, Version};
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
@@ -40,9 +41,9 @@ pub struct Policy {
 }
 
 pub(crate) fn start(node: &Arc<StorageNode>) {
-    tokio::spawn(fill_caches(Arc::downgrade(node), node.catalog.changes()));
+    memory::spawn(TheNode, fill_caches(Arc::downgrade(node), node.catalog.changes()));
     let node = Arc::downgrade(node);
-    tokio::spawn(async move {
+    memory::spawn(TheNode, async move {
         loop {
             // Nodes that started together must not all ask together.
             sleep(SWEEP_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
@@ -79,8 +80,8 @@ impl Shards {
     pub async fn start_keeping(&self, policy: Policy, background: &Handle) {
         self.check_names().await;
         self.0.has_reported_losses.store(true, Ordering::SeqCst);
-        tokio::spawn(self.clone().watch_replicas(policy));
-        background.spawn(self.clone().work_on_replicas(policy));
+        memory::spawn(TheNode, self.clone().watch_replicas(policy));
+        memory::spawn_on(background, TheNode, self.clone().work_on_replicas(policy));
     }
 
     async fn watch_replicas(self, policy: Policy) -> Infallible {
@@ -105,7 +106,7 @@ impl Shards {
     pub(crate) async fn sweep(&self) -> Result<()> {
         let disk = self.0.disk.clone();
         let is_empty = move || Result::<_>::Ok(disk.files()?.next().is_none());
-        if tokio::task::spawn_blocking(is_empty).await.map_err(Error::internal)?? {
+        if memory::spawn_blocking(TheNode, is_empty).await.map_err(Error::internal)?? {
             return Ok(());
         }
         // A file that is written after this has an intent or a generation that the answer does not know, and so stays.
@@ -122,7 +123,7 @@ impl Shards {
             // One file that will not go must not keep all the others.
             Ok(disk.files()?.map(|found| found.and_then(delete_one)).fold(Ok(()), std::io::Result::and)?)
         };
-        tokio::task::spawn_blocking(delete).await.map_err(Error::internal)?
+        memory::spawn_blocking(TheNode, delete).await.map_err(Error::internal)?
     }
 
     /// `filled` has the version of each table's segments that is known to be here.

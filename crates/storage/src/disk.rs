@@ -10,7 +10,7 @@ use std::{
 };
 
 use itertools::Itertools;
-use memory::{DiskSpace, file_call};
+use memory::{DiskSpace, TheNode, file_call};
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -157,7 +157,7 @@ impl NewFile {
             self.rename(&path)?;
             Ok(sync_folders(&path)?)
         };
-        tokio::task::spawn_blocking(persist).await.map_err(Error::internal)?
+        memory::spawn_blocking(TheNode, persist).await.map_err(Error::internal)?
     }
 
     /// Gives the file its name without waiting for the disk. It is for files that can be fetched again.
@@ -204,7 +204,7 @@ pub fn damaged(path: &Path, why: impl fmt::Display) -> Error {
 
 /// Makes sure that the name of a file that was once given to `NewFile::persist` survives a loss of power.
 pub async fn sync_name(path: PathBuf) -> Result<()> {
-    Ok(tokio::task::spawn_blocking(move || sync_folders(&path)).await.map_err(Error::internal)??)
+    Ok(memory::spawn_blocking(TheNode, move || sync_folders(&path)).await.map_err(Error::internal)??)
 }
 
 /// The folder may be new, and whoever made it may not have synced the directory above it yet.

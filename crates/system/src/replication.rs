@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use catalog::{Catalog, Replication};
+use memory::TheNode;
 use tokio::{sync::Mutex, time::Instant};
 
 /// Anybody may ask for the metrics, and a report reads the catalog's whole list of segments. So one is kept this long.
@@ -25,7 +26,7 @@ impl LatestReport {
         }
         // A task of its own finishes a slow report even if the caller leaves, so that the next caller gets it.
         let catalog = catalog.clone();
-        let refresh = tokio::spawn(async move {
+        let refresh = memory::spawn(TheNode, async move {
             let report = async { catalog.replication(catalog.pin().await?.down()).await }.await.ok().map(Arc::new);
             *latest = Some((Instant::now(), report.clone()));
             report

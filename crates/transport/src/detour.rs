@@ -11,11 +11,11 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use memory::{Tasks, TheNode};
 use model::{NodeId, hash::remix};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
-    task::JoinSet,
     time::{sleep, timeout},
 };
 
@@ -91,7 +91,7 @@ impl TransportNode {
         let mut links = self.detours.links.lock();
         let link = links.entry(peer).or_insert_with(|| {
             let (alarm, alarms) = watch::channel(Weak::new());
-            self.io.spawn(look_after(Arc::downgrade(self), peer, alarms));
+            memory::spawn_on(&self.io, TheNode, look_after(Arc::downgrade(self), peer, alarms));
             Link { relay: None, alarm }
         });
         link.alarm.send_replace(witness);
@@ -162,7 +162,7 @@ async fn look_after(
         let route = search(&node, peer, &witness, round).await?;
         drop(turn);
         if let (Route::Through(_, relay), None) = (route, node.upgrade()?.detours.relay_to(peer)) {
-            tokio::spawn(relay::announce(node.clone(), relay, peer));
+            memory::spawn(TheNode, relay::announce(node.clone(), relay, peer));
         }
         if node.upgrade()?.take_route(peer, route) {
             let _ = timeout(timeouts::DETOUR_RECHECK_EVERY, alarms.changed()).await;
@@ -205,7 +205,8 @@ async fn search(node: &Weak<TransportNode>, peer: NodeId, witness: &Weak<Connect
             (reaches == Ok(true)).then_some((relay, address))
         }
     };
-    let mut answers: JoinSet<_> = relays.into_iter().map(ask).collect();
+    let mut answers = Tasks::default();
+    relays.into_iter().for_each(|relay| answers.spawn(TheNode, ask(relay)));
     let Some(first) = next_to_reach(&mut answers).await else { return Some(Route::Unknown) };
     // A change of relays ends connections, so the present one stays if it answers too.
     let preferred = async {
@@ -224,7 +225,7 @@ async fn search(node: &Weak<TransportNode>, peer: NodeId, witness: &Weak<Connect
     Some(if direct == Ok(true) || is_back() { Route::Direct } else { Route::Through(relay, address) })
 }
 
-async fn next_to_reach(answers: &mut JoinSet<Option<(NodeId, SocketAddr)>>) -> Option<(NodeId, SocketAddr)> {
+async fn next_to_reach(answers: &mut Tasks<Option<(NodeId, SocketAddr)>>) -> Option<(NodeId, SocketAddr)> {
     loop {
         if let Ok(Some(relay)) = answers.join_next().await? {
             return Some(relay);

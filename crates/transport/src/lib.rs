@@ -7,6 +7,8 @@
 //!
 //! It never knows what a message means.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
+
 mod call;
 mod carrier;
 mod channel;

@@ -10,11 +10,11 @@ use std::{
 };
 
 use health::{Ailment, Monitor, Resource};
+use memory::{Tasks, TheNode};
 use model::{NodeId, hash::remix};
 use timeouts::{DIRECT_PROBE, PROBE_EVERY, RELAYED_PROBE};
 use tokio::{
     sync::watch,
-    task::JoinSet,
     time::{sleep, timeout},
 };
 
@@ -77,7 +77,8 @@ async fn any_answers(
             }
         }
     };
-    let mut answers: JoinSet<_> = witnesses.iter().map(ask).collect();
+    let mut answers = Tasks::default();
+    witnesses.iter().for_each(|witness| answers.spawn(TheNode, ask(witness)));
     let first_answer = async {
         while let Some(answer) = answers.join_next().await {
             if answer.unwrap_or(false) {

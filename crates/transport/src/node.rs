@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use memory::Account;
+use memory::{Account, TheNode};
 use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::{
@@ -85,11 +85,11 @@ impl Transport {
         let (running, stopped) = oneshot::channel();
         let ours = secret.clone();
         let dial = move |io: &Handle, address, hello, connection| {
-            drop(io.spawn(socket::dial(address, hello, connection, ours.clone())))
+            drop(memory::spawn_on(io, TheNode, socket::dial(address, hello, connection, ours.clone())))
         };
         let transport = Self::new(address, runtime.handle().clone(), Box::new(dial), running, secret);
-        runtime.spawn(socket::accept_all(listener, Arc::downgrade(&transport.0)));
-        std::thread::Builder::new().name("io".into()).spawn(move || runtime.block_on(stopped))?;
+        memory::spawn_on(runtime.handle(), TheNode, socket::accept_all(listener, Arc::downgrade(&transport.0)));
+        memory::spawn_thread("io", TheNode, move || runtime.block_on(stopped))?;
         Ok(transport)
     }
 
@@ -122,9 +122,9 @@ impl Transport {
             }),
             handlers: Mutex::default(),
         });
-        node.io.spawn(ticks::run(Arc::downgrade(&node)));
+        memory::spawn_on(&node.io, TheNode, ticks::run(Arc::downgrade(&node)));
         let (weak, io) = (Arc::downgrade(&node), node.io.clone());
-        let relay = move |_, channel| drop(io.spawn(relay::serve(weak.clone(), channel)));
+        let relay = move |_, channel| drop(memory::spawn_on(&io, TheNode, relay::serve(weak.clone(), channel)));
         node.handlers.lock().services.insert(Service::Relay, Arc::new(relay));
         Self(node)
     }
@@ -198,7 +198,7 @@ impl Transport {
         let (runtime, handler) = (Handle::current(), Arc::new(handler));
         let spawn = move |from, channel| {
             let handler = handler.clone();
-            runtime.spawn(async move { handler(from, channel).await });
+            memory::spawn_on(&runtime, TheNode, async move { handler(from, channel).await });
         };
         let replaced = self.0.handlers.lock().services.insert(service, Arc::new(spawn));
         drop(replaced);
@@ -263,8 +263,8 @@ impl TransportNode {
         if to == state.me && self.is_open(&state) {
             let other_end = Connection::new(self, to, urgent, false);
             state.all.extend([connection.clone(), other_end.clone()]);
-            self.io.spawn(socket::short_circuit(connection.clone(), other_end.clone()));
-            self.io.spawn(socket::short_circuit(other_end, connection.clone()));
+            memory::spawn_on(&self.io, TheNode, socket::short_circuit(connection.clone(), other_end.clone()));
+            memory::spawn_on(&self.io, TheNode, socket::short_circuit(other_end, connection.clone()));
         } else {
             let address = state.addresses.get(&to).copied();
             if !self.dial(&mut state, &connection, to, address) {
@@ -302,7 +302,11 @@ impl TransportNode {
         match self.detours.relay_to(connection.peer) {
             Some((_, relay)) => {
                 connection.state.lock().is_relayed = true;
-                self.io.spawn(relay::dial(Arc::downgrade(self), relay, hello, connection.clone()));
+                memory::spawn_on(
+                    &self.io,
+                    TheNode,
+                    relay::dial(Arc::downgrade(self), relay, hello, connection.clone()),
+                );
             }
             None => (self.dialer)(&self.io, address, hello, connection.clone()),
         }

@@ -9,6 +9,7 @@ use std::{
     task::{Context, Poll},
 };
 
+use memory::TheNode;
 use tokio::{runtime::Handle, sync::oneshot};
 
 use crate::{
@@ -33,7 +34,7 @@ impl Transport {
             let (pipe, mut greeting) = (connect(address), Vec::new());
             hello.write(&mut greeting);
             pipe.write(greeting);
-            io.spawn(async move {
+            memory::spawn_on(io, TheNode, async move {
                 let Err(error) = pump(pipe, &connection, Vec::new(), hello.to == UNIDENTIFIED).await;
                 connection.break_off(error);
             });
@@ -44,7 +45,7 @@ impl Transport {
     /// Serves the far end of a pipe that another node has connected.
     pub fn accept(&self, pipe: impl Pipe) {
         let node = Arc::downgrade(&self.0);
-        self.io_runtime().spawn(async move {
+        memory::spawn_on(&self.io_runtime(), TheNode, async move {
             let mut input = Vec::new();
             while input.len() < Hello::BYTES {
                 input.extend(poll_fn(|context| pipe.poll_read(context)).await.ok()?);

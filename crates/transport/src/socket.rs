@@ -7,6 +7,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use memory::TheNode;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::{
     io::{AsyncReadExt, Interest},
@@ -57,7 +58,7 @@ pub async fn accept_all(listener: std::net::TcpListener, node: Weak<TransportNod
     let mut lobby = Lobby::new(MAX_GREETINGS, GREETINGS_DESCRIPTORS_DIVISOR, timeouts::HANDSHAKE);
     loop {
         let ((stream, _, place), node) = (lobby.next(&listener).await, node.clone());
-        tokio::spawn(async move {
+        memory::spawn(TheNode, async move {
             let Some((connection, proven)) = Box::pin(place.hold_for(greet(stream, node))).await.flatten() else {
                 return;
             };

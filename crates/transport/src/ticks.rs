@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use health::{Ailment, Resource};
+use memory::TheNode;
 use tokio::{sync::watch, time::MissedTickBehavior};
 
 use crate::{UNIDENTIFIED, carrier::lossy_peers, connection::Connection, link_probe, node::TransportNode};
@@ -14,7 +15,7 @@ pub async fn run(node: Weak<TransportNode>) {
     let mut ticks = tokio::time::interval(timeouts::CONNECTION_TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (link_in_doubt, doubts) = watch::channel(false);
-    tokio::spawn(link_probe::run(node.clone(), doubts));
+    memory::spawn(TheNode, link_probe::run(node.clone(), doubts));
     for turn in 0_u64.. {
         ticks.tick().await;
         let Some(node) = node.upgrade() else { return };

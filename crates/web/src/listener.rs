@@ -13,6 +13,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use memory::TheNode;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -57,7 +58,7 @@ pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, r
             let _ = oldest.await;
         }
         let connection = timeout(CONNECTION_LIFE, greet(socket, from, tls.clone(), routes.clone()));
-        open.push_back((transport::host_of(from), AbortOnDropHandle::new(tokio::spawn(connection))));
+        open.push_back((transport::host_of(from), AbortOnDropHandle::new(memory::spawn(TheNode, connection))));
     }
 }
 

@@ -1,5 +1,6 @@
 use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
+use memory::TheNode;
 use model::Version;
 use parking_lot::{Mutex, RwLock};
 use redb::{Database, ReadableDatabase};
@@ -60,7 +61,7 @@ impl Store {
         if let Some(database) = self.database.try_lock().filter(|_| !self.pages.uses_disk()) {
             return self.write_to(&database, work);
         }
-        match tokio::task::spawn_blocking(move || self.write(work)).await {
+        match memory::spawn_blocking(TheNode, move || self.write(work)).await {
             Ok(()) => {}
             // The runtime is shutting down, and the caller must not go on as if the rows had been written.
             Err(error) if error.is_cancelled() => std::future::pending().await,

@@ -7,6 +7,7 @@ use std::{
     },
 };
 
+use memory::TheNode;
 use model::format::CATALOG;
 use redb::{
     Database, DatabaseError, Durability, ReadTransaction, ReadableDatabase, ReadableTable, StorageError,
@@ -134,7 +135,7 @@ fn is_damage(error: &StorageError) -> bool {
 
 /// Runs disk work away from the thread that sends heartbeats.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
+    memory::spawn_blocking(TheNode, work).await?
 }
 
 #[cfg(test)]

@@ -206,6 +206,7 @@ impl ScalarUDFImpl for Function {
     }
 
     /// On a thread of its own, because one that is running a plan cannot wait for another.
+    #[expect(clippy::disallowed_methods, reason = "this runs in the child process, which the kernel bounds")]
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
         thread::scope(|scope| {
             let work = || for_each_row(&args, |row| self.runs.0.answer(row));

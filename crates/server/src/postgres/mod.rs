@@ -18,7 +18,7 @@ mod wire;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use interrupts::Interrupts;
-use memory::Governor;
+use memory::{Governor, TheNode};
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use session::{Engine, Grant, Quota, QuotaLimits, Session, SessionThreads};
@@ -91,16 +91,17 @@ impl PostgresFrontend {
     /// Clients log in on the runtime on which this runs, which then watches them while their sessions run elsewhere.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Result<()> {
         let mut lobby = Lobby::new(self.places.limits().common, STRANGERS_DESCRIPTORS_DIVISOR, STARTUP_WAIT);
-        let _probes = AbortOnDropHandle::new(tokio::spawn(self.clone().probe_clients()));
+        let _probes = AbortOnDropHandle::new(memory::spawn(TheNode, self.clone().probe_clients()));
         loop {
             let ((socket, from, place), frontend) = (lobby.next(&listener).await, self.clone());
-            tokio::spawn(async move {
+            memory::spawn(TheNode, async move {
                 let greeting = Box::pin(startup::greet(frontend.clone(), socket, from));
                 let Some(connection) = place.hold_for(greeting).await.flatten().map(Box::new) else { return };
                 let (interrupts, login) = (connection.interrupts(), connection.session.login());
                 let conversation = frontend.engine.in_turns(login.clone(), connection.converse());
                 // What a client has sent ahead is not started once it has left.
-                let session = AbortOnDropHandle::new(frontend.session_threads.0.spawn(conversation));
+                let session =
+                    AbortOnDropHandle::new(memory::spawn_on(&frontend.session_threads.0, TheNode, conversation));
                 tokio::select! {
                     _ = session => {}
                     () = interrupts.watch_for_hangup() => {}

@@ -3,6 +3,7 @@
 use std::{fs, io::ErrorKind, path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
+use memory::TheNode;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::NoTls;
 
@@ -27,7 +28,7 @@ pub async fn drain(dir: &Path, name: &str) -> Result<()> {
     // Nodes may have to be added or restarted for the drain to end.
     drop(directory);
     let (client, connection) = tokio_postgres::connect(&other.dsn, NoTls).await?;
-    tokio::spawn(connection);
+    memory::spawn(TheNode, connection);
 
     let status = "SELECT state, replicas FROM shardline.nodes WHERE node = $1 ORDER BY id DESC LIMIT 1";
     let (mut reported, mut holders_listed) = (None, None);

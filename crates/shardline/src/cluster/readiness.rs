@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
+use memory::TheNode;
 use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
@@ -95,7 +96,7 @@ pub async fn settled(layout: &Layout, mut asked: usize) -> Result<()> {
 /// How many the catalog has, and how many it will have. A node that is drained, or on its way there, is to be none.
 async fn voters(layout: &Layout, asked: usize) -> Result<(usize, usize), tokio_postgres::Error> {
     let (client, connection) = tokio_postgres::connect(&layout.nodes[asked].dsn, NoTls).await?;
-    tokio::spawn(connection);
+    memory::spawn(TheNode, connection);
     let members =
         client.query("SELECT node, is_voter, state FROM shardline.nodes WHERE state <> 'replaced'", &[]).await?;
     let stays =

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use memory::TheNode;
 use tracing::{Level, Metadata, callsite::Identifier};
 use tracing_subscriber::fmt::MakeWriter;
 
@@ -59,7 +60,7 @@ impl Log {
     pub fn start(mut sink: impl Write + Send + 'static) -> io::Result<Self> {
         let log = Self::default();
         let ours = log.clone();
-        thread::Builder::new().name(THREAD_NAME.into()).spawn(move || ours.write_all(&mut sink))?;
+        memory::spawn_thread(THREAD_NAME, TheNode, move || ours.write_all(&mut sink))?;
         Ok(log)
     }
 

@@ -127,7 +127,8 @@ impl Load<'_> {
         if !chunk.lines.is_empty() {
             // A chunk of long lines is far larger than what is reserved for it.
             let (parser, watch) = (self.parser.clone(), self.memory.watch_with(|_| Ok(())));
-            self.parsing.push_back(tokio::spawn(async move { watch.run(|| parser.parse(&chunk)) }));
+            self.parsing
+                .push_back(memory::spawn(watch, async move { memory::interruptible(|| parser.parse(&chunk))? }));
         }
     }
 
