@@ -10,4 +10,4 @@
 
 **Cost.** A restart in the middle of such a change may wait for one more voter. Testimony has a new field.
 
-**A bug of the first version.** Of four voters, Raft also replaces one with no joint configuration. If a wiped voter had just been replaced so by its successor, a restart of all waited for the wiped one for ever (seed 7006 of `the_cluster_comes_back_whenever_all_nodes_restart`). A voter that is only among the earlier ones now counts as empty once its successor answers. No test forces that moment.
+**A bug of the first version.** Of four voters, Raft also replaces one with no joint configuration. If a wiped voter had just been replaced so by its successor, a restart of all waited for the wiped one for ever (seed 7006 of `the_cluster_comes_back_whenever_all_nodes_restart`). A voter that is only among the earlier ones now counts as empty once its successor answers. `a_restart_of_all_waits_for_no_wiped_voter_whose_successor_has_just_got_its_vote` forces that moment.

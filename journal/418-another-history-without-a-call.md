@@ -10,6 +10,6 @@
 
 **Cost.** A comparison for each entry. It was not timed.
 
-**Not mended.** A lone node whose term is the higher one, as after more restarts, still deposes the others' leader. Histories that share their terms are told apart only by the digest.
+**Not mended here.** A lone node whose term is the higher one, as after more restarts: see [420](420-the-few-stop-and-not-the-majority.md). Histories that share their terms are told apart only by the digest.
 
 **A deposed leader.** In seed 2 of `a_voter_with_another_history_stops_and_keeps_its_log`, the message of a deposed leader with another history arrived first, and all three voters stopped. A voter now compares its history with no leader that Raft will turn away.

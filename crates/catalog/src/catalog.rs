@@ -423,6 +423,11 @@ impl Catalog {
         self.node.membership.leave().await;
     }
 
+    /// Each transfer of the whole state that waits is a receiver.
+    pub(crate) fn transfers_are_held(&self) -> &tokio::sync::watch::Sender<bool> {
+        &self.node.membership.transfers.are_held
+    }
+
     /// The positions in Raft's log that this node's disk still has.
     pub(crate) fn kept_log(&self) -> std::ops::RangeInclusive<u64> {
         self.node.membership.voter().expect("it votes").kept_log()

@@ -122,6 +122,8 @@ impl Client {
                 // A first choice is not remembered as a source: while the cluster starts, it is the founder for everybody.
                 if !any_voter || tried.len() > 1 {
                     *answered.lock() = Some(voter);
+                } else {
+                    answered.lock().take_if(|last| *last != voter);
                 }
                 if any_voter && tried.len() > 1 {
                     self.detour_began.lock().get_or_insert_with(Instant::now);
@@ -227,6 +229,28 @@ mod tests {
         is_behind.store(false, Relaxed);
         sleep(DETOUR).await;
         assert_eq!(source().await.unwrap(), "own");
+    }
+
+    #[tokio::test]
+    async fn a_detour_ends_when_the_nodes_own_voter_answers_again() {
+        let [other, me] = [1, 2].map(|id| {
+            let transport = Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+            transport.identify(1, NodeId(id));
+            transport
+        });
+        let is_behind = Arc::new(AtomicBool::new(true));
+        other.serve_calls(Service::Catalog, |_, _: Request| async { Ok(Answer::done(&())) });
+        me.serve_calls(Service::Catalog, move |_, _: Request| {
+            let elsewhere = Answer::AskAnother { leader: Some(NodeId(1)) };
+            std::future::ready(Ok(if is_behind.swap(false, Relaxed) { elsewhere } else { Answer::done(&()) }))
+        });
+        let voters = [&other, &me].map(|voter| (voter.me(), voter.local_address()));
+        let client = Client::new(me.me(), me.clone(), Arc::new(Directory::new(me.me(), me.clone(), &voters)));
+        for giver in [&other, &me] {
+            client.ask::<()>(Request::Deletions { after: Version(0), through: Version(0) }).await.unwrap();
+            let asked_for_later_pieces = client.candidates(*client.source.lock(), false).pop();
+            assert_eq!(asked_for_later_pieces, Some(giver.me()));
+        }
     }
 
     #[tokio::test]

@@ -4,7 +4,7 @@
 //! So each version also has a digest of the history up to it (`voter::epochs`). A node sends the latest that it has seen
 //! with its requests, and stops for good when the leader's history does not contain that.
 
-use model::{Error, SqlState, Version};
+use model::{Error, NodeId, SqlState, Version};
 use serde::{Deserialize, Serialize};
 
 /// One version of one history. The default is the empty catalog, with which every history begins.
@@ -13,6 +13,20 @@ pub struct HistoryMark {
     pub(crate) version: Version,
     /// Of two marks with the same digest, the later one's history contains the earlier one.
     pub(crate) digest: u64,
+}
+
+/// For one or two voters that have gone on from old disks, and meet a node of the cluster as it has since become.
+pub fn outgrown(met: NodeId) -> Error {
+    let message = format!("the cluster's catalog has another history than this node, as node {met} shows");
+    Error::new(SqlState::DATA_CORRUPTED, message)
+        .with_detail(
+            "This disk is from before the cluster grew, and has been used without the later nodes. What was written here \
+             since then is not in the cluster. This node has deleted nothing.",
+        )
+        .with_hint(
+            "To save those writes, start the node out of the others' reach and back it up. Then start it with an empty \
+             directory, and with --join.",
+        )
 }
 
 pub fn other_history(seen: HistoryMark) -> Error {

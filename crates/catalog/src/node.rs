@@ -162,6 +162,15 @@ impl CatalogNode {
         self.other_seeds().next().is_none() && self.directory.voters().iter().all(|&voter| voter == self.id)
     }
 
+    /// Whether this node was told of no peers, has yet to start its voter, and does not know the caller. Then its disk may
+    /// be from before the others joined, and only their calls can tell it of them.
+    pub fn is_starting_without(&self, caller: NodeId) -> bool {
+        self.other_seeds().next().is_none()
+            && self.follower.version() == Version(0)
+            && self.membership.voter().is_none()
+            && self.directory.addresses_of(caller).is_empty()
+    }
+
     pub fn halt(&self, reason: Error) -> Error {
         self.client.halt(reason)
     }
@@ -185,7 +194,10 @@ impl CatalogNode {
         let node = Arc::downgrade(self);
         self.transport.serve(Service::Tickets, move |from, channel| {
             let served = while_open(node.clone(), async move |node| match node.membership.voter() {
-                Some(voter) => voter.serve_claim(&node, from, channel).await,
+                Some(voter) => {
+                    node.membership.check_caller(&node, from).await?;
+                    voter.serve_claim(&node, from, channel).await
+                }
                 None => Ok(()),
             });
             async { drop(served.await) }
@@ -208,8 +220,14 @@ impl CatalogNode {
     }
 
     async fn answer(&self, from: NodeId, request: Request) -> Answer {
+        if self.membership.check_caller(self, from).await.is_err() {
+            return Answer::AskAnother { leader: None };
+        }
         match (request, self.membership.voter()) {
-            (Request::Compare(version), _) => {
+            (Request::Compare(version, address), _) => {
+                if self.is_starting_without(from) {
+                    Box::pin(self.presence_at(address)).await;
+                }
                 self.follower.announce(version);
                 Answer::done(&(self.follower.version(), *self.client.seen.borrow()))
             }
@@ -243,7 +261,7 @@ impl CatalogNode {
 
     /// Whether the other node answered.
     pub async fn compare_with(&self, other: NodeId) -> bool {
-        let request = Request::Compare(self.follower.version());
+        let request = Request::Compare(self.follower.version(), self.profile.address);
         let answer = self.transport.call(other, request.service(), &request).await;
         let Ok(Answer::Done(answer)) = answer else { return false };
         let Ok((version, theirs)) = model::decode::<(_, HistoryMark)>(&answer) else { return false };

@@ -1,6 +1,6 @@
 //! What nodes ask of the catalog.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use bytes::Bytes;
 use health::{Bulletin, Evidence, Verdict};
@@ -42,8 +42,8 @@ pub enum Request {
     Progress(Version),
     /// To any voter that has reached `through`, for the deletion vectors committed since `after`.
     Deletions { after: Version, through: Version },
-    /// To any node: the sender's version, for the receiver's and its `HistoryMark`. Whichever is behind then pulls.
-    Compare(Version),
+    /// To any node: the sender's version and address, for the receiver's and its `HistoryMark`. Whichever is behind then pulls.
+    Compare(Version, SocketAddr),
     /// To any node, for the time that it takes to fetch `Ballast` from this one.
     TimeLink(NodeId),
     /// To any node, for bytes that mean nothing.
@@ -126,7 +126,7 @@ impl Request {
             | Self::Bulletin(_)
             | Self::Vitals
             | Self::TimeLink(_)
-            | Self::Compare(_) => Service::Heartbeat,
+            | Self::Compare(..) => Service::Heartbeat,
             Self::Propose(_)
             | Self::Writes
             | Self::Ballast

@@ -7,19 +7,19 @@ use rand::{Rng, seq::SliceRandom};
 
 use crate::{
     cluster::{Cluster, PATIENCE},
-    disk, known_bug,
+    disk,
     runner::Runner,
 };
 
 /// Long enough for every wait and election that a start may take.
-const SETTLE: Duration = Duration::from_secs(30);
+pub const SETTLE: Duration = Duration::from_secs(30);
 
-fn create(cluster: &mut Cluster, machine: usize, view: &str) {
+pub fn create(cluster: &mut Cluster, machine: usize, view: &str) {
     cluster.execute(machine, &format!("CREATE VIEW {view} AS SELECT 1")).unwrap();
 }
 
 /// It may say that there is no catalog, but never that there is no such view.
-fn never_denies(cluster: &mut Cluster, machine: usize, view: &str) {
+pub fn never_denies(cluster: &mut Cluster, machine: usize, view: &str) {
     if cluster.is_up(machine)
         && let Err(error) = cluster.execute(machine, &format!("SELECT * FROM {view}"))
     {
@@ -27,12 +27,12 @@ fn never_denies(cluster: &mut Cluster, machine: usize, view: &str) {
     }
 }
 
-fn denies(cluster: &mut Cluster, machine: usize, view: &str) -> bool {
+pub fn denies(cluster: &mut Cluster, machine: usize, view: &str) -> bool {
     let select = format!("SELECT * FROM {view}");
     cluster.is_up(machine) && cluster.execute(machine, &select).is_err_and(|it| it.state == SqlState::UNDEFINED_TABLE)
 }
 
-fn all_have(cluster: &mut Cluster, view: &str) {
+pub fn all_have(cluster: &mut Cluster, view: &str) {
     cluster.await_all_up();
     cluster.run_for(SETTLE / 3);
     for machine in cluster.machines() {
@@ -235,54 +235,6 @@ fn voters_on_disks_from_a_smaller_cluster_wait_for_the_peers_that_they_were_told
     });
 }
 
-/// Nothing tells it from a cluster of one. Once it hears the others it must stop, and they must have lost nothing.
-#[test]
-fn a_first_node_that_was_told_of_no_peers_serves_no_old_disk() {
-    Runner::new(0..4).expect_no_failure(|seed, root| {
-        let mut cluster = Cluster::found(seed, root, 1);
-        cluster.may_halt = true;
-        let old = cluster.copy_disk(1);
-        let others = [cluster.add_machine(), cluster.add_machine()];
-        others.into_iter().for_each(|machine| cluster.join(machine, [1]));
-        cluster.await_all_up();
-        create(&mut cluster, 1, "v");
-        cluster.cut_power(1);
-        cluster.restore_disk(1, &old);
-        cluster.isolate(&[1]);
-        cluster.join(1, []);
-        cluster.run_for(SETTLE / 2);
-        known_bug::shows("a first node on an old disk denies no commit", !denies(&mut cluster, 1, "v"));
-
-        // It has no address at which to ask their leader about its history.
-        (0..[1, 40][seed as usize % 2]).for_each(|number| create(&mut cluster, 1, &format!("alone{number}")));
-        cluster.heal();
-        assert!(cluster.run_until(SETTLE, |cluster| !cluster.exits(1).is_empty()), "it went on");
-        cluster.kill(1);
-        all_have(&mut cluster, "v");
-        assert!(others.iter().all(|&machine| cluster.exits(machine).is_empty()));
-    });
-}
-
-/// Each paused process is a snapshot of a virtual machine, and its clone is what that machine did until it was restored.
-#[test]
-fn voters_that_are_restored_with_their_memory_lose_no_commit() {
-    Runner::new(0..2).expect_no_failure(|seed, root| {
-        let mut cluster = Cluster::found(seed, root, 3);
-        cluster.run_for(SETTLE / 10);
-        let restored = [2, 3];
-        restored.into_iter().for_each(|machine| cluster.set_paused(machine, true));
-        let twins = restored.map(|machine| cluster.clone_machine(machine));
-        cluster.isolate(&restored);
-        twins.into_iter().for_each(|twin| cluster.join(twin, [1]));
-        assert!(cluster.run_until(PATIENCE, |cluster| twins.iter().all(|&twin| cluster.is_up(twin))));
-        create(&mut cluster, 1, "v");
-        twins.into_iter().for_each(|twin| cluster.cut_power(twin));
-        restored.into_iter().for_each(|machine| cluster.set_paused(machine, false));
-        cluster.run_for(SETTLE);
-        known_bug::shows("voters that are restored with their memory deny no commit", !denies(&mut cluster, 2, "v"));
-    });
-}
-
 /// All voters return on old disks. A node without a vote remembers what they had, in its memory or only on its disk.
 #[test]
 fn a_node_that_meets_another_history_stops_and_the_others_go_on() {
@@ -343,6 +295,43 @@ fn a_voter_with_another_history_stops_and_keeps_its_log() {
         assert!(std::fs::read(cluster.voter_file(1)).unwrap().windows(11).any(|bytes| bytes == b"forgotten19"));
         all_have(&mut cluster, "later0");
     });
+}
+
+/// All voters go back to before a table was made. The node without a vote still has files of it.
+#[test]
+fn a_node_sweeps_no_files_by_a_catalog_that_was_rolled_back() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 6);
+        cluster.may_halt = true;
+        cluster.run_for(SETTLE);
+        let other = cluster.execute(1, "SELECT substr(node, 2)::int FROM shardline.nodes WHERE NOT is_voter").unwrap();
+        let Value::Int(other) = other[0][0] else { panic!() };
+        let (other, voters) = (other as usize, cluster.machines_but(&[other as usize]));
+        let old = Vec::from_iter(voters.iter().map(|&machine| cluster.copy_disk(machine)));
+        cluster.execute(other, "CREATE TABLE t AS SELECT n FROM generate_series(1, 2000) n").unwrap();
+        cluster.run_for(Duration::from_secs(3));
+        let files = files_in(&cluster.copy_disk(other).join("shards"));
+        assert!(files > files_in(&old[0].join("shards")), "it has no segment");
+        if seed % 2 == 0 {
+            cluster.kill(other);
+        }
+        voters.iter().for_each(|&machine| cluster.cut_power(machine));
+        for (&machine, old) in voters.iter().zip(&old) {
+            cluster.restore_disk(machine, old);
+            cluster.start(machine);
+        }
+        assert!(cluster.run_until(PATIENCE, |cluster| cluster.is_up(voters[0])));
+        (0..20).for_each(|number| create(&mut cluster, voters[0], &format!("later{number}")));
+        cluster.start(other);
+        cluster.run_for(3 * timeouts::LEASE);
+        assert!(!cluster.exits(other).is_empty());
+        assert_eq!(files_in(&cluster.copy_disk(other).join("shards")), files);
+    });
+}
+
+fn files_in(dir: &Path) -> usize {
+    let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| if path.is_dir() { files_in(&path) } else { 1 }).sum()
 }
 
 #[test]

@@ -112,6 +112,24 @@ fn a_wiped_node_that_loses_power_while_it_joins_comes_back_as_one_member() {
     });
 }
 
+/// Of four voters, Raft replaces one with no joint configuration. All lose power before any disk shows that as committed.
+#[test]
+fn a_restart_of_all_waits_for_no_wiped_voter_whose_successor_has_just_got_its_vote() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 4);
+        cluster.run_for(Duration::from_secs(3));
+        cluster.longest_disk_wait = Duration::from_millis(50);
+        let before = cluster.voters_known_to(1);
+        cluster.cut_power(4);
+        cluster.wipe(4);
+        cluster.start(4);
+        assert!(cluster.run_until(LONGEST_START, |it| before.iter().any(|old| !it.voters_known_to(1).contains(old))));
+        cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.machines().into_iter().for_each(|machine| cluster.start(machine));
+        cluster.await_all_up();
+    });
+}
+
 fn run(seed: u64, root: &Path) {
     let mut cluster = Cluster::found(seed, root, MACHINES.0 + seed as usize % (MACHINES.1 - MACHINES.0 + 1));
     cluster.longest_disk_wait = Duration::from_millis(*[2, 10, 50].choose(&mut cluster.random).unwrap());

@@ -91,6 +91,12 @@ pub const RETIRE_VOTER_AFTER: Duration = seconds(30);
 /// entry that it waits for may never have been committed, and have been lost with its only holder.
 pub const RELEARN_VOTE_FENCE_AFTER: Duration = seconds(4);
 
+/// A voter for which this much less time has passed than for another may have been restored with its memory.
+pub const MISSED_TIME_SHOWS: Duration = seconds(5);
+
+/// So may one that has not run for this long: some machines count the time that they were away.
+pub const LONGEST_VOTER_PAUSE: Duration = seconds(60);
+
 /// A disk that says "you are the only voter" may be from before the others joined, and names nobody to ask. But if there
 /// are others, a leader calls or a restarted member greets within this time.
 pub const LONE_VOTER_LISTENS_FOR: Duration = millis(1500);

@@ -154,6 +154,32 @@ async fn a_few_large_entries_shorten_the_log_as_many_small_ones_do() {
 }
 
 #[tokio::test]
+async fn a_voter_is_sent_the_state_once_however_many_small_commits_come_meanwhile() {
+    let mut cluster = Cluster::start(3).await;
+    let leader = cluster.leader().await;
+    let (catalog, away) = (cluster.node(leader).clone(), (leader + 1) % 3);
+    let commit_many = async || {
+        for _ in 0..150 {
+            catalog.reserve_table_id().await.unwrap();
+        }
+    };
+    cluster.stop(away).await;
+    commit_many().await;
+    catalog.transfers_are_held().send_replace(true);
+    let opening = cluster.begin_opening(away, false);
+    eventually(async || catalog.transfers_are_held().receiver_count() > 0).await;
+    let first_needed = *catalog.kept_log().end();
+    commit_many().await;
+    assert!(*catalog.kept_log().start() <= first_needed, "the entries after the state are gone");
+    catalog.transfers_are_held().send_replace(false);
+    cluster.adopt(away, patiently(opening).await.unwrap().unwrap());
+    cluster.create_table(leader, "orders").await;
+    eventually(async || cluster.node(away).own_state_reaches(catalog.latest().version()).await).await;
+    commit_many().await;
+    eventually(async || catalog.kept_log().count() < 100).await;
+}
+
+#[tokio::test]
 async fn a_wiped_voter_comes_back_as_a_new_node() {
     let mut cluster = Cluster::start(3).await;
     let table = cluster.create_table(0, "orders").await;

@@ -2,7 +2,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
-use model::Version;
+use model::{NodeId, Version};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder,
     storage::{EntryResponder, RaftStateMachine},
@@ -49,13 +49,17 @@ pub struct Machine {
 }
 
 /// What the I/O thread needs to know of the state, which it must never wait for.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Applied {
     pub version: Version,
     /// That of `version`.
     pub epoch: Epoch,
     pub gc_watermark: Version,
     pub intents: Intents,
+    /// The last id that has been given.
+    pub last_node: NodeId,
+    /// That of the last log entry.
+    pub log_index: u64,
     /// The size of the log entries that this process has applied.
     pub log_bytes: usize,
 }
@@ -248,6 +252,8 @@ impl Applied {
             epoch: Epoch::of(rows, state.records.version)?,
             gc_watermark: state.records.gc_watermark,
             intents: state.intents().clone(),
+            last_node: state.last_node(),
+            log_index: progress(rows)?.last_log_id.map_or(0, |entry| entry.index),
             log_bytes: 0,
         })
     }

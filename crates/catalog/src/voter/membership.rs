@@ -24,17 +24,25 @@ use transport::{Channel, Transport};
 
 use super::{
     Raft, Vote, Voter,
+    absence::AbsenceDetector,
     disk::{Disk, blocking},
     file::Unreadable,
+    leader::Office,
     log::Log,
     machine::Machine,
     network::{Appended, Ballot, Message, Network, Testified, receive, receive_image},
     raft_config,
     recovery::only_copy_lost,
     register::Register,
+    trimming::Transfers,
     vote_fence::{Standing, Testimony},
 };
-use crate::{HistoryMark, Snapshot, history::other_history, identity::Badge, node::CatalogNode};
+use crate::{
+    HistoryMark, Snapshot,
+    history::{other_history, outgrown},
+    identity::Badge,
+    node::CatalogNode,
+};
 
 const FILE: &str = "voter.redb";
 
@@ -65,6 +73,8 @@ pub struct Membership {
     /// The voter that last called on this node, and when.
     pub(super) called: watch::Sender<Option<(NodeId, Instant)>>,
     pub(super) register: Register,
+    pub(super) absence: AbsenceDetector,
+    pub transfers: Arc<Transfers>,
     /// Enough voters have testified for this process to know of every earlier one that has voted.
     pub(super) has_witnesses: watch::Sender<bool>,
     /// The addresses that an operator has written off, and when.
@@ -82,8 +92,20 @@ pub fn has_files(dir: &Path) -> io::Result<bool> {
 impl Membership {
     pub fn new(dir: PathBuf, transport: Transport) -> Self {
         let (disk, voter, called, has_witnesses, gone, has_taken_part, unreadable_tries) = Default::default();
-        let register = Register::new(transport);
-        Self { dir, disk, voter, called, register, has_witnesses, gone, has_taken_part, unreadable_tries }
+        let (register, (absence, transfers)) = (Register::new(transport), Default::default());
+        Self {
+            dir,
+            disk,
+            voter,
+            called,
+            register,
+            absence,
+            transfers,
+            has_witnesses,
+            gone,
+            has_taken_part,
+            unreadable_tries,
+        }
     }
 
     pub(super) fn path(&self) -> PathBuf {
@@ -91,7 +113,8 @@ impl Membership {
     }
 
     pub(super) fn network(&self, node: &CatalogNode) -> Network {
-        Network { transport: node.transport.clone(), vote_fence: Arc::default(), register: self.register.clone() }
+        let (register, absence, transfers) = (self.register.clone(), self.absence.clone(), self.transfers.clone());
+        Network { transport: node.transport.clone(), vote_fence: Arc::default(), register, absence, transfers }
     }
 
     pub async fn await_witnesses(&self) {
@@ -99,7 +122,17 @@ impl Membership {
     }
 
     pub fn voter(&self) -> Option<Arc<Voter>> {
-        self.voter.borrow().clone()
+        self.voter.borrow().clone().filter(|_| self.absence.absence().is_none())
+    }
+
+    /// Comes before every answer to another node. Otherwise a few voters on old disks would tell the sound ones to stop.
+    pub async fn check_caller(&self, node: &CatalogNode, caller: NodeId) -> Result<()> {
+        let Some(voter) = self.voter().filter(|_| caller != node.id) else { return Ok(()) };
+        match voter.is_outgrown(caller).await {
+            Some(false) => Ok(()),
+            Some(true) => Err(node.halt(outgrown(caller))),
+            None => Err(not_ready()),
+        }
     }
 
     /// Waits until Raft runs here and has applied the version.
@@ -124,14 +157,21 @@ impl Membership {
             while !wanted && called.borrow_and_update().is_none() {
                 let _ = called.changed().await;
             }
-            let result = self.take_part(node, &mut founding).await;
+            let result = tokio::select! {
+                result = self.take_part(node, &mut founding) => result,
+                never = self.absence.keep_looking() => match never {},
+            };
+            let absence = self.absence.absence();
             self.leave().await;
             if node.client.halted.borrow().is_some() {
                 return std::future::pending().await;
             }
             self.called.send_replace(None);
-            wanted = result.is_err();
-            if let Err(error) = result {
+            wanted = result.is_err() || absence.is_some();
+            if let Some(absence) = absence {
+                tracing::warn!("this node's catalog voter starts again, in case it was restored: {absence}");
+                sleep(PAUSE).await;
+            } else if let Err(error) = result {
                 tracing::error!("this node's catalog voter has stopped, and will start again: {error}");
                 sleep(RECOVER_AFTER).await;
             }
@@ -141,7 +181,10 @@ impl Membership {
     pub async fn leave(&self) {
         if let Some(voter) = self.voter.send_replace(None) {
             let _ = voter.raft.shutdown().await;
+            // The claims that it serves would keep its file open.
+            *voter.office.lock() = Office::default();
         }
+        self.absence.end();
         self.disk.lock().take();
     }
 
@@ -186,18 +229,20 @@ impl Membership {
         let mut log = Log(disk.clone());
         let machine = blocking(move || Machine::open(disk)).await?;
         let stored = machine.read(|state, _| Ok(Snapshot::new(&state.records, state.records.version, None))).await?;
-        let last_node = machine.read(|state, _| Ok(state.last_node())).await?;
+        let last_node = machine.applied().borrow().last_node;
         node.directory.remember(&stored);
 
         let own = self.testify().await?;
         log.0.set_voters(own.voters.membership());
         let founds = std::mem::take(founding) && own.last_log.is_none();
         let network = self.network(node);
+        self.absence.begin();
         if !founds {
             let vote_fence = self.learn_vote_fence(node, &network, &mut log, (&stored, last_node)).await?;
             *network.vote_fence.lock() = vote_fence;
         }
 
+        self.absence.run();
         let raft = Raft::new(node.id, Arc::new(raft_config()), network.clone(), log, machine.clone())
             .await
             .map_err(Error::internal)?;
@@ -210,7 +255,8 @@ impl Membership {
         tokio::select! {
             result = self.watch_over(node, &voter, &network) => result,
             result = voter.lead_when_elected(node) => result,
-            result = voter.trim_log() => result,
+            result = voter.trim_log(&self.transfers) => result,
+            _ = self.absence.until_absent() => Ok(()),
             result = scrub(&voter.machine.disk) => result,
             () = pass_on_versions(node, &voter) => Ok(()),
         }
@@ -268,9 +314,14 @@ impl Membership {
     /// Answers another voter's messages, one after the other.
     pub async fn serve(&self, node: &CatalogNode, from: NodeId, mut channel: Channel) -> Result<()> {
         loop {
-            let message = receive(&mut channel).await?;
-            let answer = self.answer(node, from, message, &mut channel).await;
-            channel.send(answer.unwrap_or_else(|error| model::encode(&Err::<(), _>(error)))).await?;
+            let (reading, message) = receive(&mut channel).await?;
+            let answer = async {
+                self.check_caller(node, from).await?;
+                self.absence.hear(reading)?;
+                self.answer(node, from, message, &mut channel).await
+            };
+            let answer = answer.await.unwrap_or_else(|error| model::encode(&Err::<(), _>(error)));
+            channel.send(model::encode(&(self.absence.reading(), answer))).await?;
         }
     }
 
@@ -339,6 +390,9 @@ impl Membership {
 
     async fn called_by(&self, node: &CatalogNode, leader: NodeId, vote: Vote) -> Result<Arc<Voter>> {
         self.called.send_replace(Some((leader, Instant::now())));
+        if node.is_starting_without(leader) {
+            node.directory.add_voters(&[leader]);
+        }
         let mut voter = self.voter.subscribe();
         if voter.borrow_and_update().is_none() {
             let _ = timeout(PAUSE, voter.changed()).await;

@@ -1,5 +1,6 @@
 //! The part of the catalog that only the few voters run: Raft, the state on disk, and the leader's duties.
 
+mod absence;
 mod disk;
 mod epochs;
 mod file;
@@ -12,6 +13,7 @@ mod network;
 mod queue;
 mod recovery;
 mod register;
+mod trimming;
 mod verdicts;
 mod vote_fence;
 
@@ -19,11 +21,16 @@ use std::{cmp::Ordering, sync::Arc};
 
 use health::Evidence;
 pub use membership::{Membership, has_files};
-use model::{Error, NodeId, Result, Version};
+use model::{NodeId, Version};
 use openraft::{EmptyNode, ReadPolicy, SnapshotPolicy, async_runtime::WatchReceiver, type_config::alias};
 use parking_lot::Mutex;
 
-use self::{epochs::Proposal, leader::Office, machine::Machine, vote_fence::VoteFence};
+use self::{
+    epochs::Proposal,
+    leader::Office,
+    machine::Machine,
+    vote_fence::{VoteFence, can_be_outnumbered},
+};
 use crate::{
     HistoryMark,
     protocol::{Answer, Pinned, Request, Writes},
@@ -39,12 +46,6 @@ type Vote = alias::VoteOf<Types>;
 type Voters = alias::StoredMembershipOf<Types>;
 type Progress = alias::SnapshotMetaOf<Types>;
 
-/// The log is cut back to this many entries whenever it has grown by as many. A voter further behind is sent the state.
-const KEPT_LOG_ENTRIES: u64 = if cfg!(test) { 32 } else { 1024 };
-
-/// Likewise in bytes, since an entry may have hundreds of kilobytes, and the same disk holds each again in the state.
-const KEPT_LOG_BYTES: usize = if cfg!(test) { 256 << 10 } else { 24 << 20 };
-
 fn raft_config() -> openraft::Config {
     openraft::Config {
         heartbeat_interval: timeouts::RAFT_HEARTBEAT.as_millis() as u64,
@@ -55,8 +56,9 @@ fn raft_config() -> openraft::Config {
         enable_elect: false,
         enable_leader_restore: Some(false),
         allow_log_reversion: Some(true),
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(KEPT_LOG_ENTRIES),
-        max_in_snapshot_log_to_keep: KEPT_LOG_ENTRIES,
+        // See `trimming`.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
         install_snapshot_timeout: 600_000,
         backoff: Some("100ms ...1s".into()),
         api_channel_size: Some(1024),
@@ -95,6 +97,20 @@ impl Voter {
             Some(answer) => answer,
             None => Answer::AskAnother { leader: self.raft.current_leader().await },
         }
+    }
+
+    /// Whether this voter leads so few that they may be on disks from before most nodes joined, and `caller` has an id that
+    /// they never gave. Then it must not pass for the caller's leader. None if that cannot be told just now.
+    pub async fn is_outgrown(&self, caller: NodeId) -> Option<bool> {
+        let is_stranger = || caller > self.machine.applied().borrow().last_node;
+        // A new leader may not have applied another voter's join yet, and cannot without that voter.
+        let are_few =
+            || can_be_outnumbered(self.raft.voter_ids().count()) && self.raft.voter_ids().all(|it| it != caller);
+        if !(is_stranger() && self.is_leader() && are_few()) {
+            return Some(false);
+        }
+        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+        Some(is_stranger())
     }
 
     /// None if another voter should be asked. Only the leader says no, since any other may be the one that is wrong.
@@ -235,7 +251,7 @@ impl Voter {
                 Answer::done(&())
             }
             Request::After(..)
-            | Request::Compare(_)
+            | Request::Compare(..)
             | Request::Bulletin(_)
             | Request::Vitals
             | Request::TimeLink(_)
@@ -243,21 +259,6 @@ impl Voter {
                 return None;
             }
         })
-    }
-
-    /// Raft itself counts only entries. Returns when it has stopped.
-    async fn trim_log(&self) -> Result<()> {
-        let mut applied = self.machine.applied();
-        loop {
-            // Raft purges only what a snapshot covers. Making one costs nothing.
-            let mark = self.raft.data_metrics().borrow_watched().last_applied;
-            self.raft.trigger().snapshot().await.map_err(Error::internal)?;
-            let goal = applied.borrow().log_bytes + KEPT_LOG_BYTES;
-            applied.wait_for(|applied| applied.log_bytes >= goal).await.map(drop).map_err(Error::internal)?;
-            if let Some(mark) = mark {
-                self.raft.trigger().purge_log(mark.index).await.map_err(Error::internal)?;
-            }
-        }
     }
 
     pub async fn reach(&self, version: Version) -> Option<()> {

@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use model::{Error, NodeId, Result};
 use openraft::{
     EmptyNode, RaftNetworkFactory, RaftNetworkV2,
@@ -23,14 +24,16 @@ use transport::{Channel, Service, Transport};
 
 use super::{
     LogId, Progress, Types, Vote,
+    absence::{AbsenceDetector, Reading},
     disk::blocking,
     machine::{Image, Piece},
     register::{Incarnations, Register},
+    trimming::Transfers,
     vote_fence::{Testimony, VoteFence},
 };
 use crate::{HistoryMark, state::rows::decode};
 
-/// What voters say to each other. Each is answered by a `Result`.
+/// What voters say to each other. Each is answered by a `Result`, and both follow their sender's `Option<Reading>`.
 #[derive(Serialize, Deserialize)]
 pub enum Message {
     Append(AppendEntriesRequest<Types>),
@@ -88,6 +91,8 @@ pub struct Network {
     pub transport: Transport,
     pub vote_fence: Arc<Mutex<VoteFence>>,
     pub register: Register,
+    pub absence: AbsenceDetector,
+    pub transfers: Arc<Transfers>,
 }
 
 pub struct Peer {
@@ -114,11 +119,28 @@ impl RaftNetworkFactory<Types> for Network {
 impl Peer {
     pub async fn call<T: DeserializeOwned>(&mut self, message: Message) -> Result<T> {
         let mut channel = self.channel.take().unwrap_or_else(|| self.network.transport.open(self.node, Service::Raft));
-        channel.send(model::encode(&message)).await?;
-        let answer = tokio::time::timeout(timeouts::RAFT_ANSWER, receive::<Result<T>>(&mut channel)).await;
+        self.send(&mut channel, message).await?;
+        let answer = tokio::time::timeout(timeouts::RAFT_ANSWER, self.receive_answer(&mut channel)).await;
         let answer = answer.map_err(|_| Error::unreachable(self.node, "no answer"))??;
         self.channel = Some(channel);
         answer
+    }
+
+    async fn send(&self, channel: &mut Channel, message: Message) -> Result<()> {
+        let reading = self.network.absence.reading();
+        self.check_presence()?;
+        channel.send(model::encode(&(reading, message))).await
+    }
+
+    async fn receive_answer<T: DeserializeOwned>(&self, channel: &mut Channel) -> Result<Result<T>> {
+        let (reading, answer): (Option<Reading>, Bytes) = receive(channel).await?;
+        self.network.absence.hear(reading)?;
+        self.check_presence()?;
+        model::decode(&answer)
+    }
+
+    fn check_presence(&self) -> Result<()> {
+        self.network.absence.absence().map_or(Ok(()), |absence| Err(Error::internal(absence)))
     }
 
     async fn canvass(
@@ -139,14 +161,20 @@ impl Peer {
 
     async fn send_image(&mut self, vote: Vote, image: SnapshotOf<Types, Image>) -> Result<SnapshotResponse<Types>> {
         let mut channel = self.network.transport.open(self.node, Service::Raft);
-        channel.send(model::encode(&Message::Image(vote, image.meta))).await?;
-        let mut pieces = image.snapshot;
+        self.send(&mut channel, Message::Image(vote, image.meta)).await?;
+        let (mut pieces, mut sent_bytes) = (image.snapshot, 0);
+        self.network.transfers.note(self.node, sent_bytes);
+        #[cfg(test)]
+        drop(self.network.transfers.are_held.subscribe().wait_for(|are_held| !are_held).await);
         loop {
             let piece;
             (piece, pieces) = blocking(move || Ok((pieces.next().transpose()?.unwrap_or_default(), pieces))).await?;
-            channel.send(model::encode(&piece)).await?;
+            let bytes = model::encode(&piece);
+            sent_bytes += bytes.len();
+            channel.send(bytes).await?;
+            self.network.transfers.note(self.node, sent_bytes);
             if piece.is_empty() {
-                return receive(&mut channel).await?;
+                return self.receive_answer(&mut channel).await?;
             }
         }
     }
@@ -200,10 +228,11 @@ impl RaftNetworkV2<Types> for Peer {
         cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        tokio::select! {
-            answer = self.send_image(vote, image) => Ok(answer.map_err(unreachable)?),
+        let answer = tokio::select! {
+            answer = self.send_image(vote, image) => answer.map_err(|error| unreachable(error).into()),
             closed = cancelled => Err(closed.into()),
-        }
+        };
+        answer.inspect_err(|_| self.network.transfers.give_up(self.node))
     }
 }
 

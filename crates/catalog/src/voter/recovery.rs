@@ -17,9 +17,9 @@ use super::{
     log::Log,
     membership::{Membership, PAUSE},
     network::{Message, Network, Testified},
-    vote_fence::{Standing, Testimony, VoteFence, deciding_sets, fencing_vote, latest_voters},
+    vote_fence::{Standing, Testimony, VoteFence, deciding_sets, discount_forks, fencing_vote, latest_voters},
 };
-use crate::{MemberState, Snapshot, admission::Presence, node::CatalogNode};
+use crate::{MemberState, Snapshot, admission::Presence, history::outgrown, node::CatalogNode};
 
 /// How long a voter is given to testify. All are waited for that long, even when fewer would do: one that holds the
 /// only other copy of an entry still on its way to a majority makes the vote fence safer.
@@ -45,6 +45,7 @@ impl Membership {
         loop {
             // Only witnesses that have recorded this process's incarnation give it a vote fence.
             let is_recorded = node.transport.incarnation().is_some();
+            self.absence.begin();
             let (own, others) = tokio::select! {
                 heard = self.hear_witnesses(node, network) => heard?,
                 () = node.transport.incarnated(), if !is_recorded => continue,
@@ -171,6 +172,9 @@ impl Membership {
             own.standing = Standing::Gone;
         }
         let others = self.ask_witnesses(node, network, &own, !is_recording).await;
+        if let Some((&witness, _)) = others.iter().find(|(_, other)| own.has_forked_from(other)) {
+            return Err(node.halt(outgrown(witness)));
+        }
         Ok((own, others))
     }
 
@@ -216,6 +220,7 @@ impl Membership {
                     node.directory.fill_in(fresh);
                     node.directory.remember_addresses(known);
                     others.insert(voter, testimony);
+                    discount_forks(own, &mut others);
                 }
                 if node.directory.addresses_of(voter).iter().any(|address| self.is_gone(address)) {
                     let testimony = others.entry(voter).or_default();

@@ -67,6 +67,15 @@ impl Testimony {
         })
     }
 
+    /// Whether a few voters have gone on by themselves, from disks that are older than a change which `other` knows to be
+    /// committed. Each of so few is in every majority, so in one history none of their logs could pass that change by.
+    pub fn has_forked_from(&self, other: &Self) -> bool {
+        let committed = *other.earlier_voters.as_ref().unwrap_or(&other.voters).log_id();
+        can_be_outnumbered(self.voters.voter_ids().count())
+            && *self.voters.log_id() < committed
+            && self.last_log > committed
+    }
+
     /// Whether the disk is known to have forgotten, and no operator has accepted that.
     pub fn is_blank(&self) -> bool {
         self.last_log.is_none() && self.standing != Standing::Gone
@@ -79,6 +88,19 @@ impl fmt::Display for Testimony {
         let sets = self.voters.membership().get_joint_config().iter();
         let voters = Vec::from_iter(sets.map(|set| Vec::from_iter(set.iter().map(|voter| voter.0))));
         write!(f, "vote {vote}, log through {last_log}, voters {voters:?}, {:?}", self.standing)
+    }
+}
+
+/// Whether the cluster can have grown until it has a majority without these many voters.
+pub fn can_be_outnumbered(voters: usize) -> bool {
+    voters <= placement::MAX_VOTERS / 2
+}
+
+/// The log of another history may have the highest term, but is worth no more than an empty disk.
+pub fn discount_forks(own: &Testimony, others: &mut BTreeMap<NodeId, Testimony>) {
+    let all = Vec::from_iter(others.values().chain([own]).cloned());
+    for forked in others.values_mut().filter(|it| all.iter().any(|other| it.has_forked_from(other))) {
+        *forked = Testimony { vote: forked.vote, ..Testimony::default() };
     }
 }
 

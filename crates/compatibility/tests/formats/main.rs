@@ -12,8 +12,13 @@ use std::{
 const NOT_BETWEEN_NODES: [&str; 5] = ["fuzzer/", "introspection/", "loader/", "shardline/", "workloads/"];
 
 /// What these files declare is sent and not stored. Whatever else the catalog serializes is taken to be stored.
-const CATALOG_MESSAGES: [&str; 4] =
-    ["catalog/src/admission.rs", "catalog/src/protocol.rs", "catalog/src/ticket.rs", "catalog/src/voter/network.rs"];
+const CATALOG_MESSAGES: [&str; 5] = [
+    "catalog/src/admission.rs",
+    "catalog/src/protocol.rs",
+    "catalog/src/ticket.rs",
+    "catalog/src/voter/absence.rs",
+    "catalog/src/voter/network.rs",
+];
 
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")

@@ -1,5 +1,7 @@
 //! Machines, the time that passes for them, and what can be done to them.
 
+mod clients;
+
 use std::{
     fs,
     net::SocketAddr,
@@ -8,16 +10,15 @@ use std::{
     time::Duration,
 };
 
-use futures::TryStreamExt;
-use model::{Error, Result, SqlState, Value};
+use model::{Error, SqlState};
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use server::{Config, Policy, Start};
-use session::{Engine, Outcome};
-use sql::SessionCommand;
+use session::Engine;
 use tokio::sync::watch;
 use transport::Transport;
 
+pub use self::clients::Reply;
 use crate::{
     disk,
     network::{Arrival, Network, Pipe},
@@ -67,6 +68,8 @@ struct Machine {
     node: Option<SimulatedNode>,
     /// How far its steady clock has jumped ahead.
     leap: Duration,
+    /// How long both of its clocks have stood still.
+    missed: Duration,
     wall_clock_start: Duration,
     /// Why its processes have ended by themselves.
     exits: Vec<Error>,
@@ -83,9 +86,6 @@ struct SimulatedNode {
     disk_due: Option<Duration>,
     is_disk_hung: bool,
 }
-
-/// When a statement ended, and its last rows. It stays empty if the node dies first.
-pub type Reply = Arc<OnceLock<(Duration, Result<Vec<Vec<Value>>>)>>;
 
 impl Cluster {
     /// A new cluster, with all nodes up.
@@ -275,6 +275,11 @@ impl Cluster {
         self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().suspected()
     }
 
+    /// The node must be up.
+    pub fn voters_known_to(&self, machine: usize) -> Vec<model::NodeId> {
+        self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().latest().voters().to_vec()
+    }
+
     /// The node must be running.
     pub fn transport(&self, machine: usize) -> &Transport {
         &self.machines[machine - 1].node.as_ref().unwrap().transport
@@ -352,6 +357,11 @@ impl Cluster {
         self.machines[machine - 1].wall_clock_start = by(self.machines[machine - 1].wall_clock_start);
     }
 
+    /// For a paused machine: its clocks have not counted so much of the pause.
+    pub fn miss_time(&mut self, machine: usize, time: Duration) {
+        self.machines[machine - 1].missed += time;
+    }
+
     /// The wall clock goes anywhere within a year, and the steady one leaps ahead, as when a machine wakes up.
     pub fn jump_clocks(&mut self, machine: usize, leap: Duration) {
         self.note(format_args!("n{machine}'s clocks jump, the steady one by {leap:?}"));
@@ -359,76 +369,6 @@ impl Cluster {
         self.machines[machine - 1].wall_clock_start =
             self.random.random_range(EPOCH - half_a_year..EPOCH + half_a_year);
         self.machines[machine - 1].leap += leap;
-    }
-
-    /// Runs the statements in a new session. The node must be up. A COPY is sent the last batch that was selected.
-    pub fn submit(&mut self, machine: usize, text: &str) -> Reply {
-        self.submit_as(machine, None, text)
-    }
-
-    /// With a name and a password, it logs in first.
-    pub fn submit_as(&mut self, machine: usize, login: Option<[&'static str; 2]>, text: &str) -> Reply {
-        let now = self.now();
-        let node = self.machines[machine - 1].node.as_mut().unwrap();
-        let (engine, statements) = (node.engine.get().unwrap().clone(), sql::parse(text).unwrap());
-        let reply = Reply::default();
-        let (answered, mut held) = (reply.clone(), self.holds_commits.subscribe());
-        node.due = now;
-        node.process.runtime.spawn(async move {
-            let outcome = async {
-                let mut session = match login {
-                    Some([user, password]) => {
-                        engine.log_in(user, password, "simulation", [127, 0, 0, 1].into()).await?
-                    }
-                    None => engine.session("simulation", "simulation"),
-                };
-                let (mut rows, mut last_batch) = (Vec::new(), None);
-                for statement in &statements {
-                    if let Some(SessionCommand::Commit) = statement.session_command() {
-                        let _ = held.wait_for(|held| !held).await;
-                    }
-                    match session.execute(statement, &[]).await? {
-                        Outcome::Rows { mut batches, .. } => {
-                            while let Some(batch) = batches.try_next().await? {
-                                let row = |row| batch.columns().iter().map(|c| Value::from_array(c, row)).collect();
-                                rows.extend((0..batch.num_rows()).map(row));
-                                last_batch = Some(batch);
-                            }
-                        }
-                        Outcome::CopyIn(mut copy) => {
-                            copy.push(last_batch.take().unwrap()).await?;
-                            session.finish_copy(copy).await?;
-                        }
-                        Outcome::Done { .. } => {}
-                    }
-                }
-                Ok(rows)
-            };
-            let outcome = outcome.await;
-            answered.get_or_init(|| (PRESENT.lock().0, outcome));
-        });
-        reply
-    }
-
-    /// Runs a task beside the node's own. The node must be up.
-    pub fn spawn_on<F: Future<Output = ()> + Send + 'static>(
-        &mut self,
-        machine: usize,
-        task: impl FnOnce(Arc<Engine>) -> F,
-    ) {
-        let node = self.machines[machine - 1].node.as_mut().unwrap();
-        node.process.runtime.spawn(task(node.engine.get().unwrap().clone()));
-    }
-
-    pub fn execute(&mut self, machine: usize, text: &str) -> Result<Vec<Vec<Value>>> {
-        let reply = self.submit(machine, text);
-        self.await_reply(&reply)
-    }
-
-    #[track_caller]
-    pub fn await_reply(&mut self, reply: &Reply) -> Result<Vec<Vec<Value>>> {
-        assert!(self.run_until(PATIENCE, |_| reply.get().is_some()), "a statement was never answered");
-        reply.get().unwrap().1.clone()
     }
 
     pub fn await_all_up(&mut self) {
@@ -512,9 +452,9 @@ impl Cluster {
     }
 
     fn enter(&self, machine: usize) {
-        let (now, Machine { leap, wall_clock_start, .. }) = (self.now(), &self.machines[machine - 1]);
+        let (now, Machine { leap, missed, wall_clock_start, .. }) = (self.now(), &self.machines[machine - 1]);
         // Code may look a while into the past, which a machine that has just booted does not have.
-        system::set_clocks(Duration::from_secs(86_400) + now + *leap, *wall_clock_start + now);
+        system::set_clocks(Duration::from_secs(86_400) + now + *leap - *missed, *wall_clock_start + now - *missed);
         *PRESENT.lock() = (now, machine);
     }
 

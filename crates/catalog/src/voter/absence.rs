@@ -1,0 +1,136 @@
+//! A voter that is restored together with its memory, as from a live snapshot of a virtual machine, does not start, and so
+//! would ask for no `vote_fence`. Only clocks can show that it was away. When they do, it stops Raft and starts again.
+//!
+//! The running voters keep a *common clock*: each advances it by its own steady clock, sends it with every message, and
+//! takes on any later reading that it hears. Delays only make a reading earlier. So one that is far ahead shows time that
+//! has passed without this voter, whatever the wall clocks say.
+//!
+//! A false alarm costs what a restart does. Nothing here lets a voter do what it otherwise could not.
+
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use model::{Error, Result, SqlState};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use timeouts::{LONGEST_VOTER_PAUSE, MISSED_TIME_SHOWS, RAFT_ANSWER};
+use tokio::time::{Instant, sleep};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Holds nothing while this node has no part in Raft.
+#[derive(Clone, Default)]
+pub struct AbsenceDetector(Arc<Mutex<Option<Clocks>>>);
+
+/// What a running voter sends with its messages and answers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    common: Duration,
+    is_wall_clock_stepped: bool,
+}
+
+/// As they were at the last look.
+struct Clocks {
+    steady: Instant,
+    wall: SystemTime,
+    /// None until this voter hears it, or starts it.
+    common: Option<Duration>,
+    /// When it was set forward, as after a restore. The next voter that speaks shows whether time was missed.
+    wall_clock_stepped_at: Option<Duration>,
+    is_running: bool,
+    /// What showed that this voter was away.
+    absence: Option<&'static str>,
+}
+
+impl AbsenceDetector {
+    /// Before the voter hears the witnesses, which makes up for any earlier absence.
+    pub fn begin(&self) {
+        let (steady, wall) = (Instant::now(), SystemTime::now());
+        *self.0.lock() =
+            Some(Clocks { steady, wall, common: None, wall_clock_stepped_at: None, is_running: false, absence: None });
+    }
+
+    /// When Raft starts.
+    pub fn run(&self) {
+        self.look(|clocks| (clocks.common, clocks.is_running) = (clocks.common.or(Some(Duration::ZERO)), true));
+    }
+
+    pub fn end(&self) {
+        *self.0.lock() = None;
+    }
+
+    /// A process that wakes up may take its tasks in any order, so each of them asks before it acts as a voter.
+    pub fn absence(&self) -> Option<&'static str> {
+        self.look(|clocks| clocks.absence)?
+    }
+
+    pub async fn until_absent(&self) -> &'static str {
+        loop {
+            match self.absence() {
+                Some(absence) => return absence,
+                None => sleep(LOOK_EVERY / 4).await,
+            }
+        }
+    }
+
+    /// Tells a long wait from a long pause.
+    pub async fn keep_looking(&self) -> Infallible {
+        loop {
+            sleep(LOOK_EVERY).await;
+            self.absence();
+        }
+    }
+
+    pub fn reading(&self) -> Option<Reading> {
+        let read = |clocks: &mut Clocks| {
+            let common = clocks.common.filter(|_| clocks.is_running && clocks.absence.is_none())?;
+            Some(Reading { common, is_wall_clock_stepped: clocks.wall_clock_stepped_at.is_some() })
+        };
+        self.look(read)?
+    }
+
+    /// Fails if the reading is older than any answer is waited for. Its sender may be a restored leader, which would
+    /// number new entries as it did those that it has forgotten.
+    pub fn hear(&self, reading: Option<Reading>) -> Result<()> {
+        match reading.and_then(|reading| self.look(|clocks| clocks.hear(reading))) {
+            Some(false) => Err(Error::new(SqlState::NODE_UNAVAILABLE, "a voter's message is from too long ago")),
+            _ => Ok(()),
+        }
+    }
+
+    fn look<T>(&self, then: impl FnOnce(&mut Clocks) -> T) -> Option<T> {
+        let mut clocks = self.0.lock();
+        let clocks = clocks.as_mut()?;
+        let (steady, wall) = (Instant::now(), SystemTime::now());
+        let passed = steady - std::mem::replace(&mut clocks.steady, steady);
+        let passed_on_wall = wall.duration_since(std::mem::replace(&mut clocks.wall, wall)).unwrap_or_default();
+        clocks.common = clocks.common.map(|common| common + passed);
+        if passed_on_wall > passed + MISSED_TIME_SHOWS {
+            clocks.wall_clock_stepped_at = Some(clocks.common.unwrap_or_default());
+        }
+        if passed > LONGEST_VOTER_PAUSE {
+            clocks.absence = Some("it has not run for long");
+        }
+        Some(then(clocks))
+    }
+}
+
+impl Clocks {
+    /// Whether the reading is recent.
+    fn hear(&mut self, theirs: Reading) -> bool {
+        let own = self.common.unwrap_or(theirs.common);
+        self.common = Some(own.max(theirs.common));
+        if theirs.common > own + MISSED_TIME_SHOWS {
+            self.absence = Some("more time has passed for another voter");
+        } else if self.wall_clock_stepped_at.is_some() && theirs.is_wall_clock_stepped {
+            self.absence = Some("its wall clock and another voter's have both been set forward");
+        } else if own <= theirs.common + MISSED_TIME_SHOWS {
+            // A message that was in the snapshot shows nothing.
+            self.wall_clock_stepped_at.take_if(|stepped| theirs.common > *stepped + LOOK_EVERY);
+        }
+        own <= theirs.common + RAFT_ANSWER
+    }
+}

@@ -1,0 +1,88 @@
+//! Statements and tasks that a test runs on the nodes.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use futures::TryStreamExt;
+use model::{Result, Value};
+use session::{Engine, Outcome};
+use sql::SessionCommand;
+
+use super::{Cluster, PATIENCE, PRESENT};
+
+/// When a statement ended, and its last rows. It stays empty if the node dies first.
+pub type Reply = Arc<OnceLock<(Duration, Result<Vec<Vec<Value>>>)>>;
+
+impl Cluster {
+    /// Runs the statements in a new session. The node must be up. A COPY is sent the last batch that was selected.
+    pub fn submit(&mut self, machine: usize, text: &str) -> Reply {
+        self.submit_as(machine, None, text)
+    }
+
+    /// With a name and a password, it logs in first.
+    pub fn submit_as(&mut self, machine: usize, login: Option<[&'static str; 2]>, text: &str) -> Reply {
+        let now = self.now();
+        let node = self.machines[machine - 1].node.as_mut().unwrap();
+        let (engine, statements) = (node.engine.get().unwrap().clone(), sql::parse(text).unwrap());
+        let reply = Reply::default();
+        let (answered, mut held) = (reply.clone(), self.holds_commits.subscribe());
+        node.due = now;
+        node.process.runtime.spawn(async move {
+            let outcome = async {
+                let mut session = match login {
+                    Some([user, password]) => {
+                        engine.log_in(user, password, "simulation", [127, 0, 0, 1].into()).await?
+                    }
+                    None => engine.session("simulation", "simulation"),
+                };
+                let (mut rows, mut last_batch) = (Vec::new(), None);
+                for statement in &statements {
+                    if let Some(SessionCommand::Commit) = statement.session_command() {
+                        let _ = held.wait_for(|held| !held).await;
+                    }
+                    match session.execute(statement, &[]).await? {
+                        Outcome::Rows { mut batches, .. } => {
+                            while let Some(batch) = batches.try_next().await? {
+                                let row = |row| batch.columns().iter().map(|c| Value::from_array(c, row)).collect();
+                                rows.extend((0..batch.num_rows()).map(row));
+                                last_batch = Some(batch);
+                            }
+                        }
+                        Outcome::CopyIn(mut copy) => {
+                            copy.push(last_batch.take().unwrap()).await?;
+                            session.finish_copy(copy).await?;
+                        }
+                        Outcome::Done { .. } => {}
+                    }
+                }
+                Ok(rows)
+            };
+            let outcome = outcome.await;
+            answered.get_or_init(|| (PRESENT.lock().0, outcome));
+        });
+        reply
+    }
+
+    /// Runs a task beside the node's own. The node must be up.
+    pub fn spawn_on<F: Future<Output = ()> + Send + 'static>(
+        &mut self,
+        machine: usize,
+        task: impl FnOnce(Arc<Engine>) -> F,
+    ) {
+        let node = self.machines[machine - 1].node.as_mut().unwrap();
+        node.process.runtime.spawn(task(node.engine.get().unwrap().clone()));
+    }
+
+    pub fn execute(&mut self, machine: usize, text: &str) -> Result<Vec<Vec<Value>>> {
+        let reply = self.submit(machine, text);
+        self.await_reply(&reply)
+    }
+
+    #[track_caller]
+    pub fn await_reply(&mut self, reply: &Reply) -> Result<Vec<Vec<Value>>> {
+        assert!(self.run_until(PATIENCE, |_| reply.get().is_some()), "a statement was never answered");
+        reply.get().unwrap().1.clone()
+    }
+}

@@ -1,0 +1,114 @@
+//! The first nodes come back on disks from before the others joined, and are not told of those.
+
+use std::{path::Path, time::Duration};
+
+use crate::{
+    cluster::Cluster,
+    forgetting::{SETTLE, all_have, create, denies},
+    known_bug,
+    runner::Runner,
+};
+
+/// The first `few` of the machines are stopped, and have their disks from when they were the whole cluster.
+fn rolled_back(seed: u64, root: &Path, few: usize, machines: usize) -> Cluster {
+    let mut cluster = Cluster::found(seed, root, few);
+    let old = Vec::from_iter((1..=few).map(|machine| cluster.copy_disk(machine)));
+    for _ in few..machines {
+        let machine = cluster.add_machine();
+        cluster.join(machine, [1]);
+    }
+    cluster.await_all_up();
+    create(&mut cluster, 1, "v");
+    for (machine, old) in (1..).zip(&old) {
+        cluster.cut_power(machine);
+        cluster.restore_disk(machine, old);
+    }
+    cluster
+}
+
+/// Nothing tells it from a cluster of one. Once it hears the others it must stop, and they must have lost nothing.
+#[test]
+fn a_first_node_that_was_told_of_no_peers_serves_no_old_disk() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 1);
+        cluster.may_halt = true;
+        let old = cluster.copy_disk(1);
+        let others = [cluster.add_machine(), cluster.add_machine()];
+        others.into_iter().for_each(|machine| cluster.join(machine, [1]));
+        cluster.await_all_up();
+        create(&mut cluster, 1, "v");
+        cluster.cut_power(1);
+        cluster.restore_disk(1, &old);
+        cluster.isolate(&[1]);
+        cluster.join(1, []);
+        cluster.run_for(SETTLE / 2);
+        known_bug::shows("a first node on an old disk denies no commit", !denies(&mut cluster, 1, "v"));
+
+        // It has no address at which to ask their leader about its history.
+        (0..[1, 40][seed as usize % 2]).for_each(|number| create(&mut cluster, 1, &format!("alone{number}")));
+        cluster.heal();
+        assert!(cluster.run_until(SETTLE, |cluster| !cluster.exits(1).is_empty()), "it went on");
+        cluster.kill(1);
+        all_have(&mut cluster, "v");
+        assert!(others.iter().all(|&machine| cluster.exits(machine).is_empty()));
+    });
+}
+
+/// They have the higher term, and the others' clients ask them first or in turn. In some seeds they are starting when the
+/// network heals, and in some all nodes are.
+#[test]
+fn the_few_that_went_on_alone_stop_and_the_majority_never_does() {
+    Runner::new(0..12).expect_no_failure(|seed, root| {
+        let (few, machines) = [(1, 3), (1, 5), (2, 5), (1, 6)][seed as usize % 4];
+        let mut cluster = rolled_back(seed, root, few, machines);
+        cluster.may_halt = true;
+        let first = Vec::from_iter(1..=few);
+        let others = cluster.machines_but(&first);
+        cluster.isolate(&first);
+        for round in 0..4 {
+            first.iter().for_each(|&machine| cluster.kill(machine));
+            first.iter().for_each(|&machine| cluster.join(machine, []));
+            cluster.await_all_up();
+            create(&mut cluster, 1, &format!("alone{round}"));
+        }
+        let restarting = [Vec::new(), first.clone(), cluster.machines()][seed as usize / 4 % 3].clone();
+        restarting.iter().for_each(|&machine| cluster.kill(machine));
+        cluster.heal();
+        for &machine in &restarting {
+            if first.contains(&machine) { cluster.join(machine, []) } else { cluster.start(machine) }
+        }
+        for turn in 0..60 {
+            let machine = others[turn % others.len()];
+            if cluster.is_up(machine) {
+                cluster.submit(machine, "SELECT * FROM v");
+            }
+            cluster.run_for(SETTLE / 60);
+        }
+        assert!(others.iter().all(|&machine| cluster.exits(machine).is_empty()), "a sound node has stopped");
+        assert!(first.iter().any(|&machine| cluster.exits(machine).len() >= 2), "they went on");
+        if restarting.len() < machines {
+            others.iter().for_each(|&machine| drop(cluster.execute(machine, "SELECT * FROM v").unwrap()));
+        }
+
+        for &machine in &first {
+            cluster.kill(machine);
+            assert!(std::fs::read(cluster.voter_file(machine)).unwrap().windows(6).any(|bytes| bytes == b"alone3"));
+            cluster.wipe(machine);
+        }
+        first.iter().for_each(|&machine| cluster.start(machine));
+        all_have(&mut cluster, "v");
+        assert!(others.iter().all(|&machine| cluster.exits(machine).is_empty()));
+    });
+}
+
+/// It is back soon after the election, or when it has been found down, or when it has lost its vote.
+#[test]
+fn a_first_node_that_the_others_can_reach_catches_up_without_being_told_of_them() {
+    Runner::new(0..6).expect_no_failure(|seed, root| {
+        let mut cluster = rolled_back(seed, root, 1, [3, 6][seed as usize % 2]);
+        cluster.run_for(Duration::from_secs([5, 10, 70][seed as usize / 2 % 3]));
+        cluster.join(1, []);
+        cluster.await_all_up();
+        cluster.execute(1, "SELECT * FROM v").unwrap();
+    });
+}
