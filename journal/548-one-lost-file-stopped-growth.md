@@ -7,9 +7,9 @@
 **Fix.** The rebalancer withdraws that shard's cuts, so it moves and is compacted like any other. Old replicas become stand-ins (540), so lost or replaced nodes no longer
 stay among its replicas. Once the file is back or its table is dropped, the shard is cut to the others' width. A compaction passes over a shard whose file is lost, and does the table's others.
 
-**Still open.** Until then that shard is not split. Listing the lost segment under each piece would allow it, but would double its rows if the file came back. That was not tried.
+**Left open.** Until then that shard was not split. [Entry 384](384-a-lost-file-stopped-a-split.md) mends that.
 
-**Test.** `copies::a_lost_file_holds_up_no_move_and_no_other_shards_split`, which also shows what is open, and `copies::a_lost_file_holds_up_no_compaction_of_other_shards`.
+**Test.** `copies::a_lost_file_holds_up_no_move_and_no_split` and `copies::a_lost_file_holds_up_no_compaction_of_other_shards`.
 
 **Cost.** During a split a voter reads all listings every 10 seconds.
 

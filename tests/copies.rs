@@ -10,7 +10,6 @@ use std::{
 
 use crate::{
     harness::{Client, Cluster, eventually},
-    known_bug,
     shop::balanced,
 };
 
@@ -133,7 +132,7 @@ async fn a_node_makes_its_folders_again_and_is_unwell_while_it_cannot_create_fil
 }
 
 #[tokio::test]
-async fn a_lost_file_holds_up_no_move_and_no_other_shards_split() {
+async fn a_lost_file_holds_up_no_move_and_no_split() {
     let cluster = Cluster::start(3).await;
     let client = cluster.connect(1).await;
     client.run(&format!("CREATE TABLE scratch AS {ROWS}")).await;
@@ -145,11 +144,55 @@ async fn a_lost_file_holds_up_no_move_and_no_other_shards_split() {
     eventually("all nodes have replicas", async || client.row(grown).await == "t").await;
     assert_eq!([client.row(COUNT).await, client.state("SELECT max(v) FROM scratch").await], ["2000", "XX001"]);
     let shards = "SELECT count(DISTINCT shard) FROM shardline.shards";
-    known_bug::shows("a shard that has lost a file is split like any other", client.row(shards).await == "24");
+    eventually("every shard is split", async || client.row(shards).await == "24").await;
+    assert_eq!(client.state("SELECT max(v) FROM scratch").await, "XX001");
 
     client.run("DROP TABLE scratch").await;
-    eventually("the last shard is split", async || client.row(shards).await == "24").await;
     balanced(&client, 5).await;
+    assert_eq!([client.row(COUNT).await, client.row(shards).await], ["2000", "24"]);
+}
+
+#[tokio::test]
+async fn files_that_are_put_back_after_their_shards_were_split_give_each_row_once() {
+    let cluster = Cluster::start(3).await;
+    cluster.close_gate("compact");
+    let client = cluster.connect(1).await;
+    client.run(&format!("CREATE TABLE t AS {ROWS} DISTRIBUTED BY (v, k)")).await;
+    client.run("DELETE FROM t WHERE k % 10 = 0").await;
+    let files: Vec<_> = (1..=3).flat_map(|node| cluster.segments(node)).collect();
+    files.iter().for_each(|(file, _)| fs::remove_file(file).unwrap());
+    cluster.launcher("add --nodes 2").await;
+    let grown = "SELECT count(DISTINCT node), count(DISTINCT shard) FROM shardline.shards";
+    eventually("every shard is split, and some move", async || client.row(grown).await == "5|24").await;
+    assert_eq!(client.state(COUNT).await, "XX001");
+
+    files.iter().for_each(|(file, contents)| fs::write(file, contents).unwrap());
+    balanced(&client, 5).await;
+    let paired = "SELECT count(*), sum(k) FROM t JOIN t other USING (v, k)";
+    assert_eq!(client.row(paired).await, "1800|1800000");
+    client.run("DELETE FROM t WHERE k > 1000").await;
+    assert_eq!(client.row(paired).await, "900|450000");
+    cluster.open_gate("compact");
+    let compacted = "SELECT segments <= 24, rows FROM shardline.tables";
+    eventually("each shard has a file of its own", async || client.row(compacted).await == "t|900").await;
+    assert_eq!(client.row(paired).await, "900|450000");
+}
+
+#[tokio::test]
+async fn last_copies_on_a_drained_node_that_is_down_hold_up_no_move_and_no_split() {
+    let cluster = Cluster::start(4).await;
+    let client = with_table(&cluster).await;
+    cluster.kill([4]).await;
+    let on_fourth = copies(&cluster, [4]);
+    let others = copies(&cluster, 1..=3).into_iter().filter(|(name, _)| on_fourth.contains_key(name));
+    others.flat_map(|(_, files)| files).for_each(|file| fs::remove_file(file).unwrap());
+    client.run("DRAIN NODE n4").await;
+    cluster.launcher("add --nodes 3").await;
+    let moved = "SELECT count(DISTINCT node), count(DISTINCT shard), bool_and(node <> 'n4') FROM shardline.shards";
+    eventually("all shards are split and move", async || client.row(moved).await == "6|32|t").await;
+
+    cluster.launcher("up").await;
+    balanced(&client, 6).await;
     assert_eq!(client.row(COUNT).await, "2000");
 }
 

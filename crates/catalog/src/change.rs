@@ -61,6 +61,9 @@ pub enum Change {
     /// As `Expect`, before a drop. That the table is gone is a conflict too, since the same statement may succeed when
     /// it is run again: it may say IF EXISTS, or have found the table by CASCADE.
     ExpectToDrop(Arc<Table>),
+    /// The writer can copy the segments that follow again. So one that would lose its third holder to a restart fails the
+    /// commit with `STALE_HOLDERS`, although two are enough.
+    KeepThreeHolders,
     /// The segments that follow were confirmed by their holders to nodes that had reached this version. A holder that has
     /// started since does not count. After `RemoveSegments`, such a holder fails the commit with 40001.
     ConfirmedAt(Version),
@@ -108,7 +111,7 @@ pub enum Step {
     /// The replica has lost these files, or they are damaged.
     Lose { shard: ShardId, replica: Replica, segments: Vec<(TableId, SegmentId)> },
     /// Marks an incoming replica as complete, and lists it last. Fails with `STALE_HOLDERS` if it lacks a segment, such
-    /// as one that was committed while it was being filled. A segment that only lost or replaced nodes have does not count.
+    /// as one that was committed while it was being filled. A segment that no active node has does not count.
     Complete { shard: ShardId, replica: Replica },
     /// Makes a complete replica the one that queries read.
     MakeFirst { shard: ShardId, replica: Replica },
@@ -121,7 +124,7 @@ pub enum Step {
     /// `STALE_HOLDERS`. A shard that has cuts keeps them.
     Cut { shard: ShardId, at: Vec<u64> },
     /// Replaces the shard by one for each range between its cuts, with the same replicas and files. Fails with
-    /// `STALE_HOLDERS` while a segment straddles a cut.
+    /// `STALE_HOLDERS` while a segment that can be fetched straddles a cut. One that is lost is listed in parts.
     Split(ShardId),
     /// Takes an active member for lost, so that its replicas are made again elsewhere.
     GiveUp(NodeId),

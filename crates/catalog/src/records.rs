@@ -80,6 +80,8 @@ impl Placed {
 pub struct Size {
     /// Those that are deleted too, until a compaction drops them.
     pub stored_rows: u64,
+    /// Keeps the count of rows exact while some parts of a file have been rewritten, and others not yet.
+    pub correction_rows: i64,
     pub deleted_rows: u64,
     pub segments: u64,
     pub bytes: u64,
@@ -93,7 +95,8 @@ impl Size {
     /// Counts a segment in, or with a `sign` of -1, out.
     pub fn count(&mut self, segment: &Segment, sign: i64) {
         let rows = if segment.kind == SegmentKind::Deletions { &mut self.deleted_rows } else { &mut self.stored_rows };
-        for (sum, part) in [(rows, segment.rows), (&mut self.segments, 1), (&mut self.bytes, segment.bytes)] {
+        let (file_rows, bytes) = if segment.accounts_for_file() { (segment.rows, segment.bytes) } else { (0, 0) };
+        for (sum, part) in [(rows, file_rows), (&mut self.segments, 1), (&mut self.bytes, bytes)] {
             *sum = sum.saturating_add_signed(sign * part as i64);
         }
     }

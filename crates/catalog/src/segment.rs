@@ -12,7 +12,11 @@ pub struct Segment {
     /// For a replicated table, its home shard.
     pub shard: ShardId,
     /// The lowest and highest key hash of its rows. For a replicated table, both are the hash that picks its home.
+    #[serde(with = "fixed_width")]
     pub hashes: (u64, u64),
+    /// Set if this is a *part*, and then the lowest key hash in its file. A file that is lost cannot be cut, so a split lists
+    /// it in each new shard, with narrower `hashes`. Only its rows within those count. All else describes the whole file.
+    pub part_of: Option<u64>,
     pub kind: SegmentKind,
     /// Of the rows that it holds, or that it deletes.
     pub ids: RowIds,
@@ -31,15 +35,43 @@ impl Segment {
         cuts.iter().any(|&cut| self.hashes.0 < cut && cut <= self.hashes.1)
     }
 
+    /// One for each range between the cuts in which it may have rows.
+    pub fn parts(&self, cuts: &[u64]) -> Vec<Self> {
+        let cuts: Vec<_> = cuts.iter().copied().filter(|&cut| self.straddles(&[cut])).collect();
+        let part_of = self.part_of.or((!cuts.is_empty()).then_some(self.hashes.0));
+        let lasts = cuts.iter().map(|cut| cut - 1).chain([self.hashes.1]);
+        let ranges = [self.hashes.0].into_iter().chain(cuts.iter().copied()).zip(lasts);
+        ranges.map(|hashes| Self { hashes, part_of, ..self.clone() }).collect()
+    }
+
+    /// Nobody knows how a file's rows and bytes are shared among its parts, so the first accounts for all of them.
+    pub fn accounts_for_file(&self) -> bool {
+        self.part_of.is_none_or(|lowest| lowest == self.hashes.0)
+    }
+
     /// What it adds to its table's rows.
     pub fn net_rows(&self) -> i64 {
-        if self.kind == SegmentKind::Deletions { -(self.rows as i64) } else { self.rows as i64 }
+        let rows = if self.accounts_for_file() { self.rows as i64 } else { 0 };
+        if self.kind == SegmentKind::Deletions { -rows } else { rows }
     }
 
     /// Whether the two could hold or name a common row.
     pub fn overlaps(&self, other: &Self) -> bool {
         let share_hashes = self.hashes.0 <= other.hashes.1 && other.hashes.0 <= self.hashes.1;
         self.table == other.table && self.ids.overlaps(other.ids) && share_hashes
+    }
+}
+
+/// A hash fills its 64 bits, so as a number of variable length it would take more.
+mod fixed_width {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(&(low, high): &(u64, u64), serializer: S) -> Result<S::Ok, S::Error> {
+        (low.to_le_bytes(), high.to_le_bytes()).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(u64, u64), D::Error> {
+        Deserialize::deserialize(deserializer).map(|(low, high)| (u64::from_le_bytes(low), u64::from_le_bytes(high)))
     }
 }
 

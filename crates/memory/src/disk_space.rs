@@ -34,6 +34,11 @@ impl DiskSpace {
         self.check(bytes, 2 * self.reserve_bytes)
     }
 
+    /// The rest of a row that a client has begun to receive may take half of that, since its only other place is memory.
+    pub fn check_for_unsent_row(self, bytes: u64) -> io::Result<()> {
+        self.check(bytes, self.reserve_bytes + self.reserve_bytes / 2)
+    }
+
     fn check(self, bytes: u64, kept_bytes: u64) -> io::Result<()> {
         if self.free_bytes >= kept_bytes + bytes {
             return Ok(());

@@ -80,6 +80,7 @@ impl SpillFile {
 
     /// For the rest of a row that a client has begun to receive, in whose middle no error can be sent.
     pub fn append_beyond_quota(&mut self, piece: &[u8]) -> Result<Extent> {
+        disk_space(&self.disk.dir)?.check_for_unsent_row(piece.len() as u64)?;
         self.disk.used_bytes.fetch_add(piece.len() as u64, Relaxed);
         self.write(piece)
     }
@@ -149,5 +150,14 @@ mod tests {
         for damaged in [flipped, lost] {
             assert_eq!(spill.read(damaged).unwrap_err().state, SqlState::IO_ERROR);
         }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn the_rest_of_a_row_leaves_the_reserve_too() {
+        let mut spill = Governor::new(0, std::env::temp_dir()).unwrap().account().spill_file().unwrap();
+        // This file system has no free blocks.
+        spill.disk = Arc::new(Disk::new("/proc".into()));
+        assert_eq!(spill.append_beyond_quota(&[1; 100]).unwrap_err().state, SqlState::DISK_FULL);
     }
 }

@@ -9,8 +9,8 @@ use futures::{
 use health::Resource;
 use memory::Caller;
 use model::{Error, Replica, Result, SegmentKind, SqlState, Table, TableId, Version};
-use timeouts::Deadline;
-use tokio::time::Instant;
+use timeouts::{ABORT_COMMIT_WITH, Deadline, STRAGGLER_WAIT};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Shards, Written, piece::starts, transfer::Request};
@@ -83,12 +83,14 @@ impl Shards {
         let mut fruitless = 0;
         drop(latest);
         let deadline = Deadline::current();
-        let is_out_of_time = || deadline.left() < timeouts::ABORT_COMMIT_WITH;
+        let is_out_of_time = || deadline.left() <= ABORT_COMMIT_WITH;
         let version = loop {
             let (vectors, rows): (Vec<_>, Vec<_>) =
                 segments.iter().cloned().partition(|segment| segment.kind == SegmentKind::Deletions);
             let mut changes = other.clone();
-            changes.extend((!segments.is_empty()).then_some(Change::ConfirmedAt(confirmed)));
+            if !segments.is_empty() {
+                changes.extend([Change::KeepThreeHolders, Change::ConfirmedAt(confirmed)]);
+            }
             changes.extend((!rows.is_empty()).then_some(Change::AddSegments(rows)));
             changes.extend((!vectors.is_empty()).then(|| Change::DeleteRows { vectors: vectors.clone(), checked }));
             let outcome = self.0.catalog.commit(intent, changes).await;
@@ -123,7 +125,9 @@ impl Shards {
             // Reading and copying files may take as long as they need, but a round that achieved nothing was lost time.
             if prepared.is_err() || before.is_some_and(|before| before.0 == checked && before.1 == segments) {
                 fruitless += 1;
-                deadline.lose(began.elapsed().min(timeouts::LOST_COMMIT_ROUND));
+                // With no time left for the catalog's answer, the client could only be told that the outcome is unknown.
+                let most = deadline.left().saturating_sub(ABORT_COMMIT_WITH).min(timeouts::LOST_COMMIT_ROUND);
+                deadline.lose(began.elapsed().min(most));
             }
             if let Err(reason) = prepared {
                 break self.0.catalog.give_up(intent, reason).await?;
@@ -218,7 +222,7 @@ impl Shards {
             .iter()
             .chain(latest.incoming(segment.shard))
             .filter(|replica| !segment.holders.contains(replica));
-        let mut lacking: Vec<_> = lacking.copied().collect();
+        let mut lacking: Vec<_> = lacking.copied().filter(|replica| !self.0.has_stalled(replica.node)).collect();
         if !insists && segment.holders.len() >= placement::REPLICAS && latest.are_enough(shard, &segment.holders) {
             lacking.retain(|replica| !self.0.is_suspect(replica.node));
         }
@@ -227,6 +231,7 @@ impl Shards {
             async move { (replica, self.ask(replica.node, &request).await) }
         };
         let mut answers: FuturesUnordered<_> = lacking.iter().map(ask).collect();
+        let began = Instant::now();
         // Whether those that answered are enough is for the catalog to say.
         loop {
             let may_give_up = !insists && latest.are_enough(shard, &segment.holders);
@@ -234,14 +239,29 @@ impl Shards {
                 biased;
                 next = answers.next() => next,
                 () = self.0.give_up_on(&lacking, Instant::now()), if may_give_up => None,
+                () = sleep_until(began + STRAGGLER_WAIT) => {
+                    lacking.iter().for_each(|replica| self.0.note_stall(replica.node));
+                    None
+                }
             };
             let Some((replica, answer)) = next else { break };
             lacking.retain(|&other| other != replica);
-            segment.holders.extend(answer.is_ok().then_some(replica));
+            match answer {
+                Ok(()) => segment.holders.push(replica),
+                // It has asked every node that could have the file.
+                Err(error) if error.state == SqlState::DATA_CORRUPTED => return Err(too_few_holders()),
+                Err(_) => {}
+            }
         }
         drop(answers);
         let copy = async |stand_in| ask(&stand_in).await.1;
-        self.find_stand_ins(&sources, &mut segment.holders, Vec::new(), copy).await?;
+        // With nobody to fetch from, every node of the cluster would be tried in vain.
+        let nodes = sources.holders.iter().chain(&segment.holders).map(|holder| holder.node).collect();
+        tokio::select! {
+            biased;
+            searched = self.find_stand_ins(&sources, &mut segment.holders, copy) => searched?,
+            () = self.until_out_of_reach(nodes) => {}
+        }
         Ok(segment)
     }
 }

@@ -10,8 +10,8 @@ use catalog::{Change, IntentId, Segment, Snapshot};
 use futures::{StreamExt, TryStreamExt, future::ready};
 use memory::Account;
 use model::{
-    Batches, Column, Distribution, Error, Result, RowId, SegmentKind, Shard, ShardId, Table, TableId, Version,
-    hash::remix,
+    Batches, Column, Distribution, Error, Result, RowId, SegmentKind, Shard, ShardId, SqlState, Table, TableId,
+    Version, hash::remix,
 };
 use storage::{RowSet, ScanRequest, row_ids};
 use tokio::time::sleep;
@@ -21,6 +21,7 @@ use crate::{
     load::Load,
     piece::scan_for,
     place::FileId,
+    repair::is_lost,
     runs::{JOB_SEGMENTS, first_run, mergeable},
     throttle::Pace,
 };
@@ -203,8 +204,12 @@ impl Shards {
             self.0.catalog.listed(snapshot, table, shard).try_filter(is_wanted)
         };
         // Rows are rewritten with all vectors that bear on them. If there are very many, they are first merged by themselves.
-        let (mut vectors, mut unread) = (Vec::new(), listed(true));
+        let (mut vectors, mut lost_vectors, mut unread) = (Vec::new(), Vec::new(), listed(true));
         while let Some(vector) = unread.try_next().await? {
+            if is_lost(snapshot, &vector) {
+                lost_vectors.push(vector);
+                continue;
+            }
             vectors.push(vector);
             if vectors.len().is_multiple_of(JOB_SEGMENTS)
                 && let small @ [_, ..] = small_vectors(&mut vectors)
@@ -212,6 +217,11 @@ impl Shards {
                 return Ok(Some(Job { shard, segments: Vec::new(), vectors: small.to_vec() }));
             }
         }
+        // Those that cannot be read stay as they are, and the rest are merged around them.
+        let is_unreadable = |segment: &Segment| {
+            is_lost(snapshot, segment) || lost_vectors.iter().any(|vector| vector.overlaps(segment))
+        };
+        let mut has_parts = lost_vectors.iter().any(|vector| vector.part_of.is_some());
         let (mut segments, mut unread) = (Vec::new(), listed(false).fuse());
         while segments.is_empty() {
             let mut window: Vec<_> = unread.by_ref().take(JOB_SEGMENTS).try_collect().await?;
@@ -219,21 +229,47 @@ impl Shards {
                 break;
             }
             window.sort_by_key(|segment| segment.ids.first);
-            segments = mergeable(&window, table.columns.len()).to_vec();
-            if segments.is_empty() && !vectors.is_empty() {
-                let mut decayed = Vec::new();
-                for segment in &window {
-                    decayed.push(self.is_decayed(snapshot, table, segment, &vectors, account).await?);
-                    if decayed.ends_with(&[true, false]) {
-                        break;
-                    }
+            has_parts |= window.iter().any(|segment| segment.part_of.is_some());
+            for readable in window.split(is_unreadable) {
+                if segments.is_empty() {
+                    segments = self.worth_rewriting(snapshot, table, readable, &vectors, account).await?.to_vec();
                 }
-                segments = self.of_like_width(snapshot, table, first_run(&window, &decayed)).await?.to_vec();
             }
         }
         let small: Vec<_> = small_vectors(&mut vectors).iter().map(|vector| vector.id).collect();
-        vectors.retain(|vector| small.contains(&vector.id) || segments.iter().any(|segment| vector.overlaps(segment)));
-        Ok((!segments.is_empty() || !vectors.is_empty()).then_some(Job { shard, segments, vectors }))
+        let bears = |vector: &Segment| segments.iter().any(|segment| vector.overlaps(segment));
+        vectors.retain(|vector| small.contains(&vector.id) || vector.part_of.is_some() || bears(vector));
+        match !segments.is_empty() || !vectors.is_empty() {
+            // The shard must not pass for tidy, since a file that comes back does not change the table's version.
+            false if has_parts => Err(Error::new(SqlState::DATA_CORRUPTED, format!("shard {shard} has lost a file"))),
+            has_work => Ok(has_work.then_some(Job { shard, segments, vectors })),
+        }
+    }
+
+    /// The first neighbours in `window` that are small, or have many deleted rows. A part gets a file of its own.
+    async fn worth_rewriting<'a>(
+        &self,
+        snapshot: &Snapshot,
+        table: &Table,
+        window: &'a [Segment],
+        vectors: &[Segment],
+        account: &Account,
+    ) -> Result<&'a [Segment]> {
+        if let Some(part) = window.iter().find(|segment| segment.part_of.is_some()) {
+            return Ok(std::slice::from_ref(part));
+        }
+        let small = mergeable(window, table.columns.len());
+        if !small.is_empty() || vectors.is_empty() {
+            return Ok(small);
+        }
+        let mut decayed = Vec::new();
+        for segment in window {
+            decayed.push(self.is_decayed(snapshot, table, segment, vectors, account).await?);
+            if decayed.ends_with(&[true, false]) {
+                break;
+            }
+        }
+        self.of_like_width(snapshot, table, first_run(window, &decayed)).await
     }
 
     /// The first of `run`, as far as storing them together does not add many NULLs to those that lack later columns.
@@ -308,8 +344,9 @@ impl Shards {
         }
 
         let written = load.finish().await?;
-        if written.segments.iter().map(Segment::net_rows).sum::<i64>() != replaced().map(Segment::net_rows).sum::<i64>()
-        {
+        let rows: i64 = written.segments.iter().map(Segment::net_rows).sum();
+        // How many rows a part has is not known before it has been read.
+        if replaced().all(|it| it.part_of.is_none()) && rows != replaced().map(Segment::net_rows).sum::<i64>() {
             tracing::error!(table = table.name, shard = %job.shard, "a compaction would change the number of rows");
             return Err(Error::internal("a compaction does not add up"));
         }

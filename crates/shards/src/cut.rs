@@ -6,18 +6,21 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use catalog::{Change, IntentId, Segment, SegmentId, Step};
-use futures::{TryStreamExt, future::join_all};
+use futures::{FutureExt, TryStreamExt, future::join_all};
 use memory::Account;
 use model::{Error, Replica, Result, SegmentKind, Shard, SqlState, Table};
 use serde::{Deserialize, Serialize};
 use storage::slices;
+use timeouts::STRAGGLER_WAIT;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 use transport::Service;
 
 use crate::{
     Shards, Written, gate,
     piece::{Piece, divide},
     place::FileId,
-    repair::batches,
+    repair::{batches, has_active_holder},
     throttle::Pace,
     transfer::Request,
 };
@@ -59,7 +62,13 @@ impl Shards {
 
     async fn split(&self, shard: &Shard, cuts: &[u64], pace: Pace) -> Result<()> {
         let catalog = &self.0.catalog;
-        for batch in batches(catalog.kept_segments(shard.id).filter(|segment| segment.straddles(cuts))) {
+        // The split itself divides the listing of a file that is lost.
+        let down = catalog.pin().await?.down().to_vec();
+        let must_be_cut = |segment: &Segment| {
+            let is_in_reach = || segment.holders.iter().any(|holder| !down.contains(&holder.node));
+            segment.straddles(cuts) && (is_in_reach() || has_active_holder(&catalog.latest(), segment))
+        };
+        for batch in batches(catalog.kept_segments(shard.id).filter(must_be_cut)) {
             if catalog.latest().cuts(shard.id) != cuts {
                 return Ok(());
             }
@@ -126,9 +135,18 @@ impl Shards {
         let starts = [0].into_iter().chain(cuts.iter().copied().filter(|&cut| segment.straddles(&[cut]))).collect();
         let first_id = SegmentId { intent, writer: self.0.me, number: rand::random() };
         let cut = Cut { table: table.clone(), segment, starts, first_id };
+        let one_is_done = CancellationToken::new();
         let ask = async |&holder: &Replica| {
             let request = Request::Cut(Box::new(cut.clone()), holder);
-            self.0.request(holder.node, self.0.transport.call(holder.node, Service::Shards, &request)).await
+            let call = self.0.transport.call(holder.node, Service::Shards, &request);
+            tokio::select! {
+                biased;
+                answer = self.0.request(holder.node, call) => answer.inspect(|_| one_is_done.cancel()),
+                () = one_is_done.cancelled().then(|()| sleep(STRAGGLER_WAIT)) => {
+                    self.0.note_stall(holder.node);
+                    Err(Error::unreachable(holder.node, "it has not cut a segment in time"))
+                }
+            }
         };
         let answers: Vec<Result<Vec<Segment>>> = join_all(holders.iter().map(ask)).await;
         let Some(mut pieces) = answers.iter().flatten().next().cloned() else {
@@ -152,7 +170,7 @@ impl Shards {
             self.lacks_room_for_shard(cut.segment.shard);
         }
         let pieces = pieces?;
-        if pieces.iter().map(|piece| piece.rows).sum::<u64>() != cut.segment.rows {
+        if cut.segment.part_of.is_none() && pieces.iter().map(|piece| piece.rows).sum::<u64>() != cut.segment.rows {
             return Err(Error::internal(format!("the pieces of segment {:?} do not add up to it", cut.segment.id)));
         }
         Ok(pieces)

@@ -4,7 +4,7 @@ use std::{
 };
 
 use catalog::{Catalog, Segment, Snapshot};
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt};
 use health::Monitor;
 use memory::{Account, Governor};
 use model::{Batches, Distribution, Error, NodeId, Replica, Result, SegmentKind, ShardId, SqlState, Table, plan::Scan};
@@ -17,9 +17,10 @@ use tokio::{
 use transport::{Service, Transport};
 
 use crate::{
-    piece::{narrowed, scan_for},
+    piece::{NO_HASHES, deletions_within, narrowed, scan_for, widen},
     place::{FileId, fingerprint},
     room::Room,
+    stand_in::Stalls,
     stats::Statistics,
     throttle::{Pace, Throttle},
     transfer::FETCHES,
@@ -48,6 +49,7 @@ pub(crate) struct StorageNode {
     /// Held while a shard's files are read for `release`, so that the first to be asked for is the first to be done.
     pub verifying: tokio::sync::Mutex<()>,
     pub room: Room,
+    pub stalls: Stalls,
     /// Each write that is running holds a clone.
     pub writing: Arc<()>,
     /// Whether this process has told the catalog which files its disk has lost.
@@ -80,6 +82,7 @@ impl Shards {
             cutting: Default::default(),
             verifying: Default::default(),
             room: Room::default(),
+            stalls: Stalls::default(),
             writing: Arc::default(),
             has_reported_losses: AtomicBool::new(false),
             account,
@@ -141,7 +144,7 @@ impl Shards {
         table: &Table,
         account: &Account,
     ) -> Result<(Table, Batches)> {
-        let (files, repair) = self.files(listed, table.columns.len());
+        let (files, repair) = self.files_of_rows(listed, table);
         let stored = narrowed(table, self.0.scanner.used_columns(files.clone(), repair.clone()).await?);
         let (mut scan, mut columns) = scan_for(table, SegmentKind::Compacted);
         scan.columns.drain(stored.columns.len()..table.columns.len());
@@ -157,9 +160,13 @@ impl Shards {
         table: &Table,
         account: &Account,
     ) -> Result<Batches> {
+        // The file of a part also names rows of other shards.
+        let hashes = listed.iter().map(|(_, vector)| vector.hashes).fold(NO_HASHES, widen);
         let ((files, repair), (scan, columns)) = (self.files(listed, 0), scan_for(table, SegmentKind::Deletions));
         let files = files.into_iter().map(SegmentFile::as_stored).collect();
-        Ok(self.0.scanner.scan(files, ScanRequest::new(&scan, &columns, Vec::new())?, 1, account, repair)?.0.remove(0))
+        let request = ScanRequest::new(&scan, &columns, Vec::new())?;
+        let named = self.0.scanner.scan(files, request, 1, account, repair)?.0.remove(0);
+        Ok(named.map(move |batch| deletions_within(&batch?, hashes)).boxed())
     }
 
     /// Runs a job of upkeep as a statement is run: it has an account and a watch of its own, and fails if the node has no
@@ -174,12 +181,26 @@ impl Shards {
         }
     }
 
+    /// As `files`, for a scan that must deliver just the rows that belong to each segment, even if it is a part.
+    pub(crate) fn files_of_rows(&self, listed: Vec<(FileId, Segment)>, table: &Table) -> (Vec<SegmentFile>, Repair) {
+        let is_part = |(_, segment): &(_, Segment)| segment.part_of.is_some() && segment.kind != SegmentKind::Deletions;
+        let parts: Vec<_> = (0..listed.len()).filter(|&at| is_part(&listed[at])).collect();
+        let (mut files, repair) = self.files(listed, table.columns.len());
+        if let Distribution::Hashed(key) = &table.distribution {
+            for at in parts {
+                files[at].part_key = key.iter().map(|&position| (position, table.columns[position].ty)).collect();
+            }
+        }
+        (files, repair)
+    }
+
     /// The files for a scan, and the way to fetch one that turns out to be missing or damaged.
     pub(crate) fn files(&self, listed: Vec<(FileId, Segment)>, table_columns: usize) -> (Vec<SegmentFile>, Repair) {
         let describe = |(file, segment): &(FileId, Segment)| {
             let (path, summary) = (file.path(&self.0.disk), segment.summary.clone());
             let Segment { rows, kind, ids, hashes, .. } = *segment;
-            SegmentFile { path, fingerprint: fingerprint(segment), rows, kind, ids, hashes, summary, table_columns }
+            let (fingerprint, part_key) = (fingerprint(segment), Vec::new());
+            SegmentFile { path, fingerprint, rows, kind, ids, hashes, part_key, summary, table_columns }
         };
         let (files, shards) = (listed.iter().map(describe).collect(), self.clone());
         let repair = move |position: usize| {
@@ -197,7 +218,7 @@ impl Shards {
 
 impl StorageNode {
     pub fn is_suspect(&self, node: NodeId) -> bool {
-        self.transport.health().read(|monitor| monitor.is_shunned(node))
+        self.transport.health().read(|monitor| monitor.is_shunned(node)) || self.has_stalled(node)
     }
 
     /// Makes a request of `node`, and takes note of whether it could be reached. A node that is unwell may keep the
@@ -225,7 +246,8 @@ impl StorageNode {
     /// may become at any time, and have had a moment to show that they are back.
     pub async fn give_up_on(&self, others: &[Replica], majority_at: Instant) {
         sleep_until(majority_at + SUSPECT_WAIT).await;
-        let are_shunned = |monitor: &Monitor| others.iter().all(|other| monitor.is_shunned(other.node)).then_some(());
+        let is_suspect = |monitor: &Monitor, node| monitor.is_shunned(node) || self.has_stalled(node);
+        let are_shunned = |monitor: &Monitor| others.iter().all(|other| is_suspect(monitor, other.node)).then_some(());
         self.transport.health().until(are_shunned).await;
     }
 }

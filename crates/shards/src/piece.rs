@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{AsArray, RecordBatch, UInt32Array},
-    compute::take_record_batch,
+    array::{AsArray, BooleanArray, RecordBatch, UInt32Array},
+    compute::{filter_record_batch, take_record_batch},
     datatypes::Int64Type,
 };
 use catalog::{Segment, SegmentId, Snapshot};
@@ -44,7 +44,7 @@ impl Part<Vec<u32>> {
     }
 }
 
-const NO_HASHES: (u64, u64) = (u64::MAX, 0);
+pub(crate) const NO_HASHES: (u64, u64) = (u64::MAX, 0);
 
 impl Piece {
     pub fn new(disk: &Disk, table: &Arc<Table>, kind: SegmentKind) -> Self {
@@ -87,7 +87,10 @@ impl Piece {
         let FinishedSegment { file, rows, summary } = writer.finish()?;
         let Fingerprint { bytes, checksum } = file.fingerprint();
         let (table, shard, ids, holders) = (table.id, shard_at(hashes.0), ids.unwrap_or_default(), Vec::new());
-        Ok((Segment { id, table, shard, hashes, kind, ids, rows, bytes, checksum, holders, summary }, file))
+        Ok((
+            Segment { id, table, shard, hashes, part_of: None, kind, ids, rows, bytes, checksum, holders, summary },
+            file,
+        ))
     }
 }
 
@@ -147,7 +150,13 @@ pub(crate) fn divide(table: &Table, kind: SegmentKind, batch: &RecordBatch, star
     ranges.into_iter().enumerate().filter(|(_, (rows, _))| !rows.is_empty()).map(part).collect()
 }
 
-fn widen(one: (u64, u64), other: (u64, u64)) -> (u64, u64) {
+/// The rows of a deletion vector whose key hashes are in this range.
+pub(crate) fn deletions_within(batch: &RecordBatch, (low, high): (u64, u64)) -> Result<RecordBatch> {
+    let hashes = batch.column(2).as_primitive::<Int64Type>();
+    Ok(filter_record_batch(batch, &BooleanArray::from_unary(hashes, |hash| (low..=high).contains(&(hash as u64))))?)
+}
+
+pub(crate) fn widen(one: (u64, u64), other: (u64, u64)) -> (u64, u64) {
     (one.0.min(other.0), one.1.max(other.1))
 }
 

@@ -119,15 +119,13 @@ impl Rebalancer<'_> {
         let mut cuts = placement::cuts(map, self.active.0.len() + lost);
         if is_splitting || !cuts.is_empty() {
             // Moves wait for splits, so a shard that cannot be split is left whole for now.
-            let indivisible = &self.report().await?.indivisible;
             let is_full = |replica: &Replica| snapshot.member(replica.node).is_some_and(|member| member.is_full);
             let is_stuck = |id: ShardId| {
-                indivisible.contains(&id)
-                    || snapshot.shard(id).is_some_and(|it| it.replicas.iter().chain(snapshot.incoming(id)).any(is_full))
+                snapshot.shard(id).is_some_and(|it| it.replicas.iter().chain(snapshot.incoming(id)).any(is_full))
             };
             let stuck: Vec<_> = splitting.into_iter().filter(|&shard| is_stuck(shard)).map(Step::Uncut).collect();
             if !stuck.is_empty() {
-                tracing::warn!(shards = stuck.len(), "shards that have lost data or are on a full disk are not split");
+                tracing::warn!(shards = stuck.len(), "shards that are on a full disk are not split");
                 self.plan.clear();
                 return self.catalog.take_steps(stuck).await.map(|_| true);
             }

@@ -2,7 +2,7 @@
 //!
 //! What the catalog knows of a file may be as old as the last scrub. So a replica that is no longer wanted first becomes a
 //! stand-in, which keeps its files. It is dropped once the nodes that stay have read their copies of those from disk.
-//! Before that, it looks for files of its own of which the catalog does not know.
+//! Before and after that, it looks for files of its own of which the catalog does not know.
 
 use catalog::{Member, MemberState, Segment, Snapshot, Step, wanted_copies};
 use futures::future::{join_all, try_join_all};
@@ -59,17 +59,20 @@ impl Shards {
             let request = Request::Verify(Box::new(release.clone()), replica);
             self.0.request(replica.node, self.0.transport.call(replica.node, Service::Shards, &request)).await
         };
-        let latest = self.0.catalog.latest();
-        let consents = async |leaving: &Replica| {
-            let is_there = |member: &Member| matches!(member.state, MemberState::Active | MemberState::Draining);
-            let is_up = !release.silent.contains(leaving) && latest.member(leaving.node).is_some_and(is_there);
-            (!is_up || ask(leaving).await.is_ok_and(|spare| spare.contains(leaving))).then_some(*leaving)
+        let consents = async |leaving: Replica| {
+            let is_silent = release.silent.contains(&leaving);
+            (is_silent || ask(&leaving).await.is_ok_and(|spare| spare.contains(&leaving))).then_some(leaving)
         };
-        let mut spare: Vec<_> = join_all(release.leaving.iter().map(consents)).await.into_iter().flatten().collect();
+        let consenting = async |some: Vec<Replica>| {
+            Vec::from_iter(join_all(some.into_iter().map(consents)).await.into_iter().flatten())
+        };
+        let mut spare = consenting(release.leaving.clone()).await;
         if !spare.is_empty() {
             let answers = try_join_all(release.staying.iter().map(ask)).await?;
             spare.retain(|leaving| answers.iter().all(|spare| spare.contains(leaving)));
         }
+        // One of its files may have been written off meanwhile, and so have been passed over by those that stay.
+        let spare = consenting(spare).await;
         Ok(spare.into_iter().map(|replica| Step::Drop { shard: release.shard, replica }).collect())
     }
 
@@ -77,7 +80,7 @@ impl Shards {
     /// read that failed once. Those that are sound get listed, so that the others' copies of them are read too.
     async fn has_unlisted_files(&self, release: &Release, replica: Replica) -> Result<bool> {
         let (catalog, mut has_some) = (&self.0.catalog, false);
-        let confirmed = catalog.latest().version();
+        let confirmed = catalog.pin().await?.snapshot().version();
         for batch in batches(catalog.unheld_segments(release.shard)) {
             let disk = self.0.disk.clone();
             let read = move |segment| (Fingerprint::of(&FileId::in_replica(&segment, replica).path(&disk)), segment);
@@ -87,7 +90,8 @@ impl Shards {
                 match found {
                     Ok(found) if found == fingerprint(&segment) => segments.push((segment.table, segment.id)),
                     Ok(_) => {}
-                    Err(error) => has_some |= error.state != SqlState::DATA_CORRUPTED && segment.holders.is_empty(),
+                    Err(error) if error.state == SqlState::DATA_CORRUPTED => {}
+                    Err(_) => has_some = has_some || !self.has_sound_copy_on(&release.staying, &segment).await,
                 }
             }
             if !segments.is_empty() {
@@ -96,6 +100,15 @@ impl Shards {
             }
         }
         Ok(has_some)
+    }
+
+    async fn has_sound_copy_on(&self, replicas: &[Replica], segment: &Segment) -> bool {
+        for &holder in segment.holders.iter().filter(|holder| replicas.contains(holder)) {
+            if self.ask_to_check(holder.node, FileId::in_replica(segment, holder), segment).await == Ok(true) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Gives those that can leave, as far as this node's own files go.
@@ -114,8 +127,10 @@ impl Shards {
             return Ok(spare);
         }
         let mut are_sound = true;
+        // A node that could not be asked may have any file, listed or not.
         let is_shared = |segment: &Segment| {
-            segment.holders.contains(&replica) && spare.iter().any(|leaving| segment.holders.contains(leaving))
+            let may_have = |leaving| segment.holders.contains(leaving) || release.silent.contains(leaving);
+            segment.holders.contains(&replica) && spare.iter().any(may_have)
         };
         for segment in catalog.kept_segments(release.shard).filter(is_shared) {
             self.0.throttle.pass(segment.bytes, release.pace).await;
@@ -133,11 +148,12 @@ impl Shards {
             return Vec::new();
         }
         let is_draining = |node| latest.member(node).is_some_and(|member| member.state == MemberState::Draining);
-        // Only a node that has looked at its own files may give up one that nobody is known to hold.
-        let gives_up = |it: Replica| is_draining(it.node) && !release.silent.contains(&it);
         let wanted = wanted_copies(latest.members());
         for segment in self.0.catalog.kept_segments(release.shard) {
-            leaving.retain(|&it| !segment.needs(it, gives_up(it), &release.staying, wanted));
+            // Only a node that has looked at its own files may leave while none that stays has the segment.
+            let is_kept = segment.holders.iter().any(|holder| release.staying.contains(holder));
+            leaving.retain(|it| is_kept || !release.silent.contains(it));
+            leaving.retain(|&it| !segment.needs(it, is_draining(it.node), &release.staying, wanted));
             if leaving.is_empty() {
                 break;
             }

@@ -57,8 +57,11 @@ impl Shards {
                 stream::iter(batch).map(fetch).buffer_unordered(FETCHES_AT_ONCE).collect::<Vec<_>>().await
             {
                 let failure = fetched.as_ref().err().map(|error| error.state);
-                let is_lost = segment.holders.iter().all(|holder| !is_there(&latest, holder));
-                lacks_only_lost &= is_lost || failure.is_none_or(|state| state == SqlState::DATA_CORRUPTED);
+                let is_out_of_reach =
+                    failure == Some(SqlState::NODE_UNAVAILABLE) && !has_active_holder(&latest, &segment);
+                lacks_only_lost &= is_out_of_reach
+                    || is_lost(&latest, &segment)
+                    || failure.is_none_or(|state| state == SqlState::DATA_CORRUPTED);
                 if failure == Some(SqlState::DISK_FULL) {
                     lacks_room_for = lacks_room_for.max(Some(segment.bytes));
                 }
@@ -108,6 +111,17 @@ impl Shards {
             }
         }
     }
+}
+
+/// Whether only lost or replaced nodes have it, or none.
+pub(crate) fn is_lost(snapshot: &Snapshot, segment: &Segment) -> bool {
+    segment.holders.iter().all(|holder| !is_there(snapshot, holder))
+}
+
+/// If not, and its holders are down, nothing waits for it: a node that is being drained is never taken for lost.
+pub(crate) fn has_active_holder(snapshot: &Snapshot, segment: &Segment) -> bool {
+    let mut members = segment.holders.iter().filter_map(|holder| snapshot.member(holder.node));
+    members.any(|member| member.state == MemberState::Active)
 }
 
 fn is_there(snapshot: &Snapshot, replica: &Replica) -> bool {

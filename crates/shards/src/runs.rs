@@ -69,7 +69,20 @@ mod tests {
     fn segment(bytes: u64) -> Segment {
         let (intent, writer, table, shard, hashes, kind, ids, holders, summary) = Default::default();
         let id = SegmentId { intent, writer, number: 0 };
-        Segment { id, table, shard, hashes, kind, ids, rows: bytes / 10, bytes, checksum: 0, holders, summary }
+        Segment {
+            id,
+            table,
+            shard,
+            hashes,
+            part_of: None,
+            kind,
+            ids,
+            rows: bytes / 10,
+            bytes,
+            checksum: 0,
+            holders,
+            summary,
+        }
     }
 
     #[test]

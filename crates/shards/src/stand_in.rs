@@ -3,51 +3,86 @@
 //! That node becomes one of the shard's stand-ins, and the commit lists it as a holder. It copies nothing that has its
 //! three holders already. When the replica has caught up, `release` drops it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use catalog::{Member, MemberState, Segment, Snapshot, Step};
 use futures::future::join_all;
-use model::{NodeId, Replica, Result, Shard, SqlState, hash::remix};
+use model::{Error, NodeId, Replica, Result, Shard, SqlState, hash::remix};
+use parking_lot::Mutex;
 use placement::REPLICAS;
-use timeouts::{LONG_ATTEMPT, STRAGGLER_WAIT};
-use tokio::time::{Instant, timeout};
+use timeouts::{PROMISED_DELAY, STRAGGLER_WAIT, SUSPECTS_READ_EVERY, timeout_in_ticks};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Shards, transfer::Request};
+use crate::{Shards, node::StorageNode, transfer::Request};
 
-/// If so many nodes cannot take a segment, the fault is not theirs.
-const MOST_TRIED: usize = 8;
+const PROBES_AT_ONCE: usize = 8;
 
-/// Time for a shunned node to show that it is in reach.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+/// For the leader's list of the nodes that are down. Without it, they are probed too.
+const LEADER_ANSWER: Duration = Duration::from_millis(500);
+
+/// It outlasts one node that finishes no copy. After it, a segment with too few copies fails its write.
+const SEARCH_LIMIT: Duration = STRAGGLER_WAIT.saturating_mul(2);
+
+/// How long a node that has let a request run out of time is not waited for again, unless it finishes a copy meanwhile.
+const STALL_REMEMBERED: Duration = STRAGGLER_WAIT.saturating_mul(2);
+
+/// The nodes that keep their connections alive but have finished no copy in time, and since when. Without this, each of a
+/// write's segments would find that out anew.
+#[derive(Default)]
+pub(crate) struct Stalls(Mutex<BTreeMap<NodeId, Instant>>);
+
+impl StorageNode {
+    pub fn has_stalled(&self, node: NodeId) -> bool {
+        self.stalls.0.lock().get(&node).is_some_and(|since| since.elapsed() < STALL_REMEMBERED)
+    }
+
+    pub fn note_stall(&self, node: NodeId) {
+        self.stalls.0.lock().insert(node, Instant::now());
+    }
+
+    pub fn note_copy(&self, node: NodeId) {
+        self.stalls.0.lock().remove(&node);
+    }
+}
 
 impl Shards {
     /// Adds holders until the segment has three, in three failure domains if it can. `copy` makes it durable on one.
-    /// The nodes in `tried` are left out.
+    /// It ends with fewer only if every other node has failed, or is known to be unable to take it.
     pub(crate) async fn find_stand_ins<F: Future<Output = Result<()>>>(
         &self,
         segment: &Segment,
         holders: &mut Vec<Replica>,
-        mut tried: Vec<NodeId>,
         copy: impl Fn(Replica) -> F,
     ) -> Result<()> {
-        let (catalog, mut answering, began) = (&self.0.catalog, None::<Vec<NodeId>>, Instant::now());
-        while tried.len() < MOST_TRIED && began.elapsed() < LONG_ATTEMPT {
+        let (catalog, began) = (&self.0.catalog, Instant::now());
+        let (mut tried, mut answering) = (BTreeSet::new(), Vec::new());
+        loop {
             let mut latest = catalog.latest();
             let shard = latest.shard_at(segment.hashes.0).clone();
-            let has_answered = |node| answering.iter().flatten().any(|&other| other == node);
-            let is_out = |node| tried.contains(&node) || self.0.is_suspect(node) && !has_answered(node);
+            let is_out = |node| tried.contains(&node) || self.0.is_suspect(node) && !answering.contains(&node);
             let is_short = holders.len() < REPLICAS || !latest.are_enough(&shard, holders);
             let lacks = |node| !tried.contains(&node) && holders.iter().all(|holder| holder.node != node);
-            let mut replicas = shard.replicas.iter().map(|replica| replica.node);
-            let late = replicas.find(|&node| is_short && has_answered(node) && lacks(node));
+            let mut replicas = shard.replicas.iter().chain(latest.incoming(shard.id)).map(|replica| replica.node);
+            let late = replicas.find(|&node| is_short && answering.contains(&node) && lacks(node));
             let Some(node) = late.or_else(|| choose(&latest, &shard, holders, is_out)) else {
-                if !is_short || answering.is_some() {
-                    break;
+                if !is_short {
+                    return Ok(());
                 }
                 // A node is shunned for being slow, or beside one that is down. That must not cost a segment its third copy.
-                answering = Some(self.nodes_in_reach(&latest, lacks).await);
+                let more = self.nodes_in_reach(&latest, |node| lacks(node) && !answering.contains(&node)).await;
+                if more.is_empty() {
+                    return Ok(());
+                }
+                answering.extend(more);
                 continue;
             };
+            if began.elapsed() >= SEARCH_LIMIT {
+                let message = format!("no node has taken a third copy of the new rows of shard {} in time", shard.id);
+                return if is_short { Err(Error::new(SqlState::NODE_UNAVAILABLE, message)) } else { Ok(()) };
+            }
             let find = |latest: &Snapshot| {
                 latest.all_replicas(latest.shard_at(segment.hashes.0)).copied().find(|replica| replica.node == node)
             };
@@ -62,31 +97,61 @@ impl Shards {
                     }
                 };
             }
-            tried.push(node);
-            if let Some(stand_in) = find(&latest)
-                && timeout(STRAGGLER_WAIT, copy(stand_in)).await == Ok(Ok(()))
-            {
-                holders.push(stand_in);
+            let Some(stand_in) = find(&latest) else { continue };
+            tried.insert(node);
+            match timeout(STRAGGLER_WAIT, copy(stand_in)).await {
+                Ok(copied) => holders.extend(copied.is_ok().then_some(stand_in)),
+                Err(_) => self.0.note_stall(node),
             }
         }
-        Ok(())
     }
 
-    /// Some wanted nodes that have room and answer now, shunned or not. Those that are down, silent or unwell are not asked.
+    /// Some wanted nodes that have room and answer, shunned or not. It gives none only if there are none.
     pub(crate) async fn nodes_in_reach(&self, latest: &Snapshot, is_wanted: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        let is_suspected = |node| self.0.transport.health().read(|monitor| monitor.is_suspected(node));
         let members = latest.members().iter().filter(|it| it.state == MemberState::Active && !it.is_full);
-        let mut nodes: Vec<_> = members.map(|it| it.id).filter(|&it| is_wanted(it) && !is_suspected(it)).collect();
+        let mut nodes: Vec<_> = members.map(|member| member.id).filter(|&node| is_wanted(node)).collect();
+        self.retain_living(&mut nodes).await;
+        nodes.sort_by_cached_key(|&node| self.0.is_suspect(node));
+        for some in nodes.chunks(PROBES_AT_ONCE) {
+            let probes = some.iter().map(async |&node| self.answers_probe(node).await.then_some(node));
+            let answering: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
+            if !answering.is_empty() {
+                return answering;
+            }
+        }
+        Vec::new()
+    }
+
+    /// A slow node is waited for. Whether it is out of reach is for the failure detector to say.
+    async fn answers_probe(&self, node: NodeId) -> bool {
+        let answer = tokio::select! {
+            biased;
+            answer = timeout_in_ticks(PROMISED_DELAY, self.ask(node, &Request::Probe)) => answer,
+            () = self.until_out_of_reach(vec![node]) => return false,
+        };
+        if answer.is_none() {
+            self.0.note_stall(node);
+        }
+        answer == Some(Ok(()))
+    }
+
+    /// Waits until none of the nodes is left in reach.
+    pub(crate) async fn until_out_of_reach(&self, mut nodes: Vec<NodeId>) {
+        while !nodes.is_empty() {
+            sleep(SUSPECTS_READ_EVERY).await;
+            self.retain_living(&mut nodes).await;
+        }
+    }
+
+    /// Takes out the nodes that are known to be down, silent, unwell or stalled.
+    async fn retain_living(&self, nodes: &mut Vec<NodeId>) {
+        let is_suspected = |node| self.0.transport.health().read(|monitor| monitor.is_suspected(node));
+        nodes.retain(|&node| !is_suspected(node) && !self.0.has_stalled(node));
         if !nodes.is_empty()
-            && let Ok(Ok(pin)) = timeout(ANSWER_TIMEOUT, self.0.catalog.pin()).await
+            && let Ok(Ok(pin)) = timeout(LEADER_ANSWER, self.0.catalog.pin()).await
         {
             nodes.retain(|node| !pin.down().contains(node));
         }
-        nodes.sort_by_cached_key(|&node| self.0.is_suspect(node));
-        nodes.truncate(MOST_TRIED);
-        let probe =
-            async |node| (timeout(ANSWER_TIMEOUT, self.ask(node, &Request::Probe)).await == Ok(Ok(()))).then_some(node);
-        join_all(nodes.into_iter().map(probe)).await.into_iter().flatten().collect()
     }
 }
 

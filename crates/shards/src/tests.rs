@@ -27,6 +27,7 @@ use crate::{
 };
 
 mod copies;
+mod losses;
 
 const POOL_BYTES: usize = 8 << 20;
 

@@ -100,7 +100,9 @@ impl Shards {
 
     /// Returns once the segment is durable in the replica.
     pub(crate) async fn store(&self, segment: &Segment, source: &File, replica: Replica) -> Result<()> {
-        self.0.request(replica.node, self.send_to_store(segment, source, replica)).await
+        self.0.request(replica.node, self.send_to_store(segment, source, replica)).await?;
+        self.0.note_copy(replica.node);
+        Ok(())
     }
 
     async fn send_to_store(&self, segment: &Segment, source: &File, replica: Replica) -> Result<()> {
@@ -204,11 +206,16 @@ impl Shards {
 
     /// Has a holder look at a file that did not arrive sound, so that the catalog hears of a loss. Gives the fetch's error.
     async fn have_checked(&self, holder: NodeId, file: FileId, segment: &Segment, error: Error) -> Error {
-        let request = Request::Check(file, segment.clone());
-        match self.0.request(holder, self.0.transport.call(holder, Service::Shards, &request)).await {
+        match self.ask_to_check(holder, file, segment).await {
             Ok(true) => Error::new(SqlState::IO_ERROR, "its file is sound now, but did not arrive so"),
             Ok(false) | Err(_) => error,
         }
+    }
+
+    /// Whether the holder has read the file and found it sound.
+    pub(crate) async fn ask_to_check(&self, holder: NodeId, file: FileId, segment: &Segment) -> Result<bool> {
+        let request = Request::Check(file, segment.clone());
+        self.0.request(holder, self.0.transport.call(holder, Service::Shards, &request)).await
     }
 
     /// The last resort for a replicated table's segment, which every node may have.

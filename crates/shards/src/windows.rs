@@ -58,7 +58,7 @@ impl Shards {
             let mut reservation = account.reservation();
             let listed_bytes = listed.iter().map(|segment| LISTING_BYTES + segment.summary.len());
             reservation.resize(listed_bytes.chain(live.iter().flatten().map(|bits| bits.len() / 8)).sum());
-            let (files, repair) = node.files(node.placed(&snapshot, &listed), table.columns.len());
+            let (files, repair) = node.files_of_rows(node.placed(&snapshot, &listed), &table);
             let (streams, groups) =
                 node.0.scanner.scan_live(live, files, request.clone(), workers, &account, repair)?;
             let reservation = Arc::new(reservation);

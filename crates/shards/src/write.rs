@@ -120,10 +120,10 @@ impl Shards {
         let copy = |stand_in| self.store(&segment, &source, stand_in);
         let has_all = replicas.iter().filter(|replica| holders.contains(replica)).count()
             >= replicas.len().max(placement::REPLICAS);
-        waiting.retain(|_| majority_at.is_some_and(|at| at.elapsed() >= STRAGGLER_WAIT));
-        let stragglers = waiting.iter().map(|replica| replica.node).collect();
-        let searched =
-            if has_all { Ok(()) } else { self.find_stand_ins(&segment, &mut holders, stragglers, copy).await };
+        if majority_at.is_some_and(|at| at.elapsed() >= STRAGGLER_WAIT) {
+            waiting.iter().for_each(|replica| self.0.note_stall(replica.node));
+        }
+        let searched = if has_all { Ok(()) } else { self.find_stand_ins(&segment, &mut holders, copy).await };
         let latest = self.0.catalog.latest();
         let is_enough = majority_at.is_some() || latest.are_enough(latest.shard_at(segment.hashes.0), &holders);
         match (is_enough, failure) {

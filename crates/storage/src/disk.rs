@@ -32,6 +32,9 @@ pub struct Disk {
     next_partial: Arc<AtomicU64>,
     /// The last folder that refused to take a file, until a probe finds that it takes one.
     failed_folder: Arc<Mutex<Option<PathBuf>>>,
+    /// The length at which a file finds the disk full.
+    #[cfg(test)]
+    pub(crate) full_at_bytes: u64,
 }
 
 /// Tells a file's contents from any other.
@@ -75,7 +78,13 @@ impl Disk {
         fs::create_dir_all(&partial)?;
         let dir = dir.canonicalize()?;
         dir.ancestors().take(2).try_for_each(sync_dir)?;
-        Ok(Self { dir: dir.into(), next_partial: Arc::default(), failed_folder: Arc::default() })
+        Ok(Self {
+            dir: dir.into(),
+            next_partial: Arc::default(),
+            failed_folder: Arc::default(),
+            #[cfg(test)]
+            full_at_bytes: u64::MAX,
+        })
     }
 
     pub fn path(&self, folder: &str, name: &str) -> PathBuf {
@@ -170,6 +179,10 @@ impl NewFile {
 
 impl Write for NewFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        #[cfg(test)]
+        if self.bytes + bytes.len() as u64 > self.disk.full_at_bytes {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         file_call(|| DiskSpace::of(&self.disk.dir))?.check_for_segment(bytes.len() as u64)?;
         let written = file_call(|| self.file.write(bytes))?;
         self.hasher.update(&bytes[..written]);

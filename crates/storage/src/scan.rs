@@ -6,11 +6,18 @@ use std::{
     },
 };
 
-use arrow::{array::RecordBatch, buffer::BooleanBuffer, compute::concat_batches};
+use arrow::{
+    array::{BooleanBufferBuilder, RecordBatch},
+    buffer::BooleanBuffer,
+    compute::concat_batches,
+};
 use bytes::Bytes;
-use futures::{StreamExt, future::BoxFuture};
+use futures::{StreamExt, TryStreamExt, future::BoxFuture};
 use memory::{Account, Cache};
-use model::{BATCH_BYTES, BATCH_ROWS, Batches, Expr, Result, RowIds, SegmentKind, SqlState, TableId, plan::Scan};
+use model::{
+    BATCH_BYTES, BATCH_ROWS, Batches, Column, ColumnId, Expr, Result, RowIds, SegmentKind, SqlState, TableId, Type,
+    hash::key_hashes, plan::Scan,
+};
 
 use crate::{
     Fingerprint, ScanRequest,
@@ -50,6 +57,8 @@ pub struct SegmentFile {
     pub ids: RowIds,
     /// The lowest and highest key hash of its rows.
     pub hashes: (u64, u64),
+    /// If the file has rows outside `hashes` too, which do not count: the position and type of each column of the key.
+    pub part_key: Vec<(usize, Type)>,
     pub summary: Bytes,
     /// How many columns the table has now. The rows' ids come after them, and those that the file lacks are NULL.
     pub table_columns: usize,
@@ -228,6 +237,35 @@ impl Work {
 
     /// A bit for each row of the source that says whether to read it. None means all of them.
     async fn wanted(&self, source: &Source, account: &Account) -> Result<Option<Arc<BooleanBuffer>>> {
+        let by_vectors = self.wanted_by_vectors(source, account).await?;
+        if source.file.part_key.is_empty() {
+            return Ok(by_vectors);
+        }
+        let within = self.within_hashes(source, account).await?;
+        Ok(Some(Arc::new(by_vectors.map(|bits| &*bits & &within).unwrap_or(within))))
+    }
+
+    /// A bit for each row in the file of a part, set if the row belongs to the part.
+    async fn within_hashes(&self, source: &Source, account: &Account) -> Result<BooleanBuffer> {
+        let mut file = source.file.clone();
+        let ((low, high), mut within) = (file.hashes, BooleanBufferBuilder::new(file.rows as usize));
+        let column = |((position, ty), id)| (position, Column { id: ColumnId(id), ty });
+        let columns: Vec<_> = std::mem::take(&mut file.part_key).into_iter().zip(0..).map(column).collect();
+        let key: Vec<_> = columns.iter().map(|&(_, column)| column).collect();
+        let scan = Scan { table: TableId(0), columns, filter: Expr::TRUE, shards: None };
+        let (request, repair, position) =
+            (ScanRequest::new(&scan, &key, Vec::new())?, self.repair.clone(), source.position);
+        let mut keys =
+            self.scanner.scan(vec![file], request, 1, account, Arc::new(move |_| repair(position)))?.0.remove(0);
+        while let Some(batch) = keys.try_next().await? {
+            key_hashes(batch.columns(), batch.num_rows())
+                .iter()
+                .for_each(|hash| within.append((low..=high).contains(hash)));
+        }
+        Ok(within.finish())
+    }
+
+    async fn wanted_by_vectors(&self, source: &Source, account: &Account) -> Result<Option<Arc<BooleanBuffer>>> {
         if let Some(live) = &self.live {
             return Ok(Some(Arc::new(live[source.position].clone())));
         }

@@ -1,4 +1,4 @@
-use std::{ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -60,7 +60,7 @@ const CHUNK_MEMORY_BYTES: usize = 800;
 pub struct SegmentWriter {
     disk: Disk,
     table: Arc<Table>,
-    file: Option<SerializedFileWriter<NewFile>>,
+    file: Option<SerializedFileWriter<Sink>>,
     index: Index,
     rows: u64,
     chunks: Vec<ChunkWriter>,
@@ -76,6 +76,26 @@ pub struct FinishedSegment {
     pub rows: u64,
     /// For the manifest. A scan needs it back.
     pub summary: Bytes,
+}
+
+/// Parquet's writer turns some I/O errors into text, and a full disk would lose its SQLSTATE. So it is told of none: the
+/// first is kept here, and nothing is written after it.
+struct Sink {
+    file: NewFile,
+    outcome: Result<()>,
+}
+
+impl io::Write for Sink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.outcome.is_ok() {
+            self.outcome = self.file.write_all(bytes).map_err(Error::from);
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl SegmentWriter {
@@ -145,7 +165,12 @@ impl SegmentWriter {
         let finish = |chunk: ChunkWriter| memory::check().and_then(|()| chunk.finish());
         let chunks = std::mem::take(&mut self.chunks).into_iter().map(finish).collect::<Result<_>>()?;
         if rows > 0 {
-            let chunks = self.write_group(chunks, rows).map_err(from_parquet)?;
+            let file = match &mut self.file {
+                Some(file) => file,
+                none => none.insert(start_file(self.disk.create()?, &self.table).map_err(Error::internal)?),
+            };
+            let chunks = write_group(file, chunks, rows).map_err(Error::internal)?;
+            file.inner().outcome.clone()?;
             self.index.groups.push(Group { first_row: self.rows, rows, chunks });
             self.rows += rows as u64;
         }
@@ -158,8 +183,8 @@ impl SegmentWriter {
         let encoded = model::encode(&self.index);
         let index = Extent::of(&encoded, file.bytes_written() as u64);
         file.write_all(&encoded)?;
-        // Flushing first keeps the kind of an I/O error, which `into_inner` would turn into text.
-        file.flush()?;
+        let Sink { file, outcome } = file.into_inner().map_err(Error::internal)?;
+        outcome?;
 
         let mut columns = vec![Bounds::default(); self.table.columns.len().min(SUMMARIZED_COLUMNS)];
         let groups = self.index.groups.len();
@@ -170,30 +195,11 @@ impl SegmentWriter {
         let is_large = chunk_bytes * LARGE_ONE_IN >= (SEGMENT_CHUNKS * GROUP_BYTES) as u64
             || self.decoded_bytes * LARGE_ONE_IN >= SEGMENT_DECODED_BYTES;
         let summary = Summary { index, groups, is_large, columns }.encode();
-        Ok(FinishedSegment { file: file.into_inner().map_err(from_parquet)?, rows: self.rows, summary })
+        Ok(FinishedSegment { file, rows: self.rows, summary })
     }
 
     fn written_chunks(&self) -> usize {
         self.index.groups.len() * self.table.columns.len()
-    }
-
-    fn write_group(&mut self, finished: Vec<FinishedChunk>, rows: usize) -> Result<Vec<Chunk>, ParquetError> {
-        let file = match &mut self.file {
-            Some(file) => file,
-            none => none.insert(start_file(&self.disk, &self.table)?),
-        };
-        let columns = file.schema_descr().columns().to_vec();
-        let mut offset = file.bytes_written() as u64;
-        let mut group = file.next_row_group()?;
-        let mut chunks = Vec::with_capacity(columns.len());
-        for (finished, column) in finished.into_iter().zip(columns) {
-            let (chunk, bytes, description) = lay_out(finished, column, rows, offset)?;
-            group.append_column(&bytes, description)?;
-            offset += bytes.len() as u64;
-            chunks.push(chunk);
-        }
-        group.close()?;
-        Ok(chunks)
     }
 }
 
@@ -214,14 +220,32 @@ fn rows_bytes(batch: &RecordBatch, rows: Range<usize>) -> usize {
     batch.columns().iter().map(|column| decoded_bytes(column, rows.clone())).sum()
 }
 
-fn start_file(disk: &Disk, table: &Table) -> Result<SerializedFileWriter<NewFile>, ParquetError> {
+fn start_file(file: NewFile, table: &Table) -> Result<SerializedFileWriter<Sink>, ParquetError> {
     let fields = table.columns.iter().map(|column| parquet_type(&column.name, column.ty).map(Arc::new));
     let schema = ParquetType::group_type_builder("segment").with_fields(fields.collect::<Result<_, _>>()?).build()?;
     let version = KeyValue::new("shardline.format".into(), SEGMENT.version.to_string());
     let properties = WriterProperties::builder().set_writer_version(WriterVersion::PARQUET_2_0);
     let properties = properties.set_key_value_metadata(Some(vec![version])).build();
-    let file = disk.create().map_err(|error| ParquetError::External(error.into()))?;
-    SerializedFileWriter::new(file, Arc::new(schema), Arc::new(properties))
+    SerializedFileWriter::new(Sink { file, outcome: Ok(()) }, Arc::new(schema), Arc::new(properties))
+}
+
+fn write_group(
+    file: &mut SerializedFileWriter<Sink>,
+    finished: Vec<FinishedChunk>,
+    rows: usize,
+) -> Result<Vec<Chunk>, ParquetError> {
+    let columns = file.schema_descr().columns().to_vec();
+    let mut offset = file.bytes_written() as u64;
+    let mut group = file.next_row_group()?;
+    let mut chunks = Vec::with_capacity(columns.len());
+    for (finished, column) in finished.into_iter().zip(columns) {
+        let (chunk, bytes, description) = lay_out(finished, column, rows, offset)?;
+        group.append_column(&bytes, description)?;
+        offset += bytes.len() as u64;
+        chunks.push(chunk);
+    }
+    group.close()?;
+    Ok(chunks)
 }
 
 /// Puts Parquet's headers before the pages of a chunk that will start at `offset`, and describes it both ways.
@@ -292,14 +316,5 @@ fn parquet_page(page: &Page, buf: Bytes, is_dictionary: bool) -> ParquetPage {
         rep_levels_byte_len: 0,
         is_compressed: page.uncompressed_bytes.is_some(),
         statistics: None,
-    }
-}
-
-/// Keeps the SQLSTATE of a full disk.
-fn from_parquet(error: ParquetError) -> Error {
-    let ParquetError::External(error) = error else { return Error::internal(error) };
-    match error.downcast::<std::io::Error>() {
-        Ok(error) => (*error).into(),
-        Err(other) => other.downcast().map_or_else(Error::internal, |ours| *ours),
     }
 }

@@ -119,6 +119,7 @@ impl Stored {
             kind,
             ids,
             hashes,
+            part_key: Vec::new(),
             summary: self.summary.clone(),
         };
         let (path, sound, repairs) = (self.path.clone(), self.sound.clone(), self.repairs.clone());
@@ -394,4 +395,24 @@ async fn a_segment_says_its_version_and_another_version_is_refused_without_repai
     let error = stored.scan(Expr::TRUE, &[0], 1).await.unwrap_err();
     assert!(error.message.contains("version 9999 of the segment format"), "{error}");
     assert_eq!((error.state, stored.repairs.load(Relaxed)), (SqlState::NOT_IN_PREREQUISITE_STATE, 0));
+}
+
+#[test]
+fn a_disk_that_fills_at_any_byte_of_a_segment_is_reported_as_full() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut disk = Disk::open(dir.path().into()).unwrap();
+    let column = TableColumn { name: "n".into(), ty: Type::BigInt, not_null: true };
+    let table = Arc::new(Table::new(TableId(1), model::FullName::public("t"), vec![column], Distribution::Replicated));
+    let values = Vec::from_iter((0..1200).map(|row| Value::Int(remix(row, 0) as i64)));
+    let batch = RecordBatch::try_new(schema_of([Type::BigInt]), vec![Value::to_array(Type::BigInt, &values)]).unwrap();
+    let write = |disk: &Disk| {
+        let mut writer = SegmentWriter::new(disk.clone(), table.clone());
+        writer.push(&batch).and_then(|()| writer.flush()).and_then(|()| writer.push(&batch))?;
+        writer.finish().map(|segment| segment.file.fingerprint().bytes)
+    };
+    let bytes = write(&disk).unwrap();
+    for full_at_bytes in (0..bytes).step_by(97).chain([bytes - 1]) {
+        disk.full_at_bytes = full_at_bytes;
+        assert_eq!(write(&disk).map_err(|error| error.state), Err(SqlState::DISK_FULL), "at byte {full_at_bytes}");
+    }
 }

@@ -173,7 +173,7 @@ impl Snapshot {
     /// Exact, like `bytes`: both are sums over the table's segments.
     pub fn rows(&self, table: TableId) -> u64 {
         let size = self.size(table);
-        size.stored_rows.saturating_sub(size.deleted_rows)
+        (size.stored_rows as i64 - size.deleted_rows as i64 + size.correction_rows).max(0) as u64
     }
 
     pub fn size(&self, table: TableId) -> Size {

@@ -56,7 +56,11 @@ impl Snapshot {
                 self.overlay.create_table(Arc::new(table.clone()));
                 self.clear(table.id)?;
             }
-            Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) | Change::ConfirmedAt(_) => {}
+            Change::Expect(_)
+            | Change::ExpectView(_)
+            | Change::ExpectToDrop(_)
+            | Change::ConfirmedAt(_)
+            | Change::KeepThreeHolders => {}
             Change::Require { .. } => {}
             Change::AlterTable(table) => {
                 let old = self.table_by_id(table.id).ok_or_else(table_dropped)?;

@@ -58,7 +58,8 @@ impl State {
         let outcome = match Fault::sort(checked)? {
             Ok(usage) => {
                 self.ledger.usage = usage;
-                let mut commit = Commit { is_upkeep: check.is_upkeep, ..Commit::new(&self.records, intent) };
+                let Commit { is_upkeep, replaces_part, .. } = check;
+                let mut commit = Commit { is_upkeep, replaces_part, ..Commit::new(&self.records, intent) };
                 drop(check);
                 let (version, listings) = (commit.version(), &mut self.ledger.listings);
                 let write =
@@ -101,18 +102,21 @@ pub(super) struct Commit<'a> {
     stage: Option<IntentId>,
     pub draft: Draft,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
-    named: BTreeSet<(TableId, SegmentId)>,
+    named: BTreeSet<(ManifestId, TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
     /// The draft does not show these if it has made others of their names.
     dropped_views: BTreeSet<FullName>,
     /// A compaction or a cut, which leaves the rows as they are.
     is_upkeep: bool,
+    /// Then the rows of what it adds need not equal those that are listed for what it removes.
+    replaces_part: bool,
     /// The table of the last segment, so that thousands of segments do not each read its definition.
     last_table: Option<Arc<Table>>,
     /// Unlike `is_upkeep`, this is the same at each change whether the commit is being checked or written.
     has_removed: bool,
     /// As the last `Change::ConfirmedAt` said.
     confirmed: Version,
+    keeps_three_holders: bool,
     /// The shards by their lowest hash, once a segment has named one that is gone.
     starts: BTreeMap<u64, ShardId>,
 }
@@ -129,9 +133,11 @@ impl<'base> Commit<'base> {
             cleared,
             dropped_views,
             is_upkeep: false,
+            replaces_part: false,
             last_table: None,
             has_removed: false,
             confirmed: Version(0),
+            keeps_three_holders: false,
             starts: BTreeMap::new(),
         }
     }
@@ -201,6 +207,7 @@ impl<'base> Commit<'base> {
             }
             Change::AddSegments(segments) => segments.into_iter().try_for_each(|it| self.add_segment(rows, it))?,
             Change::ConfirmedAt(version) => self.confirmed = version,
+            Change::KeepThreeHolders => self.keeps_three_holders = true,
             Change::Stage(stage) => self.stage = Some(stage),
             Change::PublishStage => stages::publish(rows, &mut self.draft.objects, self.intent)?,
             Change::Require { premise, since } => premises::check(rows, &premise, since)?,
@@ -269,7 +276,7 @@ impl<'base> Commit<'base> {
     fn add_segment(&mut self, rows: &Rows, mut segment: Segment) -> Result<(), Fault> {
         self.follow_split(&mut segment);
         let manifest = self.manifest(rows, segment.table, segment.shard)?;
-        self.check_segment(&mut segment)?;
+        self.check_segment(manifest, &mut segment)?;
         self.count(rows, &segment, 1)?;
         self.draft.edits.push(Edit::Add(manifest, segment));
         Ok(())
@@ -290,9 +297,9 @@ impl<'base> Commit<'base> {
     }
 
     /// Removes the holders that are no longer replicas of the segment's shard.
-    fn check_segment(&mut self, segment: &mut Segment) -> Result<()> {
+    fn check_segment(&mut self, manifest: ManifestId, segment: &mut Segment) -> Result<()> {
         // Only an open intent keeps a file from being collected, so a commit may name no files but its own.
-        if segment.id.intent != self.intent || !self.named.insert((segment.table, segment.id)) {
+        if segment.id.intent != self.intent || !self.named.insert((manifest, segment.table, segment.id)) {
             return Err(Error::internal(format!("write {} may not add segment {:?}", self.intent, segment.id)));
         }
         // Rows that were cut up by an earlier layout belong to no shard of this one, whichever replicas hold them.
@@ -310,15 +317,17 @@ impl<'base> Commit<'base> {
         }
         let named = segment.holders.len();
         segment.holders = placed.all_replicas().filter(|replica| segment.holders.contains(replica)).copied().collect();
-        // The writer counts on a copy that is about to be deleted, and can make another.
-        if segment.holders.len() < named.min(placement::REPLICAS) {
-            let message = format!("a holder of the new rows has left shard {}", segment.shard);
-            return Err(Error::new(SqlState::STALE_HOLDERS, message));
-        }
+        let listed = segment.holders.len();
         let has_restarted = |holder: &mut Replica| !self.draft.upholds(self.base, holder.node, self.confirmed);
         // A majority is enough for new rows, but old ones must not end up with fewer replicas than they had.
         if segment.holders.extract_if(.., has_restarted).count() > 0 && self.has_removed {
             return Err(conflict("a node that holds the rewritten rows has restarted"));
+        }
+        // The writer counts on a copy that is about to be deleted, or may be gone, and can make another.
+        let counted = if self.keeps_three_holders { segment.holders.len() } else { listed };
+        if counted < named.min(placement::REPLICAS) {
+            let message = format!("a holder of the new rows has left shard {}, or has restarted", segment.shard);
+            return Err(Error::new(SqlState::STALE_HOLDERS, message));
         }
         let domain = |node| self.draft.member(self.base, node).map(|member| member.domain.as_str());
         if !quorum::is_met(&placed.shard.replicas, &placed.stand_ins, &segment.holders, domain) {
@@ -355,10 +364,11 @@ impl<'base> Commit<'base> {
 
     fn remove_segment(&mut self, rows: &Rows, table: TableId, shard: ShardId, id: SegmentId) -> Result<(), Fault> {
         let manifest = self.manifest(rows, table, shard)?;
-        let untouched = !self.cleared.contains(&table) && self.named.insert((table, id));
+        let untouched = !self.cleared.contains(&table) && self.named.insert((manifest, table, id));
         let listing =
             manifests::find(rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
         let listing = listing.ok_or_else(concurrent_update)?;
+        self.replaces_part |= listing.segment.part_of.is_some();
         self.count(rows, &listing.segment, -1)?;
         self.draft.edits.push(Edit::Remove(manifest, listing));
         Ok(())
@@ -367,6 +377,9 @@ impl<'base> Commit<'base> {
     fn count(&mut self, rows: &Rows, segment: &Segment, sign: i64) -> io::Result<()> {
         let mut size = self.objects(rows).size(segment.table)?.unwrap_or_default();
         size.count(segment, sign);
+        if self.replaces_part {
+            size.correction_rows -= sign * segment.net_rows();
+        }
         if !self.is_upkeep {
             size.written = self.version();
         }

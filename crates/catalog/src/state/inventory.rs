@@ -11,7 +11,6 @@ pub struct Inventory {
     /// The members that no other node has replaced.
     pub(super) nodes_with_disks: BTreeSet<NodeId>,
     pub(super) active_nodes: BTreeSet<NodeId>,
-    pub(super) lost_nodes: BTreeSet<NodeId>,
 }
 
 impl State {
@@ -21,7 +20,6 @@ impl State {
         let those = |state| latest.members(&self.records).filter(|it| it.state == state).map(|it| it.id).collect();
         Inventory {
             active_nodes: those(MemberState::Active),
-            lost_nodes: those(MemberState::Lost),
             shards: latest.shards(&self.records).cloned().collect(),
             nodes_with_disks: members.map(|member| member.id).collect(),
         }

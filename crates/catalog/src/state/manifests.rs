@@ -77,13 +77,15 @@ pub fn edit(rows: &mut Rows, edit: Edit, version: Version) -> io::Result<u64> {
             write(rows, manifest, listing)
         })?,
         Edit::Split { shard, cuts, first } => visit_shard(rows, shard, |rows, manifest, listing| {
-            let child = ShardId(first.0 + cuts.partition_point(|&cut| cut <= listing.segment.hashes.0) as u32);
-            let segment = Segment { shard: child, ..listing.segment.clone() };
+            let child = |part: &Segment| ShardId(first.0 + cuts.partition_point(|&cut| cut <= part.hashes.0) as u32);
             if manifest == ManifestId::Replicated {
+                let segment = Segment { shard: child(&listing.segment), ..listing.segment };
                 return write(rows, manifest, Listing { segment, ..listing });
             }
+            let parts = listing.segment.parts(&cuts).into_iter();
             write(rows, manifest, removed(listing))?;
-            add(rows, ManifestId::Shard(child), segment)
+            let mut parts = parts.map(|part| Segment { shard: child(&part), ..part });
+            parts.try_for_each(|part| add(rows, ManifestId::Shard(part.shard), part))
         })?,
     }
     Ok(added)

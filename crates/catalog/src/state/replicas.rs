@@ -8,6 +8,7 @@ use super::{
     draft::Draft,
     manifests::{self, Edit},
     members::no_such_node,
+    objects::{NEWEST, Object, ObjectKey},
     rows::Rows,
 };
 use crate::{
@@ -194,10 +195,9 @@ impl Moving<'_, '_> {
         Ok(())
     }
 
-    /// Whether a node that is neither lost nor replaced holds it.
+    /// Whether an active node holds it. One that is being drained may never return, and is never taken for lost.
     fn can_be_fetched(&self, segment: &Segment) -> bool {
-        let mut states = segment.holders.iter().filter_map(|holder| self.state_of(holder.node));
-        states.any(|state| !matches!(state, MemberState::Lost | MemberState::Superseded))
+        !self.on_active_nodes(&segment.holders).is_empty()
     }
 
     fn state_of(&self, node: NodeId) -> Option<MemberState> {
@@ -226,8 +226,16 @@ impl Moving<'_, '_> {
 
     fn split(&mut self, shard: ShardId) -> Result<(), Fault> {
         let parent = self.shard(shard)?;
-        if self.any_segment(shard, |segment| segment.straddles(&parent.cuts))? {
+        if self.any_segment(shard, |segment| segment.straddles(&parent.cuts) && self.can_be_fetched(segment))? {
             return Err(Error::new(SqlState::STALE_HOLDERS, format!("shard {shard} has segments left to cut")).into());
+        }
+        for listing in manifests::present(self.rows, shard)? {
+            let segment = listing?.1.segment;
+            if segment.straddles(&parent.cuts) {
+                let mut size = self.draft.objects.over(self.rows, NEWEST).size(segment.table)?.unwrap_or_default();
+                size.segments += segment.parts(&parent.cuts).len() as u64 - 1;
+                self.draft.objects.put(ObjectKey::Size(segment.table), Object::Size(size));
+            }
         }
         let first = self.next_shard;
         let lasts = parent.cuts.iter().map(|cut| cut - 1).chain([parent.last]);

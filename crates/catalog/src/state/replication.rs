@@ -21,8 +21,6 @@ pub struct Replication {
     pub incomplete: BTreeSet<(ShardId, NodeId)>,
     /// Shards with a segment that has fewer holders than it should, be they up or down. A stand-in counts only on an active node.
     pub short: BTreeSet<ShardId>,
-    /// Shards that cannot be split, since only lost or replaced nodes have a segment that would have to be cut, or none.
-    pub indivisible: BTreeSet<ShardId>,
 }
 
 /// Counts of one table's segments. Each segment is in at most one.
@@ -50,9 +48,6 @@ impl Inventory {
                 let stays = |it: &&Replica| self.active_nodes.contains(&it.node) || !placed.stand_ins.contains(it);
                 if holders.clone().filter(stays).count() < wanted {
                     report.short.insert(shard);
-                }
-                if segment.hashes.0 < segment.hashes.1 && holders.clone().all(|it| self.lost_nodes.contains(&it.node)) {
-                    report.indivisible.insert(shard);
                 }
                 let up = holders.clone().filter(|holder| !down.contains(&holder.node)).count();
                 if up >= wanted {

@@ -194,6 +194,7 @@ pub fn segment(intent: IntentId, table: TableId, shard: &Shard) -> Segment {
         table,
         shard: shard.id,
         hashes: (shard.start, shard.start),
+        part_of: None,
         rows: 1,
         bytes: 100,
         checksum: 0,

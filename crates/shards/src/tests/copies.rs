@@ -1,9 +1,10 @@
 //! Which nodes a write waits for, and which copies a drain keeps. No repair runs here, so no copy is made unasked.
 
+use timeouts::{ABORT_COMMIT_WITH, Deadline};
 use transport::Service;
 
 use super::*;
-use crate::{release::Release, throttle::Pace};
+use crate::{place::Place, release::Release, stand_in::choose, throttle::Pace, transfer::Request};
 
 impl Cluster {
     /// As if each node had looked for lost files, without which it answers no probe.
@@ -25,6 +26,33 @@ impl Cluster {
             true => fs::remove_file(&partial).and_then(|()| fs::create_dir(&partial)).unwrap(),
             false => fs::remove_dir_all(&partial).and_then(|()| fs::write(&partial, "")).unwrap(),
         }
+    }
+
+    /// From now on, the node does `first` before it serves a request.
+    fn before_each_request<F: Future + Send>(
+        &self,
+        node: usize,
+        first: impl Fn() -> F + Clone + Send + Sync + 'static,
+    ) {
+        let shards = self.nodes[node].clone();
+        self.nodes[node].0.transport.serve(Service::Shards, move |_, channel| {
+            let (shards, first) = (shards.clone(), first.clone());
+            async move {
+                first().await;
+                shards.serve(channel).await
+            }
+        });
+    }
+
+    /// From now on, the node answers probes, and hangs up on any other request after `delay`.
+    fn answer_only_probes(&self, node: usize, delay: Duration) {
+        self.nodes[node].0.transport.serve(Service::Shards, move |_, mut channel| async move {
+            let Ok(Some(request)) = channel.recv().await else { return };
+            match decode(&request) {
+                Ok(Request::Probe) => drop(channel.send(encode(&Result::<()>::Ok(()))).await),
+                _ => tokio::time::sleep(delay).await,
+            }
+        });
     }
 
     /// The last copy of a segment is on a stand-in that is being drained, and the catalog has been told that it is lost.
@@ -154,4 +182,129 @@ async fn a_commit_that_two_splits_overtake_does_not_wait_for_a_shunned_replica()
         outcome = tokio::time::timeout(GIVE_UP_AFTER, write_across_splits) => outcome.unwrap(),
     }
     cluster.assert_holds(0, 0..3000).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_finds_the_one_node_that_can_stand_in_however_many_cannot() {
+    let cluster = Cluster::start(12, Distribution::Replicated).await;
+    cluster.answer_probes();
+    let segment = cluster.load(0, 0..1000).await.remove(0);
+    let (latest, mut unfit) = (cluster.nodes[0].0.catalog.latest(), vec![segment.holders[2].node]);
+    let shard = latest.shard(segment.shard).unwrap();
+    for _ in 0..8 {
+        unfit.extend(choose(&latest, shard, &segment.holders[..2], |node| unfit.contains(&node)));
+    }
+    unfit.iter().for_each(|&node| cluster.set_creates_files(cluster.position(node), false));
+    let (_, written) = cluster.write(cluster.position(segment.holders[0].node), rows(0..1000, 1)).await.unwrap();
+    assert_eq!((unfit.len(), written.segments[0].holders.len()), (9, 3));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_waits_for_a_slow_node_if_no_other_can_take_the_third_copy() {
+    let cluster = Cluster::start(3, Distribution::Replicated).await;
+    cluster.answer_probes();
+    cluster.before_each_request(2, || tokio::time::sleep(Duration::from_millis(700)));
+    cluster.nodes[0].suspect(&[cluster.nodes[2].0.me]);
+    let (_, written) = cluster.write(0, rows(0..1000, 1)).await.unwrap();
+    assert_eq!(written.segments[0].holders.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_of_many_segments_waits_only_once_for_a_node_that_finishes_no_copy() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let (writer, account) = (&cluster.nodes[0], cluster.governor.account());
+    cluster.set_creates_files(2, false);
+    let (intent, mut written) = cluster.write(0, rows(0..200, 1)).await.unwrap();
+    let pin = writer.0.catalog.pin().await.unwrap();
+    for start in [200, 400, 600] {
+        let more = writer.write(pin.snapshot(), &cluster.table, intent.id(), rows(start..start + 200, 1), &account);
+        written.merge(more.await.unwrap());
+    }
+    assert_eq!(written.segments.len(), 48);
+    cluster.answer_only_probes(2, Duration::MAX);
+    tokio::time::timeout(GIVE_UP_AFTER, cluster.commit(0, (intent, written))).await.unwrap();
+    cluster.assert_holds(0, 0..800).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_waits_in_vain_for_replicas_keeps_the_time_to_learn_that_it_failed() {
+    let cluster = Cluster::start(3, Distribution::Replicated).await;
+    let (intent, mut written) = cluster.write(0, rows(0..1000, 1)).await.unwrap();
+    written.segments[0].holders.truncate(1);
+    let left = ABORT_COMMIT_WITH + Duration::from_secs(1);
+    [1, 2].into_iter().for_each(|node| cluster.answer_only_probes(node, left / 3 + Duration::from_millis(100)));
+    let writes = vec![(cluster.table.clone(), written)];
+    let commit = cluster.nodes[0].commit(&intent, cluster.all_started, writes, Vec::new());
+    assert_eq!(Deadline::with_left(left).within(commit).await.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
+}
+
+/// The others are listed for the segment, but what they have is damaged. The file of the one that leaves is sound.
+async fn drain_beside_damaged_copy(cluster: &Cluster) -> (Segment, Replica) {
+    let (segment, leaving) = cluster.drain_unlisted_copy().await;
+    let (catalog, replica) = (&cluster.nodes[0].0.catalog, segment.holders[1]);
+    fs::write(cluster.path(&segment, replica), vec![0; segment.bytes as usize]).unwrap();
+    let (segments, confirmed) = (vec![(segment.table, segment.id)], catalog.latest().version());
+    catalog.take_steps(vec![Step::Hold { shard: segment.shard, replica, segments, confirmed }]).await.unwrap();
+    (segment, leaving)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drain_of_a_node_that_is_down_trusts_no_copy_that_has_not_been_read() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let (segment, leaving) = drain_beside_damaged_copy(&cluster).await;
+    assert_eq!(cluster.drops_beside(segment.shard, &[leaving.node]).await, []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drain_gives_up_a_file_that_it_cannot_read_only_for_a_copy_that_has_been_read() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let (segment, leaving) = drain_beside_damaged_copy(&cluster).await;
+    let path = cluster.path(&segment, leaving);
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    assert_eq!(cluster.drops(segment.shard).await, []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drain_keeps_a_last_copy_that_is_written_off_while_the_others_are_asked() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let (segment, leaving) = cluster.drain_unlisted_copy().await;
+    // This lists the file again.
+    assert_eq!(cluster.drops(segment.shard).await, []);
+    let lose = Step::Lose { shard: segment.shard, replica: leaving, segments: vec![(segment.table, segment.id)] };
+    for staying in &segment.holders[1..] {
+        let (node, lose) = (cluster.position(staying.node), lose.clone());
+        let catalog = cluster.nodes[node].0.catalog.clone();
+        cluster.before_each_request(node, move || {
+            let (catalog, lose) = (catalog.clone(), lose.clone());
+            async move { catalog.take_steps(vec![lose]).await.is_ok() }
+        });
+    }
+    cluster.nodes[cluster.position(leaving.node)].0.catalog.pin().await.unwrap();
+    assert_eq!(cluster.drops(segment.shard).await, []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_a_split_overtakes_waits_only_once_for_a_holder_that_cuts_nothing() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let write = cluster.write(0, rows(0..3000, 1)).await.unwrap();
+    let cut = |it: &Segment| Step::Cut { shard: it.shard, at: vec![it.hashes.0.midpoint(it.hashes.1)] };
+    cluster.nodes[0].0.catalog.take_steps(write.1.segments.iter().map(cut).collect()).await.unwrap();
+    cluster.answer_only_probes(2, Duration::MAX);
+    tokio::time::timeout(GIVE_UP_AFTER, cluster.commit(0, write)).await.unwrap();
+    cluster.assert_holds(0, 0..3000).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_fails_at_once_when_it_finds_that_no_holder_has_its_file_any_more() {
+    let cluster = Cluster::start(4, Distribution::Replicated).await;
+    cluster.answer_probes();
+    let (intent, mut written) = cluster.write(0, rows(0..1000, 1)).await.unwrap();
+    let (node, segment) = (&cluster.nodes[0], written.segments[0].clone());
+    let places = segment.holders.iter().map(|&holder| cluster.path(&segment, holder));
+    let cached = FileId { place: Place::Cache, segment: segment.id }.path(&node.0.disk);
+    places.chain([cached]).for_each(|path| drop(fs::remove_file(path)));
+    written.segments[0].holders.truncate(2);
+    let outcome = node.commit(&intent, cluster.all_started, vec![(cluster.table.clone(), written)], Vec::new()).await;
+    assert_eq!(outcome.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
+    assert_eq!(node.0.catalog.latest().stand_ins(segment.shard), []);
 }

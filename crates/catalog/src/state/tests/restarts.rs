@@ -94,3 +94,15 @@ fn the_join_of_a_node_that_took_an_old_id_leaves_no_second_member() {
         assert_eq!(Vec::from_iter(active.map(|member| member.id.0)), [1, 2, 3]);
     }
 }
+
+#[test]
+fn a_writer_is_told_if_a_restart_leaves_its_segment_with_two_holders() {
+    let mut bench = Bench::new(3);
+    let (intent, shard, before) = (bench.begin(), bench.shard(), bench.version());
+    let changes = |segment: &Segment| [vec![Change::KeepThreeHolders], confirmed_at(before, segment)].concat();
+    let mut staged = segment(intent, ORDERS, &shard);
+    bench.start(shard.replicas[2].node, 1).unwrap();
+    assert_eq!(refusal(bench.commit(intent, changes(&staged))), SqlState::STALE_HOLDERS);
+    staged.holders.truncate(2);
+    bench.commit(intent, changes(&staged)).unwrap();
+}
