@@ -20,8 +20,6 @@ const DIFFERENCES: &[(&str, &str)] = &[
     ("SELECT variance(days) = variance(days::bigint) FROM rents", "t"),
     ("UPDATE totals SET total = total * 1.1; SELECT total FROM totals", "26.125"),
     ("UPDATE totals SET share = 0.37; SELECT share FROM totals", "0.37"),
-    ("SELECT string_agg(n::text, '') FROM (SELECT generate_series(1, 2) AS n FROM rents) q", "12121212"),
-    ("SELECT count(*) FROM (SELECT generate_series(1, 3) + NULL) q", "1"),
     ("SELECT round(1 / 3e10 * 1e12, 12)", "33.333333333333"),
     ("SELECT count(*) FROM rents WHERE rate * rate = 0.0000123456789 * 0.0000123456789", "1"),
     ("SELECT 1.23456789012345e-7::float8::numeric = 0.000000123456789012345", "t"),
@@ -29,18 +27,8 @@ const DIFFERENCES: &[(&str, &str)] = &[
     ("SELECT (1 / 3.0 * 3 - 1) / 7 < 0", "t"),
     ("SELECT rate::text FROM rents WHERE id = 1", "1.50"),
     ("SELECT coalesce(price, 0)::text FROM rents WHERE id = 3", "0"),
-    ("SELECT substring('ab' FROM '(a|ab)(b?)')", "ab"),
-    ("SELECT U&'\\212A' COLLATE \"C\" ~* 'k'", "f"),
-    ("SELECT min(id::text COLLATE \"C\") FROM rents", "1"),
-    ("SELECT count(*) FROM (SELECT DISTINCT 5::int FROM rents GROUP BY ROLLUP (1)) q", "1"),
     ("SELECT count(*) FROM rents WHERE price / 7e14 > 0", "2"),
     ("INSERT INTO rents (id, rate) SELECT 5, 1.0000000000000000001 / 3; SELECT count(*) FROM rents", "5"),
-    (
-        "CREATE TABLE times AS SELECT * FROM (VALUES ('2020-01-01'::timestamp(0))) v (at);
-         INSERT INTO times VALUES ('2021-01-01 00:00:00.7'); SELECT max(at) FROM times",
-        "2021-01-01 00:00:01",
-    ),
-    ("SELECT count(*) FROM pg_attribute WHERE attrelid = 'totals'::regclass", "8"),
     (
         "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'totals'::regclass AND attnum = 1",
         "numeric",

@@ -6,10 +6,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::{
-    harness::{Cluster, patiently},
-    known_bug,
-};
+use crate::harness::{Cluster, patiently};
 
 pub const STARTUP: &[u8] = b"\0\0\0\x18\0\x03\0\0user\0shardline\0\0";
 
@@ -151,7 +148,11 @@ async fn each_statement_of_a_pipeline_has_its_own_start() {
     let parse = b"P\0SELECT statement_timestamp() > transaction_timestamp()\0\0\0";
     let replies = client.ask(&[b"P\0CREATE TABLE t (a int)\0\0\0", BIND, EXECUTE, parse, BIND, EXECUTE, SYNC]).await;
     assert!(replies.ends_with("C:SELECT 1 Z:I"), "{replies}");
-    known_bug::shows("statement_timestamp() advances within a pipeline", replies.contains("D:t"));
+    assert!(replies.contains("D:t"), "{replies}");
+    // The statements of one string share their start, in a block too.
+    let string = b"QBEGIN; CREATE TABLE u (a int); SELECT statement_timestamp() = transaction_timestamp(); COMMIT\0";
+    let replies = client.ask(&[string]).await;
+    assert!(replies.contains("D:t"), "{replies}");
 }
 
 #[tokio::test]

@@ -99,9 +99,11 @@ pub fn add(timestamp: i64, interval: Interval, zone: TimeZone) -> Result<i64> {
 
 /// The difference field by field, in years, months and days.
 pub fn age(later: i64, earlier: i64) -> Result<Interval> {
-    if later < earlier {
-        return age(earlier, later)?.negated();
-    }
+    if later < earlier { time_since(earlier, later)?.negated() } else { time_since(later, earlier) }
+}
+
+/// As `age`, of two readings of a clock. The `later` one may be the less, if the clock was put back between them.
+pub fn time_since(later: i64, earlier: i64) -> Result<Interval> {
     let (to, from) = (date(day_of(later)), date(day_of(earlier)));
     let mut micros = later.rem_euclid(DAY_MICROS) - earlier.rem_euclid(DAY_MICROS);
     let mut days = i64::from(to.day()) - i64::from(from.day());

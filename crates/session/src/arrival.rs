@@ -18,6 +18,7 @@ impl Session {
     /// from its start.
     pub fn set_arrival(&mut self, arrived: Option<Instant>) {
         self.arrived = arrived;
+        self.requested_micros = coordinator::now_micros();
     }
 
     /// Waits until the node has memory for the statements. The reservation is for as long as they are kept.

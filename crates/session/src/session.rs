@@ -34,6 +34,8 @@ pub struct Session {
     canceller: Canceller,
     /// When the next statement arrived, if its frontend has said so.
     pub(crate) arrived: Option<Instant>,
+    /// When the frontend took up the last request, which may have several statements.
+    pub(crate) requested_micros: i64,
     memory: ClientMemory,
     settings_memory: Held,
     is_hidden: bool,
@@ -81,6 +83,7 @@ impl Session {
             cursors: Cursors::default(),
             canceller: Canceller::default(),
             arrived: None,
+            requested_micros: 0,
             is_hidden: false,
             backend_pid: 0,
         }
@@ -130,10 +133,9 @@ impl Session {
 
     pub fn environment(&self) -> Environment {
         let now = self.transaction.work.now();
-        let is_later_statement = matches!(self.block, Block::Explicit { .. });
         Environment {
             now,
-            statement_start: if is_later_statement { coordinator::now_micros().max(now) } else { now },
+            statement_start: self.requested_micros.max(now),
             literal_clock: None,
             time_zone: self.settings.time_zone,
             user: self.login.name().into(),

@@ -3,7 +3,7 @@
 //! The library takes the first that it finds, as Perl does: `a|ab` matches only the `a` of `ab`. PostgreSQL takes the
 //! longest, or the shortest if the pattern's first quantifier is lazy. See "Matching Rules" in its manual.
 
-use regex_syntax::ast::{Ast, RepetitionKind, RepetitionRange, parse::Parser};
+use regex_syntax::ast::{Ast, RepetitionKind, RepetitionRange};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum MatchLength {
@@ -12,14 +12,13 @@ pub enum MatchLength {
 }
 
 impl MatchLength {
-    /// Of a pattern in the library's syntax. `None` if the library is sure to agree, as it does for a single quantifier.
-    pub fn wanted_by(pattern: &str) -> Option<Self> {
-        let pattern = Parser::new().parse(pattern).ok()?;
-        preference(&pattern).filter(|_| choices(&pattern) > 1)
+    /// `None` if the library is sure to agree, as it does for a single quantifier.
+    pub fn wanted_by(pattern: &Ast) -> Option<Self> {
+        preference(pattern).filter(|_| choices(pattern) > 1)
     }
 }
 
-fn preference(pattern: &Ast) -> Option<MatchLength> {
+pub fn preference(pattern: &Ast) -> Option<MatchLength> {
     match pattern {
         Ast::Alternation(_) => Some(MatchLength::Longest),
         Ast::Concat(parts) => parts.asts.iter().find_map(preference),

@@ -5,6 +5,7 @@
 
 mod bytes;
 mod fields;
+mod groups;
 mod kinds;
 mod like;
 mod match_length;
@@ -12,6 +13,7 @@ mod math;
 mod pattern;
 mod picture;
 mod polymorphic;
+mod reach;
 mod read_time;
 mod regex;
 mod text;

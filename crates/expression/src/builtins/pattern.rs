@@ -3,20 +3,15 @@
 use std::{cell::RefCell, ops::Range};
 
 use model::{Error, Expr, Result, SqlState, Type, Value};
+use regex_syntax::hir::{Class, HirKind};
 
 use super::{
     Builtin, fallible,
     kinds::*,
     like::{self, like, like_in_any_case},
-    regex::{Regex, too_complex},
+    regex::Regex,
     text::split,
 };
-
-/// Only `\1` to `\9` can be asked for. A search keeps the place of every group in every state, so later ones are dropped.
-const MOST_GROUPS: usize = 9;
-
-/// To ignore case, the library looks at every character of a range. For all of Unicode that takes some milliseconds.
-const MOST_CASELESS_WIDE_RANGES: usize = 32;
 
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
@@ -131,12 +126,11 @@ pub fn invalid_regex(why: &str) -> Error {
 }
 
 /// From PostgreSQL's syntax to the regex crate's. Classes and case are ASCII's, as under the C collation.
+/// The library would ignore case by Unicode's rules, so both cases of each letter are written out.
 pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String> {
-    let mut out = String::from(if any_case { "(?i)" } else { "" });
-    let (mut rest, mut groups, mut wide_ranges) = (pattern, 0, 0);
+    let (mut out, mut rest) = (String::new(), pattern);
     // Where the open bracket's members begin: a `]` right there is one of them.
     let mut brackets: Option<usize> = None;
-    let mut opened_at = 0;
     while let Some(c) = rest.chars().next() {
         rest = &rest[c.len_utf8()..];
         if brackets.is_none() {
@@ -144,12 +138,10 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
             check_quantifier(c, rest)?;
         }
         match (c, brackets) {
-            ('\\', _) if rest.starts_with(['x', 'u', 'U']) => {
-                let code = character_code(&mut rest)?;
-                let keeps_case = any_case && !code.is_ascii() && brackets.is_none();
-                let escape = format!("\\x{{{:x}}}", u32::from(code));
-                out.push_str(&if keeps_case { format!("(?-i:{escape})") } else { escape });
-            }
+            ('\\', _) if rest.starts_with(['x', 'u', 'U']) => match character_code(&mut rest)? {
+                code if any_case && code.is_ascii_alphabetic() && brackets.is_none() => push_cases(code, &mut out),
+                code => out.push_str(&format!("\\x{{{:x}}}", u32::from(code))),
+            },
             ('[', None) if rest.starts_with("[:<:]]") || rest.starts_with("[:>:]]") => {
                 out.push_str(&translate_escape(if rest.starts_with("[:<") { 'm' } else { 'M' })?);
                 rest = &rest["[:<:]]".len()..];
@@ -169,9 +161,8 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
             ('[', None) => {
                 let negated = rest.starts_with('^');
                 rest = &rest[usize::from(negated)..];
-                opened_at = out.len();
                 out.push_str(if negated { "[^" } else { "[" });
-                out.push_str(if negated && by_line { "\\n" } else { "" });
+                out.push_str(if negated && by_line { "[\\n]" } else { "" });
                 brackets = Some(out.len());
             }
             ('[', Some(_)) if let Some(end) = rest.starts_with(':').then(|| rest.find(":]")).flatten() => {
@@ -180,44 +171,41 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
             }
             (']', Some(start)) if out.len() > start => {
                 brackets = None;
-                if any_case && (!out[start..].is_ascii() || out[start..].contains("\\x{")) {
-                    let members = in_both_ascii_cases(&out.split_off(start));
-                    out.insert_str(opened_at, "(?-i:");
-                    out.extend([&members, "])"]);
-                } else {
-                    out.push(c);
+                if any_case {
+                    let members = out.split_off(start);
+                    push_with_other_cases(&members, &mut out);
                 }
+                out.push(c);
             }
-            ('[' | ']' | '^' | '&' | '~', Some(_)) => out.extend(['\\', c]),
+            ('[' | ']' | '^' | ':' | '&' | '~', Some(_)) => out.extend(['\\', c]),
             ('{', None) if !rest.starts_with(|next: char| next.is_ascii_digit()) => out.push_str("\\{"),
             ('(', None) if rest.starts_with('?') && !rest.starts_with("?:") => {
                 return Err(Error::unsupported("a regular expression with lookaround or embedded options"));
             }
-            ('(', None) if !rest.starts_with('?') => {
-                groups += 1;
-                out.push_str(if groups > MOST_GROUPS { "(?:" } else { "(" });
-            }
-            ('-', Some(_)) if any_case && rest.starts_with(|next: char| next == '\\' || next > '\u{7ff}') => {
-                wide_ranges += 1;
-                if wide_ranges > MOST_CASELESS_WIDE_RANGES {
-                    return Err(too_complex());
-                }
-                out.push(c);
-            }
-            (_, None) if any_case && !c.is_ascii() => out.push_str(&format!("(?-i:{c})")),
+            (_, None) if any_case && c.is_ascii_alphabetic() => push_cases(c, &mut out),
             _ => out.push(c),
         }
     }
     Ok(out)
 }
 
-/// The members of a bracket, and the other case of each ASCII letter among them. The library would fold all letters.
-fn in_both_ascii_cases(members: &str) -> String {
+fn push_cases(letter: char, out: &mut String) {
+    out.extend(['[', letter.to_ascii_lowercase(), letter.to_ascii_uppercase(), ']']);
+}
+
+/// The members of a bracket, and the other case of each ASCII letter among them.
+fn push_with_other_cases(members: &str, out: &mut String) {
     let class = format!("[{members}]");
-    // A class that is invalid is reported when the whole pattern is compiled.
-    let Ok(regex) = ::regex::Regex::new(&class) else { return class };
-    let letters = ('a'..='z').chain('A'..='Z').filter(|letter| regex.is_match(letter.encode_utf8(&mut [0; 4])));
-    class.chars().chain(letters.flat_map(|letter| [letter.to_ascii_lowercase(), letter.to_ascii_uppercase()])).collect()
+    out.push_str(&class);
+    // A bracket that is invalid is reported when the whole pattern is compiled.
+    let Ok(class) = regex_syntax::parse(&class) else { return };
+    let has = |letter: char| match class.kind() {
+        HirKind::Class(Class::Unicode(class)) => class.iter().any(|it| (it.start()..=it.end()).contains(&letter)),
+        HirKind::Literal(only) => *only.0 == [letter as u8],
+        _ => false,
+    };
+    let other = |letter: char| char::from(letter as u8 ^ b' ');
+    out.extend(('a'..='z').chain('A'..='Z').filter(|&letter| has(other(letter)) && !has(letter)));
 }
 
 /// Reads `u` and four hexadecimal digits, `U` and eight, or `x` and all that follow, where the library would take two.
@@ -281,7 +269,7 @@ fn translate_escape(c: char) -> Result<String> {
 /// The first parenthesized group if the pattern has one, and else the whole match.
 fn first_group<'a>(text: &'a str, regex: &mut Regex) -> Result<Option<&'a str>> {
     let found = match regex.has_groups() {
-        true => regex.find_groups(text, 0)?.and_then(|groups| Some(groups.get_group(1)?.range())),
+        true => regex.find_groups(text, 0)?.and_then(|groups| groups[1].clone()),
         false => regex.find(text, 0)?,
     };
     Ok(found.map(|found| &text[found]))
@@ -323,13 +311,13 @@ fn replace(text: &str, regex: &mut Regex, new: &str, is_global: bool) -> Result<
     let (mut out, mut copied, mut at) = (String::new(), 0, 0);
     loop {
         let (found, groups) = match needs_groups {
-            true => regex.find_groups(text, at)?.and_then(|groups| Some((groups.get_match()?.range(), groups))).unzip(),
+            true => regex.find_groups(text, at)?.and_then(|groups| Some((groups[0].clone()?, groups))).unzip(),
             false => (regex.find(text, at)?, None),
         };
         let Some(found) = found else { break };
         let group = |number: u8| match number {
             0 => &text[found.clone()],
-            _ => groups.and_then(|groups| groups.get_group(number.into())).map_or("", |span| &text[span.range()]),
+            _ => groups.as_ref().and_then(|groups| groups[usize::from(number)].clone()).map_or("", |span| &text[span]),
         };
         out.push_str(&text[copied..found.start]);
         expand(new, group, &mut out)?;

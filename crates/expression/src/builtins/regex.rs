@@ -17,10 +17,12 @@ use regex_automata::{
     },
     meta,
     nfa::thompson::{self, WhichCaptures},
-    util::{captures::Captures, syntax},
+    util::syntax,
 };
+use regex_syntax::ast::{Ast, parse::Parser};
 
 use super::{
+    groups::{Groups, Spans, has_groups},
     match_length::MatchLength,
     pattern::{invalid_regex, read_flags, translate},
 };
@@ -31,11 +33,11 @@ use crate::value_limit_bytes;
 const PATTERNS_PER_VALUE: usize = 128;
 const MOST_PATTERN_BYTES: usize = 64 << 10;
 
+/// To ignore case, each letter becomes a bracket, which takes about this many times as much to parse.
+const CASELESS_FACTOR: usize = 3;
+
 /// The most memory for one automaton, and again for its cache of states.
 const MOST_AUTOMATON_BYTES: usize = 1 << 20;
-
-/// A search keeps the places of all groups for each state. This bounds the automaton's size times their number.
-const MOST_GROUP_TABLE_BYTES: usize = 4 << 20;
 
 /// A state of the automaton takes at least this much.
 const STATE_BYTES: usize = 24;
@@ -82,53 +84,52 @@ pub struct Regex {
     source: (String, syntax::Config),
     library: meta::Regex,
     cache: meta::Cache,
-    groups: Captures,
+    has_groups: bool,
     /// The library may search a text of this length.
     short_bytes: usize,
     /// Made for the first text that is longer.
     walker: Option<Box<Walker>>,
     /// Present if PostgreSQL may end a match elsewhere than the library does.
     length: Option<MatchLength>,
-    /// Both see every match from a given start, and are made when first needed. One finds the ends, and one the groups.
+    /// It sees every match from a given start. Like the next, it is made when first needed.
     all_ends: Option<Box<(DFA, Cache)>>,
-    all_groups: Option<Box<(meta::Regex, meta::Cache)>>,
+    groups: Option<Box<Groups>>,
 }
 
 impl Regex {
     /// `pattern` and `flags` are as in PostgreSQL.
     pub fn new(pattern: &str, flags: &str) -> Result<Self> {
         memory::check()?;
+        let (body, any_case, by_line) = read_flags(pattern, flags)?;
         let most_bytes = (value_limit_bytes() / PATTERNS_PER_VALUE).min(MOST_PATTERN_BYTES);
+        let most_bytes = if any_case { most_bytes / CASELESS_FACTOR } else { most_bytes };
         if pattern.len() > most_bytes {
             return Err(too_complex().with_detail(format!("On this node, a pattern may have {most_bytes} bytes.")));
         }
-        let (body, any_case, by_line) = read_flags(pattern, flags)?;
         let syntax = syntax::Config::new().dot_matches_new_line(!by_line).multi_line(by_line);
         let translated = translate(body, any_case, by_line)?;
         let library = meta::Builder::new().configure(limits()).syntax(syntax).build(&translated).map_err(|error| {
             let Some(why) = error.syntax_error().map(ToString::to_string) else { return too_complex() };
             invalid_regex(why.lines().last().unwrap_or_default().trim_start_matches("error: "))
         })?;
-        if library.memory_usage() * library.captures_len() > MOST_GROUP_TABLE_BYTES {
-            return Err(too_complex());
-        }
+        let parsed = parse(&translated)?;
         Ok(Self {
             pattern: pattern.into(),
             flags: flags.into(),
-            length: MatchLength::wanted_by(&translated),
+            length: MatchLength::wanted_by(&parsed),
             source: (translated, syntax),
             cache: library.create_cache(),
-            groups: library.create_captures(),
+            has_groups: has_groups(&parsed),
             short_bytes: MOST_STEPS / (library.memory_usage() / STATE_BYTES + 1),
             library,
             walker: None,
             all_ends: None,
-            all_groups: None,
+            groups: None,
         })
     }
 
     pub fn has_groups(&self) -> bool {
-        self.library.captures_len() > 1
+        self.has_groups
     }
 
     pub fn is_match(&mut self, text: &str) -> Result<bool> {
@@ -162,36 +163,21 @@ impl Regex {
     }
 
     /// As `find`, but also locates the groups.
-    pub fn find_groups(&mut self, text: &str, at: usize) -> Result<Option<&Captures>> {
-        memory::check()?;
-        let Some(rest_bytes) = text.len().checked_sub(at) else { return Ok(None) };
-        let (mut input, mut end) = (Input::new(text).range(at..), None);
-        if rest_bytes > self.short_bytes || self.length.is_some() {
-            let Some(found) = self.find(text, at)? else { return Ok(None) };
-            if found.len() > self.short_bytes {
-                let most_bytes = MOST_STEPS / self.walker()?.forward.0.get_nfa().states().len();
-                if found.len() > most_bytes {
-                    return Err(too_complex()
-                        .with_detail(format!("Its groups can be located in a match of up to {most_bytes} bytes.")));
-                }
+    pub fn find_groups(&mut self, text: &str, at: usize) -> Result<Option<Spans>> {
+        let Some(found) = self.find(text, at)? else { return Ok(None) };
+        if found.len() > self.short_bytes {
+            let most_bytes = MOST_STEPS / self.walker()?.forward.0.get_nfa().states().len();
+            if found.len() > most_bytes {
+                return Err(too_complex()
+                    .with_detail(format!("Its groups can be located in a match of up to {most_bytes} bytes.")));
             }
-            (end, input) = (Some(found.end), input.range(found).anchored(Anchored::Yes));
         }
-        self.library.search_captures_with(&mut self.cache, &input, &mut self.groups);
-        if end.is_some() && end != self.groups.get_match().map(|found| found.end()) {
-            let (all, cache) = &mut **match &mut self.all_groups {
-                Some(made) => made,
-                none => {
-                    let mut builder = meta::Builder::new();
-                    let all = builder.configure(limits().match_kind(MatchKind::All)).syntax(self.source.1);
-                    let all = all.build(&self.source.0).map_err(|_| too_complex())?;
-                    let cache = all.create_cache();
-                    none.insert(Box::new((all, cache)))
-                }
-            };
-            all.search_captures_with(cache, &input, &mut self.groups);
-        }
-        Ok(Some(&self.groups).filter(|groups| groups.is_match()))
+        let (source, syntax) = &self.source;
+        let groups = match &mut self.groups {
+            Some(made) => made,
+            none => none.insert(Box::new(Groups::new(source, &parse(source)?, *syntax)?)),
+        };
+        groups.locate(text, found).map(Some)
     }
 
     fn walker(&mut self) -> Result<&mut Walker> {
@@ -202,8 +188,13 @@ impl Regex {
     }
 }
 
+fn parse(source: &str) -> Result<Ast> {
+    Parser::new().parse(source).map_err(|_| too_complex())
+}
+
 fn limits() -> meta::Config {
     meta::Config::new()
+        .which_captures(WhichCaptures::Implicit)
         .nfa_size_limit(Some(MOST_AUTOMATON_BYTES))
         .hybrid_cache_capacity(MOST_AUTOMATON_BYTES)
         .dfa(false)
@@ -305,10 +296,7 @@ mod tests {
             for text in &texts {
                 assert_eq!(walking.is_match(text), library.find(text, 0).map(|it| it.is_some()), "{pattern} {text:?}");
                 for (at, _) in text.char_indices() {
-                    let groups = |regex: &mut Regex| {
-                        let groups = regex.find_groups(text, at).unwrap().map(|it| it.iter().collect::<Vec<_>>());
-                        (regex.find(text, at), groups)
-                    };
+                    let groups = |regex: &mut Regex| (regex.find(text, at), regex.find_groups(text, at).unwrap());
                     assert_eq!(groups(&mut walking), groups(&mut library), "{pattern} in {text:?} from {at}");
                 }
             }

@@ -29,7 +29,10 @@ pub const ALL: &[Builtin] = &[
     total!("-", (a: Timestamp, b: Timestamp) -> Interval, difference(a, b)?),
     total!("-", (a: Instant, b: Instant) -> Interval, difference(a, b)?),
     total!("age", (a: Timestamp, b: Timestamp) -> Interval, calendar::age(a, b)?),
-    total!("age", (a: Instant, b: Instant, zone: Zone) -> Interval, calendar::age(zone.to_local(a), zone.to_local(b))?),
+    total!("age", (a: Instant, b: Instant, zone: Zone) -> Interval, match (zone.to_local(a), zone.to_local(b)) {
+        (first, second) if a < b => calendar::time_since(second, first)?.negated()?,
+        (first, second) => calendar::time_since(first, second)?,
+    }),
 
     fallible!("+", (a: Interval, b: Interval) -> Interval, a.plus(b)?),
     fallible!("-", (a: Interval, b: Interval) -> Interval, a.plus(b.negated()?)?),

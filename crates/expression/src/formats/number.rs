@@ -50,6 +50,11 @@ pub fn read_integer<T: TryFrom<i128>>(field: &[u8], ty: Type) -> Result<T> {
 
 pub fn read_float<T: FromStr + Into<f64> + Copy>(field: &[u8], ty: Type) -> Result<T> {
     let text = field.trim_ascii();
+    if let [b'0', b'x' | b'X', digit, ..] | [b'+' | b'-', b'0', b'x' | b'X', digit, ..] = text
+        && digit.is_ascii_hexdigit()
+    {
+        return Err(Error::unsupported("a float in hexadecimal"));
+    }
     let value: T = str::from_utf8(text).ok().and_then(|text| text.parse().ok()).ok_or_else(|| invalid(field, ty))?;
     let has_size =
         || text.iter().take_while(|byte| !matches!(byte, b'e' | b'E')).any(|byte| matches!(byte, b'1'..=b'9'));

@@ -16,6 +16,7 @@ use datafusion::{
         runtime_env::RuntimeEnvBuilder,
     },
     optimizer::Optimizer,
+    physical_optimizer::optimizer::PhysicalOptimizer,
     prelude::SessionConfig,
 };
 use datafusion_pg_catalog::pg_catalog::{
@@ -92,10 +93,15 @@ fn state() -> Result<SessionState> {
     let mut rules = Optimizer::new().rules;
     rules.retain(|rule| OPTIMIZER_RULES.contains(&rule.name()));
     assert_eq!(rules.len(), OPTIMIZER_RULES.len(), "DataFusion has renamed a rule");
+    // These move a filter by the names of its columns, so that one above a join can end up on the wrong side of it.
+    let mut physical_rules = PhysicalOptimizer::new().rules;
+    let moves_filters = physical_rules.extract_if(.., |rule| rule.name().starts_with("FilterPushdown"));
+    assert_eq!(moves_filters.count(), 2, "DataFusion has renamed a rule");
     Ok(SessionStateBuilder::new()
         .with_config(config)
         .with_runtime_env(RuntimeEnvBuilder::new().with_disk_manager_builder(no_files).build_arc()?)
         .with_optimizer_rules(rules)
+        .with_physical_optimizer_rules(physical_rules)
         .with_expr_planners(Defaults::default_expr_planners())
         .with_scalar_functions(Defaults::default_scalar_functions())
         .with_aggregate_functions(Defaults::default_aggregate_functions())

@@ -144,33 +144,52 @@ fn pg_class(directory: &Directory) -> Result<RecordBatch> {
         .finish()
 }
 
+/// What PostgreSQL lists for each table, numbered from -1 down: a name, and the OID, length and alignment of its type.
+/// No query can read these columns here.
+const SYSTEM_COLUMNS: [(&str, i32, i16, &str); 6] = [
+    ("ctid", 27, 6, "s"),
+    ("xmin", 28, 4, "i"),
+    ("cmin", 29, 4, "i"),
+    ("xmax", 28, 4, "i"),
+    ("cmax", 29, 4, "i"),
+    ("tableoid", 26, 4, "i"),
+];
+
 fn pg_attribute(directory: &Directory) -> Result<RecordBatch> {
-    let columns = directory.relations.iter().flat_map(|(oid, relation)| {
-        relation.columns.iter().zip(1_i16..).map(move |(column, number)| (*oid, number, column))
+    let columns = directory.relations.iter().flat_map(|(&oid, relation)| {
+        let system = SYSTEM_COLUMNS.iter().filter(|_| matches!(relation.kind, Kind::Table { .. }));
+        let system = system.zip(1_i16..).map(move |(_, number)| (oid, -number, None));
+        system.chain(relation.columns.iter().zip(1_i16..).map(move |(column, number)| (oid, number, Some(column))))
     });
-    let length = |column: &TableColumn| oids::length(column.ty);
+    type Row<'a> = (i32, i16, Option<&'a TableColumn>);
+    fn storage<'a>(&(_, number, column): &Row<'a>) -> (&'a str, i32, i16, &'static str) {
+        match column {
+            Some(it) => (&it.name, oids::oid(it.ty) as i32, oids::length(it.ty), types::alignment(it.ty)),
+            None => SYSTEM_COLUMNS[(-number - 1) as usize],
+        }
+    }
     let is_text = |column: &TableColumn| matches!(column.ty, Type::Text | Type::Varchar(_));
     Columns::of(columns)
         .each("attrelid", |(oid, ..)| *oid)
-        .each("attname", |(.., column)| column.name.as_str())
-        .each("atttypid", |(.., column)| oids::oid(column.ty) as i32)
-        .all("attstattarget", -1)
-        .each("attlen", |(.., column)| length(column))
+        .each("attname", |row| storage(row).0)
+        .each("atttypid", |row| storage(row).1)
+        .each("attstattarget", |(.., column)| column.map_or(0, |_| -1))
+        .each("attlen", |row| storage(row).2)
         .each("attnum", |(_, number, _)| *number)
         .all("attndims", 0)
         .all("attcacheoff", -1)
-        .each("atttypmod", |(.., column)| oids::modifier(column.ty))
-        .each("attbyval", |(.., column)| (1..=8).contains(&length(column)))
-        .each("attalign", |(.., column)| types::alignment(column.ty))
-        .each("attstorage", |(.., column)| if length(column) < 0 { "x" } else { "p" })
+        .each("atttypmod", |(.., column)| column.map_or(-1, |column| oids::modifier(column.ty)))
+        .each("attbyval", |row| matches!(storage(row).2, 1 | 2 | 4 | 8))
+        .each("attalign", |row| storage(row).3)
+        .each("attstorage", |row| if storage(row).2 < 0 { "x" } else { "p" })
         .all("attcompression", "")
-        .each("attnotnull", |(.., column)| column.not_null)
+        .each("attnotnull", |(.., column)| column.is_none_or(|column| column.not_null))
         .all("atthasdef atthasmissing", false)
         .all("attidentity attgenerated", "")
         .all("attisdropped", false)
         .all("attislocal", true)
         .all("attinhcount", 0)
-        .each("attcollation", |(.., column)| if is_text(column) { DEFAULT_COLLATION } else { 0 })
+        .each("attcollation", |(.., column)| if column.is_some_and(is_text) { DEFAULT_COLLATION } else { 0 })
         .all("attacl attoptions attfdwoptions attmissingval", no_list())
         .finish()
 }

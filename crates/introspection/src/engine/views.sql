@@ -60,7 +60,7 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
     current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, typname AS udt_name,
     'NO' AS is_identity, NULL::text AS identity_generation, 'NEVER' AS is_generated, NULL::text AS generation_expression,
     CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
-FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
+FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid AND attnum > 0
     JOIN pg_type t ON t.oid = atttypid;
 
 CREATE VIEW information_schema.table_constraints AS

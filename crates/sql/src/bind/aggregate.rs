@@ -172,8 +172,8 @@ impl Binder<'_> {
         };
         let args = args.into_iter().zip(wanted).map(|(arg, ty)| self.cast(arg, ty, Coercion::Implicit));
         let mut args = args.collect::<Result<Vec<_>>>()?;
-        // `count(1)` counts rows.
-        if name == "count" && !call.distinct {
+        // `count(1)` counts rows. A window's constant stays, since it may repeat a key of a grouping set.
+        if name == "count" && !call.distinct && call.over.is_none() {
             args.retain(|arg| !matches!(arg, Expr::Literal(value, _) if *value != model::Value::Null));
         }
         if let Some(filter) = filter {

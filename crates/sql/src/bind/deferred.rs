@@ -45,6 +45,13 @@ impl Binder<'_> {
             }
         };
         let placeholder = self.builder.names.column(name, ty);
+        match &work {
+            Work::Once(expr) => self.pass_on_precision(expr, placeholder),
+            Work::Subquery(Subquery { question: Question::Value(value), .. }) => {
+                self.pass_on_precision(&(*value).into(), placeholder);
+            }
+            _ => {}
+        }
         self.deferred.insert(placeholder, Deferred { work, resolved: None, guarded: Vec::new() });
         placeholder.into()
     }

@@ -1,10 +1,10 @@
 //! A call in SQL's syntax, which may be of a scalar function, an aggregate, a window function or a series.
 
 use expression::Coercion;
-use model::{Error, Expr, Result, SqlState, Type};
+use model::{Error, Expr, Result, SqlState, Type, Value};
 use sqlparser::ast;
 
-use super::{Binder, aggregate, fail, refuse, window};
+use super::{Binder, aggregate, expr::unnested, fail, refuse, window};
 use crate::parse::{Name, type_named};
 
 pub struct Call<'e> {
@@ -90,7 +90,11 @@ impl Binder<'_> {
         if name == "grouping" {
             return self.grouping(&call);
         }
+        let borrowed_type = call.args.first().filter(|_| name == "pg_typeof").and_then(|arg| catalog_type(arg));
         let mut args = self.exprs(call.args)?;
+        if let (Some(ty), [_]) = (borrowed_type, &args[..]) {
+            return Ok(Expr::Literal(Value::Text(ty.into()), Type::Text));
+        }
         match (name, type_named(name)) {
             ("generate_series", _) => self.series_in_select_list(args),
             ("row", _) => Err(Error::unsupported("a row as a value, outside a comparison,")),
@@ -108,6 +112,17 @@ impl Binder<'_> {
             (_, Some(ty)) if args.len() == 1 => self.cast(args.remove(0), ty, Coercion::Explicit),
             _ => self.call(name, args),
         }
+    }
+}
+
+/// The type that PostgreSQL gives to a call, if it is one of its catalog's, for which we have text.
+fn catalog_type(expr: &ast::Expr) -> Option<&'static str> {
+    let ast::Expr::Function(function) = unnested(expr) else { return None };
+    match built_in(&function.name).ok()?.as_str() {
+        "pg_typeof" => Some("regtype"),
+        "current_user" | "session_user" | "current_role" | "user" => Some("name"),
+        "current_database" | "current_catalog" | "current_schema" => Some("name"),
+        _ => None,
     }
 }
 

@@ -1,6 +1,7 @@
 //! GROUP BY, and the rule that what comes after it may read only keys and aggregates.
 
 use std::{
+    cmp::Reverse,
     collections::{HashMap, HashSet},
     mem::{Discriminant, discriminant},
     ops::ControlFlow,
@@ -29,6 +30,14 @@ pub struct GroupBy {
     keys: Vec<Expr>,
     /// Positions in `keys`. A plain GROUP BY has one set.
     sets: Vec<Vec<usize>>,
+}
+
+impl GroupBy {
+    /// Those that some grouping set leaves out.
+    pub fn optional_keys(&self) -> impl Iterator<Item = &Expr> {
+        let counts = self.sets.iter().flat_map(|set| set.iter().unique()).counts();
+        self.keys.iter().enumerate().filter(move |(at, _)| counts[at] < self.sets.len()).map(|(_, key)| key)
+    }
 }
 
 /// How to read an aggregation's result in place of its input.
@@ -80,21 +89,6 @@ impl Binder<'_> {
     pub fn constant_output(&self, key: &Expr, outputs: &[(String, Expr)]) -> Option<Expr> {
         let same = outputs.iter().map(|(_, output)| output).find(|output| self.original(output) == key);
         same.filter(|_| is_typed_constant(key)).cloned()
-    }
-
-    /// A window's whole key means the grouping key that is written alike, even if that is a constant.
-    pub fn match_constant_key(&self, expr: &mut Expr, GroupBy { keys, sets }: &GroupBy) -> Result<()> {
-        if sets.len() > 1
-            && is_typed_constant(expr)
-            && let Some(key) = keys.iter().find(|key| self.original(key) == expr)
-        {
-            super::refuse(&[(
-                key == expr,
-                "a constant key of both a window and a grouping set, unless it is selected,",
-            )])?;
-            *expr = key.clone();
-        }
-        Ok(())
     }
 
     fn sets(&mut self, item: &ast::Expr, outputs: &[(String, Expr)], keys: &mut Keys) -> Result<Sets> {
@@ -180,6 +174,7 @@ impl Binder<'_> {
                 // PostgreSQL finds distinct values by sorting them.
                 Aggregate::StringAgg if distinct => RowOrder::distinct_on(stated, &args).shown_keys(),
                 Aggregate::StringAgg => arrival.breaking_ties_of(&stated),
+                Aggregate::Sum if !distinct && matches!(output.ty, Type::Real | Type::Double) => arrival.shown_keys(),
                 _ => stated,
             };
             (if distinct { &mut distinct_calls } else { &mut plain }).push(AggregateCall {
@@ -191,7 +186,8 @@ impl Binder<'_> {
         }
         let mut calls = plain.iter_mut().chain(&mut distinct_calls).collect_vec();
         let set = (sets.len() > 1).then(|| self.builder.expand_sets(plan, &mut keys, &sets, &mut calls));
-        let all_keys = set.iter().chain(&keys).copied().collect();
+        let all_keys = set.iter().chain(&keys).copied().collect_vec();
+        self.builder.add_floats_in_order(plan, &all_keys, &mut plain);
         *plan = self.builder.aggregate(tree::take(plan), all_keys, plain, distinct_calls);
         let groupings = std::mem::take(&mut self.block().groupings).into_iter();
         let originals = exprs.iter().map(|key| self.original(key).clone()).collect_vec();
@@ -199,8 +195,11 @@ impl Binder<'_> {
         *plan = tree::map(tree::take(plan), groupings.collect::<Result<_>>()?);
         // A constant key is the same constant afterwards, unless some set leaves it out.
         let keys = keys.into_iter().map(Expr::from);
-        // A key that repeats an output also serves the expression itself, unless a later entry here does.
-        let replacements = originals.into_iter().zip(keys.clone()).rev().chain(exprs.into_iter().zip(keys));
+        // A key that repeats an output also serves the expression itself, unless a later entry here does. Of several,
+        // the first in the select list does, and placeholders are numbered in that order.
+        let places = exprs.iter().map(|key| Reverse(key.columns().first().map(|column| column.id))).collect_vec();
+        let repeats = originals.into_iter().zip(keys.clone()).zip(places).sorted_by_key(|(_, place)| *place);
+        let replacements = repeats.map(|(entry, _)| entry).chain(exprs.into_iter().zip(keys));
         let replacements = replacements
             .filter(|(key, _)| !is_typed_constant(key) && (set.is_some() || !matches!(key, Expr::Literal(..))))
             .collect();

@@ -83,7 +83,9 @@ impl Binder<'_> {
             Kind::Right => right.clone(),
             Kind::Full => tree::or_else(left.clone(), right.clone()),
         });
-        let merged = self.builder.compute(&mut plan, merged);
+        let sources: Vec<_> = merged.collect();
+        let merged = self.builder.compute(&mut plan, sources.clone());
+        sources.iter().zip(&merged).for_each(|(source, &column)| self.pass_on_precision(source, column));
         scope.fields.retain(|field| !names.contains(&field.name));
         scope.fields.splice(..0, names.into_iter().zip(merged).map(|(name, column)| Field { name, column }));
         let order = match kind {

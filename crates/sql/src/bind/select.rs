@@ -51,7 +51,8 @@ impl Binder<'_> {
         let having = |having| self.in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"));
         let mut having = select.having.as_ref().map(having).transpose()?;
         let mut order = self.order_by(order_by, &outputs)?;
-        if select.distinct == Some(ast::Distinct::Distinct) {
+        let distinct = select.distinct == Some(ast::Distinct::Distinct);
+        if distinct {
             for key in &mut order {
                 if let Some(output) = self.constant_output(&key.expr, &outputs) {
                     key.expr = output;
@@ -73,9 +74,12 @@ impl Binder<'_> {
             !group_by.is_empty() || having.is_some() || !block.aggregates.is_empty() || !block.groupings.is_empty();
         let mut windows = std::mem::take(&mut block.windows);
         if grouped {
-            for key in windows.iter_mut().flat_map(|part| part.keys_mut()) {
-                self.match_constant_key(key, &keys)?;
-            }
+            let (selected, of_windows) =
+                (outputs.iter().map(|(_, expr)| expr), windows.iter().flat_map(|it| it.keys()));
+            let compared = order.iter().map(|key| &key.expr).chain(&distinct_on).chain(of_windows.clone());
+            let compared = compared.chain(selected.clone().filter(|_| distinct)).collect_vec();
+            let computed = selected.chain(&having).chain(of_windows).chain(windows.iter().flat_map(|it| it.args()));
+            self.check_constant_keys(select, &keys, &compared, &computed.collect_vec())?;
             let mut grouped = self.group(&mut plan, keys, &arrival)?;
             arrival = arrival.through(&plan);
             let exprs = outputs.iter_mut().map(|(_, expr)| expr).chain(order.iter_mut().map(|key| &mut key.expr));
@@ -87,8 +91,8 @@ impl Binder<'_> {
         plan = self.filter(plan, having.unwrap_or(Expr::TRUE))?;
         self.add_windows(&mut plan, windows, &arrival)?;
 
-        let distinct = select.distinct == Some(ast::Distinct::Distinct);
-        let repeated = self.repeated_by_series(&plan, &outputs);
+        let repeated =
+            self.repeated_by_series(&mut plan, &mut outputs, &mut order, !distinct && !select.from.is_empty())?;
         self.project(&mut plan, &mut outputs, &mut order, &mut distinct_on, distinct)?;
         let order = sort_keys(&order, order.iter().flat_map(|key| key.expr.columns()));
         let order = if distinct {

@@ -4,11 +4,19 @@ use expression::Coercion;
 use itertools::Itertools;
 use model::{
     Column, Error, Expr, Result, SqlState, Type, Value,
-    logical::{Logical, Series},
+    logical::{Logical, Series, WindowFunction},
 };
 
-use super::{Binder, RowOrder, deferred::Work, expr::quoted, fail, function::no_such_function, refuse, scope::Clause};
-use crate::{limits::MAX_LISTED_SERIES_ROWS, lower::tree};
+use super::{
+    Binder, RowOrder, deferred::Work, expr::quoted, fail, function::no_such_function, query::Order, refuse,
+    scope::Clause,
+};
+use crate::{
+    limits::MAX_LISTED_SERIES_ROWS,
+    lower::{Question, Subquery, tree},
+};
+
+const UNUSED: &str = "a generate_series whose values are not used";
 
 impl Binder<'_> {
     pub fn series_in_select_list(&mut self, args: Vec<Expr>) -> Result<Expr> {
@@ -21,13 +29,49 @@ impl Binder<'_> {
         Ok(self.defer("generate_series", Work::Series { plan, column, falling }))
     }
 
-    /// The columns of `plan` that a select list shows beside its series, if it has one.
-    pub fn repeated_by_series(&mut self, plan: &Logical, outputs: &[(String, Expr)]) -> Vec<Column> {
+    pub fn has_series(&self, expr: &Expr) -> bool {
+        self.placeholders(expr).iter().any(|placeholder| match &self.deferred[placeholder].work {
+            Work::Series { .. } => true,
+            Work::Once(inner) | Work::Subquery(Subquery { question: Question::Any(inner), .. }) => {
+                self.has_series(inner)
+            }
+            Work::Subquery(_) => false,
+        })
+    }
+
+    /// Prepares `plan` for the series of its select list, if it has one, and gives columns that tell its rows apart.
+    /// Those that the list shows are enough, unless rows `may_look_alike`.
+    pub fn repeated_by_series(
+        &mut self,
+        plan: &mut Logical,
+        outputs: &mut [(String, Expr)],
+        order: &mut [Order],
+        may_look_alike: bool,
+    ) -> Result<Vec<Column>> {
         if !self.block().has_series {
-            return Vec::new();
+            return Ok(Vec::new());
+        }
+        // PostgreSQL simplifies `generate_series(1, 3) + NULL` to one NULL, but not every expression that we simplify.
+        let is_lost = |expr: &Expr| self.has_series(expr) && !self.has_series(&expression::fold(expr.clone()));
+        let mut exprs = outputs.iter().map(|(_, expr)| expr).chain(order.iter().map(|key| &key.expr));
+        refuse(&[(exprs.any(is_lost), UNUSED)])?;
+        let is_pending = self.block().series_order.is_none();
+        // A random sort key is drawn once for all copies of a row.
+        for key in order.iter_mut().filter(|key| is_pending && expression::is_volatile(&key.expr)) {
+            if !self.has_series(&key.expr) {
+                let drawn = Expr::from(self.compute(plan, vec![key.expr.clone()])?[0]);
+                outputs.iter_mut().find(|(_, expr)| *expr == key.expr).into_iter().for_each(|it| it.1 = drawn.clone());
+                key.expr = drawn;
+            }
         }
         let present = tree::delivered(plan);
-        outputs.iter().flat_map(|(_, output)| self.reads(output)).filter(|it| present.contains(it)).unique().collect()
+        let read = outputs.iter().flat_map(|(_, output)| self.reads(output));
+        let mut shown = read.filter(|it| present.contains(it)).unique().collect_vec();
+        if may_look_alike && is_pending {
+            // The planner drops this number unless something depends on the order.
+            shown.push(self.builder.number(plan, WindowFunction::RowNumber, shown.clone(), Vec::new()));
+        }
+        Ok(shown)
     }
 
     /// The order of a SELECT's rows, and then that in which the series of its select list repeats each of them.
@@ -38,7 +82,7 @@ impl Binder<'_> {
         let rows =
             repeated.fold(RowOrder::default(), |rows, column| rows.joined(RowOrder::as_generated(column, false)));
         let block = self.block();
-        refuse(&[(block.has_series && block.series_order.is_none(), "a generate_series whose values are not used")])?;
+        refuse(&[(block.has_series && block.series_order.is_none(), UNUSED)])?;
         Ok(match block.series_order.take() {
             Some(series) if series.columns().all(|it| present.contains(&it) && !order.columns().contains(&it)) => {
                 order.repeated(rows.joined(series))

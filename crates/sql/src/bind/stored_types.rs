@@ -25,7 +25,7 @@ impl Binder<'_> {
                     (ty, _) => Some(if ty == ANY_NUMERIC { Scale::Any } else { Scale::Declared }),
                 }
             }
-            _ => None,
+            _ => self.picks_rounded_time(item, bound).then_some(Scale::Seconds),
         }
     }
 

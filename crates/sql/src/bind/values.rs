@@ -9,15 +9,15 @@ use super::{
     Binder, RowOrder, Rows, fail,
     scope::{Clause, Scope},
 };
-use crate::lower::{bigint, tree};
+use crate::lower::{Scale, bigint, tree};
 
 pub const IN_VALUES: Clause = Clause::Plain("VALUES");
 
 impl Binder<'_> {
     pub fn values(&mut self, values: &ast::Values) -> Result<Rows> {
-        let ast::Values { explicit_row, value_keyword, rows } = values;
+        let ast::Values { explicit_row, value_keyword, rows: written } = values;
         let rows = self.within(Scope::default(), IN_VALUES, |binder| {
-            rows.iter().map(|row| binder.exprs(&row.content)).collect::<Result<Vec<_>>>()
+            written.iter().map(|row| binder.exprs(&row.content)).collect::<Result<Vec<_>>>()
         })?;
         if *explicit_row || *value_keyword {
             return fail(SqlState::SYNTAX_ERROR, "syntax error in VALUES");
@@ -27,6 +27,10 @@ impl Binder<'_> {
         for at in 0..width {
             let ty = expression::common_type_of(rows.iter().map(|row| &row[at]), &self.environment)?;
             columns.push(self.builder.names.column(format!("column{}", at + 1), ty));
+            let has_precision = self.builder.scales.is_some()
+                && izip!(written, &rows)
+                    .all(|(text, row)| self.written_scale(&text.content[at], &row[at]) == Some(Scale::Seconds));
+            self.builder.note_scale(columns[at], has_precision.then_some(Scale::Seconds));
         }
         // The planner drops the rows' numbers unless something depends on their order.
         let number = (rows.len() > 1).then(|| self.builder.names.column("row number", Type::BigInt));

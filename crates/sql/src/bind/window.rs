@@ -47,8 +47,12 @@ enum End {
 }
 
 impl WindowPart {
-    pub fn keys_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
-        self.over.partition.iter_mut().chain(self.over.order.iter_mut().map(|key| &mut key.expr))
+    pub fn keys(&self) -> impl Iterator<Item = &Expr> + Clone {
+        self.over.partition.iter().chain(self.over.order.iter().map(|key| &key.expr))
+    }
+
+    pub fn args(&self) -> &[Expr] {
+        &self.args
     }
 
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
@@ -322,11 +326,12 @@ impl Binder<'_> {
 }
 
 /// Whether its result depends on the order of rows that the window's ORDER BY leaves open.
-fn tells_peers_apart(WindowCall { function, frame, .. }: &WindowCall) -> bool {
+fn tells_peers_apart(WindowCall { function, frame, output, .. }: &WindowCall) -> bool {
     match function {
         WindowFunction::Rank | WindowFunction::DenseRank | WindowFunction::PercentRank | WindowFunction::CumeDist => {
             false
         }
+        WindowFunction::Aggregate(Aggregate::Sum) if matches!(output.ty, Type::Real | Type::Double) => true,
         WindowFunction::Aggregate(function) if *function != Aggregate::StringAgg => {
             [frame.start, frame.end].iter().any(|end| matches!(end, Bound::Rows(_)))
         }

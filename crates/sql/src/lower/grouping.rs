@@ -2,8 +2,8 @@
 
 use itertools::Itertools;
 use model::{
-    AggregateCall, Column, Comparison, Expr, Function, Type, Value,
-    logical::{JoinKind, Logical, WindowFunction},
+    Aggregate, AggregateCall, Column, Comparison, Expr, Function, Type, Value,
+    logical::{Bound, Frame, JoinKind, Logical, Window, WindowCall, WindowFunction},
 };
 
 use super::{Builder, bigint, tree};
@@ -52,6 +52,23 @@ impl Builder {
             distinct.push(AggregateCall { function, args: vec![part], order: Vec::new(), output });
         }
         tree::aggregate(tree::aggregate(input, fine_keys, plain), keys, distinct)
+    }
+
+    /// A sum of floats depends on the order of its terms. An aggregation has no order, but a window adds in its own. So
+    /// each sum among `calls` that has an order is computed by one, and the aggregation only picks the group's result.
+    pub fn add_floats_in_order(&mut self, input: &mut Logical, keys: &[Column], calls: &mut [AggregateCall]) {
+        let (mut order, mut sums) = (Vec::new(), Vec::new());
+        for call in calls.iter_mut().filter(|call| call.function == Aggregate::Sum && !call.order.is_empty()) {
+            let (output, frame) = (self.twin(call.output), Frame { start: Bound::Unbounded, end: Bound::Unbounded });
+            let args = std::mem::replace(&mut call.args, vec![output]);
+            sums.push(WindowCall { function: WindowFunction::Aggregate(Aggregate::Sum), args, frame, output });
+            (call.function, order) = (Aggregate::Min, std::mem::take(&mut call.order));
+        }
+        if !sums.is_empty() {
+            order.retain(|key| !keys.contains(&key.column));
+            let window = Window { partition: tree::unique(keys.to_vec()), peer_keys: order.len(), order, calls: sums };
+            *input = Logical::Window { input: Box::new(tree::take(input)), window };
+        }
     }
 
     /// Prepares `input` so that one aggregation computes all `sets`, each of which lists positions in `keys`.

@@ -171,6 +171,9 @@ impl Dialect for Postgres {
             Some(Self::symmetric(parser, left, false))
         } else if parser.parse_keywords(&[NOT, BETWEEN, SYMMETRIC]) {
             Some(Self::symmetric(parser, left, true))
+        } else if parser.parse_keyword(COLLATE) {
+            // `sqlparser` reads it only right after an operand, and so not after a cast.
+            Some(parser.parse_object_name(false).map(|collation| Expr::Collate { expr: boxed(), collation }))
         } else if is_at_bracketed_list(parser) {
             Some(Self::in_list(parser, left))
         } else if is_any(&parser.peek_token_ref().token, &["isnull"]) {

@@ -1,0 +1,71 @@
+//! Keys of grouping sets that read no column.
+//!
+//! Such a key is NULL where a set leaves it out. PostgreSQL 15 still takes it for a constant, and neither sorts by it nor
+//! compares it. And whether the same expression elsewhere means the key depends on whether its planner has folded it.
+//! Where either would show, the query is refused.
+
+use std::ops::ControlFlow;
+
+use model::{Expr, Result, Type};
+use sqlparser::ast;
+
+use super::{Binder, group_by::GroupBy, refuse};
+
+impl Binder<'_> {
+    /// `compared` are the keys of the query's sorts, windows and DISTINCT. `computed` are its outputs, its HAVING, and
+    /// all that its windows take.
+    pub fn check_constant_keys(
+        &mut self,
+        select: &ast::Select,
+        group_by: &GroupBy,
+        compared: &[&Expr],
+        computed: &[&Expr],
+    ) -> Result<()> {
+        for key in group_by.optional_keys() {
+            let read = self.reads(key);
+            let is_drawn = expression::is_volatile(key) || self.has_volatile_operand(key) || self.has_series(key);
+            if is_drawn || read.into_iter().any(|column| self.block().scope.has(column)) {
+                continue;
+            }
+            // To PostgreSQL, the output `'x'` is the key `'x'::text`.
+            let is_untyped_output = matches!(key, Expr::Literal(value, Type::Text)
+                if computed.iter().any(|it| matches!(it, Expr::Literal(own, Type::Unknown) if own == value)));
+            let key = self.original(key);
+            let is_compared = compared.iter().any(|other| self.original(other) == key);
+            let is_repeated = computed.iter().map(|it| mentions(self.original(it), key)).sum::<usize>() > 1;
+            let may_be_unfolded = || {
+                let is_time = matches!(key.ty(), Type::Date | Type::Timestamp | Type::TimestampTz);
+                is_time || !key.columns().is_empty() || asks_the_connection(select)
+            };
+            refuse(&[
+                (is_compared, "a constant key of a grouping set as a key of ORDER BY, DISTINCT or a window"),
+                (
+                    is_repeated && may_be_unfolded() || is_untyped_output,
+                    "repeating a key of a grouping set that reads no column",
+                ),
+            ])?;
+        }
+        Ok(())
+    }
+}
+
+fn mentions(expr: &Expr, key: &Expr) -> usize {
+    model::interrupt::poll();
+    match expr {
+        _ if expr == key => 1,
+        Expr::Call { args, .. } => args.iter().map(|arg| mentions(arg, key)).sum(),
+        _ => 0,
+    }
+}
+
+/// Whether it calls a function without arguments, such as `now()` or `current_user`. Binding has made a literal of that.
+fn asks_the_connection(select: &ast::Select) -> bool {
+    let found = ast::visit_expressions(select, |part| match part {
+        ast::Expr::Function(call) => match &call.args {
+            ast::FunctionArguments::List(list) if !list.args.is_empty() => ControlFlow::Continue(()),
+            _ => ControlFlow::Break(()),
+        },
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}

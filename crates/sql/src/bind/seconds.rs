@@ -1,0 +1,46 @@
+//! Which outputs of a query have a precision of seconds, as `timestamp(0)` gives them.
+//!
+//! In PostgreSQL, a column that CREATE TABLE AS makes from one rounds all that is written to it later. Our columns cannot,
+//! so that statement is refused. The precision passes through whatever picks one of several values.
+
+use std::ops::ControlFlow;
+
+use model::{Expr, Type};
+use sqlparser::ast;
+
+use super::{Binder, expr::unnested, function::plain_call};
+use crate::{lower::Scale, parse::cast_type};
+
+impl Binder<'_> {
+    /// Whether `item` picks among values of which some may have a precision.
+    pub fn picks_rounded_time(&self, item: &ast::Expr, bound: &Expr) -> bool {
+        let item = unnested(item);
+        let picks = matches!(item, ast::Expr::Case { .. } | ast::Expr::Subquery(_))
+            || ["coalesce", "nullif", "greatest", "least"].iter().any(|name| plain_call(item, name).is_some());
+        let rounds = |part: &ast::Expr| match part {
+            ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. })
+                if matches!(cast_type(data_type), Ok((_, Some(..6)))) =>
+            {
+                ControlFlow::Break(())
+            }
+            _ => ControlFlow::Continue(()),
+        };
+        self.builder.scales.is_some()
+            && picks
+            && matches!(bound.ty(), Type::Timestamp | Type::TimestampTz | Type::Interval)
+            && (self.reads_rounded_time(bound)
+                || !matches!(item, ast::Expr::Subquery(_)) && ast::visit_expressions(item, rounds).is_break())
+    }
+
+    pub fn reads_rounded_time(&self, expr: &Expr) -> bool {
+        expr.columns().into_iter().any(|column| self.scale_of(&column.into()) == Some(Scale::Seconds))
+    }
+
+    /// Notes that `column` has a precision if something that `source` reads has one.
+    pub fn pass_on_precision(&mut self, source: &Expr, column: model::Column) {
+        if self.builder.scales.is_some() && self.reads_rounded_time(source) {
+            let is_time = matches!(column.ty, Type::Timestamp | Type::TimestampTz | Type::Interval);
+            self.builder.note_scale(column, is_time.then_some(Scale::Seconds));
+        }
+    }
+}

@@ -1,0 +1,11 @@
+# A sum of floats ignored the order of its subquery
+
+**How it showed.** Over 1e20, 1, -1e20 and 1, in that order from a sorted subquery, `sum` gave 0. PostgreSQL gives 1.
+
+**Cause.** An aggregation adds rows as they arrive from many nodes and threads.
+
+**Fix.** Such a sum is computed by a window over each group, in the subquery's order, and the aggregation picks its result. A window's own sum follows that order among peers. A frame whose start moves still adds in another order than PostgreSQL, and so do `DISTINCT` and variances.
+
+**Test.** `tests/sql/ordered_rows.slt`.
+
+**Cost.** The rows of such a sum are shuffled and sorted, and without `GROUP BY` that happens on one node. Not measured. Sums over unsorted rows are as before.
