@@ -42,8 +42,12 @@ impl Release {
         };
         let takes_files = |replica: &Replica| working(replica).is_some_and(|member| !member.is_full);
         let is_whole = shard.replicas.iter().filter(|replica| takes_files(replica)).count() >= REPLICAS;
-        let (mut staying, leaving): (Vec<Replica>, Vec<Replica>) =
-            snapshot.stand_ins(shard.id).iter().partition(|stand_in| !is_whole && takes_files(stand_in));
+        // One that is full stays until a drain is over, which may need its copies.
+        let is_draining = |it: &Replica| snapshot.member(it.node).is_some_and(|it| it.state == MemberState::Draining);
+        let has_drain = snapshot.stand_ins(shard.id).iter().any(is_draining);
+        let stays =
+            |stand_in: &&Replica| !is_whole && (takes_files(stand_in) || has_drain && working(stand_in).is_some());
+        let (mut staying, leaving): (Vec<Replica>, Vec<Replica>) = snapshot.stand_ins(shard.id).iter().partition(stays);
         staying.extend(shard.replicas.iter().filter(|replica| working(replica).is_some()));
         let (version, is_due) = (snapshot.version(), !leaving.is_empty() && !staying.is_empty());
         let silent = leaving.iter().filter(|replica| down.contains(&replica.node)).copied().collect();

@@ -308,3 +308,22 @@ async fn a_commit_fails_at_once_when_it_finds_that_no_holder_has_its_file_any_mo
     assert_eq!(outcome.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
     assert_eq!(node.0.catalog.latest().stand_ins(segment.shard), []);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drain_ends_although_the_third_copy_is_on_a_stand_in_that_is_full() {
+    let cluster = Cluster::start(5, Distribution::Replicated).await;
+    let segment = cluster.load(0, 0..1000).await.remove(0);
+    let (catalog, shard, lacking) = (&cluster.nodes[0].0.catalog, segment.shard, segment.holders[2]);
+    let others = cluster.nodes.iter().map(|it| it.0.me).filter(|&it| segment.holders.iter().all(|has| has.node != it));
+    let latest = catalog.take_steps(others.map(|node| Step::StandIn { shard, node }).collect()).await.unwrap();
+    let (&[full, draining], segments) = (latest.stand_ins(shard), vec![(segment.table, segment.id)]) else { panic!() };
+    let mut steps = vec![Step::SetFull(lacking.node, true), Step::SetFull(full.node, true), Step::Drain(draining.node)];
+    for replica in [full, draining] {
+        let holder = &cluster.nodes[cluster.position(replica.node)];
+        holder.repair(FileId::in_replica(&segment, replica), &segment, Pace::Full).await.unwrap();
+        steps.push(Step::Hold { shard, replica, segments: segments.clone(), confirmed: latest.version() });
+    }
+    steps.push(Step::Lose { shard, replica: lacking, segments });
+    catalog.take_steps(steps).await.unwrap();
+    assert_eq!(cluster.drops(shard).await, [Step::Drop { shard, replica: draining }]);
+}
