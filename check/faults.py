@@ -10,8 +10,10 @@ import subprocess
 import time
 from contextlib import suppress
 
-from machine import shell
+from machine import READS_HANG, SYNCS_FAIL, shell
 from record import now
+
+RESERVE = 1 / 16  # The share of a disk that a node keeps for the catalog.
 
 
 def kill(cluster, victim, rng):
@@ -135,29 +137,89 @@ def failing_disk(cluster, victim, rng):
     victim.remount()
 
 
+def failed_syncs(cluster, victim, rng):
+    """Reads and writes succeed. The node then goes on with what the kernel has cached, if it has not ended."""
+    victim.may_exit = True
+    victim.switch(SYNCS_FAIL, True)
+    cluster.wait("nothing was synced", victim.was_hit)
+    yield [victim]
+    victim.switch(SYNCS_FAIL, False)
+
+
+def failed_syncs_everywhere(cluster, victim, rng):
+    """No write can be acknowledged meanwhile. A loss of power then takes all that was not synced."""
+    machines = cluster.machines + cluster.emptied
+    for machine in machines:
+        machine.may_exit = True
+        machine.switch(SYNCS_FAIL, True)
+    yield cluster.machines
+    cut_power(cluster.machines)
+    for machine in machines:
+        machine.switch(SYNCS_FAIL, False)
+
+
+def expect_unready(cluster, victim, reasons=("its disk hangs",)):
+    answer = victim.page("ready")
+    if victim.is_running() and not any(reason in answer for reason in reasons):
+        cluster.record.add("incident", node=victim.name, at=now(), what=f"with its disk hung, /ready said {answer!r}")
+
+
 def hung_disk(cluster, victim, rng):
     """Every write waits, and none fails. It lasts for long enough that the node must have said so."""
     shell(f"fsfreeze --freeze {victim.disk}")
     try:
         yield [victim]
-        if victim.is_running() and "its disk hangs" not in (answer := victim.page("ready")):
-            cluster.record.add("incident", node=victim.name, at=now(), what=f"with its disk hung, /ready said {answer!r}")
+        expect_unready(cluster, victim)
     finally:
         shell(f"fsfreeze --unfreeze {victim.disk}")
 
 
-def full_disk(cluster, victim, rng):
-    victim.may_exit = True
-    with open(victim.disk / "filler", "wb") as filler:
-        size, step = 0, 1 << 30
+def hung_reads(cluster, victim, rng):
+    """Writes and syncs go on. The fault is in force from the first read that waits."""
+    victim.switch(READS_HANG, True)
+    try:
+        cluster.wait("nothing was read", victim.was_hit)
+        yield [victim]
+        expect_unready(cluster, victim, ("its disk hangs", "threads are stuck"))  # Reads hold their threads, so both are true.
+    finally:
+        victim.switch(READS_HANG, False)
+
+
+def fill(machine, leaving_bytes=0):
+    with open(machine.disk / "filler", "ab") as filler:
+        size, step = filler.tell(), 1 << 30
         while step >= 4096:
             try:
-                os.posix_fallocate(filler.fileno(), size, step)
-                size += step
+                if shutil.disk_usage(machine.disk).free - step >= leaving_bytes or not leaving_bytes:
+                    os.posix_fallocate(filler.fileno(), size, step)
+                    size += step
+                    continue
             except OSError:
-                step //= 2
+                pass
+            step //= 2
+
+
+def full_disk(cluster, victim, rng):
+    victim.may_exit = True
+    fill(victim)
     yield [victim]
     (victim.disk / "filler").unlink()
+
+
+def filling_disks(cluster, victim, rng):
+    """All disks fill up over some seconds, until only a part of their reserve is left. A table must still be dropped."""
+    table = f"spare_{rng.randrange(1 << 32)}"
+    create = f"CREATE TABLE IF NOT EXISTS {table} AS SELECT * FROM customers"
+    cluster.wait("no table was made", lambda: cluster.ask(victim, create) is not None)
+    for reserves in (3, 2, 1.5, 1.1, 1, 0.8):
+        time.sleep(1)
+        for machine in cluster.machines:
+            fill(machine, reserves * RESERVE * shutil.disk_usage(machine.disk).total)
+    yield cluster.machines
+    if cluster.ask(victim, f"DROP TABLE {table}") is None:
+        cluster.record.add("incident", node=victim.name, at=now(), what=f"on full disks, a DROP gave: {cluster.last_error}")
+    for machine in cluster.machines:
+        (machine.disk / "filler").unlink()
 
 
 def empty_disk(cluster, victim, rng):
@@ -179,23 +241,38 @@ def put_back(machine, old):
     shell(f"rm -r {machine.data}; mv {old} {machine.data}; sync -f {machine.data}")
 
 
-def restore_old_disk(cluster, victim, stop):
-    """Copies the victim's directory, lets it work on for a while, stops nodes, and puts the copy back."""
+def restore_old_disks(cluster, victims, stop):
+    """Copies the victims' directories, lets them work on for a while, stops nodes, and puts the copies back."""
     cluster.settle()
-    old = copy_directory(victim, victim.image.with_suffix(".old"))
+    old_disks = [copy_directory(victim, victim.image.with_suffix(".old")) for victim in victims]
     time.sleep(3)
     cluster.settle()
     cut_power(stop)
-    put_back(victim, old)
+    for victim, old in zip(victims, old_disks):
+        put_back(victim, old)
     return stop
 
 
 def old_disk(cluster, victim, rng):
-    yield restore_old_disk(cluster, victim, [victim])
+    yield restore_old_disks(cluster, [victim], [victim])
 
 
 def restart_all_with_old_disk(cluster, victim, rng):
-    yield restore_old_disk(cluster, victim, cluster.machines)
+    yield restore_old_disks(cluster, [victim], cluster.machines)
+
+
+def two_victims(cluster, rng):
+    """One is the machine whose files `damaged_files` spoils, so that every file keeps a sound copy on a third."""
+    return [cluster.machines[0], rng.choice(cluster.others(cluster.machines[0], cluster.leaving))]
+
+
+def two_old_disks(cluster, victim, rng):
+    victims = two_victims(cluster, rng)
+    yield restore_old_disks(cluster, victims, victims)
+
+
+def restart_all_with_two_old_disks(cluster, victim, rng):
+    yield restore_old_disks(cluster, two_victims(cluster, rng), cluster.machines)
 
 
 def restart_all_with_empty_disk(cluster, victim, rng):
@@ -343,4 +420,7 @@ FAULTS = [
     full_disk, empty_disk, old_disk, restart_all_with_old_disk, restart_all_with_empty_disk, damaged_files,
     damaged_catalog, clock_jump, all_copies_down, all_copies_hidden, hung_disk,
     clone, clone_takes_over, old_disks_under_open_write, one_link, one_link_of_leader,
+    two_old_disks, restart_all_with_two_old_disks, failed_syncs, failed_syncs_everywhere, hung_reads, filling_disks,
 ]  # fmt: skip
+# Faults on two nodes at once. At most one of a pair is a cut, since a cut replaces any other.
+OVERLAPS = [(pause, kill), (cut, power_loss), (hung_disk, kill), (full_disk, pause), (failed_syncs, cut_inbound)]

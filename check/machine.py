@@ -2,12 +2,14 @@
 
 import fcntl
 import glob
+import mmap
 import os
 import struct
 import subprocess
 import threading
 import urllib.error
 import urllib.request
+from pathlib import Path
 
 from frontends import FLIGHT_PORT
 from record import now
@@ -18,6 +20,8 @@ SECRET = "/run/secret"
 DISK_BYTES = 1536 << 20
 # ext4's own means of testing power loss: stop all I/O at once, and write neither data nor journal.
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
+DISK_FAULTS = "/run/disk_faults.so"
+READS_HANG, SYNCS_FAIL, CALLS_HIT = range(3)  # The switches of disk_faults.c.
 
 
 def shell(script):
@@ -27,6 +31,10 @@ def shell(script):
 def make_network():
     shell("""mount -t tmpfs run /run; ip link set lo up
         ip link add name switch type bridge; ip addr add 10.9.0.254/24 dev switch; ip link set switch up""")
+
+
+def build_disk_faults():
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", DISK_FAULTS, Path(__file__).with_name("disk_faults.c"), "-ldl"], check=True)
 
 
 class Machine:
@@ -40,6 +48,10 @@ class Machine:
         self.role = self.name  # What its node calls itself. A clone has its original's configuration.
         self.may_exit = False  # A node may stop by itself when its disk fails or it has a clone, and at no other time.
         self.set_clock(0)
+        self.switch_file = disks / f"{self.name}.switches"
+        self.switch_file.write_bytes(bytes(mmap.PAGESIZE))
+        with self.switch_file.open("r+b") as file:
+            self.switches = memoryview(mmap.mmap(file.fileno(), 0)).cast("Q")
         name = self.name
         shell(f"""ip netns add {name}; ip link add name {name} type veth peer name eth0 netns {name}
             ip link set {name} master switch up; ip -n {name} addr add {self.ip}/24 dev eth0
@@ -52,7 +64,8 @@ class Machine:
 
     def start(self, peers):
         command = ["nsenter", f"--net=/run/netns/{self.name}", "env"]
-        command += [f"LD_PRELOAD={glob.glob('/usr/lib/*/faketime/libfaketimeMT.so.1')[0]}"]
+        command += [f"LD_PRELOAD={glob.glob('/usr/lib/*/faketime/libfaketimeMT.so.1')[0]} {DISK_FAULTS}"]
+        command += [f"CHECK_SWITCHES={self.switch_file}"]
         command += [f"FAKETIME_TIMESTAMP_FILE={self.clock}", "FAKETIME_CACHE_DURATION=1", "DONT_FAKE_MONOTONIC=1"]
         command += ["FAKETIME_FORCE_MONOTONIC_FIX=0"]  # With that fix, timed waits return at once and threads spin.
         command += [self.binary, "node", "--name", self.role, "--domain", self.role, "--data", self.data]
@@ -97,6 +110,14 @@ class Machine:
         directory = os.open(self.disk, os.O_RDONLY)
         fcntl.ioctl(directory, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
         os.close(directory)
+
+    def switch(self, which, is_on):
+        self.switches[CALLS_HIT] = 0
+        self.switches[which] = self.disk.stat().st_dev if is_on else 0
+
+    def was_hit(self):
+        """Whether a call has met the switch that is on."""
+        return self.switches[CALLS_HIT] > 0
 
     def remount(self):
         shell(f"umount {self.disk}")

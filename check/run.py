@@ -14,21 +14,17 @@ from pathlib import Path
 
 import psycopg
 
+import schedule
 import verify
 import wire
 from clients import connect, execute
-from faults import AIMED, FAULTS, all_copies_down, hung_disk
 from features import AllClients
-from machine import SECRET, Machine, make_network, shell
+from machine import SECRET, Machine, build_disk_faults, make_network, shell
 from record import Record, now
-from stalls import STALLS
 
 RECOVERY_S = 120  # A node that does not answer this long after a fault has ended is taken to be stuck.
 MOVES_BEGIN_S = 4  # Twice the documented wait after a join.
-HOLD_S = [0.3, 1, 1, 2, 2, 3, 5, 8]
 AIMED_EVERY = 3  # Of the other faults.
-HUNG_DISK_HOLD_S = 25  # The 10 seconds within which the node is to be avoided, and time for what waited to end.
-LONG_HOLD_S = 40  # Outlasts the 30 seconds within which an error is promised.
 
 
 class Stuck(Exception):
@@ -131,16 +127,20 @@ class Cluster:
             self.wait("the drain was not accepted", lambda: self.ask(self.machines[0], drain) is not None)
 
 
-def inflict(cluster, fault, hold_s, rng, aim=None, clients=None):
-    moves = cluster.moves()
-    steps = fault(cluster, aim(cluster, clients, rng) if aim else rng.choice(cluster.others(cluster.leaving)), rng)
-    start = now()
-    hit = list(next(steps))
-    broken = now()
+def inflict(cluster, step, rng, is_only_time=False):
+    hold_s, moves = step.hold_s(rng, is_only_time), cluster.moves()
+    victims = [step.aim(cluster, cluster.clients, rng)] if step.aim else rng.sample(cluster.others(cluster.leaving), len(step.faults))
+    begun, hit = [], []
+    for fault, victim in zip(step.faults, victims):
+        time.sleep(rng.uniform(0, 2) if begun else 0)
+        event, rest = {"kind": fault.__name__, "start": now()}, fault(cluster, victim, rng)
+        hit += (machines := list(next(rest)))
+        begun.append((event | {"nodes": [machine.name for machine in machines], "broken": now()}, rest))
     time.sleep(hold_s)
     undone = now()
     try:
-        next(steps, None)
+        for _, rest in begun:
+            next(rest, None)
         for machine in cluster.machines:
             if not machine.is_running() and machine is not cluster.leaving:
                 machine.start(cluster.machines)
@@ -151,16 +151,38 @@ def inflict(cluster, fault, hold_s, rng, aim=None, clients=None):
                 machine.may_exit = True  # It may have finished draining, and so be no member any more.
                 machine.start(cluster.machines)
     finally:
-        names = [machine.name for machine in hit]
-        times = {"start": start, "broken": broken, "undone": undone, "end": now()}
-        cluster.record.add("fault", kind=fault.__name__, nodes=names, moves=moves, aim=aim and aim.__name__, **times)
+        end, aim = now(), step.aim and step.aim.__name__
+        for event, _ in begun:
+            cluster.record.add("fault", **event, undone=undone, end=end, step=step.name, moves=moves, aim=aim)
+
+
+def make_faults(cluster, args):
+    steps = schedule.named(args.faults.split(",")) if args.faults else schedule.PLAIN
+    deadline, aimed = now() + args.seconds, schedule.shuffled(schedule.AIMED, f"{args.seed}/aimed")
+    calm_until = now() + args.calm_seconds
+    while now() < calm_until:
+        cluster.rebalance(args.nodes, random.Random(args.seed))
+        time.sleep(1)
+    for count, (step, rng) in enumerate(schedule.shuffled(steps, args.seed), 1):
+        if count > len(steps) if args.once else now() >= deadline:
+            return
+        time.sleep(rng.uniform(0.5, 2))
+        cluster.rebalance(args.nodes, random.Random(rng.random()))
+        inflict(cluster, step, rng, args.once)
+        if count % args.aimed_every == 0 and not args.once:
+            # With a generator and time of their own, they take nothing from the faults above.
+            (step, rng), paused = next(aimed), now()
+            time.sleep(rng.uniform(0.5, 2))
+            inflict(cluster, step, rng)
+            deadline += now() - paused
 
 
 def run(args):
     make_network()
     shell("mkdir /run/disks")
+    build_disk_faults()
     subprocess.run([args.binary.resolve(), "secret", SECRET], check=True)
-    record, rng = Record(args.record / "run.jsonl"), random.Random(args.seed)
+    record = Record(args.record / "run.jsonl")
     cluster = Cluster(args.binary.resolve(), args.record.resolve(), record, args.encrypt)
     for _ in range(args.nodes):
         cluster.add()
@@ -168,32 +190,8 @@ def run(args):
     with wire.listening(cluster.machines, record):
         clients.set_up()
     clients.start()
-    names = args.faults.split(",") if args.faults else [fault.__name__ for fault in FAULTS]
-    faults = [fault for fault in FAULTS + STALLS if fault.__name__ in names or (fault in STALLS and "stalls" in names)]
-    deadline, deck = now() + args.seconds, []
-    count, aiming, aimed_deck = 0, random.Random(f"{args.seed}/aimed"), []
     try:
-        calm_until = now() + args.calm_seconds
-        while now() < calm_until:
-            cluster.rebalance(args.nodes, random.Random(args.seed))
-            time.sleep(1)
-        while now() < deadline:
-            deck = deck or rng.sample(faults, len(faults))
-            # Each step has its own generator, so that a seed gives the same faults however the cluster's timing falls.
-            step = random.Random(rng.random())
-            is_long = step.random() < (0.5 if deck[-1] is all_copies_down else 0.02)
-            hold_s = LONG_HOLD_S if is_long or deck[-1] in STALLS else step.choice(HOLD_S)
-            hold_s = max(hold_s, HUNG_DISK_HOLD_S) if deck[-1] is hung_disk else hold_s
-            time.sleep(step.uniform(0.5, 2))
-            cluster.rebalance(args.nodes, random.Random(step.random()))
-            inflict(cluster, deck.pop(), hold_s, step)
-            if (count := count + 1) % args.aimed_every == 0:
-                # With a generator and time of their own, they take nothing from the faults above.
-                aimed_deck, paused = aimed_deck or aiming.sample(AIMED, len(AIMED)), now()
-                (fault, aim), step = aimed_deck.pop(), random.Random(aiming.random())
-                time.sleep(step.uniform(0.5, 2))
-                inflict(cluster, fault, step.choice(HOLD_S), step, aim, clients)
-                deadline += now() - paused
+        make_faults(cluster, args)
         cluster.settle()
     except Stuck as stuck:
         views = {v: cluster.ask(cluster.machines[0], f"SELECT * FROM shardline.{v}") for v in ("nodes", "shards", "moves")}
@@ -209,10 +207,6 @@ def run(args):
         machine.kill()
 
 
-def named(faults):
-    return ", ".join(fault.__name__ for fault in faults)
-
-
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path("target/release/shardline"))
@@ -221,7 +215,8 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=90)
     parser.add_argument("--calm-seconds", type=float, default=10, help="of rebalancing alone, before the first fault")
     parser.add_argument("--nodes", type=int, default=5)
-    parser.add_argument("--faults", help=f"only these, with commas between: {named(FAULTS)}; or stalls, which are {named(STALLS)}")
+    parser.add_argument("--faults", help=f"only these, with commas between: {', '.join(schedule.STEPS)}; or all stalls")
+    parser.add_argument("--once", action="store_true", help="make each of the faults once, however long that takes")
     parser.add_argument("--aimed-every", type=int, default=AIMED_EVERY, help="faults between SIGTERMs and blows at the leader")
     parser.add_argument("--encrypt", choices=["none", "some", "all"], default="some", help="which nodes ask for it")
     args = parser.parse_args()

@@ -1,12 +1,15 @@
 """Faults that leave a node answering pings, and of no use. They are generators, as in faults.py.
 
-Each lasts longer than the 30 seconds within which an error is promised, so they have a run of their own: --faults stalls.
+Each lasts longer than the 30 seconds within which an error is promised, so run.py makes them only if asked: --faults stalls.
 """
 
 import os
+import signal
+import subprocess
+import sys
 import threading
 import time
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import psycopg
@@ -21,21 +24,44 @@ VIEW_BYTES, VIEW_WRITERS = 100_000, 2
 CHURN_BEFORE_S = 8  # Until the nodes' copies of the catalog have outgrown their memory, and are on their disks.
 
 
-def starved(cluster, victim, rng):
-    """It gets a hundredth of a core."""
+@contextmanager
+def quota(pid):
     is_version_1 = (CGROUPS / "cpu/cpu.cfs_quota_us").exists()
     root = CGROUPS / "cpu" if is_version_1 else CGROUPS
     group = root / f"shardline-check-{os.urandom(4).hex()}"
     group.mkdir()
     try:
         (group / ("cpu.cfs_quota_us" if is_version_1 else "cpu.max")).write_text("1000")  # Microseconds in 100 ms.
-        (group / "cgroup.procs").write_text(str(victim.process.pid))
-        yield [victim]
+        (group / "cgroup.procs").write_text(str(pid))
+        yield
     finally:
-        for pid in (group / "cgroup.procs").read_text().split():
+        for member in (group / "cgroup.procs").read_text().split():
             with suppress(ProcessLookupError):
-                (root / "cgroup.procs").write_text(pid)
+                (root / "cgroup.procs").write_text(member)
         group.rmdir()
+
+
+@contextmanager
+def stop_and_go(pid):
+    """In a process of its own, since the clients' threads would stretch the millisecond."""
+    loop = f"while True: os.kill({pid}, signal.SIGSTOP); time.sleep(0.2); os.kill({pid}, signal.SIGCONT); time.sleep(0.001)"
+    throttle = subprocess.Popen([sys.executable, "-c", f"import os, signal, time\n{loop}"])
+    try:
+        yield
+    finally:
+        throttle.kill()
+        throttle.wait()
+        os.kill(pid, signal.SIGCONT)
+
+
+def starved(cluster, victim, rng):
+    """It gets a hundredth of a core."""
+    with ExitStack() as stack:
+        try:
+            stack.enter_context(quota(victim.process.pid))
+        except OSError:  # As in a container, whose control groups are read-only.
+            stack.enter_context(stop_and_go(victim.process.pid))
+        yield [victim]
 
 
 def starved_leader(cluster, victim, rng):

@@ -122,7 +122,7 @@ class Verdicts(unittest.TestCase):
         hung, served = fault("hung_disk", "n2"), [read(20), load(22)]
         self.expect(None, hung, *served, read(1, seconds=12))
         self.expect("waited for a hung disk", hung, *served, operation("read", 1, [{"sql": "", "count": 0}], seconds=50))
-        self.expect(None, hung, *served, operation("read", 1, [{"sql": "", "count": 0}], seconds=50, node="n2"))
+        self.expect("no answer", hung, *served, operation("read", 1, [{"sql": "", "count": 0}], seconds=50, node="n2"))
         self.expect("waited for a hung disk", hung, read(20))
         self.expect("waited for a hung disk", hung)
         self.expect("waited for an unwell node", fault("starved", "n2"), read(25))

@@ -1,8 +1,10 @@
 """Checks records against the promises in docs/promises.md: verify.py DIRECTORY... Exits with 1 if one is broken."""
 
+import itertools
 import sys
 from collections import Counter, defaultdict
 
+import known_bugs
 import record
 import snapshots
 import verify_features
@@ -10,13 +12,19 @@ import workload
 
 ERROR_WITHIN_S = 30
 AVOIDED_WITHIN_S = 10
+ENDS_WITHIN_S = 5  # For the work of a short statement, once it goes around the node.
 # The faults whose node must be avoided, and what a breach is called.
-UNWELL = {"hung_disk": "waited for a hung disk"} | dict.fromkeys(
+UNWELL = dict.fromkeys(["hung_disk", "hung_reads"], "waited for a hung disk") | dict.fromkeys(
     ["large_packets_lost", "large_packets_of_leader_lost", "full_disk_of_busy_leader", "starved", "starved_leader"],
     "waited for an unwell node",
 )
+# For how long a statement on one of these faults' nodes may go without an answer or an error.
+ANSWER_WITHIN_S = {"hung_disk": 20, "hung_reads": 20} | dict.fromkeys(
+    ["most_disks_hung", "large_packets_lost", "large_packets_of_leader_lost", "full_disk_of_busy_leader"], ERROR_WITHIN_S
+)
 LEAST_AVAILABILITY = 0.99
 KINDS = {"read", "wide", "bump", "load", "correction", "replicated", "insert", "insert select", "copy", "update", "delete"}
+WRITES = ("INSERT", "COPY", "UPDATE", "DELETE")
 EXAMPLES = 4  # Of each broken promise. One bug can break thousands of answers.
 
 
@@ -82,12 +90,15 @@ def check_unwell_nodes(operations, faults, drains, broken):
     """What waited for the node when it was to be avoided must end without it. After that, each of the other nodes must
     serve a read and a write. Each has clients that stay with it, so that depends on nobody's choice of nodes."""
     for fault in (fault for fault in faults if fault["kind"] in UNWELL):
-        promise, avoided = UNWELL[fault["kind"]], fault["broken"] + AVOIDED_WITHIN_S
-        others = [o for o in operations if o["node"] not in fault["nodes"] and o["kind"] in KINDS - {"wide"}]
+        together = [other for other in faults if other is fault or overlap_s(fault, other) > 0]
+        hit = {node for other in together for node in other["nodes"]}
+        promise, avoided = UNWELL[fault["kind"]], max(other["broken"] for other in together) + AVOIDED_WITHIN_S
+        others = [o for o in operations if o["node"] not in hit and o["kind"] in KINDS - {"wide"}]
+        early = max(avoided, fault["undone"] - AVOIDED_WITHIN_S - ENDS_WITHIN_S)
         for operation in others:
-            if any(s["start"] < avoided and fault["undone"] < s["end"] for s in operation["statements"]):
+            if any(s["start"] < early and fault["undone"] < s["end"] for s in operation["statements"]):
                 broken(promise, operation, "a statement ended only when the fault did")
-        asked = {o["node"] for o in operations if overlap_s(o, fault) >= 0} - set(fault["nodes"])
+        asked = {o["node"] for o in operations if overlap_s(o, fault) >= 0} - hit
         staying = sorted(node for node in asked if drains.get(node, float("inf")) > fault["undone"])
         if not staying:
             broken(promise, {**fault, "node": fault["nodes"][0]}, "no other node was asked meanwhile")
@@ -96,6 +107,45 @@ def check_unwell_nodes(operations, faults, drains, broken):
             served = {o["kind"] for o in succeeded if o["node"] == node}
             if "read" not in served or served == {"read"}:
                 broken(promise, {**fault, "node": node}, f"only these kinds succeeded meanwhile: {sorted(served)}")
+
+
+def in_force(fault):
+    return {"start": fault["broken"], "end": fault["undone"]}
+
+
+def check_answers(operations, faults, broken):
+    """A statement that waits for the fault to end is too late, even if it then succeeds."""
+    for fault in (fault for fault in faults if fault["kind"] in ANSWER_WITHIN_S):
+        for operation in operations:
+            is_bound = operation["node"] in fault["nodes"] or fault["kind"] == "most_disks_hung"
+            if is_bound and operation["kind"] not in ("wide", *verify_features.COMMANDS):
+                wait_s = max((overlap_s(statement, in_force(fault)) for statement in operation["statements"]), default=0)
+                if wait_s > ANSWER_WITHIN_S[fault["kind"]]:
+                    broken("no answer", operation, f"for {wait_s:.1f} s of the fault")
+
+
+def check_failed_syncs(operations, faults, broken):
+    """A write that begins after all syncs have begun to fail is on no disk."""
+    for fault in (fault for fault in faults if fault["kind"] == "failed_syncs_everywhere"):
+        for operation in operations:
+            is_inside = fault["broken"] < operation["start"] and operation["end"] < fault["undone"]
+            if is_inside and operation["outcome"] == "ok" and operation["statements"][-1]["sql"] != "ROLLBACK":
+                if any(s.get("count", 0) > 0 and s["sql"].startswith(WRITES) for s in operation["statements"]):
+                    broken("acknowledged without a sync", operation, "every sync failed meanwhile")
+
+
+def check_filling_disks(operations, faults, drains, broken):
+    """What needs room may fail with 53100. Nothing else may, and every node goes on serving reads."""
+    for fault in (fault for fault in faults if fault["kind"] == "filling_disks"):
+        staying = [node for node in fault["nodes"] if drains.get(node, float("inf")) > fault["undone"]]
+        inside = [o for o in operations if o["node"] in staying and fault["start"] < o["start"] and o["end"] < fault["undone"]]
+        for operation in inside:
+            if operation["outcome"] != "ok" and operation["sqlstate"] != "53100":
+                if not verify_features.is_expected(operation, operations):
+                    broken("failure on full disks", operation, f"{operation['sqlstate']}: {operation['error']}")
+        served = {o["node"] for o in inside if o["kind"] == "read" and o["outcome"] == "ok" and o["start"] > fault["broken"]}
+        for node in sorted(set(staying) - served):
+            broken("failure on full disks", {**fault, "node": node}, "no read succeeded meanwhile")
 
 
 def check_lost_links(operations, faults, drains, broken):
@@ -114,7 +164,8 @@ def queries_to_healthy_nodes(operations, faults, drains, kinds=("read", "wide"))
         if operation["kind"] in kinds:
             during = [fault for fault in faults if overlap_s(operation, fault) >= 0]
             is_drained = operation["end"] >= drains.get(operation["node"], float("inf"))
-            if not is_drained and all(len(f["nodes"]) == 1 and operation["node"] not in f["nodes"] for f in during):
+            are_two = any(overlap_s(a, b) > 0 for a, b in itertools.combinations(during, 2))
+            if not is_drained and not are_two and all(len(f["nodes"]) == 1 and operation["node"] not in f["nodes"] for f in during):
                 yield operation, during
 
 
@@ -128,6 +179,9 @@ def verify(events):
         at = event.get("start", event.get("at", 0))
         latest = max((f for f in faults if f["start"] <= event.get("end", at)), key=lambda f: f["start"], default=None)
         context = f" [{at - latest['start']:+.1f} s from {latest['kind']} of {','.join(latest['nodes'])}]" if latest else ""
+        during = [fault for fault in faults if "end" in event and overlap_s(event, fault) > 0]
+        if known_bugs.explain(promise, event, during):
+            promise = known_bugs.PREFIX + promise
         findings[promise].append(f"{at:.3f} {event.get('kind', '')} on {event.get('node')}: {detail}{context}")
 
     for operation in operations:
@@ -165,6 +219,9 @@ def verify(events):
         if is_calm and operation["outcome"] != "ok" and not verify_features.is_expected(operation, operations):
             broken("failure without a fault", operation, operation["error"])
     check_unwell_nodes(operations, faults, drains, broken)
+    check_answers(operations, faults, broken)
+    check_failed_syncs(operations, faults, broken)
+    check_filling_disks(operations, faults, drains, broken)
     check_lost_links(operations, faults, drains, broken)
     healthy = list(queries_to_healthy_nodes(operations, faults, drains))
     # The readers that stay with a sound node succeed all through a fault, so they count against availability, and never for it.
@@ -205,7 +262,7 @@ def gaps(events):
 
 
 def main(directories):
-    total, peak_bytes, is_broken = Counter(), 0, False
+    total, peak_bytes, is_broken, shows_known = Counter(), 0, False, False
     for directory in directories:
         events = record.read(directory)
         findings, figures = verify(events)
@@ -214,12 +271,13 @@ def main(directories):
         total.update(figures)
         peak_bytes = max([peak_bytes, *(event["bytes"] for event in events if event["event"] == "memory")])
         for promise, evidence in findings.items():
-            is_broken = True
+            is_known = promise.startswith(known_bugs.PREFIX)
+            is_broken, shows_known = is_broken or not is_known, shows_known or is_known
             print(f"BROKEN in {directory}: {promise}, {len(evidence)} times", *evidence[:EXAMPLES], sep="\n    ")
     for name, figure in sorted(total.items()):
         print(f"{figure:>9} {name}")
     print(f"{peak_bytes / 2**20:>9.1f} MiB at most in a node")
-    print("Promises were broken." if is_broken else "No promise was broken.")
+    print("Promises were broken." if is_broken else "No promise was broken, but by known bugs." if shows_known else "No promise was broken.")
     return int(is_broken)
 
 
