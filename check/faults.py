@@ -148,13 +148,11 @@ def failed_syncs(cluster, victim, rng):
 
 def failed_syncs_everywhere(cluster, victim, rng):
     """No write can be acknowledged meanwhile. A loss of power then takes all that was not synced."""
-    machines = cluster.machines + cluster.emptied
-    for machine in machines:
+    for machine in cluster.machines:
         machine.may_exit = True
         machine.switch(SYNCS_FAIL, True)
     yield cluster.machines
-    cut_power(cluster.machines)
-    for machine in machines:
+    for machine in cut_power(cluster.machines):
         machine.switch(SYNCS_FAIL, False)
 
 

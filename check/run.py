@@ -142,14 +142,13 @@ def inflict(cluster, step, rng, is_only_time=False):
         for _, rest in begun:
             next(rest, None)
         for machine in cluster.machines:
-            if not machine.is_running() and machine is not cluster.leaving:
+            if not machine.is_running():
+                # A draining node is started too, since after a restart of all the catalog waits for every voter.
+                machine.may_exit |= machine is cluster.leaving  # It may have finished draining, and so be no member any more.
                 machine.start(cluster.machines)
         for machine in hit:
             if machine is not cluster.leaving:
                 cluster.await_answer(machine)
-            elif not machine.is_running():
-                machine.may_exit = True  # It may have finished draining, and so be no member any more.
-                machine.start(cluster.machines)
     finally:
         end, aim = now(), step.aim and step.aim.__name__
         for event, _ in begun:

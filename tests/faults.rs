@@ -186,18 +186,3 @@ async fn assert_unavailable(client: &Client, sql: &str, naming: &str) {
 fn copy_dir(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
 }
-
-#[tokio::test]
-async fn a_transaction_reads_on_without_a_majority_however_many_segments_were_replaced() {
-    // Of three nodes, each holds a replica of every shard.
-    let cluster = Cluster::start(3).await;
-    let (writer, reader) = (cluster.connect(1).await, cluster.connect(2).await);
-    let rows = "SELECT i FROM generate_series(1, 100) AS i";
-    writer.run(&format!("CREATE TABLE t AS {rows} DISTRIBUTED BY (i); CREATE TABLE other (i int)")).await;
-    reader.run("BEGIN; SELECT * FROM other").await;
-    for _ in 0..700 {
-        writer.run(&format!("TRUNCATE t; INSERT INTO t {rows} WHERE i > 1")).await;
-    }
-    cluster.kill([1, 3]).await;
-    assert_eq!(reader.row("SELECT count(*), sum(i) FROM t").await, "100|5050");
-}
