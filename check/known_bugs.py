@@ -9,12 +9,17 @@ class Bug(NamedTuple):
     verdict: str
     fault: str
     error: str = ""  # A part of the error's text.
+    kind: str = ""  # Of the operation, if it matters.
     is_on_hit_node: bool = True
 
 
 BUGS = [
     Bug("late error", "starved"),
     Bug("late error", "starved_leader"),
+    Bug("late error", "all_copies_down", "has no reachable replica"),
+    Bug("late error", "old_disks_under_open_write", "too few replicas have its files", is_on_hit_node=False),
+    Bug("no answer", "most_disks_hung", kind="replicated", is_on_hit_node=False),
+    Bug("failure on full disks", "filling_disks", "fail to get inner writer"),
 ]
 
 
@@ -23,6 +28,7 @@ def explain(verdict, event, faults):
     return any(
         (bug.verdict, bug.fault) == (verdict, fault["kind"])
         and bug.error in event.get("error", "")
+        and bug.kind in ("", event.get("kind"))
         and (event.get("node") in fault["nodes"] or not bug.is_on_hit_node)
         for bug in BUGS
         for fault in faults
