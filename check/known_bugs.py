@@ -17,9 +17,7 @@ BUGS = [
     Bug("late error", "starved"),
     Bug("late error", "starved_leader"),
     Bug("late error", "all_copies_down", "has no reachable replica"),
-    Bug("late error", "old_disks_under_open_write", "too few replicas have its files", is_on_hit_node=False),
     Bug("no answer", "most_disks_hung", kind="replicated", is_on_hit_node=False),
-    Bug("failure on full disks", "filling_disks", "fail to get inner writer"),
 ]
 
 
