@@ -1,16 +1,14 @@
 //! A call on a file holds its thread while the disk hangs, but must not hold a statement. Each fault lasts to the end.
 #![cfg(target_os = "linux")]
 
-use std::{fs, pin::pin, time::Duration};
+use std::{fs, pin::pin};
 
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt, future::join_all};
-use tokio::time::timeout;
 use tokio_postgres::error::SqlState;
 
 use crate::{
     harness::{Cluster, patiently, refusal},
-    known_bug,
     memory::numbers,
 };
 
@@ -92,24 +90,32 @@ async fn a_client_whose_answer_is_in_a_spill_file_that_hangs_gets_an_error() {
     assert_turned_away(patiently(first_error).await);
 }
 
-/// The node's copy of a large catalog is on its disk, and the session thread that binds a statement reads it itself.
+/// The node's copy of a large catalog is on its disk, and the session thread that binds a statement needs it. The node
+/// has one such thread for this user. What that has stopped waiting for must not harm the copy.
 #[tokio::test]
 async fn a_statement_that_reads_a_large_catalog_from_a_disk_that_hangs_gets_an_error() {
     let cluster = start(1, 1).await;
-    let client = cluster.connect(1).await;
+    let (client, hasty) = (cluster.connect(1).await, cluster.connect(1).await);
     for at in 0..VIEWS {
         client.run(&format!("CREATE VIEW v{at} AS SELECT '{}'", "v".repeat(100_000))).await;
     }
-    hang(&cluster, 1, "catalog/reads-hang");
-    let read_all = async {
+    hasty.run("SET statement_timeout = '1s'").await;
+    let read_all = async |client: &tokio_postgres::Client| {
         for at in 0..VIEWS {
             client.simple_query(&format!("SELECT count(*) FROM v{at}")).await?;
         }
         Ok(())
     };
-    let outcome = timeout(Duration::from_secs(30), read_all).await;
-    known_bug::shows(
-        "a statement gets an answer or an error while reads of the catalog hang",
-        outcome.map(assert_turned_away).is_ok(),
-    );
+    hang(&cluster, 1, "catalog/reads-hang");
+    assert_eq!(*refusal(patiently(read_all(&hasty)).await).code(), SqlState::QUERY_CANCELED);
+    assert_turned_away(patiently(read_all(&client)).await);
+    assert_turned_away(patiently(client.simple_query("SELECT count(*) FROM pg_views")).await);
+
+    fs::remove_file(cluster.node(1).data.join("catalog/reads-hang")).unwrap();
+    let recovery = async {
+        while let Err(error) = read_all(&client).await {
+            assert_turned_away::<()>(Err(error));
+        }
+    };
+    patiently(recovery).await;
 }

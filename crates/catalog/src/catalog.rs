@@ -269,6 +269,17 @@ impl Catalog {
     /// or `give_up`. After `COMPLETION_UNKNOWN` the changes may or may not take effect. After any other error they never
     /// will.
     pub async fn commit(&self, intent: &Intent, changes: Vec<Change>) -> Result<Version> {
+        self.commit_unless(intent, changes, std::future::pending()).await
+    }
+
+    /// As `commit`. But once the catalog has decided, `stop` ends the wait for this node's copy, which may be held up by its
+    /// disk. A refusal that leaves the intent open then gives way to the error of `stop`, and only `give_up` may follow.
+    pub async fn commit_unless(
+        &self,
+        intent: &Intent,
+        changes: Vec<Change>,
+        stop: impl Future<Output = Error>,
+    ) -> Result<Version> {
         let commands = stream::iter(parts::commands(intent.id(), changes)).map(Ok);
         let propose = |previous: Option<u64>, command| {
             // A large commit has many parts, and each that is accepted is progress.
@@ -279,13 +290,21 @@ impl Catalog {
         match &outcome {
             Err(error) if error.state == SqlState::NODE_UNAVAILABLE => return Err(unknown_outcome()),
             Err(error) if [SqlState::STALE_HOLDERS, SqlState::UNCHECKED_DELETIONS].contains(&error.state) => {
-                drop(self.pin().await.map_err(|_| unknown_outcome())?)
+                tokio::select! {
+                    biased;
+                    pin = self.pin() => drop(pin.map_err(|_| unknown_outcome())?),
+                    reason = stop => return Err(reason),
+                }
             }
             Err(_) => intent.ended(),
             Ok(version) => {
                 intent.ended();
                 // The write is saved whether or not this node hears of it in time.
-                let _ = self.node.reach(*version).await;
+                tokio::select! {
+                    biased;
+                    _ = self.node.reach(*version) => {}
+                    _ = stop => {}
+                }
             }
         }
         outcome
@@ -372,6 +391,11 @@ impl Catalog {
         self.health().read(Monitor::suspected)
     }
 
+    /// Those of `suspected` that have not answered.
+    pub fn silent(&self) -> Vec<NodeId> {
+        self.health().read(Monitor::silent)
+    }
+
     /// Asks the leader to check on nodes that may not answer, so that later pins list those that do not as down.
     pub fn suspect(&self, nodes: Vec<NodeId>) {
         self.node.tell(Request::Evidence(vec![Evidence::Failed(nodes)]));
@@ -387,7 +411,7 @@ impl Catalog {
     }
 }
 
-fn unknown_outcome() -> Error {
+pub fn unknown_outcome() -> Error {
     Error::new(SqlState::COMPLETION_UNKNOWN, "the write may or may not have been committed")
         .with_detail("No majority of the catalog's voters answered.")
         .with_hint("Once the cluster is back, check whether it is there before you repeat it.")

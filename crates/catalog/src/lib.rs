@@ -39,7 +39,7 @@ mod voter;
 mod watch;
 
 pub use admission::{appoint, write_off};
-pub use catalog::{Catalog, Config, Start};
+pub use catalog::{Catalog, Config, Start, unknown_outcome};
 pub use change::{Change, Premise, Step, concurrent_update};
 pub use history::HistoryMark;
 pub use holdings::{Intent, Pin};

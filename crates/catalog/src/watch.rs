@@ -10,7 +10,7 @@ use timeouts::{
     EVIDENCE_TIMEOUT, NOTICE_EVERY, NOTICE_TIMEOUT, RING_PROBE_EVERY, SERVING_NOTICE_TIMEOUT, STARVED_GIVES_UP_AFTER,
     UNWELL_WAIT,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     MemberState,
@@ -79,9 +79,13 @@ impl CatalogNode {
             let lasts = if is_cpu { monitor.is_badly_starved() } else { monitor.symptom().is_some() };
             (lasts && matches!(&ailment, Ailment::Stalled(resource) if needs(resource))).then_some(ailment)
         };
+        let began = Instant::now();
         loop {
             let found = health.until(ailment).await;
-            if timeout(UNWELL_WAIT, health.until(|monitor| ailment(monitor).is_none().then_some(()))).await.is_err() {
+            // A hang that needs no verdict is old already, so the time that the work has had counts.
+            let is_certain = health.read(Monitor::certain_ailment).is_some_and(|it| it.resource().is_disk());
+            let ends = if is_certain { began } else { Instant::now() } + UNWELL_WAIT;
+            if timeout_at(ends, health.until(|monitor| ailment(monitor).is_none().then_some(()))).await.is_err() {
                 let error = Error::new(SqlState::NODE_UNAVAILABLE, format!("this node is unwell: {found}"));
                 return error.with_hint("Connect to another node.");
             }

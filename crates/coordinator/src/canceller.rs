@@ -26,13 +26,20 @@ impl Canceller {
 
     /// Runs `work` until it ends, it is canceled or the deadline passes.
     pub async fn guard<T>(&self, deadline: Option<Instant>, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let reason = tokio::select! {
+        tokio::select! {
+            biased;
+            reason = self.stopped(deadline) => Err(reason),
+            result = work => result,
+        }
+    }
+
+    /// Waits until it is canceled or the deadline passes.
+    pub(crate) async fn stopped(&self, deadline: Option<Instant>) -> Error {
+        canceled(tokio::select! {
             biased;
             () = self.0.cancelled() => BY_REQUEST,
             () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => BY_TIMEOUT,
-            result = work => return result,
-        };
-        Err(canceled(reason))
+        })
     }
 
     /// As `guard`, for work that never waits and asks now and then. It reads the clock, since no timer fires while all

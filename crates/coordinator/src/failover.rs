@@ -6,7 +6,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use model::{Assignment, Error, NodeId, Result, ShardMap, SqlState};
 use timeouts::{
-    DISK_HANGS_AFTER, FAILURE_NOTICED_WITHIN, LEAST_TIME_FOR_OTHER_REPLICAS, LONG_ATTEMPT, RETRY_PAUSE, STALL_LIMIT,
+    DISK_HANGS_AFTER, ERROR_DUE, FAILURE_NOTICED_WITHIN, LEAST_TIME_AFTER_A_HANG, LEAST_TIME_FOR_OTHER_REPLICAS,
+    LONG_ATTEMPT, PROMISED_ERROR, RETRY_PAUSE, STALL_LIMIT,
 };
 
 /// When one more node than this is out of disk space or of file descriptors, it is the statement that is too large, and
@@ -24,6 +25,10 @@ pub struct Failover<'a> {
     /// All that have ever failed an attempt. Each can extend the deadline only once, so every statement ends.
     culprits: BTreeSet<NodeId>,
     exhausted_nodes: usize,
+    /// Some attempt has failed for a disk that had hung for long.
+    has_met_a_hang: bool,
+    /// What the latest `Retry` was given.
+    granted: Duration,
     /// Names a shard whose replicas have all failed.
     outage: Option<Error>,
 }
@@ -33,6 +38,8 @@ pub struct Failure {
     pub error: Error,
     /// Since the failure before it, without the time in the queue.
     pub ran_for: Duration,
+    /// The same, with that time.
+    pub since_last: Duration,
     /// The rest of the culprit's failure domain.
     pub neighbours: Vec<NodeId>,
     pub suspected: Vec<NodeId>,
@@ -54,8 +61,9 @@ pub struct Retry {
 impl<'a> Failover<'a> {
     /// `unwell` are avoided as far as can be. The last of them are the least likely to work.
     pub fn new(map: &'a ShardMap, unwell: impl IntoIterator<Item = NodeId>) -> Self {
-        let (avoided, considered, failed, culprits) = Default::default();
-        let mut failover = Self { map, avoided, considered, failed, culprits, exhausted_nodes: 0, outage: None };
+        let (avoided, considered, failed, culprits, exhausted_nodes, has_met_a_hang, granted) = Default::default();
+        let mut failover =
+            Self { map, avoided, considered, failed, culprits, exhausted_nodes, has_met_a_hang, granted, outage: None };
         unwell.into_iter().for_each(|node| failover.avoid(node));
         failover.make_do();
         failover
@@ -76,9 +84,25 @@ impl<'a> Failover<'a> {
         self.outage.clone().filter(|_| suspected.iter().any(is_awaited))
     }
 
+    pub fn has_failed(&self) -> bool {
+        !self.culprits.is_empty()
+    }
+
+    /// How long a write may wait for the catalog, in its commit or before. `age` leaves out the time in the queue.
+    ///
+    /// It need not wait out an outage that is old already. Nor may its error be late because it
+    /// has spent its time on failures, or `waited_for_a_disk` that hung.
+    pub fn time_for_catalog(&self, age: Duration, leaderless_for: Duration, waited_for_a_disk: bool) -> Duration {
+        let mut left = STALL_LIMIT.saturating_sub(leaderless_for);
+        if (waited_for_a_disk || self.has_failed()) && age < PROMISED_ERROR {
+            left = left.min(ERROR_DUE.saturating_sub(age));
+        }
+        left.max(least_time(waited_for_a_disk || self.has_met_a_hang))
+    }
+
     /// Gives the error for the client, unless another attempt may do better.
     pub fn after(&mut self, failure: Failure) -> Result<Retry> {
-        let Failure { error, ran_for, neighbours, suspected, has_hung_for_long, time_left } = failure;
+        let Failure { error, ran_for, since_last, neighbours, suspected, has_hung_for_long, time_left } = failure;
         let Some(culprit) = error.culprit else { return Err(error) };
         // A disk that has no room for a segment that it lacks would fail any statement, however small.
         if matches!(error.state, SqlState::DISK_FULL | SqlState::INSUFFICIENT_RESOURCES) && !error.is_bad_replica {
@@ -87,7 +111,12 @@ impl<'a> Failover<'a> {
         }
 
         let is_new = self.culprits.insert(culprit);
+        let is_another_hang = has_hung_for_long && std::mem::replace(&mut self.has_met_a_hang, true);
         let mut time_left = time_left.saturating_sub(ran_for);
+        if !is_new && self.outage.is_some() {
+            // It is the same outage, so a wait in the queue meanwhile was no progress, whatever the leader knew then.
+            time_left = time_left.min(self.granted.saturating_sub(since_last));
+        }
         if is_new && ran_for >= LONG_ATTEMPT {
             // The statement had got over its earlier failures, and was working until shortly before this one.
             let unnoticed = if has_hung_for_long { DISK_HANGS_AFTER } else { FAILURE_NOTICED_WITHIN };
@@ -109,8 +138,9 @@ impl<'a> Failover<'a> {
         // A replica that answers, but has no sound file, is another matter than one that cannot be reached.
         self.outage = outage.or(self.outage.take()).filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
 
-        if is_new && !is_exhausted && self.outage.is_none() {
-            time_left = time_left.max(LEAST_TIME_FOR_OTHER_REPLICAS);
+        // Disks that hang together are noticed together, so they share one such time.
+        if is_new && !is_exhausted && self.outage.is_none() && !is_another_hang {
+            time_left = time_left.max(least_time(has_hung_for_long));
         }
         // A node says this only after every holder has told it that it lacks the file, so waiting would not help.
         let is_lost = error.state == SqlState::DATA_CORRUPTED && error.is_bad_replica;
@@ -119,6 +149,7 @@ impl<'a> Failover<'a> {
             return Err(self.outage.take().map_or(error.clone(), |outage| outage.with_detail(&error.message)));
         }
         let pause = if is_exhausted { RETRY_PAUSE } else { Duration::ZERO };
+        self.granted = time_left;
         Ok(Retry { pause, time_left, is_news: true })
     }
 
@@ -164,6 +195,10 @@ impl<'a> Failover<'a> {
     }
 }
 
+fn least_time(after_a_hang: bool) -> Duration {
+    if after_a_hang { LEAST_TIME_AFTER_A_HANG } else { LEAST_TIME_FOR_OTHER_REPLICAS }
+}
+
 #[cfg(test)]
 mod tests {
     use model::{Replica, Shard, ShardId};
@@ -198,8 +233,8 @@ mod tests {
     }
 
     fn failure(error: Error) -> Failure {
-        let (ran_for, neighbours, suspected, has_hung_for_long) = Default::default();
-        Failure { error, ran_for, neighbours, suspected, has_hung_for_long, time_left: STALL_LIMIT }
+        let (ran_for, since_last, neighbours, suspected, has_hung_for_long) = Default::default();
+        Failure { error, ran_for, since_last, neighbours, suspected, has_hung_for_long, time_left: STALL_LIMIT }
     }
 
     fn silent(node: NodeId) -> Error {
@@ -217,6 +252,18 @@ mod tests {
             transcript(silent, &[(1, 4), (2, 4), (3, 4), (1, 4), (4, 4)]),
             ["16", "12", "8 after a pause", "4 after a pause", "shard 0 has no reachable replica"]
         );
+    }
+
+    #[test]
+    fn a_wait_in_the_queue_does_not_start_an_outage_afresh() {
+        let map = map();
+        let mut failover = Failover::new(&map, []);
+        let mut after = |node, seconds| {
+            failover.after(Failure { since_last: Duration::from_secs(seconds), ..failure(silent(NodeId(node))) })
+        };
+        assert!([1, 2, 3].into_iter().all(|node| after(node, 0).is_ok()));
+        assert_eq!(after(1, 14).unwrap().time_left.as_secs(), 6);
+        assert_eq!(after(2, 6).unwrap_err().message, "shard 0 has no reachable replica");
     }
 
     #[test]
@@ -247,7 +294,21 @@ mod tests {
         let map = map();
         let failure = Failure { has_hung_for_long: true, ran_for: LONG_ATTEMPT, ..failure(silent(NodeId(1))) };
         let retry = Failover::new(&map, []).after(failure).unwrap();
-        assert!(LONG_ATTEMPT + retry.time_left <= timeouts::PROMISED_ERROR);
+        assert!(LONG_ATTEMPT + retry.time_left <= ERROR_DUE);
+    }
+
+    #[test]
+    fn a_commit_gets_less_time_only_where_failures_have_brought_the_promise_near() {
+        let map = map();
+        let mut failover = Failover::new(&map, []);
+        let seconds = |failover: &Failover, waited_for_a_disk| {
+            [1, 10, 19, 600].map(|age| {
+                failover.time_for_catalog(Duration::from_secs(age), Duration::ZERO, waited_for_a_disk).as_secs()
+            })
+        };
+        assert_eq!((seconds(&failover, false), seconds(&failover, true)), ([20; 4], [20, 14, 5, 20]));
+        failover.after(failure(silent(NodeId(1)))).unwrap();
+        assert_eq!(seconds(&failover, false), [20, 14, 8, 20]);
     }
 
     #[test]

@@ -1,12 +1,15 @@
 //! What is tried again when a node fails, and the news for which an attempt is dropped early.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use catalog::{Catalog, Snapshot};
 use health::{Ailment, Resource};
 use model::{Assignment, Error, NodeId, TableId, logical::Query, plan::Stage};
 use planner::Goal;
-use timeouts::Deadline;
+use timeouts::{Deadline, RETRY_PAUSE, STALL_LIMIT};
 use tokio::time::{sleep, timeout};
 
 use crate::{failover::Failover, replay::Replay};
@@ -24,6 +27,10 @@ pub enum Work {
 }
 
 impl Work {
+    pub fn writes(&self) -> bool {
+        matches!(self, Self::Query(_, Goal::Write(_)) | Self::Load(..))
+    }
+
     pub fn can_start_again(&self) -> bool {
         !matches!(self, Self::Load(.., rows) if !rows.is_whole())
     }
@@ -33,13 +40,15 @@ impl Work {
 pub struct Retries<'a> {
     pub failover: Failover<'a>,
     pub catalog: Catalog,
+    /// For a write that is tried again: what the failures have left it to wait for the catalog.
+    pub time_for_catalog: Option<Duration>,
     /// Attempts that were dropped because a node was unwell.
     moves: AtomicUsize,
 }
 
 impl<'a> Retries<'a> {
     pub fn new(failover: Failover<'a>, catalog: Catalog) -> Self {
-        Self { failover, catalog, moves: AtomicUsize::new(0) }
+        Self { failover, catalog, time_for_catalog: None, moves: AtomicUsize::new(0) }
     }
 
     pub fn avoided(&self) -> &[NodeId] {
@@ -52,6 +61,7 @@ impl<'a> Retries<'a> {
         tokio::select! {
             Some(node) = suspect => Error::unreachable(node, "it has stopped answering"),
             Some(outage) = self.overdue() => outage,
+            Some(error) = self.lost_catalog() => error,
             error = self.stalled_node(work) => error,
         }
     }
@@ -87,9 +97,22 @@ impl<'a> Retries<'a> {
         error
     }
 
+    /// The nodes that write may need the catalog for a stand-in, and would wait for it with a whole deadline of their own.
+    /// So the coordinator looks for it meanwhile, for as long as one such wait lasts.
+    async fn lost_catalog(&self) -> Option<Error> {
+        let deadline = Deadline::with_left(self.time_for_catalog.filter(|left| *left < STALL_LIMIT)?);
+        for _ in 0..timeouts::ticks(STALL_LIMIT, RETRY_PAUSE) {
+            sleep(RETRY_PAUSE).await;
+            if let Err(error) = deadline.clone().within(self.catalog.pin()).await {
+                return Some(error);
+            }
+        }
+        None
+    }
+
     /// An attempt can take many seconds to fail by itself, and the client is promised its error in time.
     async fn overdue(&self) -> Option<Error> {
-        sleep(Deadline::current().left().max(timeouts::RETRY_PAUSE)).await;
+        sleep(Deadline::current().left().max(RETRY_PAUSE)).await;
         self.failover.overdue(&self.catalog.suspected())
     }
 }

@@ -18,7 +18,7 @@ use model::{
 use planner::{Context, Goal, Planner};
 use scheduler::AdmissionTicket;
 use shards::Written;
-use timeouts::{Deadline, LEAST_TIME_FOR_OTHER_REPLICAS, STALL_LIMIT, STARVED_GIVES_UP_AFTER};
+use timeouts::{Deadline, LEAST_TIME_FOR_COMMIT, STARVED_GIVES_UP_AFTER};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -139,14 +139,19 @@ impl Run {
         let mut retries = Retries::new(Failover::new(snapshot.shard_map(), unwell), catalog);
         // The time in the queue is left out here, because the queue counts it, and only during an outage.
         let (mut began, mut queued_before) = (Instant::now(), tracker.queued());
-        let first_began = began;
+        let (first_began, first_queued, mut last_failed) = (began, queued_before, began);
+        let time_for_catalog = |retries: &Retries| {
+            let age = first_began.elapsed().saturating_sub(tracker.queued().saturating_sub(first_queued));
+            let waited_for_a_disk = retries.catalog.health().read(|monitor| monitor.has_met_a_hang(age));
+            retries.failover.time_for_catalog(age, retries.catalog.leaderless_for(), waited_for_a_disk)
+        };
         loop {
             let node = self.scope.node.clone();
+            retries.time_for_catalog =
+                (work.writes() && retries.failover.has_failed()).then(|| time_for_catalog(&retries));
             let error = match node.unless_unfit(Box::pin(self.try_once(&work, &retries))).await {
                 Ok(Some(finished)) => {
-                    // The commit that may follow need not wait out an outage that is old already.
-                    let left = STALL_LIMIT.saturating_sub(retries.catalog.leaderless_for());
-                    deadline.set_left(left.max(LEAST_TIME_FOR_OTHER_REPLICAS));
+                    deadline.set_left(time_for_catalog(&retries).max(LEAST_TIME_FOR_COMMIT));
                     return Ok(finished);
                 }
                 Ok(None) => {
@@ -178,8 +183,16 @@ impl Run {
             let (neighbours, suspected) = (neighbours_of(&snapshot, culprit), retries.catalog.suspected());
             let accused = [&neighbours[..], &[culprit]].concat();
             let has_hung_for_long = retries.catalog.health().read(|monitor| monitor.has_hung_for_long(culprit));
-            let failure =
-                Failure { error, ran_for, neighbours, suspected, has_hung_for_long, time_left: deadline.left() };
+            let since_last = std::mem::replace(&mut last_failed, began).elapsed();
+            let failure = Failure {
+                error,
+                ran_for,
+                since_last,
+                neighbours,
+                suspected,
+                has_hung_for_long,
+                time_left: deadline.left(),
+            };
             let retry = retries.failover.after(failure)?;
             deadline.set_left(retry.time_left);
             if retry.is_news {

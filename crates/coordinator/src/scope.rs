@@ -1,7 +1,9 @@
 use std::sync::Arc;
 
+use health::{Ailment, Resource};
 use model::{Error, Result, SqlState};
-use tokio::time::Instant;
+use timeouts::STARVED_GIVES_UP_AFTER;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Canceller, Coordinator, Tracker};
 
@@ -17,6 +19,7 @@ pub struct Scope {
     pub settings: planner::Settings,
     pub memory_kib: Option<u32>,
     pub canceller: Canceller,
+    pub began: Instant,
     pub deadline: Option<Instant>,
     pub tracker: Tracker,
 }
@@ -31,9 +34,19 @@ impl Scope {
                 biased;
                 outcome = watch.over(work) => outcome,
                 reason = watch.stopped() => Err(reason),
+                reason = self.until_starved() => Err(reason),
             }
         };
         self.canceller.guard(self.deadline, watched).await
+    }
+
+    /// Ends once the statement is old, on a node that hardly runs. There each step of giving up would take seconds, and
+    /// the leader's verdict may never arrive. So this takes one step, and goes by the clock.
+    pub(crate) async fn until_starved(&self) -> Error {
+        sleep_until(self.began + STARVED_GIVES_UP_AFTER).await;
+        self.node.catalog.health().until(|monitor| monitor.hardly_runs().then_some(())).await;
+        let message = format!("this node is unwell: {}", Ailment::Stalled(Resource::Cpu));
+        Error::new(SqlState::NODE_UNAVAILABLE, message).with_hint("Connect to another node.")
     }
 
     /// Binds or plans, unless that takes too much memory, the client cancels it or the deadline passes.

@@ -2,12 +2,12 @@ use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use catalog::{Change, Intent, IntentId, Pin, Segment, Snapshot, Ticket};
 use memory::{Account, Reservation};
-use model::{Error, NodeId, Result, SqlState, Table, TableColumn, TableId};
+use model::{Error, NodeId, Result, SqlState, Table, TableColumn, TableId, interrupt};
 use scheduler::{ClientMemory, Held};
 use shards::Written;
 use timeouts::Deadline;
 
-use crate::{Coordinator, premises};
+use crate::{Coordinator, Scope, premises};
 
 /// What a segment takes beside its summary, with the copies that statements and the commit make of it.
 const SEGMENT_BYTES: usize = 4 * size_of::<Segment>();
@@ -245,7 +245,7 @@ impl Transaction {
 
     /// Between the statements of a staged transaction, hands what it holds to the catalog if that is much. The next
     /// statement then takes a new snapshot. After an error the transaction must be undone.
-    pub async fn commit_piece_if_full(&mut self, node: &Coordinator) -> Result<()> {
+    pub async fn commit_piece_if_full(&mut self, scope: &Scope) -> Result<()> {
         let is_full = |_: &mut Intent| {
             self.changes.len() + self.writes.len() >= PIECE_CHANGES
                 || self.writes.iter().map(|(_, written)| written.segments.len()).sum::<usize>() >= PIECE_SEGMENTS
@@ -257,26 +257,39 @@ impl Transaction {
         let (read_only, started_micros, changes) =
             (self.read_only, self.started_micros, vec![Change::Stage(stage.id())]);
         let next = Self { read_only, started_micros, changes, ..Self::default() };
-        std::mem::replace(self, next).commit_changes(node).await?;
+        std::mem::replace(self, next).commit_changes(scope).await?;
         self.stage = Some(stage);
         Ok(())
     }
 
-    pub async fn commit(mut self, node: &Coordinator) -> Result<()> {
+    /// It heeds a cancel and the timeout itself, wherever it can still make sure that nothing is saved.
+    pub async fn commit(mut self, scope: &Scope) -> Result<()> {
         let stage = self.stage.take();
-        self.commit_changes(node).await?;
+        self.commit_changes(scope).await?;
         let Some(stage) = stage else { return Ok(()) };
-        Deadline::default().within(node.catalog.commit(&stage, vec![Change::PublishStage])).await.map(drop)
+        let publish = scope.node.catalog.commit(&stage, vec![Change::PublishStage]);
+        unless_starved(scope, Deadline::default().within(publish)).await.map(drop)
     }
 
-    async fn commit_changes(self, node: &Coordinator) -> Result<()> {
+    async fn commit_changes(self, scope: &Scope) -> Result<()> {
         let (Some(intent), Some(pin)) = (&self.intent, &self.pin) else { return Ok(()) };
-        let mut changes =
-            premises::of(pin.snapshot(), &self.changes, &self.writes, &self.written_after_read, !self.is_interactive);
+        let (Scope { node, canceller, deadline, .. }, read) = (scope, &self.written_after_read);
+        let premises = || Ok(premises::of(pin.snapshot(), &self.changes, &self.writes, read, !self.is_interactive));
+        let mut changes = interrupt::watched(canceller.watch(*deadline), premises)?;
         changes.extend(self.changes);
-        let commit = node.shards.commit(intent, pin.snapshot().version(), self.writes, changes);
-        let committed = Deadline::current().within(commit).await;
+        let stop = || canceller.stopped(*deadline);
+        let commit = node.shards.commit_unless(intent, pin.snapshot().version(), self.writes, changes, stop);
+        let committed = unless_starved(scope, Deadline::current().within(commit)).await;
         committed.map(drop).inspect_err(|error| tracing::warn!(%error, "a commit failed"))
+    }
+}
+
+/// A commit that is dropped may still take effect.
+async fn unless_starved<T>(scope: &Scope, commit: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        outcome = commit => outcome,
+        reason = scope.until_starved() => Err(catalog::unknown_outcome().with_detail(reason.message.clone())),
     }
 }
 

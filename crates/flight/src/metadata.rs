@@ -15,7 +15,7 @@ use arrow_flight::{
 };
 use catalog::Snapshot;
 use formats::columns;
-use model::{Error, FullName, Result, TableColumn};
+use model::{Error, FullName, Result, TableColumn, interrupt};
 use session::DATABASE;
 
 use crate::{answer::schema_bytes, service::Call};
@@ -39,10 +39,14 @@ impl Call<'_> {
             }
             Command::CommandGetDbSchemas(request) => {
                 let mut builder = request.into_builder();
-                self.snapshot().await?.schemas().for_each(|name| builder.append(DATABASE, &name));
+                let snapshot = self.snapshot().await?;
+                interrupt::caught(|| snapshot.schemas().for_each(|name| builder.append(DATABASE, &name)))?;
                 builder.build()
             }
-            Command::CommandGetTables(request) => return self.tables(request).await,
+            Command::CommandGetTables(request) => {
+                let snapshot = self.snapshot().await?;
+                return interrupt::caught(|| self.tables(&snapshot, request))?;
+            }
             // No table has keys, but tools that browse tables ask.
             Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
             Command::CommandGetImportedKeys(_)
@@ -54,8 +58,7 @@ impl Call<'_> {
     }
 
     /// The builder filters only at the end. So it is given the names alone first, and then the columns of those that pass.
-    async fn tables(self, request: CommandGetTables) -> Result<RecordBatch> {
-        let snapshot = self.snapshot().await?;
+    fn tables(self, snapshot: &Snapshot, request: CommandGetTables) -> Result<RecordBatch> {
         let tables = snapshot.tables().map(|table| (table.full_name(), TABLE));
         let mut builder = CommandGetTables { include_schema: false, ..request.clone() }.into_builder();
         for (name, kind) in tables.chain(snapshot.views().map(|view| (view.name.clone(), VIEW))) {

@@ -6,8 +6,8 @@ use std::{
 
 use model::NodeId;
 use timeouts::{
-    BADLY_STARVED_DELAY, BULLETIN_LASTS, CONNECTION_TICK, DISK_HANGS_AFTER, FAILURE_REMEMBERED, PROBE_STALLED_AFTER,
-    SUSPICION_LASTS, UNWELL_WAIT, VITALS_EVERY,
+    BADLY_STARVED_DELAY, BULLETIN_LASTS, CONNECTION_TICK, DISK_HANGS_AFTER, FAILURE_REMEMBERED, LONGEST_DEADLINE_TICK,
+    PROBE_STALLED_AFTER, SUSPICION_LASTS, UNWELL_WAIT, VITALS_EVERY,
 };
 
 use crate::{
@@ -26,6 +26,8 @@ pub struct Monitor {
     wakes: Wakes,
     /// When other work last got a sync done.
     synced: Duration,
+    /// By how much the ticks have come late while the probes of the disk and of the files have seen no progress.
+    overslept: BTreeMap<Resource, Duration>,
     suspicions: BTreeMap<NodeId, Suspicion>,
     /// As of the last bulletin, which may name this node too.
     unwell: BTreeMap<NodeId, Ailment>,
@@ -81,9 +83,17 @@ impl Monitor {
         }
     }
 
+    /// The coming tick is this late. A disk that hangs must be known in time on a slow machine too, so that counts toward
+    /// `DISK_HANGS_AFTER`. A pause of the process counts little.
+    pub fn tick_is_late(&mut self, by: Duration) {
+        let by = by.min(LONGEST_DEADLINE_TICK - CONNECTION_TICK);
+        [Resource::Disk, Resource::Files].into_iter().for_each(|it| *self.overslept.entry(it).or_default() += by);
+    }
+
     /// A probe has begun, or it is still queued but the resource has been seen to finish other work.
     pub fn probe_waits(&mut self, resource: &Resource) {
         self.probes.entry(resource.clone()).or_default().begin(self.now);
+        self.overslept.remove(resource);
     }
 
     pub fn probe_ended(&mut self, resource: &Resource, has_failed: bool) {
@@ -99,6 +109,7 @@ impl Monitor {
     /// Some work has got a sync done, so the disk is at worst slow.
     pub fn synced(&mut self) {
         self.synced = self.now;
+        self.overslept.remove(&Resource::Disk);
     }
 
     /// A connection to the peer was given up, after a wait.
@@ -116,6 +127,16 @@ impl Monitor {
     pub fn has_hung_for_long(&self, peer: NodeId) -> bool {
         let is_old = |since: &Duration| self.now - *since + PROBE_STALLED_AFTER >= DISK_HANGS_AFTER;
         self.hung.contains_key(&peer) || self.said_to_hang.get(&peer).is_some_and(is_old)
+    }
+
+    /// Whether some peer has just turned our work away.
+    pub fn was_turned_away(&self) -> bool {
+        !self.hung.is_empty()
+    }
+
+    /// Whether work that is this old may have waited for some node's disk, which was found to hang meanwhile.
+    pub fn has_met_a_hang(&self, age: Duration) -> bool {
+        self.was_turned_away() || self.said_to_hang.values().any(|&since| self.now - since <= age)
     }
 
     /// The peer has answered something, so it can both hear and speak.
@@ -193,10 +214,14 @@ impl Monitor {
     /// A symptom that needs no comparison with peers, since work would not end even if all of them had it too.
     pub fn certain_ailment(&self) -> Option<Ailment> {
         let reading = |resource: Resource| Some(self.probes.get(&resource)?.reading(resource, self.now));
-        if reading(Resource::Files).is_some_and(|files| files.waiting >= DISK_HANGS_AFTER) {
+        let is_long = |reading: &Reading, waiting| {
+            let overslept = self.overslept.get(&reading.resource).copied().unwrap_or_default();
+            reading.is_stalled && waiting + overslept >= DISK_HANGS_AFTER
+        };
+        if reading(Resource::Files).is_some_and(|files| is_long(&files, files.waiting)) {
             return Some(Ailment::Stalled(Resource::Disk));
         }
-        let hangs = |disk: &Reading| disk.waiting.min(self.now - self.synced) >= DISK_HANGS_AFTER;
+        let hangs = |disk: &Reading| is_long(disk, disk.waiting.min(self.now - self.synced));
         reading(Resource::Disk).filter(hangs).into_iter().chain(reading(Resource::Link)).find_map(|it| it.symptom())
     }
 
@@ -204,6 +229,11 @@ impl Monitor {
     pub fn is_badly_starved(&self) -> bool {
         let was_bad = |reading: Reading| reading.was_stalled && reading.longest >= BADLY_STARVED_DELAY;
         self.wakes.reading(self.now).is_some_and(was_bad) && !self.wakes.are_prompt_again()
+    }
+
+    /// Whether it is stopped for so much of the time that its own timers, and so its deadlines, are of no use.
+    pub fn hardly_runs(&self) -> bool {
+        self.wakes.are_mostly_stops() && self.is_badly_starved()
     }
 
     /// Why this node is unfit to work, with or without a verdict.
@@ -228,6 +258,10 @@ impl Monitor {
 
     pub fn suspected(&self) -> Vec<NodeId> {
         BTreeSet::from_iter(self.suspicions.keys().chain(self.unwell.keys()).copied()).into_iter().collect()
+    }
+
+    pub fn silent(&self) -> Vec<NodeId> {
+        self.suspicions.iter().filter(|(_, suspicion)| !suspicion.outlasts_answers).map(|(node, _)| *node).collect()
     }
 
     /// Whether the node should be asked last, and not be waited for long by work that can do without it.
@@ -266,6 +300,8 @@ mod tests {
                 '(' => monitor.probe_waits(&Resource::Disk),
                 ')' | '!' => monitor.probe_ended(&Resource::Disk, event == '!'),
                 'y' => monitor.synced(),
+                'z' => monitor.tick_is_late(CONNECTION_TICK),
+                'Z' => monitor.tick_is_late(Duration::from_secs(600)),
                 'p' | 'l' | 'b' | 'v' => {
                     let delay = Duration::from_millis(match event {
                         'p' => 1,
@@ -340,6 +376,13 @@ mod tests {
     }
 
     #[test]
+    fn a_node_hardly_runs_only_after_several_long_stops_and_while_they_go_on() {
+        let shown = |events| transcript(events, |monitor| if monitor.hardly_runs() { 'x' } else { '-' });
+        assert_eq!(shown("vvvvpppp"), "---xxx--");
+        assert!(!shown("llllllllllllllllllllllllllllllllllllllll").contains('x'));
+    }
+
+    #[test]
     fn a_disk_that_finishes_no_sync_for_long_needs_no_verdict() {
         let is_unfit = |events: &str| {
             transcript(events, |monitor| if monitor.own_ailment(ME).is_some() { 'x' } else { '-' }).ends_with('x')
@@ -347,6 +390,7 @@ mod tests {
         let half = ".".repeat(timeouts::ticks(DISK_HANGS_AFTER, CONNECTION_TICK) / 2);
         assert!(is_unfit(&format!("({half}{half}")));
         assert!(!is_unfit(&format!("({half}{half})")) && !is_unfit(&format!("({half}y{half}")));
+        assert!(is_unfit(&format!("({}", half.replace('.', "z."))) && !is_unfit(&format!("(Z{half}")));
     }
 
     #[test]

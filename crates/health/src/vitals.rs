@@ -5,7 +5,8 @@ use std::{collections::VecDeque, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use timeouts::{
-    BADLY_STARVED_DELAY, DISK_STALLED_AGAIN_AFTER, LONG_STOP, PROBE_STALLED_AFTER, STARVED_DELAY, VITALS_WINDOW,
+    BADLY_STARVED_DELAY, DISK_STALLED_AGAIN_AFTER, HARDLY_RUNS_AFTER, LONG_STOP, PROBE_STALLED_AFTER, STARVED_DELAY,
+    VITALS_WINDOW,
 };
 
 use crate::Ailment;
@@ -15,6 +16,9 @@ const WAKES: usize = 5;
 
 /// After so many in a row, a node that was starved serves its own clients again. They take less than `UNWELL_WAIT`.
 const PROMPT_WAKES: usize = 3;
+
+/// A process that is paused once or twice, however long, will run again.
+const SEVERAL_STOPS: usize = 3;
 
 /// A node is starved if so many of its last so many wakes were this late. One pause delays only one of them. The longer
 /// the delays, the fewer it takes, since statements wait meanwhile.
@@ -160,6 +164,12 @@ impl Wakes {
             Some(delays[WAKES - late]).filter(|&delay| of == WAKES || delay >= least)
         };
         STARVED_IF.into_iter().filter_map(delay_by).max().unwrap_or_default()
+    }
+
+    pub fn are_mostly_stops(&self) -> bool {
+        let is_stop = |wake: &Wake| !wake.had_cpu && wake.delay >= BADLY_STARVED_DELAY;
+        let stops = self.recent.iter().map(|(_, wake)| *wake).filter(is_stop).map(|wake| wake.delay);
+        stops.clone().count() >= SEVERAL_STOPS && stops.sum::<Duration>() >= HARDLY_RUNS_AFTER
     }
 
     pub fn are_prompt_again(&self) -> bool {

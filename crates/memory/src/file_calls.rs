@@ -19,13 +19,13 @@ use std::{
     time::Duration,
 };
 
-use model::{Error, Result, SqlState};
+use model::{Error, Result, SqlState, interrupt};
 use parking_lot::Mutex;
 
 use crate::DiskSpace;
 
 /// A thread that waits for its helper looks this often whether to give up.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A helper works on a copy of the bytes, since it may outlast its caller's buffer.
 const COPIED_BYTES: usize = 256 << 10;
@@ -73,13 +73,39 @@ impl FileCalls {
     }
 }
 
-/// From now on this thread waits for a spill file only until its statement is stopped, or the disk is known to hang.
-pub fn use_helper_for_spill_files() {
+/// From now on this thread waits for a file only until its statement is stopped, or the disk is known to hang.
+pub fn use_helper_for_files() {
     USES_HELPER.set(true);
 }
 
 pub fn set_disk_hangs(hangs: bool) {
     DISK_HANGS.store(hangs, Relaxed);
+}
+
+/// One read, for a caller that cannot fail for lack of it. A thread that stops waiting for it unwinds, by `interrupt::stop`.
+/// So the caller must hold no lock that this would poison, and have left nothing half changed.
+pub fn read_at_or_stop(file: &Arc<File>, bytes: &mut [u8], offset: u64) -> io::Result<usize> {
+    if !USES_HELPER.get() || std::thread::panicking() {
+        return file_call(|| file.read_at(bytes, offset));
+    }
+    let (file, mut copy) = (file.clone(), vec![0; bytes.len().min(COPIED_BYTES)]);
+    let read = on_helper(move || Ok((file.read_at(&mut copy, offset), copy)));
+    let (read, copy) = read.unwrap_or_else(|reason| interrupt::stop(reason));
+    read.inspect(|&read| bytes[..read].copy_from_slice(&copy[..read]))
+}
+
+/// Takes a lock that another thread may hold during a call on a file, and waits for it as for a call of its own.
+pub(crate) fn await_lock<Guard>(try_for: impl Fn(Duration) -> Option<Guard>) -> Result<Guard> {
+    let mut patience = Duration::ZERO;
+    loop {
+        if let Some(guard) = try_for(patience) {
+            return Ok(guard);
+        }
+        if USES_HELPER.get() {
+            may_wait()?;
+        }
+        patience = LOOK_EVERY;
+    }
 }
 
 /// A file with no name, on which any thread may call. Even closing it can hang, since that frees its blocks.
@@ -152,13 +178,17 @@ fn await_helper<T: Send + 'static>(call: impl FnOnce() -> io::Result<T> + Send +
     HAS_GIVEN_UP.set(true);
     loop {
         match outcome.recv_timeout(LOOK_EVERY) {
-            Err(RecvTimeoutError::Timeout) => crate::check().and_then(|()| unless_disk_hangs())?,
+            Err(RecvTimeoutError::Timeout) => may_wait()?,
             outcome => {
                 HAS_GIVEN_UP.set(false);
                 return Ok(outcome.map_err(Error::internal)??);
             }
         }
     }
+}
+
+fn may_wait() -> Result<()> {
+    crate::check().and_then(|()| interrupt::ask_watcher()).and_then(|()| unless_disk_hangs())
 }
 
 fn unless_disk_hangs() -> Result<()> {
@@ -172,7 +202,7 @@ fn hand_over(job: Job) {
     let start = || {
         let (jobs, queue) = mpsc::channel::<Job>();
         let work = move || queue.into_iter().for_each(|job| job());
-        crate::spawn_thread("spill", crate::TheNode, work).ok().map(|_| jobs)
+        crate::spawn_thread("file-helper", crate::TheNode, work).ok().map(|_| jobs)
     };
     match HELPER.try_with(|helper| helper.get_or_init(start).clone()) {
         Ok(Some(jobs)) => drop(jobs.send(job)),
@@ -187,7 +217,7 @@ mod tests {
 
     #[test]
     fn a_call_that_hangs_is_noticed_and_its_statement_can_still_be_stopped() {
-        use_helper_for_spill_files();
+        use_helper_for_files();
         let watch = Governor::new(1 << 20, std::env::temp_dir()).unwrap().account().watch();
         let (stopping, (thaw, thawed)) = (watch.clone(), mpsc::sync_channel::<()>(0));
         let hang = move || {

@@ -12,7 +12,7 @@ use std::{
 use model::Result;
 use parking_lot::Mutex;
 
-use crate::{Backstop, SpillFile, Spooled, Watch, spill_file::Disk, watch};
+use crate::{Backstop, SpillFile, Spooled, Watch, file_calls::await_lock, spill_file::Disk, watch};
 
 /// An account that was refused counts as wanting a full share for this long. One that still needs memory asks again
 /// far sooner, with its next batch.
@@ -29,6 +29,8 @@ pub struct Governor {
     /// Finished spools, oldest first. They are in no account: they keep only memory that nobody else asks for.
     resting: Mutex<VecDeque<Weak<Spooled>>>,
     pub(crate) resting_bytes: AtomicUsize,
+    /// Held while they are written out, which may take as long as the disk hangs.
+    pub(crate) evicting: Mutex<()>,
     backstop: Mutex<Option<Backstop>>,
     withheld_bytes: AtomicUsize,
     admits: AtomicBool,
@@ -55,6 +57,7 @@ impl Governor {
             used_bytes: AtomicUsize::new(0),
             resting: Mutex::default(),
             resting_bytes: AtomicUsize::new(0),
+            evicting: Mutex::default(),
             backstop: Mutex::default(),
             withheld_bytes: AtomicUsize::new(0),
             admits: AtomicBool::new(true),
@@ -154,10 +157,12 @@ impl Governor {
     /// Writes out finished spools until the pool holds all that was granted. Others who need the room wait meanwhile.
     fn make_room(&self) {
         let is_over = || self.resting_bytes.load(Relaxed) > 0 && self.used_bytes() > self.open_bytes();
-        if is_over() {
-            let mut resting = self.resting.lock();
+        if is_over()
+            && let Ok(_turn) = await_lock(|patience| self.evicting.try_lock_for(patience))
+        {
+            let take_oldest = || self.resting.lock().pop_front();
             while is_over()
-                && let Some(oldest) = resting.pop_front()
+                && let Some(oldest) = take_oldest()
             {
                 oldest.upgrade().inspect(|spool| spool.evict());
             }

@@ -22,7 +22,7 @@ pub use backstop::Backstop;
 pub use cache::Cache;
 pub use ceiling::{allocating, freed, transferred};
 pub use disk_space::DiskSpace;
-pub use file_calls::{FileCalls, file_call, set_disk_hangs, use_helper_for_spill_files};
+pub use file_calls::{FileCalls, file_call, read_at_or_stop, set_disk_hangs, use_helper_for_files};
 pub use governor::{Account, Governor, Reservation};
 pub use loan::Loan;
 pub use long_steps::trace_steps_over;

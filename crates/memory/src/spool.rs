@@ -5,7 +5,7 @@ use futures::{StreamExt, stream};
 use model::{Batches, Result};
 use parking_lot::RwLock;
 
-use crate::{Account, Extent, Reservation, SpillFile, batch_bytes, held_bytes, record};
+use crate::{Account, Extent, Reservation, SpillFile, batch_bytes, file_calls::await_lock, held_bytes, record};
 
 /// A finished spool that is smaller than this is not worth a file.
 const LEAST_EVICTED_BYTES: usize = 16 << 10;
@@ -104,7 +104,10 @@ impl Spooled {
 
     /// The batch that was pushed after `index` others, if there is one.
     pub fn batch(&self, index: usize) -> Option<Result<RecordBatch>> {
-        let store = self.store.read();
+        let store = match await_lock(|patience| self.store.try_read_for(patience)) {
+            Ok(store) => store,
+            Err(reason) => return Some(Err(reason)),
+        };
         match &store.on_disk {
             Some(OnDisk { file, schema, records }) if index < records.len() => {
                 Some(file.read(records[index]).and_then(|bytes| record::read(&bytes, schema)))
@@ -196,6 +199,30 @@ mod tests {
         }
         drop(spooled);
         assert_eq!((governor.used_bytes(), governor.spill_bytes()), (0, 0));
+    }
+
+    /// The locks are held as by a thread that writes the spool out to a disk that hangs.
+    #[test]
+    fn a_statement_can_be_stopped_while_another_thread_writes_a_spool_out() {
+        let governor = Governor::new(200_000, std::env::temp_dir()).unwrap();
+        let (account, mut spool) = (governor.account(), Spool::new(&governor.account()));
+        let numbers = Arc::new(Int64Array::from(vec![1; 5000])) as ArrayRef;
+        spool.push(RecordBatch::try_from_iter([("n", numbers)]).unwrap()).unwrap();
+        let spooled = spool.finish();
+        let _writing = (governor.evicting.lock(), spooled.store.write());
+
+        let (spooled, (done, outcome)) = (spooled.clone(), std::sync::mpsc::sync_channel(1));
+        std::thread::spawn(move || {
+            crate::use_helper_for_files();
+            let canceled = || Err(model::Error::new(model::SqlState::QUERY_CANCELED, "canceled"));
+            let work = || {
+                assert!(account.reservation().try_grow(190_000));
+                spooled.batch(0).unwrap()
+            };
+            done.send(model::interrupt::watched(canceled, work))
+        });
+        let error = outcome.recv_timeout(std::time::Duration::from_secs(60)).unwrap().unwrap_err();
+        assert_eq!(error.message, "canceled");
     }
 
     #[test]

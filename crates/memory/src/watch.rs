@@ -243,7 +243,7 @@ pub(crate) fn poll_for<T>(
         let running = work.as_mut().expect("it is not polled after it has failed").as_mut();
         let Some(watch) = &watch else { return running.poll(context) };
         let _turn = Turn::start(watch);
-        let polled = watch.check().map(|()| running.poll(context));
+        let polled = watch.check().and_then(|()| interrupt::caught(|| running.poll(context)));
         watch.check().and(polled).unwrap_or_else(|reason| {
             // Other threads may be waiting for this memory until the turn ends.
             work = None;

@@ -7,6 +7,7 @@
 //! Recursion polls too, whatever it recurses over. So `poll` is also where work stops that has used too much stack.
 
 use std::{
+    any::Any,
     cell::{Cell, RefCell},
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
 };
@@ -40,15 +41,33 @@ pub fn shallow<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     STACK_START.set(outer.filter(|start| start.wrapping_sub(here) <= MAX_STACK_BYTES).or(Some(here)));
     let outcome = catch_unwind(AssertUnwindSafe(work));
     STACK_START.set(outer);
-    outcome.unwrap_or_else(|cause| Err(*cause.downcast::<Error>().unwrap_or_else(|panic| resume_unwind(panic))))
+    outcome.unwrap_or_else(|cause| Err(reason_for(cause)))
+}
+
+/// Runs `work`, unless it calls `stop`.
+pub fn caught<T>(work: impl FnOnce() -> T) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).map_err(reason_for)
+}
+
+/// Unwinds to the nearest `caught`, `shallow` or `watched`, which gives `reason`.
+pub fn stop(reason: Error) -> ! {
+    resume_unwind(Box::new(reason))
+}
+
+/// A panic goes on.
+fn reason_for(cause: Box<dyn Any + Send>) -> Error {
+    *cause.downcast::<Error>().unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+/// What the watcher says, without unwinding. It succeeds outside of `watched`.
+pub fn ask_watcher() -> Result<()> {
+    WATCHER.with_borrow_mut(|watcher| watcher.as_mut().map_or(Ok(()), |watcher| watcher()))
 }
 
 /// Does nothing outside of `watched` and `shallow`.
 pub fn poll() {
     refuse_if(|start| start.saturating_sub(stack_position()) > MAX_STACK_BYTES);
-    if let Some(Err(error)) = WATCHER.with_borrow_mut(|watcher| watcher.as_mut().map(|watcher| watcher())) {
-        resume_unwind(Box::new(error));
-    }
+    ask_watcher().unwrap_or_else(|reason| stop(reason));
 }
 
 /// Stops the work as too complex. Outside of `watched` and `shallow` it does not ask.
@@ -59,9 +78,7 @@ pub fn limit_depth(is_too_deep: impl FnOnce() -> bool) {
 fn refuse_if(is_too_deep: impl FnOnce(usize) -> bool) {
     if STACK_START.get().is_some_and(is_too_deep) {
         let error = Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too complex");
-        resume_unwind(Box::new(
-            error.with_detail("With its views and subqueries written out, it is nested too deeply."),
-        ));
+        stop(error.with_detail("With its views and subqueries written out, it is nested too deeply."));
     }
 }
 

@@ -82,7 +82,10 @@ async fn stalled_in_queue(catalog: &Catalog, needs: Option<&Snapshot>) -> Error 
             return outage;
         }
         outage = match catalog.pin().await {
-            Ok(pin) => needs.and_then(|snapshot| Assignment::new(snapshot.shard_map(), pin.down()).err()),
+            // A leader that was just elected knows less than this node, whose attempts may have failed.
+            Ok(pin) => needs.and_then(|snapshot| {
+                Assignment::new(snapshot.shard_map(), &[pin.down(), &catalog.silent()].concat()).err()
+            }),
             Err(error) => return outage.unwrap_or(error),
         };
         if outage.is_none() {

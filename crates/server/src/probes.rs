@@ -89,7 +89,7 @@ async fn await_file_calls() -> bool {
     true
 }
 
-/// A thread that waits for a spill file cannot ask the monitor.
+/// A thread that waits for a file cannot ask the monitor.
 async fn tell_of_hung_disk(health: Health, me: NodeId) {
     for hangs in [true, false].into_iter().cycle() {
         health.until(|monitor| (monitor.own_disk_hangs(me) == hangs).then_some(())).await;

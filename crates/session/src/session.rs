@@ -36,6 +36,8 @@ pub struct Session {
     pub(crate) arrived: Option<Instant>,
     /// When the frontend took up the last request, which may have several statements.
     pub(crate) requested_micros: i64,
+    /// The deadline of the latest statement, and when that began. A client hears of it only after the commit that follows.
+    latest: (Deadline, Instant),
     memory: ClientMemory,
     settings_memory: Held,
     is_hidden: bool,
@@ -84,6 +86,7 @@ impl Session {
             canceller: Canceller::default(),
             arrived: None,
             requested_micros: 0,
+            latest: (Deadline::default(), Instant::now()),
             is_hidden: false,
             backend_pid: 0,
         }
@@ -204,7 +207,8 @@ impl Session {
     }
 
     pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
-        let outcome = Deadline::default().within(self.run(parsed, parameters)).await;
+        self.latest = (Deadline::default(), Instant::now());
+        let outcome = self.latest.0.clone().within(self.run(parsed, parameters)).await;
         self.arrived = None;
         outcome.and_then(|outcome| outcome.counted(&self.memory)).inspect_err(|_| self.fail())
     }
@@ -214,7 +218,7 @@ impl Session {
         let (table, written) = copy.finish().await.inspect_err(|_| self.fail())?;
         let rows =
             self.transaction.work.add_rows(&self.engine.coordinator, table, written).inspect_err(|_| self.fail())?;
-        self.end_statement().await?;
+        self.end_latest_statement().await?;
         Ok(rows)
     }
 
@@ -229,7 +233,13 @@ impl Session {
         if let Block::Batch = self.block {
             self.block = Block::Statement;
         }
-        self.end_statement().await
+        self.end_latest_statement().await
+    }
+
+    async fn end_latest_statement(&mut self) -> Result<()> {
+        let (deadline, scope) = (self.latest.0.clone(), Scope { began: self.latest.1, ..self.scope() });
+        deadline.set_left(deadline.left().max(timeouts::LEAST_TIME_FOR_COMMIT));
+        deadline.within(self.end_statement(&scope)).await
     }
 
     /// Undoes the transaction after an error. An explicit one then waits for its ROLLBACK.
@@ -297,21 +307,21 @@ impl Session {
         self.transaction.work.is_interactive |= !matches!(outcome, Outcome::Done { .. });
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
         if !matches!(outcome, Outcome::CopyIn(_)) {
-            self.end_statement().await?;
+            self.end_statement(&request.caller.scope).await?;
         }
         Ok(outcome)
     }
 
-    async fn end_statement(&mut self) -> Result<()> {
+    async fn end_statement(&mut self, scope: &Scope) -> Result<()> {
         match self.block {
             Block::Statement => {
-                let committed = mem::take(&mut self.transaction).commit(&self.engine, &self.login).await;
+                let committed = mem::take(&mut self.transaction).commit(&self.engine, &self.login, scope).await;
                 self.end_transaction(committed.is_ok());
                 committed
             }
             Block::Batch => Ok(()),
             Block::Explicit { .. } => {
-                Box::pin(self.transaction.commit_piece_if_full(&self.engine)).await.inspect_err(|_| self.fail())
+                Box::pin(self.transaction.commit_piece_if_full(scope)).await.inspect_err(|_| self.fail())
             }
         }
     }
@@ -332,6 +342,7 @@ impl Session {
             memory_kib: self.settings.query_memory_kib,
             canceller: self.canceller.child(),
             tracker: Default::default(),
+            began: Instant::now(),
             deadline: self.times_out_at(),
         }
     }

@@ -1,6 +1,6 @@
 use access::Login;
 use catalog::Ticket;
-use coordinator::{Transaction, View};
+use coordinator::{Scope, Transaction, View};
 use model::{Result, Right};
 use system::{Caller, Listing};
 
@@ -33,16 +33,16 @@ impl UserTransaction {
     }
 
     /// As `Transaction::commit_piece_if_full`.
-    pub async fn commit_piece_if_full(&mut self, engine: &Engine) -> Result<()> {
-        self.work.commit_piece_if_full(&engine.coordinator).await?;
+    pub async fn commit_piece_if_full(&mut self, scope: &Scope) -> Result<()> {
+        self.work.commit_piece_if_full(scope).await?;
         self.listing.take_if(|_| self.work.pinned().is_none());
         Ok(())
     }
 
-    pub async fn commit(self, engine: &Engine, login: &Login) -> Result<()> {
+    pub async fn commit(self, engine: &Engine, login: &Login, scope: &Scope) -> Result<()> {
         if let Some(right) = self.right.filter(|_| self.work.is_writing()) {
             login.require(engine.authenticator(), right)?;
         }
-        self.work.commit(&engine.coordinator).await
+        self.work.commit(scope).await
     }
 }

@@ -83,10 +83,14 @@ impl Runtimes {
         };
         Ok(Self {
             control: builder("control").enable_io().build()?,
-            listener: builder("listener").worker_threads(threads.div_ceil(THREADS_PER_LISTENER)).enable_io().build()?,
+            listener: builder("listener")
+                .worker_threads(threads.div_ceil(THREADS_PER_LISTENER))
+                .on_thread_start(memory::use_helper_for_files)
+                .enable_io()
+                .build()?,
             session: builder("session")
                 .worker_threads(threads + SPARE_SESSION_THREADS)
-                .on_thread_start(memory::use_helper_for_spill_files)
+                .on_thread_start(memory::use_helper_for_files)
                 .event_interval(SESSION_EVENT_INTERVAL)
                 .enable_io()
                 .build()?,

@@ -38,6 +38,19 @@ impl Shards {
         writes: Vec<(Arc<Table>, Written)>,
         other: Vec<Change>,
     ) -> Result<Version> {
+        self.commit_unless(intent, read, writes, other, std::future::pending).await
+    }
+
+    /// As `commit`, but it gives up if `stop` ends while it compares deletions, or cuts or copies files. It gives that
+    /// reason, a `QUERY_CANCELED`, only once nothing can be saved. So a wait for the catalog's decision goes on.
+    pub async fn commit_unless<Stop: Future<Output = Error>>(
+        &self,
+        intent: &Intent,
+        read: Version,
+        writes: Vec<(Arc<Table>, Written)>,
+        other: Vec<Change>,
+        stop: impl Fn() -> Stop,
+    ) -> Result<Version> {
         let (mut segments, mut loaded, mut tables) = (Vec::new(), Vec::new(), HashMap::new());
         for (table, written) in writes {
             segments.extend(written.segments);
@@ -75,7 +88,7 @@ impl Shards {
         };
         let mut overtaken: Vec<_> = segments.extract_if(.., |segment| is_overtaken(segment)).collect();
         if !overtaken.is_empty() {
-            self.follow_moves(&mut overtaken, read, &latest, &tables, intent).await?;
+            unless(stop(), self.follow_moves(&mut overtaken, read, &latest, &tables, intent)).await?;
             segments.extend(overtaken);
         }
 
@@ -93,7 +106,7 @@ impl Shards {
             }
             changes.extend((!rows.is_empty()).then_some(Change::AddSegments(rows)));
             changes.extend((!vectors.is_empty()).then(|| Change::DeleteRows { vectors: vectors.clone(), checked }));
-            let outcome = self.0.catalog.commit(intent, changes).await;
+            let outcome = self.0.catalog.commit_unless(intent, changes, stop()).await;
             let (began, before) = (Instant::now(), outcome.is_err().then(|| (checked, segments.clone())));
             let prepared = match outcome {
                 Err(error) if error.state == SqlState::UNCHECKED_DELETIONS => {
@@ -103,7 +116,7 @@ impl Shards {
                         false => {
                             let this = self.clone();
                             let check = async move { this.check_deletions(&vectors, checked).await };
-                            self.unless_disk_hangs(check).await.map(|version| checked = version)
+                            unless(stop(), self.unless_disk_hangs(check)).await.map(|version| checked = version)
                         }
                     }
                 }
@@ -117,9 +130,12 @@ impl Shards {
                         || is_spoiled(&segments, &latest)
                     {
                         true => Err(too_few_holders()),
-                        false => self.follow_moves(&mut segments, earlier, &latest, &tables, intent).await,
+                        false => {
+                            unless(stop(), self.follow_moves(&mut segments, earlier, &latest, &tables, intent)).await
+                        }
                     }
                 }
+                Err(reason) if reason.state == SqlState::QUERY_CANCELED => Err(reason),
                 outcome => break outcome?,
             };
             // Reading and copying files may take as long as they need, but a round that achieved nothing was lost time.
@@ -137,7 +153,7 @@ impl Shards {
         Ok(version)
     }
 
-    /// Nothing may cancel a commit, so it must itself stop waiting for this node's disk. The work has a task of its own,
+    /// Nothing may drop a commit, so it must itself stop waiting for this node's disk. The work has a task of its own,
     /// since a call on a file holds its thread until it returns.
     async fn unless_disk_hangs<T: Send + 'static>(
         &self,
@@ -263,6 +279,14 @@ impl Shards {
             () = self.until_out_of_reach(nodes) => {}
         }
         Ok(segment)
+    }
+}
+
+async fn unless<T>(stop: impl Future<Output = Error>, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        outcome = work => outcome,
+        reason = stop => Err(reason),
     }
 }
 

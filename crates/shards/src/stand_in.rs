@@ -10,10 +10,13 @@ use std::{
 
 use catalog::{Member, MemberState, Segment, Snapshot, Step};
 use futures::future::join_all;
+use health::Monitor;
 use model::{Error, NodeId, Replica, Result, Shard, SqlState, hash::remix};
 use parking_lot::Mutex;
 use placement::REPLICAS;
-use timeouts::{PROMISED_DELAY, STRAGGLER_WAIT, SUSPECTS_READ_EVERY, timeout_in_ticks};
+use timeouts::{
+    Deadline, LEAST_TIME_AFTER_A_HANG, PROMISED_DELAY, STRAGGLER_WAIT, SUSPECTS_READ_EVERY, timeout_in_ticks,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Shards, node::StorageNode, transfer::Request};
@@ -87,7 +90,11 @@ impl Shards {
                 latest.all_replicas(latest.shard_at(segment.hashes.0)).copied().find(|replica| replica.node == node)
             };
             if find(&latest).is_none() {
-                latest = match catalog.take_steps(vec![Step::StandIn { shard: shard.id, node }]).await {
+                // The voters may have the very disks that were just waited for in vain.
+                let is_late = self.0.transport.health().read(Monitor::was_turned_away);
+                let deadline = if is_late { Deadline::with_left(LEAST_TIME_AFTER_A_HANG) } else { Deadline::current() };
+                latest = match deadline.within(catalog.take_steps(vec![Step::StandIn { shard: shard.id, node }])).await
+                {
                     Ok(later) => later,
                     Err(error) if error.state == SqlState::NODE_UNAVAILABLE => return Err(error),
                     // The shard has been split, or the node has left.

@@ -12,7 +12,7 @@ use std::{
 
 use catalog::{Change, Snapshot};
 use memory::{Account, Cache, TheNode};
-use model::{ColumnStats, Result, TableId, TableStats, Type, Value, Version};
+use model::{ColumnStats, Error, Result, TableId, TableStats, Type, Value, Version, interrupt};
 use statistics::Collector;
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -119,7 +119,11 @@ impl Shards {
     pub(crate) async fn report_load(&self, table: TableId, version: Version, rows: Collector) {
         let Ok(permit) = self.0.statistics.reports.clone().try_acquire_owned() else { return };
         let (shards, latest) = (self.clone(), self.0.catalog.latest());
-        let is_material = rows.rows() * MATERIAL_ONE_IN >= latest.rows(table);
+        // The table's size may be on a disk that hangs.
+        let ends = Instant::now() + PUBLISH_WAIT;
+        let is_in_time = move || if Instant::now() < ends { Ok(()) } else { Err(Error::internal("it is too late")) };
+        let stored = interrupt::watched(is_in_time, || Ok(latest.rows(table)));
+        let is_material = stored.is_ok_and(|stored| rows.rows() * MATERIAL_ONE_IN >= stored);
         let report = memory::spawn(TheNode, async move {
             let _permit = permit;
             let mut keepers = latest.home_shard(table).replicas.clone();

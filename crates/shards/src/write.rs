@@ -123,7 +123,9 @@ impl Shards {
         if majority_at.is_some_and(|at| at.elapsed() >= STRAGGLER_WAIT) {
             waiting.iter().for_each(|replica| self.0.note_stall(replica.node));
         }
-        let searched = if has_all { Ok(()) } else { self.find_stand_ins(&segment, &mut holders, copy).await };
+        if !has_all {
+            self.find_stand_ins(&segment, &mut holders, copy).await?;
+        }
         let latest = self.0.catalog.latest();
         let is_enough = majority_at.is_some() || latest.are_enough(latest.shard_at(segment.hashes.0), &holders);
         match (is_enough, failure) {
@@ -134,7 +136,6 @@ impl Shards {
             ))),
             (false, None) => Err(unknown()),
             (true, _) => {
-                searched?;
                 holders.sort_by_key(|holder| holder.node);
                 segment.holders = holders;
                 Ok(segment)

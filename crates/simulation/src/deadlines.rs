@@ -1,6 +1,10 @@
 //! A statement's waits do not add up beyond the promise, and its time in the queue does not use up its retries.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use catalog::Class;
 use futures::future::join_all;
@@ -45,6 +49,33 @@ fn a_commit_whose_calls_each_wait_for_the_catalog_is_answered_in_time() {
             cluster.run_for(Duration::from_secs(12));
         }
         assert_eq!(outcomes.len(), 2, "the moments should span the whole commit");
+    });
+}
+
+/// The frontends commit at the end of a batch, after the statement has returned. Its node is cut off for most of the
+/// statement's deadline, and again as soon as the statement has got through.
+#[test]
+fn a_commit_at_the_end_of_a_batch_shares_the_deadline_of_its_statement() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 5);
+        let (has_run, has_ended) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
+        let (ran, ended, sent) = (has_run.clone(), has_ended.clone(), cluster.now());
+        cluster.isolate(&[5]);
+        cluster.spawn_on(5, async move |node| {
+            let mut session = node.session(USER, "simulation");
+            session.start_batch();
+            session.execute(&sql::parse("CREATE VIEW v AS SELECT 1").unwrap()[0], &[]).await.unwrap();
+            ran.set(()).unwrap();
+            sleep(Duration::from_millis(10)).await;
+            ended.set(session.end_batch().await).unwrap();
+        });
+        cluster.run_for(Duration::from_secs(14));
+        cluster.heal();
+        assert!(cluster.run_until(timeouts::STALL_LIMIT, |_| has_run.get().is_some()));
+        cluster.isolate(&[5]);
+        assert!(cluster.run_until(timeouts::PROMISED_ERROR, |_| has_ended.get().is_some()));
+        assert_eq!(has_ended.get().unwrap().as_ref().unwrap_err().state, SqlState::COMPLETION_UNKNOWN);
+        assert!(cluster.now() - sent < timeouts::PROMISED_ERROR, "it took {:?}", cluster.now() - sent);
     });
 }
 

@@ -6,10 +6,13 @@ use model::{SqlState, Value};
 use rand::Rng;
 use timeouts::PROMISED_AVOIDANCE;
 
-use crate::{cluster::Cluster, history::History, known_bug, runner::Runner, scenarios::Scene};
+use crate::{cluster::Cluster, history::History, runner::Runner, scenarios::Scene};
 
 /// A statement that takes this long has waited for the disk.
 const PROMPT: Duration = Duration::from_secs(1);
+
+/// What a real machine may add to the time of an error.
+const SPARE: Duration = Duration::from_secs(3);
 
 /// Node 1 leads the catalog, and every shard has rows.
 fn start(seed: u64, root: &Path, machines: usize) -> (Cluster, History) {
@@ -29,6 +32,10 @@ fn start_with_victim(seed: u64, root: &Path) -> (Cluster, History, usize) {
     let (machines, victim) = [(3, 1), (6, 1), (3, 2), (6, 6)][seed as usize % 4];
     let (cluster, history) = start(seed, root, machines);
     (cluster, history, victim)
+}
+
+fn number(value: Value) -> usize {
+    if let Value::Int(number) = value { number as usize } else { panic!() }
 }
 
 /// Each node that is not up, with its state and the reason.
@@ -114,7 +121,6 @@ fn when_all_disks_stall_no_node_is_blamed() {
 fn hang_two_replicas(cluster: &mut Cluster) -> Vec<usize> {
     let replicas = "SELECT substr(node, 2)::int FROM shardline.shards \
         WHERE shard = (SELECT min(shard) FROM shardline.shards WHERE node = 'n1') AND node <> 'n1'";
-    let number = |value| if let Value::Int(number) = value { number as usize } else { panic!() };
     let hung: Vec<_> = cluster.execute(1, replicas).unwrap().concat().into_iter().map(number).collect();
     hung.iter().for_each(|&machine| cluster.set_disk_hung(machine, true));
     cluster.machines_but(&[&hung[..], &[1]].concat())
@@ -168,6 +174,20 @@ fn a_client_of_the_node_whose_disk_hangs_is_answered_in_time() {
     });
 }
 
+/// It is the only node, so it gets no verdict. The seeds go through the moments between two probes.
+#[test]
+fn a_client_of_a_lone_node_whose_disk_hangs_is_answered_within_twenty_seconds() {
+    Runner::new(0..12).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(0, root, 1);
+        cluster.execute(1, "CREATE TABLE t (k bigint)").unwrap();
+        cluster.run_for(Duration::from_millis(5000 + 500 * seed));
+        cluster.set_disk_hung(1, true);
+        let write = cluster.submit(1, "INSERT INTO t VALUES (1)");
+        cluster.run_for(Duration::from_secs(19));
+        assert_eq!(write.get().expect("it still waits").1.as_ref().unwrap_err().state, SqlState::NODE_UNAVAILABLE);
+    });
+}
+
 /// There is no leader to give a verdict, or if the hung nodes are not the voters, no sound majority to compare with.
 #[test]
 fn when_most_disks_hang_every_statement_is_answered_in_time() {
@@ -194,6 +214,35 @@ fn when_most_disks_hang_every_statement_is_answered_in_time() {
         hung.for_each(|machine| cluster.set_disk_hung(machine, false));
         cluster.run_for(Duration::from_secs(15));
         Scene { cluster, history }.all_serve();
+    });
+}
+
+/// A lone write meets the hung disks of most voters. Nothing else asks the catalog, so its node still takes the leader for
+/// sound. The seeds go through sizes of the cluster and kinds of writes. In the later ones all timers are late.
+#[test]
+fn when_most_disks_hang_under_a_lone_write_its_error_comes_with_time_to_spare() {
+    Runner::new(0..24).expect_no_failure(|seed, root| {
+        let (mut cluster, _) = start(seed, root, 5 + seed as usize % 4);
+        let (distribution, last) = [("REPLICATED", seed), ("BY (k)", seed), ("BY (k)", 1000)][seed as usize % 3];
+        cluster.execute(1, &format!("CREATE TABLE t (k bigint) DISTRIBUTED {distribution}")).unwrap();
+        let voters = "SELECT substr(node, 2)::int FROM shardline.nodes WHERE is_voter AND node <> 'n1' ORDER BY 1";
+        let voters: Vec<_> = cluster.execute(1, voters).unwrap().concat().into_iter().map(number).collect();
+        // The write gets its intent and its snapshot from the last majority.
+        let struck = cluster.now();
+        voters[..2].iter().for_each(|&machine| cluster.set_disk_hung(machine, true));
+        let write = cluster.submit(1, &format!("INSERT INTO t SELECT * FROM generate_series({seed}, {last})"));
+        cluster.run_for(Duration::from_millis(100));
+        cluster.set_disk_hung(voters[2], true);
+        while write.get().is_none() && cluster.now() < struck + 2 * timeouts::PROMISED_ERROR {
+            for (is_paused, millis) in [(false, 20), (seed % 24 >= 12, 290)] {
+                cluster.machines().into_iter().for_each(|machine| cluster.set_paused(machine, is_paused));
+                cluster.run_for(Duration::from_millis(millis));
+            }
+        }
+        let (ended, outcome) = write.get().expect("it still waits");
+        let took = ended.saturating_sub(struck);
+        cluster.note(format_args!("it took {took:.2?} for {outcome:?}"));
+        assert!(took + SPARE <= timeouts::PROMISED_ERROR, "it took {took:?} for {outcome:?}");
     });
 }
 
@@ -234,7 +283,11 @@ fn statement_timeout_ends_a_commit_that_compares_deletions_on_a_hung_disk() {
         cluster.set_disk_hung(2, true);
         cluster.holds_commits.send_replace(false);
         cluster.run_for(Duration::from_millis(2500));
-        known_bug::shows("statement_timeout ends a commit that compares deletions", commit.get().is_some());
+        let error = commit.get().expect("it still waits").1.clone().unwrap_err();
+        assert_eq!(error.state, SqlState::QUERY_CANCELED, "{error:?}");
+        cluster.set_disk_hung(2, false);
+        cluster.run_for(PROMISED_AVOIDANCE);
+        assert_eq!(cluster.execute(1, "SELECT count(*) FROM t").unwrap(), [[Value::Int(999)]]);
     });
 }
 

@@ -91,13 +91,50 @@ fn statements_succeed_while_the_nodes_are_linked_only_as_a_ring_or_a_star() {
         cluster.run_for(timeouts::PROMISED_ERROR);
         for (after, sent, reply) in sent {
             let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("no answer to what was sent after {after:?}"));
-            let is_prompt = outcome.is_ok() && *ended - sent <= timeouts::PROMISED_DELAY;
+            let is_prompt = *ended - sent <= timeouts::PROMISED_DELAY;
             assert!(
-                is_prompt || after < timeouts::PROMISED_ERROR,
+                outcome.is_ok() && (is_prompt || after < timeouts::PROMISED_AVOIDANCE),
                 "after {after:?}, {:?} for {outcome:?}",
                 *ended - sent
             );
         }
         history.check();
+    });
+}
+
+/// The nodes have found their ways around a ring, when it gives way to a star. So the hub's detours lead through nodes that
+/// now need the hub. The seeds go through the hubs.
+#[test]
+fn detours_end_when_their_links_are_back_although_their_relays_are_lost() {
+    Runner::new(0..6).expect_no_failure(|seed, root| {
+        let Scene { mut cluster, mut history } = Scene::new(seed, root, 6);
+        let (hub, mut sent) = (1 + seed as usize % 6, Vec::new());
+        for is_star in [false, true] {
+            let is_kept = |one: usize, other| match is_star {
+                true => one == hub || other == hub,
+                false => [1, 5].contains(&one.abs_diff(other)),
+            };
+            cluster.heal();
+            for one in 1..=6 {
+                cluster.cut(&[one], &Vec::from_iter((1..=6).filter(|&other| other != one && !is_kept(one, other))));
+            }
+            sent.clear();
+            for turn in 0..60 {
+                let send = [History::read, History::write][turn / 6 % 2];
+                sent.push((cluster.now(), send(&mut history, &mut cluster, 1 + turn % 6)));
+                cluster.run_for(Duration::from_millis(500));
+            }
+        }
+        cluster.run_for(timeouts::PROMISED_ERROR);
+        let (struck, mut longest) = (sent[0].0, Duration::ZERO);
+        for (sent, reply) in sent {
+            let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("no answer since {sent:?}"));
+            let story = format!("from {sent:?} to {ended:?}, after a change at {struck:?}: {outcome:?}");
+            let due = (struck + timeouts::PROMISED_AVOIDANCE).max(sent + timeouts::PROMISED_DELAY);
+            assert!(outcome.is_ok() && *ended <= due, "{story}");
+            longest = longest.max(*ended - sent);
+        }
+        history.check();
+        cluster.note(format_args!("the longest wait was {longest:.2?}"));
     });
 }

@@ -11,7 +11,6 @@ use crate::{
     cluster::Cluster,
     history::History,
     hung_disks::troubles,
-    known_bug,
     runner::Runner,
     scenarios::{PROMPT, Scene},
 };
@@ -152,11 +151,7 @@ fn the_statements_that_meet_a_node_as_it_all_but_stops_get_no_late_error() {
 
 #[test]
 fn the_clients_of_a_node_that_hardly_ever_runs_are_answered_in_time() {
-    let runs = Runner::new(0..6).run(|seed, root| hardly_ever_runs(seed, root, usize::MAX));
-    known_bug::may_show(
-        "a node that hardly ever runs answers its clients within 30 seconds",
-        runs.iter().all(|run| run.passed),
-    );
+    Runner::new(0..6).expect_no_failure(|seed, root| hardly_ever_runs(seed, root, usize::MAX));
 }
 
 #[test]

@@ -156,8 +156,11 @@ pub const BADLY_STARVED_DELAY: Duration = millis(500);
 pub const LONG_STOP: Duration = millis(1500);
 
 /// A badly starved node turns its clients away without a verdict if no leader has answered it for this long. Nor does it
-/// make another attempt at a statement that is this old.
+/// make another attempt at a statement that is this old. A node that hardly runs ends such a statement wherever it is.
 pub const STARVED_GIVES_UP_AFTER: Duration = seconds(12);
+
+/// A badly starved node hardly runs if its recent stops, of which there were several, add up to this.
+pub const HARDLY_RUNS_AFTER: Duration = seconds(10);
 
 /// A node remembers its probes for this long. They are what a stalled peer is compared with, and it is well again only
 /// when all of them were prompt.
@@ -287,6 +290,15 @@ pub const LOST_COMMIT_ROUND: Duration = seconds(12);
 /// Whatever a statement has lost so far, it gets this long to try replicas that have not failed it.
 pub const LEAST_TIME_FOR_OTHER_REPLICAS: Duration = seconds(8);
 
+/// A statement that has waited for a disk which hung for long gets only this long, for another attempt or for the catalog.
+pub const LEAST_TIME_AFTER_A_HANG: Duration = seconds(4);
+
+/// Whatever a statement has lost so far, its commit gets this long. So it can still be refused once, and be mended.
+pub const LEAST_TIME_FOR_COMMIT: Duration = seconds(6);
+
+/// A statement that has met a failure plans to give its error at this age. The rest is for a machine that is slow.
+pub const ERROR_DUE: Duration = seconds(24);
+
 /// When every replica of some shard has failed a statement, it waits this long before one of them gets another chance.
 pub const RETRY_PAUSE: Duration = millis(500);
 
@@ -375,6 +387,12 @@ const _: () = {
     assert!(fits(&[UNACKNOWLEDGED_LIMIT, CONNECTION_TICK], LONG_ATTEMPT) && fits(&[hang_noticed], LONG_ATTEMPT));
     let two_more_replicas = sum(&[CONNECTION_TICK; 2]);
     assert!(fits(&[hang_noticed, two_more_replicas, LEAST_TIME_FOR_OTHER_REPLICAS, RETRY_PAUSE], PROMISED_ERROR));
+    assert!(fits(&[hang_noticed, two_more_replicas, LEAST_TIME_AFTER_A_HANG, RETRY_PAUSE], ERROR_DUE));
+    assert!(fits(&[ABORT_COMMIT_WITH, DEADLINE_TICK], LEAST_TIME_FOR_COMMIT));
+    assert!(fits(&[ELECTION, CATALOG_RETRY_LONGEST], LEAST_TIME_AFTER_A_HANG));
+    assert!(
+        fits(&[STALL_LIMIT, FAILURE_NOTICED_WITHIN], ERROR_DUE) && fits(&[ERROR_DUE, PROMISED_DELAY], PROMISED_ERROR)
+    );
     assert!(fits(&[PROMISED_DELAY], LEAST_TIME_FOR_OTHER_REPLICAS) && fits(&[PROMISED_DELAY], ABORT_COMMIT_WITH));
     // The leader knows by the first check of an outage that began before a statement was queued.
     assert!(fits(&[SILENCE_LIMIT, SILENCE_LIMIT, LEADER_TICK], QUEUE_CHECK_EVERY));

@@ -8,6 +8,7 @@
 use std::{
     collections::HashMap,
     net::SocketAddr,
+    pin::pin,
     sync::{Arc, Weak},
 };
 
@@ -195,6 +196,38 @@ async fn search(node: &Weak<TransportNode>, peer: NodeId, witness: &Weak<Connect
         return Some(Route::Unknown);
     }
     let Some(address) = node.upgrade()?.address_of(peer) else { return Some(Route::Unknown) };
+    // A link that is back must not wait for the relays. They may be out of reach by now, or themselves go through this node.
+    let through_relays = search_relays(node, (peer, address), &is_back, is_own_need, round);
+    let (mut through_relays, mut direct) = (pin!(through_relays), pin!(answers_directly(node, peer, address)));
+    tokio::select! {
+        biased;
+        is_direct = &mut direct, if present.is_some() => if is_direct { Some(Route::Direct) } else { through_relays.await },
+        route = &mut through_relays => match route? {
+            Route::Unknown if present.is_some() && direct.await => Some(Route::Direct),
+            route => Some(route),
+        },
+    }
+}
+
+async fn answers_directly(node: &Weak<TransportNode>, peer: NodeId, address: SocketAddr) -> bool {
+    timeout(timeouts::DIRECT_PROBE, relay::probe(node, address, peer, Reach::Direct)).await == Ok(true)
+}
+
+/// Another node has failed to reach `peer` through this one. If that is for a detour which is no longer needed, it ends.
+pub async fn recheck(node: &Weak<TransportNode>, peer: NodeId) -> Option<()> {
+    let address = node.upgrade()?.detours.relay_to(peer).and(node.upgrade()?.address_of(peer))?;
+    answers_directly(node, peer, address).await.then_some(())?;
+    node.upgrade().map(|node| node.raise_alarm(peer, Weak::new()))
+}
+
+async fn search_relays(
+    node: &Weak<TransportNode>,
+    (peer, address): (NodeId, SocketAddr),
+    is_back: impl Fn() -> bool,
+    is_own_need: bool,
+    round: u64,
+) -> Option<Route> {
+    let present = node.upgrade()?.detours.relay_to(peer);
     let relays = node.upgrade()?.possible_relays(peer, round);
     // A search for another's sake starts no further one, or nodes would keep each other looking for a dead peer.
     let (me, insists) = (node.upgrade()?.me(), is_own_need && round > 0 && present.is_none());
@@ -217,12 +250,11 @@ async fn search(node: &Weak<TransportNode>, peer: NodeId, witness: &Weak<Connect
         Some(relay)
     };
     // This comes last, so that a peer which has just restarted or resumed is not taken for a lost link.
-    let direct = relay::probe(node, address, peer, Reach::Direct);
-    let (direct, preferred) =
-        tokio::join!(timeout(timeouts::DIRECT_PROBE, direct), timeout(timeouts::DIRECT_PROBE, preferred));
+    let (is_direct, preferred) =
+        tokio::join!(answers_directly(node, peer, address), timeout(timeouts::DIRECT_PROBE, preferred));
     let adopted = node.upgrade()?.detours.relay_to(peer).filter(|_| present.is_none());
     let (relay, address) = adopted.or(preferred.ok().flatten()).unwrap_or(first);
-    Some(if direct == Ok(true) || is_back() { Route::Direct } else { Route::Through(relay, address) })
+    Some(if is_direct || is_back() { Route::Direct } else { Route::Through(relay, address) })
 }
 
 async fn next_to_reach(answers: &mut Tasks<Option<(NodeId, SocketAddr)>>) -> Option<(NodeId, SocketAddr)> {

@@ -26,6 +26,7 @@ use crate::{
     Channel, Receiver, Sender, Service,
     channel::WINDOW_BYTES,
     connection::{Connection, Output},
+    detour,
     frame::Hello,
     node::TransportNode,
 };
@@ -112,10 +113,16 @@ pub async fn serve(node: Weak<TransportNode>, mut channel: Channel) -> Option<()
             if peer != node.upgrade()?.me() {
                 let Reach::Onward { path, insists } = reach else { return None };
                 has_room(&*node.upgrade()?).then_some(())?;
-                let (address, path) = next_hop(&*node.upgrade()?, peer, path)?;
-                let reach = path.map_or(Reach::Direct, |path| Reach::Onward { path, insists: false });
-                if timeout(timeouts::RELAYED_PROBE, probe(&node, address, peer, reach)).await != Ok(true) {
-                    return node.upgrade().filter(|_| insists).map(|node| node.look_for_way_to(peer));
+                let hop = next_hop(&*node.upgrade()?, peer, path);
+                let onward = async {
+                    let Some((address, path)) = hop else { return false };
+                    let reach = path.map_or(Reach::Direct, |path| Reach::Onward { path, insists: false });
+                    timeout(timeouts::RELAYED_PROBE, probe(&node, address, peer, reach)).await == Ok(true)
+                };
+                if !onward.await {
+                    drop(channel);
+                    node.upgrade().filter(|_| insists).inspect(|node| node.look_for_way_to(peer));
+                    return detour::recheck(&node, peer).await;
                 }
             }
             channel.split().0.send_last(PROBE_PADDING.clone()).await.ok()

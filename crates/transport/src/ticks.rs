@@ -17,7 +17,7 @@ pub async fn run(node: Weak<TransportNode>) {
     let (link_in_doubt, doubts) = watch::channel(false);
     memory::spawn(TheNode, link_probe::run(node.clone(), doubts));
     for turn in 0_u64.. {
-        ticks.tick().await;
+        let lateness = ticks.tick().await.elapsed();
         let Some(node) = node.upgrade() else { return };
         let (all, me) = (node.connections(|_| true), node.me());
         let mut stalls = 0;
@@ -30,6 +30,7 @@ pub async fn run(node: Weak<TransportNode>) {
         let is_in_doubt = !lossy.is_empty() || all.iter().any(|connection| connection.is_blocked());
         link_in_doubt.send_if_modified(|was| std::mem::replace(was, is_in_doubt) != is_in_doubt);
         let unjudged = node.health.update(|monitor| {
+            monitor.tick_is_late(lateness);
             monitor.tick(me, lossy);
             monitor.certain_ailment().filter(|_| !monitor.unwell().contains_key(&me))
         });

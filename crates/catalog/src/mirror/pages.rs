@@ -39,7 +39,7 @@ struct Shared {
     /// By their offsets. The lock is never held while the file is used.
     resident: RwLock<BTreeMap<u64, Box<[u8]>>>,
     uses_disk: AtomicBool,
-    file: OnceLock<File>,
+    file: OnceLock<Arc<File>>,
     /// Of the pages in the file. They also show a write that the kernel took, and later failed to carry out.
     sums: PageSums,
 }
@@ -107,16 +107,23 @@ impl Pages {
 
     fn write_file(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         if self.0.file.get().is_none() {
-            let _ = self.0.file.set(tempfile::tempfile_in(&self.0.dir)?);
+            let _ = self.0.file.set(tempfile::tempfile_in(&self.0.dir)?.into());
         }
         self.0.sums.record(offset, data);
         self.0.file.wait().write_all_at(data, offset)
     }
 
     /// What was never written reads as zeros.
+    ///
+    /// After an error redb reads nothing more, so a statement that stops waiting for the disk unwinds instead. It is in a
+    /// read transaction, which changes nothing and holds no lock that can be poisoned. A store that is closing does write.
     fn read_file(&self, mut offset: u64, mut out: &mut [u8]) -> io::Result<()> {
         while let Some(file) = self.0.file.get().filter(|_| !out.is_empty()) {
-            match memory::file_call(|| file.read_at(out, offset)) {
+            let read = match self.uses_disk() {
+                true => memory::read_at_or_stop(file, out, offset),
+                false => memory::file_call(|| file.read_at(out, offset)),
+            };
+            match read {
                 Ok(0) => break,
                 Ok(read) => (offset, out) = (offset + read as u64, &mut out[read..]),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}

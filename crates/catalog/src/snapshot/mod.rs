@@ -27,6 +27,9 @@ use crate::{
 ///
 /// It holds no table or view itself. Each is read from the node's store when it is asked for, so a snapshot costs the
 /// same however large the catalog is, and whoever walks all tables or views should not keep them all.
+///
+/// On a thread that answers clients, such a read ends by `model::interrupt::stop` if the disk hangs. All work under a
+/// `memory::Watch` turns that into an error.
 #[derive(Clone, Default)]
 pub struct Snapshot {
     version: Version,

@@ -125,7 +125,7 @@ impl Session {
             }
             SessionCommand::Commit if self.transaction_status() != TransactionStatus::Failed => {
                 self.block = Block::Statement;
-                self.end_statement().await?;
+                self.end_statement(&self.scope()).await?;
                 "COMMIT"
             }
             SessionCommand::Commit | SessionCommand::Rollback => {
