@@ -12,8 +12,8 @@
 
 A message that is over 30 seconds behind is refused, so that followers take no entries from a restored leader. [417](417-what-no-voter-can-tell.md) has what is left.
 
-**Test.** `simulation`, in `restores.rs`: one for each sign, and two for false alarms. The simulation cannot copy a process, so a paused one stands for the snapshot, and a clone for what it forgot.
-No test has a restored leader whose entries are refused, and none ran on a real virtual machine.
+**Test.** `simulation`, in `restores.rs`: one for each sign, which fail without the fix, and two for false alarms. The simulation cannot copy a process, so a paused one stands for the snapshot, and a clone for what it forgot.
+The refusal of a restored leader has only a unit test, and nothing ran on a real virtual machine.
 
 **Cost.** Availability: a voter that was frozen for 5 seconds, or paused for a minute, now counts as restarted. If another of three is down then, the catalog waits for that one, or for `shardline gone`.
 The wire format changed: every message between voters has a few more bytes. Nothing was timed.

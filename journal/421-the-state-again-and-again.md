@@ -7,7 +7,7 @@
 **Fix.** `voter/trimming.rs` alone cuts the log. It waits for a voter that is being sent the state, until that has the entries in question, or the transfer fails. It waits no longer once the log has grown by 24 MiB plus what has been sent:
 then the log grows faster than the voter can be sent anything.
 
-**Test.** `catalog`: `a_voter_is_sent_the_state_once_however_many_small_commits_come_meanwhile`.
+**Test.** `catalog`: `a_voter_is_sent_the_state_once_however_many_small_commits_come_meanwhile`. It fails without the wait.
 
 **Cost.** During a transfer the leader's log can be larger by the size of the state.
 

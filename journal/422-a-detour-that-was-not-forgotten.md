@@ -6,6 +6,6 @@
 
 **Fix.** An answer of the first choice clears any other source.
 
-**Test.** `catalog`: `a_detour_ends_when_the_nodes_own_voter_answers_again`.
+**Test.** `catalog`: `a_detour_ends_when_the_nodes_own_voter_answers_again`. It fails without the fix.
 
 **Cost.** None known.

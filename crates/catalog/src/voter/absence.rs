@@ -134,3 +134,22 @@ impl Clocks {
         own <= theirs.common + RAFT_ANSWER
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restored_leader_is_refused_and_learns_why_from_the_answer() {
+        let [leader, follower] = [0, 600].map(|seconds| {
+            let voter = AbsenceDetector::default();
+            voter.begin();
+            voter.hear(Some(Reading { common: Duration::from_secs(seconds), is_wall_clock_stepped: false })).unwrap();
+            voter.run();
+            voter
+        });
+        assert!(follower.hear(leader.reading()).is_err() && follower.absence().is_none());
+        leader.hear(follower.reading()).unwrap();
+        assert!(leader.absence().is_some() && leader.reading().is_none());
+    }
+}

@@ -20,7 +20,7 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
-use transport::{Channel, Transport};
+use transport::{Channel, Transport, UNIDENTIFIED};
 
 use super::{
     Raft, Vote, Voter,
@@ -127,7 +127,7 @@ impl Membership {
 
     /// Comes before every answer to another node. Otherwise a few voters on old disks would tell the sound ones to stop.
     pub async fn check_caller(&self, node: &CatalogNode, caller: NodeId) -> Result<()> {
-        let Some(voter) = self.voter().filter(|_| caller != node.id) else { return Ok(()) };
+        let Some(voter) = self.voter().filter(|_| ![node.id, UNIDENTIFIED].contains(&caller)) else { return Ok(()) };
         match voter.is_outgrown(caller).await {
             Some(false) => Ok(()),
             Some(true) => Err(node.halt(outgrown(caller))),
