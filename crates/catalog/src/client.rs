@@ -90,8 +90,11 @@ impl Client {
         loop {
             let mut untried = self.candidates(*answered.lock(), own_voter_first);
             let mut tried = Vec::new();
+            // A connection also ends when its detour changes. If the others still name the first choice as their leader, it gets
+            // one more call, before one of them that has died unnoticed is waited for.
+            let (mut hung_up, mut second_chance) = (None, None);
             while let Some(voter) = untried.pop() {
-                if tried.contains(&voter) {
+                if second_chance.take().is_none() && tried.contains(&voter) {
                     continue;
                 }
                 tried.push(voter);
@@ -99,7 +102,12 @@ impl Client {
                 let mut call = open_calls.remove(&voter).unwrap_or_else(new_call);
                 let answer = tokio::select! {
                     biased;
-                    answer = &mut call => answer.ok().and_then(Result::ok).flatten(),
+                    answer = &mut call => {
+                        if matches!(answer, Ok(Err(_))) && tried.len() == 1 && !self.transport.health().is_suspected(voter) {
+                            hung_up = Some(voter);
+                        }
+                        answer.ok().and_then(Result::ok).flatten()
+                    }
                     () = self.until_suspected(voter) => {
                         open_calls.insert(voter, call);
                         None
@@ -110,6 +118,7 @@ impl Client {
                     Some(Answer::Refused(error)) => Err(error),
                     Some(Answer::OtherHistory) => Err(self.halt(other_history(seen))),
                     Some(Answer::AskAnother { leader }) => {
+                        second_chance = hung_up.take_if(|hung_up| Some(*hung_up) == leader);
                         untried.extend(leader);
                         continue;
                     }
@@ -251,6 +260,31 @@ mod tests {
             let asked_for_later_pieces = client.candidates(*client.source.lock(), false).pop();
             assert_eq!(asked_for_later_pieces, Some(giver.me()));
         }
+    }
+
+    #[tokio::test]
+    async fn a_leader_whose_call_broke_off_is_called_again_before_a_silent_voter() {
+        let [silent, other, leader, me] = [1, 2, 3, 6].map(|id| {
+            let transport = Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+            transport.identify(1, NodeId(id));
+            transport
+        });
+        let (has_failed, was_waited_for) = (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
+        leader.serve_calls(Service::Catalog, move |_, _: Request| {
+            std::future::ready(if has_failed.swap(true, Relaxed) { Ok(Answer::done(&())) } else { Err(no_majority()) })
+        });
+        other.serve_calls(Service::Catalog, |_, _: Request| async {
+            Ok(Answer::AskAnother { leader: Some(NodeId(3)) })
+        });
+        let is_waited_for = was_waited_for.clone();
+        silent.serve_calls(Service::Catalog, move |_, _: Request| {
+            is_waited_for.store(true, Relaxed);
+            std::future::pending::<Result<Answer>>()
+        });
+        let voters = [&silent, &other, &leader].map(|voter| (voter.me(), voter.local_address()));
+        let client = Client::new(me.me(), me.clone(), Arc::new(Directory::new(me.me(), me, &voters)));
+        client.ask::<()>(Request::Writes).await.unwrap();
+        assert!(!was_waited_for.load(Relaxed));
     }
 
     #[tokio::test]
