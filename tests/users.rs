@@ -7,7 +7,6 @@ use futures::future::join_all;
 use crate::{
     gauge::anonymous_bytes,
     harness::{Client, Cluster, eventually, refusal},
-    known_bug,
     memory::{REFERENCE, list},
 };
 
@@ -164,5 +163,6 @@ async fn changes_of_rights_behind_an_open_snapshot_take_no_memory() {
         anonymous_bytes(&cluster.node(1))
     };
     let (before, after) = (churn(50).await, churn(200).await);
-    known_bug::may_show("an open snapshot does not make the memory grow", after < before + (5 << 20));
+    assert!(after < before + (5 << 20), "{before} {after}");
+    assert_eq!(reader.rows("SELECT DISTINCT rights FROM shardline.users WHERE name LIKE 'u%'").await, ["read"]);
 }

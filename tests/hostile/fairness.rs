@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use tokio::io::AsyncWriteExt;
+use tokio_postgres::NoTls;
+
 use super::threads::endless;
 use crate::{
     admission::{ENDLESS, HEAVY},
-    harness::{Client, Cluster, eventually, patiently},
-    known_bug,
+    harness::{Client, Cluster, eventually, patiently, refusal},
     memory::{REFERENCE, list, numbers},
+    raw_client::{RawClient, framed},
     users::log_in,
 };
 
@@ -96,9 +99,49 @@ async fn a_user_whose_long_statements_take_all_memory_for_parsing_leaves_some_fo
     let count = |listed| format!("SELECT count(*) FROM t WHERE i IN ({})", keys(listed));
     assert_eq!(admin.row(&count(500)).await, "10");
 
-    admin.run("SET statement_timeout = '4s'").await;
-    let answer = patiently(admin.simple_query(&count(3000))).await;
-    known_bug::may_show("a very long statement does not wait for those of another user", answer.is_ok());
+    assert_eq!(admin.row(&count(3000)).await, "10");
+}
+
+#[tokio::test]
+async fn a_statement_that_keeps_nearly_all_memory_for_parsing_from_another_user_is_stopped() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let keys = |count| list(count, ", ", |at| at.to_string());
+    let (admin, hog) = (numbers(&cluster, 10).await, hog(&cluster, "hog", 1, "").await.remove(0));
+    let endless = format!("{ENDLESS} g(i) WHERE i IN ({})", keys(18_000));
+    let other = async {
+        eventually("it runs", async || !running(&admin, "hog").await.is_empty()).await;
+        assert_eq!(admin.row(&format!("SELECT count(*) FROM t WHERE i IN ({})", keys(8000))).await, "10");
+    };
+    let stopped = refusal(tokio::join!(patiently(hog.simple_query(&endless)), other).0);
+    assert!(stopped.code().code() == "53200" && stopped.message().contains("another user"), "{stopped}");
+    assert_eq!(hog.row("SELECT 1").await, "1");
+}
+
+#[tokio::test]
+async fn a_user_whose_copies_never_end_leaves_a_place_for_another_s() {
+    use bytes::Bytes;
+    use futures::{SinkExt, future::join_all};
+
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let admin = cluster.connect(1).await;
+    admin.run("CREATE TABLE t (x text); CREATE USER hog PASSWORD 'pw' RIGHTS write").await;
+    let load = async |client: &Client, rows: usize, row: Bytes| {
+        let mut sink = Box::pin(client.copy_in::<_, Bytes>("COPY t FROM STDIN").await.unwrap());
+        for _ in 0..rows {
+            sink.send(row.clone()).await.unwrap();
+        }
+        sink.as_mut().finish().await.unwrap()
+    };
+    let rows = Bytes::from(format!("{}\n", "x".repeat(1000)).repeat(64));
+    let endless = async |_| load(&log_in(&cluster, 1, "hog", "pw").await.unwrap(), usize::MAX, rows.clone()).await;
+    let other = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        patiently(load(&admin, 1, "y\n".into())).await
+    };
+    tokio::select! {
+        _ = join_all((0..8).map(endless)) => unreachable!(),
+        rows = other => assert_eq!(rows, 1),
+    }
 }
 
 #[tokio::test]
@@ -113,11 +156,30 @@ async fn a_canceled_statement_ends_while_another_session_of_its_user_computes() 
     drop(second.simple_query_raw(&endless()).await.unwrap());
     eventually("both have begun", async || listed().await.len() == 2).await;
     admin.run(&format!("CANCEL QUERY {id}")).await;
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    known_bug::may_show("a canceled statement ends at once", !listed().await.contains(&id));
+    eventually("it ends", async || !listed().await.contains(&id)).await;
+    assert_eq!(listed().await.len(), 1);
 
     admin.run("DROP USER hog").await;
-    eventually("dropping the user ends both", async || listed().await.is_empty()).await;
+    eventually("dropping the user ends the other", async || listed().await.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_statement_that_gets_no_thread_hears_its_cancel_request_and_its_timeout() {
+    let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
+    let (observer, mut canceled) = (cluster.connect(1).await, RawClient::connect(&cluster).await);
+    observer.run("CREATE USER ann PASSWORD 'pw'").await;
+    let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
+    let (busy, timed) = (cluster.connect(1).await, cluster.connect(1).await);
+    drop(busy.simple_query_raw(&endless()).await.unwrap());
+    eventually("it runs", async || !running(&ann, "shardline").await.is_empty()).await;
+
+    canceled.0.write_all(&framed(b"QSELECT 1\0")).await.unwrap();
+    canceled.cancel().await;
+    assert_eq!(canceled.ask(&[]).await, "E:57014 Z:I");
+    timed.run("SET statement_timeout = 200").await;
+    assert_eq!(timed.state(ENDLESS).await, "57014");
+    assert!(!running(&ann, "shardline").await.is_empty());
+    busy.cancel_token().cancel_query(NoTls).await.unwrap();
 }
 
 #[cfg(target_os = "linux")]
@@ -142,7 +204,10 @@ async fn a_user_at_every_limit_and_strangers_on_every_port_leave_descriptors() {
     }
     tokio::time::sleep(Duration::from_secs(2)).await;
     let ran_out = std::fs::read_to_string(node.log).unwrap().contains("cannot accept");
-    known_bug::may_show("a user and strangers together leave descriptors", !ran_out);
+    assert!(!ran_out);
+    let admin = cluster.connect(1).await;
+    admin.run("CREATE TABLE t AS SELECT 1 AS x").await;
+    assert_eq!(admin.row("SELECT x FROM t").await, "1");
 }
 
 /// They keep files only on a node whose memory is too small for their rows.

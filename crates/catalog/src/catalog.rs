@@ -179,7 +179,16 @@ impl Catalog {
     /// Exactly this version, or `SNAPSHOT_TOO_OLD`. It uses the network only if the feed has not come that far.
     pub async fn at(&self, version: Version) -> Result<Arc<Snapshot>> {
         self.node.reach(version).await?;
-        self.node.follower.mirror.lock().at(version)
+        let mirror = &self.node.follower.mirror;
+        let read = {
+            let mut mirror = mirror.lock();
+            if !mirror.needs_store_for(version) {
+                return mirror.at(version);
+            }
+            mirror.snapshot_maker(version)?
+        };
+        let snapshot = read();
+        Ok(mirror.lock().keep(snapshot))
     }
 
     /// The latest that this node has, which may be stale. Queries use `pin`.

@@ -1,23 +1,27 @@
 use std::{collections::BTreeMap, sync::Arc};
 
+use itertools::Itertools;
 use model::{NodeId, Replica, SegmentKind, Shard, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, Segment, User, member::Started};
+use crate::{Member, Segment, User, member::Started, state::ended::Ended};
 
-/// What every node keeps in memory of the catalog: the nodes, shards and users, at every version from the GC watermark
-/// on.
+/// What every node keeps in memory of the catalog: the latest records of the nodes, shards and users. Those that only earlier
+/// versions see are on disk (`state/ended.rs`).
 ///
-/// Nothing is changed in place: a change is an entry under a later version. So the feed is just the entries after a
-/// node's version, and a move costs the other nodes one entry, not a shard map.
-#[derive(Debug, Default)]
+/// Each says when it was made. So the feed is just those after a node's version, and a move costs the other nodes one
+/// record, not a shard map.
+#[derive(Clone, Debug, Default)]
 pub struct Records {
-    entries: BTreeMap<(Key, Version), Option<Record>>,
-    /// The entries are complete from `gc_watermark` through `version`.
+    /// Shared, so that a snapshot of an earlier version can be made without a lock.
+    entries: Arc<BTreeMap<Key, Entry>>,
+    /// With the ended ones, the records are complete from `gc_watermark` through `version`.
     pub version: Version,
     pub gc_watermark: Version,
-    /// No entry about nodes and shards is later. They are nearly all of the entries, and a write changes none of them.
+    /// No record of nodes and shards was made or ended later. They are nearly all of the records, and a write changes none.
     cluster_changed: Version,
+    /// No record at all has ended later.
+    last_ended: Version,
 }
 
 impl PartialEq for Records {
@@ -26,8 +30,25 @@ impl PartialEq for Records {
     }
 }
 
-/// From this version on, the key has this record, or none.
-pub type Entry = ((Key, Version), Option<Record>);
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The first version that sees it.
+    pub made: Version,
+    /// The last version since then that gave a user a new password.
+    pub amended: Option<Version>,
+    pub record: Record,
+}
+
+impl Entry {
+    fn changed(&self) -> Version {
+        self.amended.unwrap_or(self.made)
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = (ShardId, &Replica)> {
+        let placed = if let Record::Shard(placed) = &self.record { Some(placed) } else { None };
+        placed.into_iter().flat_map(|placed| placed.all_replicas().map(|replica| (placed.shard.id, replica)))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
@@ -103,7 +124,7 @@ impl Size {
 }
 
 impl Key {
-    const FIRST_NOT_OF_CLUSTER: Self = Self::User(String::new());
+    pub const FIRST_NOT_OF_CLUSTER: Self = Self::User(String::new());
 
     /// Whether it is about nodes and shards, as opposed to users.
     pub fn is_of_cluster(&self) -> bool {
@@ -112,66 +133,80 @@ impl Key {
 }
 
 impl Records {
-    pub fn extend(&mut self, entries: impl IntoIterator<Item = Entry>) {
-        for entry in entries {
-            let key = entry.0.0.clone();
-            self.insert(entry);
-            self.forget_old_password(&key);
-        }
+    /// For records that are read back or sent whole, of which it is not known when the last one ended.
+    pub fn new(entries: BTreeMap<Key, Entry>, version: Version, gc_watermark: Version) -> Self {
+        Self { entries: Arc::new(entries), version, gc_watermark, cluster_changed: version, last_ended: version }
     }
 
-    /// Removes and returns the last entry but one of a user, if all that it changed was the password. Logins go by the
-    /// latest, so no snapshot can tell. Otherwise anybody could fill every node, by changing theirs behind an open one.
-    pub fn forget_old_password(&mut self, key: &Key) -> Option<(Key, Version)> {
-        let mut history = self.entries.range((key.clone(), Version(0))..=(key.clone(), Version(u64::MAX))).rev();
-        let ((entry, Some(Record::User(old))), (_, Some(Record::User(older)))) = (history.nth(1)?, history.next()?)
-        else {
-            return None;
+    /// Gives the key this record, or none, from `version` on. Returns the one that ends with that.
+    ///
+    /// A new password ends none. Logins go by the latest, so no snapshot can tell, and anybody may change theirs at any rate.
+    pub fn replace(&mut self, key: &Key, record: Option<Record>, version: Version) -> Option<Ended> {
+        let old = self.remove(key);
+        let is_new_password = |old: &&Entry| match (&old.record, &record) {
+            (Record::User(old), Some(Record::User(new))) => (old.id, old.right) == (new.id, new.right),
+            _ => false,
         };
-        let entry = ((old.id, old.right) == (older.id, older.right)).then(|| entry.clone())?;
-        self.entries.remove_entry(&entry).map(|(entry, _)| entry)
+        let kept = old.as_ref().filter(is_new_password).map(|old| old.made);
+        if let Some(record) = record {
+            self.insert(key.clone(), Entry { made: kept.unwrap_or(version), amended: kept.map(|_| version), record });
+        }
+        let ended = old.filter(|_| kept.is_none()).map(|entry| Ended { key: key.clone(), entry, until: version });
+        ended.inspect(|ended| self.note_end(ended))
     }
 
-    pub fn insert(&mut self, ((key, version), record): Entry) {
+    pub fn insert(&mut self, key: Key, entry: Entry) {
         if key.is_of_cluster() {
-            self.cluster_changed = self.cluster_changed.max(version);
+            self.cluster_changed = self.cluster_changed.max(entry.changed());
         }
-        self.entries.insert((key, version), record);
+        Arc::make_mut(&mut self.entries).insert(key, entry);
+    }
+
+    /// Call `note_end` too.
+    pub fn remove(&mut self, key: &Key) -> Option<Entry> {
+        Arc::make_mut(&mut self.entries).remove(key)
+    }
+
+    pub fn note_end(&mut self, ended: &Ended) {
+        self.last_ended = self.last_ended.max(ended.until);
+        if ended.key.is_of_cluster() {
+            self.cluster_changed = self.cluster_changed.max(ended.until);
+        }
+    }
+
+    pub fn entry(&self, key: &Key) -> Option<&Entry> {
+        self.entries.get(key)
     }
 
     pub fn latest(&self, key: &Key) -> Option<&Record> {
-        let mut history = self.entries.range((key.clone(), Version(0))..=(key.clone(), Version(u64::MAX)));
-        history.next_back()?.1.as_ref()
+        self.entry(key).map(|entry| &entry.record)
     }
 
-    /// The records that a version sees.
-    pub fn at(&self, version: Version) -> impl Iterator<Item = (&Key, &Record)> {
-        self.from(Key::Layout, version)
+    pub fn all_latest(&self) -> impl Iterator<Item = (&Key, &Record)> {
+        self.entries.iter().map(|(key, entry)| (key, &entry.record))
     }
 
-    /// Those of `at` that are not about nodes and shards.
-    pub fn users_at(&self, version: Version) -> impl Iterator<Item = (&Key, &Record)> {
-        self.from(Key::FIRST_NOT_OF_CLUSTER, version)
+    /// Whether the version sees no record but the latest ones.
+    pub fn suffice_for(&self, version: Version) -> bool {
+        self.last_ended.min(self.version) <= version
     }
 
-    fn from(&self, first: Key, version: Version) -> impl Iterator<Item = (&Key, &Record)> {
-        let seen = self.entries.range((first, Version(0))..).filter(move |((_, made), _)| *made <= version);
-        let mut entries = seen.peekable();
-        std::iter::from_fn(move || {
-            loop {
-                let ((key, _), record) = entries.next()?;
-                let replaced = entries.peek().is_some_and(|((next, _), _)| next == key);
-                if let (Some(record), false) = (record, replaced) {
-                    return Some((key, record));
-                }
-            }
-        })
+    /// What a version sees, in the order of the keys from `first` on, if `ended` are the ended records that it sees.
+    pub fn at<'a>(
+        &'a self,
+        version: Version,
+        ended: &'a BTreeMap<Key, Entry>,
+        first: Key,
+    ) -> impl Iterator<Item = (&'a Key, &'a Entry)> {
+        let latest = self.entries.range(&first..).filter(move |(_, entry)| entry.made <= version);
+        // In the middle of an update, a follower has some records in both.
+        latest.merge_join_by(ended.range(first..), |one, other| one.0.cmp(other.0)).map(|it| it.into_left())
     }
 
-    pub fn after(&self, version: Version) -> impl Iterator<Item = Entry> {
+    pub fn after(&self, version: Version) -> impl Iterator<Item = (Key, Entry)> {
         let first = if self.cluster_is_as_at(version) { Key::FIRST_NOT_OF_CLUSTER } else { Key::Layout };
-        let later = self.entries.range((first, Version(0))..).filter(move |((_, made), _)| *made > version);
-        later.map(|(key, record)| (key.clone(), record.clone()))
+        let later = self.entries.range(first..).filter(move |(_, entry)| entry.changed() > version);
+        later.map(|(key, entry)| (key.clone(), entry.clone()))
     }
 
     /// Whether the members, voters and shards have not changed since `version`.
@@ -179,57 +214,23 @@ impl Records {
         self.cluster_changed <= version
     }
 
-    /// Whether two versions have the same members, voters and shards.
-    pub fn same_cluster(&self, one: Version, other: Version) -> bool {
-        let mut cluster = self.entries.keys().filter(|(key, _)| key.is_of_cluster());
-        self.cluster_is_as_at(one.min(other))
-            || cluster.all(|(_, made)| *made <= one.min(other) || *made > one.max(other))
-    }
-
-    /// The node's replicas in any version from the GC watermark on. Some come more than once.
+    /// The node's replicas in the latest version, with their generations.
     pub fn replicas_on(&self, node: NodeId) -> impl Iterator<Item = (ShardId, u64)> {
-        self.entries.values().filter_map(move |record| match record {
-            Some(Record::Shard(placed)) => placed
-                .all_replicas()
-                .find(|replica| replica.node == node)
-                .map(|replica| (placed.shard.id, replica.generation)),
-            _ => None,
-        })
+        let own = self.entries.values().flat_map(Entry::replicas).filter(move |(_, replica)| replica.node == node);
+        own.map(|(shard, replica)| (shard, replica.generation))
     }
 
     /// Ids only grow, so a shard with a higher one is of a later version.
     pub fn last_shard(&self) -> Option<ShardId> {
-        match self.entries.range(..=(Key::Shard(ShardId(u32::MAX)), Version(u64::MAX))).next_back()? {
-            ((Key::Shard(id), _), _) => Some(*id),
+        match self.entries.range(..=Key::Shard(ShardId(u32::MAX))).next_back()? {
+            (Key::Shard(id), _) => Some(*id),
             _ => None,
         }
     }
 
     /// Whether `replicas_on` would name the shard.
     pub fn has_replica(&self, node: NodeId, shard: ShardId) -> bool {
-        let mut history = self.entries.range((Key::Shard(shard), Version(0))..=(Key::Shard(shard), Version(u64::MAX)));
-        history.any(|(_, record)| {
-            matches!(record, Some(Record::Shard(placed)) if placed.all_replicas().any(|replica| replica.node == node))
-        })
-    }
-
-    /// Raises the GC watermark, and returns the entries that only earlier versions needed.
-    pub fn forget_below(&mut self, gc_watermark: Version) -> Vec<(Key, Version)> {
-        let mut forgotten = Vec::new();
-        if gc_watermark <= self.gc_watermark {
-            return forgotten;
-        }
-        self.gc_watermark = gc_watermark;
-        let mut entries = self.entries.iter().filter(|((_, made), _)| *made <= gc_watermark).peekable();
-        while let Some((entry, record)) = entries.next() {
-            if record.is_none() || entries.peek().is_some_and(|((next, _), _)| *next == entry.0) {
-                forgotten.push(entry.clone());
-            }
-        }
-        for entry in &forgotten {
-            self.entries.remove(entry);
-        }
-        forgotten
+        self.entry(&Key::Shard(shard)).is_some_and(|entry| entry.replicas().any(|(_, replica)| replica.node == node))
     }
 }
 
@@ -242,15 +243,16 @@ mod tests {
 
     #[test]
     fn changes_of_a_password_leave_no_history_and_those_of_rights_do() {
-        let entry = |version: u64| {
+        let record = |version: u64| {
             let (iterations, salt) = (1.try_into().unwrap(), version.to_be_bytes().into());
             let verifier = Verifier { iterations, salt, stored_key: [0; 32], server_key: [0; 32] };
             let right = if version < 500 { Right::Read } else { Right::Write };
-            let user = User { id: 1, name: "ann".into(), right, verifier };
-            ((Key::User("ann".into()), Version(version)), Some(Record::User(Arc::new(user))))
+            Record::User(Arc::new(User { id: 1, name: "ann".into(), right, verifier }))
         };
-        let mut records = Records::default();
-        records.extend((1..=1000).map(entry));
-        assert_eq!(Vec::from_iter(records.after(Version(0))), [1, 500, 1000].map(entry));
+        let (mut records, key) = (Records::default(), Key::User("ann".into()));
+        let ended = (1..=1000).filter_map(|version| records.replace(&key, Some(record(version)), Version(version)));
+        assert_eq!(Vec::from_iter(ended.map(|ended| (ended.entry.made.0, ended.until.0))), [(1, 500)]);
+        let latest = Entry { made: Version(500), amended: Some(Version(1000)), record: record(1000) };
+        assert_eq!(Vec::from_iter(records.after(Version(999))), [(key, latest)]);
     }
 }

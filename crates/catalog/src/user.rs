@@ -1,4 +1,4 @@
-use std::{collections::BTreeMap, fmt, num::NonZeroU32, sync::Arc};
+use std::{fmt, num::NonZeroU32, sync::Arc};
 
 use model::{Error, Result, Right, SqlState};
 use serde::{Deserialize, Serialize};
@@ -31,8 +31,21 @@ pub enum UserChange {
     Drop { name: String, id: u64 },
 }
 
-/// By name.
-pub type Users = BTreeMap<String, Arc<User>>;
+/// In the order of their names. Every open transaction may have a list of its own, so it holds only pointers.
+#[derive(Clone, Default, PartialEq)]
+pub struct Users(pub Vec<Arc<User>>);
+
+impl Users {
+    pub fn get(&self, name: &str) -> Option<&Arc<User>> {
+        self.0.binary_search_by_key(&name, |user| &user.name).ok().map(|at| &self.0[at])
+    }
+
+    pub fn replace(&mut self, name: &str, user: Option<Arc<User>>) {
+        let start = self.0.partition_point(|other| other.name.as_str() < name);
+        let end = start + usize::from(self.get(name).is_some());
+        self.0.splice(start..end, user);
+    }
+}
 
 impl UserChange {
     pub fn name(&self) -> &str {
@@ -48,7 +61,7 @@ impl UserChange {
             (Self::Create(_), Some(_)) => {
                 return Err(Error::new(SqlState::DUPLICATE_OBJECT, format!("user \"{name}\" already exists")));
             }
-            (Self::Create(_), None) if users.len() >= MAX_USERS => {
+            (Self::Create(_), None) if users.0.len() >= MAX_USERS => {
                 let message = format!("a cluster can have at most {MAX_USERS} users");
                 return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
             }
@@ -61,7 +74,7 @@ impl UserChange {
             (Self::Drop { id, .. }, Some(old)) if old.id == *id => None,
             _ => return Err(no_such_user(name)),
         };
-        let others = users.values().map(Arc::as_ref).filter(|user| user.name != name);
+        let others = users.0.iter().map(Arc::as_ref).filter(|user| user.name != name);
         if !others.chain(&changed).any(|user| user.right == Right::Admin) {
             return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the cluster would have no admin")
                 .with_hint("First create a user with RIGHTS admin."));

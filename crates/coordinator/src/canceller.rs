@@ -1,23 +1,54 @@
 //! Stopping a statement from another thread, whether it is waiting or computing.
 
+use std::sync::{Arc, OnceLock};
+
 use model::{Error, Result, SqlState};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// Once it is canceled it stays so, and stops statements that have yet to start too. So each covers one thing: a
 /// connection, a request on that connection, or a statement of that request. Each is a `child` of the one before.
+///
+/// The second field is where `revoke` leaves its error.
 #[derive(Clone, Default)]
-pub struct Canceller(CancellationToken);
+pub struct Canceller(CancellationToken, Option<Arc<OnceLock<Error>>>);
 
 impl Canceller {
     /// One that is canceled with `token`.
     pub fn under(token: &CancellationToken) -> Self {
-        Self(token.child_token())
+        Self(token.child_token(), None)
     }
 
     /// One that is canceled with this one, and can also be canceled alone.
     pub fn child(&self) -> Self {
-        Self::under(&self.0)
+        Self(self.0.child_token(), self.1.clone())
+    }
+
+    /// A child that can also be revoked.
+    pub fn revocable(&self) -> Self {
+        Self(self.0.child_token(), Some(Arc::default()))
+    }
+
+    /// Cancels on the node's own behalf. This one and its children then give `reason`.
+    pub fn revoke(&self, reason: Error) {
+        self.1.as_ref().map(|slot| slot.set(reason));
+        self.cancel();
+    }
+
+    fn revocation(&self) -> Option<Error> {
+        self.1.as_ref()?.get().cloned()
+    }
+
+    /// For a wait on the client, which a cancel request does not end.
+    pub async fn unless_revoked<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            result = work => result,
+            Some(reason) = async {
+                self.0.cancelled().await;
+                self.revocation()
+            } => Err(reason),
+        }
     }
 
     pub fn cancel(&self) {
@@ -35,18 +66,19 @@ impl Canceller {
 
     /// Waits until it is canceled or the deadline passes.
     pub(crate) async fn stopped(&self, deadline: Option<Instant>) -> Error {
-        canceled(tokio::select! {
+        let reason = tokio::select! {
             biased;
             () = self.0.cancelled() => BY_REQUEST,
             () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => BY_TIMEOUT,
-        })
+        };
+        self.revocation().unwrap_or_else(|| canceled(reason))
     }
 
     /// As `guard`, for work that never waits and asks now and then. It reads the clock, since no timer fires while all
     /// threads are busy.
     pub fn check(&self, deadline: Option<Instant>) -> Result<()> {
         match self.0.is_cancelled() {
-            true => Err(canceled(BY_REQUEST)),
+            true => Err(self.revocation().unwrap_or_else(|| canceled(BY_REQUEST))),
             false if deadline.is_some_and(|at| at <= Instant::now()) => Err(canceled(BY_TIMEOUT)),
             false => Ok(()),
         }

@@ -131,7 +131,7 @@ pub struct Attached {
     from: IpAddr,
     sessions: Mutex<VecDeque<(Option<HeaderValue>, Arc<Attachment>)>>,
     /// The connection's place on the node, which it takes with its first session.
-    place: OnceLock<Grant>,
+    place: OnceLock<(Grant, memory::HeldDescriptor)>,
     pub logged_in: Notify,
 }
 

@@ -61,7 +61,7 @@ impl Call<'_> {
             };
             self.canceller.guard(deadline, self.client.unless_abandoned(more)).await?;
             if place.is_none() {
-                place = Some(limiter.for_copy().await?);
+                place = Some(limiter.for_copy(&self.client.user).await?);
             }
             let next = self.canceller.guard(deadline, self.client.unless_abandoned(upload.next()));
             let Some(batch) = next.await? else { break };

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use memory::{Account, Governor};
+use memory::{Account, Governor, HeldDescriptor};
 use model::{Error, Result, SqlState};
 use session::{Grant, Quota, QuotaLimits};
 use tokio::time::{sleep, timeout};
@@ -50,8 +50,8 @@ impl Limits {
         self.connections.limits().common
     }
 
-    pub fn for_connection(&self, user: &str) -> Result<Grant> {
-        self.connections.try_take(user, 1).ok_or_else(|| {
+    pub fn for_connection(&self, user: &str) -> Result<(Grant, HeldDescriptor)> {
+        self.connections.try_take(user, 1).map(|grant| (grant, HeldDescriptor::default())).ok_or_else(|| {
             Error::new(SqlState::TOO_MANY_CONNECTIONS, "too many Flight clients on this node")
                 .with_hint("Connect to another node: any of them runs any query.")
         })

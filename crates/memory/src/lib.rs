@@ -7,6 +7,7 @@
 mod backstop;
 mod cache;
 mod ceiling;
+mod descriptors;
 mod disk_space;
 mod file_calls;
 mod governor;
@@ -21,6 +22,7 @@ mod watch;
 pub use backstop::Backstop;
 pub use cache::Cache;
 pub use ceiling::{allocating, freed, transferred};
+pub use descriptors::HeldDescriptor;
 pub use disk_space::DiskSpace;
 pub use file_calls::{FileCalls, file_call, read_at_or_stop, set_disk_hangs, use_helper_for_files};
 pub use governor::{Account, Governor, Reservation};

@@ -9,12 +9,16 @@ use std::{
 use arrow::buffer::{Buffer, MutableBuffer};
 use model::{Error, Result, SqlState};
 
-use crate::file_calls::{TemporaryFile, disk_space};
+use crate::{
+    HeldDescriptor,
+    file_calls::{TemporaryFile, disk_space},
+};
 
 /// A file with no name, which goes away when it is dropped, even by a crash. It counts against the spill quota.
 #[derive(Debug)]
 pub struct SpillFile {
     file: TemporaryFile,
+    _descriptor: HeldDescriptor,
     bytes: u64,
     disk: Arc<Disk>,
     account_spilled_bytes: Arc<AtomicU64>,
@@ -66,7 +70,13 @@ impl Disk {
 
 impl SpillFile {
     pub(crate) fn new(disk: Arc<Disk>, account_spilled_bytes: Arc<AtomicU64>) -> Result<Self> {
-        Ok(Self { file: TemporaryFile::new_in(&disk.dir)?, bytes: 0, disk, account_spilled_bytes })
+        Ok(Self {
+            file: TemporaryFile::new_in(&disk.dir)?,
+            _descriptor: HeldDescriptor::default(),
+            bytes: 0,
+            disk,
+            account_spilled_bytes,
+        })
     }
 
     pub fn bytes(&self) -> u64 {

@@ -10,6 +10,7 @@
 mod client_memory;
 mod quota;
 mod request_limiter;
+mod statement_line;
 mod ticket;
 
 pub use client_memory::{ClientMemory, ClientQuotas, Held, MessageGrant};

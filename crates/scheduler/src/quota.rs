@@ -40,6 +40,11 @@ impl Quota {
         self.0.limits
     }
 
+    /// Whether only the spare part is left.
+    pub fn is_full(&self) -> bool {
+        self.0.common.available_permits() == 0
+    }
+
     pub fn is_unused(&self) -> bool {
         self.0.common.available_permits() == self.0.limits.common && self.0.spare_used.lock().is_empty()
     }

@@ -6,13 +6,13 @@ use std::{sync::Arc, time::Duration};
 use memory::{Account, Governor, Reservation, TheNode};
 use model::{Error, Result, SqlState};
 use sql::Parsed;
-use tokio::{
-    sync::{Mutex, Semaphore, SemaphorePermit},
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Grant, Quota, QuotaLimits};
+use crate::{
+    Grant, Quota, QuotaLimits,
+    statement_line::{LOOK_EVERY, Place, StatementLine},
+};
 
 /// A statement that needs no more than this never queues behind a larger one. The backstop counts what it holds.
 const SMALL_STATEMENT_BYTES: usize = 400 << 10;
@@ -28,11 +28,11 @@ const SPARE_PER_USER_POOL_DIVISOR: usize = 32;
 /// One COPY may run for each this much of the pool. Its lines, batches and encoders come to about a third of it.
 const POOL_BYTES_PER_COPY: usize = 12 << 20;
 
+/// One of those places is spare, and so is one more, so that one user's endless COPYs cannot shut the others out.
+const SPARE_COPIES: usize = 2;
+
 /// A client that has waited this long is better off with an error, since another node may have room.
 const PATIENCE: Duration = Duration::from_secs(60);
-
-/// Memory comes back from running queries batch by batch, and nobody announces it.
-const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// Statements that read the cluster's history at once. Each holds a few copies of up to 2 MiB.
 const READERS_OF_HISTORY: QuotaLimits = QuotaLimits { common: 3, spare: 2, spare_per_user: 1 };
@@ -43,16 +43,16 @@ const READER_COUNTS_FOR: Duration = Duration::from_secs(2);
 pub struct RequestLimiter {
     /// One for all clients: with one each, a crowd of them would shrink every query's share to nothing.
     account: Account,
-    /// Large statements ask in the order of their arrival.
-    line: Mutex<()>,
+    line: StatementLine,
     spare: Quota,
-    copies: Semaphore,
+    copies: Quota,
     readers: Quota,
 }
 
 /// For a statement's syntax tree and plan, until it is dropped.
 pub struct StatementMemory {
     reservation: Reservation,
+    place: Option<Place>,
     _spare: Option<Grant>,
 }
 
@@ -67,30 +67,42 @@ pub type Reading = AbortOnDropHandle<()>;
 
 impl RequestLimiter {
     pub fn new(governor: &Arc<Governor>) -> Self {
-        let copies = Semaphore::new(governor.pool_bytes().div_ceil(POOL_BYTES_PER_COPY));
+        let common = (governor.pool_bytes().div_ceil(POOL_BYTES_PER_COPY) - 1).max(1);
+        let copies = Quota::new(QuotaLimits { common, spare: SPARE_COPIES, spare_per_user: 1 });
         let spare = Quota::new(QuotaLimits {
             common: 0,
             spare: governor.pool_bytes() / SPARE_POOL_DIVISOR,
             spare_per_user: governor.pool_bytes() / SPARE_PER_USER_POOL_DIVISOR,
         });
         let readers = Quota::new(READERS_OF_HISTORY);
-        Self { account: governor.account(), line: Mutex::new(()), spare, readers, copies }
+        let line = StatementLine::new(governor.pool_bytes() / 100 * STATEMENTS_POOL_PERCENT);
+        Self { account: governor.account(), line, spare, readers, copies }
     }
 
-    /// Waits until there is memory to parse and plan `text`.
-    pub async fn for_statement(&self, user: &str, text: &str) -> Result<StatementMemory> {
+    /// Waits until there is memory to parse and plan `text`. `revoke` must stop its statements with the error that it is given.
+    pub async fn for_statement(
+        &self,
+        user: &str,
+        text: &str,
+        revoke: impl Fn(Error) + Send + Sync + 'static,
+    ) -> Result<StatementMemory> {
         let (governor, mut reservation) = (self.account.governor(), self.account.reservation());
         let (bytes, most_bytes) = (sql::memory_needed(text), self.most_statement_bytes());
         if bytes > most_bytes {
             return Err(too_long());
         }
         let wait = async {
-            let in_line = if bytes > SMALL_STATEMENT_BYTES { Some(self.line.lock().await) } else { None };
-            let mut fits = || self.account.used_bytes() + bytes <= most_bytes && reservation.try_grow(bytes);
-            while !(governor.admits() && (in_line.is_none() || fits())) {
+            let mut place = None;
+            if bytes > SMALL_STATEMENT_BYTES {
+                let fits = || {
+                    governor.admits() && self.account.used_bytes() + bytes <= most_bytes && reservation.try_grow(bytes)
+                };
+                place = Some(self.line.wait(user, bytes, Arc::new(move || revoke(revoked())), fits).await);
+            }
+            while place.is_none() && !governor.admits() {
                 sleep(LOOK_EVERY).await;
             }
-            StatementMemory { reservation, _spare: None }
+            StatementMemory { reservation, place, _spare: None }
         };
         tokio::select! {
             biased;
@@ -109,7 +121,7 @@ impl RequestLimiter {
                 && let Some(spare) = self.spare.try_take(user, bytes)
                 && reservation.try_grow(bytes)
             {
-                return StatementMemory { reservation, _spare: Some(spare) };
+                return StatementMemory { reservation, place: None, _spare: Some(spare) };
             }
         }
     }
@@ -119,7 +131,7 @@ impl RequestLimiter {
     pub fn parse(
         &self,
         text: &str,
-        StatementMemory { reservation, .. }: &mut StatementMemory,
+        StatementMemory { reservation, place, .. }: &mut StatementMemory,
         check: impl Fn() -> Result<()> + Send + 'static,
     ) -> Result<Vec<Parsed>> {
         let most_bytes = self.most_statement_bytes();
@@ -128,6 +140,7 @@ impl RequestLimiter {
         let statements = watch.run(|| sql::parse(text))?;
         if watch.held_bytes() > reservation.bytes().max(SMALL_STATEMENT_BYTES) {
             reservation.resize(watch.held_bytes());
+            place.iter().for_each(|place| place.resize(watch.held_bytes()));
         }
         Ok(statements)
     }
@@ -149,13 +162,32 @@ impl RequestLimiter {
     }
 
     pub fn is_full_of_copies(&self) -> bool {
-        self.copies.available_permits() == 0
+        self.copies.is_full()
     }
 
-    pub async fn for_copy(&self) -> Result<SemaphorePermit<'_>> {
-        let place = timeout(PATIENCE, self.copies.acquire()).await;
-        place.map_err(|_| busy("this node is receiving too many COPY statements"))?.map_err(Error::internal)
+    pub async fn for_copy(&self, user: &str) -> Result<Grant> {
+        let spare = async {
+            loop {
+                sleep(SPARE_AFTER).await;
+                if let Some(place) = self.copies.try_take(user, 1) {
+                    return place;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            place = timeout(PATIENCE, self.copies.take(user, 1)) => {
+                place.map_err(|_| busy("this node is receiving too many COPY statements"))
+            }
+            place = spare => Ok(place),
+        }
     }
+}
+
+fn revoked() -> Error {
+    Error::new(SqlState::OUT_OF_MEMORY, "canceling statement, because another user's is waiting for its memory")
+        .with_detail("One user's long statements held more than half of this node's memory for parsing and planning.")
+        .with_hint("Load many rows or keys into a table with COPY, or connect to another node.")
 }
 
 fn too_long() -> Error {

@@ -8,7 +8,7 @@ use scheduler::StatementMemory;
 use sql::Parsed;
 use tokio::time::Instant;
 
-use crate::Session;
+use crate::{Session, turns::in_turn};
 
 /// A text this short is parsed however late it is. It takes microseconds, and may be a ROLLBACK or a SET, which have no timeout.
 const ALWAYS_PARSED_BYTES: usize = 1024;
@@ -27,14 +27,21 @@ impl Session {
         text: &'a str,
     ) -> impl Future<Output = Result<(Vec<Parsed>, StatementMemory)>> + use<'a> {
         self.arrived.get_or_insert_with(Instant::now);
-        let deadline = match text.len() <= ALWAYS_PARSED_BYTES {
+        let is_short = text.len() <= ALWAYS_PARSED_BYTES;
+        let deadline = match is_short {
             true => self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
             false => self.times_out_at(),
         };
+        self.set_canceller(self.canceller().revocable());
         let (engine, login, canceller) = (self.engine.clone(), self.login(), self.canceller());
         async move {
             canceller.check(deadline)?;
-            let mut memory = canceller.guard(deadline, engine.limiter().for_statement(login.name(), text)).await?;
+            let revoked = canceller.clone();
+            let memory = engine.limiter().for_statement(login.name(), text, move |reason| revoked.revoke(reason));
+            let mut memory = match is_short {
+                true => canceller.guard(deadline, memory).await?,
+                false => canceller.guard(deadline, in_turn(memory)).await?,
+            };
             let statements = engine.limiter().parse(text, &mut memory, move || canceller.check(deadline));
             if let Some(error) = statements.as_ref().err().filter(|error| error.state != SqlState::QUERY_CANCELED) {
                 // The text is left out, since it could hold a password.
@@ -52,7 +59,7 @@ impl Session {
     ) -> impl Future<Output = Result<T>> + use<T, Sending> {
         let (canceller, alarm) = (self.canceller(), self.canceller());
         let sending = self.memory().watch_with(move |_| alarm.check(deadline)).over(sending);
-        async move { canceller.guard(deadline, sending).await }
+        async move { canceller.guard(deadline, in_turn(sending)).await }
     }
 
     /// Of the next statement.

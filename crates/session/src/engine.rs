@@ -10,8 +10,8 @@ use transport::Transport;
 
 use crate::turns::Turns;
 
-/// One unread answer for each session that the descriptors allow. Each may keep two spill files.
-const ANSWERS_DESCRIPTORS_DIVISOR: usize = 4;
+/// An unread answer may keep three spill files, so together they take a quarter of the process's descriptors at most.
+const ANSWERS_DESCRIPTORS_DIVISOR: usize = 12;
 
 /// What all sessions of a node share, and all that its frontends know of it.
 pub struct Engine {

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::{
     Description, Engine, cursors::Cursors, panics::catch_panic, savepoints::Savepoints, settings::Settings,
-    statement::Request, transaction::UserTransaction,
+    statement::Request, transaction::UserTransaction, turns::in_turn,
 };
 
 /// One client connection: its settings and its transaction. Dropping it, or a call in progress, undoes its work.
@@ -202,7 +202,7 @@ impl Session {
         self.check_not_failed()?;
         let request = self.request();
         let work = request.describe(&self.transaction, parsed, declared);
-        let described = request.caller.scope.guard(catch_panic(work)).await?;
+        let described = request.caller.scope.guard(in_turn(catch_panic(work))).await?;
         Ok(Description { columns: described.columns.filter(|_| parsed.declares().is_none()), ..described })
     }
 
@@ -297,7 +297,7 @@ impl Session {
         self.transaction.work.start(self.settings.read_only);
         let request = self.request();
         let work = request.execute(&mut self.transaction, parsed, Parameters::Values(parameters));
-        let mut outcome = request.caller.scope.guard(catch_panic(work)).await?;
+        let mut outcome = request.caller.scope.guard(in_turn(catch_panic(work))).await?;
         self.transaction.work.count_changes(&self.memory)?;
         outcome = self.engine.while_allowed(&self.login, outcome);
         if let Some(cursor) = parsed.declares() {

@@ -2,11 +2,15 @@
 //!
 //! A session may compute for minutes without a wait, and nothing can take its thread from it. So it needs a *turn* for each
 //! stretch of work between two waits, and no user gets as many turns at once as there are threads.
+//!
+//! A statement must be able to end while its user's other sessions have all of those turns. So a session that is between statements,
+//! or whose work is `in_turn`, also gets *brief* turns. In those it reads a message, notices that it is canceled and says so.
 
 use std::{
+    cell::Cell,
     collections::HashMap,
     future::poll_fn,
-    pin::pin,
+    pin::{Pin, pin},
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
@@ -26,18 +30,56 @@ use tokio::{
 
 use crate::Engine;
 
-/// Beyond those that one user may take: one for the other users, one for admins, and one that no session gets. That one
-/// fires timers, keeps admission tickets and answers the probes, so no crowd of users makes the node seem stuck.
-pub const SPARE_SESSION_THREADS: usize = 3;
+/// Beyond those that one user may take: one for the other users, one for admins, one for brief turns, and one that no session
+/// gets. That one fires timers, keeps admission tickets and answers the probes, so no crowd of users makes the node seem stuck.
+pub const SPARE_SESSION_THREADS: usize = 4;
 
 /// A user none of whose sessions has got a turn for this long gives up their admission tickets until one does.
 const HELD_UP_AFTER: Duration = Duration::from_secs(2);
+
+/// What a session will do when it is next polled.
+#[derive(Clone, Copy, PartialEq)]
+enum Next {
+    /// Anything, so it must have a turn.
+    Work,
+    /// Work that waits for a turn by itself, unless it has been stopped.
+    WorkInTurn,
+    Brief,
+}
+
+struct Polled {
+    has_turn: bool,
+    next: Cell<Next>,
+}
+
+tokio::task_local!(static POLLED: Polled);
+
+/// Polls `work` only in a full turn. Put it inside whatever stops the work, which then needs only a brief one.
+pub(crate) fn in_turn<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    let mut work = Box::pin(work);
+    poll_fn(move |context| {
+        let has_turn = POLLED.try_with(|polled| polled.has_turn).unwrap_or(true);
+        let outcome = if has_turn { work.as_mut().poll(context) } else { Poll::Pending };
+        expect(if outcome.is_ready() { Next::Work } else { Next::WorkInTurn });
+        outcome
+    })
+}
+
+/// A frontend says with this that the session does nothing long before it next calls a `Session`.
+pub fn between_statements() {
+    expect(Next::Brief);
+}
+
+fn expect(next: Next) {
+    POLLED.try_with(|polled| polled.next.set(next)).ok();
+}
 
 pub struct Turns {
     per_user: usize,
     /// In the order of asking. Only those ask who are within their user's share, so users take turns.
     common: Semaphore,
     for_admins: Semaphore,
+    brief: Semaphore,
     shares: Mutex<HashMap<String, Weak<Share>>>,
 }
 
@@ -45,20 +87,23 @@ struct Share {
     user: String,
     catalog: Catalog,
     turns: Semaphore,
+    brief: Semaphore,
     begun: AtomicU64,
     is_held_up: AtomicBool,
 }
 
 impl Turns {
     pub fn new(per_user: usize) -> Self {
-        Self { per_user, common: Semaphore::new(per_user + 1), for_admins: Semaphore::new(1), shares: Mutex::default() }
+        let [common, for_admins, brief] = [per_user + 1, 1, 1].map(Semaphore::new);
+        Self { per_user, common, for_admins, brief, shares: Mutex::default() }
     }
 
     fn share_of(&self, user: &str, catalog: &Catalog) -> Arc<Share> {
         let mut shares = self.shares.lock();
         shares.get(user).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (turns, (begun, is_held_up)) = (Semaphore::new(self.per_user), Default::default());
-            let share = Arc::new(Share { user: user.into(), catalog: catalog.clone(), turns, begun, is_held_up });
+            let ([turns, brief], (begun, is_held_up)) = ([self.per_user, 1].map(Semaphore::new), Default::default());
+            let share =
+                Arc::new(Share { user: user.into(), catalog: catalog.clone(), turns, brief, begun, is_held_up });
             shares.retain(|_, share| share.strong_count() > 0);
             shares.insert(user.into(), Arc::downgrade(&share));
             share
@@ -76,22 +121,56 @@ impl Engine {
         let (engine, mut work) = (self.clone(), Box::pin(work));
         async move {
             let share = engine.turns.share_of(login.name(), engine.catalog());
+            let mut next = Next::Work;
             loop {
                 let own = share.turns.try_acquire().ok();
                 let turn = match own.and_then(|own| Some((own, engine.turns.common.try_acquire().ok()?))) {
-                    Some(turn) => turn,
-                    None => Box::pin(engine.wait_for_turn(&login, &share)).await,
+                    Some(turn) => Ok(turn),
+                    None => {
+                        let either = async {
+                            tokio::select! {
+                                biased;
+                                turn = engine.wait_for_turn(&login, &share) => Ok(turn),
+                                outcome = engine.take_brief_turns(&share, work.as_mut(), &mut next) => Err(outcome),
+                            }
+                        };
+                        Box::pin(either).await
+                    }
                 };
-                share.begun.fetch_add(1, SeqCst);
-                share.go_on();
-                if let Poll::Ready(outcome) = poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await {
+                let outcome = match turn {
+                    Ok(_turn) => {
+                        share.begun.fetch_add(1, SeqCst);
+                        share.go_on();
+                        poll_once(work.as_mut(), true, &mut next).await
+                    }
+                    Err(outcome) => outcome,
+                };
+                if let Poll::Ready(outcome) = outcome {
                     return outcome;
                 }
-                drop(turn);
                 // `work` has this task's waker.
                 futures::pending!();
             }
         }
+    }
+
+    /// Polls `work` whenever it is woken, until it has no use for a full turn.
+    async fn take_brief_turns<F: Future>(
+        &self,
+        share: &Share,
+        mut work: Pin<&mut F>,
+        next: &mut Next,
+    ) -> Poll<F::Output> {
+        while *next != Next::Work {
+            let turn = (share.brief.acquire().await, self.turns.brief.acquire().await);
+            let outcome = poll_once(work.as_mut(), false, next).await;
+            drop(turn);
+            if outcome.is_ready() || *next == Next::Brief {
+                return outcome;
+            }
+            futures::pending!();
+        }
+        std::future::pending().await
     }
 
     async fn wait_for_turn<'a>(
@@ -111,17 +190,40 @@ impl Engine {
             };
             own.ok().zip(thread.ok()).expect("they are never closed")
         });
+        let mut held_up = None;
         loop {
             let begun = share.begun.load(SeqCst);
             if let Ok(turn) = timeout(HELD_UP_AFTER, &mut turn).await {
                 return turn;
             }
             if share.begun.load(SeqCst) == begun {
-                // In this order, the turn that this waiter gets in the end undoes both.
+                held_up.get_or_insert_with(|| GoOnAtDrop(share));
                 share.catalog.set_held_up(&share.user, true);
                 share.is_held_up.store(true, SeqCst);
             }
         }
+    }
+}
+
+async fn poll_once<F: Future>(mut work: Pin<&mut F>, has_turn: bool, next: &mut Next) -> Poll<F::Output> {
+    // `in_turn` says so again, unless it has been dropped because the statement was stopped.
+    let unless_told = if *next == Next::Work { Next::Work } else { Next::Brief };
+    poll_fn(|context| {
+        POLLED.sync_scope(Polled { has_turn, next: unless_told.into() }, || {
+            let outcome = work.as_mut().poll(context);
+            *next = POLLED.with(|polled| polled.next.get());
+            Poll::Ready(outcome)
+        })
+    })
+    .await
+}
+
+/// A waiter may leave without a turn. Its user's other sessions may then be waiting for nothing but their tickets.
+struct GoOnAtDrop<'a>(&'a Share);
+
+impl Drop for GoOnAtDrop<'_> {
+    fn drop(&mut self) {
+        self.0.go_on();
     }
 }
 
@@ -130,11 +232,5 @@ impl Share {
         if self.is_held_up.swap(false, SeqCst) {
             self.catalog.set_held_up(&self.user, false);
         }
-    }
-}
-
-impl Drop for Share {
-    fn drop(&mut self) {
-        self.go_on();
     }
 }

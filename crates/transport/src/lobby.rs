@@ -4,6 +4,8 @@
 //! which there is no place stands in line, unread, where it costs only its descriptor. Places go to the address that has
 //! fewest, and are taken from the one that has most. Among equals the newest goes first, so it never waits for a crowd that
 //! came before it.
+//!
+//! Lobbies shrink when clients hold many of the process's descriptors, so that the two together never take all.
 
 use std::{
     cmp::Reverse,
@@ -13,6 +15,7 @@ use std::{
     time::Duration,
 };
 
+use memory::HeldDescriptor;
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::{
@@ -30,9 +33,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// The line is half as long as there are places. But even a small lobby has room for a large team that reconnects at once.
 const LEAST_ROOM: usize = 768;
 
-/// A line may take this part of the process's descriptors. The three lobbies then take less than half with their places, and
-/// with the sessions they leave a fifth for files and other nodes.
+/// A line may take this part of the process's descriptors. The three lobbies then take less than half with their places.
 const LINE_DESCRIPTORS_DIVISOR: usize = 32;
+
+/// However much clients hold, a lobby keeps this part of its size.
+const LEAST_SIZE: f64 = 0.125;
 
 /// Accepting fails when the node is out of file descriptors, and would fail again at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -54,6 +59,12 @@ pub fn share_of_descriptors(divisor: usize) -> usize {
     limit.unwrap_or(usize::MAX).div_ceil(divisor)
 }
 
+/// The part of its full size that each lobby may have, so that lobbies and clients leave a quarter of the descriptors for
+/// segments and other nodes.
+fn size_beside(held_by_clients: usize, limit: usize) -> f64 {
+    ((0.75 - held_by_clients as f64 / limit as f64) / 0.5).clamp(LEAST_SIZE, 1.0)
+}
+
 /// What counts as one address. An IPv6 host may use any that begins with its network's 64 bits.
 pub fn host_of(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
@@ -65,6 +76,8 @@ pub fn host_of(address: IpAddr) -> IpAddr {
 pub struct Lobby<S = TcpStream> {
     places: usize,
     longest_line: usize,
+    /// The part of both that it may use just now.
+    size: f64,
     patience: Duration,
     arrivals: u64,
     /// With when each came.
@@ -100,16 +113,18 @@ impl Lobby {
         loop {
             if next_look <= Instant::now() {
                 self.expire(Instant::now());
+                self.resize(size_beside(HeldDescriptor::count(), share_of_descriptors(1)));
                 next_look = Instant::now() + LOOK_EVERY;
             }
             if let Some(admitted) = self.admit(Instant::now()) {
                 return admitted;
             }
+            let may_shrink = self.inside.holders.lock().len > part_of(self.places, LEAST_SIZE);
             tokio::select! {
                 biased;
                 () = self.inside.left.notified(), if self.line.len > 0 => {}
                 (socket, from) = accept(listener) => self.arrive(socket, from, Instant::now()),
-                () = sleep(LOOK_EVERY), if self.line.len > 0 => {}
+                () = sleep(LOOK_EVERY), if self.line.len > 0 || may_shrink => {}
             }
         }
     }
@@ -122,16 +137,33 @@ impl<S> Lobby<S> {
         let descriptors = share_of_descriptors(LINE_DESCRIPTORS_DIVISOR);
         let places = places.min(share_of_descriptors(divisor));
         let longest_line = LEAST_ROOM.saturating_sub(places).max(places / 2).min(descriptors);
-        Self { places, longest_line, patience, arrivals: 0, line: Crowds::default(), inside: Arc::default() }
+        Self { places, longest_line, size: 1.0, patience, arrivals: 0, line: Crowds::default(), inside: Arc::default() }
     }
 
     fn arrive(&mut self, socket: S, from: IpAddr, now: Instant) {
         self.arrivals += 1;
         self.line.insert(host_of(from), self.arrivals, (now, socket, from));
-        if self.line.len > self.longest_line
+        self.shorten_line();
+    }
+
+    fn shorten_line(&mut self) {
+        while self.line.len > part_of(self.longest_line, self.size)
             && let Some((host, arrival, _)) = self.line.first_of_largest()
         {
             self.line.remove(host, arrival);
+        }
+    }
+
+    /// Those for whom there is no room any more get no grace.
+    fn resize(&mut self, size: f64) {
+        self.size = size;
+        self.shorten_line();
+        let mut holders = self.inside.holders.lock();
+        while holders.len > part_of(self.places, size)
+            && let Some((host, arrival, (_, turn_out))) = holders.first_of_largest()
+        {
+            turn_out.notify_one();
+            holders.remove(host, arrival);
         }
     }
 
@@ -151,7 +183,7 @@ impl<S> Lobby<S> {
         let mut holders = self.inside.holders.lock();
         let newest = self.line.from.iter().filter_map(|(host, crowd)| Some((*host, *crowd.last_key_value()?.0)));
         let (host, arrival) = newest.min_by_key(|&(host, arrival)| (holders.count(host), Reverse(arrival)))?;
-        if holders.len >= self.places {
+        if holders.len >= part_of(self.places, self.size) {
             let (busiest, first, (since, turn_out)) = holders.first_of_largest()?;
             if *since + GRACE <= now && (first < arrival || holders.count(busiest) > holders.count(host) + 1) {
                 turn_out.notify_one();
@@ -163,6 +195,10 @@ impl<S> Lobby<S> {
         let deadline = now + self.patience;
         Some((socket, from, Place { inside: self.inside.clone(), host, arrival, deadline, turned_out }))
     }
+}
+
+fn part_of(count: usize, size: f64) -> usize {
+    (count as f64 * size).ceil() as usize
 }
 
 impl<T> Default for Crowds<T> {
@@ -242,6 +278,26 @@ mod tests {
     #[test]
     fn the_most_crowded_address_loses_its_oldest_place() {
         assert_eq!(outcome(&[&[1, 2, 2], &[2], &[3]]), (vec![0, 3, 4], 0));
+    }
+
+    #[test]
+    fn a_lobby_shrinks_at_once_when_clients_hold_many_descriptors() {
+        let (mut lobby, now) = (Lobby::new(16, 1, Duration::from_secs(3600)), Instant::now());
+        lobby.longest_line = 8;
+        let arrive = |host| {
+            lobby.arrive((), [10, 0, 0, host].into(), now);
+            lobby.admit(now)
+        };
+        let holders: Vec<_> = [1].into_iter().chain([9; 30]).filter_map(arrive).collect();
+        for (held, places, line) in [(25, 16, 8), (50, 8, 4), (100, 2, 1)] {
+            lobby.resize(size_beside(held, 100));
+            assert_eq!((lobby.inside.holders.lock().len, lobby.line.len), (places, line));
+        }
+        let stays = |(.., place): &(_, _, Place)| !std::pin::pin!(place.turned_out.notified()).enable();
+        assert_eq!(
+            Vec::from_iter(holders.into_iter().filter(stays).map(|it| it.1)),
+            [[10, 0, 0, 1], [10, 0, 0, 9]].map(IpAddr::from)
+        );
     }
 
     #[test]

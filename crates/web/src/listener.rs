@@ -25,6 +25,9 @@ use tokio_util::task::AbortOnDropHandle;
 /// One more ends the oldest of the address that has most, so connections that merely sit there cannot keep a health check out.
 const CONNECTIONS: usize = 64;
 
+/// And at most this part of the process's descriptors.
+const CONNECTIONS_DESCRIPTORS_DIVISOR: usize = 32;
+
 /// For a request's line and headers. No request has a body, and none is ever read.
 const HEAD_BYTES: usize = 16 << 10;
 
@@ -47,12 +50,13 @@ const TLS_NEEDED: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncon
 
 pub async fn accept_all(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) -> Infallible {
     let mut open = VecDeque::<(IpAddr, AbortOnDropHandle<_>)>::new();
+    let most = CONNECTIONS.min(transport::share_of_descriptors(CONNECTIONS_DESCRIPTORS_DIVISOR));
     loop {
         let (socket, from) = transport::accept(&listener).await;
         open.retain(|(_, connection)| !connection.is_finished());
         let crowd = |at: &usize| open.iter().filter(|(host, _)| *host == open[*at].0).count();
-        if open.len() == CONNECTIONS
-            && let Some((_, oldest)) = (0..CONNECTIONS).rev().max_by_key(crowd).and_then(|at| open.remove(at))
+        if open.len() == most
+            && let Some((_, oldest)) = (0..most).rev().max_by_key(crowd).and_then(|at| open.remove(at))
         {
             oldest.abort();
             let _ = oldest.await;

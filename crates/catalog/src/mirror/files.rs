@@ -98,7 +98,7 @@ impl Mirror {
             version: self.version(),
             gc_watermark: self.records.gc_watermark,
             intents,
-            replicas: self.records.replicas_on(self.me).collect(),
+            replicas: self.records.replicas_on(self.me).chain(self.former_replicas.keys().copied()).collect(),
             last_shard: self.records.last_shard(),
             rows: self.store.rows(),
             _store: self.store.clone(),

@@ -2,17 +2,23 @@ mod files;
 mod pages;
 mod store;
 
-use std::{collections::VecDeque, io, mem, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    io, mem,
+    path::PathBuf,
+    sync::Arc,
+};
 
 pub use files::Needed;
-use model::{Error, NodeId, Result, TableId, Version};
+use model::{Error, NodeId, Result, ShardId, TableId, Version};
 pub use store::{Reader, Store, or_stop};
 
 use crate::{
     Segment, SegmentId, Snapshot,
-    records::{Entry, Records},
+    records::{Entry, Key, Records},
     segment::ManifestId,
     state::{
+        ended::{self, Ended},
         feed::{Cursor, Position, Update, too_old},
         manifests, objects,
         rows::Rows,
@@ -24,12 +30,14 @@ const CACHED_SNAPSHOTS: usize = 8;
 
 /// The part of the catalog that one node follows, at every version from the GC watermark through the feed's.
 ///
-/// Only the records of nodes, shards and users are in memory. What grows with the tables is in the `Store`, whose memory
-/// is fixed.
+/// Only the latest records of nodes, shards and users are in memory. What grows with the tables, or behind an open snapshot,
+/// is in the `Store`, whose memory is fixed.
 pub struct Mirror {
     me: NodeId,
     dir: PathBuf,
     records: Records,
+    /// This node's replicas in ended records, with their generations, and the first version that sees none of those.
+    former_replicas: BTreeMap<(ShardId, u64), Version>,
     manifests: Vec<ManifestId>,
     store: Arc<Store>,
     snapshots: VecDeque<Arc<Snapshot>>,
@@ -40,13 +48,16 @@ pub struct Mirror {
     collected: Version,
 }
 
-/// An update that has not come whole. Its objects and listings are in the store already, where no earlier version sees
-/// them.
+/// An update that has not come whole. Its ended records, objects and listings are in the store already, where they
+/// change nothing for earlier versions.
 #[derive(Default)]
 struct Arriving {
     /// For an update that replaces everything.
     new_store: Option<Arc<Store>>,
-    entries: Vec<Entry>,
+    entries: Vec<(Key, Entry)>,
+    /// Those of the mirror's records that it ends.
+    ended: BTreeSet<Key>,
+    former_replicas: BTreeMap<(ShardId, u64), Version>,
     gc_watermark: Version,
     cursor: Option<Cursor>,
 }
@@ -54,8 +65,19 @@ struct Arriving {
 impl Mirror {
     /// A store that outgrows its memory makes a nameless file in `dir`.
     pub fn new(me: NodeId, dir: PathBuf) -> Self {
-        let (records, manifests, snapshots, arriving, unfollowed, collected) = Default::default();
-        Self { me, store: Store::new(dir.clone()), dir, records, manifests, snapshots, arriving, unfollowed, collected }
+        let (records, former_replicas, manifests, snapshots, arriving, unfollowed, collected) = Default::default();
+        Self {
+            me,
+            store: Store::new(dir.clone()),
+            dir,
+            records,
+            former_replicas,
+            manifests,
+            snapshots,
+            arriving,
+            unfollowed,
+            collected,
+        }
     }
 
     pub fn version(&self) -> Version {
@@ -73,7 +95,20 @@ impl Mirror {
         if update.afresh {
             self.arriving = Some(Arriving { new_store: Some(Store::new(self.dir.clone())), ..Arriving::default() });
         }
-        let new_store = self.arriving.as_ref().and_then(|arriving| arriving.new_store.clone());
+        let complete = |(key, until, entry): (Key, Version, Option<Entry>)| {
+            // Only a node of another history can lack it, and that is stopped for its digest.
+            let entry = entry.or_else(|| self.records.entry(&key).cloned())?;
+            Some(Ended { key, entry, until })
+        };
+        let ended: Vec<_> = mem::take(&mut update.ended).into_iter().filter_map(complete).collect();
+        let arriving = self.arriving.get_or_insert_default();
+        for ended in &ended {
+            self.records.note_end(ended);
+            arriving.ended.extend(self.records.entry(&ended.key).map(|_| ended.key.clone()));
+            let own = ended.entry.replicas().filter(|(_, replica)| replica.node == self.me);
+            arriving.former_replicas.extend(own.map(|(shard, replica)| ((shard, replica.generation), ended.until)));
+        }
+        let new_store = arriving.new_store.clone();
         let (mut unfollowed, mut collect) = (Vec::new(), None);
         if new_store.is_none() {
             let unread = self.records.gc_watermark.min(self.store.oldest_reader().unwrap_or(self.records.gc_watermark));
@@ -85,9 +120,11 @@ impl Mirror {
         let write = move |rows: &mut Rows| {
             unfollowed.into_iter().try_for_each(|manifest| manifests::forget(rows, manifest, files::unindex))?;
             if let Some(gc_watermark) = collect {
+                ended::forget_below(rows, gc_watermark)?;
                 objects::forget_below(rows, gc_watermark)?;
                 manifests::forget_below(rows, gc_watermark, files::unindex)?;
             }
+            ended.iter().try_for_each(|it| ended::write(rows, it))?;
             entries.into_iter().try_for_each(|entry| objects::write(rows, entry))?;
             for (manifest, listings) in listings {
                 listings.iter().try_for_each(|listing| files::put(rows, me, manifest, listing))?;
@@ -106,10 +143,15 @@ impl Mirror {
             return;
         }
         if let Some(store) = arriving.new_store {
-            (self.records, self.manifests, self.snapshots, self.unfollowed, self.collected) = Default::default();
+            (self.former_replicas, self.manifests, self.snapshots, self.unfollowed, self.collected) =
+                Default::default();
+            self.records = Records::new(arriving.entries.into_iter().collect(), update.version, Version(0));
             self.store = store;
+        } else {
+            arriving.ended.iter().for_each(|key| drop(self.records.remove(key)));
+            arriving.entries.into_iter().for_each(|(key, entry)| self.records.insert(key, entry));
         }
-        self.records.extend(arriving.entries);
+        self.former_replicas.extend(arriving.former_replicas);
         self.records.version = update.version;
         let followed = mem::replace(&mut self.manifests, update.manifests.into_iter().map(|(id, _)| id).collect());
         self.unfollowed.extend(followed.into_iter().filter(|manifest| !self.manifests.contains(manifest)));
@@ -117,7 +159,8 @@ impl Mirror {
     }
 
     pub fn forget_below(&mut self, gc_watermark: Version) {
-        self.records.forget_below(gc_watermark);
+        self.records.gc_watermark = gc_watermark.max(self.records.gc_watermark);
+        self.former_replicas.retain(|_, until| *until > self.records.gc_watermark);
         self.snapshots.retain(|snapshot| snapshot.version() >= gc_watermark);
     }
 
@@ -131,14 +174,46 @@ impl Mirror {
 
     pub fn at(&mut self, version: Version) -> Result<Arc<Snapshot>> {
         self.covers(version)?;
-        if let Some(snapshot) = self.snapshots.iter().find(|snapshot| snapshot.version() == version) {
+        if let Some(snapshot) = self.cached(version) {
             return Ok(snapshot.clone());
         }
-        let snapshot = Snapshot::new(&self.records, version, self.snapshots.front().map(Arc::as_ref));
-        let snapshot = Arc::new(snapshot.with_objects(self.store.reader(version)));
-        self.snapshots.truncate(CACHED_SNAPSHOTS - 1);
-        self.snapshots.push_front(snapshot.clone());
-        Ok(snapshot)
+        let snapshot = self.snapshot_maker(version)?();
+        Ok(self.keep(snapshot))
+    }
+
+    fn cached(&self, version: Version) -> Option<&Arc<Snapshot>> {
+        self.snapshots.iter().find(|snapshot| snapshot.version() == version)
+    }
+
+    /// Whether `at` may wait for the disk. Then use `snapshot_maker` and `keep`.
+    pub fn needs_store_for(&self, version: Version) -> bool {
+        !self.records.suffice_for(version) && self.cached(version).is_none()
+    }
+
+    /// Gives the way to make the snapshot, which needs no lock.
+    pub fn snapshot_maker(&self, version: Version) -> Result<impl FnOnce() -> Snapshot + use<>> {
+        self.covers(version)?;
+        let (records, others) = (self.records.clone(), Vec::from(self.snapshots.clone()));
+        let reader = self.store.reader(version);
+        Ok(move || {
+            let ended = match records.suffice_for(version) {
+                true => BTreeMap::new(),
+                false => or_stop(ended::seen_at(&*reader.store().rows(), version)),
+            };
+            Snapshot::new(&records, &ended, version, &others).with_objects(reader)
+        })
+    }
+
+    pub fn keep(&mut self, snapshot: Snapshot) -> Arc<Snapshot> {
+        if let Some(made_meanwhile) = self.cached(snapshot.version()) {
+            return made_meanwhile.clone();
+        }
+        let snapshot = Arc::new(snapshot);
+        if snapshot.version() >= self.records.gc_watermark {
+            self.snapshots.truncate(CACHED_SNAPSHOTS - 1);
+            self.snapshots.push_front(snapshot.clone());
+        }
+        snapshot
     }
 
     pub fn latest(&mut self) -> Arc<Snapshot> {

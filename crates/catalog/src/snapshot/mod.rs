@@ -15,7 +15,7 @@ use crate::{
     member::Started,
     mirror::{Reader, Store, or_stop},
     quorum,
-    records::{Key, Layout, Record, Records, Size},
+    records::{Entry, Key, Layout, Record, Records, Size},
     state::{
         objects::{self, Kind, Object, ObjectKey, Objects, Overlay},
         rows::FrozenRows,
@@ -47,6 +47,8 @@ pub struct Snapshot {
 /// The part that grows with the cluster and seldom changes, which successive snapshots share.
 #[derive(Default)]
 struct Cluster {
+    /// When the newest of its records was made, and how many there are. Versions that agree on both see the same ones.
+    stamp: (Version, usize),
     members: Vec<Member>,
     started: BTreeMap<NodeId, Started>,
     voters: Vec<NodeId>,
@@ -61,23 +63,27 @@ struct Cluster {
 }
 
 impl Snapshot {
-    /// `neighbour` is any other snapshot that is not below the GC watermark.
-    pub(crate) fn new(records: &Records, version: Version, neighbour: Option<&Snapshot>) -> Self {
-        let cluster = match neighbour.filter(|other| records.same_cluster(other.version, version)) {
+    pub(crate) fn latest(records: &Records) -> Self {
+        Self::new(records, &BTreeMap::new(), records.version, &[])
+    }
+
+    /// `ended` are the ended records that the version sees. It shares what it can with `others`, of the same history.
+    pub(crate) fn new(records: &Records, ended: &BTreeMap<Key, Entry>, version: Version, others: &[Arc<Self>]) -> Self {
+        let of_cluster = || records.at(version, ended, Key::Layout).take_while(|(key, _)| key.is_of_cluster());
+        let cluster = match others.iter().find(|other| records.cluster_is_as_at(other.version.min(version))) {
             Some(other) => other.cluster.clone(),
-            None => Arc::new(Cluster::new(records, version)),
-        };
-        let mut snapshot = Self { version, cluster, ..Self::default() };
-        for (key, record) in records.users_at(version) {
-            if let (Key::User(name), Record::User(user)) = (key, record) {
-                Arc::make_mut(&mut snapshot.users).insert(name.clone(), user.clone());
+            None => {
+                let stamp = of_cluster().fold((Version(0), 0), |(made, count), (_, it)| (it.made.max(made), count + 1));
+                let same = others.iter().map(|other| &other.cluster).find(|other| other.stamp == stamp);
+                same.cloned().unwrap_or_else(|| Arc::new(Cluster { stamp, ..Cluster::new(of_cluster()) }))
             }
-        }
+        };
+        let user =
+            |(_, entry): (_, &Entry)| if let Record::User(user) = &entry.record { Some(user.clone()) } else { None };
+        let users = Users(records.at(version, ended, Key::FIRST_NOT_OF_CLUSTER).filter_map(user).collect());
         // Users seldom change, and a node keeps many snapshots.
-        if let Some(other) = neighbour.filter(|other| other.users == snapshot.users) {
-            snapshot.users = other.users.clone();
-        }
-        snapshot
+        let same = others.iter().map(|other| &other.users).find(|other| ***other == users);
+        Self { version, cluster, users: same.cloned().unwrap_or_else(|| Arc::new(users)), ..Self::default() }
     }
 
     pub(crate) fn with_objects(self, reader: Reader) -> Self {
@@ -170,7 +176,7 @@ impl Snapshot {
     }
 
     pub fn users(&self) -> impl Iterator<Item = &Arc<User>> {
-        self.users.values()
+        self.users.0.iter()
     }
 
     /// Exact, like `bytes`: both are sums over the table's segments.
@@ -299,10 +305,10 @@ impl Snapshot {
 }
 
 impl Cluster {
-    fn new(records: &Records, version: Version) -> Self {
+    fn new<'a>(entries: impl Iterator<Item = (&'a Key, &'a Entry)>) -> Self {
         let mut cluster = Self::default();
         let mut shards = Vec::new();
-        for (key, record) in records.at(version) {
+        for (key, Entry { record, .. }) in entries {
             match record {
                 Record::Started(started) if let Key::Started(node) = key => {
                     cluster.started.insert(*node, *started);

@@ -101,10 +101,10 @@ impl Snapshot {
                 self.uncommitted.entry(*table).or_default().removed.extend(ids);
             }
             Change::SetStatistics { .. } | Change::PublishStage => {}
-            Change::User(change) => match change.outcome(&self.users)? {
-                Some(user) => drop(Arc::make_mut(&mut self.users).insert(user.name.clone(), user)),
-                None => drop(Arc::make_mut(&mut self.users).remove(change.name())),
-            },
+            Change::User(change) => {
+                let user = change.outcome(&self.users)?;
+                Arc::make_mut(&mut self.users).replace(change.name(), user);
+            }
         }
         Ok(())
     }

@@ -57,7 +57,7 @@ impl Draft {
     }
 
     fn all<'a>(&'a self, base: &'a Records) -> impl Iterator<Item = &'a Record> {
-        let unchanged = base.at(base.version).filter(|(key, ..)| !self.records.contains_key(key));
+        let unchanged = base.all_latest().filter(|(key, ..)| !self.records.contains_key(key));
         unchanged.map(|(.., record)| record).chain(self.records.values().flatten())
     }
 }

@@ -11,13 +11,14 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     State,
+    ended::{self, Ended},
     manifests::{self, Touch},
     objects::{self, Object, ObjectEntry, ObjectKey},
     rows::{ReadRows, Space},
 };
 use crate::{
     Segment, SegmentId,
-    records::Entry,
+    records::{Entry, Key},
     segment::{Listing, ManifestId},
 };
 
@@ -44,8 +45,10 @@ pub struct Update {
     pub gc_watermark: Version,
     /// The node was behind the GC watermark, so this piece and those that follow replace all that it has.
     pub afresh: bool,
-    /// All are in the first piece.
-    pub entries: Vec<Entry>,
+    /// The latest records. All are in the first piece.
+    pub entries: Vec<(Key, Entry)>,
+    /// Each with the version that ended it, and without its entry if that is the latest which the node has.
+    pub ended: Vec<(Key, Version, Option<Entry>)>,
     pub objects: Vec<ObjectEntry>,
     /// Every manifest that the node should follow, with listings that it lacks.
     pub manifests: Vec<(ManifestId, Vec<Listing>)>,
@@ -72,6 +75,7 @@ pub struct Cursor {
 /// A range of rows that an update is read from.
 #[derive(Clone, Copy)]
 enum Source {
+    EndedAfter(Version),
     AllObjects,
     ObjectsAfter(Version),
     /// Each has the manifest's place among those followed.
@@ -86,7 +90,10 @@ impl Cursor {
     }
 
     fn sources(&self, position: &Position) -> Vec<Source> {
-        let mut sources = vec![self.since.map_or(Source::AllObjects, Source::ObjectsAfter)];
+        let mut sources = vec![
+            Source::EndedAfter(self.since.unwrap_or_default()),
+            self.since.map_or(Source::AllObjects, Source::ObjectsAfter),
+        ];
         for (place, manifest) in self.followed.iter().enumerate() {
             match self.since.filter(|_| position.manifests.contains(manifest)) {
                 Some(since) => sources.push(Source::ListingsAfter(place, since)),
@@ -112,21 +119,21 @@ impl State {
         let records = &self.records;
         let mut update = Update { gc_watermark: records.gc_watermark, ..Update::default() };
         let cursor = position.cursor.clone().filter(|cursor| cursor.oldest_needed() >= records.gc_watermark);
-        let cursor = cursor.unwrap_or_else(|| {
+        let cursor = cursor.map(io::Result::Ok).unwrap_or_else(|| {
             // What the node has of an update that it cannot finish must go too.
             update.afresh = position.version < records.gc_watermark || position.cursor.is_some();
             let since = (!update.afresh).then_some(position.version);
             update.entries = records.after(since.unwrap_or_default()).collect();
-            Cursor {
+            Ok(Cursor {
                 version: records.version,
                 since,
-                followed: self.followed(node, position, since),
+                followed: self.followed(rows, node, position, since)?,
                 source: 0,
                 row: Vec::new(),
                 statistics_bytes: 0,
                 voter_version: records.version,
-            }
-        });
+            })
+        })?;
         update.version = cursor.version;
         update.manifests = cursor.followed.iter().map(|&manifest| (manifest, Vec::new())).collect();
         let mut piece = Piece {
@@ -144,7 +151,13 @@ impl State {
         Ok(piece.update)
     }
 
-    fn followed(&self, node: NodeId, position: &Position, since: Option<Version>) -> Vec<ManifestId> {
+    fn followed(
+        &self,
+        rows: &impl ReadRows,
+        node: NodeId,
+        position: &Position,
+        since: Option<Version>,
+    ) -> io::Result<Vec<ManifestId>> {
         let records = &self.records;
         // Every node asks after every write, so the usual answer must not take a look at every shard.
         let mut followed: BTreeSet<_> = if since.is_some_and(|since| records.cluster_is_as_at(since)) {
@@ -154,8 +167,9 @@ impl State {
         } else {
             records.replicas_on(node).map(|(shard, _)| ManifestId::Shard(shard)).collect()
         };
+        followed.extend(ended::former_shards(rows, node)?.into_iter().map(ManifestId::Shard));
         followed.insert(ManifestId::Replicated);
-        followed.into_iter().collect()
+        Ok(followed.into_iter().collect())
     }
 
     /// For a node that does not follow the manifest. The state must have reached `version`.
@@ -187,6 +201,15 @@ impl<R: ReadRows> Piece<'_, R> {
     fn read(&mut self, source: Source) -> io::Result<bool> {
         let (rows, through) = (self.rows, self.cursor.version);
         match source {
+            Source::EndedAfter(since) => {
+                let range = [since, through].map(|version| Space::Ended.key([version.0 + 1]));
+                self.read_range(range.into(), |piece, Ended { key, entry, until }| {
+                    let ended = (key, until, Some(entry).filter(|entry| entry.made > since));
+                    piece.room_bytes = piece.room_bytes.saturating_sub(model::encoded_len(&ended));
+                    piece.update.ended.push(ended);
+                    Ok(())
+                })
+            }
             Source::AllObjects => {
                 let range = (Space::Object.key([]), Space::Object.key([u64::MAX]));
                 self.read_range(range, |piece, entry| piece.add_object(entry))

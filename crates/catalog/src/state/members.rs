@@ -125,7 +125,9 @@ impl State {
                 && base.replicas_on(member.id).next().is_none()
         };
         for member in draft.members(base).filter(is_idle).cloned().collect::<Vec<_>>() {
-            draft.put(Key::Member(member.id), Record::Member(Member { state: MemberState::Drained, ..member }));
+            if super::ended::former_shards(rows, member.id)?.is_empty() {
+                draft.put(Key::Member(member.id), Record::Member(Member { state: MemberState::Drained, ..member }));
+            }
         }
         self.publish(rows, draft)
     }
@@ -164,7 +166,7 @@ impl State {
         if draft.shards(&self.records).next().is_some() {
             return Ok(());
         }
-        let map = Snapshot::new(&self.records, self.records.version, None).shard_map().clone();
+        let map = Snapshot::latest(&self.records).shard_map().clone();
         let lasts = map.shards.iter().skip(1).map(|next| next.start - 1).chain([u64::MAX]);
         for (shard, last) in map.shards.iter().zip(lasts) {
             self.ledger.next_shard = ShardId(shard.id.0 + 1);

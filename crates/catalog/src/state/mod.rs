@@ -5,6 +5,7 @@
 mod commit;
 mod definitions;
 mod draft;
+pub mod ended;
 pub mod feed;
 pub mod inventory;
 pub mod manifests;
@@ -37,7 +38,7 @@ use self::{
 use crate::{
     IntentId, Step, User,
     member::Profile,
-    records::{Entry, Key, Record, Records},
+    records::{Key, Record, Records},
 };
 
 /// The part of the state that a voter keeps in memory. All of it, the objects and the manifests are also among its `Rows`.
@@ -113,14 +114,9 @@ enum Fault {
 
 impl State {
     pub fn load(rows: &impl ReadRows) -> io::Result<Self> {
-        let mut state = Self::default();
-        if let Some((ledger, version, gc_watermark)) = rows.read(&Space::Ledger.key([]))? {
-            (state.ledger, state.records.version, state.records.gc_watermark) = (ledger, version, gc_watermark);
-        }
-        for row in rows.scan(Space::Record.key([]), &Space::Record.key([]))? {
-            state.records.insert(row?.1);
-        }
-        Ok(state)
+        let (ledger, version, gc_watermark) = rows.read(&Space::Ledger.key([]))?.unwrap_or_default();
+        let entries = rows.scan(Space::Record.key([]), &Space::Record.key([]))?.map(|row| Ok(row?.1));
+        Ok(Self { records: Records::new(entries.collect::<io::Result<_>>()?, version, gc_watermark), ledger })
     }
 
     pub fn intents(&self) -> &Intents {
@@ -180,11 +176,13 @@ impl State {
             self.ledger.listings += manifests::edit(rows, edit, version)?;
         }
         for (key, record) in records {
-            let entry: Entry = ((key.clone(), version), record);
-            rows.write(&record_key(&entry.0), &entry)?;
-            self.records.insert(entry);
-            if let Some(forgotten) = self.records.forget_old_password(&key) {
-                rows.erase(&record_key(&forgotten))?;
+            if let Some(ended) = self.records.replace(&key, record, version) {
+                ended::write(rows, &ended)?;
+                ended::index_replicas(rows, &ended)?;
+            }
+            match self.records.entry(&key) {
+                Some(entry) => rows.write(&record_key(&key), &(&key, entry))?,
+                None => rows.erase(&record_key(&key))?,
             }
         }
         self.records.version = version;
@@ -192,9 +190,8 @@ impl State {
     }
 
     fn collect(&mut self, rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
-        for entry in self.records.forget_below(gc_watermark.min(self.records.version)) {
-            rows.erase(&record_key(&entry))?;
-        }
+        self.records.gc_watermark = gc_watermark.min(self.records.version).max(self.records.gc_watermark);
+        ended::forget_below(rows, self.records.gc_watermark)?;
         objects::forget_below(rows, self.records.gc_watermark)?;
         manifests::forget_below(rows, self.records.gc_watermark, |_, _, _| {
             self.ledger.listings -= 1;
@@ -205,8 +202,8 @@ impl State {
     }
 }
 
-fn record_key(entry: &(Key, Version)) -> Vec<u8> {
-    [&Space::Record.key([])[..], &model::encode(entry)].concat()
+fn record_key(key: &Key) -> Vec<u8> {
+    [&Space::Record.key([])[..], &model::encode(key)].concat()
 }
 
 impl Fault {

@@ -22,6 +22,7 @@ pub enum Space {
     /// How far Raft's log has been applied.
     Applied = 0,
     Ledger = 1,
+    /// A record's key: the latest record.
     Record = 2,
     /// Manifest, table, segment: a listing that has not been removed.
     Listing = 3,
@@ -49,6 +50,10 @@ pub enum Space {
     File = 14,
     /// Shard, table, segment: this node is not among the segment's holders. Only followers have it.
     Unheld = 15,
+    /// Version, a record's key: this version replaced or removed this record.
+    Ended = 16,
+    /// Node, shard: an ended record gives the node a replica. Only voters have it.
+    FormerReplica = 17,
     /// Its first version, with the bits inverted.
     Epoch = 32,
 }

@@ -6,6 +6,7 @@ use super::{State, draft::Draft, rows::Rows};
 use crate::{
     User, UserChange,
     records::{Key, Record, Records},
+    user::Users,
 };
 
 impl State {
@@ -20,7 +21,8 @@ impl State {
 
 impl Draft {
     pub fn change_user(&mut self, base: &Records, change: &UserChange) -> Result<()> {
-        let users = self.users(base).map(|user| (user.name.clone(), user.clone())).collect();
+        let mut users = Users(self.users(base).cloned().collect());
+        users.0.sort_by(|one, other| one.name.cmp(&other.name));
         let key = Key::User(change.name().into());
         match change.outcome(&users)? {
             Some(user) => self.put(key, Record::User(user)),

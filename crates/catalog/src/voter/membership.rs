@@ -228,8 +228,8 @@ impl Membership {
         *self.disk.lock() = Some(disk.clone());
         let mut log = Log(disk.clone());
         let machine = blocking(move || Machine::open(disk)).await?;
-        let stored = machine.read(|state, _| Ok(Snapshot::new(&state.records, state.records.version, None))).await?;
         let last_node = machine.applied().borrow().last_node;
+        let stored = machine.read(|state, _| Ok(Snapshot::latest(&state.records))).await?;
         node.directory.remember(&stored);
 
         let own = self.testify().await?;

@@ -90,6 +90,7 @@ impl Connection {
         // A statement's time runs from the end of the one before, except while the client has sent nothing more.
         let (mut arrived, mut last_took) = (Instant::now(), Duration::ZERO);
         loop {
+            session::between_statements();
             let silent_before = self.admission.interrupts.silent_for();
             let stop = &self.admission.frontend.stop;
             let stopped = if std::mem::take(&mut self.idle) { &stop.begun } else { &stop.grace_over };
@@ -228,7 +229,7 @@ impl Connection {
                 self.wire.send(types::row_description(&std::mem::take(&mut answer.columns), &Formats::TEXT))?;
                 self.send_rows(&mut answer.cursor, None, deadline).await?;
             } else if self.wire.is_full() {
-                self.flush_early().await?;
+                self.session.canceller().unless_revoked(self.flush_early()).await?;
             }
         }
         Ok(())
@@ -283,7 +284,9 @@ impl Connection {
             Outcome::Done { tag, rows: Some(rows) } => format!("{tag} {rows}"),
             Outcome::CopyIn(mut copy) => {
                 let frontend = &self.admission.frontend;
-                let _place = copy::receive(&mut self.wire, &mut copy, time_zone, frontend).await?;
+                let login = self.session.login();
+                let rows = copy::receive(&mut self.wire, &mut copy, time_zone, frontend, login.name());
+                let _place = self.session.canceller().unless_revoked(rows).await?;
                 format!("COPY {}", self.wire.while_connected(self.session.finish_copy(copy)).await?)
             }
         };

@@ -18,7 +18,7 @@ mod wire;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use interrupts::Interrupts;
-use memory::{Governor, TheNode};
+use memory::{Governor, HeldDescriptor, TheNode};
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use session::{Engine, Grant, Quota, QuotaLimits, Session, SessionThreads};
@@ -136,7 +136,7 @@ impl PostgresFrontend {
         })?;
         let key = (rand::random_range(1..i32::MAX), rand::random());
         self.sessions.lock().insert(key, interrupts.clone());
-        Ok(Admission { frontend: self, key, interrupts, _place })
+        Ok(Admission { frontend: self, key, interrupts, _place, _descriptor: HeldDescriptor::default() })
     }
 
     fn cancel(&self, key: CancelKey) {
@@ -152,6 +152,7 @@ struct Admission {
     key: CancelKey,
     interrupts: Arc<Interrupts>,
     _place: Grant,
+    _descriptor: HeldDescriptor,
 }
 
 impl Drop for Admission {

@@ -48,8 +48,10 @@ impl Session {
             SessionCommand::Fetch { name, motion, gives_rows } => {
                 let Scope { canceller, deadline, .. } = self.scope();
                 // A held cursor is read in a new transaction, which must heed every change of users before it.
-                canceller.guard(deadline, self.snapshot()).await?;
-                return canceller.guard(deadline, self.cursors.fetch(name, *motion, *gives_rows)).await;
+                canceller.guard(deadline, crate::turns::in_turn(self.snapshot())).await?;
+                return canceller
+                    .guard(deadline, crate::turns::in_turn(self.cursors.fetch(name, *motion, *gives_rows)))
+                    .await;
             }
             SessionCommand::Close { name } => {
                 self.cursors.close(name.as_deref())?;

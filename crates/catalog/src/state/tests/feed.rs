@@ -184,3 +184,48 @@ fn an_old_writer_is_told_of_every_later_deletion_a_few_at_a_time() {
     }
     assert_eq!(told, committed);
 }
+
+#[test]
+fn ended_records_come_in_pieces_and_every_version_sees_its_own_until_the_gc_watermark_passes_it() {
+    let mut bench = Bench::new(4);
+    bench.load(ORDERS);
+    let shard = bench.shard();
+    let node = (1..=4).map(NodeId).find(|node| shard.replicas.iter().all(|replica| replica.node != *node)).unwrap();
+    let user = |id: u64, right| {
+        let (iterations, salt) = (1.try_into().unwrap(), Vec::new());
+        let verifier = crate::Verifier { iterations, salt, stored_key: [0; 32], server_key: [0; 32] };
+        Change::User(crate::UserChange::Create(crate::User { id, name: format!("u{id}"), right, verifier }))
+    };
+    bench.write(|_| vec![user(0, model::Right::Admin), user(1, model::Right::Read)]).unwrap();
+    let (mut steady, mut late, mut seen) = (mirror(node), mirror(node), Vec::new());
+    bench.pull(node, &mut late);
+    for id in 1..200 {
+        let drop_last = Change::User(crate::UserChange::Drop { name: format!("u{id}"), id });
+        bench.write(|_| vec![drop_last, user(id + 1, model::Right::Read)]).unwrap();
+        let replica = bench.begin_replica(node);
+        seen.push(bench.snapshot());
+        bench.step(Step::Drop { shard: shard.id, replica }).unwrap();
+        bench.pull_piece(node, &mut steady);
+    }
+    assert!(bench.state.records.all_latest().count() < 20 + bench.snapshot().shard_map().shards.len());
+    assert_eq!(State::load(&bench.rows()).unwrap(), bench.state);
+
+    let (mut fresh, manifest) = (mirror(node), ManifestId::Shard(shard.id));
+    bench.pull_piece(node, &mut fresh);
+    assert!(fresh.position().cursor.is_some());
+    for mirror in [&mut steady, &mut late, &mut fresh] {
+        bench.pull(node, mirror);
+        bench.pull(node, mirror);
+        assert!(mirror.position().manifests.contains(&manifest));
+        for then in seen.iter().chain([&bench.snapshot()]) {
+            let now = mirror.at(then.version()).unwrap();
+            assert!(now.users().eq(then.users()) && now.incoming(shard.id) == then.incoming(shard.id));
+        }
+    }
+    bench.collect();
+    bench.pull(node, &mut steady);
+    assert!(!steady.position().manifests.contains(&manifest));
+    for space in [Space::Ended, Space::FormerReplica] {
+        assert!(bench.rows().scan::<()>(space.key([]), &space.key([])).unwrap().next().is_none());
+    }
+}

@@ -105,7 +105,7 @@ impl Bench {
     }
 
     fn snapshot(&self) -> Snapshot {
-        Snapshot::new(&self.state.records, self.state.records.version, None)
+        Snapshot::latest(&self.state.records)
     }
 
     /// What a node that starts now sees.

@@ -11,10 +11,9 @@ use formats::{Chunk, Cutter, Lines, Parser, Tuples, chunk_rows};
 use model::{BATCH_BYTES, Error, Result, SqlState};
 pub use out::send;
 use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};
-use session::{ClientMemory, CopyIn};
+use session::{ClientMemory, CopyIn, Grant};
 use sql::CopyFormat;
 use tokio::{
-    sync::SemaphorePermit,
     task::JoinHandle,
     time::{Instant, timeout},
 };
@@ -31,18 +30,19 @@ const CHUNK_BYTES: usize = 3 * BATCH_BYTES;
 const SLOW_CLIENT: Duration = Duration::from_secs(1);
 
 /// Pushes all of the client's rows into `copy`. Gives its place on the node, which it needs until they are written.
-pub async fn receive<'frontend>(
+pub async fn receive(
     wire: &mut Wire,
     copy: &mut CopyIn,
     time_zone: TimeZone,
-    frontend: &'frontend PostgresFrontend,
-) -> Result<SemaphorePermit<'frontend>> {
+    frontend: &PostgresFrontend,
+    user: &str,
+) -> Result<Grant> {
     let binary = copy.options.format == CopyFormat::Binary;
     wire.send(CopyInResponse::new(binary.into(), copy.columns.len() as i16, vec![binary.into(); copy.columns.len()]))?;
     wire.flush().await?;
 
     // A client that has yet to send anything takes nobody's place.
-    let (mut request, mut place) = await_rows(wire, frontend).await?;
+    let (mut request, mut place) = await_rows(wire, frontend, user).await?;
     let mut patience = SLOW_CLIENT;
 
     let mut memory = wire.memory().account().reservation();
@@ -93,7 +93,7 @@ pub async fn receive<'frontend>(
                 memory.resize(0);
                 wire.shrink_input();
                 let _line = wire.memory().hold(lines.unfinished_bytes(), "the unfinished line of a COPY")?;
-                (request, place) = await_rows(wire, frontend).await?;
+                (request, place) = await_rows(wire, frontend, user).await?;
                 memory.resize(parsers * CHUNK_BYTES);
                 break request;
             }
@@ -103,14 +103,11 @@ pub async fn receive<'frontend>(
     load.deliver_down_to(0).await.map(|()| place)
 }
 
-async fn await_rows<'frontend>(
-    wire: &mut Wire,
-    frontend: &'frontend PostgresFrontend,
-) -> Result<(Request, SemaphorePermit<'frontend>)> {
+async fn await_rows(wire: &mut Wire, frontend: &PostgresFrontend, user: &str) -> Result<(Request, Grant)> {
     loop {
         match wire.receive().await? {
             Request::Flush(_) | Request::Sync(_) => {}
-            request => return Ok((request, wire.while_connected(frontend.engine.limiter().for_copy()).await?)),
+            request => return Ok((request, wire.while_connected(frontend.engine.limiter().for_copy(user)).await?)),
         }
     }
 }
