@@ -5,7 +5,7 @@
 **Cause.** Large statements wait in one line for their memory. The first held it for ever, and the next stood at the head of the line.
 
 **Fix.** After a second in line, a statement may use a spare part of the pool, of which each user gets a little (`scheduler/src/request_limiter.rs`).
-A statement that is larger than that still waits: see the README's known issues.
+A statement that is larger than that still waited, until [entry 578](578-long-statements-kept-the-memory-for-parsing.md).
 
 **Test.** `a_user_whose_long_statements_take_all_memory_for_parsing_leaves_some_for_others` in `tests/hostile/fairness.rs`.
 

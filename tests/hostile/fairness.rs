@@ -117,6 +117,26 @@ async fn a_statement_that_keeps_nearly_all_memory_for_parsing_from_another_user_
     assert_eq!(hog.row("SELECT 1").await, "1");
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_user_whose_queued_statements_keep_the_node_near_its_budget_does_not_lock_out_the_admin() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (admin, hogs) = (cluster.connect(1).await, hog(&cluster, "hog", 450, "").await);
+    let texts = list(40, ", ", |at| format!("repeat('{at}', 8000)"));
+    let endless = format!("{ENDLESS} g(i) WHERE i::text NOT IN ({texts})");
+    for client in &hogs {
+        drop(client.simple_query_raw(&endless).await.unwrap());
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let cancel_one = async || match running(&admin, "hog").await.first() {
+        // It may have ended since.
+        Some(id) => patiently(admin.simple_query(&format!("CANCEL QUERY {id}"))).await.is_ok(),
+        None => false,
+    };
+    eventually("the admin cancels one", cancel_one).await;
+}
+
 #[tokio::test]
 async fn a_user_whose_copies_never_end_leaves_a_place_for_another_s() {
     use bytes::Bytes;

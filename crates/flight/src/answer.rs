@@ -11,15 +11,15 @@ use arrow::{
 use arrow_flight::{FlightData, FlightEndpoint, FlightInfo, IpcMessage, SchemaAsIpc, Ticket};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use memory::{Account, TheNode};
+use memory::TheNode;
 use model::{Batches, Error, Result, SqlState};
 use session::Held;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
+    FlightFrontend,
     clients::{Client, handle, handle_bytes},
     grpc::{Incoming, Outgoing, frame},
-    limits::until_admitted,
 };
 
 /// Drivers fetch an answer at once. With more than this waiting, a session's oldest is dropped.
@@ -110,11 +110,14 @@ impl Answer {
     }
 
     /// No faster than the client takes it.
-    pub async fn send(mut self, outgoing: &mut Outgoing, account: &Account) -> Result<()> {
+    pub async fn send(mut self, outgoing: &mut Outgoing, frontend: &FlightFrontend, user: &str) -> Result<()> {
+        let (account, mut pass) = (&frontend.limits.account, None);
         outgoing.send(frame(&FlightData::from(SchemaAsIpc::new(&self.schema, &IpcWriteOptions::default())))).await?;
         self.batches = self.batches.fuse().boxed();
         loop {
-            until_admitted(account.governor()).await?;
+            if pass.is_none() {
+                pass = frontend.engine.limiter().until_admitted(user).await?;
+            }
             let Some(message) = account.governor().account().watch().over(self.next_message()).await? else {
                 return Ok(());
             };

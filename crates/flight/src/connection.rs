@@ -154,9 +154,10 @@ async fn call(
     let Ok(mut outgoing) = Outgoing::start(response, token, place, frontend.limits.account.clone()) else { return };
     let has_rows = outcome.as_ref().is_ok_and(service::Reply::has_rows);
     let (threads, engine) = (frontend.session_threads.clone(), frontend.engine.clone());
+    let user = login.as_ref().map(|login| login.name().to_owned()).unwrap_or_default();
     let send = async move {
         let sent = match outcome {
-            Ok(reply) => reply.send(&mut outgoing, &frontend.limits.account).await,
+            Ok(reply) => reply.send(&mut outgoing, &frontend, &user).await,
             Err(error) => Err(error),
         };
         let sent = sent.map_err(|error| frontend.engine.with_node_names(&error));

@@ -11,7 +11,6 @@ use arrow_flight::{
     },
 };
 use bytes::Bytes;
-use memory::Account;
 use model::{Error, Result, SqlState};
 use prost::Message;
 use session::{Canceller, ClientMemory, Held, TransactionStatus};
@@ -88,10 +87,10 @@ impl Reply {
         self.answer.is_some()
     }
 
-    pub async fn send(self, outgoing: &mut Outgoing, account: &Account) -> Result<()> {
+    pub async fn send(self, outgoing: &mut Outgoing, frontend: &FlightFrontend, user: &str) -> Result<()> {
         outgoing.send(self.message.unwrap_or_default()).await?;
         match self.answer {
-            Some(answer) => answer.send(outgoing, account).await,
+            Some(answer) => answer.send(outgoing, frontend, user).await,
             None => Ok(()),
         }
     }

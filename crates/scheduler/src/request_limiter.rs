@@ -1,12 +1,17 @@
 //! What clients can make a node hold before the cluster has admitted them: syntax trees, the buffers of a COPY, and
 //! the histories of other nodes.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use memory::{Account, Governor, Reservation, TheNode};
 use model::{Error, Result, SqlState};
+use parking_lot::Mutex;
 use sql::Parsed;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -24,6 +29,10 @@ const STATEMENTS_POOL_PERCENT: usize = 75;
 const SPARE_AFTER: Duration = Duration::from_secs(1);
 const SPARE_POOL_DIVISOR: usize = 12;
 const SPARE_PER_USER_POOL_DIVISOR: usize = 32;
+
+/// One user's statements may also keep the node near its budget for ever. So after the same time, these few small ones of other
+/// users go on all the same. The backstop still holds.
+const PASSES: QuotaLimits = QuotaLimits { common: 0, spare: 6, spare_per_user: 2 };
 
 /// One COPY may run for each this much of the pool. Its lines, batches and encoders come to about a third of it.
 const POOL_BYTES_PER_COPY: usize = 12 << 20;
@@ -45,6 +54,9 @@ pub struct RequestLimiter {
     account: Account,
     line: StatementLine,
     spare: Quota,
+    passes: Quota,
+    /// Each is alive while its user has a statement on this node.
+    users: Mutex<HashMap<Box<str>, Weak<()>>>,
     copies: Quota,
     readers: Quota,
 }
@@ -54,6 +66,7 @@ pub struct StatementMemory {
     reservation: Reservation,
     place: Option<Place>,
     _spare: Option<Grant>,
+    _user: Arc<()>,
 }
 
 impl StatementMemory {
@@ -76,7 +89,8 @@ impl RequestLimiter {
         });
         let readers = Quota::new(READERS_OF_HISTORY);
         let line = StatementLine::new(governor.pool_bytes() / 100 * STATEMENTS_POOL_PERCENT);
-        Self { account: governor.account(), line, spare, readers, copies }
+        let (passes, users) = (Quota::new(PASSES), Mutex::default());
+        Self { account: governor.account(), line, spare, passes, users, readers, copies }
     }
 
     /// Waits until there is memory to parse and plan `text`. `revoke` must stop its statements with the error that it is given.
@@ -92,17 +106,16 @@ impl RequestLimiter {
             return Err(too_long());
         }
         let wait = async {
-            let mut place = None;
+            let (mut place, mut _spare) = (None, None);
             if bytes > SMALL_STATEMENT_BYTES {
                 let fits = || {
                     governor.admits() && self.account.used_bytes() + bytes <= most_bytes && reservation.try_grow(bytes)
                 };
                 place = Some(self.line.wait(user, bytes, Arc::new(move || revoke(revoked())), fits).await);
+            } else {
+                _spare = self.admitted_or_passed(user).await;
             }
-            while place.is_none() && !governor.admits() {
-                sleep(LOOK_EVERY).await;
-            }
-            StatementMemory { reservation, place, _spare: None }
+            StatementMemory { reservation, place, _spare, _user: self.count_in(user) }
         };
         tokio::select! {
             biased;
@@ -113,6 +126,37 @@ impl RequestLimiter {
         }
     }
 
+    /// Waits while the node is close to its budget. Whoever gets a pass may go on until that is dropped.
+    pub async fn until_admitted(&self, user: &str) -> Result<Option<Grant>> {
+        timeout(PATIENCE, self.admitted_or_passed(user)).await.map_err(|_| busy("this node has no memory just now"))
+    }
+
+    async fn admitted_or_passed(&self, user: &str) -> Option<Grant> {
+        let arrived = Instant::now();
+        while !self.account.governor().admits() {
+            let others_are_busy =
+                || self.users.lock().iter().any(|(it, alive)| **it != *user && alive.strong_count() > 0);
+            if arrived.elapsed() >= SPARE_AFTER
+                && others_are_busy()
+                && let Some(pass) = self.passes.try_take(user, 1)
+            {
+                return Some(pass);
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        None
+    }
+
+    fn count_in(&self, user: &str) -> Arc<()> {
+        let mut users = self.users.lock();
+        users.get(user).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let alive = Arc::new(());
+            users.retain(|_, alive| alive.strong_count() > 0);
+            users.insert(user.into(), Arc::downgrade(&alive));
+            alive
+        })
+    }
+
     async fn out_of_line(&self, user: &str, bytes: usize) -> StatementMemory {
         loop {
             sleep(SPARE_AFTER).await;
@@ -121,7 +165,7 @@ impl RequestLimiter {
                 && let Some(spare) = self.spare.try_take(user, bytes)
                 && reservation.try_grow(bytes)
             {
-                return StatementMemory { reservation, place: None, _spare: Some(spare) };
+                return StatementMemory { reservation, place: None, _spare: Some(spare), _user: self.count_in(user) };
             }
         }
     }
