@@ -6,6 +6,6 @@
 
 **Fix.** They are a quota with a spare part, as sessions are. One user gets as many as before, and one more is left for others.
 
-**Test.** `a_user_whose_copies_never_end_leaves_a_place_for_another_s` in `tests/hostile/fairness.rs`.
+**Test.** `a_user_whose_copies_never_end_leaves_a_place_for_another_s` in `scheduler/src/request_limiter.rs`.
 
 **Cost.** One more COPY may receive than memory was divided for, about 4 MiB.

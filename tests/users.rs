@@ -162,7 +162,8 @@ async fn changes_of_rights_behind_an_open_snapshot_take_no_memory() {
         }
         anonymous_bytes(&cluster.node(1))
     };
-    let (before, after) = (churn(50).await, churn(200).await);
+    // The first rounds fill the catalog's caches, whose size is fixed.
+    let (before, after) = (churn(200).await, churn(200).await);
     assert!(after < before + (5 << 20), "{before} {after}");
     assert_eq!(reader.rows("SELECT DISTINCT rights FROM shardline.users WHERE name LIKE 'u%'").await, ["read"]);
 }

@@ -138,33 +138,6 @@ async fn a_user_whose_queued_statements_keep_the_node_near_its_budget_does_not_l
 }
 
 #[tokio::test]
-async fn a_user_whose_copies_never_end_leaves_a_place_for_another_s() {
-    use bytes::Bytes;
-    use futures::{SinkExt, future::join_all};
-
-    let cluster = Cluster::start_with(1, REFERENCE).await;
-    let admin = cluster.connect(1).await;
-    admin.run("CREATE TABLE t (x text); CREATE USER hog PASSWORD 'pw' RIGHTS write").await;
-    let load = async |client: &Client, rows: usize, row: Bytes| {
-        let mut sink = Box::pin(client.copy_in::<_, Bytes>("COPY t FROM STDIN").await.unwrap());
-        for _ in 0..rows {
-            sink.send(row.clone()).await.unwrap();
-        }
-        sink.as_mut().finish().await.unwrap()
-    };
-    let rows = Bytes::from(format!("{}\n", "x".repeat(1000)).repeat(64));
-    let endless = async |_| load(&log_in(&cluster, 1, "hog", "pw").await.unwrap(), usize::MAX, rows.clone()).await;
-    let other = async {
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        patiently(load(&admin, 1, "y\n".into())).await
-    };
-    tokio::select! {
-        _ = join_all((0..8).map(endless)) => unreachable!(),
-        rows = other => assert_eq!(rows, 1),
-    }
-}
-
-#[tokio::test]
 async fn a_canceled_statement_ends_while_another_session_of_its_user_computes() {
     let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
     let (admin, _first) = (cluster.connect(1).await, hog(&cluster, "hog", 1, ENDLESS).await);

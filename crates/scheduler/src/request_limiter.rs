@@ -242,3 +242,18 @@ fn too_long() -> Error {
 fn busy(message: &str) -> Error {
     Error::new(SqlState::OUT_OF_MEMORY, message).with_hint("Try again later, or connect to another node.")
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_user_whose_copies_never_end_leaves_a_place_for_another_s() {
+        let limiter = RequestLimiter::new(&Governor::new(64 << 20, std::env::temp_dir()).unwrap());
+        let hog = Vec::from_iter(std::iter::from_fn(|| limiter.for_copy("hog").now_or_never()));
+        assert!(hog.len() == 6 && limiter.is_full_of_copies());
+        assert!(limiter.for_copy("ann").now_or_never().is_some_and(|place| place.is_ok()));
+    }
+}
