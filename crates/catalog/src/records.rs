@@ -34,7 +34,7 @@ impl PartialEq for Records {
 pub struct Entry {
     /// The first version that sees it.
     pub made: Version,
-    /// The last version since then that gave a user a new password.
+    /// The last version since then that gave a user a new password. Only voters know it.
     pub amended: Option<Version>,
     pub record: Record,
 }

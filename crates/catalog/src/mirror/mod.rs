@@ -100,11 +100,19 @@ impl Mirror {
             let entry = entry.or_else(|| self.records.entry(&key).cloned())?;
             Some(Ended { key, entry, until })
         };
-        let ended: Vec<_> = mem::take(&mut update.ended).into_iter().filter_map(complete).collect();
+        let mut ended: Vec<_> = mem::take(&mut update.ended).into_iter().filter_map(complete).collect();
         let arriving = self.arriving.get_or_insert_default();
+        let latest = |(key, made, record)| (key, Entry { made, amended: None, record });
+        arriving.entries.extend(mem::take(&mut update.entries).into_iter().map(latest));
+        arriving.ended.extend(ended.iter().map(|it| &it.key).filter(|key| self.records.entry(key).is_some()).cloned());
+        if update.cursor.is_none() && arriving.new_store.is_none() {
+            let is_successor =
+                |(key, entry): &&(Key, Entry)| entry.made > self.records.version && !arriving.ended.contains(key);
+            let successors = arriving.entries.iter().filter(is_successor);
+            ended.extend(successors.filter_map(|(key, entry)| complete((key.clone(), entry.made, None))));
+        }
         for ended in &ended {
             self.records.note_end(ended);
-            arriving.ended.extend(self.records.entry(&ended.key).map(|_| ended.key.clone()));
             let own = ended.entry.replicas().filter(|(_, replica)| replica.node == self.me);
             arriving.former_replicas.extend(own.map(|(shard, replica)| ((shard, replica.generation), ended.until)));
         }
@@ -136,7 +144,6 @@ impl Mirror {
 
     pub fn finish(&mut self, update: Update) {
         let mut arriving = self.arriving.take().unwrap_or_default();
-        arriving.entries.extend(update.entries);
         arriving.gc_watermark = arriving.gc_watermark.max(update.gc_watermark);
         if update.cursor.is_some() {
             self.arriving = Some(Arriving { cursor: update.cursor, ..arriving });

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Segment, SegmentId,
-    records::{Entry, Key},
+    records::{Entry, Key, Record, Records},
     segment::{Listing, ManifestId},
 };
 
@@ -45,9 +45,10 @@ pub struct Update {
     pub gc_watermark: Version,
     /// The node was behind the GC watermark, so this piece and those that follow replace all that it has.
     pub afresh: bool,
-    /// The latest records. All are in the first piece.
-    pub entries: Vec<(Key, Entry)>,
+    /// The latest records, each with the version that made it. All are in the first piece.
+    pub entries: Vec<(Key, Version, Record)>,
     /// Each with the version that ended it, and without its entry if that is the latest which the node has.
+    /// That one is left out altogether if it ended where its successor among `entries` begins.
     pub ended: Vec<(Key, Version, Option<Entry>)>,
     pub objects: Vec<ObjectEntry>,
     /// Every manifest that the node should follow, with listings that it lacks.
@@ -123,7 +124,8 @@ impl State {
             // What the node has of an update that it cannot finish must go too.
             update.afresh = position.version < records.gc_watermark || position.cursor.is_some();
             let since = (!update.afresh).then_some(position.version);
-            update.entries = records.after(since.unwrap_or_default()).collect();
+            update.entries =
+                records.after(since.unwrap_or_default()).map(|(key, it)| (key, it.made, it.record)).collect();
             Ok(Cursor {
                 version: records.version,
                 since,
@@ -137,6 +139,7 @@ impl State {
         update.version = cursor.version;
         update.manifests = cursor.followed.iter().map(|&manifest| (manifest, Vec::new())).collect();
         let mut piece = Piece {
+            records,
             rows,
             update,
             cursor: Cursor { voter_version: records.version, ..cursor },
@@ -190,6 +193,7 @@ impl State {
 
 /// A piece that is being filled.
 struct Piece<'a, R> {
+    records: &'a Records,
     rows: &'a R,
     update: Update,
     cursor: Cursor,
@@ -204,6 +208,9 @@ impl<R: ReadRows> Piece<'_, R> {
             Source::EndedAfter(since) => {
                 let range = [since, through].map(|version| Space::Ended.key([version.0 + 1]));
                 self.read_range(range.into(), |piece, Ended { key, entry, until }| {
+                    if entry.made <= since && piece.records.entry(&key).is_some_and(|next| next.made == until) {
+                        return Ok(());
+                    }
                     let ended = (key, until, Some(entry).filter(|entry| entry.made > since));
                     piece.room_bytes = piece.room_bytes.saturating_sub(model::encoded_len(&ended));
                     piece.update.ended.push(ended);
