@@ -4,7 +4,7 @@
 
 **Cause.** PostgreSQL 15 neither sorts by a constant nor compares it, even where a grouping set has made it NULL. Its answer then depends on its plan, so it cannot be imitated. For the third output it takes the first key in the select list, and we took the first in `GROUP BY`.
 
-**Fix.** Those uses are refused (0A000, `bind/constant_keys.rs`), which replaces the matching of [473](473-window-missed-a-constant-key.md). The third output follows the select list.
+**Fix.** Those uses are refused (0A000, `bind/constant_keys.rs`), which replaces the matching of [473](473-window-missed-a-constant-key.md). The third output follows the select list. A key that starts with a bracket, as in `ROLLUP ((a + b) * 2)`, which the parser cannot read, is refused with 0A000 instead of as a syntax error.
 
 **Test.** `tests/sql/corners.slt`.
 

@@ -121,7 +121,24 @@ impl Brackets {
         }
         let is_computed = matches!(token, Token::LParen | Token::Minus | Token::Plus)
             || after.first().is_some_and(|next| next.token == Token::LParen);
-        if is_computed && ends_with(&["fetch"], &["first", "next"]) {
+        let lists_keys = |at: usize| {
+            follows(at, &["rollup", "cube"])
+                && at > 1
+                && (follows(at - 1, &["by"]) || before[at - 2].token == Token::Comma)
+                || follows(at, &["sets"]) && follows(at - 1, &["grouping"])
+        };
+        let starts_item = |at: usize| at > 0 && matches!(before[at - 1].token, Token::LParen | Token::Comma);
+        let is_in_bracketed_key = match (token, before.last().map(|last| &last.token), &self.open[..]) {
+            (Token::Comma | Token::RParen, ..) => false,
+            (_, Some(Token::RParen), [.., list]) => lists_keys(*list) && starts_item(self.closed),
+            (_, Some(Token::LParen), [.., list, key]) => {
+                is_any(token, &["select"]) && lists_keys(*list) && starts_item(*key)
+            }
+            _ => false,
+        };
+        if is_in_bracketed_key {
+            Some("a key of a grouping set that starts with a bracket, unless another pair encloses it,")
+        } else if is_computed && ends_with(&["fetch"], &["first", "next"]) {
             Some("an expression as the count of a FETCH")
         } else if is_any(token, &["offset"])
             && (ends_with(&["row", "rows"], &["only"]) || ends_with(&["with"], &["ties"]))
