@@ -10,6 +10,7 @@ use crate::{
     gauge::{MIB, anonymous_bytes, spill_files},
     harness::{Cluster, eventually, patiently, refusal},
     memory::{REFERENCE, numbers},
+    monitoring::ask,
 };
 
 async fn start(nodes: usize) -> Cluster {
@@ -146,6 +147,23 @@ async fn memory_that_nobody_reserved_cancels_a_running_query_and_the_node_recove
     fs::remove_file(marker).unwrap();
     eventually("the memory is back", async || anonymous_bytes(&node) < 64 * MIB).await;
     assert_eq!(client.row(SHORT).await, "1000");
+}
+
+#[tokio::test]
+async fn an_idle_node_that_has_no_memory_for_a_statement_is_not_ready() {
+    let cluster = start(1).await;
+    let node = cluster.node(1);
+    let marker = cluster.dir().join("gates").join(format!("ballast.{}", node.pid));
+    fs::create_dir_all(marker.parent().unwrap()).unwrap();
+    fs::write(&marker, "118").unwrap();
+    eventually("it holds the ballast", async || anonymous_bytes(&node) > 118 * MIB).await;
+    eventually("it says so", async || {
+        let (status, reason) = ask(&node.http, "GET /ready", "").await;
+        status == 503 && reason.contains("no memory")
+    })
+    .await;
+    fs::remove_file(marker).unwrap();
+    eventually("it is ready", async || ask(&node.http, "GET /ready", "").await.0 == 200).await;
 }
 
 /// Of 1,600 MiB, 100 are the catalog's.

@@ -229,6 +229,17 @@ def test_a_crowd_of_loaders_and_of_readers_that_stall(cluster, sql):
     assert sql("SELECT count(*) FROM t").fetchone() == (12 * 16_000,)
 
 
+def test_narrow_values_count_with_the_width_that_they_are_cast_to(start_cluster):
+    cluster = start_cluster("--memory", f"{BUDGET >> 20}MiB", "--threads", "2", nodes=1)
+    sql = psycopg.connect(cluster.dsn, autocommit=True).execute
+    names = [f"c{at}" for at in range(64)]
+    sql(f"CREATE TABLE t ({', '.join(f'{name} numeric(30, 2)' for name in names)})")
+    narrow = messages(pa.table([pa.repeat(pa.scalar(1, pa.int8()), 40_000)] * len(names), names=names))
+    with within_budget(cluster), ThreadPoolExecutor(3) as pool:
+        assert list(pool.map(lambda _: Raw(cluster).ingest(narrow), range(3))) == [None] * 3
+    assert sql("SELECT sum(c63) FROM t").fetchone() == (3 * 40_000,)
+
+
 def test_text_views_that_overlap_are_not_all_checked_at_once(cluster, sql):
     """Checking each of them would read a terabyte, which the deadline does not allow for."""
     data, count = "é".encode() * 2_000_000, 250_000

@@ -1,5 +1,7 @@
 //! Depth that no single text shows, or that the parser does not count. A stack that overflows ends the whole node.
 
+use futures::future::join_all;
+
 use crate::{
     gauge::Gauge,
     harness::{Cluster, patiently, refusal},
@@ -59,4 +61,17 @@ async fn a_condition_is_not_pushed_down_until_it_overflows_a_stack() {
     let step = |at: usize| format!("t{} AS (SELECT {}i AS i FROM t{at})", at + 1, "- ".repeat(280));
     let sql = format!("WITH t0 AS (SELECT i FROM t), {} SELECT count(*) FROM t70 WHERE i > 50", list(70, ", ", step));
     assert_eq!(client.row(&sql).await, "50");
+}
+
+#[tokio::test]
+async fn the_stacks_of_many_deep_statements_at_once_stay_within_the_budget() {
+    let cluster = Cluster::start_with(1, "--memory 64MiB --threads 8").await;
+    let (gauge, clients) = (Gauge::start(&cluster), join_all((0..24).map(|_| cluster.connect(1))).await);
+    for depth in (1200..1700).step_by(25) {
+        let sql = format!("SELECT {}'1'", "interval ".repeat(depth));
+        for state in join_all(clients.iter().map(|client| client.state(&sql))).await {
+            assert!(["42601", "53200", "54001"].contains(&state.as_str()), "{state}");
+        }
+    }
+    gauge.assert_within(64);
 }

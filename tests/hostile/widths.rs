@@ -100,3 +100,29 @@ async fn the_nulls_of_an_outer_join_count_with_the_width_of_their_types() {
     }
     gauge.assert_within(128);
 }
+
+#[tokio::test]
+async fn few_columns_can_be_written_to_a_wide_table_of_any_type() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (gauge, client) = (Gauge::start(&cluster), numbers(&cluster, 10_000).await);
+    for ty in ["text", "uuid"] {
+        client.run(&format!("CREATE TABLE w (i bigint, {})", list(1500, ",", |at| format!("c{at} {ty}")))).await;
+        client.run("INSERT INTO w (i) SELECT i FROM t").await;
+        assert_eq!(client.copy("COPY w (i) FROM STDIN", "1\n".repeat(10_000)).await.unwrap(), 10_000);
+        assert_eq!(client.row("SELECT count(i), count(c9) FROM w").await, "20000|0");
+        client.run("DROP TABLE w").await;
+    }
+    gauge.assert_within(128);
+}
+
+#[tokio::test]
+async fn batches_of_booleans_are_cut_by_what_their_sort_keys_take() {
+    let mut cluster = Cluster::unstarted();
+    cluster.variables.push(("SHARDLINE_TRACE_STEPS", "7MiB"));
+    cluster.launcher("up --port 0 --nodes 1 --memory 256MiB --threads 2").await;
+    let client = numbers(&cluster, 8_000).await;
+    let keys = list(1500, ",", |at| format!("i > {at}"));
+    assert_eq!(client.row(&format!("SELECT i FROM t ORDER BY {keys}, i OFFSET 7999")).await, "8000");
+    let log = std::fs::read_to_string(cluster.node(1).log).unwrap();
+    assert_eq!(log.lines().find(|line| line.starts_with("a long step")), None);
+}

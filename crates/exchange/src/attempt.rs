@@ -20,7 +20,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     RowCounts,
-    credit::ATTEMPT_EAGER_BYTES,
     inbox::{Inbox, Reader},
     message::{Answer, Head, Message, Payload, ReaderKind, StreamId},
     node::{Attempts, NodeExchanges},
@@ -130,8 +129,6 @@ pub(crate) struct Traffic {
     inboxes: Mutex<HashMap<StreamId, Inbox>>,
     /// Our asks that are not answered yet, by stream and receiver.
     asks: Mutex<HashMap<(StreamId, NodeId), oneshot::Sender<Answer>>>,
-    /// What may still be sent to each receiver unasked.
-    eager_bytes: Mutex<HashMap<NodeId, usize>>,
     /// The nodes whose loss fails the attempt.
     peers: Mutex<HashSet<NodeId>>,
     failure: OnceLock<Error>,
@@ -146,7 +143,6 @@ impl Traffic {
             id,
             inboxes: Mutex::default(),
             asks: Mutex::default(),
-            eager_bytes: Mutex::default(),
             peers: Mutex::default(),
             failure: OnceLock::new(),
             stopped: CancellationToken::new(),
@@ -157,8 +153,11 @@ impl Traffic {
         MutexGuard::map(self.inboxes.lock(), |all| all.entry(stream).or_insert_with(|| Inbox::new(&self.node)))
     }
 
-    pub fn eager_bytes(&self, to: NodeId) -> MappedMutexGuard<'_, usize> {
-        MutexGuard::map(self.eager_bytes.lock(), |all| all.entry(to).or_insert(ATTEMPT_EAGER_BYTES))
+    /// Whether one of an exchange's `senders` may send `bytes` more unasked.
+    pub fn try_spend_allowance(&self, to: NodeId, bytes: usize, senders: usize) -> bool {
+        let (nodes, mut allowances) = (self.node.transport.known_nodes(), self.node.allowances.lock());
+        // Nothing would give back what is spent after `end`.
+        self.failure.get().is_none() && allowances.entry(to).or_default().try_spend(self.id, bytes, senders, nodes)
     }
 
     /// Takes a one-way message of `wire_bytes` from another node.
@@ -254,6 +253,7 @@ impl Traffic {
 
     pub fn end(&self) {
         self.fail(Error::new(SqlState::QUERY_CANCELED, "the attempt has ended"));
+        self.node.allowances.lock().values_mut().for_each(|allowance| allowance.end(self.id));
         let streams: Vec<_> = self.inboxes.lock().keys().copied().collect();
         streams.into_iter().for_each(|stream| self.close(stream));
     }

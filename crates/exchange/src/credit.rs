@@ -4,9 +4,12 @@
 //! at a time, and the receiver grants whole asks out of the node's one pool. So credit is never lying unused at a
 //! sender with nothing to send, and nothing ever has to be taken back.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    time::Duration,
+};
 
-use model::NodeId;
+use model::{AttemptId, NodeId};
 use tokio::time::Instant;
 
 /// What all senders of an exchange together may send to one receiver unasked. With 400 senders that is 2.6 KB each,
@@ -15,7 +18,11 @@ const EAGER_BYTES: usize = 1 << 20;
 
 /// What all exchanges of an attempt together may send to one receiver unasked. A stage starts all of its senders at once,
 /// however few of them are being read.
-pub const ATTEMPT_EAGER_BYTES: usize = 4 << 20;
+const ATTEMPT_EAGER_BYTES: usize = 4 << 20;
+
+/// What all nodes together may have sent to one receiver unasked, over all attempts that have not ended. Each has an
+/// equal part of it.
+pub const RECEIVER_EAGER_BYTES: usize = 8 << 20;
 
 /// One ask covers this much, or one larger frame. Smaller asks would share the pool more finely and cost more packets.
 const ASK_BYTES: usize = 256 << 10;
@@ -26,6 +33,40 @@ const FLOW_PERIOD: Duration = Duration::from_millis(50);
 
 /// What may be on its way to a stream that has had nothing lately.
 const LEAST_WINDOW_BYTES: usize = 256 << 10;
+
+/// What one node has sent to one receiver unasked, in each attempt that has not ended.
+#[derive(Debug, Default)]
+pub struct Allowance {
+    attempts: HashMap<AttemptId, Spent>,
+    bytes: usize,
+}
+
+#[derive(Debug, Default)]
+struct Spent {
+    bytes: usize,
+    /// Senders do not know of each other, so each counts as if all those of its exchange sent the same.
+    by_all_bytes: usize,
+}
+
+impl Allowance {
+    /// Whether one of an exchange's `senders` may send `bytes` more, in a cluster of this many nodes.
+    pub fn try_spend(&mut self, attempt: AttemptId, bytes: usize, senders: usize, nodes: usize) -> bool {
+        let spent = self.attempts.entry(attempt).or_default();
+        let fits = spent.by_all_bytes + bytes * senders <= ATTEMPT_EAGER_BYTES
+            && (self.bytes + bytes) * nodes <= RECEIVER_EAGER_BYTES;
+        if fits {
+            spent.bytes += bytes;
+            spent.by_all_bytes += bytes * senders;
+            self.bytes += bytes;
+        }
+        fits
+    }
+
+    /// The receiver has read the attempt's rows by now, or is about to drop them.
+    pub fn end(&mut self, attempt: AttemptId) {
+        self.bytes -= self.attempts.remove(&attempt).map_or(0, |spent| spent.bytes);
+    }
+}
 
 /// One sender's side, towards one receiver.
 #[derive(Debug)]
@@ -54,17 +95,20 @@ impl Asker {
         Self { senders, eager_bytes: (EAGER_BYTES / senders).min(ASK_BYTES), asked_frames: 0, granted_frames: 0 }
     }
 
-    /// What to do next, given the costs of the waiting frames in order. `attempt_bytes` is what is left of
-    /// `ATTEMPT_EAGER_BYTES` for this receiver. Senders do not know of each other, so each counts as if all sent the same.
-    pub fn step(&mut self, mut waiting: impl Iterator<Item = usize>, attempt_bytes: &mut usize) -> Step {
+    /// What to do next, given the costs of the waiting frames in order. `try_spend` takes a frame's bytes, and the
+    /// number of senders, to the `Allowance` for this receiver.
+    pub fn step(
+        &mut self,
+        mut waiting: impl Iterator<Item = usize>,
+        try_spend: impl FnOnce(usize, usize) -> bool,
+    ) -> Step {
         let Some(mut bytes) = waiting.next().filter(|_| self.asked_frames == 0) else { return Step::Wait };
         if self.granted_frames > 0 {
             self.granted_frames -= 1;
             return Step::SendGranted;
         }
-        if bytes <= self.eager_bytes && bytes * self.senders <= *attempt_bytes {
+        if bytes <= self.eager_bytes && try_spend(bytes, self.senders) {
             self.eager_bytes -= bytes;
-            *attempt_bytes -= bytes * self.senders;
             return Step::SendEager;
         }
         self.asked_frames = 1;
@@ -157,13 +201,12 @@ mod tests {
     fn transcript(senders: usize, frames_kib: &[usize]) -> String {
         let (mut asker, mut waiting, mut lines) =
             (Asker::new(senders), VecDeque::from(frames_kib.to_vec()), Vec::new());
-        let mut attempt_bytes = ATTEMPT_EAGER_BYTES;
         loop {
-            lines.push(match asker.step(waiting.iter().map(|kib| kib << 10), &mut attempt_bytes) {
+            lines.push(match asker.step(waiting.iter().map(|kib| kib << 10), |_, _| true) {
                 Step::SendEager => format!("eager {}", waiting.pop_front().unwrap()),
                 Step::SendGranted => format!("send {}", waiting.pop_front().unwrap()),
                 Step::Ask { bytes } => {
-                    assert_eq!(asker.step(waiting.iter().copied(), &mut attempt_bytes), Step::Wait);
+                    assert_eq!(asker.step(waiting.iter().copied(), |_, _| true), Step::Wait);
                     asker.granted();
                     format!("ask {}", bytes >> 10)
                 }
@@ -187,8 +230,9 @@ mod tests {
 
     #[test]
     fn the_exchanges_of_an_attempt_share_one_allowance() {
-        let mut attempt_bytes = ATTEMPT_EAGER_BYTES;
-        let steps = (0..280).map(|_| Asker::new(16).step([64 << 10].into_iter(), &mut attempt_bytes));
+        let (mut allowance, attempt) = (Allowance::default(), AttemptId { query: model::QueryId(1), number: 0 });
+        let mut spend = |bytes, senders| allowance.try_spend(attempt, bytes, senders, 16);
+        let steps = (0..280).map(|_| Asker::new(16).step([64 << 10].into_iter(), &mut spend));
         assert_eq!(steps.filter(|step| *step == Step::SendEager).count(), 4);
     }
 

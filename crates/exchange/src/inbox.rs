@@ -180,8 +180,9 @@ impl Batcher {
         let Some(first) = self.next_piece().await? else { return Ok(None) };
         let (mut rows, mut bytes) = (first.num_rows(), memory::batch_bytes(&first));
         memory::check_room(bytes)?;
+        let most_pieces = memory::MOST_GATHERED_ARRAYS / first.num_columns().max(1);
         let mut pieces = vec![first];
-        while rows < BATCH_ROWS / 2 && bytes < BATCH_BYTES / 2 {
+        while rows < BATCH_ROWS / 2 && bytes < BATCH_BYTES / 2 && pieces.len() < most_pieces {
             let Some(piece) = timeout(LINGER, self.next_piece()).await.unwrap_or(Ok(None))? else { break };
             rows += piece.num_rows();
             bytes += memory::batch_bytes(&piece);

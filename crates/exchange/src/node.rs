@@ -15,6 +15,7 @@ use transport::{OneWayHandler, Transport};
 
 use crate::{
     attempt::{Attempt, Traffic},
+    credit::{Allowance, RECEIVER_EAGER_BYTES},
     message::{Answer, Head, Message, Payload},
 };
 
@@ -25,7 +26,7 @@ const POOL_BYTES: (usize, usize) = (1 << 20, 64 << 20);
 
 /// Eager frames can overtake the plan that they belong to. They are kept up to this much and this long. Beyond either,
 /// the oldest such attempt is given up, and fails if its plan does come.
-const EARLY_BYTES: usize = 8 << 20;
+const EARLY_BYTES: usize = RECEIVER_EAGER_BYTES;
 const EARLY_LIFETIME: Duration = Duration::from_secs(30);
 
 /// Ended attempts that are remembered, so that their stragglers are not taken for early frames.
@@ -49,6 +50,7 @@ pub(crate) struct NodeExchanges {
     pub transport: Transport,
     /// Holds what is granted or waits in inboxes.
     pub pool: Account,
+    pub allowances: Mutex<HashMap<NodeId, Allowance>>,
     pub watches: Semaphore,
     /// Passes on the frames of broadcasts, which must not queue behind the work on rows.
     pub forwarding: Handle,
@@ -69,6 +71,7 @@ impl Exchanges {
         let node = NodeExchanges {
             transport,
             pool: governor.account(),
+            allowances: Mutex::default(),
             watches: Semaphore::new(WATCHED_RECEIVERS),
             forwarding: Handle::current(),
             pool_bytes,

@@ -183,7 +183,8 @@ impl Outbox {
             let step = {
                 let queue = &mut *pair.queue.lock();
                 let costs = queue.parcels.iter().map(|parcel| parcel.cost_bytes);
-                let step = queue.asker.step(costs, &mut self.traffic.eager_bytes(pair.to));
+                let step =
+                    queue.asker.step(costs, |bytes, senders| self.traffic.try_spend_allowance(pair.to, bytes, senders));
                 queue.pumping = step != Step::Wait;
                 step
             };

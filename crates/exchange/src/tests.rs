@@ -238,6 +238,36 @@ async fn two_exchanges_can_be_read_in_the_opposite_order_of_their_sending() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn what_is_sent_unasked_is_bounded_for_its_receiver_over_all_attempts() {
+    const ROWS: i64 = 20_000;
+    let (nodes, exchange) = (cluster(3), Exchange { senders: Nodes::Listed(vec![NodeId(1)]), ..gather(0, 0) });
+    let start = async |query, sender: usize| {
+        let id = AttemptId { query: QueryId(query), number: 0 };
+        let attempt = |node: &TestNode| node.exchanges.attempt(id, node.account.clone(), node.assignment.clone());
+        let exchange = Exchange { senders: Nodes::Listed(vec![NodeId(sender as u32)]), ..exchange.clone() };
+        let (receiver, sender) = (attempt(&nodes[0]), attempt(&nodes[sender]));
+        sender.send(&exchange, &COLUMNS, vec![rows(0..ROWS)]).await.unwrap();
+        receiver.expect(exchange.id, ROWS as u64);
+        (receiver, sender, exchange)
+    };
+    let mut started = Vec::new();
+    for query in 0..100 {
+        started.push(start(query, 1 + query as usize % 2).await);
+    }
+    // Frames on a link keep their order, so once the last of each sender have been read, all others have arrived.
+    for (receiver, _sender, exchange) in started.split_off(98) {
+        assert!(is_all(&keys(receiver.receive(&exchange, &COLUMNS)).await.unwrap(), ROWS));
+    }
+    assert!(nodes[0].governor.used_bytes() <= 8 << 20, "{}", nodes[0].governor.used_bytes());
+    for (receiver, _sender, exchange) in started {
+        assert!(is_all(&keys(receiver.receive(&exchange, &COLUMNS)).await.unwrap(), ROWS));
+    }
+    // The attempts have ended, and given their allowances back.
+    let (receiver, _sender, exchange) = start(100, 1).await;
+    until(|| receiver.received_bytes(exchange.id) > 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn consumers_that_stop_early_stop_endless_producers() {
     let nodes = cluster(6);
     let attempts = attempts(&nodes);

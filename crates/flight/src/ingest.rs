@@ -5,6 +5,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use formats::Cast;
+use memory::Watch;
 use model::{Error, Result, SqlState, Type, schema_of};
 use session::{CopyIn, DATABASE, Outcome, TransactionStatus};
 use sql::quote;
@@ -65,15 +66,16 @@ impl Call<'_> {
             }
             let next = self.canceller.guard(deadline, self.client.unless_abandoned(upload.next()));
             let Some(batch) = next.await? else { break };
-            push(&mut copy, &casts, batch).await?;
+            push(&mut copy, &casts, batch, self.client.memory.watch_with(|_| Ok(()))).await?;
         }
         let rows = turn.finish_copy(copy).await?;
         turn.commit().await.map(|()| rows as i64)
     }
 }
 
-async fn push(copy: &mut CopyIn, casts: &[Cast], batch: RecordBatch) -> Result<()> {
-    let arrays = casts.iter().zip(batch.columns()).map(|(cast, array)| cast.apply(array)).collect::<Result<_>>()?;
+async fn push(copy: &mut CopyIn, casts: &[Cast], batch: RecordBatch, watch: Watch) -> Result<()> {
+    let arrays = casts.iter().zip(batch.columns()).map(|(cast, array)| cast.apply(array));
+    let arrays = watch.run(|| arrays.collect())?;
     copy.push(RecordBatch::try_new(schema_of(copy.columns.iter().map(|column| column.ty)), arrays)?).await
 }
 

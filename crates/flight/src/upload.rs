@@ -94,12 +94,14 @@ impl<'a> Upload<'a> {
             let batch = self.decode(message)?.filter(|batch| batch.num_rows() > 0 && batch.num_columns() > 0);
             self.rest = batch.map(|batch| (batch, room));
         };
-        let rows = rows_that_fit(&rest.slice(0, rest.num_rows().min(BATCH_ROWS)))?;
+        // A value of one byte may be on its way to a column of the widest type.
+        let most_rows = (BATCH_BYTES / (columns::FIXED_BYTES * rest.num_columns())).clamp(1, BATCH_ROWS);
+        let rows = rows_that_fit(&rest.slice(0, rest.num_rows().min(most_rows)))?;
         let arrays = rest.columns().iter().zip(&self.columns).map(|(array, (name, ty))| {
             columns::convert(&array.slice(0, rows), *ty).map_err(|error| in_column(error, name))
         });
         let schema = schema_of(self.columns.iter().map(|(_, ty)| *ty));
-        let batch = RecordBatch::try_new(schema, arrays.collect::<Result<_>>()?)?;
+        let batch = RecordBatch::try_new(schema, self.memory.watch_with(|_| Ok(())).run(|| arrays.collect())?)?;
         self.rest = (rows < rest.num_rows()).then(|| (rest.slice(rows, rest.num_rows() - rows), room));
         // A message may stand for any number of NULLs.
         tokio::task::coop::consume_budget().await;

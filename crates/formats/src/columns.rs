@@ -14,7 +14,7 @@ const UUID: &str = "arrow.uuid";
 const EXTENSION_KEY: &str = "ARROW:extension:name";
 
 /// The most that a value of fixed width takes, and more than the offset of any other.
-const FIXED_BYTES: usize = 16;
+pub const FIXED_BYTES: usize = 16;
 
 pub fn schema(columns: impl IntoIterator<Item = (String, Type)>) -> Schema {
     Schema::new(columns.into_iter().map(|(name, ty)| field(name, ty)).collect::<Vec<_>>())

@@ -37,14 +37,32 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
     datatypes::DataType,
 };
+use model::Type;
+
+/// An array's own structs, and the owners of its buffers.
+const ARRAY_BYTES: usize = 256;
+
+/// Whoever gathers small batches stops at this many arrays, which take a megabyte however few rows they have.
+pub const MOST_GATHERED_ARRAYS: usize = (1 << 20) / ARRAY_BYTES;
+
+/// What a value of this type takes in a batch at least, even a NULL.
+pub fn least_value_bytes(ty: Type) -> usize {
+    match ty.arrow() {
+        DataType::Boolean => 1,
+        DataType::FixedSizeBinary(width) => width as usize,
+        other => other.primitive_width().unwrap_or(size_of::<i32>()),
+    }
+}
 
 /// The bytes of the rows in `batch`. A slice counts only its own rows, though it keeps its parent's alive.
+///
+/// A boolean counts as a byte, which is the least that it takes in a sort key, a hash table or an answer.
 pub fn batch_bytes(batch: &RecordBatch) -> usize {
     let bytes = |array: &ArrayRef| {
         let rows = array.len();
         let with_offsets = |offsets: &[i32]| (offsets[rows] - offsets[0]) as usize + size_of_val(offsets);
         let values_bytes = match array.data_type() {
-            DataType::Boolean => rows.div_ceil(8),
+            DataType::Boolean => rows,
             DataType::Utf8 => with_offsets(array.as_string().value_offsets()),
             DataType::Binary => with_offsets(array.as_binary().value_offsets()),
             DataType::FixedSizeBinary(width) => rows * *width as usize,
@@ -57,8 +75,6 @@ pub fn batch_bytes(batch: &RecordBatch) -> usize {
 
 /// The bytes that keeping `batch` keeps alive: all of every buffer that it points into, each counted once.
 pub fn held_bytes(batch: &RecordBatch) -> usize {
-    /// An array's own structs, and the owners of its buffers.
-    const ARRAY_BYTES: usize = 256;
     let mut buffers = Vec::new();
     for data in batch.columns().iter().map(Array::to_data) {
         let all = data.buffers().iter().chain(data.nulls().map(|nulls| nulls.buffer()));

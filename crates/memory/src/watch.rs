@@ -29,6 +29,9 @@ const STEPS_PER_CHECK: usize = 1024;
 /// take a millisecond, if it compares thousands of columns with each other.
 const POLLS_PER_CHECK: usize = 32;
 
+/// A stack grows without a call of the allocator. So recursion asks for room each time that it is this much deeper.
+const STACK_STEP_BYTES: usize = 128 << 10;
+
 /// A step that allocates no more than this fits between the ceiling and even the smallest budget, and need not ask first.
 const SMALL_STEP_BYTES: usize = 2 << 20;
 
@@ -148,9 +151,17 @@ impl Watch {
 
     /// Runs work that never waits. Within it `model::interrupt::poll` is a check too, which stops it by unwinding.
     pub fn run<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        let mut polls = 0_usize;
+        let (mut polls, mut stack_bytes) = (0_usize, 0_usize);
         let poll = move || {
             polls += 1;
+            // It follows the stack back too, since the next descent may be on a new one.
+            let now_bytes = interrupt::stack_bytes();
+            if now_bytes.abs_diff(stack_bytes) > STACK_STEP_BYTES {
+                if now_bytes > stack_bytes {
+                    ceiling::ask_ahead(STACK_STEP_BYTES);
+                }
+                stack_bytes = now_bytes;
+            }
             if ceiling::has_asked() || polls.is_multiple_of(POLLS_PER_CHECK) { check() } else { Ok(()) }
         };
         let _turn = Turn::start(self);
@@ -346,5 +357,35 @@ mod tests {
         };
         assert_eq!(block_on(watch.over(careless)).unwrap_err().state, SqlState::OUT_OF_MEMORY);
         assert!(watch.stopped().now_or_never().is_some());
+    }
+
+    #[test]
+    fn recursion_that_allocates_nothing_asks_for_room_all_the_same() {
+        const FRAME_BYTES: usize = 200 << 10;
+        fn descend(levels: usize) {
+            let frame = std::hint::black_box([0_u8; FRAME_BYTES]);
+            interrupt::poll();
+            if levels > 1 {
+                descend(levels - 1);
+            }
+            std::hint::black_box(&frame);
+        }
+        let checks_in = |levels| {
+            let checks = Arc::new(AtomicUsize::new(0));
+            let counted = checks.clone();
+            let watch = account().watch_with(move |_| {
+                counted.fetch_add(1, Relaxed);
+                Ok(())
+            });
+            let work = move || {
+                watch.run(|| {
+                    descend(levels);
+                    Ok(())
+                })
+            };
+            std::thread::Builder::new().stack_size(16 << 20).spawn(work).unwrap().join().unwrap().unwrap();
+            checks.load(Relaxed)
+        };
+        assert!(checks_in(12) > checks_in(1) + 4);
     }
 }

@@ -70,6 +70,11 @@ pub fn poll() {
     ask_watcher().unwrap_or_else(|reason| stop(reason));
 }
 
+/// How much stack the work has used by now. It is 0 outside of `watched` and `shallow`.
+pub fn stack_bytes() -> usize {
+    STACK_START.get().map_or(0, |start| start.saturating_sub(stack_position()))
+}
+
 /// Stops the work as too complex. Outside of `watched` and `shallow` it does not ask.
 pub fn limit_depth(is_too_deep: impl FnOnce() -> bool) {
     refuse_if(|_| is_too_deep());

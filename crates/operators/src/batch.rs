@@ -161,6 +161,7 @@ pub fn even_out(mut input: Batches, limits: &Limits) -> Batches {
                 waiting.push(batch, bytes);
                 if waiting.rows >= limits.batch_rows / 4 * 3
                     || waiting.bytes >= limits.batch_bytes / 4 * 3
+                    || waiting.arrays >= memory::MOST_GATHERED_ARRAYS
                     || waiting.waited_batches >= MOST_WAITED_BATCHES
                 {
                     yield waiting.take()?;
@@ -194,6 +195,7 @@ struct Waiting {
     batches: Vec<RecordBatch>,
     rows: usize,
     bytes: usize,
+    arrays: usize,
     waited_batches: usize,
 }
 
@@ -202,6 +204,7 @@ impl Waiting {
         if batch.num_rows() > 0 {
             self.rows += batch.num_rows();
             self.bytes += bytes;
+            self.arrays += batch.num_columns();
             self.batches.push(batch);
         }
         self.waited_batches += usize::from(self.rows > 0);
@@ -210,5 +213,26 @@ impl Waiting {
     fn take(&mut self) -> Result<RecordBatch> {
         let Self { batches, .. } = std::mem::take(self);
         Ok(concat_batches(batches[0].schema_ref(), &batches)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::BooleanArray;
+    use futures::{TryStreamExt, stream};
+    use memory::Governor;
+    use model::Type;
+
+    use super::*;
+    use crate::Context;
+
+    #[tokio::test]
+    async fn few_tiny_batches_of_a_wide_table_wait_to_be_put_together() {
+        let account = Governor::new(1 << 30, std::env::temp_dir()).unwrap().account();
+        let column: ArrayRef = Arc::new(BooleanArray::from(vec![true]));
+        let row = new_batch(&schema_of([Type::Boolean; 1500]), vec![column; 1500], 1);
+        let batches = even_out(stream::repeat(row).take(100).boxed(), &Limits::new(&Context { account, workers: 1 }));
+        let rows: Vec<_> = batches.map_ok(|batch| batch.num_rows()).try_collect().await.unwrap();
+        assert!(rows.iter().sum::<usize>() == 100 && rows.iter().all(|&rows| rows < 10), "{rows:?}");
     }
 }

@@ -1,5 +1,8 @@
 //! The hash table under both join and aggregation: from a 64-bit code to the number of its entry.
 
+/// So many are filled or linked in some tens of milliseconds.
+const ENTRIES_PER_POLL: usize = 1 << 21;
+
 /// No row, or no group.
 pub const NONE: u32 = u32::MAX;
 
@@ -84,7 +87,7 @@ impl Buckets {
 
     /// With entries that are in no bucket until `link` puts them there.
     pub fn unlinked(entries: usize, (spread, buckets): (Spread, usize)) -> Self {
-        Self { spread, heads: vec![NONE; buckets], entries: vec![Entry { code: 0, link: 0 }; entries] }
+        Self { spread, heads: repeated(NONE, buckets), entries: repeated(Entry { code: 0, link: 0 }, entries) }
     }
 
     pub fn scattered_over(entries: usize) -> (Spread, usize) {
@@ -95,13 +98,16 @@ impl Buckets {
         size_of_val(self.heads.as_slice()) + self.entries.capacity() * size_of::<Entry>()
     }
 
-    /// Only for a table that is filled by `find_or_add`.
+    /// Only for a table that is filled by `find_or_add`. If it is interrupted, the table is of no more use.
     pub fn grow(&mut self, entries: usize) {
         self.heads = Vec::new();
         self.entries.reserve_exact(entries - self.entries.len());
         let (spread, buckets) = Self::scattered_over(entries);
-        let mut heads = vec![NONE; buckets];
+        let mut heads = repeated(NONE, buckets);
         for (number, entry) in self.entries.iter_mut().enumerate() {
+            if number % ENTRIES_PER_POLL == ENTRIES_PER_POLL - 1 {
+                model::interrupt::poll();
+            }
             entry.link = std::mem::replace(&mut heads[spread.place(entry.code, buckets)], number as u32);
         }
         self.heads = heads;
@@ -189,4 +195,15 @@ impl Buckets {
 /// Unlike `contains`, it is done a vector at a time.
 pub fn has_none(numbers: &[u32]) -> bool {
     numbers.iter().fold(false, |any, &number| any | (number == NONE))
+}
+
+/// As `vec![value; count]`, which would take seconds on a large node without a poll.
+pub fn repeated<T: Clone>(value: T, count: usize) -> Vec<T> {
+    let mut values = Vec::with_capacity(count);
+    while count - values.len() > ENTRIES_PER_POLL {
+        values.resize(values.len() + ENTRIES_PER_POLL, value.clone());
+        model::interrupt::poll();
+    }
+    values.resize(count, value);
+    values
 }

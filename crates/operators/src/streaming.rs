@@ -43,7 +43,7 @@ pub fn series(plan: &Plan, Series { column, start, stop, step }: Series, limits:
 pub fn filter(plan: &Plan, condition: &Expr, input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
     let columns = &plan.inputs[0].columns;
     let (condition, projection) = (Compiled::new(condition, columns)?, Projection::new(columns, &plan.columns)?);
-    let kept = in_steps(input, limits, move |batch| {
+    let kept = in_steps(input, limits, 0, move |batch| {
         Ok((filter_record_batch(&projection.apply(batch)?, &condition.select_at_once(batch)?)?, 0))
     });
     Ok(kept.into_iter().map(|stream| even_out(stream, limits)).collect())
@@ -54,7 +54,10 @@ pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &
     let compiled = exprs.iter().map(|(_, expr)| Compiled::new(expr, &columns)).collect::<Result<Vec<_>>>()?;
     columns.extend(exprs.iter().map(|&(column, _)| column));
     let projection = Projection::new(&columns, &plan.columns)?;
-    Ok(in_steps(input, limits, move |batch| {
+    // Even NULLs take this much, as when few columns are written to a wide table.
+    let width_bytes = |columns: &[Column]| columns.iter().map(|it| memory::least_value_bytes(it.ty)).sum::<usize>();
+    let row_bytes = width_bytes(&columns).max(width_bytes(&plan.columns)) - width_bytes(&plan.inputs[0].columns);
+    Ok(in_steps(input, limits, row_bytes, move |batch| {
         let (mut arrays, mut made_bytes) = (batch.columns().to_vec(), 0);
         for expr in &compiled {
             let array = expr.evaluate(batch)?;
@@ -72,14 +75,16 @@ pub fn map(plan: &Plan, exprs: &[(Column, Expr)], input: Vec<Batches>, limits: &
 }
 
 /// Expressions can make far more than they are given, so a step takes as many rows as made a batch last time.
-/// `compute` gives its result, and how many of its bytes are new.
+/// `compute` gives its result, and how many of its bytes are new. It adds at least `row_bytes` to each row.
 fn in_steps(
     input: Vec<Batches>,
     limits: &Limits,
+    row_bytes: usize,
     compute: impl Fn(&RecordBatch) -> Result<(RecordBatch, usize)> + Send + Sync + 'static,
 ) -> Vec<Batches> {
     let compute = Arc::new(compute);
     let target_bytes = (2 * limits.batch_bytes).min(value_limit_bytes() / 2);
+    let most_rows = target_bytes.checked_div(row_bytes).unwrap_or(usize::MAX).max(1);
     let worker = |mut input: Batches| -> Batches {
         let compute = compute.clone();
         Box::pin(try_stream! {
@@ -87,7 +92,7 @@ fn in_steps(
             while let Some(batch) = input.next().await {
                 let (batch, mut start) = (batch?, 0);
                 while start < batch.num_rows() {
-                    let rows = step_rows.min(batch.num_rows() - start);
+                    let rows = step_rows.min(most_rows).min(batch.num_rows() - start);
                     match compute(&batch.slice(start, rows)) {
                         Err(error) if rows > 1 && is_beyond_limit(&error) => step_rows = rows.div_ceil(4),
                         computed => {

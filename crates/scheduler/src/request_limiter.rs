@@ -157,6 +157,13 @@ impl RequestLimiter {
         })
     }
 
+    /// Waits until the node is far enough from its budget to let a small statement in without a pass.
+    pub async fn until_admitting(&self) {
+        while !self.account.governor().admits() {
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
     async fn out_of_line(&self, user: &str, bytes: usize) -> StatementMemory {
         loop {
             sleep(SPARE_AFTER).await;

@@ -137,4 +137,15 @@ mod tests {
         assert!(bytes < 220, "{bytes}");
         assert_eq!(collector.finish().sample.unwrap().num_rows(), 1);
     }
+
+    #[test]
+    fn the_sample_of_many_long_strings_is_small() {
+        for columns in [30, 700] {
+            let (types, long) = (vec![Type::Text; columns], StringArray::from(vec!["é".repeat(100); 1000]));
+            let mut collector = Collector::new(types.clone(), 1);
+            let arrays = vec![Arc::new(long) as arrow::array::ArrayRef; columns];
+            collector.add(&RecordBatch::try_new(schema_of(types), arrays).unwrap()).unwrap();
+            assert!(collector.sample.memory_bytes() < 1 << 20, "{}", collector.sample.memory_bytes());
+        }
+    }
 }

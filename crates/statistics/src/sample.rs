@@ -15,6 +15,10 @@ const SAMPLE_VALUES: usize = 32_000;
 /// Longer strings are cut. Names, addresses and short comments stay whole.
 const STRING_BYTES: usize = 96;
 
+/// Rows with many long strings are cut further, so that all strings of a sample take no more. The node's own threads
+/// decode and merge samples, and nothing can stop those or make them wait.
+const ALL_STRINGS_BYTES: usize = 768 << 10;
+
 /// Rows drawn uniformly from all that were added.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Sample {
@@ -41,15 +45,16 @@ impl Sample {
     }
 
     pub fn add(&mut self, batch: &RecordBatch) {
+        let strings_bytes = ALL_STRINGS_BYTES / self.limit_rows;
         for row in 0..batch.num_rows() {
             self.seen_rows += 1;
             if self.rows.len() < self.limit_rows {
-                self.rows.push(encode_row(batch, row));
+                self.rows.push(encode_row(batch, row, strings_bytes));
                 continue;
             }
             let slot = self.below(self.seen_rows);
             if let Some(replaced) = self.rows.get_mut(slot) {
-                *replaced = encode_row(batch, row);
+                *replaced = encode_row(batch, row, strings_bytes);
             }
         }
     }
@@ -96,17 +101,29 @@ impl Sample {
     }
 }
 
-fn encode_row(batch: &RecordBatch, row: usize) -> Vec<u8> {
-    let value = |column| {
-        let mut value = Value::from_array(column, row);
-        match &mut value {
-            Value::Text(text) => text.truncate(text.floor_char_boundary(STRING_BYTES)),
-            Value::Bytes(bytes) => bytes.truncate(STRING_BYTES),
-            _ => {}
+/// Its strings together take at most `strings_bytes`.
+fn encode_row(batch: &RecordBatch, row: usize, strings_bytes: usize) -> Vec<u8> {
+    let mut values: Vec<_> = batch.columns().iter().map(|column| Value::from_array(column, row)).collect();
+    let lengths: Vec<_> = values.iter_mut().filter_map(|value| cut(value, STRING_BYTES)).collect();
+    if lengths.iter().sum::<usize>() > strings_bytes {
+        values.iter_mut().for_each(|value| _ = cut(value, strings_bytes / lengths.len()));
+    }
+    model::encode(&values).to_vec()
+}
+
+/// Gives the length that is left, if it is a string.
+fn cut(value: &mut Value, most_bytes: usize) -> Option<usize> {
+    match value {
+        Value::Text(text) => {
+            text.truncate(text.floor_char_boundary(most_bytes));
+            Some(text.len())
         }
-        value
-    };
-    model::encode(&batch.columns().iter().map(|column| value(column)).collect::<Vec<_>>()).to_vec()
+        Value::Bytes(bytes) => {
+            bytes.truncate(most_bytes);
+            Some(bytes.len())
+        }
+        _ => None,
+    }
 }
 
 /// On the wire the sample goes by column, where like values lie together and compress better.

@@ -204,6 +204,12 @@ impl Transport {
         drop(replaced);
     }
 
+    /// How many nodes it has been told of, itself included.
+    pub fn known_nodes(&self) -> usize {
+        let (me, state) = (self.me(), self.0.state.lock());
+        state.addresses.len() + usize::from(!state.addresses.contains_key(&me))
+    }
+
     pub fn link(&self, to: NodeId) -> Link {
         Link(self.0.connection(to, false))
     }

@@ -80,21 +80,27 @@ async fn health(State(console): Shared) -> &'static str {
     if console.stopping.is_cancelled() { "stopping\n" } else { "alive\n" }
 }
 
-/// Ready means that a statement would get its snapshot here, and that the node is not unwell.
+/// Ready means that a statement would get its memory and its snapshot here, and that the node is not unwell.
 async fn ready(State(console): Shared) -> Answer {
-    let catalog = console.serving()?.engine.catalog();
+    let engine = &console.serving()?.engine;
     if console.stopping.is_cancelled() {
         return Err(unavailable("this node is stopping"));
     }
-    let pin = tokio::select! {
+    let catalog = engine.catalog();
+    let waits = async {
+        let (memory, pin) = (engine.limiter().until_admitting(), catalog.pin());
+        tokio::join!(timeout(timeouts::READINESS_CHECK, memory), timeout(timeouts::READINESS_CHECK, pin))
+    };
+    let outcomes = tokio::select! {
         biased;
         ailment = catalog.health().until(|monitor| monitor.own_ailment(catalog.me())) => {
             return Err(unavailable(&format!("this node is unwell: {ailment}")));
         }
-        pin = timeout(timeouts::READINESS_CHECK, catalog.pin()) => pin,
+        outcomes = waits => outcomes,
     };
-    match pin {
-        Ok(Ok(_)) => Ok("ready\n".into_response()),
+    match outcomes {
+        (Err(_), _) => Err(unavailable("this node has no memory for another statement")),
+        (_, Ok(Ok(_))) => Ok("ready\n".into_response()),
         _ => Err(unavailable("this node cannot reach a majority of the catalog's voters")),
     }
 }

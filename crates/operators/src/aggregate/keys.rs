@@ -192,8 +192,14 @@ impl Keys {
 
     pub fn grow(&mut self, capacity: usize) {
         self.buckets.grow(capacity);
-        self.words.iter_mut().flatten().for_each(|words| words.reserve_exact(capacity - words.len()));
-        self.columns.iter_mut().for_each(|column| column.values.reserve_cells(capacity));
+        for words in self.words.iter_mut().flatten() {
+            model::interrupt::poll();
+            words.reserve_exact(capacity - words.len());
+        }
+        for column in &mut self.columns {
+            model::interrupt::poll();
+            column.values.reserve_cells(capacity);
+        }
         self.capacity = capacity;
     }
 

@@ -168,7 +168,7 @@ impl Task {
                     let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
                     let futile = table.groups() > table.rows() / 10 * 9;
                     let tried_enough = self.partial && futile && table.groups() >= TRIAL_GROUPS;
-                    let full = tried_enough || !table.try_make_room(&rows);
+                    let full = tried_enough || !table.try_make_room(&rows)?;
                     if full && table.groups() > 1 && level.depth < MOST_LEVELS {
                         rows_to_pass = if futile { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
                         for states in std::mem::replace(&mut table, new_table()).into_states() {

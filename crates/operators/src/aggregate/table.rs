@@ -80,7 +80,7 @@ impl<'a> Table<'a> {
     }
 
     /// Reserves all that adding `batch` can take at its peak, if that is granted.
-    pub fn try_make_room(&mut self, batch: &RecordBatch) -> bool {
+    pub fn try_make_room(&mut self, batch: &RecordBatch) -> Result<bool> {
         let heap_args =
             self.spec.calls.iter().zip(&self.accumulators).filter(|(_, accumulators)| accumulators.uses_heap());
         let heap_bytes = |at| 2 * Cells::new(batch.column(at)).varying_bytes() + batch.num_rows() * ALLOCATION_BYTES;
@@ -90,28 +90,36 @@ impl<'a> Table<'a> {
             + batch.num_rows() * SCRATCH_BYTES_PER_ROW;
         let needed = self.needed_capacity(batch);
         if needed <= self.capacity {
-            return self.budget.try_resize(bytes);
+            return Ok(self.budget.try_resize(bytes));
         }
         for capacity in [self.capacity * 2, self.capacity / 4 * 5].map(|capacity| capacity.max(needed)) {
             let more_bytes = (capacity - self.capacity) * self.group_bytes() + self.capacity * MOVING_BYTES_PER_GROUP;
             if capacity <= MOST_GROUPS && self.budget.try_resize(bytes + more_bytes) {
-                self.grow(capacity);
-                return true;
+                self.grow(capacity)?;
+                return Ok(true);
             }
         }
-        false
+        Ok(false)
     }
 
-    fn grow(&mut self, capacity: usize) {
-        self.keys.grow(capacity);
-        self.accumulators.iter_mut().for_each(|accumulators| accumulators.grow(capacity));
+    /// On a large node this takes seconds.
+    fn grow(&mut self, capacity: usize) -> Result<()> {
+        model::interrupt::watched(memory::check, || {
+            self.keys.grow(capacity);
+            Ok(())
+        })?;
+        for accumulators in &mut self.accumulators {
+            memory::check()?;
+            accumulators.grow(capacity);
+        }
         self.capacity = capacity;
+        Ok(())
     }
 
     /// Takes the memory even if no room was made.
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
         if self.needed_capacity(batch) > self.capacity {
-            self.grow(self.needed_capacity(batch));
+            self.grow(self.needed_capacity(batch))?;
         }
         let groups = self.keys.groups_of(batch);
         for (call, accumulators) in self.spec.calls.iter().zip(&mut self.accumulators) {

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use arrow::array::ArrayRef;
-use model::BATCH_ROWS;
+use model::{BATCH_ROWS, Result, interrupt::watched};
 
 use super::codes::{Coder, KeyRanges};
 use crate::{
-    buckets::{Buckets, NO_CODE, NONE, Spread, has_none, positions_where},
+    buckets::{Buckets, NO_CODE, NONE, Spread, has_none, positions_where, repeated},
     workers::yield_if_due,
 };
 
@@ -88,27 +88,29 @@ impl Index {
         keys: &[ArrayRef],
         rows: usize,
         ranges: &KeyRanges,
-    ) -> (Self, Vec<u32>) {
-        let (filter_bits, firsts) = match codes as usize {
+    ) -> Result<(Self, Vec<u32>)> {
+        let empty = || match codes as usize {
             codes if bits_will_do(rows, codes, ranges) => (codes, Firsts::Unneeded),
-            codes if codes <= rows * SPARSEST_ARRAY => (codes, Firsts::Array(vec![NONE; codes + 1])),
+            codes if codes <= rows * SPARSEST_ARRAY => (codes, Firsts::Array(repeated(NONE, codes + 1))),
             _ => {
                 let buckets = Buckets::unlinked(rows, Spread::in_order(codes, rows * MOST_BUCKETS_PER_ROW));
                 (rows * MOST_FILTER_BITS_PER_ROW, Firsts::Buckets(buckets))
             }
         };
+        let (filter_bits, firsts) = watched(memory::check, || Ok(empty()))?;
         let in_order = Self { filter: BloomFilter::new(Spread::in_order(codes, filter_bits)), firsts };
         match in_order.filled(coder, keys, rows).await {
-            Some(filled) => filled,
+            Some(filled) => Ok(filled),
             None => Self::scattered(coder, keys, rows).await,
         }
     }
 
     /// For any keys, with the chains.
-    pub async fn scattered(coder: &Coder, keys: &[ArrayRef], rows: usize) -> (Self, Vec<u32>) {
+    pub async fn scattered(coder: &Coder, keys: &[ArrayRef], rows: usize) -> Result<(Self, Vec<u32>)> {
         let filter = BloomFilter::new((Spread::Scattered, rows * MOST_FILTER_BITS_PER_ROW));
-        let firsts = Firsts::Buckets(Buckets::unlinked(rows, Buckets::scattered_over(rows)));
-        Self { filter, firsts }.filled(coder, keys, rows).await.expect("only codes in order can crowd")
+        let buckets = watched(memory::check, || Ok(Buckets::unlinked(rows, Buckets::scattered_over(rows))))?;
+        let filled = Self { filter, firsts: Firsts::Buckets(buckets) }.filled(coder, keys, rows).await;
+        Ok(filled.expect("only codes in order can crowd"))
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -252,7 +254,7 @@ mod tests {
         let ranges = KeyRanges::from_zero(*keys.iter().max().unwrap() as i64);
         let array = Arc::new(Int64Array::from_iter_values(keys.iter().map(|&key| key as i64)));
         let (coder, codes) = ranges.packed().unwrap();
-        let (index, _) = Index::packed(&coder, codes, &[array], keys.len(), &ranges).await;
+        let (index, _) = Index::packed(&coder, codes, &[array], keys.len(), &ranges).await.unwrap();
         for uses_filter in [false, true] {
             let mut found = index.find(keys.iter().flat_map(|&key| [key, key + 1]).collect(), uses_filter);
             found.drop_unmatched();

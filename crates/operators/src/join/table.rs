@@ -6,9 +6,11 @@ use std::{
 };
 
 use arrow::{
-    array::{Array, ArrayRef, RecordBatch, new_empty_array},
+    array::{Array, ArrayRef, Capacities, MutableArrayData, RecordBatch, make_array, new_empty_array},
     compute::concat,
+    datatypes::DataType,
 };
+use expression::values_bytes;
 use model::{Error, Result};
 use parking_lot::Mutex;
 
@@ -27,6 +29,9 @@ use crate::{
 
 /// Two of a billion keys share a hash for one seed in twenty.
 const MOST_SEEDS: usize = 16;
+
+/// A column may take gigabytes. So much of it is copied in some tens of milliseconds.
+const COPIED_BYTES_PER_CHECK: usize = 64 << 20;
 
 pub struct Table {
     pub batch: RecordBatch,
@@ -53,7 +58,7 @@ impl Table {
         let keys = canonical_columns(&batch, &shape.build.keys);
         let (coder, index, next) = match ranges.packed() {
             Some((coder, codes)) => {
-                let (index, next) = Index::packed(&coder, codes, &keys, rows, ranges).await;
+                let (index, next) = Index::packed(&coder, codes, &keys, rows, ranges).await?;
                 (coder, index, next)
             }
             None => hash_without_collisions(shape, &keys, rows).await?,
@@ -152,18 +157,48 @@ async fn put_together(shape: &Shape, batches: Vec<RecordBatch>) -> Result<Record
     for (pieces, column) in pieces.into_iter().zip(&shape.build.columns) {
         arrays.push(match pieces.is_empty() {
             true => new_empty_array(&column.ty.arrow()),
-            false => concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?,
+            false => concat_in_steps(&pieces, COPIED_BYTES_PER_CHECK)?,
         });
         yield_if_due().await;
     }
     new_batch(&shape.build.schema, arrays, rows)
 }
 
+/// Asks for room before each step, since a copy that has been refused its memory would otherwise be made all the same.
+fn concat_in_steps(pieces: &[ArrayRef], step_bytes: usize) -> Result<ArrayRef> {
+    let bytes_of = |piece: &ArrayRef| match piece.data_type() {
+        DataType::FixedSizeBinary(width) => piece.len() * *width as usize,
+        _ => values_bytes(piece),
+    };
+    let bytes: usize = pieces.iter().map(bytes_of).sum();
+    memory::check_room(bytes.min(step_bytes))?;
+    if bytes <= step_bytes {
+        return Ok(concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);
+    }
+    let rows = pieces.iter().map(|piece| piece.len()).sum();
+    let capacities = match pieces[0].data_type() {
+        DataType::Utf8 | DataType::Binary => Capacities::Binary(rows, Some(bytes)),
+        _ => Capacities::Array(rows),
+    };
+    let sources: Vec<_> = pieces.iter().map(|piece| piece.to_data()).collect();
+    let (mut all, mut copied_bytes) =
+        (MutableArrayData::with_capacities(sources.iter().collect(), false, capacities), 0);
+    for (at, piece) in pieces.iter().enumerate() {
+        if copied_bytes >= step_bytes {
+            memory::check_room(step_bytes)?;
+            copied_bytes = 0;
+        }
+        all.try_extend(at, 0, piece.len())?;
+        copied_bytes += bytes_of(piece);
+    }
+    Ok(make_array(all.freeze()))
+}
+
 /// Tries seeds until no two different keys share a hash. Then a probe need only compare the first row of a chain.
 async fn hash_without_collisions(shape: &Shape, keys: &[ArrayRef], rows: usize) -> Result<(Coder, Index, Vec<u32>)> {
     'seeds: for _ in 0..MOST_SEEDS {
         let coder = Coder::hashed(shape);
-        let (index, next) = Index::scattered(&coder, keys, rows).await;
+        let (index, next) = Index::scattered(&coder, keys, rows).await?;
         for range in in_batches(next.len()) {
             let mut equal =
                 Pairs { probe: range.clone().map(|row| row as u32).collect(), build: next[range.clone()].to_vec() };
@@ -176,4 +211,40 @@ async fn hash_without_collisions(shape: &Shape, keys: &[ArrayRef], rows: usize) 
         return Ok((coder, index, next));
     }
     Err(Error::internal("the keys of a join collide under every seed"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{Int64Array, StringArray};
+    use memory::Governor;
+    use model::{SqlState, interrupt::watched};
+
+    use super::*;
+    use crate::buckets::Buckets;
+
+    /// Whether `work` gets to its end, though its statement is canceled once it has begun.
+    fn outlasts_a_cancel<T>(work: impl FnOnce() -> Result<T>) -> bool {
+        let (mut checks, mut has_ended) = (0, false);
+        let watch = Governor::new(1 << 20, std::env::temp_dir()).unwrap().account().watch_with(move |_| {
+            checks += 1;
+            if checks > 2 { Err(Error::new(SqlState::QUERY_CANCELED, "canceled")) } else { Ok(()) }
+        });
+        _ = watch.run(|| work().map(|_| has_ended = true));
+        has_ended
+    }
+
+    #[test]
+    fn a_large_table_is_copied_and_made_in_steps_that_can_be_stopped() {
+        let numbers: ArrayRef = Arc::new(Int64Array::from_iter((0..99).map(|at| (at % 7 > 0).then_some(at))));
+        let texts = StringArray::from_iter((0..99).map(|at| (at % 7 > 0).then(|| "é".repeat(at))));
+        for whole in [numbers, Arc::new(texts)] {
+            let pieces: Vec<_> = (0..33).map(|at| whole.slice(3 * at, 3)).collect();
+            assert_eq!(&concat_in_steps(&pieces, 50).unwrap(), &whole);
+            assert!(!outlasts_a_cancel(|| concat_in_steps(&pieces, 50)));
+        }
+        let buckets = || Ok(Buckets::unlinked(0, Buckets::scattered_over(10_000_000)));
+        assert!(!outlasts_a_cancel(|| watched(memory::check, buckets)));
+    }
 }
