@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::future::join_all;
-use fuzzer::hostile::{Family, Registry, Siege, Summary, Target, TargetNode};
+use fuzzer::hostile::{Family, KNOWN_ATTACKS, Registry, Siege, Summary, Target, TargetNode};
 
 use crate::{
     cluster::{self, Layout, Up},
@@ -37,6 +37,9 @@ pub struct Arguments {
     /// Only attacks of one family: functions, statements, messages, flight or http
     #[arg(long, value_parser = family)]
     only: Option<Family>,
+    /// Make the attacks that once found a bug, and no random ones
+    #[arg(long, conflicts_with_all = ["seed", "only", "attacks"])]
+    known: bool,
     /// It is a breach if a node works on for longer than this after its clients have stopped
     #[arg(long, value_name = "MILLISECONDS", default_value_t = 1000)]
     stop_within: u64,
@@ -68,11 +71,17 @@ fn family(name: &str) -> Result<Family> {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     ensure!(cfg!(target_os = "linux"), "only Linux reports what the nodes use");
-    let (first, start) = (u64::from(arguments.seed.unwrap_or_else(rand::random)), Instant::now());
-    println!("Starting from seed {first}.");
+    let (first, attacks) = if arguments.known {
+        (0, KNOWN_ATTACKS)
+    } else {
+        let first = arguments.seed.unwrap_or_else(rand::random);
+        println!("Starting from seed {first}.");
+        (u64::from(first), arguments.attacks.unwrap_or(usize::MAX))
+    };
+    let start = Instant::now();
     let seeds = (first..)
         .filter(|&seed| arguments.only.is_none_or(|only| Family::of(seed) == only))
-        .take(arguments.attacks.unwrap_or(usize::MAX))
+        .take(attacks)
         .take_while(|_| start.elapsed().as_secs() < arguments.seconds);
     let (seeds, summary) = (RefCell::new(seeds.peekable()), RefCell::new(Summary::default()));
     let is_interrupted = Cell::new(false);
@@ -86,7 +95,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             ensure!(dead.is_empty(), "the nodes reject these templates:\n{}", dead.join("\n"));
         }
         for seed in std::iter::from_fn(|| seeds.borrow_mut().next()) {
-            let outcome = siege.attack(seed).await;
+            let outcome =
+                if arguments.known { siege.known_attack(seed as usize).await } else { siege.attack(seed).await };
             summary.borrow_mut().add(&outcome);
             if arguments.verbose || !outcome.breaches.is_empty() {
                 println!("{outcome}");
@@ -94,7 +104,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             if !outcome.breaches.is_empty() {
                 fs::create_dir_all(&arguments.out)?;
                 for node in &layout.nodes {
-                    fs::copy(&node.log, arguments.out.join(format!("{seed}-{}.log", node.name)))?;
+                    fs::copy(&node.log, arguments.out.join(format!("{}-{}.log", outcome.seed, node.name)))?;
                 }
                 break;
             }

@@ -39,8 +39,8 @@ enum Call {
     Prepare(String),
     /// Sends the data as a prepared statement's parameters.
     Bind(Vec<FlightData>),
-    /// Sends the data into a new table, and never ends the stream.
-    Ingest(Vec<FlightData>),
+    /// Sends the data into this table, which is made if need be, and never ends the stream.
+    Ingest(&'static str, Vec<FlightData>),
     Handshake(Vec<u8>),
     /// Sends these bytes with no login, and then nothing.
     Frames(Vec<u8>),
@@ -48,7 +48,7 @@ enum Call {
 
 pub fn script(values: &Values) -> (String, attack::Script) {
     let (dice, bytes) = (values.dice, values.message_bytes());
-    let (title, call) = match dice.below(10) {
+    let (title, call) = match dice.below(11) {
         0..=2 => {
             let statement = if dice.chance(50) { statements::shape(values) } else { statements::call(values) };
             let query = CommandStatementQuery { query: statement.sql, transaction_id: None };
@@ -69,11 +69,17 @@ pub fn script(values: &Values) -> (String, attack::Script) {
         }
         5 if dice.chance(70) => frames(values),
         5 => (format!("a handshake of {bytes} bytes"), Call::Handshake(vec![0; bytes])),
+        10 => {
+            let columns = values.size(1600);
+            let column: ArrayRef = Arc::new(Int8Array::from(vec![1; bytes / columns + 1]));
+            let title = format!("an ingest of {bytes} bytes that are cast for {columns} columns");
+            (title, Call::Ingest("wide", encode(vec![column; columns])))
+        }
         _ => {
             let (title, data) = data(values);
             match dice.chance(50) {
                 true => (format!("parameters of {title}"), Call::Bind(data)),
-                false => (format!("an ingest of {title}"), Call::Ingest(data)),
+                false => (format!("an ingest of {title}"), Call::Ingest("ingested", data)),
             }
         }
     };
@@ -132,8 +138,14 @@ fn data(values: &Values) -> (String, Vec<FlightData>) {
         5 => ("one long value", vec![Arc::new(long)]),
         _ => ("many booleans", vec![Arc::new(BooleanArray::from(vec![true; rows * 64]))]),
     };
+    (format!("{title} (rows {rows}, bytes {bytes}, columns {columns})"), encode(arrays))
+}
+
+/// The columns are named as those of the table `wide`.
+fn encode(arrays: Vec<ArrayRef>) -> Vec<FlightData> {
     let fields = |retype: fn(&DataType) -> DataType| {
-        let field = |(at, array): (usize, &ArrayRef)| Field::new(format!("c{at}"), retype(array.data_type()), true);
+        let field =
+            |(at, array): (usize, &ArrayRef)| Field::new(format!("c{}", at + 1), retype(array.data_type()), true);
         Schema::new(arrays.iter().enumerate().map(field).collect::<Vec<_>>())
     };
     let declared = fields(|ty| if *ty == DataType::BinaryView { DataType::Utf8View } else { ty.clone() });
@@ -143,8 +155,7 @@ fn data(values: &Values) -> (String, Vec<FlightData>) {
     let schema = encoder.schema_to_bytes_with_dictionary_tracker(&declared, &mut dictionaries, &options);
     let encoded = encoder.encode(&batch, &mut dictionaries, &options, &mut Default::default());
     let (dictionaries, rows_message) = encoded.expect("every array has an IPC form");
-    let data = [schema].into_iter().chain(dictionaries).chain([rows_message]).map(FlightData::from).collect();
-    (format!("{title} (rows {rows}, bytes {bytes}, columns {columns})"), data)
+    [schema].into_iter().chain(dictionaries).chain([rows_message]).map(FlightData::from).collect()
 }
 
 impl Script {
@@ -153,7 +164,7 @@ impl Script {
             * match &*self.call {
                 Call::Fetch(command) => command.value.len(),
                 Call::Prepare(sql) => sql.len(),
-                Call::Bind(data) | Call::Ingest(data) => data.iter().map(Message::encoded_len).sum(),
+                Call::Bind(data) | Call::Ingest(_, data) => data.iter().map(Message::encoded_len).sum(),
                 Call::Handshake(bytes) | Call::Frames(bytes) => bytes.len(),
             }
     }
@@ -195,12 +206,12 @@ impl Call {
                 let data = addressed(data, &CommandPreparedStatementQuery { prepared_statement_handle }.as_any());
                 client.do_put(logged_in(data)).await?.into_inner().message().await.map(drop)
             }
-            Self::Ingest(data) => {
+            Self::Ingest(table, data) => {
                 let options = TableDefinitionOptions {
                     if_not_exist: TableNotExistOption::Create.into(),
                     if_exists: TableExistsOption::Append.into(),
                 };
-                let (table, table_definition_options) = ("ingested".into(), Some(options));
+                let (table, table_definition_options) = (table.to_string(), Some(options));
                 let ingest = CommandStatementIngest { table, table_definition_options, ..<_>::default() };
                 let data = addressed(data, &ingest.as_any()).chain(stream::pending());
                 client.do_put(logged_in(data)).await?.into_inner().message().await.map(drop)

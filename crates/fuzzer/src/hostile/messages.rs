@@ -6,12 +6,12 @@ use super::{attack::Script, values::Values};
 use crate::dice::Dice;
 
 /// A flood of small messages has about this many bytes.
-const FLOOD_BYTES: usize = 8 << 20;
+pub const FLOOD_BYTES: usize = 8 << 20;
 
 /// A count in a message has 16 bits.
-const MOST_FIELDS: usize = u16::MAX as usize;
+pub const MOST_FIELDS: usize = u16::MAX as usize;
 
-const TEXT_OID: u32 = 25;
+pub const TEXT_OID: u32 = 25;
 
 pub fn message(kind: u8, parts: &[&[u8]]) -> Vec<u8> {
     let body = parts.concat();
@@ -26,13 +26,13 @@ pub fn startup(parameters: &str) -> Vec<u8> {
     message(0, &[&[0, 3, 0, 0], parameters.as_bytes(), b"\0"]).split_off(1)
 }
 
-fn parse(name: &str, sql: &str, oid: u32, parameters: usize) -> Vec<u8> {
+pub fn parse(name: &str, sql: &str, oid: u32, parameters: usize) -> Vec<u8> {
     let types = [&(parameters as u16).to_be_bytes()[..], &oid.to_be_bytes().repeat(parameters)].concat();
     message(b'P', &[name.as_bytes(), b"\0", sql.as_bytes(), b"\0", &types])
 }
 
 /// Gives every parameter the same value.
-fn bind(portal: &str, statement: &str, is_binary: bool, value: Option<&[u8]>, parameters: usize) -> Vec<u8> {
+pub fn bind(portal: &str, statement: &str, is_binary: bool, value: Option<&[u8]>, parameters: usize) -> Vec<u8> {
     let field = value.map_or(vec![0xff; 4], |value| [&(value.len() as u32).to_be_bytes(), value].concat());
     let (formats, count) = ([0, 1, 0, is_binary.into()], (parameters as u16).to_be_bytes());
     let names = format!("{portal}\0{statement}\0");
@@ -43,7 +43,7 @@ fn execute(portal: &str, rows: u32) -> Vec<u8> {
     message(b'E', &[portal.as_bytes(), b"\0", &rows.to_be_bytes()])
 }
 
-fn sync() -> Vec<u8> {
+pub fn sync() -> Vec<u8> {
     message(b'S', &[])
 }
 
@@ -51,9 +51,13 @@ fn sync() -> Vec<u8> {
 pub fn statement(dice: &Dice, sql: &str) -> Bytes {
     let (is_extended, is_binary) = (dice.chance(30), dice.chance(50));
     match is_extended && !sql.contains(';') {
-        true => [parse("", sql, 0, 0), bind("", "", is_binary, None, 0), execute("", 0), sync()].concat().into(),
+        true => extended(sql, is_binary).into(),
         false => query(sql).into(),
     }
+}
+
+pub fn extended(sql: &str, is_binary: bool) -> Vec<u8> {
+    [parse("", sql, 0, 0), bind("", "", is_binary, None, 0), execute("", 0), sync()].concat()
 }
 
 /// Repeats what `make` gives for 0, 1, 2 and so on, up to the size of a flood.
@@ -68,7 +72,7 @@ pub fn conversation(values: &Values) -> (String, Script) {
     let (begin, copy_data) = (query("BEGIN"), |data: &[u8]| message(b'd', &[data]));
     let copy = |table: &str, format: &str| query(&format!("BEGIN; COPY {table} FROM STDIN (FORMAT {format})"));
     let stranger = |title: &str, sent: Vec<u8>| (format!("{title}, {bytes} bytes"), Script::Stranger(sent.into()));
-    let (title, sent) = match dice.below(20) {
+    let (title, sent) = match dice.below(22) {
         0 => return stranger("a long startup message", startup(&format!("user\0a\0options\0{long}\0"))),
         1 => {
             return stranger(
@@ -176,6 +180,15 @@ pub fn conversation(values: &Values) -> (String, Script) {
         17 => {
             let value = "a".repeat(bytes.min(200_000));
             ("many settings".into(), vec![flood(values, |at| query(&format!("SET a.b{at} = '{value}'")))])
+        }
+        20 | 21 => {
+            let (ty, columns) = (values.any_type(), values.size(1599));
+            let definition: String = (1..=columns).map(|at| format!(", c{at} {ty}")).collect();
+            let (listed, line) = dice.pick(&[("", format!("7{}\n", ",".repeat(columns))), ("(x)", "7\n".into())]);
+            let start = format!("BEGIN; CREATE TABLE t (x int{definition}); COPY t {listed} FROM STDIN (FORMAT csv)");
+            let lines = copy_data(line.repeat(bytes.min(1 << 20) / line.len() + 1).as_bytes());
+            let title = format!("COPY {listed} of empty fields into {columns} columns of {ty}");
+            (title, vec![query(&start), flood(values, |_| lines.clone()), message(b'c', &[])])
         }
         _ => {
             let statement = super::statements::shape(values);

@@ -8,6 +8,7 @@
 mod attack;
 mod client;
 mod flight;
+mod known;
 mod messages;
 mod process;
 mod round;
@@ -17,6 +18,7 @@ mod values;
 use std::{collections::BTreeMap, fmt, net::SocketAddr, path::PathBuf, time::Duration};
 
 pub use attack::Family;
+pub use known::KNOWN_ATTACKS;
 pub use round::{Outcome, Siege};
 
 /// A running cluster on this machine.

@@ -21,6 +21,7 @@ use super::{
     Registry, Target, TargetNode,
     attack::{Attack, Ending, Script},
     client::{self, Canceler, Client, Errors, PASSWORD, USER},
+    known,
     messages::query,
     process::Processes,
     statements,
@@ -98,8 +99,18 @@ impl Siege {
 
     /// After a breach the cluster may be of no more use.
     pub async fn attack(&mut self, seed: u64) -> Outcome {
+        let (registry, budget_bytes) = (self.registry.clone(), self.target.budget_bytes);
+        self.judge(seed, |scale| Attack::new(seed, scale, &registry, budget_bytes)).await
+    }
+
+    /// One of those that once made a breach. `number` is below `KNOWN_ATTACKS`.
+    pub async fn known_attack(&mut self, number: usize) -> Outcome {
+        self.judge(known::attack(number).0, |_| known::attack(number).1).await
+    }
+
+    async fn judge(&mut self, seed: u64, at_scale: impl Fn(f64) -> Attack) -> Outcome {
         let mut outcome = Outcome { seed, ..Outcome::default() };
-        if let Err(error) = self.carry_out(&mut outcome).await {
+        if let Err(error) = self.carry_out(at_scale, &mut outcome).await {
             outcome.breaches.push(format!("{error:#}"));
         }
         outcome.peak_bytes = self.processes.take_peak_bytes();
@@ -119,10 +130,10 @@ impl Siege {
         outcome
     }
 
-    async fn carry_out(&self, outcome: &mut Outcome) -> Result<()> {
-        let (seed, mut scale) = (outcome.seed, 1.0);
+    async fn carry_out(&self, at_scale: impl Fn(f64) -> Attack, outcome: &mut Outcome) -> Result<()> {
+        let mut scale = 1.0;
         let attack = loop {
-            let attack = Attack::new(seed, scale, &self.registry, self.target.budget_bytes);
+            let attack = at_scale(scale);
             outcome.title = attack.to_string();
             if !self.is_too_large(&attack, outcome).await.context("from one connection")? || scale < LEAST_SCALE {
                 break attack;

@@ -45,10 +45,15 @@ pub fn write(values: &Values, template: &str) -> Statement {
     let repeated_bytes: usize = repetitions(&folded).map(|(_, pattern)| pattern.len()).sum();
     let most = values.dice.pick(&[1600, LONGEST_BYTES]).min(LONGEST_BYTES / repeated_bytes.max(1));
     let times = values.size(most);
+    unfold(folded, times)
+}
+
+/// Writes out a template that has no `{NAME}` left.
+pub fn unfold(folded: String, times: usize) -> Statement {
     let sql = repetitions(&folded).map(|(before, pattern)| before.to_string() + &repeat(pattern, times)).join("");
     let sql = sql.replace("$n", &times.to_string());
     let mut parts: Vec<_> = sql.split(" => ").map(String::from).collect();
-    let title = if repeated_bytes == 0 { folded } else { format!("{folded} -- each «..» {times} times") };
+    let title = if folded.contains('«') { format!("{folded} -- each «..» {times} times") } else { folded };
     if parts.len() > 1 {
         parts.insert(0, "DROP SCHEMA IF EXISTS scratch CASCADE; CREATE SCHEMA scratch".into());
     }
