@@ -8,7 +8,7 @@
 
 **Test.** `check/test_faults.py` has a history that breaks each verdict.
 
-**Cost.** The check takes a little over six minutes at a load of 120 to 340 on 32 cores, and about four and a half cores. It was not timed on an idle machine.
+**Cost.** The check takes a little over six minutes at a load of 120 to 340 on 32 cores, and about four and a half cores. The test of 10,000 tables took 33 minutes at a load of 200 to 670, at least ten of them to delete its files. Neither was timed on an idle machine.
 
 **What it found.** No wrong row and no lost write, but five breaches in its first four runs:
 
@@ -19,5 +19,8 @@
 | All replicas of a shard cut off | A read on the smaller side got its 58000 after 40 seconds |
 | Most disks hung | An insert into a replicated table had no answer for 41 seconds |
 | A starved node | Its own client got 40003 after 32 seconds |
+
+A later run had errors after 30 to 33 seconds on a node that lost large packets. Since their fixes, the first two have not shown in two runs, nor those of cut-off replicas, hung disks and large packets in three.
+The starved node still gave errors after up to 33 seconds in two runs of three, at a load of 300 to 600. It is a known issue.
 
 **Its limit.** The verdicts on time need a machine that is not hopelessly overloaded. Two runs at a load of 450 to 670 broke many of them, on seven of twelve clusters. They too showed no wrong row.
