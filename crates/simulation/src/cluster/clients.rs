@@ -1,4 +1,4 @@
-//! Statements and tasks that a test runs on the nodes.
+//! Statements and tasks that a test runs on the nodes, and what it asks them.
 
 use std::{
     sync::{Arc, OnceLock},
@@ -73,6 +73,16 @@ impl Cluster {
     ) {
         let node = self.machines[machine - 1].node.as_mut().unwrap();
         node.process.runtime.spawn(task(node.engine.get().unwrap().clone()));
+    }
+
+    /// The node must be up.
+    pub fn suspected_by(&self, machine: usize) -> Vec<model::NodeId> {
+        self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().suspected()
+    }
+
+    /// The node must be up.
+    pub fn voters_known_to(&self, machine: usize) -> Vec<model::NodeId> {
+        self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().latest().voters().to_vec()
     }
 
     pub fn execute(&mut self, machine: usize, text: &str) -> Result<Vec<Vec<Value>>> {

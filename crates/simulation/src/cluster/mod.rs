@@ -270,16 +270,6 @@ impl Cluster {
         fs::remove_dir_all(&partial).and_then(|()| fs::write(partial, "")).unwrap();
     }
 
-    /// The node must be up.
-    pub fn suspected_by(&self, machine: usize) -> Vec<model::NodeId> {
-        self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().suspected()
-    }
-
-    /// The node must be up.
-    pub fn voters_known_to(&self, machine: usize) -> Vec<model::NodeId> {
-        self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().latest().voters().to_vec()
-    }
-
     /// The node must be running.
     pub fn transport(&self, machine: usize) -> &Transport {
         &self.machines[machine - 1].node.as_ref().unwrap().transport
