@@ -254,7 +254,7 @@ impl Shards {
             let next = tokio::select! {
                 biased;
                 next = answers.next() => next,
-                () = self.0.give_up_on(&lacking, Instant::now()), if may_give_up => None,
+                () = self.0.give_up_on(&lacking, &[], Instant::now()), if may_give_up => None,
                 () = sleep_until(began + STRAGGLER_WAIT) => {
                     lacking.iter().for_each(|replica| self.0.note_stall(replica.node));
                     None

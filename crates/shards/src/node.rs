@@ -244,10 +244,14 @@ impl StorageNode {
 
     /// For work that has its majority, and still waits for `others`. It ends once they are all suspects, which they
     /// may become at any time, and have had a moment to show that they are back.
-    pub async fn give_up_on(&self, others: &[Replica], majority_at: Instant) {
+    ///
+    /// Those that were `shunned` when the work began stay so. A bad link gets one request through by luck, and not the next.
+    pub async fn give_up_on(&self, others: &[Replica], shunned: &[Replica], majority_at: Instant) {
         sleep_until(majority_at + SUSPECT_WAIT).await;
-        let is_suspect = |monitor: &Monitor, node| monitor.is_shunned(node) || self.has_stalled(node);
-        let are_shunned = |monitor: &Monitor| others.iter().all(|other| is_suspect(monitor, other.node)).then_some(());
+        let is_suspect = |monitor: &Monitor, other: &Replica| {
+            shunned.contains(other) || monitor.is_shunned(other.node) || self.has_stalled(other.node)
+        };
+        let are_shunned = |monitor: &Monitor| others.iter().all(|other| is_suspect(monitor, other)).then_some(());
         self.transport.health().until(are_shunned).await;
     }
 }

@@ -76,6 +76,8 @@ impl Shards {
         let majority = majority_of(replicas);
         let mut waiting = [replicas, snapshot.incoming(segment.shard)].concat();
         let (source, ours) = (file.reader()?, waiting.iter().find(|replica| replica.node == self.0.me).copied());
+        let shunned: Vec<_> =
+            waiting.iter().copied().filter(|it| it.node != self.0.me && self.0.is_suspect(it.node)).collect();
 
         let mut stores = FuturesUnordered::new();
         match ours {
@@ -100,7 +102,7 @@ impl Shards {
                 Some(at) => tokio::select! {
                     biased;
                     next = stores.next() => next,
-                    _ = timeout_at(at + STRAGGLER_WAIT, self.0.give_up_on(&waiting, at)) => None,
+                    _ = timeout_at(at + STRAGGLER_WAIT, self.0.give_up_on(&waiting, &shunned, at)) => None,
                 },
                 None => stores.next().await,
             };
