@@ -8,3 +8,5 @@ The one fault that broke a promise was a star of links after a ring ([715](715-d
 
 Statements on sound nodes had also lost their connection, in steps that ended no process. In a run of the same seed, each of 109 lost connections was to a node that had been killed, had lost power or had been drained
 since that session's last request, or just before it. Some clients leave a transaction idle for 150 seconds, and so notice only many steps later. That is no bug.
+
+A run of 900 seconds of mixed faults, with the fixes of 710, 714, 715 and 717, then had 61,239 requests under 43 faults, and no breach of any time, at loads of up to 700.
