@@ -22,5 +22,6 @@
 
 A later run had errors after 30 to 33 seconds on a node that lost large packets. Since their fixes, the first two have not shown in two runs, nor those of cut-off replicas, hung disks and large packets in three.
 The starved node still gave errors after up to 33 seconds in two runs of three, at a load of 300 to 600. It is a known issue.
+So is a query on `shardline.queries` that a node with a hung disk left unanswered for over 20 seconds, three times in all. Its cause was not looked for.
 
 **Its limit.** The verdicts on time need a machine that is not hopelessly overloaded. Two runs at a load of 450 to 670 broke many of them, on seven of twelve clusters. They too showed no wrong row.
