@@ -16,9 +16,13 @@ The way in which an attack is judged has not changed. It counts the lesser of th
 | with 597 to 604 | 128 MiB | 10 | 9600000 | 267 | 0 | 108 | 0.24 s |
 | with 597 to 604 | 64 MiB | 15 | 9500000 | 398 | 0 | 59 | 0.32 s |
 | with 597 to 604 | 64 and 128 MiB | 1 | `--known` | 26 | 0 | 56, 107 | 0.21 s |
+| with 597 to 605 | 128 MiB | 16 | 9828000 | 451 | 0 | 112 | 0.38 s |
+| with 597 to 605 | 64 MiB | 16 | 9764000 | 428 | 0 | 57 | 0.28 s |
+| b11703a | 128 MiB | 2 | 1 | 200 | 0 | 112 | 0.38 s |
+| b11703a | 64 and 128 MiB | 2 | `--known` | 39 | 0 | 54, 104 | 0.22 s |
 
 No one build has had a whole hour. A run with `SHARDLINE_TRACE_STEPS` had two breaches, at 67 and 68 of 64 MiB, and one login hung. The same seeds hold without it (the third row), so we put those down to its backtraces.
 
-**Two earlier sightings.** Seed 7000329, at 65 of 64 MiB, bound 65,535 parameters: [entry 592](592-parameters-before-their-room.md) mended that, and it now peaks at about 32. The outer join with 300 numeric columns is [entry 595](595-padded-rows-had-no-width.md).
+**Two earlier sightings.** Seed 7000329, at 65 of 64 MiB, bound 65,535 parameters: [entry 592](592-parameters-before-their-room.md) mended that, and it now peaks at about 32 of 64. The outer join with 300 numeric columns is [entry 595](595-padded-rows-had-no-width.md).
 
 **Cost.** About a minute of CI.
