@@ -12,13 +12,15 @@ A node acts only on its memory, disk, options, clocks and messages. If these are
 From t on, B and C have the same inputs in both runs. So they elect a leader in the second too, and it lacks the commit. Nothing that A or another node remembers can help,
 since the first run does not let B and C wait for anybody. Those that have seen the commit stop when they meet them.
 
-The proof needs a majority in which no clock shows the time that has passed. The code is less exact in three ways, each of which is a choice and not a proof:
+The proof needs a majority in which no clock shows the time that has passed. The code is less exact in four ways, each of which is a choice and not a proof.
+Within the first two, one restored voter is enough, beside one that never had the commit.
 
 | Not noticed | Since noticing it would |
 |---|---|
 | Clocks that differ by up to 5 seconds | take a late message for a restore |
 | A pause of up to a minute, which the voter's steady clock counted | make every short stall of one voter, while another of three is down, stop the catalog until that one returns |
 | A wall clock that is set after the voter has spoken, or on one voter alone | do the same for every correction of one clock |
+| Entries from a restored leader that is up to 30 seconds behind, until it has its first answer | refuse entries that were only slow to arrive |
 
 **Copies of a majority.** The same holds with no restore at all. B and C are cut off from A, and go on. Copies of their disks are started beside A. To B and C, A has died. To A and the copies, B and C have
 restarted elsewhere. Both sides must commit.

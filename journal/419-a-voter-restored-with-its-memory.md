@@ -16,7 +16,7 @@ A message that is over 30 seconds behind is refused, so that followers take no e
 The refusal of a restored leader has only a unit test, and nothing ran on a real virtual machine.
 
 **Cost.** Availability: a voter that was frozen for 5 seconds, or paused for a minute, now counts as restarted. If another of three is down then, the catalog waits for that one, or for `shardline gone`.
-The wire format changed: every message between voters has a few more bytes. Nothing was timed.
+The wire format changed: every message between voters has a few more bytes. [426](426-what-false-alarms-cost.md) has runs on real processes.
 
 **Weighed and left.** Peers that remember how far each voter had come add nothing: those that know are the ones out of reach. A disk that is not what the voter last wrote already fails its page sums.
 A first version let a message that had been waiting in the snapshot clear the doubt about a wall clock. Now only a later one does.

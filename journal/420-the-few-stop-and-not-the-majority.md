@@ -15,4 +15,4 @@ at which to ask those that called while it started. So once it had lost its vote
 
 **Cost.** If all of one or two voters go back to before another node joined, they now stop while that node runs. Before, it stopped. The wire format changed.
 
-**Not mended.** If new nodes join the lone one meanwhile, they get ids that the others have too, and it has a later change of voters of its own. Nothing then says which of the two clusters is the sound one. Histories are still not mixed.
+**Not mended.** If new nodes join the lone one meanwhile, they get ids that the others have too, and it has a later change of voters of its own. Nothing then says which of the two clusters is the sound one. [427](427-nodes-that-join-a-lone-first-node.md) has the test.

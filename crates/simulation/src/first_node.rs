@@ -101,6 +101,31 @@ fn the_few_that_went_on_alone_stop_and_the_majority_never_does() {
     });
 }
 
+/// The new nodes get ids that the sound ones have too.
+#[test]
+fn a_first_node_that_went_on_alone_and_was_joined_stops_no_sound_node() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = rolled_back(seed, root, 1, 3);
+        (cluster.may_halt, cluster.has_clones) = (true, true);
+        let new = Vec::from_iter((0..1 + seed % 2).map(|_| cluster.add_machine()));
+        cluster.isolate(&[2, 3]);
+        cluster.join(1, []);
+        new.iter().for_each(|&machine| cluster.join(machine, [1]));
+        cluster.await_all_up();
+        create(&mut cluster, 1, "alone");
+        cluster.heal();
+        cluster.run_for(SETTLE);
+        let held = [2, 3].iter().all(|&machine| cluster.exits(machine).is_empty());
+        known_bug::may_show("a cluster that has grown from an old disk stops no node of the sound one", held);
+
+        cluster.machines().into_iter().for_each(|machine| cluster.kill(machine));
+        cluster.wipe(1);
+        (1..=3).for_each(|machine| cluster.join(machine, (1..=3).filter(|&other| other != machine)));
+        all_have(&mut cluster, "v");
+        assert!(denies(&mut cluster, 2, "alone"));
+    });
+}
+
 /// It is back soon after the election, or when it has been found down, or when it has lost its vote.
 #[test]
 fn a_first_node_that_the_others_can_reach_catches_up_without_being_told_of_them() {

@@ -3,6 +3,8 @@
 
 use std::{path::Path, time::Duration};
 
+use model::Value;
+
 use crate::{
     cluster::{Cluster, PATIENCE},
     forgetting::{SETTLE, all_have, create, denies, never_denies},
@@ -112,5 +114,27 @@ fn a_short_pause_or_one_wrong_wall_clock_does_not_make_two_voters_wait_for_the_t
         cluster.set_paused(machine, false);
         cluster.run_for(SETTLE / 3);
         create(&mut cluster, 1, "v");
+    });
+}
+
+/// The others have begun another common clock meanwhile, so its own is far ahead.
+#[test]
+fn a_former_voter_that_was_cut_off_does_not_make_the_voters_start_again() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 6);
+        let voters = cluster.execute(1, "SELECT substr(node, 2)::int FROM shardline.nodes WHERE is_voter ORDER BY 1");
+        // It is the leader, or a follower.
+        let Value::Int(former) = voters.unwrap()[seed as usize % 2][0] else { panic!() };
+        let others = cluster.machines_but(&[former as usize]);
+        cluster.isolate(&[former as usize]);
+        cluster.run_for(SETTLE * 3);
+        others.iter().for_each(|&machine| cluster.kill(machine));
+        others.iter().for_each(|&machine| cluster.start(machine));
+        cluster.await_all_up();
+        cluster.run_for(SETTLE / 10);
+        cluster.cut_power(others[4]);
+        cluster.heal();
+        cluster.run_for(SETTLE);
+        create(&mut cluster, others[0], "v");
     });
 }

@@ -21,6 +21,9 @@ use tokio::time::{Instant, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
+/// Steady clocks gain or lose less than one part in so many. That adds up only while a voter hears no other.
+const DRIFT_IS_ONE_IN: u32 = 1000;
+
 /// Holds nothing while this node has no part in Raft.
 #[derive(Clone, Default)]
 pub struct AbsenceDetector(Arc<Mutex<Option<Clocks>>>);
@@ -38,6 +41,8 @@ struct Clocks {
     wall: SystemTime,
     /// None until this voter hears it, or starts it.
     common: Option<Duration>,
+    /// Since the last reading was heard.
+    silence: Duration,
     /// When it was set forward, as after a restore. The next voter that speaks shows whether time was missed.
     wall_clock_stepped_at: Option<Duration>,
     is_running: bool,
@@ -49,8 +54,8 @@ impl AbsenceDetector {
     /// Before the voter hears the witnesses, which makes up for any earlier absence.
     pub fn begin(&self) {
         let (steady, wall) = (Instant::now(), SystemTime::now());
-        *self.0.lock() =
-            Some(Clocks { steady, wall, common: None, wall_clock_stepped_at: None, is_running: false, absence: None });
+        let (common, silence, wall_clock_stepped_at, is_running, absence) = Default::default();
+        *self.0.lock() = Some(Clocks { steady, wall, common, silence, wall_clock_stepped_at, is_running, absence });
     }
 
     /// When Raft starts.
@@ -87,6 +92,7 @@ impl AbsenceDetector {
     pub fn reading(&self) -> Option<Reading> {
         let read = |clocks: &mut Clocks| {
             let common = clocks.common.filter(|_| clocks.is_running && clocks.absence.is_none())?;
+            let common = common.saturating_sub(clocks.drift());
             Some(Reading { common, is_wall_clock_stepped: clocks.wall_clock_stepped_at.is_some() })
         };
         self.look(read)?
@@ -108,6 +114,7 @@ impl AbsenceDetector {
         let passed = steady - std::mem::replace(&mut clocks.steady, steady);
         let passed_on_wall = wall.duration_since(std::mem::replace(&mut clocks.wall, wall)).unwrap_or_default();
         clocks.common = clocks.common.map(|common| common + passed);
+        clocks.silence += passed;
         if passed_on_wall > passed + MISSED_TIME_SHOWS {
             clocks.wall_clock_stepped_at = Some(clocks.common.unwrap_or_default());
         }
@@ -119,11 +126,17 @@ impl AbsenceDetector {
 }
 
 impl Clocks {
+    /// How far `common` may be off, either way. That of a short silence is left to `MISSED_TIME_SHOWS`.
+    fn drift(&self) -> Duration {
+        self.silence.saturating_sub(MISSED_TIME_SHOWS) / DRIFT_IS_ONE_IN
+    }
+
     /// Whether the reading is recent.
     fn hear(&mut self, theirs: Reading) -> bool {
-        let own = self.common.unwrap_or(theirs.common);
-        self.common = Some(own.max(theirs.common));
-        if theirs.common > own + MISSED_TIME_SHOWS {
+        let drift = self.drift();
+        let own = self.common.map_or(theirs.common, |common| common.saturating_sub(drift));
+        (self.common, self.silence) = (Some(own.max(theirs.common)), Duration::ZERO);
+        if theirs.common > own + 2 * drift + MISSED_TIME_SHOWS {
             self.absence = Some("more time has passed for another voter");
         } else if self.wall_clock_stepped_at.is_some() && theirs.is_wall_clock_stepped {
             self.absence = Some("its wall clock and another voter's have both been set forward");
@@ -151,5 +164,27 @@ mod tests {
         assert!(follower.hear(leader.reading()).is_err() && follower.absence().is_none());
         leader.hear(follower.reading()).unwrap();
         assert!(leader.absence().is_some() && leader.reading().is_none());
+    }
+
+    #[test]
+    fn clocks_that_drifted_apart_while_a_voter_was_cut_off_show_no_absence() {
+        let week = Duration::from_secs(7 * 86_400);
+        let running = |common, silence| {
+            let voter = AbsenceDetector::default();
+            voter.begin();
+            voter.run();
+            voter.look(|clocks| (clocks.common, clocks.silence) = (Some(common), silence));
+            voter
+        };
+        for (counted, was_away) in [(week + week / 10_000, false), (week - week / 10_000, false), (week / 2, true)] {
+            for speaks_first in [false, true] {
+                let (cut_off, other) = (running(counted, counted), running(week, Duration::ZERO));
+                let [first, second] = if speaks_first { [&cut_off, &other] } else { [&other, &cut_off] };
+                for (speaker, hearer) in [(first, second), (second, first), (first, second)] {
+                    let _ = hearer.hear(speaker.reading());
+                }
+                assert_eq!((cut_off.absence().is_some(), other.absence()), (was_away, None), "{counted:?}");
+            }
+        }
     }
 }

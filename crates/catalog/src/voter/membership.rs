@@ -314,10 +314,10 @@ impl Membership {
     /// Answers another voter's messages, one after the other.
     pub async fn serve(&self, node: &CatalogNode, from: NodeId, mut channel: Channel) -> Result<()> {
         loop {
-            let (reading, message) = receive(&mut channel).await?;
+            let (reading, message): (Option<_>, _) = receive(&mut channel).await?;
             let answer = async {
                 self.check_caller(node, from).await?;
-                self.absence.hear(reading)?;
+                self.absence.hear(reading.filter(|_| self.voter().is_none_or(|voter| voter.heeds(from, &message))))?;
                 self.answer(node, from, message, &mut channel).await
             };
             let answer = answer.await.unwrap_or_else(|error| model::encode(&Err::<(), _>(error)));

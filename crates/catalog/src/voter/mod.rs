@@ -29,6 +29,7 @@ use self::{
     epochs::Proposal,
     leader::Office,
     machine::Machine,
+    network::Message,
     vote_fence::{VoteFence, can_be_outnumbered},
 };
 use crate::{
@@ -111,6 +112,19 @@ impl Voter {
         }
         self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
         Some(is_stranger())
+    }
+
+    /// Whether the sender's clock counts. A node that lost its vote while it was cut off goes on calling, with a clock that
+    /// may be from before all voters restarted. But a candidate or leader may have got its vote since this voter's last entry.
+    fn heeds(&self, from: NodeId, message: &Message) -> bool {
+        let is_current = |vote: &Vote| vote.leader_id >= self.raft.metrics().borrow_watched().vote.leader_id;
+        self.raft.voter_ids().any(|voter| voter == from)
+            || match message {
+                Message::Vote(request, _) => is_current(&request.vote),
+                Message::Append(request) => is_current(&request.vote),
+                Message::Image(vote, _) => is_current(vote),
+                _ => false,
+            }
     }
 
     /// None if another voter should be asked. Only the leader says no, since any other may be the one that is wrong.

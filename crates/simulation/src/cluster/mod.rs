@@ -59,7 +59,7 @@ pub struct Cluster {
     machines: Vec<Machine>,
     root: PathBuf,
     dirs: usize,
-    has_clones: bool,
+    pub has_clones: bool,
 }
 
 #[derive(Default)]
