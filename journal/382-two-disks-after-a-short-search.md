@@ -14,4 +14,4 @@ In `catalog`, `a_writer_is_told_if_a_restart_leaves_its_segment_with_two_holders
 **A failed attempt.** Refusing this of every commit broke a fault test whose writer cannot copy files. So the writer asks for it, with `Change::KeepThreeHolders`.
 
 **Cost.** Only while a segment would stay on two disks: up to five seconds for a slow node, and a call to the leader every 200 ms meanwhile. Not measured. The `catalog` and `wire` formats changed.
-A node that is unwell, or suspected for a lossy link, still counts as unable to take a copy.
+A node that is unwell counts as unable to take a copy. For lossy links, see [391](391-two-disks-beside-a-lossy-or-stalled-node.md).

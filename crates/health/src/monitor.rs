@@ -256,6 +256,11 @@ impl Monitor {
         self.suspicions.contains_key(&node) || self.unwell.contains_key(&node)
     }
 
+    /// As `is_suspected`, but not for a lossy link, over which work still gets done.
+    pub fn is_silent_or_unwell(&self, node: NodeId) -> bool {
+        self.suspicions.get(&node).is_some_and(|it| !it.outlasts_answers) || self.unwell.contains_key(&node)
+    }
+
     pub fn suspected(&self) -> Vec<NodeId> {
         BTreeSet::from_iter(self.suspicions.keys().chain(self.unwell.keys()).copied()).into_iter().collect()
     }

@@ -60,7 +60,7 @@ impl Shards {
         .await
     }
 
-    async fn split(&self, shard: &Shard, cuts: &[u64], pace: Pace) -> Result<()> {
+    pub(crate) async fn split(&self, shard: &Shard, cuts: &[u64], pace: Pace) -> Result<()> {
         let catalog = &self.0.catalog;
         // The split itself divides the listing of a file that is lost.
         let down = catalog.pin().await?.down().to_vec();

@@ -32,18 +32,33 @@ const SEARCH_LIMIT: Duration = STRAGGLER_WAIT.saturating_mul(2);
 /// How long a node that has let a request run out of time is not waited for again, unless it finishes a copy meanwhile.
 const STALL_REMEMBERED: Duration = STRAGGLER_WAIT.saturating_mul(2);
 
-/// The nodes that keep their connections alive but have finished no copy in time, and since when. Without this, each of a
-/// write's segments would find that out anew.
+/// A node that has stalled is still asked for a copy that no other can take. It gets this long, and as long a rest if it fails.
+pub(crate) const SHORT_TRY: Duration = PROMISED_DELAY;
+
+/// The nodes that keep their connections alive but have finished no copy in time. Without this, each of a write's segments
+/// would find that out anew.
 #[derive(Default)]
-pub(crate) struct Stalls(Mutex<BTreeMap<NodeId, Instant>>);
+pub(crate) struct Stalls(Mutex<BTreeMap<NodeId, Stall>>);
+
+struct Stall {
+    first: Instant,
+    last: Instant,
+}
 
 impl StorageNode {
     pub fn has_stalled(&self, node: NodeId) -> bool {
-        self.stalls.0.lock().get(&node).is_some_and(|since| since.elapsed() < STALL_REMEMBERED)
+        self.stalls.0.lock().get(&node).is_some_and(|stall| stall.first.elapsed() < STALL_REMEMBERED)
+    }
+
+    fn has_just_stalled(&self, node: NodeId) -> bool {
+        self.stalls.0.lock().get(&node).is_some_and(|stall| stall.last.elapsed() < SHORT_TRY)
     }
 
     pub fn note_stall(&self, node: NodeId) {
-        self.stalls.0.lock().insert(node, Instant::now());
+        let (mut stalls, now) = (self.stalls.0.lock(), Instant::now());
+        // Short tries do not put off the next full one, which a large file may need.
+        let first = stalls.get(&node).map(|stall| stall.first).filter(|first| first.elapsed() < STALL_REMEMBERED);
+        stalls.insert(node, Stall { first: first.unwrap_or(now), last: now });
     }
 
     pub fn note_copy(&self, node: NodeId) {
@@ -106,8 +121,13 @@ impl Shards {
             }
             let Some(stand_in) = find(&latest) else { continue };
             tried.insert(node);
-            match timeout(STRAGGLER_WAIT, copy(stand_in)).await {
-                Ok(copied) => holders.extend(copied.is_ok().then_some(stand_in)),
+            let limit = if self.0.has_stalled(node) { SHORT_TRY } else { STRAGGLER_WAIT };
+            match timeout(limit, copy(stand_in)).await {
+                Ok(Ok(())) => {
+                    self.0.note_copy(node);
+                    holders.push(stand_in);
+                }
+                Ok(Err(_)) => {}
                 Err(_) => self.0.note_stall(node),
             }
         }
@@ -150,12 +170,13 @@ impl Shards {
         }
     }
 
-    /// Takes out the nodes that are known to be down, silent, unwell or stalled.
+    /// Takes out the nodes that are known to be down, silent or unwell, or have just stalled. One on a lossy link stays.
     async fn retain_living(&self, nodes: &mut Vec<NodeId>) {
-        let is_suspected = |node| self.0.transport.health().read(|monitor| monitor.is_suspected(node));
-        nodes.retain(|&node| !is_suspected(node) && !self.0.has_stalled(node));
+        let is_out = |node| self.0.transport.health().read(|monitor| monitor.is_silent_or_unwell(node));
+        nodes.retain(|&node| !is_out(node) && !self.0.has_just_stalled(node));
+        // It is only advice, so it must not use up the time that a commit keeps for learning its outcome.
         if !nodes.is_empty()
-            && let Ok(Ok(pin)) = timeout(LEADER_ANSWER, self.0.catalog.pin()).await
+            && let Ok(Ok(pin)) = timeout(LEADER_ANSWER, Deadline::default().within(self.0.catalog.pin())).await
         {
             nodes.retain(|node| !pin.down().contains(node));
         }

@@ -1,6 +1,12 @@
 //! Files on their way between nodes. A file gets its name only once all of it has arrived and matches its checksum.
 
-use std::{fs::File, io::Write, os::unix::fs::FileExt, sync::atomic::Ordering};
+use std::{
+    fs::File,
+    io::Write,
+    os::unix::fs::FileExt,
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use catalog::{MemberState, Segment};
 use health::{Mark, Monitor};
@@ -9,6 +15,8 @@ use model::{Error, NodeId, Replica, Result, SqlState, TableId, Version, hash::ra
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::{Fingerprint, NewFile, open_file};
+use timeouts::{DEADLINE_TICK, STRAGGLER_WAIT, ticks};
+use tokio::time::timeout;
 use transport::{Channel, Service};
 
 use crate::{
@@ -90,7 +98,7 @@ impl Shards {
         if channel.send(model::encode(&answer)).await.is_ok()
             && let Some((file, bytes, pace)) = wanted
         {
-            let _ = self.send_file(&mut channel, &file, bytes, pace).await;
+            let _ = self.send_file(&mut channel, &file, bytes, pace, || ()).await;
         }
     }
 
@@ -98,20 +106,41 @@ impl Shards {
         self.0.request(node, self.0.transport.call(node, Service::Shards, request)).await
     }
 
-    /// Returns once the segment is durable in the replica.
+    /// Returns once the segment is durable in the replica. It may take any time, but fails if the node stops taking bytes,
+    /// or has them all and does not answer.
     pub(crate) async fn store(&self, segment: &Segment, source: &File, replica: Replica) -> Result<()> {
-        self.0.request(replica.node, self.send_to_store(segment, source, replica)).await?;
+        let has_moved = AtomicBool::new(false);
+        let storing = async {
+            let sending = self.send_to_store(segment, source, replica, || has_moved.store(true, Ordering::Relaxed));
+            let (mut sending, mut idle_ticks) = (pin!(sending), 0);
+            while idle_ticks < ticks(STRAGGLER_WAIT, DEADLINE_TICK) {
+                match timeout(DEADLINE_TICK, &mut sending).await {
+                    Ok(outcome) => return outcome,
+                    Err(_) if has_moved.swap(false, Ordering::Relaxed) => idle_ticks = 0,
+                    Err(_) => idle_ticks += 1,
+                }
+            }
+            self.0.note_stall(replica.node);
+            Err(Error::unreachable(replica.node, "a copy to it has made no progress"))
+        };
+        self.0.request(replica.node, storing).await?;
         self.0.note_copy(replica.node);
         Ok(())
     }
 
-    async fn send_to_store(&self, segment: &Segment, source: &File, replica: Replica) -> Result<()> {
+    async fn send_to_store(
+        &self,
+        segment: &Segment,
+        source: &File,
+        replica: Replica,
+        on_chunk: impl Fn(),
+    ) -> Result<()> {
         let mut channel = self.0.transport.open(replica.node, Service::Shards);
         let sending = async {
             channel
                 .send(model::encode(&Request::Store(FileId::in_replica(segment, replica), fingerprint(segment))))
                 .await?;
-            self.send_file(&mut channel, source, segment.bytes, Pace::Full).await
+            self.send_file(&mut channel, source, segment.bytes, Pace::Full, on_chunk).await
         };
         let sent = sending.await;
         // A receiver that gave up, as on a full disk, has said why. Ending our side makes sure that it does not wait.
@@ -273,12 +302,20 @@ impl Shards {
         new.persist(path).await.inspect(|()| health.update_quietly(Monitor::synced))
     }
 
-    async fn send_file(&self, channel: &mut Channel, file: &File, bytes: u64, pace: Pace) -> Result<()> {
+    async fn send_file(
+        &self,
+        channel: &mut Channel,
+        file: &File,
+        bytes: u64,
+        pace: Pace,
+        on_chunk: impl Fn(),
+    ) -> Result<()> {
         for offset in (0..bytes).step_by(CHUNK_BYTES as usize) {
             let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
             memory::file_call(|| file.read_exact_at(&mut chunk, offset))?;
             self.0.throttle.pass(chunk.len() as u64, pace).await;
             channel.send(chunk.into()).await?;
+            on_chunk();
         }
         Ok(())
     }

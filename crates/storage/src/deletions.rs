@@ -118,7 +118,7 @@ impl Scanner {
         self.integers(files, 0..2, Expr::all(from.into_iter().chain(to)), account, repair)
     }
 
-    /// Some bigint columns of the files, in order and with no row deleted.
+    /// Some bigint columns of the files, in order, with no row deleted, and with all rows of a part's file.
     fn integers(
         &self,
         files: Vec<(usize, SegmentFile)>,
@@ -130,7 +130,8 @@ impl Scanner {
         let delivered: Vec<_> = positions.clone().map(bigint).collect();
         let scan =
             Scan { table: TableId(0), columns: positions.zip(delivered.clone()).collect(), filter, shards: None };
-        let (listed_at, files): (Vec<_>, Vec<_>) = files.into_iter().unzip();
+        let whole = |(position, file)| (position, SegmentFile { part_key: Vec::new(), ..file });
+        let (listed_at, files): (Vec<_>, Vec<_>) = files.into_iter().map(whole).unzip();
         let repair = Arc::new(move |position: usize| repair(listed_at[position]));
         Ok(self.scan(files, ScanRequest::new(&scan, &delivered, Vec::new())?, 1, account, repair)?.0.remove(0))
     }

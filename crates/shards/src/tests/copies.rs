@@ -4,7 +4,13 @@ use timeouts::{ABORT_COMMIT_WITH, Deadline};
 use transport::Service;
 
 use super::*;
-use crate::{place::Place, release::Release, stand_in::choose, throttle::Pace, transfer::Request};
+use crate::{
+    place::Place,
+    release::Release,
+    stand_in::{SHORT_TRY, choose},
+    throttle::Pace,
+    transfer::Request,
+};
 
 impl Cluster {
     /// As if each node had looked for lost files, without which it answers no probe.
@@ -230,12 +236,80 @@ async fn a_commit_of_many_segments_waits_only_once_for_a_node_that_finishes_no_c
 async fn a_commit_that_waits_in_vain_for_replicas_keeps_the_time_to_learn_that_it_failed() {
     let cluster = Cluster::start(3, Distribution::Replicated).await;
     let (intent, mut written) = cluster.write(0, rows(0..1000, 1)).await.unwrap();
-    written.segments[0].holders.truncate(1);
-    let left = ABORT_COMMIT_WITH + Duration::from_secs(1);
-    [1, 2].into_iter().for_each(|node| cluster.answer_only_probes(node, left / 3 + Duration::from_millis(100)));
+    // One holder, named three times so that nothing is copied before the first proposal.
+    let holders = &mut written.segments[0].holders;
+    *holders = vec![holders[0]; 3];
+    for node in &cluster.nodes[1..] {
+        node.0.transport.serve(Service::Shards, |_, channel| async move {
+            let _open = channel;
+            tokio::time::sleep(Duration::from_secs(2)).await
+        });
+    }
+    // The commit asks for `stop` at each step: a proposal, a round of copies that starts with little time, and a proposal.
+    let (deadline, steps) = (Deadline::default(), parking_lot::Mutex::new(Vec::new()));
+    let stop = || {
+        let mut steps = steps.lock();
+        steps.push((deadline.left(), tokio::time::Instant::now()));
+        if steps.len() == 2 {
+            deadline.set_left(ABORT_COMMIT_WITH + Duration::from_secs(1));
+        }
+        std::future::pending()
+    };
     let writes = vec![(cluster.table.clone(), written)];
-    let commit = cluster.nodes[0].commit(&intent, cluster.all_started, writes, Vec::new());
-    assert_eq!(Deadline::with_left(left).within(commit).await.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
+    let commit = cluster.nodes[0].commit_unless(&intent, cluster.all_started, writes, Vec::new(), stop);
+    let error = deadline.clone().within(commit).await.unwrap_err();
+    let (left, proposed) = steps.lock()[2];
+    assert!(left >= ABORT_COMMIT_WITH, "{left:?}");
+    // On a very busy machine, the catalog may really take all of that time.
+    let was_slow = error.state == SqlState::COMPLETION_UNKNOWN && proposed.elapsed() >= ABORT_COMMIT_WITH;
+    assert!(error.state == SqlState::SERIALIZATION_FAILURE || was_slow, "{error}");
+}
+
+/// The third node of three takes longer for a request than a suspect is waited for.
+async fn holders_beside_slow_node(doubt: impl AsyncFnOnce(&Shards, NodeId)) -> usize {
+    let cluster = Cluster::start(3, Distribution::Replicated).await;
+    cluster.answer_probes();
+    cluster.before_each_request(2, || tokio::time::sleep(Duration::from_millis(300)));
+    doubt(&cluster.nodes[0], cluster.nodes[2].0.me).await;
+    cluster.write(0, rows(0..1000, 1)).await.unwrap().1.segments[0].holders.len()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_on_a_lossy_link_takes_the_third_copy_if_no_other_can() {
+    let hear_of_loss = async |writer: &Shards, node| {
+        let bulletin = health::Bulletin { lossy: vec![node], ..Default::default() };
+        writer.0.transport.health().update(|monitor| monitor.hear(writer.0.me, bulletin))
+    };
+    assert_eq!(holders_beside_slow_node(hear_of_loss).await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_got_over_a_stall_takes_the_third_copy_if_no_other_can() {
+    let stall = async |writer: &Shards, node| {
+        writer.0.note_stall(node);
+        tokio::time::sleep(SHORT_TRY).await
+    };
+    // On a very busy machine, the short try may run out.
+    for _ in 0..5 {
+        if holders_beside_slow_node(stall).await == 3 {
+            return;
+        }
+    }
+    panic!("every write was on two disks");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_whose_majority_finishes_no_copy_goes_to_stand_ins_or_fails() {
+    let write_among = async |nodes| {
+        let cluster = Cluster::start(nodes, Distribution::Replicated).await;
+        cluster.answer_probes();
+        let holders = cluster.load(0, 0..1000).await.remove(0).holders;
+        holders[1..].iter().for_each(|it| cluster.answer_only_probes(cluster.position(it.node), Duration::MAX));
+        let write = cluster.write(cluster.position(holders[0].node), rows(0..1000, 1));
+        let written = tokio::time::timeout(GIVE_UP_AFTER, write).await.unwrap();
+        written.map(|(_, written)| written.segments[0].holders.len()).map_err(|error| error.state)
+    };
+    assert_eq!(tokio::join!(write_among(3), write_among(5)), (Err(SqlState::NODE_UNAVAILABLE), Ok(3)));
 }
 
 /// The others are listed for the segment, but what they have is damaged. The file of the one that leaves is sound.

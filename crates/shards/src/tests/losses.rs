@@ -18,6 +18,40 @@ impl Cluster {
         contents
     }
 
+    /// Deletes the rows at these positions of a loaded segment, which has `ids`.
+    async fn delete(&self, loaded: &Segment, ids: &[i64], positions: impl Iterator<Item = usize>) -> Vec<Segment> {
+        let (node, account, RowId { write, number }) = (&self.nodes[0], self.governor.account(), loaded.ids.first);
+        let (keys, numbers): (Vec<_>, Vec<_>) = positions.map(|at| (ids[at], number as i64 + at as i64)).unzip();
+        let hashes = key_hashes(&[Arc::new(Int64Array::from(keys))], numbers.len()).into_iter().map(|it| it as i64);
+        let columns = [vec![write as i64; numbers.len()], numbers, hashes.collect()];
+        let columns = columns.map(|values| Arc::new(Int64Array::from(values)) as ArrayRef).to_vec();
+        let (intent, latest) = (node.0.catalog.begin_write().await.unwrap(), node.0.catalog.latest());
+        let mut load = Load::new(node, &latest, &self.table, intent.id(), &account);
+        let named = RecordBatch::try_new(schema_of([Type::BigInt; 3]), columns).unwrap();
+        load.put(SegmentKind::Deletions, &named).await.unwrap();
+        let written = load.finish().await.unwrap();
+        let (segments, writes) = (written.segments.clone(), vec![(self.table.clone(), written)]);
+        node.commit(&intent, latest.version(), writes, Vec::new()).await.unwrap();
+        segments
+    }
+
+    async fn put_back(&self, segment: &Segment, contents: &[u8]) {
+        let (catalog, replica) = (&self.nodes[0].0.catalog, segment.holders[0]);
+        fs::write(self.path(segment, replica), contents).unwrap();
+        let (latest, segments) = (catalog.latest(), vec![(segment.table, segment.id)]);
+        let hold =
+            |it: &Shard| Step::Hold { shard: it.id, replica, segments: segments.clone(), confirmed: latest.version() };
+        catalog.take_steps(latest.shard_map().shards.iter().map(hold).collect()).await.unwrap();
+    }
+
+    async fn count_at(&self, snapshot: &Arc<catalog::Snapshot>) -> usize {
+        let scan = Scan { table: self.table.id, columns: Vec::new(), filter: Expr::TRUE, shards: None };
+        let all = snapshot.shard_map().shards.iter().map(|shard| shard.id).collect();
+        let (request, account) = (crate::ScanRequest::new(&scan, &[], Vec::new()).unwrap(), self.governor.account());
+        let streams = self.nodes[0].scan(snapshot, &scan, request, all, 3, &account).await.unwrap().0;
+        stream::select_all(streams).try_fold(0, async |rows, batch| Ok(rows + batch.num_rows())).await.unwrap()
+    }
+
     async fn split_at(&self, at: Vec<u64>) {
         let catalog = &self.nodes[0].0.catalog;
         let shard = catalog.latest().shard_at(at[0]).id;
@@ -49,16 +83,7 @@ async fn a_shard_is_split_although_files_are_lost_and_each_row_counts_once_when_
     // Every tenth row of that segment is deleted.
     let ids = cluster.ids(0, Some(vec![loaded.shard])).await.unwrap();
     let deleted = Int64Array::from_iter_values(ids.iter().copied().step_by(10));
-    let hashes = key_hashes(&[Arc::new(deleted.clone())], deleted.len()).into_iter().map(|hash| hash as i64);
-    let RowId { write, number } = loaded.ids.first;
-    let numbers = (number as i64..).step_by(10).take(deleted.len());
-    let columns = [vec![write as i64; deleted.len()], numbers.collect(), hashes.collect()];
-    let columns = columns.map(|values| Arc::new(Int64Array::from(values)) as ArrayRef).to_vec();
-    let (intent, latest) = (catalog.begin_write().await.unwrap(), catalog.latest());
-    let mut load = Load::new(node, &latest, &cluster.table, intent.id(), &account);
-    let named = RecordBatch::try_new(schema_of([Type::BigInt; 3]), columns).unwrap();
-    load.put(SegmentKind::Deletions, &named).await.unwrap();
-    let vector = cluster.commit(0, (intent, load.finish().await.unwrap())).await.remove(0);
+    let vector = cluster.delete(&loaded, &ids, (0..ids.len()).step_by(10)).await.remove(0);
     let live = Vec::from_iter((0..50_000).filter(|id| deleted.values().binary_search(id).is_err()));
 
     let files = [(&loaded, cluster.lose(&loaded).await), (&vector, cluster.lose(&vector).await)];
@@ -111,4 +136,70 @@ async fn the_small_segments_beside_one_that_is_lost_are_merged() {
     let account = cluster.governor.account();
     assert_eq!(cluster.nodes[0].compact(cluster.table.id, &mut Vec::new(), Pace::Full, &account).await, Ok(true));
     assert_eq!(cluster.listed(lost.shard).await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn parts_keep_their_rows_through_deletes_cuts_compactions_and_sweeps_and_for_older_snapshots() {
+    let cluster = Cluster::start(1, hashed()).await;
+    let (node, account) = (&cluster.nodes[0], cluster.governor.account());
+    let (catalog, table) = (&node.0.catalog, cluster.table.id);
+    let (intent, mut written) = cluster.write(0, rows(0..20_000, 1)).await.unwrap();
+    written.number_rows(&mut 0);
+    let loaded = cluster.commit(0, (intent, written)).await.remove(0);
+    let ids = cluster.ids(0, Some(vec![loaded.shard])).await.unwrap();
+    let at = |eighths: u64| loaded.hashes.0 + (loaded.hashes.1 - loaded.hashes.0) / 8 * eighths;
+    let delete = async |round: usize| cluster.delete(&loaded, &ids, (round..ids.len()).step_by(20)).await;
+    let live = |rounds: usize| {
+        Vec::from_iter((0..20_000).filter(|id| !ids.binary_search(id).is_ok_and(|at| at % 20 < rounds)))
+    };
+    let mut pins = Vec::new();
+    let mut check = async |rounds| {
+        let live = live(rounds);
+        cluster.sweep().await;
+        cluster.assert_shards_hold(&live).await;
+        pins.push((catalog.pin().await.unwrap(), live.len()));
+        for (pin, rows) in &pins {
+            assert_eq!((cluster.count_at(pin.snapshot()).await, pin.snapshot().rows(table)), (*rows, *rows as u64));
+        }
+    };
+    let split_while_lost = async |shard, at| {
+        let mut files = Vec::new();
+        for segment in cluster.listed(shard).await {
+            files.push((cluster.lose(&segment).await, segment));
+        }
+        cluster.split_at(at).await;
+        cluster.sweep().await;
+        for (contents, segment) in files {
+            cluster.put_back(&segment, &contents).await;
+        }
+    };
+
+    // More vectors than a window lists. The first part has no row but the one with the lowest hash.
+    for round in 0..9 {
+        delete(round).await;
+    }
+    check(9).await;
+    split_while_lost(loaded.shard, vec![loaded.hashes.0 + 1, at(2), at(4)]).await;
+    check(9).await;
+    delete(9).await;
+    check(10).await;
+
+    // Some parts are rewritten, and the result is lost and split in its turn.
+    let shard_at = |hash| catalog.latest().shard_at(hash).id;
+    node.compact(table, &mut vec![shard_at(at(1)), shard_at(at(3))], Pace::Full, &account).await.unwrap();
+    check(10).await;
+    split_while_lost(shard_at(at(5)), vec![at(6)]).await;
+    delete(10).await;
+    check(11).await;
+
+    // Parts that are back are cut like any segment.
+    let shard = shard_at(at(2));
+    let latest = catalog.take_steps(vec![Step::Cut { shard, at: vec![at(3)] }]).await.unwrap();
+    node.split(latest.shard(shard).unwrap(), &[at(3)], Pace::Full).await.unwrap();
+    assert_ne!(shard_at(at(2)), shard_at(at(3)));
+    check(11).await;
+
+    eventually(async || node.compact(table, &mut Vec::new(), Pace::Full, &account).await == Ok(false)).await;
+    check(11).await;
+    assert_eq!(catalog.latest().size(table).correction_rows, 0);
 }
