@@ -4,7 +4,7 @@
 
 **Cause.** An aggregation adds rows as they arrive from many nodes and threads.
 
-**Fix.** Such a sum is computed by a window over each group, in the subquery's order, and the aggregation picks its result. A window's own sum follows that order among peers. A frame whose start moves still adds in another order than PostgreSQL, and so do `DISTINCT` and variances.
+**Fix.** Such a sum is computed by a window over each group, in the subquery's order, and the aggregation picks its result. A window's own sum follows that order among peers. For a frame whose start moves and for `DISTINCT`, see [487](487-floats-in-a-moving-frame.md).
 
 **Test.** `tests/sql/ordered_rows.slt`.
 

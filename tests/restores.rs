@@ -304,6 +304,14 @@ async fn the_longest_view_that_is_accepted_is_restored() {
 }
 
 #[tokio::test]
+async fn the_longest_query_of_a_view_is_restored_although_a_backup_puts_a_blank_before_it() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let query = format!("(SELECT '{}' AS a)", "x".repeat((256 << 10) - "(SELECT '' AS a)".len()));
+    cluster.connect(1).await.run(&format!("CREATE VIEW v AS{query}")).await;
+    comes_back(&cluster, REFERENCE, "SELECT length(a) FROM v").await;
+}
+
+#[tokio::test]
 async fn a_view_that_has_outgrown_its_statement_is_restored() {
     let cluster = Cluster::start_with(1, REFERENCE).await;
     let (client, column) = (cluster.connect(1).await, "c".repeat(60));

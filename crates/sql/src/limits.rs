@@ -17,6 +17,9 @@ pub const BYTES_PER_TOKEN: usize = 1000;
 pub const BYTES_PER_INSERT_TOKEN: usize = 300;
 pub const BYTES_PER_TEXT_BYTE: usize = 16;
 
+/// A column in the SOURCES of a view is at least two raw tokens, and takes about 80 bytes however short its name is.
+pub const BYTES_PER_SOURCE_TOKEN: usize = 32;
+
 /// Beside its tokens. `sqlparser`'s nodes for a query have room for every clause of every dialect.
 pub const BYTES_PER_QUERY: usize = 16 << 10;
 

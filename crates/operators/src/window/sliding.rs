@@ -8,7 +8,12 @@ use memory::Reservation;
 use model::{Aggregate, Error, Result, SqlState, Type};
 
 use super::tape::{Cursor, Tape};
-use crate::accumulator::{self, Accumulator, WithAccumulator};
+use crate::{
+    accumulator::{self, Accumulator, WithAccumulator},
+    workers::yield_if_due,
+};
+
+const ROWS_PER_CHECK: u64 = 1 << 16;
 
 /// A frame's text may always be this long, and may never be longer than PostgreSQL's values.
 const TEXT_BYTES: Range<usize> = 4 << 20..1 << 30;
@@ -19,12 +24,15 @@ pub trait Sliding: Send + Sync {
 }
 
 pub fn aggregate(tape: &Tape, function: Aggregate, column: usize, ty: Type) -> Box<dyn Sliding + '_> {
-    struct Maker<'a>(&'a Tape, usize, Type);
+    struct Maker<'a>(&'a Tape, usize, Type, bool);
     impl<'a> WithAccumulator for Maker<'a> {
         type Made = Box<dyn Sliding + 'a>;
 
         fn with<A: Accumulator>(self) -> Self::Made {
-            let Self(tape, column, ty) = self;
+            let Self(tape, column, ty, adds_floats) = self;
+            if adds_floats {
+                return Box::new(InOrder::<A> { ty, singles: Singles::new(tape, column), last: Default::default() });
+            }
             Box::new(TwoStacks::<A> {
                 ty,
                 front: Singles::new(tape, column),
@@ -38,10 +46,66 @@ pub fn aggregate(tape: &Tape, function: Aggregate, column: usize, ty: Type) -> B
             })
         }
     }
-    accumulator::choose(function, ty, Maker(tape, column, ty))
+    let adds_floats = function == Aggregate::Sum && matches!(ty, Type::Real | Type::Double);
+    accumulator::choose(function, ty, Maker(tape, column, ty, adds_floats))
 }
 
-/// Nothing is ever subtracted, so this serves minimums and floats as well as counts.
+/// A sum of floats depends on the order of its terms. So, as in PostgreSQL, a frame is added from its first row on,
+/// unless it starts where the frame before it did.
+struct InOrder<'a, A> {
+    ty: Type,
+    singles: Singles<'a, A>,
+    last: (Range<u64>, A),
+}
+
+impl<A: Accumulator> Sliding for InOrder<'_, A> {
+    fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
+        let work = async move {
+            // Each different frame with its sum, and the first row that it adds to nothing or to the sum before it.
+            let mut sums = vec![(self.last.0.clone(), self.last.1.clone(), self.last.0.end)];
+            let mut places = Vec::with_capacity(frames.len());
+            for frame in frames {
+                let before = &sums[sums.len() - 1].0;
+                if frame != before {
+                    let first = if frame.start == before.start { before.end } else { frame.start };
+                    sums.push((frame.clone(), A::default(), first));
+                }
+                places.push(sums.len() - 1);
+            }
+            // Block by block, so that each is loaded once.
+            let end = sums[sums.len() - 1].0.end;
+            let mut row = sums[1..].iter().map(|(.., first)| *first).min().unwrap_or(end);
+            while row < end {
+                self.singles.load(row).await?;
+                let (block, mut unchecked_rows) = (self.singles.cursor.rows.clone(), 0);
+                for at in 1..sums.len() {
+                    let (frame, first) = (sums[at].0.clone(), sums[at].2);
+                    let rows = first.max(block.start)..frame.end.min(block.end);
+                    if rows.is_empty() {
+                        continue;
+                    }
+                    let goes_on = rows.start == first && first > frame.start;
+                    let mut sum = sums[at - usize::from(goes_on)].1.clone();
+                    unchecked_rows += rows.end - rows.start;
+                    self.singles.of(rows).iter().for_each(|single| sum.merge(single));
+                    sums[at].1 = sum;
+                    if unchecked_rows > ROWS_PER_CHECK {
+                        unchecked_rows = 0;
+                        memory::check()?;
+                        yield_if_due().await;
+                    }
+                }
+                row = block.end;
+            }
+            let results: Vec<_> = places.into_iter().map(|at| sums[at].1.clone()).collect();
+            self.last = sums.pop().map(|(frame, sum, _)| (frame, sum)).unwrap_or_default();
+            A::finish(&results, self.ty)
+        };
+        work.boxed()
+    }
+}
+
+/// Nothing is ever subtracted, so this serves minimums as well as counts.
 ///
 /// A frame is split at `middle`. The rows after it are merged as they enter. Those before it were merged backwards, so
 /// that the aggregate from any row to the middle is at hand. When the start passes the middle, the middle jumps to the

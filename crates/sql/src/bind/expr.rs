@@ -23,7 +23,13 @@ impl Binder<'_> {
     pub fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
         use ast::Expr as E;
         match expr {
-            E::Identifier(name) => self.mention(std::slice::from_ref(name)),
+            E::Identifier(name) => self.mention(std::slice::from_ref(name)).or_else(|error| {
+                // The parser takes these two calls for names.
+                match (identifier(name).as_str(), name.quote_style) {
+                    (call @ ("current_schema" | "current_role"), None) => self.call(call, Vec::new()),
+                    _ => Err(error),
+                }
+            }),
             E::CompoundIdentifier(parts) => self.mention(parts),
             E::Nested(inner) => self.expr(inner),
             E::Value(value) => self.literal(&value.value),

@@ -188,6 +188,7 @@ impl Binder<'_> {
         let set = (sets.len() > 1).then(|| self.builder.expand_sets(plan, &mut keys, &sets, &mut calls));
         let all_keys = set.iter().chain(&keys).copied().collect_vec();
         self.builder.add_floats_in_order(plan, &all_keys, &mut plain);
+        self.builder.add_distinct_floats(plan, &all_keys, &mut distinct_calls);
         *plan = self.builder.aggregate(tree::take(plan), all_keys, plain, distinct_calls);
         let groupings = std::mem::take(&mut self.block().groupings).into_iter();
         let originals = exprs.iter().map(|key| self.original(key).clone()).collect_vec();

@@ -3,8 +3,6 @@
 //! In PostgreSQL, a column that CREATE TABLE AS makes from one rounds all that is written to it later. Our columns cannot,
 //! so that statement is refused. The precision passes through whatever picks one of several values.
 
-use std::ops::ControlFlow;
-
 use model::{Expr, Type};
 use sqlparser::ast;
 
@@ -17,19 +15,10 @@ impl Binder<'_> {
         let item = unnested(item);
         let picks = matches!(item, ast::Expr::Case { .. } | ast::Expr::Subquery(_))
             || ["coalesce", "nullif", "greatest", "least"].iter().any(|name| plain_call(item, name).is_some());
-        let rounds = |part: &ast::Expr| match part {
-            ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. })
-                if matches!(cast_type(data_type), Ok((_, Some(..6)))) =>
-            {
-                ControlFlow::Break(())
-            }
-            _ => ControlFlow::Continue(()),
-        };
         self.builder.scales.is_some()
             && picks
             && matches!(bound.ty(), Type::Timestamp | Type::TimestampTz | Type::Interval)
-            && (self.reads_rounded_time(bound)
-                || !matches!(item, ast::Expr::Subquery(_)) && ast::visit_expressions(item, rounds).is_break())
+            && (self.reads_rounded_time(bound) || is_always_rounded(item))
     }
 
     pub fn reads_rounded_time(&self, expr: &Expr) -> bool {
@@ -41,6 +30,23 @@ impl Binder<'_> {
         if self.builder.scales.is_some() && self.reads_rounded_time(source) {
             let is_time = matches!(column.ty, Type::Timestamp | Type::TimestampTz | Type::Interval);
             self.builder.note_scale(column, is_time.then_some(Scale::Seconds));
+        }
+    }
+}
+
+/// Whether every value that it can pick is written with a precision. One without is enough for the column to have none.
+fn is_always_rounded(item: &ast::Expr) -> bool {
+    match unnested(item) {
+        ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
+            matches!(cast_type(data_type), Ok((_, Some(..6))))
+        }
+        ast::Expr::Case { conditions, else_result: Some(other), .. } => {
+            conditions.iter().map(|arm| &arm.result).chain([&**other]).all(is_always_rounded)
+        }
+        call => {
+            let picked = ["coalesce", "greatest", "least"].iter().find_map(|name| plain_call(call, name));
+            let picked = picked.or_else(|| Some(vec![*plain_call(call, "nullif")?.first()?]));
+            picked.is_some_and(|args| args.into_iter().all(is_always_rounded))
         }
     }
 }

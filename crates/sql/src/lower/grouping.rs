@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use model::{
-    Aggregate, AggregateCall, Column, Comparison, Expr, Function, Type, Value,
+    Aggregate, AggregateCall, Column, Comparison, Expr, Function, SortKey, Type, Value,
     logical::{Bound, Frame, JoinKind, Logical, Window, WindowCall, WindowFunction},
 };
 
@@ -68,6 +68,17 @@ impl Builder {
             order.retain(|key| !keys.contains(&key.column));
             let window = Window { partition: tree::unique(keys.to_vec()), peer_keys: order.len(), order, calls: sums };
             *input = Logical::Window { input: Box::new(tree::take(input)), window };
+        }
+    }
+
+    /// PostgreSQL finds distinct values by sorting them, and so adds them from the least to the greatest.
+    pub fn add_distinct_floats(&mut self, input: &mut Logical, keys: &[Column], calls: &mut [AggregateCall]) {
+        let is_float = |call: &AggregateCall| matches!(call.output.ty, Type::Real | Type::Double);
+        for call in calls.iter_mut().filter(|call| call.function == Aggregate::Sum && is_float(call)) {
+            let number = self.number(input, WindowFunction::RowNumber, [keys, &call.args].concat(), Vec::new());
+            self.blank(input, [&mut *call].into_iter(), &Expr::from(number).compare(Comparison::Equal, bigint(1)));
+            call.order = vec![SortKey { column: call.args[0], descending: false, nulls_first: false }];
+            self.add_floats_in_order(input, keys, std::slice::from_mut(call));
         }
     }
 

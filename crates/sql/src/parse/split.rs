@@ -1,8 +1,8 @@
 //! Finds where statements end without making tokens, so that a long script or INSERT is never all tokens at once.
 
 use crate::limits::{
-    BYTES_PER_INSERT_TOKEN, BYTES_PER_QUERY, BYTES_PER_RAW_TOKEN, BYTES_PER_TEXT_BYTE, BYTES_PER_TOKEN,
-    MAX_PIECE_BYTES, ROWS_PIECE_BYTES,
+    BYTES_PER_INSERT_TOKEN, BYTES_PER_QUERY, BYTES_PER_RAW_TOKEN, BYTES_PER_SOURCE_TOKEN, BYTES_PER_TEXT_BYTE,
+    BYTES_PER_TOKEN, MAX_PIECE_BYTES, ROWS_PIECE_BYTES,
 };
 
 pub struct StatementText<'a> {
@@ -60,7 +60,7 @@ pub struct ViewText<'a> {
     pub sources: Option<&'a str>,
     /// What follows them, before AS.
     pub clauses: &'a str,
-    /// It runs to the end of the text.
+    /// It runs to the end of the text. The blank that a backup puts before it does not count towards its length.
     pub query: &'a str,
 }
 
@@ -82,7 +82,7 @@ pub fn view_text(text: &str) -> Option<ViewText<'_>> {
         } else if token.eq_ignore_ascii_case("as") {
             let head = &text[..head_end.unwrap_or(at)];
             let clauses = &text[listed.as_ref().map_or(head.len(), |listed| listed.end + 1)..at];
-            let (sources, query) = (listed.map(|listed| &text[listed]), &text[at + token.len()..]);
+            let (sources, query) = (listed.map(|listed| &text[listed]), text[at + token.len()..].trim_ascii_start());
             return Some(ViewText { head, sources, clauses, query });
         }
     }
@@ -123,7 +123,8 @@ pub fn memory_needed(text: &str) -> usize {
     };
     // One source is parsed at a time, and only its names are kept.
     let longest = items(sources).map(|item| weigh(item).1).max().unwrap_or(0);
-    let kept = sources.len() * BYTES_PER_TEXT_BYTE + items(sources).count() * BYTES_PER_TOKEN;
+    let names = items(sources).map(|item| BYTES_PER_TOKEN + weigh(item).1 * BYTES_PER_SOURCE_TOKEN);
+    let kept = sources.len() * BYTES_PER_TEXT_BYTE + names.sum::<usize>();
     kept + raw_bytes(longest) + [head, clauses, query].map(memory_of_text).iter().sum::<usize>()
 }
 
@@ -211,4 +212,11 @@ fn token_length(rest: &[u8]) -> usize {
         [first, ..] if is_letter(first) => rest.iter().take_while(|byte| is_letter(byte) || **byte == b'$').count(),
         _ => 1,
     }
+}
+
+#[test]
+fn short_names_in_the_sources_of_a_view_count_for_what_they_take() {
+    let source = format!("s.t({}) AS t", ["a"; 1000].join(","));
+    let text = format!("CREATE VIEW v SOURCES ({}) AS SELECT 1", vec![source; 100].join(","));
+    assert!(memory_needed(&text) > 100_000 * 80);
 }
