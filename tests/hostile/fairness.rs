@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use tokio::io::AsyncWriteExt;
+use tokio::{io::AsyncWriteExt, time::timeout};
 use tokio_postgres::NoTls;
 
 use super::threads::endless;
 use crate::{
     admission::{ENDLESS, HEAVY},
     harness::{Client, Cluster, eventually, patiently, refusal},
+    known_bug,
     memory::{REFERENCE, list, numbers},
     raw_client::{RawClient, framed},
     users::log_in,
@@ -135,6 +136,39 @@ async fn a_user_whose_queued_statements_keep_the_node_near_its_budget_does_not_l
         None => false,
     };
     eventually("the admin cancels one", cancel_one).await;
+
+    let long = format!("SELECT 1 IN ({})", list(3000, ", ", |at| at.to_string()));
+    let answer = timeout(Duration::from_secs(3), admin.simple_query(&long)).await;
+    known_bug::may_show("a long statement runs on a node that another user keeps full", matches!(answer, Ok(Ok(_))));
+}
+
+#[tokio::test]
+async fn a_statement_that_needs_most_memory_for_parsing_gets_it_from_a_smaller_one() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (admin, keys) = (numbers(&cluster, 10).await, |count| list(count, ", ", |at| at.to_string()));
+    let _hog = hog(&cluster, "hog", 1, &format!("{ENDLESS} g(i) WHERE i IN ({})", keys(8000))).await;
+    eventually("it runs", async || !running(&admin, "hog").await.is_empty()).await;
+    admin.run("SET statement_timeout = '15s'").await;
+    let answer = patiently(admin.simple_query(&format!("SELECT count(*) FROM t WHERE i IN ({})", keys(18_000)))).await;
+    known_bug::may_show("the longest statement does not wait for another user's", answer.is_ok());
+}
+
+#[tokio::test]
+async fn two_users_who_compute_leave_a_thread_for_a_third() {
+    let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
+    let (admin, ann) = (cluster.connect(1).await, hog(&cluster, "ann", 1, "").await.remove(0));
+    ann.run("SET statement_timeout = '3s'").await;
+    let mut hogs = Vec::new();
+    for user in ["hog", "boar"] {
+        hogs.push(hog(&cluster, user, 1, &endless()).await);
+        eventually("it runs", async || !running(&admin, user).await.is_empty()).await;
+    }
+    let answer = patiently(ann.simple_query("SELECT 1")).await;
+    known_bug::may_show("two users leave a session thread for a third", answer.is_ok());
+
+    admin.run("DROP USER hog; DROP USER boar").await;
+    ann.run("RESET statement_timeout").await;
+    assert_eq!(ann.row("SELECT 1").await, "1");
 }
 
 #[tokio::test]
@@ -201,6 +235,23 @@ async fn a_user_at_every_limit_and_strangers_on_every_port_leave_descriptors() {
     let admin = cluster.connect(1).await;
     admin.run("CREATE TABLE t AS SELECT 1 AS x").await;
     assert_eq!(admin.row("SELECT x FROM t").await, "1");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_statement_with_many_spill_files_leaves_descriptors() {
+    let cluster = super::strangers::node_with_descriptors(128, "128MiB").await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT i, repeat(md5(i::text), 10) AS s FROM generate_series(1, 20000) i").await;
+    // Each is kept in a file from its first reading to its second.
+    let read_twice = |count| {
+        let kept = list(count, ", ", |at| format!("c{at} AS MATERIALIZED (SELECT s, i + {at} AS i FROM t)"));
+        let reads = list(2 * count, " UNION ALL ", |at| format!("SELECT * FROM c{}", at % count));
+        format!("WITH {kept} SELECT count(s) FROM ({reads}) x WHERE i > 0")
+    };
+    let refused = refusal(patiently(client.simple_query(&read_twice(120))).await);
+    assert!(refused.code().code() == "53000" && refused.message().contains("spill files"), "{refused}");
+    assert_eq!(client.row(&read_twice(20)).await, "800000");
 }
 
 /// They keep files only on a node whose memory is too small for their rows.

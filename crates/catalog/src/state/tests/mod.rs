@@ -2,6 +2,7 @@
 
 mod copies;
 mod feed;
+mod history;
 mod parts;
 mod random;
 mod restarts;
