@@ -9,4 +9,4 @@ both leave a quarter for segments and other nodes. Unread answers get a twelfth 
 
 **Tests.** `a_user_at_every_limit_and_strangers_on_every_port_leave_descriptors` in `tests/hostile/fairness.rs`, and `a_lobby_shrinks_at_once_..` in `transport/src/lobby.rs`.
 
-**Cost.** A node takes a third as many cursors and unread answers: 342 at a limit of 4,096. A busy node has fewer places for logins. The spill files of running statements are counted, but limited only by admission.
+**Cost.** A node takes a third as many cursors and unread answers: 342 at a limit of 4,096. A busy node has fewer places for logins. For the spill files of running statements, see [683](683-one-statement-took-every-descriptor.md).

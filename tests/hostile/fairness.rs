@@ -166,7 +166,9 @@ async fn two_users_who_compute_leave_a_thread_for_a_third() {
     let answer = patiently(ann.simple_query("SELECT 1")).await;
     known_bug::may_show("two users leave a session thread for a third", answer.is_ok());
 
-    admin.run("DROP USER hog; DROP USER boar").await;
+    for id in [running(&admin, "hog").await, running(&admin, "boar").await].concat() {
+        admin.run(&format!("CANCEL QUERY {id}")).await;
+    }
     ann.run("RESET statement_timeout").await;
     assert_eq!(ann.row("SELECT 1").await, "1");
 }
@@ -188,6 +190,24 @@ async fn a_canceled_statement_ends_while_another_session_of_its_user_computes() 
 
     admin.run("DROP USER hog").await;
     eventually("dropping the user ends the other", async || listed().await.is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_canceled_copy_says_so_while_another_session_of_its_user_computes() {
+    let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
+    let (busy, mut loader) = (cluster.connect(1).await, RawClient::connect(&cluster).await);
+    busy.run("CREATE TABLE t (i int); CREATE USER ann PASSWORD 'pw'").await;
+    let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
+    loader.0.write_all(&framed(b"QCOPY t FROM STDIN\0")).await.unwrap();
+    assert_eq!(loader.reply().await.unwrap().0, b'G');
+    drop(busy.simple_query_raw(&endless()).await.unwrap());
+    eventually("both run", async || running(&ann, "shardline").await.len() == 2).await;
+
+    loader.cancel().await;
+    assert_eq!(loader.ask(&[b"d1\n", b"c"]).await, "E:57014 Z:I");
+    assert_eq!(running(&ann, "shardline").await.len(), 1);
+    busy.cancel_token().cancel_query(NoTls).await.unwrap();
+    assert_eq!(loader.ask(&[b"QSELECT count(*) FROM t\0"]).await, "T D:0 C:SELECT 1 Z:I");
 }
 
 #[tokio::test]

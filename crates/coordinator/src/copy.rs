@@ -82,6 +82,11 @@ impl CopyIn {
         drop(self.ended.run_until_cancelled(self.rows.reserve_many(QUEUED_BATCHES)).await);
     }
 
+    /// Ready once the write has been stopped or has failed. `finish` then says why.
+    pub fn ended(&self) -> impl Future<Output = ()> + use<> {
+        self.ended.clone().cancelled_owned()
+    }
+
     /// The rows are durable, and count once they have been added to a transaction that commits.
     pub async fn finish(self) -> Result<(Arc<Table>, Written)> {
         drop(self.rows);

@@ -30,7 +30,7 @@ pub use session::{Session, TransactionStatus};
 pub use statement::Description;
 pub use system::BUCKET_SECONDS;
 pub use threads::SessionThreads;
-pub use turns::{SPARE_SESSION_THREADS, between_statements};
+pub use turns::{SPARE_SESSION_THREADS, between_statements, in_turn};
 
 /// A cluster is one database. This is its name at the frontends whose clients give none.
 pub const DATABASE: &str = "shardline";

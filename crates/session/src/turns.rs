@@ -55,7 +55,7 @@ struct Polled {
 tokio::task_local!(static POLLED: Polled);
 
 /// Polls `work` only in a full turn. Put it inside whatever stops the work, which then needs only a brief one.
-pub(crate) fn in_turn<F: Future>(work: F) -> impl Future<Output = F::Output> {
+pub fn in_turn<F: Future>(work: F) -> impl Future<Output = F::Output> {
     let mut work = Box::pin(work);
     poll_fn(move |context| {
         let has_turn = POLLED.try_with(|polled| polled.has_turn).unwrap_or(true);

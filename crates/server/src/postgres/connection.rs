@@ -284,9 +284,13 @@ impl Connection {
             Outcome::Done { tag, rows: Some(rows) } => format!("{tag} {rows}"),
             Outcome::CopyIn(mut copy) => {
                 let frontend = &self.admission.frontend;
-                let login = self.session.login();
+                let (login, canceller, ended) = (self.session.login(), self.session.canceller(), copy.ended());
                 let rows = copy::receive(&mut self.wire, &mut copy, time_zone, frontend, login.name());
-                let _place = self.session.canceller().unless_revoked(rows).await?;
+                let _place = tokio::select! {
+                    biased;
+                    place = canceller.unless_revoked(session::in_turn(rows)) => Some(place?),
+                    () = ended => None,
+                };
                 format!("COPY {}", self.wire.while_connected(self.session.finish_copy(copy)).await?)
             }
         };
