@@ -73,7 +73,10 @@ impl CopyIn {
         if let Some(Ok(())) = self.ended.run_until_cancelled(self.rows.send(batch)).await {
             return Ok(());
         }
-        join(self.write.take()).await?;
+        // It stays until it has given its error, since this wait may be dropped for `finish`.
+        let written = join(self.write.as_mut()).await;
+        self.write = None;
+        written?;
         Err(Error::internal("a COPY ended before its rows did"))
     }
 
@@ -88,9 +91,9 @@ impl CopyIn {
     }
 
     /// The rows are durable, and count once they have been added to a transaction that commits.
-    pub async fn finish(self) -> Result<(Arc<Table>, Written)> {
+    pub async fn finish(mut self) -> Result<(Arc<Table>, Written)> {
         drop(self.rows);
-        Ok((self.table, join(self.write).await?))
+        Ok((self.table, join(self.write.as_mut()).await?))
     }
 }
 
@@ -145,6 +148,6 @@ fn one_round(
     })
 }
 
-async fn join(write: Option<AbortOnDropHandle<Result<Written>>>) -> Result<Written> {
+async fn join(write: Option<&mut AbortOnDropHandle<Result<Written>>>) -> Result<Written> {
     write.ok_or_else(|| Error::internal("the COPY has already failed"))?.await.map_err(Error::internal)?
 }

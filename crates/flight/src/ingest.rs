@@ -46,27 +46,35 @@ impl Call<'_> {
         let casts = upload.columns.iter().zip(&copy.columns).map(|((_, from), to)| Cast::new(*from, to, &environment));
         let casts = casts.collect::<Result<Vec<_>>>()?;
         let (limiter, mut place) = (self.frontend.engine.limiter(), None);
-        loop {
-            let more = async {
-                loop {
-                    match timeout(SLOW_CLIENT, upload.has_more()).await {
-                        Err(_) if place.is_some() && !limiter.is_full_of_copies() => {}
-                        Err(_) => {
-                            copy.drain().await;
-                            place = None;
-                            return upload.has_more().await;
+        let stopped = copy.ended();
+        let receive = async {
+            loop {
+                let more = async {
+                    loop {
+                        match timeout(SLOW_CLIENT, upload.has_more()).await {
+                            Err(_) if place.is_some() && !limiter.is_full_of_copies() => {}
+                            Err(_) => {
+                                copy.drain().await;
+                                place = None;
+                                return upload.has_more().await;
+                            }
+                            Ok(more) => return more,
                         }
-                        Ok(more) => return more,
                     }
+                };
+                self.canceller.guard(deadline, self.client.unless_abandoned(more)).await?;
+                if place.is_none() {
+                    place = Some(limiter.for_copy(&self.client.user).await?);
                 }
-            };
-            self.canceller.guard(deadline, self.client.unless_abandoned(more)).await?;
-            if place.is_none() {
-                place = Some(limiter.for_copy(&self.client.user).await?);
+                let next = self.canceller.guard(deadline, self.client.unless_abandoned(upload.next()));
+                let Some(batch) = next.await? else { return Ok::<_, Error>(()) };
+                push(&mut copy, &casts, batch, self.client.memory.watch_with(|_| Ok(()))).await?;
             }
-            let next = self.canceller.guard(deadline, self.client.unless_abandoned(upload.next()));
-            let Some(batch) = next.await? else { break };
-            push(&mut copy, &casts, batch, self.client.memory.watch_with(|_| Ok(()))).await?;
+        };
+        tokio::select! {
+            biased;
+            received = session::in_turn(receive) => received?,
+            () = stopped => {}
         }
         let rows = turn.finish_copy(copy).await?;
         turn.commit().await.map(|()| rows as i64)
