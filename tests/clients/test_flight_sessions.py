@@ -4,6 +4,7 @@ import base64
 import contextlib
 import os
 import signal
+import threading
 import time
 from pathlib import Path
 
@@ -292,3 +293,23 @@ def test_an_ingest_whose_source_fails_frees_its_session(cluster, ids):
             other.adbc_ingest("t", pa.table({"id": [1]}), mode="append")
         connection.commit()
     assert ids() == [1]
+
+
+def test_a_canceled_ingest_says_so_while_its_client_sends_nothing(cluster, ids):
+    over = threading.Event()
+
+    def parts():
+        yield from messages(pa.table({"id": [1]}))
+        over.wait()
+
+    listed = "SELECT id FROM shardline.queries WHERE state = 'running' AND query LIKE 'COPY%'"
+    with psycopg.connect(cluster.dsn, autocommit=True) as admin:
+        client = Raw(cluster)
+        call = client.start_ingest(parts(), 60)
+        try:
+            eventually(lambda: admin.execute(listed).fetchone())
+            admin.execute(f"CANCEL QUERY {admin.execute(listed).fetchone()[0]}")
+            assert dict(call.trailing_metadata()).get("sqlstate") == "57014"
+        finally:
+            over.set()
+    assert ids() == []

@@ -259,18 +259,18 @@ async fn a_user_at_every_limit_and_strangers_on_every_port_leave_descriptors() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
-async fn a_statement_with_many_spill_files_leaves_descriptors() {
+async fn a_statement_with_many_open_files_leaves_descriptors() {
     let cluster = super::strangers::node_with_descriptors(128, "128MiB").await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE t AS SELECT i, repeat(md5(i::text), 10) AS s FROM generate_series(1, 20000) i").await;
-    // Each is kept in a file from its first reading to its second.
+    // Each keeps a segment open while it waits for its readers, and some keep a spill file too.
     let read_twice = |count| {
         let kept = list(count, ", ", |at| format!("c{at} AS MATERIALIZED (SELECT s, i + {at} AS i FROM t)"));
         let reads = list(2 * count, " UNION ALL ", |at| format!("SELECT * FROM c{}", at % count));
         format!("WITH {kept} SELECT count(s) FROM ({reads}) x WHERE i > 0")
     };
     let refused = refusal(patiently(client.simple_query(&read_twice(120))).await);
-    assert!(refused.code().code() == "53000" && refused.message().contains("spill files"), "{refused}");
+    assert!(refused.code().code() == "53000" && refused.message().contains("files at once"), "{refused}");
     assert_eq!(client.row(&read_twice(20)).await, "800000");
 }
 

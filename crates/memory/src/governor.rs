@@ -76,7 +76,12 @@ impl Governor {
         let limit_bytes = limit_kib.map_or(usize::MAX, |kib| (kib as usize) << 10);
         let demand = Arc::new(Demand { limit_bytes, ..Demand::default() });
         self.demands.lock().push(demand.clone());
-        Account(Arc::new(Ledger { governor: self.clone(), demand, spilled_bytes: Arc::default() }))
+        Account(Arc::new(Ledger {
+            governor: self.clone(),
+            demand,
+            spilled_bytes: Arc::default(),
+            files: Arc::default(),
+        }))
     }
 
     pub fn pool_bytes(&self) -> usize {
@@ -199,6 +204,8 @@ struct Ledger {
     governor: Arc<Governor>,
     demand: Arc<Demand>,
     spilled_bytes: Arc<AtomicU64>,
+    /// Each of its open files has a clone.
+    files: Arc<()>,
 }
 
 impl Drop for Ledger {
@@ -269,7 +276,12 @@ impl Account {
     }
 
     pub fn spill_file(&self) -> Result<SpillFile> {
-        SpillFile::new(self.0.governor.disk.clone(), self.0.spilled_bytes.clone())
+        SpillFile::new(self.0.governor.disk.clone(), self.0.spilled_bytes.clone(), self.descriptor()?)
+    }
+
+    /// For a file that may stay open as long as the statement runs.
+    pub fn descriptor(&self) -> Result<crate::FileDescriptor> {
+        crate::FileDescriptor::among(&self.0.files)
     }
 
     /// All that it ever wrote to spill files.

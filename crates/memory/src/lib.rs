@@ -22,7 +22,7 @@ mod watch;
 pub use backstop::Backstop;
 pub use cache::Cache;
 pub use ceiling::{allocating, freed, transferred};
-pub use descriptors::HeldDescriptor;
+pub use descriptors::{FileDescriptor, HeldDescriptor};
 pub use disk_space::DiskSpace;
 pub use file_calls::{FileCalls, file_call, read_at_or_stop, set_disk_hangs, use_helper_for_files};
 pub use governor::{Account, Governor, Reservation};

@@ -10,18 +10,15 @@ use arrow::buffer::{Buffer, MutableBuffer};
 use model::{Error, Result, SqlState};
 
 use crate::{
-    HeldDescriptor,
+    FileDescriptor,
     file_calls::{TemporaryFile, disk_space},
 };
-
-/// An account may have this many files however many descriptors the others hold.
-const FILES_FOR_ANY_ACCOUNT: usize = 8;
 
 /// A file with no name, which goes away when it is dropped, even by a crash. It counts against the spill quota.
 #[derive(Debug)]
 pub struct SpillFile {
     file: TemporaryFile,
-    _descriptor: HeldDescriptor,
+    _descriptor: FileDescriptor,
     bytes: u64,
     disk: Arc<Disk>,
     account_spilled_bytes: Arc<AtomicU64>,
@@ -72,20 +69,12 @@ impl Disk {
 }
 
 impl SpillFile {
-    pub(crate) fn new(disk: Arc<Disk>, account_spilled_bytes: Arc<AtomicU64>) -> Result<Self> {
-        // The counter is shared by the account, each of its files and this call.
-        let files = Arc::strong_count(&account_spilled_bytes) - 2;
-        if files >= FILES_FOR_ANY_ACCOUNT && HeldDescriptor::are_scarce() {
-            return Err(Error::new(SqlState::INSUFFICIENT_RESOURCES, "the statement needs too many spill files")
-                .with_hint("Simplify it, or raise the limit on open files."));
-        }
-        Ok(Self {
-            file: TemporaryFile::new_in(&disk.dir)?,
-            _descriptor: HeldDescriptor::default(),
-            bytes: 0,
-            disk,
-            account_spilled_bytes,
-        })
+    pub(crate) fn new(
+        disk: Arc<Disk>,
+        account_spilled_bytes: Arc<AtomicU64>,
+        _descriptor: FileDescriptor,
+    ) -> Result<Self> {
+        Ok(Self { file: TemporaryFile::new_in(&disk.dir)?, _descriptor, bytes: 0, disk, account_spilled_bytes })
     }
 
     pub fn bytes(&self) -> u64 {

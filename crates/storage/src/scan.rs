@@ -313,7 +313,7 @@ impl Work {
 
 fn worker(work: Arc<Work>, account: Account) -> Batches {
     let batches = async_stream::try_stream! {
-        let mut reservation = account.reservation();
+        let (mut reservation, descriptor) = (account.reservation(), account.descriptor()?);
         let mut output = Coalescer::default();
         let mut current: Option<(usize, (PageSource, Arc<Index>))> = None;
         let (mut wanted, mut unyielded_rows) = (None, 0);
@@ -360,6 +360,7 @@ fn worker(work: Arc<Work>, account: Account) -> Batches {
                 tokio::task::yield_now().await;
             }
         }
+        drop((current, descriptor));
         if let Some(batch) = output.take()? {
             yield batch;
         }
