@@ -271,6 +271,7 @@ async fn a_statement_with_many_open_files_leaves_descriptors() {
     };
     let refused = refusal(patiently(client.simple_query(&read_twice(120))).await);
     assert!(refused.code().code() == "53000" && refused.message().contains("files at once"), "{refused}");
+    eventually("its files are closed", async || crate::gauge::open_files(&cluster.node(1)).len() < 50).await;
     assert_eq!(client.row(&read_twice(20)).await, "800000");
 }
 
