@@ -8,14 +8,11 @@ PREFIX = "known bug: "
 class Bug(NamedTuple):
     verdict: str
     fault: str  # It must have hit the client's own node.
-    kind: str = ""  # Of the operation, if only one kind shows it.
 
 
 BUGS = [
     Bug("late error", "starved"),
     Bug("late error", "starved_leader"),
-    Bug("no answer", "hung_disk", "find query"),
-    Bug("no answer", "hung_reads", "find query"),
 ]
 
 
@@ -24,7 +21,6 @@ def explain(verdict, event, faults):
     return any(
         (bug.verdict, bug.fault) == (verdict, fault["kind"])
         and event.get("node") in fault["nodes"]
-        and bug.kind in ("", event.get("kind"))
         for bug in BUGS
         for fault in faults
     )

@@ -1,14 +1,19 @@
 //! A call on a file holds its thread while the disk hangs, but must not hold a statement. Each fault lasts to the end.
 #![cfg(target_os = "linux")]
 
-use std::{fs, pin::pin};
+use std::{fs, pin::pin, time::Duration};
 
 use bytes::Bytes;
-use futures::{SinkExt, StreamExt, future::join_all};
+use futures::{
+    SinkExt, StreamExt,
+    future::{join, join_all},
+};
+use tokio::time::timeout;
 use tokio_postgres::error::SqlState;
 
 use crate::{
     harness::{Cluster, patiently, refusal},
+    known_bug,
     memory::numbers,
 };
 
@@ -70,6 +75,40 @@ async fn a_copy_into_a_node_whose_disk_hangs_fails_and_saves_nothing() {
     };
     assert_turned_away(patiently(copy).await);
     assert_eq!(other.row("SELECT count(*) FROM w").await, "0");
+}
+
+/// The node asks itself for its history as it asks others, and its thread for such calls is writing a segment.
+#[tokio::test]
+async fn a_query_on_the_history_of_a_node_whose_disk_hangs_ends() {
+    let cluster = start(4, 1).await;
+    let (own, other, watcher) = (cluster.connect(2).await, cluster.connect(1).await, cluster.connect(1).await);
+    other.run("CREATE TABLE w (k bigint) DISTRIBUTED BY (k)").await;
+    hang(&cluster, 2, "control-stuck");
+    let write = other.simple_query("INSERT INTO w SELECT * FROM generate_series(1, 1000)");
+    // Once the node has its verdict, nobody asks it. So a query must be under way before that.
+    let ask = async {
+        while own.simple_query("SELECT count(*) FROM shardline.queries").await.is_ok() {
+            if watcher.row("SELECT count(*) FROM shardline.nodes WHERE state <> 'up'").await != "0" {
+                break;
+            }
+        }
+    };
+    let _ = patiently(join(write, ask)).await;
+}
+
+/// The probe's syncs go on working.
+#[tokio::test]
+async fn a_write_whose_own_sync_hangs_gets_an_error() {
+    let cluster = start(1, 1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE w (k bigint)").await;
+    hang(&cluster, 1, "shards/syncs-hang");
+    let outcome = timeout(Duration::from_secs(22), client.simple_query("INSERT INTO w VALUES (1)")).await;
+    fs::remove_file(cluster.node(1).data.join("shards/syncs-hang")).unwrap();
+    known_bug::may_show(
+        "a write whose sync hangs gets an error in 20 seconds",
+        outcome.map(assert_turned_away).is_ok(),
+    );
 }
 
 /// The node has one session thread, which must not be the one that waits.

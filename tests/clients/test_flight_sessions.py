@@ -313,3 +313,18 @@ def test_a_canceled_ingest_says_so_while_its_client_sends_nothing(cluster, ids):
         finally:
             over.set()
     assert ids() == []
+
+
+def test_a_commit_that_must_wait_for_copies_is_not_canceled_with_the_call_before_it(start_cluster):
+    cluster = start_cluster("--memory", "128MiB", "--threads", "2")
+    with psycopg.connect(cluster.dsn, autocommit=True) as other, adbc(cluster, autocommit=False) as connection:
+        other.execute("CREATE TABLE t (id bigint)")
+        with connection.cursor() as cursor:
+            cursor.execute("INSERT INTO t SELECT n FROM generate_series(1, 1000) n").fetchall()
+        os.kill(cluster.nodes[2]["pid"], signal.SIGKILL)
+        cluster.launcher("restart", "--node", "n3")
+        with psycopg.connect(cluster.nodes[2]["dsn"]) as restarted:
+            restarted.execute("SELECT count(*) FROM t")
+        eventually(lambda: other.execute("SELECT bool_and(state = 'ready') FROM shardline.shards").fetchone()[0])
+        connection.commit()
+        assert other.execute("SELECT count(*) FROM t").fetchone() == (1000,)

@@ -3,6 +3,7 @@
 //! With `disk-hangs`, every write and sync waits. With `NAME-stuck`, the threads of that name wait when they read a
 //! segment or append to one, which leaves the disk's probe alone. With `catalog-stuck` in the node's directory, the
 //! catalog's threads do not wake once they have gone to sleep. With `reads-hang`, every read at an offset waits.
+//! With `syncs-hang`, the syncs of files wait, but for those of the probe.
 
 use std::{
     env,
@@ -52,6 +53,9 @@ fn after_wait(descriptor: c_int, name: &CStr, writes: bool) -> Call {
         markers.push(format!("{}-stuck", thread_name()));
     }
     markers.extend((name == c"pread64").then(|| "reads-hang".to_owned()));
+    if [c"fsync", c"fdatasync"].contains(&name) && path.is_file() && !path.ends_with("probe") {
+        markers.push("syncs-hang".to_owned());
+    }
     while path.is_absolute() && path.ancestors().any(|dir| markers.iter().any(|marker| dir.join(marker).exists())) {
         thread::sleep(Duration::from_millis(20));
     }

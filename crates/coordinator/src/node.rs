@@ -4,7 +4,7 @@ use catalog::Catalog;
 use executor::Executor;
 use health::Resource;
 use memory::{Account, Governor};
-use model::Result;
+use model::{Error, Result};
 use shards::Shards;
 
 /// What all statements that one node coordinates have in common.
@@ -32,7 +32,11 @@ impl Coordinator {
         tokio::select! {
             biased;
             outcome = work => outcome,
-            error = self.catalog.until_unfit(|resource| !matches!(resource, Resource::Threads(_))) => Err(error),
+            error = self.until_unfit() => Err(error),
         }
+    }
+
+    pub(crate) async fn until_unfit(&self) -> Error {
+        self.catalog.until_unfit(|resource| !matches!(resource, Resource::Threads(_))).await
     }
 }

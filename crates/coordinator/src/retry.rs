@@ -7,7 +7,7 @@ use std::{
 
 use catalog::{Catalog, Snapshot};
 use health::{Ailment, Resource};
-use model::{Assignment, Error, NodeId, TableId, logical::Query, plan::Stage};
+use model::{Assignment, Error, NodeId, Result, TableId, logical::Query, plan::Stage};
 use planner::Goal;
 use timeouts::{Deadline, RETRY_PAUSE, STALL_LIMIT};
 use tokio::time::{sleep, timeout};
@@ -100,14 +100,8 @@ impl<'a> Retries<'a> {
     /// The nodes that write may need the catalog for a stand-in, and would wait for it with a whole deadline of their own.
     /// So the coordinator looks for it meanwhile, for as long as one such wait lasts.
     async fn lost_catalog(&self) -> Option<Error> {
-        let deadline = Deadline::with_left(self.time_for_catalog.filter(|left| *left < STALL_LIMIT)?);
-        for _ in 0..timeouts::ticks(STALL_LIMIT, RETRY_PAUSE) {
-            sleep(RETRY_PAUSE).await;
-            if let Err(error) = deadline.clone().within(self.catalog.pin()).await {
-                return Some(error);
-            }
-        }
-        None
+        let patience = self.time_for_catalog.filter(|left| *left < STALL_LIMIT)?;
+        first_failure(patience, || self.catalog.pin()).await
     }
 
     /// An attempt can take many seconds to fail by itself, and the client is promised its error in time.
@@ -126,4 +120,37 @@ pub fn neighbours_of(snapshot: &Snapshot, node: NodeId) -> Vec<NodeId> {
     let can_be_spared = Assignment::new(snapshot.shard_map(), &nodes).is_ok();
     nodes.retain(|&other| can_be_spared && other != node);
     nodes
+}
+
+/// Each call has all of `patience`. The statement is at work meanwhile, so answers that are merely slow must not add up.
+async fn first_failure<T, Call: Future<Output = Result<T>>>(
+    patience: Duration,
+    call: impl Fn() -> Call,
+) -> Option<Error> {
+    for _ in 0..timeouts::ticks(STALL_LIMIT, RETRY_PAUSE) {
+        sleep(RETRY_PAUSE).await;
+        if let Err(error) = Deadline::with_left(patience).within(call()).await {
+            return Some(error);
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn slow_answers_of_the_catalog_do_not_use_up_the_time_of_a_write_that_is_tried_again() {
+        let (patience, given) = (Duration::from_secs(8), RefCell::new(Vec::new()));
+        let slow_call = || async {
+            given.borrow_mut().push(Deadline::current().left());
+            Deadline::current().lose(Duration::from_secs(1));
+            if given.borrow().len() < 3 { Ok(()) } else { Err(Error::internal("it is gone")) }
+        };
+        assert!(first_failure(patience, slow_call).await.is_some());
+        assert_eq!(*given.borrow(), [patience; 3]);
+    }
 }

@@ -25,7 +25,7 @@ pub struct Scope {
 }
 
 impl Scope {
-    /// Runs a statement until it ends, it is canceled, its deadline passes or the node has no memory for it.
+    /// Runs a statement until it ends, it is canceled, its deadline passes, or the node is unfit or has no memory for it.
     pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let mut client = self.canceller.watch(self.deadline);
         let watch = self.node.governor.account().watch_with(move |_| client());
@@ -35,6 +35,7 @@ impl Scope {
                 outcome = watch.over(work) => outcome,
                 reason = watch.stopped() => Err(reason),
                 reason = self.until_starved() => Err(reason),
+                reason = self.node.until_unfit() => Err(reason),
             }
         };
         self.canceller.guard(self.deadline, watched).await

@@ -191,6 +191,9 @@ impl<'a> Call<'a> {
     /// has autocommit off, so what it sends next must not commit by itself. A commit that is repeated gets its first outcome.
     pub async fn end(self, name: &[u8], commit: bool) -> Result<()> {
         let (mut turn, name) = (self.client.wait_for_turn().await, handle(name));
+        // The session still has that of the call before, which was canceled when that call ended.
+        turn.set_canceller(self.canceller.clone());
+        turn.set_arrival(Some(self.arrived));
         let status = turn.transaction_status();
         {
             let mut state = self.client.state.lock();

@@ -1,15 +1,15 @@
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::{Change, Intent, Segment, Snapshot, concurrent_update};
 use futures::{
-    StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     future::join_all,
     stream::{self, FuturesUnordered},
 };
 use health::Resource;
 use memory::Caller;
 use model::{Error, Replica, Result, SegmentKind, SqlState, Table, TableId, Version};
-use timeouts::{ABORT_COMMIT_WITH, Deadline, STRAGGLER_WAIT};
+use timeouts::{ABORT_COMMIT_WITH, Deadline, ERROR_DUE, STALL_LIMIT, STRAGGLER_WAIT};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -23,6 +23,9 @@ const COMMIT_TRIES: usize = 100;
 
 /// Each further check needs another transaction to have changed rows among ours while we made the last one.
 const DELETION_CHECKS: usize = 100;
+
+/// What a commit keeps of `ABORT_COMMIT_WITH` if its error is overdue.
+const LEAST_TIME_TO_ABORT: Duration = Duration::from_secs(2);
 
 /// Segments that are being topped up at once.
 const TOP_UPS: usize = 8;
@@ -42,7 +45,7 @@ impl Shards {
     }
 
     /// As `commit`, but it gives up if `stop` ends while it compares deletions, or cuts or copies files. It gives that
-    /// reason, a `QUERY_CANCELED`, only once nothing can be saved. So a wait for the catalog's decision goes on.
+    /// reason only once nothing can be saved. So a wait for the catalog's decision goes on.
     pub async fn commit_unless<Stop: Future<Output = Error>>(
         &self,
         intent: &Intent,
@@ -106,7 +109,8 @@ impl Shards {
             }
             changes.extend((!rows.is_empty()).then_some(Change::AddSegments(rows)));
             changes.extend((!vectors.is_empty()).then(|| Change::DeleteRows { vectors: vectors.clone(), checked }));
-            let outcome = self.0.catalog.commit_unless(intent, changes, stop()).await;
+            let mut was_stopped = false;
+            let outcome = self.0.catalog.commit_unless(intent, changes, stop().inspect(|_| was_stopped = true)).await;
             let (began, before) = (Instant::now(), outcome.is_err().then(|| (checked, segments.clone())));
             let prepared = match outcome {
                 Err(error) if error.state == SqlState::UNCHECKED_DELETIONS => {
@@ -135,15 +139,13 @@ impl Shards {
                         }
                     }
                 }
-                Err(reason) if reason.state == SqlState::QUERY_CANCELED => Err(reason),
+                Err(reason) if was_stopped => Err(reason),
                 outcome => break outcome?,
             };
             // Reading and copying files may take as long as they need, but a round that achieved nothing was lost time.
             if prepared.is_err() || before.is_some_and(|before| before.0 == checked && before.1 == segments) {
                 fruitless += 1;
-                // With no time left for the catalog's answer, the client could only be told that the outcome is unknown.
-                let most = deadline.left().saturating_sub(ABORT_COMMIT_WITH).min(timeouts::LOST_COMMIT_ROUND);
-                deadline.lose(began.elapsed().min(most));
+                deadline.lose(time_lost(began.elapsed(), deadline.left()));
             }
             if let Err(reason) = prepared {
                 break self.0.catalog.give_up(intent, reason).await?;
@@ -282,6 +284,14 @@ impl Shards {
     }
 }
 
+/// How much of a fruitless `round` counts. With no time left for the catalog's answer, the client could only be told that
+/// the outcome is unknown. So some is kept, but less once the error is due.
+fn time_lost(round: Duration, left: Duration) -> Duration {
+    let round = round.min(timeouts::LOST_COMMIT_ROUND);
+    let until_due = (left + ERROR_DUE - STALL_LIMIT).saturating_sub(round);
+    round.min(left.saturating_sub(until_due.clamp(LEAST_TIME_TO_ABORT, ABORT_COMMIT_WITH)))
+}
+
 async fn unless<T>(stop: impl Future<Output = Error>, work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::select! {
         biased;
@@ -298,4 +308,21 @@ fn too_few_holders() -> Error {
     Error::new(SqlState::SERIALIZATION_FAILURE, "the write was not saved, because too few replicas have its files")
         .with_detail("Its shards have moved or their nodes have restarted, and the files could not be copied again.")
         .with_hint("Run it again.")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A round is begun with more than `ABORT_COMMIT_WITH` left, and may then wait for three silent holders in turn.
+    #[test]
+    fn a_round_that_finds_all_holders_silent_leaves_time_to_give_up_within_the_promise() {
+        let round = 3 * timeouts::SILENCE_LIMIT;
+        for left in (ABORT_COMMIT_WITH.as_secs()..=STALL_LIMIT.as_secs()).map(Duration::from_secs) {
+            let kept = left - time_lost(round, left);
+            assert!(kept >= LEAST_TIME_TO_ABORT);
+            assert!(STALL_LIMIT - left + round + kept + Duration::from_secs(2) <= timeouts::PROMISED_ERROR, "{left:?}");
+        }
+        assert_eq!(time_lost(Duration::MAX, STALL_LIMIT), timeouts::LOST_COMMIT_ROUND);
+    }
 }

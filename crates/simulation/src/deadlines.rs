@@ -25,7 +25,7 @@ fn a_commit_whose_calls_each_wait_for_the_catalog_is_answered_in_time() {
         let mut cluster = Cluster::found(seed, root, 5);
         cluster.execute(1, "CREATE TABLE t AS SELECT 1 AS k, n FROM generate_series(1, 1000) n").unwrap();
         cluster.network().longest_delay = Duration::from_millis(40);
-        let mut outcomes = BTreeSet::new();
+        let (mut outcomes, mut longest) = (BTreeSet::new(), Duration::ZERO);
         for round in 0..12 {
             cluster.holds_commits.send_replace(true);
             let commit =
@@ -45,10 +45,12 @@ fn a_commit_whose_calls_each_wait_for_the_catalog_is_answered_in_time() {
             assert!(wait < timeouts::PROMISED_ERROR, "{outcome:?} came after {wait:?}");
             assert!([None, Some(SqlState::COMPLETION_UNKNOWN)].contains(&outcome), "{outcome:?}");
             outcomes.insert(outcome.is_none());
+            longest = longest.max(wait);
             cluster.heal();
             cluster.run_for(Duration::from_secs(12));
         }
         assert_eq!(outcomes.len(), 2, "the moments should span the whole commit");
+        cluster.note(format_args!("the longest wait was {longest:.2?}"));
     });
 }
 

@@ -89,9 +89,11 @@ fn statements_succeed_while_the_nodes_are_linked_only_as_a_ring_or_a_star() {
             cluster.run_for(Duration::from_millis(500));
         }
         cluster.run_for(timeouts::PROMISED_ERROR);
+        let mut were_prompt = true;
         for (after, sent, reply) in sent {
             let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("no answer to what was sent after {after:?}"));
             let is_prompt = *ended - sent <= timeouts::PROMISED_DELAY;
+            were_prompt &= is_prompt;
             assert!(
                 outcome.is_ok() && (is_prompt || after < timeouts::PROMISED_AVOIDANCE),
                 "after {after:?}, {:?} for {outcome:?}",
@@ -99,6 +101,7 @@ fn statements_succeed_while_the_nodes_are_linked_only_as_a_ring_or_a_star() {
             );
         }
         history.check();
+        crate::known_bug::may_show("statements wait at most 5 seconds in a ring or a star", were_prompt);
     });
 }
 

@@ -30,8 +30,8 @@ pub struct Network {
     pub loss_share: f64,
     /// A machine whose link loses most of its packets, both ways.
     pub crowded: Option<usize>,
-    /// A machine whose link loses all large packets, both ways.
-    pub narrow: Option<usize>,
+    /// Machines behind one link that loses all large packets, both ways.
+    pub narrow: Vec<usize>,
     pub longest_delay: Duration,
     /// Sums up every delivery: its time, its connection and its size.
     pub trace: u64,
@@ -76,7 +76,7 @@ impl Network {
             dark: BTreeSet::new(),
             loss_share: 0.0,
             crowded: None,
-            narrow: None,
+            narrow: Vec::new(),
             longest_delay: Duration::from_millis(1),
             trace: 0,
             random,
@@ -137,7 +137,7 @@ impl Network {
         let (there, back) = (passes(from, to), passes(to, from));
         let (since, packet) = self.ends[end].unsent.pop_front()?;
         let is_large = matches!(&packet, Packet::Bytes(bytes) if bytes.len() > NARROW_LINK_BYTES);
-        let there = there && !(is_large && [Some(from), Some(to)].contains(&self.narrow));
+        let there = there && !(is_large && self.narrow.contains(&from) != self.narrow.contains(&to));
         let arrives = there && (back || matches!(packet, Packet::Bytes(_) | Packet::Close));
         if !arrives {
             if self.now - since >= timeouts::UNACKNOWLEDGED_LIMIT {

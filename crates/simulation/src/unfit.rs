@@ -2,7 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
-use health::Ailment;
+use health::{Ailment, Resource};
 use model::SqlState;
 use rand::Rng;
 use timeouts::{PROMISED_AVOIDANCE, PROMISED_ERROR};
@@ -11,6 +11,7 @@ use crate::{
     cluster::Cluster,
     history::History,
     hung_disks::troubles,
+    known_bug,
     runner::Runner,
     scenarios::{PROMPT, Scene},
 };
@@ -32,7 +33,7 @@ fn starve(cluster: &mut Cluster, machines: &[usize]) {
 }
 
 fn narrow(cluster: &mut Cluster, machines: &[usize]) {
-    cluster.network().narrow = Some(machines[0]);
+    cluster.network().narrow = machines.to_vec();
     cluster.run_for(Duration::from_millis(500));
 }
 
@@ -72,7 +73,7 @@ fn is_left_out_until_it_recovers(seed: u64, root: &Path, suffer: fn(&mut Cluster
             assert!(outcome.is_ok() && *ended <= (struck + PROMISED_AVOIDANCE).max(sent + PROMPT), "{story}");
         }
     }
-    cluster.network().narrow = None;
+    cluster.network().narrow.clear();
     cluster.run_for(Duration::from_secs(20));
     assert!(!troubles(&mut cluster, victim).iter().any(|trouble| trouble.contains("unwell")));
     Scene { cluster, history }.succeeds(History::write, victim);
@@ -88,6 +89,23 @@ fn a_node_that_is_starved_of_cpu_is_left_out_until_it_recovers() {
 fn a_node_whose_link_loses_large_packets_is_left_out_until_it_recovers() {
     const REASON: &str = "its link loses large packets";
     Runner::new(0..6).expect_no_failure(|seed, root| is_left_out_until_it_recovers(seed, root, narrow, REASON));
+}
+
+/// They are as the nodes of one real machine, which still pass large packets to each other.
+#[test]
+fn nodes_behind_one_link_that_loses_large_packets_are_found_unwell() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let Scene { mut cluster, .. } = Scene::new(seed, root, 7);
+        cluster.execute(1, "CREATE TABLE wide (k bigint, s text) DISTRIBUTED BY (k)").unwrap();
+        let struck = cluster.now();
+        while cluster.now() < struck + 2 * PROMISED_AVOIDANCE {
+            cluster.submit(2, LARGE_WRITE);
+            narrow(&mut cluster, &[6, 7]);
+        }
+        let unwell = unwell_as_known_to(&cluster, 2);
+        let are_found = unwell == [Ailment::Stalled(Resource::Link), Ailment::Stalled(Resource::Link)];
+        known_bug::shows("nodes behind one link that loses large packets are found unwell", are_found);
+    });
 }
 
 /// No stop is long enough for the node to be found silent. The seeds go through the leader and another voter.

@@ -203,3 +203,18 @@ async fn parts_keep_their_rows_through_deletes_cuts_compactions_and_sweeps_and_f
     check(11).await;
     assert_eq!(catalog.latest().size(table).correction_rows, 0);
 }
+
+/// A statement is also stopped when another user's needs its memory.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refused_commit_that_is_stopped_for_any_reason_can_never_take_effect() {
+    let cluster = Cluster::start(1, hashed()).await;
+    let (node, (intent, written)) = (&cluster.nodes[0], cluster.write(0, rows(0..10, 1)).await.unwrap());
+    let unheld = written.segments.iter().map(|segment| Segment { holders: Vec::new(), ..segment.clone() }).collect();
+    let stop = async || Error::new(SqlState::OUT_OF_MEMORY, "it must give way");
+    let refused = node.commit_unless(&intent, cluster.all_started, Vec::new(), vec![Change::AddSegments(unheld)], stop);
+    assert!(refused.await.is_err());
+    // As a copy of the request would be, which arrives late and finds the holders back.
+    let duplicate = vec![Change::ConfirmedAt(cluster.all_started), Change::AddSegments(written.segments)];
+    assert_eq!(node.0.catalog.commit(&intent, duplicate).await.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
+    cluster.assert_holds(0, 0..0).await;
+}
