@@ -3,7 +3,7 @@
 Each is in the README's known issues, with a test that is expected to fail.
 
 **A starved node's late errors.** Six starved nodes logged every wake of the CPU's probe, at a load of 330 to 410. Under a quota the thread that sleeps is often served first:
-in three of them, most wakes of the first 13 to 20 seconds were less than 50 ms late. So the node learns late that it is starved, and then needs seconds to tell its clients.
+in three of them, most wakes of the first 13 to 16 seconds were less than 50 ms late. So the node learns late that it is starved, and then needs seconds to tell its clients.
 Letting it give up after three long stops, also with prompt wakes between them, was tried and taken back: the logs showed no such pattern, and an error still came after 31.3 seconds.
 The kernel's own count of the time for which a control group was throttled would be a better witness.
 
