@@ -10,4 +10,4 @@
 
 **Cost.** A few checks for each table. The same cancels were now followed by at most 0.52 s and 0.13 s of CPU time, in three tries each.
 
-**What is left.** Some single passes over a whole table remain: moving one array when it grows, the canonical copy of float keys, the sort inside one group's `string_agg`, and freeing. We did not try tables of tens of gigabytes.
+**What is left.** Some single passes over a whole table remain: moving one array when it grows, the canonical copy of float keys, the sort inside one group's `string_agg`, and freeing. We did not try tables of tens of gigabytes. Entries [608](608-the-sort-of-a-string-agg.md) and [609](609-a-large-statement-stops-late.md) go on from here.

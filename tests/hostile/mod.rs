@@ -8,6 +8,7 @@ mod hoarding;
 mod keys;
 mod logins;
 mod peers;
+mod stops;
 mod strangers;
 mod threads;
 mod widths;

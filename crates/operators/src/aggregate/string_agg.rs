@@ -1,14 +1,17 @@
 //! `string_agg`, made mergeable: a group's state is a list of entries in any order, which is sorted only at the end.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, BinaryBuilder, RecordBatch, StringArray},
     buffer::OffsetBuffer,
 };
-use model::{AggregateCall, Column, Result};
+use model::{AggregateCall, Column, Result, interrupt};
 
 use crate::{batch::position, cells::Cells, sort::Order};
+
+/// So many entries are read in a few milliseconds, even in no order.
+const READS_PER_POLL: usize = 1 << 14;
 
 /// Makes each row's entry: its sort key, its separator and its text, each behind its length.
 pub struct Entries {
@@ -43,9 +46,20 @@ impl Entries {
     }
 }
 
-/// Each group's text.
+/// Each group's text. Sorting one group of millions takes many seconds, so it can be stopped on the way.
 pub fn finish(states: &ArrayRef) -> Result<ArrayRef> {
-    let states = states.as_binary::<i32>();
+    interrupt::watched(memory::check, || texts_of(states))
+}
+
+fn texts_of(states: &ArrayRef) -> Result<ArrayRef> {
+    let (states, reads) = (states.as_binary::<i32>(), &Cell::new(0_usize));
+    let entry_at = move |state, start| {
+        reads.set(reads.get() + 1);
+        if reads.get().is_multiple_of(READS_PER_POLL) {
+            interrupt::poll();
+        }
+        entry_at(state, start)
+    };
     let starts_of = |state| std::iter::successors(Some(0), move |&at| Some(entry_at(state, at)?.1));
     let (mut most_entries, mut text_bytes) = (0, 0);
     for state in states.iter().flatten() {
@@ -82,4 +96,36 @@ fn entry_at(state: &[u8], start: u32) -> Option<([&[u8]; 3], u32)> {
     };
     let parts = [next_part()?, next_part()?, next_part()?];
     Some((parts, (state.len() - rest.len()) as u32))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::BinaryArray;
+    use memory::Governor;
+    use model::{Error, SqlState};
+
+    use super::*;
+
+    const ENTRIES: u32 = 100_000;
+
+    /// Whether a group with these keys gets its text, though its statement is canceled at the hundredth check.
+    fn outlasts_a_cancel(keys: impl Iterator<Item = u32>) -> bool {
+        let entry = |key: u32| [4_u32.to_ne_bytes(), key.to_be_bytes(), [0; 4], 4_u32.to_ne_bytes(), *b"text"];
+        let state: Vec<u8> = keys.flat_map(entry).flatten().collect();
+        let states: ArrayRef = Arc::new(BinaryArray::from_iter_values([state]));
+        let (mut checks, mut has_ended) = (0, false);
+        let watch = Governor::new(1 << 30, std::env::temp_dir()).unwrap().account().watch_with(move |_| {
+            checks += 1;
+            if checks >= 100 { Err(Error::new(SqlState::QUERY_CANCELED, "canceled")) } else { Ok(()) }
+        });
+        _ = watch.run(|| finish(&states).map(|_| has_ended = true));
+        has_ended
+    }
+
+    #[test]
+    fn the_sort_of_a_large_group_can_be_stopped() {
+        // Only the sort takes longer for keys in no order.
+        assert!(outlasts_a_cancel(0..ENTRIES));
+        assert!(!outlasts_a_cancel((0..ENTRIES).map(|at| at.wrapping_mul(2_654_435_761))));
+    }
 }
