@@ -1,23 +1,16 @@
-//! Arithmetic on single decimals. Rounding is half away from zero, and `None` means overflow.
+//! Arithmetic on single decimals of 128 bits. Rounding is half away from zero, and `None` means overflow.
 
 use std::fmt;
 
 use arrow::datatypes::i256;
-use model::{Accuracy, Error, Numeric, Result, SqlState, Type};
+use model::{Error, Numeric, SqlState, Type};
 
-use crate::{formats::digits::write_padded, typing::numeric::FLOATING_SCALE};
+use crate::formats::digits::write_padded;
 
 pub const MAX_DIGITS: u8 = 38;
 
 /// Every number of this many digits fits in 64 bits.
 pub const NARROW_DIGITS: u8 = 18;
-
-/// A scale of our own choosing must leave a rounded result this many significant digits, as many as a `real` has.
-/// PostgreSQL keeps 16 however small the result is. To ask for those would refuse ordinary ratios such as 1 / 3000.
-const LEAST_SIGNIFICANT_DIGITS: u8 = 6;
-
-/// Two rounded results that should be equal can each be off by a unit in the last place.
-pub const RESIDUE_UNITS: u8 = 2;
 
 const POWERS: [i128; MAX_DIGITS as usize + 1] = {
     let mut powers = [1; MAX_DIGITS as usize + 1];
@@ -46,42 +39,13 @@ pub fn fits(digits: i128, precision: u8) -> bool {
     digits.unsigned_abs() < pow10(precision) as u128
 }
 
-/// Whether a result with these digits is an error unless it is exact.
-#[inline]
-pub fn is_faint(digits: i128, of: Numeric) -> bool {
-    of.is_floating() && fits(digits, LEAST_SIGNIFICANT_DIGITS - 1)
-}
-
-/// Whether the last place of this type can hold the errors of rounded terms that cancelled.
-pub fn has_residues(of: Numeric) -> bool {
-    of.accuracy == Accuracy::Cancelling && of.scale == FLOATING_SCALE
-}
-
-/// Whether a value is within the rounding error of its terms, so that not even its sign is known. It then counts as zero.
-pub fn is_residue(digits: i128, of: Numeric) -> bool {
-    has_residues(of) && digits.unsigned_abs() <= RESIDUE_UNITS.into()
-}
-
-pub fn underflow() -> Error {
-    Error::new(SqlState::NUMERIC_OUT_OF_RANGE, "numeric value out of range: underflow")
-        .with_detail(format!(
-            "The result is so small that fewer than {LEAST_SIGNIFICANT_DIGITS} of its digits would be kept."
-        ))
-        .with_hint("Round it, or compute in double precision.")
-}
-
-/// For a value that would lose places in a type that does not round.
-pub fn too_many_places(to: Numeric) -> Error {
-    let message = format!("a numeric with no declared scale holds {} digits after the point", to.scale);
-    Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message).with_hint("Round the value, or declare numeric(p, s).")
-}
-
 pub fn overflow() -> Error {
     Error::new(SqlState::NUMERIC_OUT_OF_RANGE, "numeric field overflow")
-        .with_detail("The value has more digits than its type holds. No numeric holds more than 38.")
+        .with_detail("The value has more digits than its type holds. Declared numerics, their sums and their products hold at most 38.")
+        .with_hint("For more digits, cast to numeric with no precision.")
 }
 
-/// The shape of a numeric, or the narrowest that holds every value of an integer type.
+/// The shape of a numeric with a fixed scale, or the narrowest that holds every value of an integer type.
 pub fn shape(ty: Type) -> Option<Numeric> {
     let precision = match ty {
         Type::Numeric(numeric) => return Some(numeric),
@@ -90,7 +54,7 @@ pub fn shape(ty: Type) -> Option<Numeric> {
         Type::BigInt => 19,
         _ => return None,
     };
-    Some(Numeric { precision, scale: 0, accuracy: Accuracy::Declared })
+    Some(Numeric { precision, scale: 0 })
 }
 
 /// A checked 128-bit product costs several times as much as a widening one, and most values are small.
@@ -107,12 +71,6 @@ fn divide_rounding(dividend: i128, divisor: i128) -> i128 {
     let (top, bottom) = (dividend.unsigned_abs(), divisor.unsigned_abs());
     let quotient = ((top + bottom / 2) / bottom) as i128;
     if (dividend < 0) == (divisor < 0) { quotient } else { quotient.wrapping_neg() }
-}
-
-fn divide_rounding_wide(dividend: i256, divisor: i256) -> Option<i128> {
-    let (top, bottom) = (dividend.checked_abs()?, divisor.checked_abs()?);
-    let quotient = top.checked_add(bottom >> 1_u8)?.checked_div(bottom)?.to_i128()?;
-    Some(if dividend.is_negative() == divisor.is_negative() { quotient } else { -quotient })
 }
 
 fn shifted_wide(digits: i128, places: u8) -> Option<i256> {
@@ -151,19 +109,6 @@ impl Decimal {
         self.rounded_to(to).filter(|_| self.digits % pow10(self.scale.saturating_sub(to.scale)) == 0)
     }
 
-    /// A declared scale rounds, as in PostgreSQL. A scale of our own choosing must not.
-    #[inline]
-    pub fn assigned_to(self, to: Numeric) -> Option<i128> {
-        if to.rounds() { self.rounded_to(to) } else { self.exactly_as(to) }
-    }
-
-    pub fn trimmed(mut self) -> Self {
-        while self.scale > 0 && self.digits % 10 == 0 {
-            self = Self::new(self.digits / 10, self.scale - 1);
-        }
-        self
-    }
-
     /// Rounds or truncates to `places` after the point, which may be negative.
     pub fn cut(self, places: i32, round: bool) -> Option<Self> {
         let dropped = i64::from(self.scale) - i64::from(places);
@@ -175,44 +120,12 @@ impl Decimal {
         Some(Self::new(kept.checked_mul(pow10((-places).max(0) as u8))?, places.max(0) as u8))
     }
 
-    /// Each of these gives digits at `scale`.
+    /// `scale` is the greater of the two.
     #[inline]
     pub fn plus(self, other: Self, scale: u8) -> Option<i128> {
         match (self.at_scale(scale), other.at_scale(scale)) {
             (Some(a), Some(b)) => a.checked_add(b),
             _ => self.wide_at(scale)?.checked_add(other.wide_at(scale)?)?.to_i128(),
-        }
-    }
-
-    #[inline]
-    pub fn times(self, other: Self, scale: u8) -> Option<i128> {
-        let dropped = (self.scale + other.scale).checked_sub(scale)?;
-        match checked_mul(self.digits, other.digits) {
-            product if dropped == 0 => product,
-            Some(product) if dropped <= MAX_DIGITS => Some(divide_rounding(product, pow10(dropped))),
-            _ => {
-                let product = i256::from_i128(self.digits).wrapping_mul(i256::from_i128(other.digits));
-                divide_rounding_wide(product, shifted_wide(1, dropped)?)
-            }
-        }
-    }
-
-    /// Whether it is exactly `a` times `b`.
-    pub fn is_product_of(self, a: Self, b: Self) -> bool {
-        let product = i256::from_i128(a.digits).wrapping_mul(i256::from_i128(b.digits));
-        let (scale, own) = (a.scale + b.scale, self.scale);
-        let raised = shifted_wide(1, own.saturating_sub(scale)).and_then(|factor| product.checked_mul(factor));
-        raised.is_some() && raised == shifted_wide(self.digits, scale.saturating_sub(own))
-    }
-
-    /// The divisor is not zero.
-    #[inline]
-    pub fn over(self, divisor: Self, scale: u8) -> Option<i128> {
-        let up = (scale + divisor.scale).saturating_sub(self.scale);
-        let down = self.scale.saturating_sub(scale + divisor.scale);
-        match POWERS.get(usize::from(up)).and_then(|&power| checked_mul(self.digits, power)) {
-            Some(dividend) if down == 0 => Some(divide_rounding(dividend, divisor.digits)),
-            _ => divide_rounding_wide(shifted_wide(self.digits, up)?, shifted_wide(divisor.digits, down)?),
         }
     }
 
@@ -223,11 +136,6 @@ impl Decimal {
             (Some(a), Some(b)) => a.checked_rem(b),
             _ => self.wide_at(scale)?.checked_rem(divisor.wide_at(scale)?)?.to_i128(),
         }
-    }
-
-    /// The quotient with its fraction dropped.
-    pub fn whole_quotient(self, divisor: Self) -> Option<i128> {
-        shifted_wide(self.digits, divisor.scale)?.checked_div(shifted_wide(divisor.digits, self.scale)?)?.to_i128()
     }
 
     fn wide_at(self, scale: u8) -> Option<i256> {
@@ -273,16 +181,5 @@ impl fmt::Display for Decimal {
         let mut text = Vec::new();
         self.write(&mut text);
         f.write_str(&String::from_utf8_lossy(&text))
-    }
-}
-
-/// A float's first `significant` digits, which is all that PostgreSQL trusts, rounded to fit `to`.
-pub fn from_float(value: f64, significant: usize, to: Numeric) -> Result<i128> {
-    let text = format!("{value:.*e}", significant - 1);
-    let written = crate::formats::Written::parse(text.as_bytes())?;
-    match written.assigned_to(Numeric { accuracy: Accuracy::Declared, ..to })? {
-        digits if is_faint(digits, to) && written.assigned_to(to).is_err() => Err(underflow()),
-        _ if to.accuracy == Accuracy::Unrounded => written.assigned_to(to),
-        digits => Ok(digits),
     }
 }

@@ -2,7 +2,7 @@
 
 use model::{Comparison, Expr, Function, Type, Value, logical::Names};
 
-use crate::{ColumnWriter, TimeZone, builtins, decimal};
+use crate::{ColumnWriter, TimeZone, builtins, typing::is_exact};
 
 /// A list of thousands of keys would bury the plan.
 const SHOWN_LIST_VALUES: usize = 8;
@@ -110,7 +110,7 @@ fn symbol(comparison: Comparison) -> &'static str {
 
 fn type_name(ty: Type) -> String {
     match ty {
-        Type::Numeric(numeric) if !numeric.is_floating() => {
+        Type::Numeric(numeric) => {
             format!("numeric({}, {})", numeric.precision, numeric.scale)
         }
         Type::Varchar(Some(limit)) => format!("varchar({limit})"),
@@ -129,7 +129,7 @@ fn literal(value: &Value, ty: Type) -> String {
     let mut bytes = Vec::new();
     ColumnWriter::new(&Value::to_array(ty, [value]), ty, TimeZone::default()).write_text(0, &mut bytes);
     let text = String::from_utf8_lossy(&bytes);
-    if decimal::shape(ty).is_some() || matches!(value, Value::Float(float) if float.0.is_finite()) {
+    if is_exact(ty) || matches!(value, Value::Float(float) if float.0.is_finite()) {
         text.into()
     } else {
         format!("'{}'", text.replace('\'', "''"))

@@ -56,7 +56,7 @@ pub(crate) fn call_can_fail(function: Function, args: &[Expr], ty: Type) -> bool
             (Type::Numeric(left), Type::Numeric(right), Type::Numeric(ty)) => !always_fits(function, left, right, ty),
             _ => true,
         },
-        Divide if matches!(ty, Type::Numeric(_)) => true,
+        Divide if ty.is_numeric() => true,
         Divide | Modulo => literal_value(&args[1]).is_none_or(|divisor| divisor.digits <= 0),
     }
 }
@@ -67,6 +67,8 @@ fn cast_can_fail(from: Type, to: Type) -> bool {
         (_, Type::Varchar(Some(limit))) => !matches!(from, Type::Varchar(Some(own)) if own <= limit),
         (_, Type::Text | Type::Varchar(None)) => false,
         _ if is_text(from) || from == Type::Unknown => true,
+        (_, Type::LongNumeric) => decimal::shape(from).is_none(),
+        (Type::LongNumeric, _) => true,
         (_, Type::Double | Type::Boolean | Type::Date | Type::Timestamp) | (Type::Boolean, _) => false,
         (_, Type::Real) => from == Type::Double,
         (Type::Numeric(from), Type::SmallInt | Type::Integer | Type::BigInt) => {

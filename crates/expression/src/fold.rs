@@ -1,18 +1,15 @@
 //! Simplifications that keep an expression's value and its type.
 
-use model::{Accuracy, Comparison, Expr, Function, Type, Value};
+use model::{Comparison, Expr, Function, Type, Value};
 
-use crate::{builtins, decimal, evaluate_constant, facts, text_bytes, typing::is_text};
+use crate::{evaluate_constant, facts, text_bytes};
 
 /// A plan is copied many times and sent to every node, so a call that makes a long text from short ones stays a call.
 const MOST_GROWTH_BYTES: usize = 256;
 
 /// Computes the constant parts and applies simple identities. A part that would raise an error is left alone.
 pub fn fold(expr: Expr) -> Expr {
-    let Expr::Call { function, mut args, ty } = expr else { return expr };
-    if hides_small_values(function, &args, ty) {
-        allow_underflow(&mut args[0]);
-    }
+    let Expr::Call { function, args, ty } = expr else { return expr };
     let args = args.into_iter().map(fold).collect();
     match function {
         Function::And | Function::Or => connective(function, args),
@@ -21,29 +18,6 @@ pub fn fold(expr: Expr) -> Expr {
         Function::Coalesce => coalesce(args, ty),
         _ if facts::is_strict(function) && args.iter().any(is_null) => Expr::Literal(Value::Null, ty),
         _ => fold_call(Expr::Call { function, args, ty }),
-    }
-}
-
-/// Whether the call keeps so few places of a numeric that it makes zero of whatever is too small for its scale.
-fn hides_small_values(function: Function, args: &[Expr], ty: Type) -> bool {
-    let Some(Type::Numeric(from)) = args.first().map(Expr::ty) else { return false };
-    let cuts = match function {
-        Function::Builtin(id) => matches!(builtins::get(id).name(), "round" | "trunc"),
-        other => other == Function::Cast,
-    };
-    cuts && decimal::shape(ty).is_some_and(|to| to.rounds() && to.scale < from.scale)
-}
-
-/// Lets the terms of `expr` round to their scale as to a declared one, so that `round(x::numeric, 2)` takes any float.
-fn allow_underflow(expr: &mut Expr) {
-    use Function::{Add, Case, Coalesce, Negate, Subtract};
-    let Expr::Call { function, args, ty: Type::Numeric(numeric) } = expr else { return };
-    // A text with too many places must stay an error, or it would be rounded twice.
-    if !(*function == Function::Cast && is_text(args[0].ty())) {
-        numeric.accuracy = Accuracy::Declared;
-    }
-    if matches!(function, Add | Subtract | Negate | Case | Coalesce) {
-        args.iter_mut().for_each(allow_underflow);
     }
 }
 

@@ -7,7 +7,7 @@
 //!
 //! It never knows SQL's syntax, tables, or where an expression runs.
 //!
-//! One invariant is shared with every crate that makes arrays: a numeric never has more digits than its type's
+//! One invariant is shared with every crate that makes arrays: a `Type::Numeric` never has more digits than its
 //! precision. Arithmetic skips its overflow checks on the strength of that.
 
 mod builtins;
@@ -18,13 +18,14 @@ mod environment;
 mod facts;
 mod fold;
 mod formats;
-mod fraction;
 mod limit;
+mod long;
 mod moments;
 pub mod oids;
 mod run;
 #[cfg(test)]
 mod tests;
+mod transcendental;
 mod typing;
 
 pub use builtins::{function_signatures, key_bucket, key_range, signatures};
@@ -37,9 +38,10 @@ pub use limit::{
     VALUES_PER_BUDGET, check_row_lengths, is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes,
     values_bytes, within_limit,
 };
-pub use moments::{Moments, PowerSums};
-pub use run::{Compiled, canonical, evaluate_constant, take};
+pub use long::Long;
+pub use moments::{LongPowerSums, Moments, PowerSums};
+pub use run::{Compiled, canonical, evaluate_constant, take, to_text};
 pub use typing::{
-    ANY_NUMERIC, Coercion, Spread, average, call, case, cast, coalesce, common_type, common_type_of, in_list,
-    number_literal, spread, sum_type,
+    Coercion, Spread, average, call, case, cast, coalesce, common_type, common_type_of, in_list, number_literal,
+    spread, sum_type, summand_type,
 };

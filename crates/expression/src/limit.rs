@@ -4,7 +4,10 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::{
+    array::{Array, ArrayRef, AsArray},
+    datatypes::DataType,
+};
 use model::{Error, Result, SqlState, Value};
 
 /// A sort merges dozens of runs, and holds a row of each.
@@ -33,28 +36,26 @@ pub fn within_limit(bytes: usize) -> Result<()> {
         .with_hint("Work on smaller values, or give the nodes more memory."))
 }
 
-/// Of rows that are to be stored. Only `text` and `bytea` count, so that a row stays within the limit when its table
+/// Of rows that are to be stored. Only values of varying length count, so that a row stays within the limit when its table
 /// gains columns. COPY takes every row that passes.
 pub fn check_row_lengths(columns: &[ArrayRef]) -> Result<()> {
     let limit_bytes = value_limit_bytes();
-    let offsets = |array: &'_ ArrayRef| match (array.as_string_opt::<i32>(), array.as_binary_opt::<i32>()) {
-        (Some(texts), _) => Some(texts.offsets().clone()),
-        (_, bytes) => bytes.map(|bytes| bytes.offsets().clone()),
-    };
     if columns.iter().map(|array| values_bytes(array)).sum::<usize>() <= limit_bytes {
         return Ok(());
     }
     let mut lengths = vec![0; columns[0].len()];
-    for (array, offsets) in columns.iter().filter_map(|array| Some((array, offsets(array)?))) {
-        offsets
-            .lengths()
-            .enumerate()
-            .filter(|(row, _)| array.is_valid(*row))
-            .for_each(|(row, bytes)| lengths[row] += bytes);
+    for array in columns {
+        let length: &dyn Fn(usize) -> usize = match array.data_type() {
+            DataType::Utf8 => &|row| array.as_string::<i32>().value(row).len(),
+            DataType::Binary => &|row| array.as_binary::<i32>().value(row).len(),
+            DataType::LargeBinary => &|row| array.as_binary::<i64>().value(row).len(),
+            _ => continue,
+        };
+        (0..array.len()).filter(|&row| array.is_valid(row)).for_each(|row| lengths[row] += length(row));
     }
     let Some(bytes) = lengths.into_iter().find(|&bytes| bytes > limit_bytes) else { return Ok(()) };
     Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, format!("a row is longer than {limit_bytes} bytes"))
-        .with_detail(format!("Its values of text and bytea take {bytes} bytes."))
+        .with_detail(format!("Its values of varying length take {bytes} bytes."))
         .with_hint("Store smaller values, or give the nodes more memory."))
 }
 
@@ -66,7 +67,7 @@ pub fn is_beyond_limit(error: &Error) -> bool {
 pub fn text_bytes(value: &Value) -> usize {
     match value {
         Value::Text(text) => text.len(),
-        Value::Bytes(bytes) => bytes.len(),
+        Value::Bytes(bytes) | Value::LongNumeric(bytes) => bytes.len(),
         _ => 0,
     }
 }
@@ -76,6 +77,7 @@ pub fn values_bytes(array: &dyn Array) -> usize {
     match (array.as_string_opt::<i32>(), array.as_binary_opt::<i32>()) {
         (Some(texts), _) => (texts.offsets()[texts.len()] - texts.offsets()[0]) as usize,
         (_, Some(bytes)) => (bytes.offsets()[bytes.len()] - bytes.offsets()[0]) as usize,
+        _ if let Some(long) = array.as_binary_opt::<i64>() => (long.offsets()[long.len()] - long.offsets()[0]) as usize,
         _ => array.data_type().primitive_width().unwrap_or(0) * array.len(),
     }
 }

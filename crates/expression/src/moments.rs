@@ -1,9 +1,10 @@
-//! What a variance keeps of a set of rows. Both kinds can be merged in any order, and travel as a `bytea`.
+//! What a variance keeps of a set of rows. Each kind can be merged in any order, and travel as a `bytea`.
 
 use arrow::datatypes::i256;
+use model::Result;
 use num_bigint::BigInt;
 
-use crate::{decimal, fraction::Fraction};
+use crate::{Long, transcendental::sqrt_at};
 
 /// Of doubles. Merged by the formula of Chan, Golub and LeVeque.
 ///
@@ -108,11 +109,63 @@ impl PowerSums {
     }
 
     /// `scale` is that of the values.
-    pub(crate) fn variance(&self, of_sample: bool, scale: u8) -> Option<Fraction> {
+    pub(crate) fn at_scale(&self, scale: usize) -> LongPowerSums {
         let [sum, low, high] =
             [self.sum, self.low_squares, self.high_squares].map(|it| BigInt::from_signed_bytes_le(&it.to_le_bytes()));
-        let (degrees, unit) = (self.count - i64::from(of_sample), BigInt::from(decimal::pow10(scale)));
-        let numerator = ((high << 128_u8) + low) * self.count - &sum * &sum;
-        (degrees > 0).then(|| Fraction::new(numerator, &unit * &unit * self.count * degrees))
+        let squares = Long::new((high << 128_u8) + low, 2 * scale);
+        LongPowerSums { count: self.count, sum: Long::new(sum, scale), squares }
+    }
+}
+
+/// As `PowerSums`, of numerics that each have their own scale.
+#[derive(Clone, Default)]
+pub struct LongPowerSums {
+    count: i64,
+    sum: Long,
+    squares: Long,
+}
+
+impl LongPowerSums {
+    /// Of the bytes of one numeric.
+    pub fn of(value: &[u8]) -> Self {
+        let value = Long::read(value);
+        Self { count: 1, squares: value.times(&value), sum: value }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.count += other.count;
+        self.sum.add(&other.sum);
+        self.squares.add(&other.squares);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub fn digits_bytes(&self) -> usize {
+        self.sum.heap_bytes() + self.squares.heap_bytes()
+    }
+
+    /// Nothing for no rows.
+    pub fn to_bytes(&self) -> Option<Vec<u8>> {
+        let parts = [&self.sum, &self.squares].map(|it| (it.digits.to_signed_bytes_le(), it.scale));
+        (self.count > 0).then(|| model::encode(&(self.count, parts)).into())
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let (count, parts): (i64, [(Vec<u8>, usize); 2]) = model::decode(bytes).unwrap_or_default();
+        let [sum, squares] = parts.map(|(digits, scale)| Long::new(BigInt::from_signed_bytes_le(&digits), scale));
+        Self { count, sum, squares }
+    }
+
+    /// The variance, or its `root`. As in PostgreSQL, that is the root of the rounded variance, at the same scale.
+    pub(crate) fn spread(&self, of_sample: bool, root: bool) -> Result<Option<Long>> {
+        let (count, degrees) = (Long::new(self.count, 0), self.count - i64::from(of_sample));
+        let deviations = self.squares.times(&count).minus(&self.sum.times(&self.sum));
+        if degrees <= 0 || deviations.is_zero() {
+            return Ok((degrees > 0).then(Long::default));
+        }
+        let variance = deviations.over(&count.times(&Long::new(degrees, 0)))?;
+        Ok(Some(if root { sqrt_at(&variance, variance.scale) } else { variance }))
     }
 }

@@ -1,8 +1,6 @@
 //! Our types under the numbers by which PostgreSQL's catalog and its clients know them.
 
-use model::{Accuracy, Numeric, Type};
-
-use crate::ANY_NUMERIC;
+use model::{Numeric, Type};
 
 /// Each with its OID, and its length in bytes, which is -1 where it varies.
 const TYPES: [(Type, u32, i16); 15] = [
@@ -10,7 +8,7 @@ const TYPES: [(Type, u32, i16); 15] = [
     (Type::SmallInt, 21, 2),
     (Type::Integer, 23, 4),
     (Type::BigInt, 20, 8),
-    (ANY_NUMERIC, 1700, -1),
+    (Type::LongNumeric, 1700, -1),
     (Type::Real, 700, 4),
     (Type::Double, 701, 8),
     (Type::Text, 25, -1),
@@ -31,7 +29,7 @@ pub fn type_of(oid: u32, modifier: i32) -> Option<Type> {
     let (ty, ..) = TYPES.into_iter().find(|(_, known, _)| *known == oid)?;
     Some(match (ty, u32::try_from(modifier.saturating_sub(MODIFIER_OFFSET))) {
         (Type::Varchar(_), Ok(length)) => Type::Varchar(Some(length)),
-        (Type::Numeric(_), Ok(digits)) => {
+        (Type::LongNumeric, Ok(digits)) => {
             Type::numeric((digits >> 16).try_into().ok()?, (digits as u16).try_into().ok()?)
         }
         _ => ty,
@@ -50,7 +48,7 @@ pub fn length(ty: Type) -> i16 {
 pub fn modifier(ty: Type) -> i32 {
     match ty {
         Type::Varchar(Some(length)) => length as i32 + MODIFIER_OFFSET,
-        Type::Numeric(Numeric { precision, scale, accuracy: Accuracy::Declared | Accuracy::Unrounded }) => {
+        Type::Numeric(Numeric { precision, scale }) => {
             (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_OFFSET
         }
         _ => -1,
@@ -59,7 +57,7 @@ pub fn modifier(ty: Type) -> i32 {
 
 pub fn without_modifier(ty: Type) -> Type {
     match ty {
-        Type::Numeric(_) => ANY_NUMERIC,
+        Type::Numeric(_) => Type::LongNumeric,
         Type::Varchar(_) => Type::Varchar(None),
         Type::Unknown => Type::Text,
         _ => ty,

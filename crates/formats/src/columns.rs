@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, StringArray, UInt32Array},
+    array::{Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, RecordBatch, StringArray, UInt32Array},
     compute::{CastOptions, cast_with_options, take},
     datatypes::*,
 };
@@ -12,6 +12,9 @@ use model::{Error, Result, SqlState, Type};
 /// Arrow's name for 16 bytes that are a uuid.
 const UUID: &str = "arrow.uuid";
 const EXTENSION_KEY: &str = "ARROW:extension:name";
+
+/// A field has this key if Arrow has no word for its SQL type.
+pub const TYPE_KEY: &str = "shardline.type";
 
 /// The most that a value of fixed width takes, and more than the offset of any other.
 pub const FIXED_BYTES: usize = 16;
@@ -26,8 +29,26 @@ pub fn field(name: String, ty: Type) -> Field {
         Type::Uuid => {
             Field::new(name, ty.arrow(), true).with_metadata(HashMap::from([(EXTENSION_KEY.into(), UUID.into())]))
         }
+        // All values of an Arrow decimal have one scale, so only text keeps these as they are.
+        Type::LongNumeric => {
+            Field::new(name, DataType::Utf8, true).with_metadata(HashMap::from([(TYPE_KEY.into(), ty.to_string())]))
+        }
         _ => Field::new(name, ty.arrow(), true),
     }
+}
+
+pub fn as_text(array: &ArrayRef, ty: Type) -> ArrayRef {
+    expression::to_text(array, ty, expression::TimeZone::default())
+}
+
+/// The batch with each column of long numerics as the text that `field` promises.
+pub fn for_client(batch: RecordBatch) -> Result<RecordBatch> {
+    let is_long = |array: &ArrayRef| *array.data_type() == Type::LongNumeric.arrow();
+    if !batch.columns().iter().any(is_long) {
+        return Ok(batch);
+    }
+    let shown = |array: &ArrayRef| if is_long(array) { as_text(array, Type::LongNumeric) } else { array.clone() };
+    Ok(RecordBatch::try_from_iter(batch.columns().iter().map(|array| ("", shown(array))))?)
 }
 
 /// The narrowest of our types that holds every value of the field's.
@@ -51,6 +72,9 @@ pub fn sql_type(field: &Field) -> Result<Type> {
             if (1..=38).contains(&digits) && (0..=digits as i8).contains(&scale) =>
         {
             Type::numeric(digits, scale as u8)
+        }
+        Utf8 | LargeUtf8 | Utf8View if field.metadata().get(TYPE_KEY) == Some(&Type::LongNumeric.to_string()) => {
+            Type::LongNumeric
         }
         Utf8 | LargeUtf8 | Utf8View => Type::Text,
         FixedSizeBinary(16) if field.extension_type_name() == Some(UUID) => Type::Uuid,
@@ -94,6 +118,9 @@ fn value_bytes(array: &dyn Array, at: usize) -> usize {
 
 /// A copy of the array in the Arrow form of `ty`, which is what `sql_type` gave for it. Times are rounded to microseconds.
 pub fn convert(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
+    if ty == Type::LongNumeric {
+        return expression::admit(&convert(array, Type::Text)?, ty);
+    }
     let array = match array.as_any_dictionary_opt() {
         Some(dictionary) => take(dictionary.values(), dictionary.keys(), None)?,
         None => take(array, &UInt32Array::from_iter_values(0..array.len() as u32), None)?,

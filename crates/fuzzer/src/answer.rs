@@ -113,23 +113,29 @@ impl Expected {
 
     pub fn judge(&self, query: &Query, actual: Result<Vec<Row>, Refusal>) -> Verdict {
         match (&self.rows, actual) {
-            (Ok(expected), Ok(actual)) => self.compare(expected, &actual, query.ordered),
+            (Ok(expected), Ok(actual)) => match self.compare(expected, &actual, query.ordered, false) {
+                Verdict::Failed(..) if query.chooses => match self.compare(expected, &actual, query.ordered, true) {
+                    Verdict::Same => Verdict::Excused("another of some equal numerics was chosen"),
+                    failed => failed,
+                },
+                verdict => verdict,
+            },
             (_, Err(error)) if error.state == "0A000" => Verdict::Refused(error.message),
             (Err(_), Err(error)) if error.is_about_data() => Verdict::Same,
             (Err(_), Ok(_)) => Verdict::Excused("only PostgreSQL evaluated a row that raises an error"),
             (_, Err(error)) if error.is_about_data() && query.may_fail => {
                 Verdict::Excused("only Shardline evaluated a row that raises an error")
             }
-            (_, Err(error)) if error.state == "22003" && error.message.contains("numeric") => {
-                Verdict::Excused("a numeric needs more than 38 digits")
+            (_, Err(error)) if error.state == "22003" && error.message == "numeric field overflow" => {
+                Verdict::Excused("a declared numeric, a sum or a product of such needs more than 38 digits")
             }
             (_, Err(error)) => Verdict::Failed(format!("error {}", error.state), error.message),
         }
     }
 
-    fn compare(&self, expected: &[Row], actual: &[Row], ordered: bool) -> Verdict {
+    fn compare(&self, expected: &[Row], actual: &[Row], ordered: bool, any_scale: bool) -> Verdict {
         let [mut expected, mut actual] =
-            [expected, actual].map(|rows| rows.iter().map(|row| self.by_value(row)).collect_vec());
+            [expected, actual].map(|rows| rows.iter().map(|row| self.by_value(row, any_scale)).collect_vec());
         if expected == actual {
             return Verdict::Same;
         }
@@ -152,10 +158,10 @@ impl Expected {
         Verdict::Failed("wrong rows".into(), details)
     }
 
-    /// Spells equal values alike. Which of them stands for a group is open, and so is a numeric's scale.
-    fn by_value(&self, row: &Row) -> Row {
+    /// Spells equal values alike. Which of them stands for a group is open.
+    fn by_value(&self, row: &Row, any_scale: bool) -> Row {
         let spell = |text: &str, of: &Type| match *of {
-            Type::NUMERIC if text.contains('.') => text.trim_end_matches('0').trim_end_matches('.').into(),
+            Type::NUMERIC if any_scale && text.contains('.') => text.trim_end_matches('0').trim_end_matches('.').into(),
             Type::FLOAT4 => text.parse().map_or(text.into(), |value: f32| (value + 0.0).to_string()),
             Type::FLOAT8 => text.parse().map_or(text.into(), |value: f64| (value + 0.0).to_string()),
             Type::INTERVAL => interval_seconds(text).map_or(text.into(), |seconds| seconds.to_string()),
@@ -194,13 +200,14 @@ mod tests {
 
     fn agree(of: Type, expected: &[&str], actual: &[&str], ordered: bool) -> bool {
         let rows = |values: &[&str]| Ok(values.iter().map(|value| vec![Some(value.to_string())]).collect());
-        let query = Query { sql: String::new(), ordered, may_fail: false };
+        let query = Query { sql: String::new(), ordered, may_fail: false, chooses: false };
         Expected { types: vec![of], rows: rows(expected) }.judge(&query, rows(actual)) == Verdict::Same
     }
 
     #[test]
     fn only_spelling_and_open_order_are_forgiven() {
-        assert!(agree(Type::NUMERIC, &["10", "1.5"], &["1.50", "10.00"], false));
+        assert!(agree(Type::NUMERIC, &["10", "1.50"], &["1.50", "10"], false));
+        assert!(!agree(Type::NUMERIC, &["1.5"], &["1.50"], false));
         assert!(agree(Type::FLOAT8, &["-0", "NaN"], &["0", "NaN"], true));
         assert!(agree(Type::INTERVAL, &["1 mon", "-1 days +36:00:00"], &["720:00:00", "12:00:00"], true));
         assert!(!agree(Type::NUMERIC, &["10"], &["1"], false));
@@ -214,7 +221,7 @@ mod tests {
     fn an_error_is_excused_only_in_a_query_that_can_raise_it() {
         let judge = |state: &str, may_fail| {
             let error = Refusal { state: state.into(), message: String::new() };
-            let query = Query { sql: String::new(), ordered: false, may_fail };
+            let query = Query { sql: String::new(), ordered: false, may_fail, chooses: false };
             Expected { types: vec![], rows: Ok(vec![]) }.judge(&query, Err(error))
         };
         assert!(matches!(judge("21000", true), Verdict::Excused(_)));

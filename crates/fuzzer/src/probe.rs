@@ -13,10 +13,6 @@ use crate::{
     dice::Dice,
 };
 
-/// docs/sql.md promises so many places of a rounded numeric, and so many significant digits.
-const LEAST_PLACES: usize = 14;
-const LEAST_DIGITS: usize = 6;
-
 static RULES: LazyLock<HashMap<&str, Vec<&str>>> = LazyLock::new(|| {
     let (mut rules, mut name) = (HashMap::from([("", vec![""]), (" ", vec![" "])]), "");
     for line in include_str!("probes.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
@@ -34,8 +30,6 @@ pub struct Probe {
     /// Sets the time zone.
     pub setting: String,
     pub sql: String,
-    /// Whether it divides or the like, so that each side may round a numeric to other places.
-    rounds: bool,
 }
 
 /// The type and the text of a probe's one value.
@@ -44,11 +38,7 @@ pub type Outcome = Result<(Type, Option<String>), Refusal>;
 impl Probe {
     pub fn new(dice: &Dice) -> Self {
         let kind = dice.pick(&RULES["probe"]);
-        Self {
-            setting: expand("SET TIME ZONE '«place»'", dice),
-            sql: format!("SELECT {}", expand(kind, dice)),
-            rounds: kind.contains("rounded"),
-        }
+        Self { setting: expand("SET TIME ZONE '«place»'", dice), sql: format!("SELECT {}", expand(kind, dice)) }
     }
 
     /// Writes into a column that CREATE TABLE AS has made, and reads the value back. It leaves `table` behind.
@@ -68,18 +58,25 @@ impl Probe {
             "coalesce(price, 0)",
             "price / units",
         ]);
-        let value = dice.pick(&["7", "12.5", "0.37", "1.005", "'-2.0005'", "1e-9", "0.125::float8", "123456789.5"]);
+        let value = dice.pick(&[
+            "7",
+            "12.5",
+            "0.37",
+            "1.005",
+            "'-2.0005'",
+            "1e-9",
+            "0.125::float8",
+            "123456789.5",
+            "2 / 3.0",
+            "1.50",
+        ]);
         let write = dice.pick(&["UPDATE @ SET v = #", "DELETE FROM @; INSERT INTO @ VALUES (#)"]);
         // Without the OFFSET, PostgreSQL would fold the expression, and take the type of the constant that is left.
         let setting = format!(
             "DROP TABLE IF EXISTS @; \
              CREATE TABLE @ AS SELECT {column} AS v FROM (SELECT 10.25::numeric(8,2) AS price, 3::bigint AS units OFFSET 0) q; {write}"
         );
-        Self {
-            setting: setting.replace('@', table).replace('#', value),
-            sql: format!("SELECT v FROM {table}"),
-            rounds: false,
-        }
+        Self { setting: setting.replace('@', table).replace('#', value), sql: format!("SELECT v FROM {table}") }
     }
 
     pub async fn ask(&self, client: &Client) -> Outcome {
@@ -97,27 +94,18 @@ impl Probe {
             (Err(_), Err(_)) => Verdict::Same,
             // Beside a NULL, the other operand need not be computed.
             (Err(error), Ok((_, None))) if error.is_about_data() && self.sql.contains("NULL") => Verdict::Same,
+            // Only what is computed from a declared numeric may have too many digits.
+            (Ok((Type::NUMERIC, _)), Err(error)) if self.sql.contains("/* long */") => {
+                Verdict::Failed(format!("error {}", error.state), error.message.clone())
+            }
             (Ok(_), Err(error)) => Verdict::Refused(error.state.clone()),
             (Ok((of, Some(expected))), Ok((our_type, Some(actual))))
-                if of == our_type && self.agree(of, expected, actual) =>
+                if of == our_type && agree(of, expected, actual) =>
             {
                 Verdict::Same
             }
             (Ok(expected), Ok(actual)) if expected == actual => Verdict::Same,
             _ => Verdict::Failed("wrong answer".into(), format!("{actual:?} for {expected:?}")),
-        }
-    }
-
-    fn agree(&self, of: &Type, expected: &str, actual: &str) -> bool {
-        match *of {
-            Type::NUMERIC if self.sql.contains("stddev") => {
-                are_roundings_of_one_number(trusted_deviation(expected), actual)
-            }
-            Type::NUMERIC if self.rounds => are_roundings_of_one_number(expected, actual),
-            Type::NUMERIC => split(expected) == split(actual),
-            Type::FLOAT4 => expected.parse::<f32>().ok() == actual.parse().ok(),
-            Type::FLOAT8 => expected.parse::<f64>().ok() == actual.parse().ok(),
-            _ => false,
         }
     }
 
@@ -132,42 +120,19 @@ impl Probe {
     }
 }
 
+/// Whether two texts that differ are one float. Any other value, a numeric too, has only one right text.
+fn agree(of: &Type, expected: &str, actual: &str) -> bool {
+    match *of {
+        Type::FLOAT4 => expected.parse::<f32>().ok() == actual.parse().ok(),
+        Type::FLOAT8 => expected.parse::<f64>().ok() == actual.parse().ok(),
+        _ => expected == actual,
+    }
+}
+
 fn expand(template: &str, dice: &Dice) -> String {
     let mut pieces = template.split(['«', '»']);
     let start = pieces.next().unwrap_or_default().to_owned();
     pieces.tuples().fold(start, |text, (rule, after)| text + &expand(dice.pick(&RULES[rule]), dice) + after)
-}
-
-/// What stands before a numeric's point, and what stands after it without trailing zeros.
-fn split(numeric: &str) -> (&str, &str) {
-    numeric.split_once('.').map_or((numeric, ""), |(whole, places)| (whole, places.trim_end_matches('0')))
-}
-
-/// PostgreSQL takes the root of a variance that it has rounded to 16 digits. Below one, that magnifies the error.
-fn trusted_deviation(deviation: &str) -> &str {
-    const TRUSTED_DIGITS: usize = 15;
-    let Some(places) = deviation.strip_prefix("0.") else { return deviation };
-    let zeros = deviation.len() - places.trim_start_matches('0').len();
-    &deviation[..deviation.len().min(zeros + TRUSTED_DIGITS)]
-}
-
-/// They may differ by one in the last place that both promise to get right.
-fn are_roundings_of_one_number(expected: &str, actual: &str) -> bool {
-    let (whole, places) = split(expected);
-    let whole = whole.trim_start_matches(['-', '0']);
-    let zeros = if whole.is_empty() { places.len() - places.trim_start_matches('0').len() } else { 0 };
-    let printed = expected.split_once('.').map_or(0, |(_, places)| places.len());
-    let compared = printed.min(split(actual).1.len().max(LEAST_PLACES).max(zeros + LEAST_DIGITS));
-    let in_units = |numeric| {
-        let (whole, places) = split(numeric);
-        whole
-            .chars()
-            .chain(places.chars().chain(std::iter::repeat('0')).take(compared))
-            .collect::<String>()
-            .parse::<i128>()
-    };
-    matches!((in_units(expected), in_units(actual)), (Ok(a), Ok(b)) if a.abs_diff(b) <= 1)
-        || split(expected) == split(actual)
 }
 
 #[cfg(test)]
@@ -178,16 +143,5 @@ mod tests {
     fn every_rule_is_defined_and_used() {
         let used = RULES.values().flatten().flat_map(|text| text.split(['«', '»']).skip(1).step_by(2));
         assert_eq!(used.chain(["probe"]).unique().sorted().collect_vec(), RULES.keys().copied().sorted().collect_vec());
-    }
-
-    #[test]
-    fn rounding_is_forgiven_and_lost_digits_are_not() {
-        assert!(are_roundings_of_one_number("3.3333333333333333", "3.33333333333333333333"));
-        assert!(are_roundings_of_one_number("-0.66666666666666666667", "-0.666666666666666667"));
-        assert!(!are_roundings_of_one_number("0.0000000000000000000001928749847963918", "0"));
-        assert!(!are_roundings_of_one_number("0.00000000000000003333333333333333", "0.000000000000000033"));
-        assert!(!are_roundings_of_one_number("235385266837019985.4", "235385266837020000"));
-        assert_eq!(trusted_deviation("0.02512594538148030182"), "0.0251259453814803");
-        assert!(!are_roundings_of_one_number("-0.50000000000000000000", "0.5"));
     }
 }

@@ -129,6 +129,11 @@ fn table(dice: &Dice, name: String, rows: usize, sizes: &[usize], key_kind: Kind
             3.. if of.name == "text" && dice.chance(60) => (0..rows).map(|_| Some(wide_text(dice))).collect(),
             _ => skewed(dice, of, rows, sizes),
         };
+        // Equal values of a plain numeric may have different scales.
+        let values: Vec<_> = match of.name == "numeric" && dice.chance(70) {
+            true => values.into_iter().map(|value| value.map(|value| with_zeros(dice, value))).collect(),
+            false => values,
+        };
         let not_null = if values.iter().all(Option::is_some) && dice.chance(50) { " NOT NULL" } else { "" };
         definitions.push((name.to_string(), format!("{}{not_null}", of.name)));
         let counts: HashMap<_, _> = values.iter().flatten().counts();
@@ -172,6 +177,10 @@ fn skewed(dice: &Dice, of: &Type, rows: usize, sizes: &[usize]) -> Vec<Option<St
         _ => of.kind.nth(dice.below(distinct)),
     };
     (0..rows).map(|row| (!dice.chance(nulls)).then(|| value(row))).collect()
+}
+
+fn with_zeros(dice: &Dice, number: String) -> String {
+    if number.contains(['.', 'e']) { number } else { number + dice.pick(&["", "", ".0", ".000"]) }
 }
 
 /// Does not compress, so that it is worth not sending.

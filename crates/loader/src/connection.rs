@@ -186,14 +186,8 @@ impl Connection {
         let Some([schema, name, _, _]) = rows.first() else { return Ok(None) };
         let name = FullName::new(schema, name);
         let mut columns = self.columns(&format!("SELECT * FROM {}", sql::quote_full_name(&name))).await?;
-        for (column, [.., declaration, not_null]) in columns.iter_mut().zip(&rows) {
+        for (column, [.., not_null]) in columns.iter_mut().zip(&rows) {
             column.not_null = not_null == "t";
-            // The protocol's description cannot say this, and a file's values are converted before they are sent.
-            if let model::Type::Numeric(numeric) = &mut column.ty
-                && declaration.ends_with("NOT ROUNDED")
-            {
-                numeric.accuracy = model::Accuracy::Unrounded;
-            }
         }
         Ok(Some(Relation { name, columns }))
     }

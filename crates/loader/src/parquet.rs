@@ -4,12 +4,11 @@ use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, bail};
 use arrow::{
-    array::{ArrayRef, RecordBatch, StringArray},
+    array::{ArrayRef, RecordBatch},
     datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit},
 };
 use bytes::Bytes;
-use expression::{ANY_NUMERIC, ColumnWriter, TimeZone};
-use formats::columns;
+use formats::columns::{self, TYPE_KEY};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use model::{BATCH_BYTES, TableColumn, Type};
 use parquet::{
@@ -29,9 +28,6 @@ use parquet::{
 };
 
 use crate::store::File;
-
-/// A field has this key if Parquet has no word for its SQL type.
-const TYPE_KEY: &str = "shardline.type";
 
 /// A writer holds a row group in memory, and so does a reader.
 const ROW_GROUP_BYTES: usize = 32 << 20;
@@ -105,7 +101,7 @@ impl ParquetFile {
 
 fn declared(text: &str) -> Option<Type> {
     let length = text.strip_prefix("varchar(").and_then(|rest| rest.strip_suffix(')')?.parse().ok());
-    [Type::Varchar(length), Type::Interval, ANY_NUMERIC].into_iter().find(|ty| sql::declaration(*ty) == text)
+    [Type::Varchar(length), Type::Interval, Type::LongNumeric].into_iter().find(|ty| sql::declaration(*ty) == text)
 }
 
 impl AsyncFileReader for File {
@@ -169,7 +165,7 @@ impl ParquetWriter {
     /// Gives the bytes that are ready.
     pub fn write(&mut self, batch: &RecordBatch) -> Result<Vec<u8>> {
         let stored = |((array, &ty), field): ((&ArrayRef, &Type), &Arc<Field>)| match ty {
-            Type::Interval => Ok(as_text(array, ty)),
+            Type::Interval | Type::LongNumeric => Ok(columns::as_text(array, ty)),
             _ => arrow::compute::cast(array, field.data_type()),
         };
         let arrays = batch.columns().iter().zip(&self.types).zip(self.schema.fields()).map(stored);
@@ -195,14 +191,4 @@ fn field(column: &TableColumn) -> Field {
         Some(_) => field.with_metadata(HashMap::from([(TYPE_KEY.into(), declaration)])),
         None => field,
     }
-}
-
-fn as_text(array: &ArrayRef, ty: Type) -> ArrayRef {
-    let writer = ColumnWriter::new(array, ty, TimeZone::default());
-    let text = |row| {
-        let mut text = Vec::new();
-        writer.write_text(row, &mut text);
-        String::from_utf8_lossy(&text).into_owned()
-    };
-    Arc::new(StringArray::from_iter((0..array.len()).map(|row| (!writer.is_null(row)).then(|| text(row)))))
 }

@@ -287,6 +287,11 @@ impl Converter {
             let column = &self.table.columns[self.targets[at]];
             let ours = columns::convert(batch.column(at), self.file.array_types[at]);
             let array = self.casts[at].apply(&ours.map_err(|error| in_column(error, &column.name))?)?;
+            // Older builds wrote such a column as a decimal of 18 places, and printed it without trailing zeros.
+            let is_padded = self.file.columns[at].ty == model::Type::LongNumeric
+                && self.file.array_types[at] != model::Type::LongNumeric;
+            let array =
+                if is_padded && column.ty == model::Type::LongNumeric { expression::canonical(&array) } else { array };
             if column.not_null && array.null_count() > 0 {
                 let error =
                     model::Error::new(model::SqlState::NOT_NULL_VIOLATION, "null value violates not-null constraint");

@@ -65,6 +65,10 @@ pub fn batch_bytes(batch: &RecordBatch) -> usize {
             DataType::Boolean => rows,
             DataType::Utf8 => with_offsets(array.as_string().value_offsets()),
             DataType::Binary => with_offsets(array.as_binary().value_offsets()),
+            DataType::LargeBinary => {
+                let offsets = array.as_binary::<i64>().value_offsets();
+                (offsets[rows] - offsets[0]) as usize + size_of_val(offsets)
+            }
             DataType::FixedSizeBinary(width) => rows * *width as usize,
             other => other.primitive_width().map_or_else(|| array.get_buffer_memory_size(), |width| rows * width),
         };

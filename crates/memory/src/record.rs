@@ -4,7 +4,7 @@
 //! record must cost little beyond its values, and reading one copies nothing.
 
 use arrow::{
-    array::{Array, ArrayData, RecordBatch, RecordBatchOptions, make_array},
+    array::{Array, ArrayData, OffsetSizeTrait, RecordBatch, RecordBatchOptions, make_array},
     buffer::{BooleanBuffer, Buffer, NullBuffer},
     datatypes::{DataType, SchemaRef},
 };
@@ -27,12 +27,8 @@ pub fn write(batch: &RecordBatch, out: &mut Vec<u8>) -> Result<()> {
         let values = &data.buffers()[0];
         match data.data_type() {
             DataType::Boolean => put(out, &values.bit_slice(data.offset(), rows)[..rows.div_ceil(8)]),
-            DataType::Utf8 | DataType::Binary => {
-                let offsets = &data.buffer::<i32>(0)[..=rows];
-                out.extend(offsets.iter().flat_map(|offset| (offset - offsets[0]).to_ne_bytes()));
-                pad(out);
-                put(out, &data.buffers()[1][offsets[0] as usize..offsets[rows] as usize]);
-            }
+            DataType::Utf8 | DataType::Binary => put_varying::<i32>(&data, out),
+            DataType::LargeBinary => put_varying::<i64>(&data, out),
             other => {
                 let width = width_bytes(other)?;
                 put(out, &values[data.offset() * width..][..rows * width]);
@@ -70,6 +66,11 @@ pub fn read(record: &Buffer, schema: &SchemaRef) -> Result<RecordBatch> {
                 let values = next(offsets.typed_data::<i32>()[rows] as usize)?;
                 vec![offsets, values]
             }
+            DataType::LargeBinary => {
+                let offsets = next(8 * (rows + 1))?;
+                let values = next(offsets.typed_data::<i64>()[rows] as usize)?;
+                vec![offsets, values]
+            }
             other => vec![next(rows * width_bytes(other)?)?],
         };
         let nulls = nulls.map(|bits| NullBuffer::new(BooleanBuffer::new(bits, 0, rows)));
@@ -85,6 +86,12 @@ fn width_bytes(ty: &DataType) -> Result<usize> {
         DataType::FixedSizeBinary(width) => Ok(*width as usize),
         _ => ty.primitive_width().ok_or_else(|| Error::internal(format!("{ty} is not the Arrow form of any SQL type"))),
     }
+}
+
+fn put_varying<O: OffsetSizeTrait>(data: &ArrayData, out: &mut Vec<u8>) {
+    let offsets = &data.buffer::<O>(0)[..=data.len()];
+    put(out, &Buffer::from_vec(offsets.iter().map(|&offset| offset - offsets[0]).collect()));
+    put(out, &data.buffers()[1][offsets[0].as_usize()..offsets[data.len()].as_usize()]);
 }
 
 fn put(out: &mut Vec<u8>, part: &[u8]) {
@@ -112,6 +119,7 @@ mod tests {
         let (types, arrays): (Vec<_>, Vec<_>) = [
             column(Type::Boolean, |n| Value::Boolean(n % 3 == 0)),
             column(Type::SmallInt, |n| Value::Int(n.into())),
+            column(Type::LongNumeric, |n| Value::LongNumeric([vec![0x80, 0, 0], vec![2; n.into()]].concat())),
             column(Type::Text, |n| Value::Text("é".repeat(n.into()))),
             column(Type::numeric(38, 2), |n| Value::Numeric(n.into())),
             column(Type::Uuid, |n| Value::Bytes(vec![n; 16])),

@@ -258,6 +258,8 @@ pub enum Aggregate {
     PowerSums,
     /// Of a text and the separator that goes before it.
     StringAgg,
+    /// As `PowerSums`, of numerics that each have their own scale.
+    LongPowerSums,
 }
 
 impl Aggregate {
@@ -266,7 +268,7 @@ impl Aggregate {
         match self {
             Self::Count | Self::SumCounts => Some(Self::SumCounts),
             Self::Moments | Self::MergeMoments => Some(Self::MergeMoments),
-            Self::Sum | Self::PowerSums | Self::Min | Self::Max => Some(self),
+            Self::Sum | Self::PowerSums | Self::LongPowerSums | Self::Min | Self::Max => Some(self),
             Self::StringAgg => None,
         }
     }

@@ -6,6 +6,8 @@
 use arrow::{array::*, datatypes::*};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::long_numeric::{self, Parts};
+
 const NULL_HASH: u64 = 0x9e37_79b9_7f4a_7c15;
 const MICROS_PER_DAY: i64 = 86_400_000_000;
 
@@ -50,6 +52,7 @@ fn add_column(key: &ArrayRef, hashes: &mut [u64]) {
         DataType::Int32 => add(key.as_primitive::<Int32Type>(), hashes, |v| v as u64),
         DataType::Int64 => add(key.as_primitive::<Int64Type>(), hashes, |v| v as u64),
         DataType::Decimal128(_, scale) => add(key.as_primitive::<Decimal128Type>(), hashes, |v| decimal(v, *scale)),
+        DataType::LargeBinary => add(key.as_binary::<i64>(), hashes, long_decimal),
         DataType::Float32 => add(key.as_primitive::<Float32Type>(), hashes, |v| canonical_float(v.into()).to_bits()),
         DataType::Float64 => add(key.as_primitive::<Float64Type>(), hashes, |v| canonical_float(v).to_bits()),
         DataType::Date32 => {
@@ -87,6 +90,15 @@ fn decimal(mut digits: i128, mut scale: i8) -> u64 {
     }
 }
 
+/// As `decimal`, wherever a numeric with a declared scale can have the same value.
+fn long_decimal(value: &[u8]) -> u64 {
+    let parts = Parts::of(value);
+    match (parts.unscaled(), i8::try_from(parts.places())) {
+        (Some(digits), Ok(scale)) => decimal(digits, scale),
+        _ => xxh3_64(long_numeric::key(value)),
+    }
+}
+
 /// SplitMix64's finalizer: one-to-one, and every input bit moves every output bit.
 #[inline]
 fn mix(mut x: u64) -> u64 {
@@ -118,6 +130,22 @@ mod tests {
             hash(Type::numeric(38, 3), Value::Numeric(wide * 100))
         );
         assert_ne!(hash(Type::numeric(9, 1), Value::Numeric(15)), hash(Type::numeric(9, 2), Value::Numeric(15)));
+    }
+
+    #[test]
+    fn a_long_numeric_hashes_as_any_other_of_its_value() {
+        let long = |digits, scale| {
+            let mut bytes = Vec::new();
+            long_numeric::write_fixed(digits, scale, &mut bytes);
+            hash(Type::LongNumeric, Value::LongNumeric(bytes))
+        };
+        for digits in [0, 7, -15, 1200, i64::MAX.into(), 1 - 10_i128.pow(38), 10_i128.pow(37)] {
+            for scale in [0, 1, 2, 19, 37, 38] {
+                assert_eq!(long(digits, scale.into()), hash(Type::numeric(38, scale), Value::Numeric(digits)));
+            }
+        }
+        assert_eq!(long(-4200, 2), hash(Type::Integer, Value::Int(-42)));
+        assert_eq!(long(15, 200), long(15_000, 203));
     }
 
     #[test]

@@ -11,6 +11,7 @@ pub mod hash;
 mod ids;
 pub mod interrupt;
 pub mod logical;
+pub mod long_numeric;
 pub mod plan;
 mod right;
 mod row_id;
@@ -28,7 +29,7 @@ pub use row_id::{RowId, RowIds, SegmentKind};
 pub use shard_map::{Assignment, Replica, Shard, ShardMap};
 pub use stats::{ColumnStats, TableStats};
 pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewClock, ViewSource};
-pub use types::{Accuracy, Numeric, Type, schema_of};
+pub use types::{Numeric, Type, schema_of};
 pub use value::{Float, Value};
 
 /// Rows on their way from one operator to the next. Columns go by position: field names mean nothing.

@@ -10,6 +10,7 @@ pub enum Type {
     SmallInt,
     Integer,
     BigInt,
+    /// A numeric whose values all have one scale.
     Numeric(Numeric),
     Real,
     Double,
@@ -27,6 +28,8 @@ pub enum Type {
     Uuid,
     /// A quoted literal, NULL or parameter whose context has not yet given it a type. No plan contains it.
     Unknown,
+    /// A numeric whose values each have their own scale. See `long_numeric`.
+    LongNumeric,
 }
 
 /// A decimal of at most 38 digits, held as a 128-bit integer.
@@ -34,55 +37,15 @@ pub enum Type {
 pub struct Numeric {
     pub precision: u8,
     pub scale: u8,
-    pub accuracy: Accuracy,
-}
-
-/// How far the last digits of a numeric can be trusted, from most to least.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Accuracy {
-    /// Exact, at a scale that follows from what the user wrote.
-    Declared,
-    /// As `Declared`, but of a column whose scale nobody chose, so that what is stored in it must not be rounded.
-    Unrounded,
-    /// Exact, at a scale of our choosing, as is a `numeric` with no precision.
-    Exact,
-    /// Rounded to a scale of our choosing, as is a quotient. It has several significant digits, or else is exact.
-    Rounded,
-    /// A sum or a difference of rounded values. If those cancel, only their rounding errors are left.
-    Cancelling,
-}
-
-impl Accuracy {
-    /// That of a sum or a difference, whose least accurate term has this one.
-    pub fn of_sum(self) -> Self {
-        if self == Self::Rounded { Self::Cancelling } else { self }
-    }
-
-    /// That of values whose last places are never taken for the rounding errors of a sum.
-    pub fn settled(self) -> Self {
-        self.min(Self::Rounded)
-    }
-}
-
-impl Numeric {
-    /// Whether the scale is our choice and not the user's, so that trailing zeros are not printed.
-    pub fn is_floating(self) -> bool {
-        self.accuracy >= Accuracy::Exact
-    }
-
-    /// Whether a value with more places is rounded on its way into this type. Otherwise it is an error.
-    pub fn rounds(self) -> bool {
-        self.accuracy == Accuracy::Declared
-    }
-
-    pub fn is_exact(self) -> bool {
-        self.accuracy <= Accuracy::Exact
-    }
 }
 
 impl Type {
     pub const fn numeric(precision: u8, scale: u8) -> Self {
-        Self::Numeric(Numeric { precision, scale, accuracy: Accuracy::Declared })
+        Self::Numeric(Numeric { precision, scale })
+    }
+
+    pub fn is_numeric(self) -> bool {
+        matches!(self, Self::Numeric(_) | Self::LongNumeric)
     }
 
     pub fn arrow(self) -> DataType {
@@ -92,6 +55,8 @@ impl Type {
             Self::Integer => DataType::Int32,
             Self::BigInt => DataType::Int64,
             Self::Numeric(numeric) => DataType::Decimal128(numeric.precision, numeric.scale as i8),
+            // Not `Binary`, so that an array tells by itself how its values compare and hash.
+            Self::LongNumeric => DataType::LargeBinary,
             Self::Real => DataType::Float32,
             Self::Double => DataType::Float64,
             Self::Text | Self::Varchar(_) | Self::Unknown => DataType::Utf8,
@@ -104,9 +69,9 @@ impl Type {
         }
     }
 
-    /// Whether two of its values can be equal and yet be told apart, as 0.0 and -0.0 can, or '1 day' and '24 hours'.
+    /// Whether two of its values can be equal and yet be told apart, as 1.5 and 1.50 can, 0.0 and -0.0, or '1 day' and '24 hours'.
     pub fn has_equal_spellings(self) -> bool {
-        matches!(self, Self::Real | Self::Double | Self::Interval)
+        matches!(self, Self::LongNumeric | Self::Real | Self::Double | Self::Interval)
     }
 
     /// Whether a cast to `wider` changes neither a value nor its key hash, so that partitioning survives it.
@@ -118,6 +83,7 @@ impl Type {
             // A value with too many leading digits is an error, not another value.
             (Self::SmallInt | Self::Integer | Self::BigInt, Self::Numeric(_)) => true,
             (Self::Numeric(from), Self::Numeric(to)) => to.scale >= from.scale,
+            (Self::SmallInt | Self::Integer | Self::BigInt | Self::Numeric(_), Self::LongNumeric) => true,
             _ => self == wider,
         }
     }
@@ -136,7 +102,7 @@ impl fmt::Display for Type {
             Self::SmallInt => "smallint",
             Self::Integer => "integer",
             Self::BigInt => "bigint",
-            Self::Numeric(_) => "numeric",
+            Self::Numeric(_) | Self::LongNumeric => "numeric",
             Self::Real => "real",
             Self::Double => "double precision",
             Self::Text => "text",

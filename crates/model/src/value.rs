@@ -23,6 +23,8 @@ pub enum Value {
         days: i32,
         nanos: i64,
     },
+    /// See `long_numeric`. Values that differ only in their scales are neighbours in this order, but not equal.
+    LongNumeric(Vec<u8>),
 }
 
 impl Value {
@@ -42,6 +44,7 @@ impl Value {
             DataType::Float64 => Self::Float(Float(array.as_primitive::<Float64Type>().value(row))),
             DataType::Utf8 => Self::Text(array.as_string::<i32>().value(row).into()),
             DataType::Binary => Self::Bytes(array.as_binary::<i32>().value(row).into()),
+            DataType::LargeBinary => Self::LongNumeric(array.as_binary::<i64>().value(row).into()),
             DataType::FixedSizeBinary(_) => Self::Bytes(array.as_fixed_size_binary().value(row).into()),
             DataType::Interval(_) => {
                 let interval = array.as_primitive::<IntervalMonthDayNanoType>().value(row);
@@ -74,6 +77,7 @@ impl Value {
             Type::Numeric(_) => {
                 Arc::new(Decimal128Array::from_iter(each!(Self::Numeric(v) => *v)).with_data_type(ty.arrow()))
             }
+            Type::LongNumeric => Arc::new(LargeBinaryArray::from_iter(each!(Self::LongNumeric(v) => v))),
             Type::Real => Arc::new(Float32Array::from_iter(each!(Self::Float(v) => v.0 as f32))),
             Type::Double => Arc::new(Float64Array::from_iter(each!(Self::Float(v) => v.0))),
             Type::Text | Type::Varchar(_) | Type::Unknown => {

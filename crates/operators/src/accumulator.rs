@@ -3,12 +3,13 @@
 use std::{cmp::Ordering, sync::Arc};
 
 use arrow::{array::*, datatypes::*};
-use expression::{Moments, PowerSums};
+use expression::{LongPowerSums, Moments, PowerSums};
 use model::{Aggregate, Error, Float, Result, SqlState, Type, Value, hash::interval_nanos};
 
 use crate::{
     cells::{CellStore, Cells, each_integer, is_integer, nulls_of},
     concatenation::Concatenation,
+    long_numerics::{LongExtreme, LongSum},
 };
 
 /// The default value stands for no rows. Merging never fails: an overflow is remembered, and raised by `finish`.
@@ -60,6 +61,7 @@ pub fn choose<W: WithAccumulator>(function: Aggregate, ty: Type, maker: W) -> W:
         match ty {
             _ if is_integer(ty) => maker.with::<Extreme<i64, GREATEST>>(),
             Type::Numeric(_) => maker.with::<Extreme<i128, GREATEST>>(),
+            Type::LongNumeric => maker.with::<LongExtreme<GREATEST>>(),
             Type::Real | Type::Double => maker.with::<Extreme<Float, GREATEST>>(),
             Type::Interval => maker.with::<Extreme<Interval, GREATEST>>(),
             _ => maker.with::<ExtremeBytes<GREATEST>>(),
@@ -71,11 +73,13 @@ pub fn choose<W: WithAccumulator>(function: Aggregate, ty: Type, maker: W) -> W:
         (Aggregate::Sum, Type::Real) => maker.with::<FloatSum<true>>(),
         (Aggregate::Sum, Type::Double) => maker.with::<FloatSum<false>>(),
         (Aggregate::Sum, Type::Interval) => maker.with::<IntervalSum>(),
+        (Aggregate::Sum, Type::LongNumeric) => maker.with::<LongSum>(),
         (Aggregate::Sum, _) => maker.with::<ExactSum>(),
         (Aggregate::Min, _) => extreme::<W, false>(ty, maker),
         (Aggregate::Max, _) => extreme::<W, true>(ty, maker),
         (Aggregate::Moments | Aggregate::MergeMoments, _) => maker.with::<Moments>(),
         (Aggregate::PowerSums, _) => maker.with::<PowerSums>(),
+        (Aggregate::LongPowerSums, _) => maker.with::<LongPowerSums>(),
         (Aggregate::StringAgg, _) => maker.with::<Concatenation>(),
     }
 }

@@ -12,7 +12,11 @@ use async_stream::try_stream;
 use futures::StreamExt;
 use model::{Batches, Column, Error, Result, schema_of};
 
-use crate::{cells::Cells, limits::Limits, workers::yield_if_due};
+use crate::{
+    cells::{Cells, offset_bytes},
+    limits::Limits,
+    workers::yield_if_due,
+};
 
 /// Rows wait for at most this many later batches, so that a LIMIT above a rare match does not wait for the whole input.
 const MOST_WAITED_BATCHES: usize = 256;
@@ -52,7 +56,7 @@ pub fn canonical_arrays<'a>(arrays: impl IntoIterator<Item = &'a ArrayRef>) -> V
 
 /// Whether the canonical form of such an array is a copy.
 pub fn is_copied(ty: &DataType) -> bool {
-    ty.is_floating() || matches!(ty, DataType::Interval(_))
+    ty.is_floating() || matches!(ty, DataType::Interval(_) | DataType::LargeBinary)
 }
 
 pub fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
@@ -113,7 +117,7 @@ impl Widths {
                 Cells::Bits(_) => widths.fixed_bytes += 1,
                 Cells::Fixed { width, .. } => widths.fixed_bytes += width,
                 Cells::Varying { offsets, .. } => {
-                    widths.fixed_bytes += size_of::<i32>();
+                    widths.fixed_bytes += offset_bytes(array);
                     widths.most_bytes += offsets.windows(2).map(|ends| ends[1] - ends[0]).max().unwrap_or(0) as usize;
                     widths.offsets.push(offsets);
                 }

@@ -7,7 +7,7 @@ use arrow::{
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
     datatypes::*,
 };
-use model::{Result, Type};
+use model::{Result, Type, long_numeric};
 
 /// The values of an array. What lies under a NULL means nothing.
 pub enum Cells {
@@ -26,6 +26,9 @@ impl Cells {
             DataType::Boolean => Self::Bits(array.as_boolean().values().clone()),
             DataType::Utf8 => varying(array.as_string::<i32>().values(), array.as_string::<i32>().offsets()),
             DataType::Binary => varying(array.as_binary::<i32>().values(), array.as_binary::<i32>().offsets()),
+            DataType::LargeBinary => {
+                varying(array.as_binary::<i64>().values(), &long_numeric::offsets(array.as_binary()))
+            }
             other => {
                 let (data, width) = (array.to_data(), width_bytes(other).expect("all other types have a width"));
                 Self::Fixed {
@@ -61,6 +64,11 @@ pub fn width_bytes(ty: &DataType) -> Option<usize> {
         DataType::FixedSizeBinary(width) => Some(*width as usize),
         other => other.primitive_width(),
     }
+}
+
+/// What each value of varying length takes beside its own bytes.
+pub fn offset_bytes(array: &dyn Array) -> usize {
+    if *array.data_type() == DataType::LargeBinary { size_of::<i64>() } else { size_of::<i32>() }
 }
 
 /// Whether `each_integer` can read the type.
@@ -202,8 +210,12 @@ impl CellStore {
             (DataType::Boolean, _) => vec![bytes.iter().map(|&byte| byte != 0).collect()],
             (_, Some(_)) => vec![Buffer::from(bytes)],
             (_, None) => {
-                let offsets = (rows.start..=rows.end).map(|row| (self.start(row) - first) as i32);
-                vec![Buffer::from_vec(offsets.collect()), Buffer::from(bytes)]
+                let offsets = (rows.start..=rows.end).map(|row| self.start(row) - first);
+                let offsets = match self.ty {
+                    DataType::LargeBinary => Buffer::from_vec(offsets.map(|offset| offset as i64).collect()),
+                    _ => Buffer::from_vec(offsets.map(|offset| offset as i32).collect()),
+                };
+                vec![offsets, Buffer::from(bytes)]
             }
         };
         let valid = &self.valid[rows];

@@ -16,6 +16,7 @@ mod cells;
 mod concatenation;
 mod join;
 mod limits;
+mod long_numerics;
 mod partitions;
 mod sort;
 mod streaming;

@@ -3,7 +3,7 @@
 use expression::{ColumnWriter, TimeZone};
 use itertools::Itertools;
 use model::{
-    Accuracy, Distribution, Error, FullName, Numeric, PUBLIC, Result, SqlState, Table, TableColumn, Type, Value, View,
+    Distribution, Error, FullName, Numeric, PUBLIC, Result, SqlState, Table, TableColumn, Type, Value, View,
     ViewClock, ViewSource,
 };
 
@@ -107,11 +107,8 @@ fn written_at(ViewClock { now, time_zone }: &ViewClock) -> String {
 /// The type with its length, or its precision and scale.
 pub fn declaration(ty: Type) -> String {
     match ty {
-        Type::Numeric(Numeric { precision, scale, accuracy: Accuracy::Declared }) => {
+        Type::Numeric(Numeric { precision, scale }) => {
             format!("numeric({precision},{scale})")
-        }
-        Type::Numeric(Numeric { precision, scale, accuracy: Accuracy::Unrounded }) => {
-            format!("numeric({precision},{scale}) NOT ROUNDED")
         }
         Type::Varchar(Some(length)) => format!("varchar({length})"),
         Type::Unknown => Type::Text.to_string(),

@@ -92,7 +92,7 @@ fn parameters_take_their_types_from_their_places() {
     let query = "SELECT $1, k + $2 FROM a WHERE $3 AND id IN ($4, 2) GROUP BY k + $2 LIMIT $5";
     assert_eq!(types(query, &[]), [Type::Text, Type::Integer, Type::Boolean, Type::Integer, Type::BigInt]);
     let insert = "INSERT INTO a VALUES ($1, $2, $3, $4)";
-    let expected = [Type::SmallInt, Type::Integer, expression::ANY_NUMERIC, Type::Varchar(None)];
+    let expected = [Type::SmallInt, Type::Integer, Type::LongNumeric, Type::Varchar(None)];
     assert_eq!(types(insert, &[Some(Type::SmallInt)]), expected);
     assert_eq!(state("SELECT $1"), "42P02");
 }

@@ -74,7 +74,7 @@ impl Frequent {
         for (hash, row, rows) in newcomers.into_iter().filter(|&(.., rows)| rows > toll) {
             match Value::from_array(array, row) {
                 Value::Text(text) if text.len() > VALUE_BYTES => {}
-                Value::Bytes(bytes) if bytes.len() > VALUE_BYTES => {}
+                Value::Bytes(bytes) | Value::LongNumeric(bytes) if bytes.len() > VALUE_BYTES => {}
                 value => self.counters.push(Counter { value, rows, hash: Some(hash), credit: rows - toll }),
             }
         }

@@ -3,15 +3,19 @@ use arrow::{
     compute,
     datatypes::*,
 };
-use model::{Float, Value};
+use model::{Float, Value, long_numeric};
 use serde::{Deserialize, Serialize};
 
 /// Longer strings are rounded outward to about this length, since ranges rest in the catalog and travel in reports.
 const STRING_BYTES: usize = 24;
 
+/// About 58 digits. Longer numerics have no range.
+const LONG_NUMERIC_BYTES: usize = 32;
+
 /// Bounds that hold for every value that is not NULL. Unlike other statistics, they may decide answers.
 ///
 /// They are in `Value`'s order, so NaN is above every number. A string bound need not be one of the values.
+/// The bounds of long numerics are keys, and hold for the keys of the values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Range {
     pub min: Value,
@@ -41,6 +45,11 @@ impl Range {
                 .map(|(min, max)| Self { min: Value::Float(min), max: Value::Float(max) }),
             DataType::Utf8 => extremes(array.as_string::<i32>().iter().flatten()).and_then(Self::around_text),
             DataType::Binary => extremes(array.as_binary::<i32>().iter().flatten()).and_then(Self::around_bytes),
+            DataType::LargeBinary => {
+                let (min, max) = extremes(array.as_binary::<i64>().iter().flatten().map(long_numeric::key))?;
+                let bound = |key: &[u8]| (key.len() <= LONG_NUMERIC_BYTES).then(|| Value::LongNumeric(key.into()));
+                Some(Self { min: bound(min)?, max: bound(max)? })
+            }
             DataType::FixedSizeBinary(_) => {
                 extremes(array.as_fixed_size_binary().iter().flatten()).and_then(Self::around_bytes)
             }

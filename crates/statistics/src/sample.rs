@@ -12,7 +12,7 @@ const SAMPLE_ROWS: usize = 1000;
 /// A table of very many columns has fewer rows in its sample, since every node keeps it.
 const SAMPLE_VALUES: usize = 32_000;
 
-/// Longer strings are cut. Names, addresses and short comments stay whole.
+/// Longer strings are cut. Names, addresses and short comments stay whole. A longer numeric counts as NULL.
 const STRING_BYTES: usize = 96;
 
 /// Rows with many long strings are cut further, so that all strings of a sample take no more. The node's own threads
@@ -121,6 +121,11 @@ fn cut(value: &mut Value, most_bytes: usize) -> Option<usize> {
         Value::Bytes(bytes) => {
             bytes.truncate(most_bytes);
             Some(bytes.len())
+        }
+        Value::LongNumeric(bytes) if bytes.len() <= most_bytes => Some(bytes.len()),
+        Value::LongNumeric(_) => {
+            *value = Value::Null;
+            None
         }
         _ => None,
     }

@@ -115,6 +115,9 @@ fn memory_bytes(array: &dyn Array) -> usize {
         (Some(text), ..) => text.value_offsets(),
         (_, Some(bytes), _) => bytes.value_offsets(),
         (.., Some(fixed)) => return array.len() * fixed.value_length() as usize,
+        _ if let Some(long) = array.as_binary_opt::<i64>() => {
+            return (long.offsets()[long.len()] - long.offsets()[0]) as usize + 8 * long.len();
+        }
         _ => return array.data_type().primitive_width().map_or(array.len().div_ceil(8), |width| width * array.len()),
     };
     (offsets[array.len()] - offsets[0]) as usize + 4 * array.len()

@@ -9,7 +9,7 @@ use arrow::{
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
     datatypes::*,
 };
-use model::{Result, Type};
+use model::{Result, Type, long_numeric};
 use parquet::{
     basic::{LogicalType, Repetition, TimeUnit::MICROS, Type as Physical},
     schema::types::Type as ParquetType,
@@ -39,7 +39,7 @@ pub(crate) fn parquet_type(name: &str, ty: Type) -> parquet::errors::Result<Parq
         Type::Real => (Physical::FLOAT, None),
         Type::Double => (Physical::DOUBLE, None),
         Type::Text | Type::Varchar(_) | Type::Unknown => (Physical::BYTE_ARRAY, Some(LogicalType::String)),
-        Type::Bytea => (Physical::BYTE_ARRAY, None),
+        Type::Bytea | Type::LongNumeric => (Physical::BYTE_ARRAY, None),
         Type::Uuid => (Physical::FIXED_LEN_BYTE_ARRAY, Some(LogicalType::Uuid)),
         // Parquet's own interval is unsigned and counts milliseconds, so ours are plain bytes.
         Type::Interval => (Physical::FIXED_LEN_BYTE_ARRAY, None),
@@ -56,14 +56,18 @@ pub(crate) fn parquet_type(name: &str, ty: Type) -> parquet::errors::Result<Parq
     builder.build()
 }
 
-/// The offsets and bytes of a text or bytea array.
-pub(crate) fn strings_of(array: &dyn Array) -> Option<(&[i32], &[u8])> {
-    let text = array.as_string_opt::<i32>().map(|text| (text.value_offsets(), text.value_data()));
-    text.or_else(|| array.as_binary_opt::<i32>().map(|bytes| (bytes.value_offsets(), bytes.value_data())))
+/// The offsets and bytes of an array whose values vary in length.
+pub(crate) fn strings_of(array: &dyn Array) -> Option<(OffsetBuffer<i32>, &[u8])> {
+    let text = array.as_string_opt::<i32>().map(|text| (text.offsets().clone(), text.value_data()));
+    text.or_else(|| array.as_binary_opt::<i32>().map(|bytes| (bytes.offsets().clone(), bytes.value_data())))
+        .or_else(|| array.as_binary_opt::<i64>().map(|long| (long_numeric::offsets(long), long.value_data())))
 }
 
 /// What these rows take in a batch, NULL or not.
 pub(crate) fn decoded_bytes(array: &dyn Array, rows: Range<usize>) -> usize {
+    if let Some(offsets) = array.as_binary_opt::<i64>().map(|long| long.value_offsets()) {
+        return (offsets[rows.end] - offsets[rows.start]) as usize + rows.len() * size_of::<i64>();
+    }
     match (strings_of(array), array.data_type()) {
         (Some((offsets, _)), _) => (offsets[rows.end] - offsets[rows.start]) as usize + rows.len() * size_of::<i32>(),
         (None, DataType::Boolean) => rows.len(),
@@ -158,7 +162,7 @@ impl Encoded<'_> {
                 let values = self.spread(self.bytes.as_chunks::<16>().0.to_vec(), [0; 16]).into_flattened();
                 Arc::new(FixedSizeBinaryArray::try_new(16, values.into(), self.nulls)?)
             }
-            Type::Text | Type::Varchar(_) | Type::Unknown | Type::Bytea => {
+            Type::Text | Type::Varchar(_) | Type::Unknown | Type::Bytea | Type::LongNumeric => {
                 let lengths = unpack_deltas(&mut self.bytes, |length| length as usize);
                 let offsets = OffsetBuffer::from_lengths(self.spread(lengths, 0));
                 string_array(self.ty, offsets, self.bytes.into(), self.nulls)?
@@ -236,6 +240,7 @@ pub(crate) fn decode_dictionary(ty: Type, mut page: &[u8], with_null: bool) -> R
 fn string_array(ty: Type, offsets: OffsetBuffer<i32>, bytes: Buffer, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
     Ok(match ty {
         Type::Bytea => Arc::new(BinaryArray::try_new(offsets, bytes, nulls)?),
+        Type::LongNumeric => long_numeric::from_bytes(BinaryArray::try_new(offsets, bytes, nulls)?),
         _ => Arc::new(StringArray::try_new(offsets, bytes, nulls)?),
     })
 }

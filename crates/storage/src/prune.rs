@@ -1,6 +1,6 @@
 use std::borrow::Cow;
 
-use model::{Column, Comparison, Expr, Function, Type, Value};
+use model::{Column, Comparison, Expr, Function, Type, Value, long_numeric};
 
 use crate::index::Bounds;
 
@@ -33,6 +33,8 @@ pub(crate) struct Operand {
     position: usize,
     factor: i128,
     to_numeric: bool,
+    /// The scale of the stored numbers, if they are cast to long numerics.
+    long_from_scale: Option<u8>,
 }
 
 impl Test {
@@ -59,12 +61,11 @@ impl Test {
             (Function::Not, [Expr::Call { function: Function::IsNull, args, .. }]) => Self::NotNull(operand(&args[0])?),
             (Function::Compare(comparison), [left, right]) => {
                 Self::Compare(operand(left).or_else(|| operand(right))?, facing(*comparison, left), {
-                    literal(right, left.ty()).or_else(|| literal(left, right.ty()))?.clone()
+                    literal(right, left.ty()).or_else(|| literal(left, right.ty()))?
                 })
             }
             (Function::In, [first, list @ ..]) => {
-                let mut values =
-                    list.iter().map(|item| literal(item, first.ty()).cloned()).collect::<Option<Vec<_>>>()?;
+                let mut values = list.iter().map(|item| literal(item, first.ty())).collect::<Option<Vec<_>>>()?;
                 values.sort_unstable();
                 Self::In(operand(first)?, values)
             }
@@ -125,12 +126,28 @@ impl Operand {
             (_, Type::Numeric(to)) => 10_i128.checked_pow(to.scale.into())?,
             _ => 1,
         };
-        Some(Self { position: position_of(*column)?, factor, to_numeric: matches!(to, Type::Numeric(_)) })
+        let long_from_scale = match (column.ty, to) {
+            (Type::Numeric(from), Type::LongNumeric) => Some(from.scale),
+            (from, _) => (from != to && to == Type::LongNumeric).then_some(0),
+        };
+        Some(Self {
+            position: position_of(*column)?,
+            factor,
+            to_numeric: matches!(to, Type::Numeric(_)),
+            long_from_scale,
+        })
     }
 
     fn range<'a>(self, bounds: &'a Bounds) -> Option<(Cow<'a, Value>, Cow<'a, Value>)> {
         let times = |number: i128| number.checked_mul(self.factor);
+        let long = |digits: i128, scale: u8| {
+            let mut bytes = Vec::new();
+            long_numeric::write_fixed(digits, scale.into(), &mut bytes);
+            Some(Cow::Owned(Value::LongNumeric(long_numeric::key(&bytes).into())))
+        };
         let cast = |value: &'a Value| match *value {
+            Value::Int(number) if let Some(scale) = self.long_from_scale => long(number.into(), scale),
+            Value::Numeric(digits) if let Some(scale) = self.long_from_scale => long(digits, scale),
             Value::Int(number) if self.to_numeric => Some(Cow::Owned(Value::Numeric(times(number.into())?))),
             _ if self.factor == 1 => Some(Cow::Borrowed(value)),
             Value::Int(number) => Some(Cow::Owned(Value::Int(times(number.into())?.try_into().ok()?))),
@@ -143,9 +160,13 @@ impl Operand {
 }
 
 /// The value of a literal that is not NULL and can be compared with values of type `ty`.
-fn literal(expr: &Expr, ty: Type) -> Option<&Value> {
+fn literal(expr: &Expr, ty: Type) -> Option<Value> {
     match expr {
-        Expr::Literal(value, of) if *value != Value::Null && of.arrow() == ty.arrow() => Some(value),
+        // Bounds are keys, which know nothing of scales.
+        Expr::Literal(Value::LongNumeric(bytes), of) if *of == ty => {
+            Some(Value::LongNumeric(long_numeric::key(bytes).into()))
+        }
+        Expr::Literal(value, of) if *value != Value::Null && of.arrow() == ty.arrow() => Some(value.clone()),
         _ => None,
     }
 }

@@ -66,7 +66,9 @@ impl ScanRequest {
                 inputs: indexes(columns)?,
                 schema: schema_of(columns.iter().map(|column| column.ty)),
                 guarded,
-                reads_strings: columns.iter().any(|c| matches!(c.ty, Type::Text | Type::Varchar(_) | Type::Bytea)),
+                reads_strings: columns
+                    .iter()
+                    .any(|c| matches!(c.ty, Type::Text | Type::Varchar(_) | Type::Bytea | Type::LongNumeric)),
             })
         };
         let mut conditions = Vec::new();

@@ -3,7 +3,7 @@
 use std::{fmt::Write, sync::Arc, time::Duration};
 
 use arrow::{
-    array::RecordBatch,
+    array::{ArrayRef, RecordBatch},
     datatypes::DataType,
     util::display::{ArrayFormatter, FormatOptions},
 };
@@ -100,7 +100,12 @@ impl Reader {
 impl Json {
     fn add(&mut self, columns: &[(String, Type)], batch: &RecordBatch) -> Result<()> {
         let options = FormatOptions::default();
-        let formatters = batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options));
+        let shown = |(array, &(_, ty)): (&ArrayRef, &(String, Type))| match ty {
+            Type::LongNumeric => expression::to_text(array, ty, Default::default()),
+            _ => array.clone(),
+        };
+        let arrays: Vec<_> = batch.columns().iter().zip(columns).map(shown).collect();
+        let formatters = arrays.iter().map(|column| ArrayFormatter::try_new(column, &options));
         let formatters = formatters.collect::<Result<Vec<_>, _>>()?;
         for row in 0..batch.num_rows() {
             let cells = batch.columns().iter().zip(&formatters).map(|(column, formatter)| {
@@ -108,7 +113,9 @@ impl Json {
                 match column.data_type() {
                     _ if column.is_null(row) => Value::Null,
                     // JSON has no word for an infinity.
-                    ty if ty.is_numeric() || *ty == DataType::Boolean => text.parse().unwrap_or(Value::Null),
+                    ty if ty.is_numeric() || matches!(ty, DataType::Boolean | DataType::LargeBinary) => {
+                        text.parse().unwrap_or(Value::Null)
+                    }
                     _ => Value::String(text),
                 }
             });

@@ -109,6 +109,7 @@ fn write_column(column: &ArrayRef, out: &mut Vec<u8>) {
         }
         DataType::Utf8 => strings::write(&BinaryArray::from(column.as_string::<i32>().clone()), out),
         DataType::Binary => strings::write(column.as_binary(), out),
+        DataType::LargeBinary => strings::write(&model::long_numeric::to_bytes(column.as_binary()), out),
         other => panic!("{other} is not the Arrow form of any SQL type"),
     }
 }
@@ -147,6 +148,7 @@ fn read_column(input: &mut Input, ty: DataType, rows: usize) -> Result<ArrayRef>
         }
         DataType::Utf8 => Arc::new(StringArray::try_from_binary(strings::read(input, count, nulls)?)?),
         DataType::Binary => Arc::new(strings::read(input, count, nulls)?),
+        DataType::LargeBinary => model::long_numeric::from_bytes(strings::read(input, count, nulls)?),
         other => return Err(Error::internal(format!("{other} is not the Arrow form of any SQL type"))),
     })
 }

@@ -5,25 +5,33 @@ use model::{Error, Expr, Result, Type, Value};
 
 use super::{Builtin, fallible, kinds::*, time::named};
 use crate::{
-    ANY_NUMERIC, TimeZone,
+    Long, TimeZone,
     calendar::{self, DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, SECOND_MICROS, Unit, midnight, named_year},
     decimal::Decimal,
+    run::Call,
 };
 
 const JULIAN_DAY_OF_1970: i64 = 2_440_588;
 
 type Name<'a> = (&'a str, Option<Unit>);
 
+/// The result has a fixed scale wherever the unit tells which.
+macro_rules! extract {
+    ($params:tt, $field:expr) => {{
+    const FIXED: Builtin = fallible!("extract", $params -> Fixed, $field);
+    const LONG: Builtin = fallible!("extract", $params -> Numeric, Long::from($field));
+        let kernel =
+            |call: &Call| if call.ty == Type::LongNumeric { (LONG.kernel)(call) } else { (FIXED.kernel)(call) };
+        Builtin::new("extract", FIXED.params, kernel).returning(field_type).failing(can_fail)
+    }};
+}
+
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
-    fallible!("extract", (unit: UnitName, date: Date) -> Numeric, with(unit, Type::Date, |unit| of_date(unit, date))?)
-        .returning(field_type).failing(can_fail),
-    fallible!("extract", (unit: UnitName, time: Timestamp) -> Numeric, of_timestamp(unit, time)?)
-        .returning(field_type).failing(can_fail),
-    fallible!("extract", (unit: UnitName, time: Instant, zone: Zone) -> Numeric, of_instant(unit, time, zone)?)
-        .returning(field_type).failing(can_fail),
-    fallible!("extract", (unit: UnitName, span: Interval) -> Numeric, with(unit, Type::Interval, |unit| of_interval(unit, span))?)
-        .returning(field_type).failing(can_fail),
+    extract!((unit: UnitName, date: Date), with(unit, Type::Date, |unit| of_date(unit, date))?),
+    extract!((unit: UnitName, time: Timestamp), of_timestamp(unit, time)?),
+    extract!((unit: UnitName, time: Instant, zone: Zone), of_instant(unit, time, zone)?),
+    extract!((unit: UnitName, span: Interval), with(unit, Type::Interval, |unit| of_interval(unit, span))?),
     fallible!("date_part", (unit: UnitName, date: Date) -> Double, of_timestamp(unit, midnight(date))?.to_float()).failing(can_fail),
     fallible!("date_part", (unit: UnitName, time: Timestamp) -> Double, of_timestamp(unit, time)?.to_float()).failing(can_fail),
     fallible!("date_part", (unit: UnitName, time: Instant, zone: Zone) -> Double, of_instant(unit, time, zone)?.to_float())
@@ -52,7 +60,7 @@ fn can_fail(args: &[Expr]) -> bool {
 fn field_type(args: &[Expr]) -> Type {
     match constant_unit(args) {
         Some(_) if args[1].ty() == Type::Date => Type::numeric(14, 0),
-        None | Some(Unit::Julian) => ANY_NUMERIC,
+        None | Some(Unit::Julian) => Type::LongNumeric,
         Some(Unit::Epoch) => Type::numeric(23, 6),
         Some(Unit::Second) => Type::numeric(8, 6),
         Some(Unit::Millisecond) => Type::numeric(8, 3),
@@ -113,8 +121,8 @@ fn of_timestamp(name: Name, time: i64) -> Result<Decimal> {
     with(name, Type::Timestamp, |unit| match unit {
         Unit::Epoch => Some(Decimal::new(time, 6)),
         Unit::Julian => {
-            let micros = Decimal::new(time + JULIAN_DAY_OF_1970 * DAY_MICROS, 0);
-            micros.over(Decimal::new(DAY_MICROS, 0), 18).map(|days| Decimal::new(days, 18))
+            let fraction = Long::new(time.rem_euclid(DAY_MICROS), 0).over(&Long::new(DAY_MICROS, 0)).ok()?;
+            fraction.plus(&Long::new(time.div_euclid(DAY_MICROS) + JULIAN_DAY_OF_1970, 0)).to_decimal()
         }
         _ => of_clock(unit, time.rem_euclid(DAY_MICROS)).or_else(|| of_date(unit, calendar::day_of(time))),
     })

@@ -7,10 +7,9 @@ use model::{Error, Result, SqlState, Type};
 
 pub use crate::limit::within_limit;
 use crate::{
-    ANY_NUMERIC, TimeZone,
+    Long, TimeZone,
     calendar::{self, Unit},
     decimal::{self, Decimal},
-    fraction::Fraction,
     run::Call,
 };
 
@@ -71,7 +70,10 @@ kinds! {
     Big: Type::BigInt, Int64Array, Int64Builder = fixed, i64 = Int64Array::value;
     Real: Type::Real, Float32Array, Float32Builder = fixed, f32 = Float32Array::value;
     Double: Type::Double, Float64Array, Float64Builder = fixed, f64 = Float64Array::value;
-    Numeric: ANY_NUMERIC, Decimal128Array, Decimal128Builder = fixed,
+    /// Any numeric, as the bytes that `Long::read` takes.
+    Numeric: Type::LongNumeric, LargeBinaryArray, LargeBinaryBuilder = varying, &'a [u8] = LargeBinaryArray::value;
+    /// A numeric with a fixed scale.
+    Fixed: Type::numeric(decimal::MAX_DIGITS, 0), Decimal128Array, Decimal128Builder = fixed,
         Decimal = |array, row| Decimal::new(array.value(row), array.scale() as u8);
     Text: Type::Text, StringArray, StringBuilder = varying, &'a str = StringArray::value;
     Bytea: Type::Bytea, BinaryArray, BinaryBuilder = varying, &'a [u8] = BinaryArray::value;
@@ -124,12 +126,14 @@ impl<'a, K: Kind> Input<'a, K> {
 pub struct Output<K: Kind> {
     builder: K::Builder,
     ty: Type,
+    /// For the bytes of one value.
+    scratch: Vec<u8>,
     kind: PhantomData<K>,
 }
 
 impl<K: Kind> Output<K> {
     pub fn new(call: &Call) -> Self {
-        Self { builder: K::builder(call), ty: call.ty, kind: PhantomData }
+        Self { builder: K::builder(call), ty: call.ty, scratch: Vec::new(), kind: PhantomData }
     }
 
     pub fn push_null(&mut self) {
@@ -174,14 +178,17 @@ pushes! {
     Instant: i64 => |out, value| out.builder.append_value(calendar::checked_timestamp(value)?);
     Interval: calendar::Interval => |out, value| out.builder.append_value(value.into());
     Uuid: [u8; 16] => |out, value| out.builder.append_value(value)?;
-    Numeric: Decimal => |out, value| {
+    Fixed: Decimal => |out, value| {
         let digits = decimal::shape(out.ty).and_then(|shape| value.rounded_to(shape));
         out.builder.append_value(digits.ok_or_else(decimal::overflow)?)
     };
-    Numeric: Fraction => |out, value| {
-        out.builder.append_value(value.rounded_to(decimal::shape(out.ty).ok_or_else(decimal::overflow)?)?)
+    Numeric: Long => |out, value| {
+        out.scratch.clear();
+        value.write(&mut out.scratch)?;
+        within_limit(out.builder.values_slice().len() + out.scratch.len())?;
+        out.builder.append_value(&out.scratch)
     };
-    Numeric: Option<Fraction> => |out, value| match value {
+    Numeric: Option<Long> => |out, value| match value {
         Some(value) => out.push(value)?,
         None => out.push_null(),
     };

@@ -10,6 +10,7 @@ mod kinds;
 mod like;
 mod match_length;
 mod math;
+mod numerics;
 mod pattern;
 mod picture;
 mod polymorphic;
@@ -34,17 +35,26 @@ use crate::run::Call;
 pub const CAST_IN_ZONE: &str = "cast_in_zone";
 pub const SATURATE: &str = "saturate";
 pub const VARIANCE: &str = "variance_from_moments";
-pub const EXACT_VARIANCE: &str = "variance_from_power_sums";
-pub const EXACT_DEVIATION: &str = "stddev_from_power_sums";
+pub const EXACT_SPREAD: &str = "spread_from_power_sums";
+pub const LONG_SPREAD: &str = "spread_from_long_power_sums";
 
 /// The last list holds the functions that take any type, and that `special` finds.
-const LISTS: [&[Builtin]; 8] =
-    [text::ALL, pattern::ALL, bytes::ALL, math::ALL, time::ALL, fields::ALL, picture::ALL, polymorphic::ALL];
+const LISTS: [&[Builtin]; 9] = [
+    text::ALL,
+    pattern::ALL,
+    bytes::ALL,
+    math::ALL,
+    numerics::ALL,
+    time::ALL,
+    fields::ALL,
+    picture::ALL,
+    polymorphic::ALL,
+];
 
 pub struct Builtin {
     /// Its name, and any other names, with spaces between them.
     names: &'static str,
-    /// A numeric stands for any numeric. A last `Type::Unknown` is the connection's time zone, which typing adds.
+    /// A `Type::Numeric` stands for any with a fixed scale. A last `Type::Unknown` is the connection's time zone, which typing adds.
     pub params: &'static [Type],
     pub returns: fn(&[Expr]) -> Type,
     pub kernel: fn(&Call) -> Result<ArrayRef>,
@@ -60,7 +70,18 @@ impl Builtin {
 
     /// Such as `lpad(text, integer)`.
     fn signature(&self) -> String {
-        format!("{}({})", self.name(), self.params.iter().map(Type::to_string).collect::<Vec<_>>().join(", "))
+        let name = |ty: &Type| if let Type::Numeric(_) = ty { "numeric(p, s)".into() } else { ty.to_string() };
+        format!("{}({})", self.name(), self.params.iter().map(name).collect::<Vec<_>>().join(", "))
+    }
+
+    /// The same function for a first argument that has a fixed scale. SQL cannot tell the two apart.
+    pub fn fixed_form(&self) -> Option<&'static Self> {
+        let [Type::LongNumeric, others @ ..] = self.params else { return None };
+        numerics::ALL.iter().find(|it| it.is_fixed_form() && it.names == self.names && it.params[1..] == *others)
+    }
+
+    fn is_fixed_form(&self) -> bool {
+        matches!(self.params, [Type::Numeric(_), ..])
     }
 
     pub fn id(&self) -> FunctionId {
@@ -130,7 +151,7 @@ fn named_in(list: usize, name: &str) -> impl Iterator<Item = &'static Builtin> {
 }
 
 pub fn overloads(name: &str) -> impl Iterator<Item = &'static Builtin> {
-    (0..LISTS.len() - 1).flat_map(|list| named_in(list, name))
+    (0..LISTS.len() - 1).flat_map(|list| named_in(list, name)).filter(|builtin| !builtin.is_fixed_form())
 }
 
 /// A call of a function whose arguments the caller has typed itself.
@@ -141,7 +162,11 @@ pub fn special(name: &str, args: Vec<Expr>, ty: Type) -> Expr {
 
 /// Every function and operator, by its first name. One that takes arguments of any type lists no parameters.
 pub fn signatures() -> impl Iterator<Item = (&'static str, &'static [Type])> {
-    LISTS.into_iter().flatten().map(|builtin| (builtin.name(), builtin.visible_params()))
+    LISTS
+        .into_iter()
+        .flatten()
+        .filter(|builtin| !builtin.is_fixed_form())
+        .map(|builtin| (builtin.name(), builtin.visible_params()))
 }
 
 pub fn is_operator(name: &str) -> bool {
@@ -158,7 +183,8 @@ macro_rules! fallible {
             let mut out = Output::<$out>::new(call);
             $(let $regex = &mut call.regexes.borrow();)?
             let is_long = (false $(|| matches!(<$kind as Kind>::TYPE, model::Type::Text | model::Type::Bytea))*)
-                && call.has_long_values();
+                && call.has_long_values()
+                $(|| matches!(<$kind as Kind>::TYPE, model::Type::LongNumeric))*;
             for _row in 0..call.rows {
                 if is_long {
                     memory::check()?;

@@ -5,8 +5,8 @@ use model::{Error, Result};
 
 use super::{Builtin, fallible, kinds::*, read_time::read_time};
 use crate::{
+    Long,
     calendar::{self, DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, MONTHS, Offset, SECOND_MICROS, WEEKDAYS},
-    decimal::{self, Decimal},
 };
 
 #[rustfmt::skip]
@@ -14,9 +14,9 @@ pub const ALL: &[Builtin] = &[
     fallible!("to_char", (time: Timestamp, template: Text) -> Text, write_time(time, 0, template)?),
     fallible!("to_char", (time: Instant, template: Text, zone: Zone) -> Text,
         write_time(zone.to_local(time), zone.east_seconds(time), template)?),
-    fallible!("to_char", (number: Int, template: Text) -> Text, write_number(Decimal::new(number, 0), template)?),
-    fallible!("to_char", (number: Big, template: Text) -> Text, write_number(Decimal::new(number, 0), template)?),
-    fallible!("to_char", (number: Numeric, template: Text) -> Text, write_number(number, template)?),
+    fallible!("to_char", (number: Int, template: Text) -> Text, write_number(Long::new(number, 0), template)?),
+    fallible!("to_char", (number: Big, template: Text) -> Text, write_number(Long::new(number, 0), template)?),
+    fallible!("to_char", (number: Numeric, template: Text) -> Text, write_number(Long::read(number), template)?),
     fallible!("to_date", (text: Text, template: Text) -> Date, calendar::day_of(read_time(text, template)?)),
     fallible!("to_timestamp", (text: Text, template: Text, zone: Zone) -> Instant, zone.to_instant(read_time(text, template)?)),
 ];
@@ -173,7 +173,7 @@ fn write_time(local: i64, east_seconds: i32, template: &str) -> Result<Option<St
 }
 
 /// Digits (`9`, `0`), a point (`.`, `D`) and group separators (`,`, `G`), after an optional `FM`.
-fn write_number(number: Decimal, template: &str) -> Result<String> {
+fn write_number(number: Long, template: &str) -> Result<String> {
     let (body, fill) = template.strip_prefix("FM").map_or((template, true), |body| (body, false));
     let (whole, fraction) = body.split_once(['.', 'D']).map_or((body, None), |(whole, rest)| (whole, Some(rest)));
     let places = fraction.unwrap_or_default();
@@ -184,10 +184,10 @@ fn write_number(number: Decimal, template: &str) -> Result<String> {
     {
         return Err(lacking(template));
     }
-    let rounded = number.cut(places.len().try_into().unwrap_or(i32::MAX), true).ok_or_else(decimal::overflow)?;
-    let text = Decimal::new(rounded.digits.abs(), rounded.scale).to_string();
+    let rounded = if places.len() < number.scale { number.into_scale(places.len()) } else { number };
+    let text = rounded.abs().to_string();
     let (digits, decimals) = text.split_once('.').unwrap_or((&text, ""));
-    let sign = if rounded.digits < 0 {
+    let sign = if rounded.is_negative() {
         "-"
     } else if fill {
         " "

@@ -19,9 +19,8 @@ use super::{
     total,
 };
 use crate::{
-    ColumnWriter, Moments, PowerSums, TimeZone, calendar,
+    ColumnWriter, LongPowerSums, Moments, PowerSums, TimeZone, calendar,
     decimal::{self, Decimal, MAX_DIGITS},
-    fraction::Fraction,
     run::{self, Call},
     typing::is_text,
 };
@@ -41,10 +40,10 @@ pub const ALL: &[Builtin] = &[
     Builtin::new(CAST_IN_ZONE, &[], cast_in_zone).failing(|args| is_text(args[0].ty())),
     Builtin::new(SATURATE, &[], saturate),
     total!("variance_from_moments", (moments: Bytea, of_sample: Bool) -> Double, Moments::from_bytes(moments).variance(of_sample)),
-    fallible!("variance_from_power_sums", (sums: Bytea, of_sample: Bool, scale: Int) -> Numeric,
-        exact_variance(sums, of_sample, scale)),
-    fallible!("stddev_from_power_sums", (sums: Bytea, of_sample: Bool, scale: Int) -> Numeric,
-        exact_variance(sums, of_sample, scale).map(Fraction::sqrt)),
+    fallible!("spread_from_power_sums", (sums: Bytea, of_sample: Bool, root: Bool, scale: Int) -> Numeric,
+        PowerSums::from_bytes(sums).at_scale(scale as usize).spread(of_sample, root)?),
+    fallible!("spread_from_long_power_sums", (sums: Bytea, of_sample: Bool, root: Bool) -> Numeric,
+        LongPowerSums::from_bytes(sums).spread(of_sample, root)?),
     Builtin::new("key_bucket", &[], |call| ranges(call, |hash| remix(hash, BUCKET_SEED))).seeing_nulls(),
     Builtin::new("key_range", &[], |call| ranges(call, |hash| hash)).seeing_nulls(),
 ];
@@ -163,8 +162,4 @@ fn saturate(call: &Call) -> Result<ArrayRef> {
     let raised: Decimal128Array =
         array.unary(|digits| Decimal::new(digits, from).rounded_to(to).unwrap_or(digits.signum() * beyond));
     Ok(Arc::new(raised.with_data_type(call.ty.arrow())))
-}
-
-fn exact_variance(sums: &[u8], of_sample: bool, scale: i32) -> Option<Fraction> {
-    PowerSums::from_bytes(sums).variance(of_sample, scale as u8)
 }

@@ -20,6 +20,7 @@ enum Values {
     Integer(Int32Builder),
     BigInt(Int64Builder),
     Numeric(Decimal128Builder, Numeric),
+    LongNumeric(LargeBinaryBuilder),
     Real(Float32Builder),
     Double(Float64Builder),
     Text(StringBuilder, Option<u32>),
@@ -33,7 +34,7 @@ enum Values {
 
 macro_rules! with_builder {
     ($values:expr, $builder:ident => $body:expr) => {
-        with_builder!($values, $builder => $body; Boolean SmallInt Integer BigInt Numeric Real Double Text Bytea Date
+        with_builder!($values, $builder => $body; Boolean SmallInt Integer BigInt Numeric LongNumeric Real Double Text Bytea Date
             Timestamp TimestampTz Interval Uuid)
     };
     ($values:expr, $builder:ident => $body:expr; $($variant:ident)*) => {
@@ -52,6 +53,7 @@ impl ColumnBuilder {
             Type::Integer => Values::Integer(empty(ty)),
             Type::BigInt => Values::BigInt(empty(ty)),
             Type::Numeric(numeric) => Values::Numeric(empty(ty), numeric),
+            Type::LongNumeric => Values::LongNumeric(LargeBinaryBuilder::with_capacity(0, 0)),
             Type::Real => Values::Real(empty(ty)),
             Type::Double => Values::Double(empty(ty)),
             Type::Text | Type::Unknown => Values::Text(StringBuilder::with_capacity(0, 0), None),
@@ -76,7 +78,12 @@ impl ColumnBuilder {
             Values::SmallInt(column) => column.append_value(number::read_integer(field, Type::SmallInt)?),
             Values::Integer(column) => column.append_value(number::read_integer(field, Type::Integer)?),
             Values::BigInt(column) => column.append_value(number::read_integer(field, Type::BigInt)?),
-            Values::Numeric(column, numeric) => column.append_value(Written::parse(field)?.assigned_to(*numeric)?),
+            Values::Numeric(column, numeric) => column.append_value(Written::parse(field)?.rounded_to(*numeric)?),
+            Values::LongNumeric(column) => {
+                let mut bytes = Vec::new();
+                Written::parse(field)?.write_long(&mut bytes)?;
+                column.append_value(bytes);
+            }
             Values::Real(column) => column.append_value(number::read_float(field, Type::Real)?),
             Values::Double(column) => column.append_value(number::read_float(field, Type::Double)?),
             Values::Text(column, limit) => column.append_value(within(read_utf8(field)?, *limit)?),
@@ -98,7 +105,9 @@ impl ColumnBuilder {
             Values::SmallInt(column) => column.append_value(i16::from_be_bytes(exactly(field)?)),
             Values::Integer(column) => column.append_value(i32::from_be_bytes(exactly(field)?)),
             Values::BigInt(column) => column.append_value(i64::from_be_bytes(exactly(field)?)),
-            Values::Numeric(..) => self.append_text(&number::numeric_binary_to_text(field)?)?,
+            Values::Numeric(..) | Values::LongNumeric(_) => {
+                self.append_text(&number::numeric_binary_to_text(field)?)?
+            }
             Values::Real(column) => column.append_value(f32::from_be_bytes(exactly(field)?)),
             Values::Double(column) => column.append_value(f64::from_be_bytes(exactly(field)?)),
             Values::Text(..) => self.append_text(field)?,
@@ -120,6 +129,11 @@ impl ColumnBuilder {
             Values::Uuid(column) => column.append_value(exactly::<16>(field)?)?,
         }
         Ok(())
+    }
+
+    /// Those of its long numerics, which are the only values that can be much larger than their fields.
+    pub fn swollen_bytes(&self) -> usize {
+        if let Values::LongNumeric(column) = &self.0 { column.values_slice().len() } else { 0 }
     }
 
     /// Leaves the builder empty and ready for more.

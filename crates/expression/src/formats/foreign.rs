@@ -6,9 +6,9 @@ use arrow::{array::*, datatypes::*};
 use model::{Result, Type};
 
 use super::read_utf8;
-use crate::{calendar, decimal};
+use crate::{TimeZone, calendar, decimal, run::from_text};
 
-/// Checks an array that is in the Arrow form of `ty`. What lay under its NULLs is replaced by zeros.
+/// Checks an array that is in the Arrow form of `ty`, or is the text of long numerics. What lay under its NULLs is replaced by zeros.
 pub fn admit(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
     match ty {
         Type::Numeric(numeric) => {
@@ -18,6 +18,7 @@ pub fn admit(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
                 false => Err(decimal::overflow()),
             })
         }
+        Type::LongNumeric => from_text(array, ty, TimeZone::default()),
         Type::Date => each::<Date32Type>(array, |days| calendar::checked_date(days.into())),
         Type::Timestamp | Type::TimestampTz => each::<TimestampMicrosecondType>(array, calendar::checked_timestamp),
         Type::Text if array.as_string::<i32>().value_data().contains(&0) => {

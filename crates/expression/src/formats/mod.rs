@@ -26,11 +26,8 @@ use crate::{
 /// The binary formats count from the year 2000.
 const DAYS_FROM_1970_TO_2000: i32 = 10_957;
 
-/// A literal or a parameter in text format. A numeric comes back with the precision and scale of its own digits.
-pub fn parse_text(field: &[u8], ty: Type, environment: &Environment) -> Result<(Value, Type)> {
-    if let Type::Numeric(_) = ty {
-        return own_numeric(&Written::parse(field)?);
-    }
+/// A literal or a parameter in text format.
+pub fn parse_text(field: &[u8], ty: Type, environment: &Environment) -> Result<Value> {
     let clock = environment.literal_clock.as_ref();
     let (now, time_zone) = clock.map_or((environment.now, environment.time_zone), |it| (it.now, it.time_zone));
     let relative = relative_time(field, ty, now, time_zone);
@@ -38,26 +35,18 @@ pub fn parse_text(field: &[u8], ty: Type, environment: &Environment) -> Result<(
         clock.was_read.store(true, Relaxed);
     }
     if let Some(value) = relative {
-        return Ok((Value::Int(value), ty));
+        return Ok(Value::Int(value));
     }
     let mut builder = ColumnBuilder::new(ty, time_zone);
     builder.append_text(field)?;
-    Ok((Value::from_array(&builder.finish(), 0), ty))
+    Ok(Value::from_array(&builder.finish(), 0))
 }
 
-/// A parameter in binary format. A numeric comes back with the precision and scale of its own digits.
-pub fn parse_binary(field: &[u8], ty: Type) -> Result<(Value, Type)> {
-    if let Type::Numeric(_) = ty {
-        return own_numeric(&Written::parse(&number::numeric_binary_to_text(field)?)?);
-    }
+/// A parameter in binary format.
+pub fn parse_binary(field: &[u8], ty: Type) -> Result<Value> {
     let mut builder = ColumnBuilder::new(ty, TimeZone::default());
     builder.append_binary(field)?;
-    Ok((Value::from_array(&builder.finish(), 0), ty))
-}
-
-fn own_numeric(written: &Written) -> Result<(Value, Type)> {
-    let decimal = written.exact()?;
-    Ok((Value::Numeric(decimal.digits), decimal.ty()))
+    Ok(Value::from_array(&builder.finish(), 0))
 }
 
 /// The words that stand for a time near the statement's own.

@@ -2,12 +2,15 @@
 
 use std::{fmt, str::FromStr};
 
-use model::{Accuracy, Error, Numeric, Result, SqlState, Type};
+use model::{
+    Error, Numeric, Result, SqlState, Type,
+    long_numeric::{self, Parts},
+};
 
 use super::{invalid, invalid_binary, put};
 use crate::{
-    ANY_NUMERIC,
-    decimal::{self, Decimal, MAX_DIGITS, NARROW_DIGITS},
+    decimal::{self, MAX_DIGITS, NARROW_DIGITS},
+    long::{MAX_LONG_DIGITS, too_long},
 };
 
 /// The binary format's signs. Any other stands for NaN or an infinity.
@@ -152,23 +155,32 @@ impl<'a> Written<'a> {
             None if ["nan", "inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word.as_bytes())) => {
                 Err(not_finite())
             }
-            None => Err(invalid(field, ANY_NUMERIC)),
+            None => Err(invalid(field, Type::LongNumeric)),
         }
     }
 
-    /// With the scale that it was written with, less any trailing zeros for which there is no room.
-    pub fn exact(&self) -> Result<Decimal> {
-        let written_scale = (self.fraction.len() as i64 - self.exponent).clamp(0, MAX_DIGITS.into()) as u8;
-        let at = |scale| {
-            let digits = self.assigned_to(Numeric { precision: MAX_DIGITS, scale, accuracy: Accuracy::Exact }).ok()?;
-            Some(Decimal::new(digits, scale))
-        };
-        (0..=written_scale).rev().find_map(at).ok_or_else(decimal::overflow)
+    /// Appends it as a `Type::LongNumeric`, with the scale that it was written with.
+    pub fn write_long(&self, out: &mut Vec<u8>) -> Result<()> {
+        let decimals = self.whole.iter().chain(self.fraction).map(|digit| digit - b'0').skip_while(|&digit| digit == 0);
+        let (count, places) = (decimals.clone().count(), self.fraction.len() as i64 - self.exponent);
+        let whole_digits = if count == 0 { 0 } else { count as i64 - places };
+        if whole_digits.max(places) > MAX_LONG_DIGITS as i64 {
+            return Err(too_long());
+        }
+        // An exponent makes a long value of a short text.
+        memory::check()?;
+        let scale = places.max(0) as usize;
+        let zeros = if count == 0 { 0 } else { (-places).max(0) as usize + scale % 2 };
+        let mut digits = vec![0; (count + zeros).div_ceil(2)];
+        for (at, decimal) in ((count + zeros) % 2..).zip(decimals) {
+            digits[at / 2] += if at % 2 == 0 { 10 * decimal } else { decimal };
+        }
+        long_numeric::write(self.negative, &digits, scale, out);
+        Ok(())
     }
 
-    /// A declared scale rounds, as in PostgreSQL. A scale of our own choosing must not.
     #[inline]
-    pub fn assigned_to(&self, to: Numeric) -> Result<i128> {
+    pub fn rounded_to(&self, to: Numeric) -> Result<i128> {
         let written = self.whole.len() + self.fraction.len();
         let wanted = self.whole.len() as i64 + self.exponent + i64::from(to.scale);
         let kept = wanted.clamp(0, written as i64) as usize;
@@ -179,9 +191,6 @@ impl<'a> Written<'a> {
             let push = |size: i128, digit| size.checked_mul(10)?.checked_add(i128::from(digit));
             digits.by_ref().take(kept).try_fold(0, push).ok_or_else(decimal::overflow)?
         };
-        if !to.rounds() && digits.clone().any(|digit| digit != 0) {
-            return Err(decimal::too_many_places(to));
-        }
         if wanted >= 0 && digits.next().is_some_and(|digit| digit >= 5) {
             size = size.saturating_add(1);
         }
@@ -214,6 +223,8 @@ pub fn numeric_binary_to_text(field: &[u8]) -> Result<Vec<u8>> {
         NEGATIVE => b"-0".to_vec(),
         _ => return Err(not_finite()),
     };
+    // A weight or a scale makes a long text of a few bytes.
+    memory::check()?;
     groups.iter().for_each(|group| put!(&mut text, "{group:04}"));
     // Pads or cuts the digits so that exactly `scale` of them stand after the point.
     let length = 2 + 4 * (i64::from(weight as i16) + 1) + i64::from(scale);
@@ -222,19 +233,14 @@ pub fn numeric_binary_to_text(field: &[u8]) -> Result<Vec<u8>> {
     Ok(text)
 }
 
-pub fn write_numeric_binary(value: Decimal, out: &mut Vec<u8>) {
-    let fraction_groups = value.scale.div_ceil(4);
-    let padding = decimal::pow10(fraction_groups * 4 - value.scale) as u128;
-    let mut rest = value.digits.unsigned_abs();
-    let mut groups = vec![(rest % (10_000 / padding) * padding) as u16];
-    rest /= 10_000 / padding;
-    while rest > 0 {
-        groups.push((rest % 10_000) as u16);
-        rest /= 10_000;
-    }
-    let weight = if value.digits == 0 { 0 } else { groups.len() as i16 - 1 - i16::from(fraction_groups) };
-    let groups = &groups[groups.iter().take_while(|&&group| group == 0).count()..];
-    let sign = if value.digits < 0 { NEGATIVE } else { POSITIVE };
-    let head = [groups.len() as u16, weight as u16, sign, value.scale.into()];
-    out.extend(head.iter().chain(groups.iter().rev()).flat_map(|word| word.to_be_bytes()));
+pub fn write_numeric_binary(value: Parts, out: &mut Vec<u8>) {
+    // Two of our digits make a group, counted from the point.
+    let mut digits = std::iter::repeat_n(0, value.whole % 2).chain(value.digits()).map(u16::from);
+    let groups: Vec<_> = std::iter::from_fn(|| Some(digits.next()? * 100 + digits.next().unwrap_or(0))).collect();
+    let first = groups.iter().take_while(|&&group| group == 0).count();
+    let groups = &groups[first..groups.iter().rposition(|&group| group != 0).map_or(first, |last| last + 1)];
+    let weight = if groups.is_empty() { 0 } else { value.whole.div_ceil(2) as i16 - 1 - first as i16 };
+    let sign = if value.is_negative() { NEGATIVE } else { POSITIVE };
+    let head = [groups.len() as u16, weight as u16, sign, value.scale() as u16];
+    out.extend(head.iter().chain(groups).flat_map(|word| word.to_be_bytes()));
 }

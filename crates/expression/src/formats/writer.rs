@@ -1,7 +1,10 @@
 //! A column in, fields out.
 
 use arrow::{array::*, buffer::NullBuffer};
-use model::{Numeric, Type};
+use model::{
+    Numeric, Type,
+    long_numeric::{self, Parts},
+};
 
 use super::{DAYS_FROM_1970_TO_2000, bytes, digits::write_integer, interval::write_interval, number, time};
 use crate::{
@@ -22,6 +25,7 @@ enum Values {
     Integer(Int32Array),
     BigInt(Int64Array),
     Numeric(Decimal128Array, Numeric),
+    LongNumeric(LargeBinaryArray),
     Real(Float32Array),
     Double(Float64Array),
     Text(StringArray),
@@ -41,6 +45,7 @@ impl ColumnWriter {
             Type::Integer => Values::Integer(array.as_primitive().clone()),
             Type::BigInt => Values::BigInt(array.as_primitive().clone()),
             Type::Numeric(numeric) => Values::Numeric(array.as_primitive().clone(), numeric),
+            Type::LongNumeric => Values::LongNumeric(array.as_binary().clone()),
             Type::Real => Values::Real(array.as_primitive().clone()),
             Type::Double => Values::Double(array.as_primitive().clone()),
             Type::Text | Type::Varchar(_) | Type::Unknown => Values::Text(array.as_string().clone()),
@@ -66,7 +71,8 @@ impl ColumnWriter {
             Values::Integer(column) => write_integer(column.value(row).into(), out),
             Values::BigInt(column) => write_integer(column.value(row), out),
             Values::Boolean(column) => out.push(if column.value(row) { b't' } else { b'f' }),
-            Values::Numeric(column, numeric) => shown(column.value(row), *numeric).write(out),
+            Values::Numeric(column, numeric) => Decimal::new(column.value(row), numeric.scale).write(out),
+            Values::LongNumeric(column) => Parts::of(column.value(row)).write_text(out),
             Values::Real(column) => number::write_float(column.value(row), 1e6, out),
             Values::Double(column) => number::write_float(column.value(row), 1e15, out),
             Values::Text(column) => out.extend_from_slice(column.value(row).as_bytes()),
@@ -87,7 +93,12 @@ impl ColumnWriter {
             Values::SmallInt(column) => out.extend(column.value(row).to_be_bytes()),
             Values::Integer(column) => out.extend(column.value(row).to_be_bytes()),
             Values::BigInt(column) => out.extend(column.value(row).to_be_bytes()),
-            Values::Numeric(column, numeric) => number::write_numeric_binary(shown(column.value(row), *numeric), out),
+            Values::Numeric(column, numeric) => {
+                let mut bytes = Vec::new();
+                long_numeric::write_fixed(column.value(row), numeric.scale.into(), &mut bytes);
+                number::write_numeric_binary(Parts::of(&bytes), out);
+            }
+            Values::LongNumeric(column) => number::write_numeric_binary(Parts::of(column.value(row)), out),
             Values::Real(column) => out.extend(column.value(row).to_be_bytes()),
             Values::Double(column) => out.extend(column.value(row).to_be_bytes()),
             Values::Text(column) => out.extend_from_slice(column.value(row).as_bytes()),
@@ -103,9 +114,4 @@ impl ColumnWriter {
             Values::Uuid(column) => out.extend_from_slice(column.value(row)),
         }
     }
-}
-
-fn shown(digits: i128, numeric: Numeric) -> Decimal {
-    let value = Decimal::new(digits, numeric.scale);
-    if numeric.is_floating() { value.trimmed() } else { value }
 }

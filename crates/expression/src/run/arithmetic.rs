@@ -3,9 +3,12 @@
 use arrow::{array::ArrayRef, datatypes::*};
 use model::{Error, Function, Numeric, Result, Type};
 
-use super::kernel::{Call, Fault, map, zip};
+use super::{
+    kernel::{Call, Fault, map, zip},
+    long,
+};
 use crate::{
-    decimal::{self, Decimal, NARROW_DIGITS, is_residue, pow10},
+    decimal::{self, Decimal, NARROW_DIGITS, pow10},
     typing::numeric::always_fits,
 };
 
@@ -50,18 +53,13 @@ pub fn binary(function: Function, call: &Call) -> Result<ArrayRef> {
         (Type::Real, _) => floats!(function, call, Float32Type, f32),
         (Type::Double, _) => floats!(function, call, Float64Type, f64),
         (Type::Numeric(result), &[Type::Numeric(left), Type::Numeric(right)]) => {
-            let args = match function {
-                Function::Multiply => [without_residues(&call.args[0], left)?, without_residues(&call.args[1], right)?],
-                Function::Divide => [without_residues(&call.args[0], left)?, call.args[1].clone()],
-                _ => [call.args[0].clone(), call.args[1].clone()],
-            };
-            let call = &Call { args: &args, ..*call };
             if always_fits(function, left, right, result) {
                 unchecked_decimals(function, call, left, right, result)
             } else {
                 checked_decimals(function, call, left, right, result)
             }
         }
+        (Type::LongNumeric, _) => long::arithmetic(function, call),
         (ty, types) => Err(Error::internal(format!("{function:?} of {types:?} cannot give {ty}"))),
     }
 }
@@ -75,6 +73,7 @@ pub fn negate(call: &Call) -> Result<ArrayRef> {
         Type::Real => map::<Float32Type, Float32Type>(array, ty, |a| Ok(-a)),
         Type::Double => map::<Float64Type, Float64Type>(array, ty, |a| Ok(-a)),
         Type::Numeric(_) => map::<Decimal128Type, Decimal128Type>(array, ty, |a| Ok(a.wrapping_neg())),
+        Type::LongNumeric => long::negate(array),
         _ => Err(Error::internal(format!("{ty} cannot be negated"))),
     }
 }
@@ -82,14 +81,6 @@ pub fn negate(call: &Call) -> Result<ArrayRef> {
 #[inline]
 fn divisor<T: Default + PartialEq>(value: T) -> Result<T, Fault> {
     if value == T::default() { Err(Fault::DivisionByZero) } else { Ok(value) }
-}
-
-/// Scaling a rounding error would make it look like a value, or fail for having too few digits.
-fn without_residues(array: &ArrayRef, of: Numeric) -> Result<ArrayRef> {
-    if !decimal::has_residues(of) {
-        return Ok(array.clone());
-    }
-    map::<Decimal128Type, Decimal128Type>(array, Type::Numeric(of), |a| Ok(if is_residue(a, of) { 0 } else { a }))
 }
 
 fn unchecked_decimals(function: Function, call: &Call, left: Numeric, right: Numeric, to: Numeric) -> Result<ArrayRef> {
@@ -115,27 +106,11 @@ fn checked_decimals(function: Function, call: &Call, left: Numeric, right: Numer
     let (l, r) = (|a: i128| Decimal::new(a, left.scale), |b: i128| Decimal::new(b, right.scale));
     let fit =
         move |digits: Option<i128>| digits.filter(|&digits| decimal::fits(digits, to.precision)).ok_or(Fault::Overflow);
-    // A result with few digits is rare, so only then is it asked whether rounding took any.
-    let unless_faded =
-        |digits: i128, was_rounded: &dyn Fn() -> bool| match decimal::is_faint(digits, to) && was_rounded() {
-            true => Err(Fault::Underflow),
-            false => Ok(digits),
-        };
     let sum = |a: i128, b: i128| fit(l(a).plus(r(b), to.scale));
     match function {
         Function::Add => zip::<Decimal128Type>(call, sum),
         Function::Subtract => zip::<Decimal128Type>(call, |a, b| sum(a, b.wrapping_neg())),
-        Function::Multiply if left.scale + right.scale == to.scale => {
-            zip::<Decimal128Type>(call, move |a, b| fit(decimal::checked_mul(a, b)))
-        }
-        Function::Multiply => zip::<Decimal128Type>(call, |a, b| {
-            let product = fit(l(a).times(r(b), to.scale))?;
-            unless_faded(product, &|| !Decimal::new(product, to.scale).is_product_of(l(a), r(b)))
-        }),
-        Function::Divide => zip::<Decimal128Type>(call, |a, b| {
-            let quotient = fit(l(a).over(r(divisor(b)?), to.scale))?;
-            unless_faded(quotient, &|| !l(a).is_product_of(Decimal::new(quotient, to.scale), r(b)))
-        }),
+        Function::Multiply => zip::<Decimal128Type>(call, move |a, b| fit(decimal::checked_mul(a, b))),
         _ => zip::<Decimal128Type>(call, |a, b| fit(l(a).remainder(r(divisor(b)?), to.scale))),
     }
 }

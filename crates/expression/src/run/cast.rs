@@ -5,11 +5,16 @@ use std::sync::Arc;
 use arrow::{array::*, compute, datatypes::*};
 use model::{Error, Numeric, Result, Type};
 
-use super::kernel::{Fault, map};
+use super::{
+    kernel::{Fault, map},
+    long,
+};
 use crate::{
     ColumnBuilder, ColumnWriter, TimeZone, calendar,
     decimal::{self, Decimal},
+    formats::Written,
     typing::numeric::holds,
+    within_limit,
 };
 
 pub fn cast(array: &ArrayRef, from: Type, to: Type) -> Result<ArrayRef> {
@@ -23,6 +28,10 @@ pub fn cast(array: &ArrayRef, from: Type, to: Type) -> Result<ArrayRef> {
             Ok(compute::cast(array, &to.arrow())?)
         }
         (_, Text | Varchar(None)) => Ok(to_text(array, from, TimeZone::default())),
+        (SmallInt | Integer | BigInt, LongNumeric) => {
+            long::from_fixed(&cast(array, from, Type::numeric(decimal::MAX_DIGITS, 0))?)
+        }
+        (LongNumeric, _) => from_long(array, to),
         (SmallInt, _) => from_integer::<Int16Type>(array, from, to),
         (Integer, _) => from_integer::<Int32Type>(array, from, to),
         (BigInt, _) => from_integer::<Int64Type>(array, from, to),
@@ -42,6 +51,7 @@ pub fn from_text(array: &ArrayRef, to: Type, zone: TimeZone) -> Result<ArrayRef>
             Some(text) => builder.append_text(text.as_bytes())?,
             None => builder.append_null(),
         }
+        within_limit(builder.swollen_bytes())?;
     }
     Ok(builder.finish())
 }
@@ -102,17 +112,19 @@ fn from_numeric(array: &ArrayRef, from: Numeric, to: Type) -> Result<ArrayRef> {
             1 => Ok(Arc::new(array.as_primitive::<Decimal128Type>().clone().with_data_type(to.arrow()))),
             factor => map::<Decimal128Type, Decimal128Type>(array, to, |digits| Ok(digits.wrapping_mul(factor))),
         },
-        Type::Numeric(numeric) => {
-            let assign = |digits| {
-                value(digits).assigned_to(numeric).ok_or_else(|| match value(digits).rounded_to(numeric) {
-                    Some(_) => decimal::too_many_places(numeric),
-                    None => Fault::Overflow.error(to),
-                })
-            };
-            let array: Decimal128Array = array.as_primitive::<Decimal128Type>().try_unary(assign)?;
-            Ok(Arc::new(array.with_data_type(to.arrow())))
-        }
+        Type::Numeric(numeric) => map::<Decimal128Type, Decimal128Type>(array, to, |digits| {
+            value(digits).rounded_to(numeric).ok_or(Fault::Overflow)
+        }),
+        Type::LongNumeric => long::from_fixed(array),
         _ => to_integer::<Decimal128Type>(array, to, |digits| value(digits).at_scale(0)?.try_into().ok()),
+    }
+}
+
+fn from_long(array: &ArrayRef, to: Type) -> Result<ArrayRef> {
+    match (to, decimal::shape(to)) {
+        (Type::Numeric(numeric), _) => long::to_fixed(array, numeric, to),
+        (_, Some(integer)) => from_numeric(&long::to_fixed(array, integer, to)?, integer, to),
+        _ => from_text(&to_text(array, Type::LongNumeric, TimeZone::default()), to, TimeZone::default()),
     }
 }
 
@@ -124,10 +136,13 @@ fn from_float<T: ArrowPrimitiveType<Native: Into<f64>>>(array: &ArrayRef, digits
             (_, narrow) => Ok(narrow),
         }),
         Type::Numeric(numeric) => {
-            let convert = |value: T::Native| decimal::from_float(value.into(), digits as usize, numeric);
+            let convert = |value: T::Native| {
+                Written::parse(format!("{:.*e}", digits as usize - 1, value.into()).as_bytes())?.rounded_to(numeric)
+            };
             let array: Decimal128Array = array.as_primitive::<T>().try_unary(convert)?;
             Ok(Arc::new(array.with_data_type(to.arrow())))
         }
+        Type::LongNumeric => long::from_float::<T>(array, digits as usize),
         _ => to_integer::<T>(array, to, |value| {
             let whole = value.into().round_ties_even();
             (i64::MIN as f64..-(i64::MIN as f64)).contains(&whole).then_some(whole as i64)

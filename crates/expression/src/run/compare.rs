@@ -38,6 +38,7 @@ pub fn canonical(array: &ArrayRef) -> ArrayRef {
             let intervals = array.as_primitive::<IntervalMonthDayNanoType>();
             Arc::new(intervals.unary::<_, IntervalMonthDayNanoType>(canonical_interval))
         }
+        DataType::LargeBinary => model::long_numeric::keys(array),
         _ => array.clone(),
     }
 }
@@ -137,6 +138,7 @@ impl ValueSet {
             Type::Integer => fixed::<Int32Type, _>(&values, |value| value),
             Type::BigInt => fixed::<Int64Type, _>(&values, |value| value),
             Type::Numeric(_) => fixed::<Decimal128Type, _>(&values, |value| value),
+            Type::LongNumeric => bytes(&values, LargeBinaryArray::value),
             Type::Real => fixed::<Float32Type, _>(&values, f32::to_bits),
             Type::Double => fixed::<Float64Type, _>(&values, f64::to_bits),
             Type::Date => fixed::<Date32Type, _>(&values, |value| value),

@@ -47,7 +47,6 @@ impl Fault {
         let out_of_range = |message: &str| Error::new(SqlState::NUMERIC_OUT_OF_RANGE, message);
         match (self, ty) {
             (Self::DivisionByZero, _) => Error::new(SqlState::DIVISION_BY_ZERO, "division by zero"),
-            (Self::Underflow, Type::Numeric(_)) => decimal::underflow(),
             (Self::Underflow, _) => out_of_range("value out of range: underflow"),
             (Self::Overflow, Type::Real | Type::Double) => out_of_range("value out of range: overflow"),
             (Self::Overflow, Type::Numeric(_)) => decimal::overflow(),

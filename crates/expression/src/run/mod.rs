@@ -7,6 +7,7 @@ mod cast;
 mod compare;
 mod conditional;
 mod kernel;
+mod long;
 mod take;
 
 use std::{cell::Cell, sync::Arc};

@@ -11,9 +11,6 @@ use model::{Column, Expr, Result, Type, Value, schema_of};
 use self::reader::Reader;
 use crate::*;
 
-/// The share by which a rounded numeric may differ from PostgreSQL's, which keeps other digits.
-const FLOATING_TOLERANCE: f64 = 1e-14;
-
 /// Which of a case's `'text'::type` operands come from columns. The others stay literals.
 const LAYOUTS: [fn(usize) -> bool; 4] = [|_| false, |_| true, |nth| nth == 0, |nth| nth > 0];
 
@@ -28,7 +25,7 @@ fn answers_are_those_of_postgresql() {
                 environment.time_zone = TimeZone::parse(zone).unwrap();
             } else if let Some((sql, answers)) = line.split_once(" => ") {
                 let expected = answers.rsplit(" ## ").next().unwrap();
-                let mut answers = LAYOUTS.iter().map(|&layout| answer(sql, layout, expected, &environment));
+                let mut answers = LAYOUTS.iter().map(|&layout| answer(sql, layout, &environment));
                 let mismatch = answers.find(|ours| ours != expected);
                 wrong.extend(mismatch.map(|ours| format!("{line} ## {ours}")));
                 checked += 1;
@@ -39,7 +36,7 @@ fn answers_are_those_of_postgresql() {
     assert!(wrong.is_empty(), "{} of {checked} answers differ:\n{}", wrong.len(), wrong.join("\n"));
 }
 
-fn answer(sql: &str, layout: fn(usize) -> bool, expected: &str, environment: &Environment) -> String {
+fn answer(sql: &str, layout: fn(usize) -> bool, environment: &Environment) -> String {
     let (array, ty) = match run(sql, layout, environment) {
         Ok(result) => result,
         Err(error) => return format!("error {}", error.state.as_str()),
@@ -60,15 +57,7 @@ fn answer(sql: &str, layout: fn(usize) -> bool, expected: &str, environment: &En
     );
 
     let text = String::from_utf8(text).unwrap().replace('\n', "\\n");
-    let theirs = expected.strip_prefix("numeric [").and_then(|rest| rest.strip_suffix(']')?.parse::<f64>().ok());
-    match (ty, theirs, text.parse::<f64>()) {
-        (Type::Numeric(numeric), Some(theirs), Ok(ours))
-            if numeric.is_floating() && (ours - theirs).abs() <= theirs.abs() * FLOATING_TOLERANCE =>
-        {
-            expected.into()
-        }
-        _ => format!("{ty} [{text}]"),
-    }
+    format!("{ty} [{text}]")
 }
 
 /// Evaluates over a sliced batch of equal rows, before and after folding.

@@ -94,7 +94,7 @@ fn type_named(name: &str) -> Type {
         ("int", _) => Type::Integer,
         ("int8", _) => Type::BigInt,
         ("numeric", &[precision, scale]) => Type::numeric(precision, scale),
-        ("numeric", _) => ANY_NUMERIC,
+        ("numeric", _) => Type::LongNumeric,
         ("real", _) => Type::Real,
         ("float8", _) => Type::Double,
         ("text", _) => Type::Text,

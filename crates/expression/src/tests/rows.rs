@@ -111,9 +111,9 @@ fn an_assignment_never_drops_what_the_user_did_not_agree_to() {
     assert_eq!(state("'abcd'", Type::Varchar(Some(3))), SqlState::STRING_TOO_LONG);
     assert_eq!(state("1234", Type::Varchar(Some(3))), SqlState::STRING_TOO_LONG);
     assert_eq!(assign("'äbc  '::text", Type::Varchar(Some(3))), Ok(Value::Text("äbc".into())));
-    assert_eq!(state("0.0000000000000000001", ANY_NUMERIC), SqlState::NUMERIC_OUT_OF_RANGE);
-    assert_eq!(state("'0.0000000000000000001'", ANY_NUMERIC), SqlState::NUMERIC_OUT_OF_RANGE);
-    assert_eq!(assign("2 / 3.0", ANY_NUMERIC), Ok(Value::Numeric(666_666_666_666_666_667)));
+    assert_eq!(state("0.0000000000000000001", Type::LongNumeric), SqlState::NUMERIC_OUT_OF_RANGE);
+    assert_eq!(state("'0.0000000000000000001'", Type::LongNumeric), SqlState::NUMERIC_OUT_OF_RANGE);
+    assert_eq!(assign("2 / 3.0", Type::LongNumeric), Ok(Value::Numeric(666_666_666_666_666_667)));
     assert_eq!(state("'1'::text", Type::Integer), SqlState::DATATYPE_MISMATCH);
 }
 
@@ -185,6 +185,6 @@ fn binary_fields_are_those_of_postgresql() {
         let mut bytes = Vec::new();
         ColumnWriter::new(&Value::to_array(ty, [&value]), ty, TimeZone::default()).write_binary(0, &mut bytes);
         assert_eq!(bytes, formats::read_hex(hex.as_bytes()).unwrap(), "{sql}");
-        assert_eq!(parse_binary(&bytes, ty), Ok((value, ty)), "{sql}");
+        assert_eq!(parse_binary(&bytes, ty), Ok(value), "{sql}");
     }
 }

@@ -2,8 +2,8 @@
 
 use model::{Error, Expr, Function, Result, SqlState, Type, Value};
 
-use super::{ANY_NUMERIC, call, is_number, is_text, numeric, text};
-use crate::{Environment, builtins, decimal, evaluate_constant, parse_text};
+use super::{call, is_number, is_text, numeric, text};
+use crate::{Environment, builtins, parse_text};
 
 /// How much the user has asked for a cast. Each allows more than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,9 +32,6 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
     let is_quoted = matches!(expr, Expr::Literal(Value::Text(_), _));
     let explicit = coercion == Coercion::Explicit;
     let converted = match (expr, to) {
-        (expr, ANY_NUMERIC) if explicit && (is_quoted || decimal::shape(from).is_some()) => {
-            return numeric::own(expr, environment);
-        }
         (Expr::Literal(Value::Null, _), _) => return Ok(Expr::Literal(Value::Null, to)),
         (expr, Type::Varchar(Some(limit))) if explicit && (is_quoted || from != Type::Unknown) => {
             let limit = Expr::Literal(Value::Int(limit.into()), Type::Integer);
@@ -42,11 +39,7 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
             Expr::call(Function::Cast, [cut], to)
         }
         (Expr::Literal(Value::Text(text), Type::Unknown), _) => {
-            return match to {
-                Type::Numeric(_) => evaluate_constant(&Expr::call(Function::Cast, [super::text(text)], to)),
-                _ => parse_text(text.as_bytes(), to, environment).map(|(value, _)| value),
-            }
-            .map(|value| Expr::Literal(value, to));
+            return parse_text(text.as_bytes(), to, environment).map(|value| Expr::Literal(value, to));
         }
         (expr, Type::Varchar(_)) if from == Type::TimestampTz => {
             Expr::call(Function::Cast, [cast(expr, Type::Text, coercion, environment)?], to)
@@ -54,7 +47,6 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
         (expr, _) if from != Type::Unknown && (from == Type::TimestampTz || to == Type::TimestampTz) => {
             builtins::special(builtins::CAST_IN_ZONE, vec![expr, text(environment.time_zone)], to)
         }
-        (expr, ANY_NUMERIC) if explicit => numeric::rescued(Expr::call(Function::Cast, [expr], to)),
         (expr, _) => Expr::call(Function::Cast, [expr], to),
     };
     Ok(crate::fold::fold_call(converted))
@@ -70,7 +62,7 @@ fn rank(ty: Type) -> Option<(&'static str, u8)> {
         Type::SmallInt => ("number", 0),
         Type::Integer => ("number", 1),
         Type::BigInt => ("number", 2),
-        Type::Numeric(_) => ("number", 3),
+        Type::Numeric(_) | Type::LongNumeric => ("number", 3),
         Type::Real => ("number", 4),
         Type::Double => ("number", 5),
         Type::Date => ("time", 0),
@@ -102,9 +94,9 @@ fn wider(a: Type, b: Type) -> Option<Type> {
         _ if is_text(a) && is_text(b) => Some(Type::Text),
         _ => match (rank(a)?, rank(b)?) {
             (first, second) if first.0 != second.0 => None,
-            (first, second) => match (if first < second { b } else { a }, decimal::shape(a), decimal::shape(b)) {
-                (Type::Numeric(_), Some(a), Some(b)) => Some(Type::Numeric(numeric::common(a, b))),
-                (ty, ..) => Some(ty),
+            (first, second) => match if first < second { b } else { a } {
+                ty if ty.is_numeric() => Some(numeric::common(a, b)),
+                ty => Some(ty),
             },
         },
     }
@@ -133,7 +125,7 @@ pub fn common_type(types: &[Type]) -> Result<Type> {
     })
 }
 
-/// As `common_type`, but with room for all digits of a quoted literal among numerics, which would else be rounded.
+/// As `common_type`, but a quoted literal among numerics keeps its own digits and scale.
 pub fn common_type_of<'e>(
     exprs: impl IntoIterator<Item = &'e Expr> + Clone,
     environment: &Environment,
@@ -147,13 +139,8 @@ pub fn common_type_of<'e>(
     })
 }
 
-/// Casts all to their common type. Among numerics, a literal counts with its own digits.
-pub fn unify(mut exprs: Vec<Expr>, environment: &Environment) -> Result<Vec<Expr>> {
-    let common = |exprs: &[Expr]| common_type(&exprs.iter().map(Expr::ty).collect::<Vec<_>>());
-    if let Type::Numeric(_) = common(&exprs)? {
-        let narrowed = |expr| if let Expr::Literal(..) = expr { numeric::own(expr, environment) } else { Ok(expr) };
-        exprs = exprs.into_iter().map(narrowed).collect::<Result<_>>()?;
-    }
-    let ty = common(&exprs)?;
+/// Casts all to their common type.
+pub fn unify(exprs: Vec<Expr>, environment: &Environment) -> Result<Vec<Expr>> {
+    let ty = common_type_of(&exprs, environment)?;
     exprs.into_iter().map(|expr| implicit(expr, ty, environment)).collect()
 }

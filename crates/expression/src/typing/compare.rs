@@ -1,10 +1,10 @@
 //! Brings the two sides of a comparison to one Arrow form, without changing its answer.
 
-use model::{Accuracy, Comparison, Expr, Function, Result, Type, Value};
+use model::{Comparison, Expr, Function, Result, Type, Value};
 
 use super::{
     coerce::{implicit, operand_type},
-    is_text,
+    is_exact, is_text,
     numeric::{self, literal_value, sized, whole},
     undefined,
 };
@@ -23,7 +23,7 @@ pub fn comparable(operator: &str, left: Expr, right: Expr, environment: &Environ
         None => return Err(undefined(if builtins::is_operator(operator) { operator } else { "=" }, &types)),
     };
     let prepare = |side: Expr| match (side.ty(), ty) {
-        (Type::Unknown, Type::Numeric(_)) => numeric::own(side, environment),
+        (Type::Unknown, _) if ty.is_numeric() => numeric::own(side, environment),
         (Type::Unknown, _) => implicit(side, ty, environment),
         _ if side.columns().is_empty() => Ok(fold(side)),
         _ => Ok(side),
@@ -35,15 +35,16 @@ pub fn comparable(operator: &str, left: Expr, right: Expr, environment: &Environ
         Ok([left, right])
     } else if let Some(left) = narrowed(&left, right.ty(), environment) {
         Ok([left, right])
-    } else if let Type::Numeric(_) = ty {
-        at_one_scale([numeric::own(left, environment)?, numeric::own(right, environment)?], environment)
+    } else if ty.is_numeric() {
+        let own = |side| numeric::own(numeric::shortened(side), environment);
+        at_one_scale([own(left)?, own(right)?], environment)
     } else {
         Ok([implicit(left, ty, environment)?, implicit(right, ty, environment)?])
     }
 }
 
 /// The literal as a value of type `to`, if there is one that equals it.
-fn narrowed(literal: &Expr, to: Type, environment: &Environment) -> Option<Expr> {
+pub fn narrowed(literal: &Expr, to: Type, environment: &Environment) -> Option<Expr> {
     let integer = || literal_value(literal)?.exactly_as(decimal::shape(Type::BigInt)?);
     let value = match (literal, to) {
         (Expr::Literal(Value::Null, _), _) => Value::Null,
@@ -69,11 +70,12 @@ fn narrowed(literal: &Expr, to: Type, environment: &Environment) -> Option<Expr>
 /// If the two need more than 38 digits between them, the side with the smaller scale may not fit. It is then held
 /// at a value beyond all of the other side's, which compares as the true one would.
 fn at_one_scale(sides: [Expr; 2], environment: &Environment) -> Result<[Expr; 2]> {
-    let shapes = sides.each_ref().map(|side| decimal::shape(side.ty()).expect("both sides are numerics"));
-    let [a, b] = shapes;
-    let common = sized(whole(a).max(whole(b)), a.scale.max(b.scale), Accuracy::Declared);
+    let [Some(a), Some(b)] = sides.each_ref().map(|side| decimal::shape(side.ty())) else {
+        let [left, right] = sides.map(|side| implicit(side, Type::LongNumeric, environment));
+        return Ok([left?, right?]);
+    };
+    let common = sized(whole(a).max(whole(b)), a.scale.max(b.scale));
     let [left, right] = sides.map(|side| match decimal::shape(side.ty()) {
-        Some(own) if (own.precision, own.scale) == (common.precision, common.scale) => Ok(side),
         Some(own) if numeric::holds(common, own) => implicit(side, Type::Numeric(common), environment),
         _ => Ok(builtins::special(builtins::SATURATE, vec![side], Type::Numeric(common))),
     });
@@ -87,7 +89,7 @@ pub fn in_list(value: Expr, list: Vec<Expr>, environment: &Environment) -> Resul
     let mut others = Vec::new();
     for mut item in list {
         // Unlike `=`, a list of constants takes the type of a real.
-        if value.ty() == Type::Real && literals > 1 && literal_value(&item).is_some() {
+        if value.ty() == Type::Real && literals > 1 && matches!(item, Expr::Literal(_, ty) if is_exact(ty)) {
             item = implicit(item, Type::Real, environment)?;
         }
         match comparable("=", value.clone(), item, environment)? {

@@ -2,7 +2,12 @@
 
 use model::{Error, Expr, Function, Result, SqlState, Type, Value};
 
-use super::{Coercion, cast, coerce::operand_type, compare::comparable, implicit, is_text, unify};
+use super::{
+    Coercion, cast,
+    coerce::operand_type,
+    compare::{comparable, narrowed},
+    implicit, is_exact, is_text, numeric, unify,
+};
 use crate::{Environment, builtins, decimal};
 
 pub fn logical(function: Function, word: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
@@ -60,15 +65,21 @@ pub fn null_if(mut args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
     }
     let common = operand_type(own, args[1].ty());
     let args = match common {
-        // The first argument is also the result, so it must keep its value.
-        Some(Type::Numeric(_)) => unify(args, environment)?,
+        // The first argument is also the result, so it must keep its value and its scale.
+        Some(ty) if ty.is_numeric() => {
+            let (value, other) = (numeric::own(args.remove(0), environment)?, args.remove(0));
+            match narrowed(&other, value.ty(), environment) {
+                Some(other) => vec![value, other],
+                None => unify(vec![value, other], environment)?,
+            }
+        }
         _ => comparable("=", args.remove(0), args.remove(0), environment)?.into(),
     };
     // The result has the type in which PostgreSQL's `=` takes its left side. Ours may compare in a narrower one.
     let compared = args[0].ty();
     let ty = match (own, common) {
-        (_, Some(Type::Numeric(_))) => decimal::shape(own).map_or(compared, Type::Numeric),
-        (Type::SmallInt | Type::Integer | Type::BigInt | Type::Numeric(_), Some(Type::Double)) => Type::Double,
+        (_, Some(ty)) if ty.is_numeric() => decimal::shape(own).map_or(compared, Type::Numeric),
+        (_, Some(Type::Double)) if is_exact(own) => Type::Double,
         (Type::Unknown | Type::Varchar(_), _) if is_text(compared) => Type::Text,
         (Type::Unknown, _) => compared,
         _ => own,

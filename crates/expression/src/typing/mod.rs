@@ -7,13 +7,13 @@ mod conditional;
 pub mod numeric;
 mod overload;
 
-pub use aggregate::{Spread, average, spread, sum_type};
+pub use aggregate::{Spread, average, spread, sum_type, summand_type};
 pub use coerce::{Coercion, cast, common_type, common_type_of};
 use coerce::{implicit, unify};
 pub use compare::in_list;
 pub use conditional::{case, coalesce};
 use model::{Comparison, Error, Expr, Function, Result, SqlState, Type, Value};
-pub use numeric::{ANY_NUMERIC, number_literal};
+pub use numeric::number_literal;
 
 use crate::{Environment, builtins, calendar, decimal};
 
@@ -56,9 +56,6 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
         }
         ("concat" | "concat_ws" | "format", 1..) => printing(name, args, environment),
         ("||", 2) => overload::resolve(name, concatenated(args, environment)?, environment),
-        ("pg_size_pretty", 1) if matches!(args[0].ty(), Type::Numeric(numeric) if numeric.is_floating()) => {
-            overload::resolve("pg_size_pretty_trimmed", args, environment)
-        }
         // PostgreSQL takes these for a SIMILAR pattern and its escape.
         ("substring", 3) if args[0].ty() != Type::Bytea && args[1..].iter().all(|arg| arg.ty() == Type::Unknown) => {
             Err(Error::unsupported("substring(text, text, text)").with_hint("Cast the position to integer."))
@@ -127,14 +124,14 @@ fn arithmetic_named(name: &str, args: &[Expr]) -> Option<(Function, Type)> {
     };
     let [left, right] = args else { return None };
     let ty = coerce::operand_type(left.ty(), right.ty())?;
-    let defined = if function == Function::Modulo { decimal::shape(ty).is_some() } else { is_number(ty) };
+    let defined = if function == Function::Modulo { is_exact(ty) } else { is_number(ty) };
     defined.then_some((function, ty))
 }
 
 fn arithmetic(function: Function, args: Vec<Expr>, ty: Type, environment: &Environment) -> Result<Expr> {
-    if let Type::Numeric(_) = ty {
+    if ty.is_numeric() {
         let args = args.into_iter().map(|arg| numeric::own(arg, environment)).collect::<Result<Vec<_>>>()?;
-        return numeric::arithmetic(function, args);
+        return Ok(numeric::arithmetic(function, args));
     }
     let args = args.into_iter().map(|arg| implicit(arg, ty, environment)).collect::<Result<Vec<_>>>()?;
     Ok(Expr::call(function, args, ty))
@@ -163,8 +160,13 @@ fn text(value: impl ToString) -> Expr {
     Expr::Literal(Value::Text(value.to_string()), Type::Text)
 }
 
+/// An integer or a numeric.
+pub fn is_exact(ty: Type) -> bool {
+    decimal::shape(ty).is_some() || ty == Type::LongNumeric
+}
+
 fn is_number(ty: Type) -> bool {
-    decimal::shape(ty).is_some() || matches!(ty, Type::Real | Type::Double)
+    is_exact(ty) || matches!(ty, Type::Real | Type::Double)
 }
 
 pub fn is_text(ty: Type) -> bool {

@@ -1,27 +1,21 @@
-//! The precision and scale of numeric results.
+//! The types of numeric results.
 //!
-//! A scale belongs to the type, not to the value. Sums, differences, products and remainders of declared numerics
-//! are exact and have PostgreSQL's scale. A quotient, and whatever is computed from one, is rounded to a scale
-//! of our choosing. The type says so in its `Accuracy`.
+//! Where PostgreSQL gives every row of an expression the same scale, that scale belongs to the type, and the values are
+//! 128-bit integers: so it is for declared numerics, and their sums, differences, products and remainders. Any other
+//! result is a `Type::LongNumeric`. Either way a value has PostgreSQL's digits and scale.
 
-use model::{Accuracy, Error, Expr, Function, Numeric, Result, Type, Value};
+use model::{Expr, Function, Numeric, Result, Type, Value};
 
 use super::implicit;
 use crate::{
-    Environment,
-    decimal::{self, Decimal, MAX_DIGITS},
-    evaluate_constant,
+    Environment, Long,
+    decimal::{self, Decimal, MAX_DIGITS, NARROW_DIGITS},
     formats::Written,
-    is_volatile, parse_text,
 };
 
-/// The scale of `numeric` and of rounded results. With one for all of them, a quotient keeps its value whatever it meets.
-/// It leaves 20 digits before the point: room for any bigint.
-pub const FLOATING_SCALE: u8 = 18;
-
-/// `numeric` with no precision. An explicit cast of an integer or a numeric to it keeps the value's own scale.
-pub const ANY_NUMERIC: Type =
-    Type::Numeric(Numeric { precision: MAX_DIGITS, scale: FLOATING_SCALE, accuracy: Accuracy::Exact });
+/// A result that might not fit in 128 bits stays there, and is an error if it does not, as long as its scale leaves it
+/// this many digits before the point: room for any bigint.
+const LEAST_WHOLE_DIGITS: u8 = 20;
 
 /// An integer, bigint or numeric. It may have a sign.
 pub fn number_literal(text: &str) -> Result<Expr> {
@@ -29,33 +23,39 @@ pub fn number_literal(text: &str) -> Result<Expr> {
         let ty = if i32::try_from(integer).is_ok() { Type::Integer } else { Type::BigInt };
         return Ok(Expr::Literal(Value::Int(integer), ty));
     }
-    Ok(literal(Written::parse(text.as_bytes())?.exact()?))
+    numeric_literal(text)
 }
 
-fn literal(value: Decimal) -> Expr {
-    Expr::Literal(Value::Numeric(value.digits), value.ty())
+fn numeric_literal(text: &str) -> Result<Expr> {
+    let mut bytes = Vec::new();
+    Written::parse(text.as_bytes())?.write_long(&mut bytes)?;
+    Ok(shortened(Expr::Literal(Value::LongNumeric(bytes), Type::LongNumeric)))
 }
 
-/// The value of an integer or numeric literal.
+/// A literal in the narrowest numeric that keeps its value and its scale. Any other expression stays as it is.
+pub fn shortened(expr: Expr) -> Expr {
+    literal_value(&expr).map_or(expr, |value| Expr::Literal(Value::Numeric(value.digits), value.ty()))
+}
+
+/// The value of an integer or numeric literal, if it has at most 38 digits.
 pub fn literal_value(expr: &Expr) -> Option<Decimal> {
     let Expr::Literal(value, ty) = expr else { return None };
     match *value {
         Value::Int(integer) => Some(Decimal::new(integer, decimal::shape(*ty)?.scale)),
         Value::Numeric(digits) => Some(Decimal::new(digits, decimal::shape(*ty)?.scale)),
+        Value::LongNumeric(ref bytes) => Long::read(bytes).to_decimal(),
         _ => None,
     }
 }
 
-/// An integer, numeric or unknown, as the narrowest numeric that keeps its value.
+/// An integer, numeric or unknown, as a numeric that keeps its value and its scale.
 pub fn own(expr: Expr, environment: &Environment) -> Result<Expr> {
     match expr {
-        Expr::Literal(Value::Int(integer), _) => Ok(literal(Decimal::new(integer, 0))),
+        Expr::Literal(Value::Int(_), _) => Ok(shortened(expr)),
         Expr::Literal(Value::Null, Type::Unknown) => Ok(Expr::Literal(Value::Null, Type::numeric(1, 0))),
-        Expr::Literal(Value::Text(text), _) => {
-            parse_text(text.as_bytes(), ANY_NUMERIC, environment).map(|(value, ty)| Expr::Literal(value, ty))
-        }
+        Expr::Literal(Value::Text(text), _) => numeric_literal(&text),
         _ => {
-            let ty = decimal::shape(expr.ty()).map_or(ANY_NUMERIC, Type::Numeric);
+            let ty = decimal::shape(expr.ty()).map_or(Type::LongNumeric, Type::Numeric);
             implicit(expr, ty, environment)
         }
     }
@@ -84,86 +84,41 @@ pub fn always_fits(function: Function, left: Numeric, right: Numeric, result: Nu
     }
 }
 
-pub fn sized(whole_digits: u8, scale: u8, accuracy: Accuracy) -> Numeric {
-    Numeric { precision: (whole_digits + scale).clamp(1, MAX_DIGITS), scale, accuracy }
+/// With as many of these digits as 128 bits hold.
+pub fn sized(whole_digits: u8, scale: u8) -> Numeric {
+    Numeric { precision: (whole_digits + scale).clamp(1, MAX_DIGITS), scale }
 }
 
-/// The scale of a rounded result. It never drops digits of an exact operand.
-fn floating_scale(operands: [Numeric; 2]) -> u8 {
-    operands.iter().filter(|operand| operand.is_exact()).map(|operand| operand.scale).fold(FLOATING_SCALE, u8::max)
-}
-
-/// A type for the values of both.
-pub fn common(a: Numeric, b: Numeric) -> Numeric {
-    let whole_digits = whole(a).max(whole(b));
-    let scale = a.scale.max(b.scale);
-    // The last places of the other may be true ones, which must not be taken for rounding errors.
-    let has_true_last_places = |it: Numeric| it.scale >= FLOATING_SCALE && it.accuracy != Accuracy::Cancelling;
-    let accuracy = a.accuracy.max(b.accuracy);
-    let accuracy = if has_true_last_places(a) || has_true_last_places(b) { accuracy.settled() } else { accuracy };
-    if a == b { a } else { sized(whole_digits, scale, accuracy) }
-}
-
-pub fn quotient(whole_digits: u8, operands: [Numeric; 2]) -> Numeric {
-    sized(whole_digits, floating_scale(operands), Accuracy::Rounded)
-}
-
-/// Both arguments are numerics.
-pub fn arithmetic(function: Function, args: Vec<Expr>) -> Result<Expr> {
-    let (Type::Numeric(a), Type::Numeric(b)) = (args[0].ty(), args[1].ty()) else {
-        return Err(Error::internal("numeric arithmetic on another type"));
-    };
-    let accuracy = a.accuracy.max(b.accuracy);
-    let result = match function {
-        Function::Add | Function::Subtract => sized(whole(a).max(whole(b)) + 1, common(a, b).scale, accuracy.of_sum()),
-        Function::Multiply => match (whole(a) + whole(b), a.scale + b.scale) {
-            (digits, scale) if accuracy >= Accuracy::Exact => match floating_scale([a, b]) {
-                kept if kept < scale => sized(digits, kept, Accuracy::Rounded),
-                _ => sized(digits, scale, accuracy.settled()),
-            },
-            (digits, scale) if scale <= MAX_DIGITS => sized(digits, scale, accuracy),
-            _ => return Err(Error::unsupported("a product with more than 38 digits after the point")),
-        },
-        Function::Divide => {
-            // Dividing by a number below one adds digits before the point, unless a constant says that it is not.
-            let shrinks = literal_value(&args[1]).is_some_and(|divisor| !decimal::fits(divisor.digits, divisor.scale));
-            quotient(whole(a) + if shrinks { 0 } else { b.scale }, [a, Numeric { accuracy: Accuracy::Rounded, ..b }])
-        }
-        _ => sized(whole(a).min(whole(b)), a.scale.max(b.scale), accuracy.of_sum()),
-    };
-    Ok(rescued(Expr::call(function, args, Type::Numeric(result))))
-}
-
-/// A constant is one value, so it can have the scale that PostgreSQL would give it. It gets that where it is too small
-/// for its type's, as `exp(-50.0)` is.
-pub fn rescued(call: Expr) -> Expr {
-    /// What PostgreSQL keeps of a rounded result.
-    const SIGNIFICANT_DIGITS: u8 = 16;
-    let Expr::Call { function, args, ty: Type::Numeric(result) } = &call else { return call };
-    if !result.is_floating()
-        || !call.columns().is_empty()
-        || is_volatile(&call)
-        || evaluate_constant(&call).err().is_none_or(|error| error.message != decimal::underflow().message)
-    {
-        return call;
+/// The type of results that have this scale, and at most so many digits before the point.
+pub fn result_type(whole_digits: u8, scale: u8) -> Type {
+    match whole_digits.min(LEAST_WHOLE_DIGITS) + scale <= MAX_DIGITS {
+        true => Type::Numeric(sized(whole_digits, scale)),
+        false => Type::LongNumeric,
     }
-    let scale = match (function, &args[..]) {
-        // A product has no more digits than this.
-        (Function::Multiply, [a, b]) => [a, b].iter().flat_map(|it| decimal::shape(it.ty())).map(|it| it.scale).sum(),
-        _ => MAX_DIGITS,
+}
+
+/// A type in which the values of both keep their scales. Each is an integer or a numeric.
+pub fn common(a: Type, b: Type) -> Type {
+    match (decimal::shape(a), decimal::shape(b)) {
+        (Some(a), Some(b)) if a.scale == b.scale => Type::Numeric(sized(whole(a).max(whole(b)), a.scale)),
+        _ => Type::LongNumeric,
     }
-    .min(MAX_DIGITS);
-    let finest = match evaluate_constant(&Expr::call(
-        *function,
-        args.clone(),
-        Type::Numeric(sized(0, scale, Accuracy::Rounded)),
-    )) {
-        Ok(Value::Numeric(digits)) => Some(Decimal::new(digits, scale)),
+}
+
+/// Both arguments are numerics, of either kind.
+pub fn arithmetic(function: Function, args: Vec<Expr>) -> Expr {
+    let size = |a: Numeric, b: Numeric| match function {
+        Function::Add | Function::Subtract => Some((whole(a).max(whole(b)) + 1, a.scale.max(b.scale))),
+        Function::Multiply => Some((whole(a) + whole(b), a.scale + b.scale)),
+        Function::Modulo => Some((whole(a).min(whole(b)), a.scale.max(b.scale))),
         _ => None,
     };
-    let rounded = finest.and_then(|value| {
-        let surplus = (value.digits.unsigned_abs().checked_ilog10()? as u8 + 1).saturating_sub(SIGNIFICANT_DIGITS);
-        value.cut((value.scale - surplus).into(), true)
-    });
-    rounded.map_or(call, |value| literal(value.trimmed()))
+    // A declared size is mostly generous, but a constant does have its digits.
+    let is_large = |arg: &Expr| literal_value(arg).is_some_and(|value| !decimal::fits(value.digits, NARROW_DIGITS));
+    let is_surely_large = || args.iter().any(is_large) || args.iter().all(|arg| arg.columns().is_empty());
+    let ty = match decimal::shape(args[0].ty()).zip(decimal::shape(args[1].ty())).and_then(|(a, b)| size(a, b)) {
+        Some((digits, scale)) if digits + scale <= MAX_DIGITS || !is_surely_large() => result_type(digits, scale),
+        _ => Type::LongNumeric,
+    };
+    Expr::call(function, args, ty)
 }

@@ -6,6 +6,7 @@ use super::{Coercion, coerce::least_coercion, implicit, is_text, numeric, signat
 use crate::{
     Environment,
     builtins::{self, Builtin},
+    decimal,
 };
 
 /// Names of PostgreSQL's functions and operators that we lack, in all their forms or in some. A name that ends in `*`
@@ -26,7 +27,14 @@ pub fn resolve(name: &str, args: Vec<Expr>, environment: &Environment) -> Result
     candidates.sort_by_key(|&(fitness, ..)| fitness);
     match candidates[..] {
         [.., (second, ..), (best, ..)] if second == best => Err(ambiguous(name, &types)),
-        [.., (_, builtin)] => bind(builtin, args, environment),
+        [.., (_, builtin)] => {
+            // A numeric with a fixed scale stays in 128 bits, if the function has a form for that and its result fits.
+            let fixed = builtin.fixed_form().filter(|_| decimal::shape(types[0]).is_some());
+            match fixed.map(|fixed| bind(fixed, args.clone(), environment)).transpose()? {
+                Some(call) if call.ty() != Type::LongNumeric => Ok(call),
+                _ => bind(builtin, args, environment),
+            }
+        }
         [] if is_lacking(name) => Err(Error::unsupported(signature(name, &types))),
         [] if name == "~~" && types.contains(&Type::Bytea) => Err(Error::unsupported("LIKE on bytea")),
         [] => Err(undefined(name, &types)),
@@ -55,7 +63,7 @@ fn fitness(name: &str, params: &[Type], args: &[Type]) -> Option<[usize; 5]> {
         return None;
     }
     let same = |arg: Type, param: Type| {
-        arg == param || is_text(arg) && is_text(param) || matches!((arg, param), (Type::Numeric(_), Type::Numeric(_)))
+        arg == param || is_text(arg) && is_text(param) || arg.is_numeric() && param.is_numeric()
     };
     let preferred = |param| matches!(param, Type::Double | Type::TimestampTz);
     let known = || pairs().filter(|&(arg, _)| arg != Type::Unknown);
@@ -81,5 +89,5 @@ fn bind(builtin: &Builtin, args: Vec<Expr>, environment: &Environment) -> Result
         args.push(text(environment.time_zone));
     }
     let ty = (builtin.returns)(&args);
-    Ok(numeric::rescued(Expr::call(Function::Builtin(builtin.id()), args, ty)))
+    Ok(Expr::call(Function::Builtin(builtin.id()), args, ty))
 }

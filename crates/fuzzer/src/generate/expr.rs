@@ -39,6 +39,10 @@ fn templates(kind: Kind) -> &'static [&'static str] {
             "(-{numeric})",
             "({int})::numeric(24,3)",
             "coalesce({numeric}, {int})",
+            "(round({numeric}, 2) / 7)",
+            "({small}::numeric / nullif({small}, 0))",
+            "({numeric} * {small}::numeric)",
+            "round({numeric}, ({small} % 4)::integer)",
         ],
         Kind::Float => &[
             "(-{float})",
@@ -100,11 +104,11 @@ pub const AGGREGATES: &[(u64, (Kind, &str))] = &[
     (14, (Kind::Int, "(sum(#{small})?)::bigint")),
     (8, (Kind::Numeric, "(sum(#{int})? + 0.0)")),
     (8, (Kind::Numeric, "sum(#{numeric})?")),
-    (6, (Kind::Numeric, "round(avg(#{small})?, 6)")),
-    (3, (Kind::Numeric, "round(avg(#round({numeric} % 1000, 2))?, 6)")),
-    (1, (Kind::Numeric, "round(var_pop(#{small} % 30)?, 6)")),
-    (1, (Kind::Numeric, "round(stddev_samp(#1700000000000000000 + {small})?, 6)")),
-    (1, (Kind::Numeric, "round(var_samp(#-1e25 + {small} * 0.001)?, 9)")),
+    (6, (Kind::Numeric, "avg(#{small})?")),
+    (3, (Kind::Numeric, "avg(#round({numeric} % 1000, 2))?")),
+    (1, (Kind::Numeric, "var_pop(#{small} % 30)?")),
+    (1, (Kind::Numeric, "stddev_samp(#1700000000000000000 + {small})?")),
+    (1, (Kind::Numeric, "var_samp(#-1e25 + {small} * 0.001)?")),
     (1, (Kind::Numeric, "round((var_pop(#1e7::float8 + {small} % 30)?)::numeric + 0.000123, 1)")),
     (2, (Kind::Float, "sum(#{small}::float8 / 4)?")),
     (8, (Kind::Int, "min({int})?")),
@@ -261,6 +265,8 @@ impl Generator<'_> {
         // An aggregate of outer columns alone would belong to the outer query.
         let scope = Scope { depth: if self.dice.chance(15) { scope.depth } else { 0 }, ..scope.bare() };
         let distinct = if self.dice.chance(18) && over.is_empty() { "DISTINCT " } else { "" };
+        let chooses = template == "max({numeric})?" || template == "sum(#{numeric})?" && !distinct.is_empty();
+        self.chooses.set(self.chooses.get() || chooses);
         let filter = self.dice.maybe(12, || format!(" FILTER (WHERE {})", self.condition(&scope, 0)));
         let suffix = filter.unwrap_or_default() + over;
         let mut sql = self.fill(&template.replace('#', distinct).replace('?', &suffix), &scope, kind, 1);

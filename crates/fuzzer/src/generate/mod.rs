@@ -1,12 +1,13 @@
 //! Random queries that have exactly one right answer.
 //!
-//! A `LIMIT` comes with an order over all columns, an average is rounded, and no float or numeric is turned into text,
-//! where values that are equal would differ. Sizes are estimated along the way, to keep joins from exploding.
+//! A `LIMIT` comes with an order over all columns, and no float or numeric is turned into text or divided where that
+//! would show which of some equal values was chosen. Sizes are estimated along the way, to keep joins from exploding.
 
 mod expr;
 mod from;
 mod identities;
 mod order;
+mod scales;
 mod select;
 mod subquery;
 mod warehouse;
@@ -26,6 +27,8 @@ pub struct Query {
     pub ordered: bool,
     /// Whether some row may raise an error, which then depends on the order of evaluation. Any other query must succeed.
     pub may_fail: bool,
+    /// Whether one numeric may stand for others that equal it, as the key of a group or a maximum does. Which is open.
+    pub chooses: bool,
 }
 
 #[derive(Clone)]
@@ -33,6 +36,17 @@ pub struct Relation {
     pub sql: String,
     pub columns: Vec<Column>,
     pub rows: f64,
+}
+
+impl Relation {
+    fn is_view(&self) -> bool {
+        self.sql.contains("_v")
+    }
+
+    /// As `Query::chooses`, if it is a view.
+    fn chooses(&self) -> bool {
+        self.is_view() && self.columns.iter().any(|column| column.kind == Kind::Numeric)
+    }
 }
 
 /// A column, or an expression that can be used like one.
@@ -76,12 +90,15 @@ struct Generator<'a> {
     aliases: Cell<usize>,
     allow_errors: bool,
     may_fail: Cell<bool>,
+    chooses: Cell<bool>,
 }
 
 pub fn query(dice: &Dice, relations: &[Relation]) -> Query {
     let generator = Generator::new(dice, relations, dice.chance(8));
+    let chooses =
+        |sql: &str| generator.chooses.get() || relations.iter().any(|it| it.chooses() && sql.contains(&it.sql));
     if let Some(sql) = dice.chance(8).then(|| generator.warehouse_query()).flatten() {
-        return Query { sql, ordered: false, may_fail: false };
+        return Query { chooses: chooses(&sql), sql, ordered: false, may_fail: false };
     }
     let scope = Scope { rows: 1.0, depth: dice.weighted(&[(25, 0), (45, 1), (22, 2), (8, 3)]), ..Scope::default() };
     let (relation, ordered) = match dice.chance(6) {
@@ -89,9 +106,12 @@ pub fn query(dice: &Dice, relations: &[Relation]) -> Query {
         false => generator.query(&scope, None, true),
     };
     if let Some(sql) = dice.maybe(4, || generator.identity_query()).flatten() {
-        return Query { sql, ordered: false, may_fail: false };
+        return Query { sql, ordered: false, may_fail: false, chooses: false };
     }
-    Query { sql: relation.sql, ordered, may_fail: generator.may_fail.get() }
+    if let Some(sql) = dice.maybe(15, || generator.scales_query()).flatten() {
+        return Query { sql, ordered: false, may_fail: false, chooses: false };
+    }
+    Query { chooses: chooses(&relation.sql), sql: relation.sql, ordered, may_fail: generator.may_fail.get() }
 }
 
 pub fn view(dice: &Dice, relations: &[Relation]) -> Relation {
@@ -108,12 +128,17 @@ pub fn rows_of(dice: &Dice, table: &Relation) -> String {
 
 impl<'a> Generator<'a> {
     fn new(dice: &'a Dice, relations: &'a [Relation], allow_errors: bool) -> Self {
-        let (named, tables, aliases, may_fail) = Default::default();
-        Self { dice, relations, named, tables, aliases, allow_errors, may_fail }
+        let (named, tables, aliases, may_fail, chooses) = Default::default();
+        Self { dice, relations, named, tables, aliases, allow_errors, may_fail, chooses }
     }
 
     fn alias(&self, letter: char) -> String {
         format!("{letter}{}", self.aliases.replace(self.aliases.get() + 1))
+    }
+
+    /// Notes that of rows which are equal in these columns, only some may be taken, or in any order.
+    fn choose_among(&self, columns: &[Column]) {
+        self.chooses.set(self.chooses.get() || columns.iter().any(|column| column.kind == Kind::Numeric));
     }
 
     fn has_room(&self) -> bool {

@@ -12,6 +12,7 @@ impl Generator<'_> {
         let (from, scope) = self.filtered(&around.apart(), false);
         let (list, mut columns) = self.select_list(self.dice.several(4, 65, || self.any_column(&scope.columns)));
         // The order is by all columns, so rows that it does not tell apart are equal.
+        self.choose_among(&columns);
         let rest: String = (2..=columns.len()).map(|at| format!(", {at}{}", self.direction())).collect();
         let (direction, limit) = (self.direction(), self.dice.maybe(40, || self.limit()).unwrap_or_default());
         let sorted = format!("SELECT {list} {from} ORDER BY 1{direction}{rest}{limit}");

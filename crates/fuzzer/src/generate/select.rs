@@ -87,6 +87,9 @@ impl Generator<'_> {
             items = kinds.iter().map(|&kind| computed(kind)).collect();
         }
         let (list, columns) = self.select_list(items);
+        if matches!(shape, Distinct | DistinctOn) {
+            self.choose_among(&columns);
+        }
         let (prefix, leading) = match shape {
             // PostgreSQL 15 takes two keys that a condition made equal to stay so after a set has made one NULL, and
             // then sorts by only one of them.
@@ -145,6 +148,9 @@ impl Generator<'_> {
         self.dice.maybe(20, || right.sql = format!("({}) UNION ALL ({})", right.sql, left.sql));
         let operator =
             self.dice.pick(&["UNION ALL", "UNION ALL", "UNION", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL"]);
+        if operator != "UNION ALL" {
+            self.choose_among(&left.columns);
+        }
         let widen = |it: Column| Column { collisions: it.collisions.max(0.05), ..it };
         let (sql, rows) = (format!("({}) {operator} ({})", left.sql, right.sql), left.rows + right.rows);
         Relation { sql, rows, columns: left.columns.into_iter().map(widen).collect() }
@@ -159,6 +165,7 @@ impl Generator<'_> {
             if sets { column.clone() } else { self.key(column) }
         });
         let mut keys = keys.into_iter().unique_by(|key| key.sql.clone()).collect_vec();
+        self.choose_among(&keys);
         let list = keys.iter().map(|key| &key.sql).join(", ");
         let mut groups = if keys.is_empty() { 1.0 } else { scope.rows };
         let mut items = self.dice.several(4, 45, || self.aggregate(scope, kinds.map(|kinds| kinds[0]), ""));
@@ -194,6 +201,7 @@ impl Generator<'_> {
     /// Grouping sets over one column that the select list has twice, so that it is two keys.
     fn repeated_key(&self, from: &str, scope: &Scope, rows: f64) -> Relation {
         let key = self.column(&scope.columns, |it| it.plain).expect("every table has a plain column");
+        self.choose_among(std::slice::from_ref(key));
         let grouping = Column::new(format!("grouping({})", key.sql), Kind::Int, self.dice.address());
         let (list, columns) =
             self.select_list(vec![key.clone(), key.clone(), grouping, self.aggregate(scope, None, "")]);
@@ -244,6 +252,7 @@ impl Generator<'_> {
             }
         });
         calls.extend(self.dice.maybe(55, || {
+            self.choose_among(&scope.columns);
             let (order, value) =
                 (scope.columns.iter().map(|it| it.sql.clone()).collect(), self.any_column(&scope.columns));
             let of_value = |options: &[&str]| self.dice.pick(options).replace('@', &value.sql);
@@ -266,6 +275,7 @@ impl Generator<'_> {
         if !self.dice.chance(if top { 45 } else { 14 }) {
             return (relation, false);
         }
+        self.choose_among(&relation.columns);
         let mut positions = (1..=relation.columns.len()).collect_vec();
         positions.rotate_left(self.dice.below(relation.columns.len()));
         let keys = leading.into_iter().chain(positions.iter().map(usize::to_string));

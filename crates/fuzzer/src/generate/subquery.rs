@@ -60,6 +60,7 @@ impl Generator<'_> {
             self.may_fail.set(true);
             return format!("(SELECT {value} {from})");
         }
+        self.chooses.set(self.chooses.get() || kind == Kind::Numeric);
         let offset = self.dice.pick(&["", "", " OFFSET 1"]);
         format!("(SELECT {value} {from} ORDER BY 1{} LIMIT 1{offset})", self.direction())
     }

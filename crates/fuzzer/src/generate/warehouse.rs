@@ -48,7 +48,9 @@ impl Generator<'_> {
             }
             // Totals of the large table, by columns of the other.
             2 => {
-                let groups = self.dice.several(2, 50, || self.any_column(&first.columns).sql).join(", ");
+                let groups = self.dice.several(2, 50, || self.any_column(&first.columns));
+                self.choose_among(&groups);
+                let groups = groups.iter().map(|it| &it.sql).join(", ");
                 let (own, join) = (number(&fact)?, lookup(&first)?);
                 format!(
                     "SELECT {groups}, count(*), count({own}), min({own}) FROM {} {join} GROUP BY {groups}",

@@ -117,7 +117,8 @@ fn construct(expr: Expr) -> Result<Expr, String> {
             both(*left, op, text("-"))
         }
         E::Value(ValueWithSpan { value: Value::Number(digits, _), .. }) if digits.parse::<i64>().is_err() => {
-            cast(text(digits), expression::ANY_NUMERIC)
+            let ty = expression::number_literal(&digits).map_or(Type::LongNumeric, |literal| literal.ty());
+            cast(text(digits), ty)
         }
         E::Identifier(_) | E::CompoundIdentifier(_) | E::Value(_) | E::Nested(_) | E::BinaryOp { .. } => expr,
         E::IsNull(_) | E::IsNotNull(_) | E::IsUnknown(_) | E::IsNotUnknown(_) => expr,

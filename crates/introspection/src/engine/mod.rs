@@ -11,6 +11,7 @@ mod directory;
 mod emptiness;
 mod functions;
 mod library;
+mod numerics;
 mod output;
 mod planning;
 mod refusals;

@@ -28,6 +28,7 @@ use super::{
     emptiness::{self, Reach},
     functions,
     library::Library,
+    numerics,
     output::raise,
     refusals,
     relations::{self, Definition},
@@ -82,6 +83,8 @@ impl<'a> Planner<'a> {
     async fn physical(&self, query: Query, reach: Reach) -> Result<Arc<dyn ExecutionPlan>> {
         let plan = self.logical(query, reach)?;
         refusals::check_types(&plan)?;
+        numerics::check(&plan)?;
+        let plan = numerics::sort_by_value(plan)?;
         // Until now the columns of a UNION have had the types of its first branch.
         let plan = TypeCoercion::new().analyze(plan, self.state.config_options())?;
         self.state.create_physical_plan(&subqueries::runnable(plan, self.state)?).await

@@ -53,7 +53,7 @@ pub fn check_types(plan: &LogicalPlan) -> Result<()> {
     .map(drop)
 }
 
-fn refuse<T>(what: &str) -> Result<T> {
+pub fn refuse<T>(what: &str) -> Result<T> {
     Err(DataFusionError::NotImplemented(what.into()))
 }
 

@@ -10,8 +10,8 @@ use datafusion::{
     },
     common::ScalarValue,
 };
-use expression::{ANY_NUMERIC, ColumnWriter, TimeZone};
-use model::{Accuracy, Error, Numeric, Result, Type};
+use expression::{ColumnWriter, TimeZone};
+use model::{Error, Result, Type};
 
 use super::arrays;
 
@@ -34,12 +34,8 @@ pub fn our_type(data_type: &DataType, form: Form) -> Option<Type> {
         DataType::Int64 | DataType::UInt32 | DataType::UInt64 => Type::BigInt,
         DataType::Float32 => Type::Real,
         DataType::Float64 => Type::Double,
-        // Arrow cannot say that a scale is our own choice, but nobody else chooses one so large.
-        DataType::Decimal128(precision, scale @ 0..) => {
-            let floating = matches!(ANY_NUMERIC, Type::Numeric(any) if scale as u8 >= any.scale);
-            let accuracy = if floating { Accuracy::Rounded } else { Accuracy::Declared };
-            Type::Numeric(Numeric { precision, scale: scale as u8, accuracy })
-        }
+        DataType::Decimal128(precision, scale @ 0..) => Type::numeric(precision, scale as u8),
+        DataType::LargeBinary => Type::LongNumeric,
         DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => Type::Text,
         DataType::List(_) | DataType::Struct(_) if form == Form::Printed => Type::Text,
         DataType::Struct(_) => Type::Integer,

@@ -17,11 +17,11 @@ use super::{
     index::index_bytes,
     shape::Shape,
     spiller::Spiller,
-    table::{Table, copied_row_bytes},
+    table::{Table, copied_bytes},
 };
 use crate::{
     batch::compact,
-    cells::{Cells, nulls_of},
+    cells::{Cells, nulls_of, offset_bytes},
     limits::Budget,
     workers::merge,
 };
@@ -118,7 +118,8 @@ pub struct Resident {
     rows: usize,
     held_bytes: usize,
     column_bytes: Vec<usize>,
-    copied_row_bytes: usize,
+    keys: Vec<usize>,
+    copied_bytes: usize,
 }
 
 impl Resident {
@@ -131,7 +132,8 @@ impl Resident {
             rows: 0,
             held_bytes: 0,
             column_bytes,
-            copied_row_bytes: copied_row_bytes(shape),
+            keys: shape.build.keys.clone(),
+            copied_bytes: 0,
         }
     }
 
@@ -140,10 +142,11 @@ impl Resident {
             let batch = compact(batch)?;
             self.rows += batch.num_rows();
             self.held_bytes += memory::held_bytes(&batch);
+            self.copied_bytes += copied_bytes(&self.keys, &batch);
             for (bytes, array) in self.column_bytes.iter_mut().zip(batch.columns()) {
                 *bytes += match Cells::new(array) {
                     Cells::Fixed { bytes, .. } => bytes.len(),
-                    cells => cells.varying_bytes() + size_of::<i32>() * array.len(),
+                    cells => cells.varying_bytes() + offset_bytes(array) * array.len(),
                 };
             }
             self.batches.push(batch);
@@ -153,7 +156,7 @@ impl Resident {
 
     /// The memory stays reserved.
     fn take_batches(&mut self) -> Vec<RecordBatch> {
-        (self.rows, self.held_bytes) = (0, 0);
+        (self.rows, self.held_bytes, self.copied_bytes) = (0, 0, 0);
         self.column_bytes.fill(0);
         std::mem::take(&mut self.batches)
     }
@@ -167,8 +170,7 @@ impl Resident {
     /// Columns are put together one at a time, and the copies of the keys and the index are made after that.
     fn peak_bytes(&self) -> usize {
         let largest_column_bytes = self.column_bytes.iter().copied().max().unwrap_or(0);
-        self.held_bytes
-            + largest_column_bytes.max(self.rows * self.copied_row_bytes + index_bytes(self.rows, &self.ranges))
+        self.held_bytes + largest_column_bytes.max(self.copied_bytes + index_bytes(self.rows, &self.ranges))
     }
 
     pub async fn into_table(mut self, shape: &Shape) -> Result<Table> {

@@ -23,6 +23,7 @@ use super::{
 use crate::{
     batch::{Widths, canonical_columns, fitting_rows, is_copied, new_batch},
     buckets::NONE,
+    cells::offset_bytes,
     limits::{Budget, Limits},
     workers::yield_if_due,
 };
@@ -51,7 +52,7 @@ pub struct Table {
 }
 
 impl Table {
-    /// `budget` must cover the batches, `index_bytes` and `copied_row_bytes`.
+    /// `budget` must cover the batches, `index_bytes` and `copied_bytes`.
     pub async fn new(shape: &Shape, batches: Vec<RecordBatch>, ranges: &KeyRanges, mut budget: Budget) -> Result<Self> {
         let batch = put_together(shape, batches).await?;
         let (rows, rows_bytes) = (batch.num_rows(), memory::held_bytes(&batch));
@@ -65,7 +66,7 @@ impl Table {
         };
         let hashed_keys = if matches!(coder, Coder::Hashed { .. }) { keys } else { Vec::new() };
         let tracked_rows = if shape.build.role.tracks_matches() { rows } else { 0 };
-        let copies_bytes = if hashed_keys.is_empty() { 0 } else { rows * copied_row_bytes(shape) };
+        let copies_bytes = if hashed_keys.is_empty() { 0 } else { copied_bytes(&shape.build.keys, &batch) };
         budget.resize(rows_bytes + copies_bytes + index.held_bytes() + size_of_val(next.as_slice()) + tracked_rows);
 
         let gathered = shape.gathered().filter_map(|source| match source {
@@ -140,10 +141,13 @@ impl Table {
     }
 }
 
-/// What the canonical copies of the keys take for each build row.
-pub fn copied_row_bytes(shape: &Shape) -> usize {
-    let types = BTreeSet::from_iter(&shape.build.keys).into_iter().map(|&at| shape.build.columns[at].ty.arrow());
-    types.filter(is_copied).filter_map(|ty| ty.primitive_width()).sum()
+/// The most that the canonical copies of the keys of these build rows take.
+pub fn copied_bytes(keys: &[usize], batch: &RecordBatch) -> usize {
+    let copied =
+        BTreeSet::from_iter(keys).into_iter().map(|&at| batch.column(at)).filter(|it| is_copied(it.data_type()));
+    let offsets_bytes =
+        |array: &ArrayRef| if array.data_type().is_primitive() { 0 } else { array.len() * offset_bytes(array) };
+    copied.map(|array| expression::values_bytes(array) + offsets_bytes(array)).sum()
 }
 
 /// One batch of all rows. Each column's pieces are freed before the next column is copied.

@@ -155,6 +155,7 @@ impl<A: Accumulator> TwoStacks<'_, A> {
         self.front.load(start).await?;
         self.near.clear();
         for single in self.front.of(start..self.near_end).iter().rev() {
+            check::<A>()?;
             let mut accumulator = single.clone();
             accumulator.merge(&rest);
             rest = accumulator.clone();
@@ -169,6 +170,7 @@ impl<A: Accumulator> Sliding for TwoStacks<'_, A> {
         let work = async move {
             let mut results = Vec::with_capacity(frames.len());
             for &Range { start, end } in frames {
+                check::<A>()?;
                 if start >= self.end {
                     (self.middle, self.end, self.tail) = (start, start, A::default());
                 } else if start > self.middle {
@@ -197,6 +199,11 @@ impl<A: Accumulator> Sliding for TwoStacks<'_, A> {
         };
         work.boxed()
     }
+}
+
+/// One long term makes the sum of every frame that it is in as long.
+fn check<A: Accumulator>() -> Result<()> {
+    if A::USES_HEAP { memory::check() } else { Ok(()) }
 }
 
 /// The accumulator of each single row of one block.

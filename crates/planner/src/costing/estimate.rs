@@ -73,6 +73,7 @@ impl ColumnEstimate {
             Type::Timestamp | Type::TimestampTz => (8.0, Some(48.0)),
             Type::Double => (8.0, Some(64.0)),
             Type::Numeric(_) | Type::Interval => (16.0, Some(28.0)),
+            Type::LongNumeric => (20.0, None),
             Type::Uuid => (16.0, Some(128.0)),
             Type::Text | Type::Varchar(_) | Type::Bytea | Type::Unknown => (TEXT_BYTES, None),
         };

@@ -194,6 +194,7 @@ fn number(value: &Value) -> Option<f64> {
     match value {
         Value::Int(value) => Some(*value as f64),
         Value::Numeric(digits) => Some(*digits as f64),
+        Value::LongNumeric(bytes) => Some(model::long_numeric::Parts::of(bytes).to_float()).filter(|it| it.is_finite()),
         Value::Float(float) => Some(float.0),
         _ => None,
     }

@@ -54,7 +54,7 @@ struct Portal {
     parameters: Vec<(Value, Type)>,
     formats: Formats,
     progress: Progress,
-    _memory: Held,
+    _memory: Vec<Held>,
 }
 
 enum Progress {
@@ -171,17 +171,23 @@ impl Connection {
         let values_bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let columns_bytes = statement.columns.as_ref().map_or(0, |columns| columns.len() * size_of::<i16>());
         let bytes = ENTRY_BYTES + name.len() + supplied * size_of::<(Value, Type)>() + values_bytes + columns_bytes;
-        let _memory = self.session.memory().hold(bytes, "another portal")?;
+        let mut memory = vec![self.session.memory().hold(bytes, "another portal")?];
 
         let (environment, mut parameters) = (self.session.environment(), Vec::with_capacity(supplied));
         let mut parse = |(at, (bytes, &(_, ty))): (usize, (&Option<Bytes>, &(u32, Type)))| {
             memory::check()?;
             let value = match bytes {
-                None => Ok((Value::Null, ty)),
+                None => Ok(Value::Null),
                 Some(bytes) if given.is_binary(at) => expression::parse_binary(bytes, ty),
                 Some(bytes) => expression::parse_text(bytes, ty, &environment),
             };
-            parameters.push(value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))?);
+            let value = value.map_err(|error| error.with_context(format!("parameter ${}", at + 1)))?;
+            // An exponent makes kilobytes of a numeric of a few characters.
+            if ty == Type::LongNumeric && expression::text_bytes(&value) > size_of::<Value>() {
+                memory
+                    .push(self.session.memory().hold(expression::text_bytes(&value) + ENTRY_BYTES, "another portal")?);
+            }
+            parameters.push((value, ty));
             Ok(())
         };
         let mut parse_all = || bind.parameters.iter().zip(&statement.parameters).enumerate().try_for_each(&mut parse);
@@ -190,7 +196,7 @@ impl Connection {
             false => parse_all()?,
         }
         let number = self.session.number_portal();
-        let portal = Portal { number, statement, parameters, formats, progress: Progress::NotRun, _memory };
+        let portal = Portal { number, statement, parameters, formats, progress: Progress::NotRun, _memory: memory };
         self.prepared.portals.insert(name, portal);
         self.wire.send(BindComplete::new())
     }

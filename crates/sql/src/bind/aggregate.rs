@@ -144,11 +144,13 @@ impl Binder<'_> {
             ("sum" | "avg", [Unknown], _) => {
                 return fail(SqlState::AMBIGUOUS_FUNCTION, format!("function {name}(unknown) is not unique"));
             }
-            ("sum", &[ty @ (SmallInt | Integer | BigInt | Numeric(_) | Real | Double | Interval)], _) => {
+            ("sum", &[ty @ (SmallInt | Integer | BigInt | Numeric(_) | LongNumeric | Real | Double | Interval)], _) => {
+                let ty = expression::summand_type(ty);
                 (vec![ty], vec![sum(ty)?], Finish::AsItIs)
             }
             ("avg", [Real], _) => (vec![Double], vec![sum(Double)?, count], Finish::Average),
-            ("avg", &[ty @ (SmallInt | Integer | BigInt | Numeric(_) | Double | Interval)], _) => {
+            ("avg", &[ty @ (SmallInt | Integer | BigInt | Numeric(_) | LongNumeric | Double | Interval)], _) => {
+                let ty = expression::summand_type(ty);
                 (vec![ty], vec![sum(ty)?, count], Finish::Average)
             }
             ("min" | "max", [Unknown | Varchar(_)], _) => (vec![Text], vec![extreme(Text)], Finish::AsItIs),
@@ -164,6 +166,9 @@ impl Binder<'_> {
             ("string_agg", [Bytea, _], _) => return Err(Error::unsupported("string_agg of bytea")),
             (_, &[ty @ (SmallInt | Integer | BigInt | Numeric(_))], Some(kind)) => {
                 (vec![ty], vec![(Aggregate::PowerSums, "power sums", Bytea)], Finish::Spread(kind, ty))
+            }
+            (_, &[ty @ LongNumeric], Some(kind)) => {
+                (vec![ty], vec![(Aggregate::LongPowerSums, "power sums", Bytea)], Finish::Spread(kind, ty))
             }
             (_, &[ty @ (Real | Double)], Some(kind)) => {
                 (vec![Double], vec![(Aggregate::Moments, "moments", Bytea)], Finish::Spread(kind, ty))

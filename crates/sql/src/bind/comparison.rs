@@ -95,7 +95,7 @@ impl Binder<'_> {
         let types = constants.iter().map(|item| item.ty()).chain([value]).unique().collect_vec();
         let ty = match expression::common_type(&types) {
             // This cast keeps the scale of each.
-            Ok(Type::Numeric(_)) => expression::ANY_NUMERIC,
+            Ok(ty) if ty.is_numeric() => Type::LongNumeric,
             Ok(Type::Text | Type::Varchar(_)) | Err(_) => return Ok(()),
             Ok(ty) => ty,
         };

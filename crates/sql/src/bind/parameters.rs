@@ -39,7 +39,7 @@ impl<'a> Inference<'a> {
             // A length or a scale belongs to the place where the value goes, and not to the value.
             self.types[*self.stand_ins.get(column)?].get_or_insert(match ty {
                 Type::Varchar(_) => Type::Varchar(None),
-                Type::Numeric(_) => expression::ANY_NUMERIC,
+                Type::Numeric(_) => Type::LongNumeric,
                 other => *other,
             });
             Some(tree::null(*ty))

@@ -5,6 +5,7 @@ use itertools::Itertools;
 use model::{
     Column, Error, Expr, Result, SqlState, Type, Value,
     logical::{Logical, Series, WindowFunction},
+    long_numeric,
 };
 
 use super::{
@@ -98,7 +99,8 @@ impl Binder<'_> {
         let ends = expression::common_type(types.get(..2).unwrap_or_default());
         let (ty, step_type) = match (ends, expression::common_type_of(&args, &self.environment), &types[..]) {
             (_, Ok(SmallInt | Integer), [_, _] | [_, _, _]) => (Integer, Integer),
-            (_, Ok(ty @ (BigInt | Numeric(_))), [_, _] | [_, _, _]) => (ty, ty),
+            (_, Ok(BigInt), [_, _] | [_, _, _]) => (BigInt, BigInt),
+            (_, Ok(ty @ (Numeric(_) | LongNumeric)), [_, _] | [_, _, _]) => (ty, LongNumeric),
             (Ok(Timestamp), _, [_, _, Interval | Unknown]) => (Timestamp, Interval),
             (Ok(Date | TimestampTz), _, [_, _, Interval | Unknown]) => (TimestampTz, Interval),
             _ => return no_such_function("generate_series", &args),
@@ -129,10 +131,17 @@ impl Binder<'_> {
         }
         // Each value comes from the one before, since a month is not always as long.
         let (mut rows, mut next, stop) = (Vec::new(), values[0].clone(), &values[1]);
-        while if rising { next <= *stop } else { next >= *stop } {
+        let order = |next: &Value| match (next, stop) {
+            (Value::LongNumeric(next), Value::LongNumeric(stop)) => {
+                long_numeric::key(next).cmp(long_numeric::key(stop))
+            }
+            _ => next.cmp(stop),
+        };
+        while if rising { order(&next).is_le() } else { order(&next).is_ge() } {
             self.series_rows += 1;
             let too_long = self.series_rows > MAX_LISTED_SERIES_ROWS;
             refuse(&[(too_long, "so long a series of anything but integers")])?;
+            self.write_out(expression::text_bytes(&next))?;
             rows.push(vec![next.clone()]);
             next = self.evaluate("+", Expr::Literal(next, ty), step.clone(), ty)?;
         }

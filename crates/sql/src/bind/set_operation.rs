@@ -9,7 +9,7 @@ use model::{
 use sqlparser::ast::{self, SetOperator, SetQuantifier};
 
 use super::{Binder, RowOrder, Rows, fail};
-use crate::lower::{Scale, bigint, tree};
+use crate::lower::{bigint, tree};
 
 type Input = (Logical, Vec<Column>);
 
@@ -44,7 +44,7 @@ impl Binder<'_> {
             .map(|((_, a), (_, b))| expression::common_type_of([a, b], &self.environment));
         let types = types.collect::<Result<Vec<_>>>()?;
         let scale = |((_, a), (_, b)): (&(String, Expr), &(String, Expr))| {
-            self.scale_of(a).filter(|&own| Some(own) == self.scale_of(b) && (own == Scale::Any || a.ty() == b.ty()))
+            self.scale_of(a).filter(|&own| Some(own) == self.scale_of(b) && a.ty() == b.ty())
         };
         let scales = izip!(&left.outputs, &right.outputs).map(scale).collect();
         let orders = [left.order.shown_keys(), right.order.shown_keys()];

@@ -1,11 +1,11 @@
 //! The types that CREATE TABLE AS gives to numerics.
 //!
-//! Every numeric expression has a scale here, but in PostgreSQL only a declared column, or a cast to `numeric(p, s)`,
+//! Many numeric expressions have a fixed scale here, but in PostgreSQL only a declared column, or a cast to `numeric(p, s)`,
 //! hands one on to a new table. Any other column keeps all that is written to it later, so ours must not round either.
 
-use expression::{ANY_NUMERIC, Coercion};
+use expression::Coercion;
 use itertools::{Itertools, izip};
-use model::{Accuracy, Column, Error, Expr, Numeric, Result, Type, logical::Logical};
+use model::{Column, Error, Expr, Result, Type, logical::Logical};
 use sqlparser::ast;
 
 use super::{Binder, Rows, expr::unnested};
@@ -22,7 +22,7 @@ impl Binder<'_> {
             ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
                 match cast_type(data_type).ok()? {
                     (_, Some(..6)) => Some(Scale::Seconds),
-                    (ty, _) => Some(if ty == ANY_NUMERIC { Scale::Any } else { Scale::Declared }),
+                    (ty, _) => (ty != Type::LongNumeric).then_some(Scale::Declared),
                 }
             }
             _ => self.picks_rounded_time(item, bound).then_some(Scale::Seconds),
@@ -34,7 +34,7 @@ impl Binder<'_> {
         self.builder.scales.as_ref()?.get(column).copied()
     }
 
-    /// Notes the `scales` of a query's outputs. `x` and `x::numeric` are one column, so an output may need a copy.
+    /// Notes the `scales` of a query's outputs. `x` and `+x` are one column, so an output may need a copy.
     pub fn note_scales(&mut self, plan: &mut Logical, outputs: &mut [(String, Expr)], scales: Vec<Option<Scale>>) {
         let mut copies = Vec::new();
         for ((name, output), scale) in izip!(outputs, scales) {
@@ -70,16 +70,6 @@ impl Binder<'_> {
     }
 }
 
-/// One that a CREATE TABLE can name, so that a backup restores it.
 fn stored_type(ty: Type, scale: Option<Scale>) -> Type {
-    let (Type::Numeric(own), Type::Numeric(any)) = (ty, ANY_NUMERIC) else { return ty };
-    let has_room = |whole_digits| whole_digits <= any.precision - any.scale;
-    let is_any = own.scale == any.scale || own.scale < any.scale && has_room(own.precision - own.scale);
-    match scale {
-        _ if own.is_floating() && is_any => ANY_NUMERIC,
-        Some(Scale::Declared) if !own.is_floating() => ty,
-        Some(Scale::Any) if own.scale <= any.scale => ANY_NUMERIC,
-        // It keeps its scale, so that a sum of cents still prints as 10.50.
-        _ => Type::Numeric(Numeric { precision: any.precision, scale: own.scale, accuracy: Accuracy::Unrounded }),
-    }
+    if ty.is_numeric() && scale != Some(Scale::Declared) { Type::LongNumeric } else { ty }
 }

@@ -276,9 +276,13 @@ impl Binder<'_> {
         let (key_type, distance_type) = match (key.expr.ty(), distance.ty()) {
             (SmallInt | Integer, SmallInt | Integer | Unknown) => (BigInt, BigInt),
             (SmallInt | Integer | BigInt, SmallInt | Integer | BigInt | Unknown) => (Type::numeric(19, 0), BigInt),
-            (key @ Numeric(_), given @ (SmallInt | Integer | BigInt | Numeric(_))) => (key, given),
-            (key @ Numeric(_), Unknown) => (key, expression::ANY_NUMERIC),
-            (Real | Double, SmallInt | Integer | BigInt | Numeric(_) | Real | Double | Unknown) => (Double, Double),
+            (key @ (Numeric(_) | LongNumeric), given @ (SmallInt | Integer | BigInt | Numeric(_) | LongNumeric)) => {
+                (key, given)
+            }
+            (key @ (Numeric(_) | LongNumeric), Unknown) => (key, Type::LongNumeric),
+            (Real | Double, SmallInt | Integer | BigInt | Numeric(_) | LongNumeric | Real | Double | Unknown) => {
+                (Double, Double)
+            }
             (key @ (Date | Timestamp | TimestampTz | Interval), Interval | Unknown) => (key, Interval),
             (key, given) => return Err(Error::unsupported(format!("RANGE over {key} with an offset of type {given}"))),
         };

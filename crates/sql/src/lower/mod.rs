@@ -42,8 +42,6 @@ pub struct Builder {
 pub enum Scale {
     /// `numeric(p, s)`
     Declared,
-    /// `numeric`
-    Any,
     /// `timestamp(p)` or `interval(p)`, with so few digits of a second that it rounds.
     Seconds,
 }

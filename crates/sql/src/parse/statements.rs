@@ -248,11 +248,9 @@ impl Reader<'_> {
         refuse_constraints(self)?;
         self.refuse(&["like"], place)?;
         let (name, mut ty) = (self.word()?, sql_type(&self.data_type()?)?);
-        if let model::Type::Numeric(numeric) = &mut ty
-            && numeric.rounds()
-            && self.eat("not rounded")
-        {
-            numeric.accuracy = model::Accuracy::Unrounded;
+        // Older backups say this of a column that CREATE TABLE AS made from a computed numeric.
+        if ty.is_numeric() && self.eat("not rounded") {
+            ty = model::Type::LongNumeric;
         }
         let mut not_null = None;
         loop {

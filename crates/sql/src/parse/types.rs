@@ -28,7 +28,7 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
         Real | Float4 | Float(ExactNumberInfo::Precision(1..=24)) => Type::Real,
         DoublePrecision | Float8 | Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => Type::Double,
         Numeric(digits) | Decimal(digits) | Dec(digits) => match *digits {
-            ExactNumberInfo::None => expression::ANY_NUMERIC,
+            ExactNumberInfo::None => Type::LongNumeric,
             ExactNumberInfo::Precision(0 | 1001..) | ExactNumberInfo::PrecisionAndScale(0 | 1001.., _) => {
                 return invalid("NUMERIC precision must be between 1 and 1000");
             }
@@ -36,7 +36,9 @@ pub fn sql_type(data_type: &DataType) -> Result<Type> {
             ExactNumberInfo::PrecisionAndScale(precision @ ..=38, scale) if (0..=precision as i64).contains(&scale) => {
                 Type::numeric(precision as u8, scale as u8)
             }
-            _ => return Err(unsupported().with_hint("A numeric has at most 38 digits, its scale included.")),
+            _ => return Err(unsupported().with_hint(
+                "A declared numeric has at most 38 digits, its scale included. One with no precision has thousands.",
+            )),
         },
         Text => Type::Text,
         Varchar(length) | CharacterVarying(length) | CharVarying(length) => match *length {
@@ -93,7 +95,7 @@ const BY_NAME: [(&str, Type); 15] = [
     ("int2", Type::SmallInt),
     ("int4", Type::Integer),
     ("int8", Type::BigInt),
-    ("numeric", expression::ANY_NUMERIC),
+    ("numeric", Type::LongNumeric),
     ("float4", Type::Real),
     ("float8", Type::Double),
     ("text", Type::Text),

@@ -57,7 +57,7 @@ impl Reader<'_> {
     fn view_clock(&mut self) -> Result<ViewClock> {
         let instant =
             expression::parse_text(self.option_value()?.as_bytes(), Type::TimestampTz, &Environment::default());
-        let (Value::Int(now), _) = instant? else { unreachable!("an instant is a number") };
+        let Value::Int(now) = instant? else { unreachable!("an instant is a number") };
         self.expect("in")?;
         Ok(ViewClock { now, time_zone: self.option_value()? })
     }

@@ -1,0 +1,100 @@
+//! Numerics that each have their own scale are mere bytes to DataFusion. Those sort nearly as their values do, but
+//! tell 1.5 from 1.50.
+
+use std::sync::Arc;
+
+use datafusion::{
+    arrow::datatypes::DataType,
+    common::tree_node::{Transformed, TreeNode, TreeNodeRecursion},
+    error::Result,
+    logical_expr::{
+        ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan, Volatility, create_udf, utils::merge_schema,
+    },
+};
+
+use super::refusals::refuse;
+
+const LONG: DataType = DataType::LargeBinary;
+
+/// Refuses a plan in which DataFusion would compare them, or give numerics of several scales the same one.
+pub fn check(plan: &LogicalPlan) -> Result<()> {
+    plan.apply_with_subqueries(|node| {
+        let schema = merge_schema(&node.inputs());
+        let is_long = |expr: &Expr| expr.get_type(&schema).is_ok_and(|ty| ty == LONG);
+        let has_long = |plan: &LogicalPlan| plan.schema().fields().iter().any(|field| *field.data_type() == LONG);
+        let differ = |types: Vec<DataType>| {
+            let scale = |ty: &DataType| match *ty {
+                DataType::Decimal128(_, scale) => Some(scale),
+                _ => ty.is_integer().then_some(0),
+            };
+            let known = || types.iter().filter(|ty| !ty.is_null());
+            known().any(|a| {
+                known().any(|b| (*a == LONG) != (*b == LONG) || scale(a).zip(scale(b)).is_some_and(|(a, b)| a != b))
+            })
+        };
+        let mut columns = 0..node.schema().fields().len();
+        let mut is_refused = match node {
+            LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.iter().any(|key| match key {
+                Expr::GroupingSet(sets) => sets.distinct_expr().into_iter().any(is_long),
+                key => is_long(key),
+            }),
+            LogicalPlan::Distinct(Distinct::All(input)) => has_long(input),
+            LogicalPlan::Distinct(Distinct::On(on)) => {
+                on.on_expr.iter().chain(on.sort_expr.iter().flatten().map(|key| &key.expr)).any(is_long)
+            }
+            LogicalPlan::Join(join) => join.on.iter().any(|(left, right)| is_long(left) || is_long(right)),
+            LogicalPlan::Union(union) => columns
+                .any(|at| differ(union.inputs.iter().map(|it| it.schema().field(at).data_type().clone()).collect())),
+            LogicalPlan::Values(values) => columns.any(|at| {
+                let written = |row: &Vec<Expr>| match &row[at] {
+                    Expr::Cast(cast) => cast.expr.get_type(&schema).ok(),
+                    other => other.get_type(&schema).ok(),
+                };
+                differ(values.values.iter().filter_map(written).collect())
+            }),
+            _ => false,
+        };
+        node.apply_expressions(|expr| {
+            expr.apply(|expr| {
+                is_refused |= match expr {
+                    Expr::BinaryExpr(both) => is_long(&both.left) || is_long(&both.right),
+                    Expr::InSubquery(test) => is_long(&test.expr) || has_long(&test.subquery.subquery),
+                    Expr::AggregateFunction(call) => {
+                        call.params.distinct && call.params.args.iter().any(is_long)
+                            || call.params.order_by.iter().any(|key| is_long(&key.expr))
+                    }
+                    Expr::WindowFunction(call) => {
+                        call.params
+                            .partition_by
+                            .iter()
+                            .chain(call.params.order_by.iter().map(|key| &key.expr))
+                            .any(is_long)
+                            || call.params.args.len() > 2 && is_long(&call.params.args[0])
+                    }
+                    _ => false,
+                };
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })?;
+        match is_refused {
+            true => refuse("grouping, joining or listing numerics of no declared scale"),
+            false => Ok(TreeNodeRecursion::Continue),
+        }
+    })
+    .map(drop)
+}
+
+/// Sorts them by their values alone, so that later keys decide among equal ones.
+pub fn sort_by_value(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let keys = |args: &[ColumnarValue]| Ok(expression::canonical(&ColumnarValue::values_to_arrays(args)?[0]).into());
+    let value_of = create_udf("value of", vec![LONG], LONG, Volatility::Immutable, Arc::new(keys));
+    let sorted = plan.transform_up_with_subqueries(|node| {
+        let LogicalPlan::Sort(mut sort) = node else { return Ok(Transformed::no(node)) };
+        for key in sort.expr.iter_mut().filter(|key| key.expr.get_type(sort.input.schema()).is_ok_and(|ty| ty == LONG))
+        {
+            key.expr = value_of.call(vec![key.expr.clone()]);
+        }
+        Ok(Transformed::yes(LogicalPlan::Sort(sort)))
+    });
+    Ok(sorted?.data)
+}
