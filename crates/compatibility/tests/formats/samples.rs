@@ -17,7 +17,7 @@ use storage::{Disk, SegmentWriter};
 use crate::digest;
 
 /// Each type that has an Arrow form of its own. `value` does not compile until a new type has been considered.
-const TYPES: [Type; 15] = [
+const TYPES: [Type; 16] = [
     Type::Boolean,
     Type::SmallInt,
     Type::Integer,
@@ -33,6 +33,7 @@ const TYPES: [Type; 15] = [
     Type::TimestampTz,
     Type::Interval,
     Type::Uuid,
+    Type::LongNumeric,
 ];
 
 /// Encoders choose their method by the data. These reach each: constant, random, skewed, stepped, rising and extreme.
@@ -53,6 +54,11 @@ fn value(ty: Type, number: i64) -> Value {
         Type::Integer | Type::Date => Value::Int((number as i32).into()),
         Type::BigInt | Type::Timestamp | Type::TimestampTz => Value::Int(number),
         Type::Numeric(numeric) => Value::Numeric(i128::from(number).pow(2) % 10_i128.pow(numeric.precision.into())),
+        Type::LongNumeric => {
+            let mut bytes = Vec::new();
+            model::long_numeric::write_fixed(i128::from(number) * 100, number as usize % 45, &mut bytes);
+            Value::LongNumeric(bytes)
+        }
         Type::Real | Type::Double => Value::Float(Float(number as f64 / 4.0)),
         Type::Text | Type::Varchar(_) | Type::Unknown => Value::Text(format!("é{number}").repeat(number as usize % 3)),
         Type::Bytea => Value::Bytes(number.to_le_bytes()[..number as usize % 9].into()),
@@ -126,6 +132,7 @@ pub fn partial_aggregates() -> String {
     let numerics = [1, -2 << 100, 6].map(Value::Numeric);
     partial_aggregate(Aggregate::Moments, Type::Double, &floats)
         + &partial_aggregate(Aggregate::PowerSums, Type::numeric(38, 2), &numerics)
+        + &partial_aggregate(Aggregate::LongPowerSums, Type::LongNumeric, &[1, -44, i64::MAX].map(|it| value(Type::LongNumeric, it)))
 }
 
 #[tokio::main(flavor = "current_thread")]
