@@ -3,8 +3,8 @@
 use expression::{ColumnWriter, TimeZone};
 use itertools::Itertools;
 use model::{
-    Distribution, Error, FullName, Numeric, PUBLIC, Result, SqlState, Table, TableColumn, Type, Value, View,
-    ViewClock, ViewSource,
+    Distribution, Error, FullName, Numeric, PUBLIC, Result, SqlState, Table, TableColumn, Type, Value, View, ViewClock,
+    ViewSource,
 };
 
 use crate::{

@@ -132,7 +132,11 @@ pub fn partial_aggregates() -> String {
     let numerics = [1, -2 << 100, 6].map(Value::Numeric);
     partial_aggregate(Aggregate::Moments, Type::Double, &floats)
         + &partial_aggregate(Aggregate::PowerSums, Type::numeric(38, 2), &numerics)
-        + &partial_aggregate(Aggregate::LongPowerSums, Type::LongNumeric, &[1, -44, i64::MAX].map(|it| value(Type::LongNumeric, it)))
+        + &partial_aggregate(
+            Aggregate::LongPowerSums,
+            Type::LongNumeric,
+            &[1, -44, i64::MAX].map(|it| value(Type::LongNumeric, it)),
+        )
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -111,9 +111,10 @@ fn an_assignment_never_drops_what_the_user_did_not_agree_to() {
     assert_eq!(state("'abcd'", Type::Varchar(Some(3))), SqlState::STRING_TOO_LONG);
     assert_eq!(state("1234", Type::Varchar(Some(3))), SqlState::STRING_TOO_LONG);
     assert_eq!(assign("'äbc  '::text", Type::Varchar(Some(3))), Ok(Value::Text("äbc".into())));
-    assert_eq!(state("0.0000000000000000001", Type::LongNumeric), SqlState::NUMERIC_OUT_OF_RANGE);
-    assert_eq!(state("'0.0000000000000000001'", Type::LongNumeric), SqlState::NUMERIC_OUT_OF_RANGE);
-    assert_eq!(assign("2 / 3.0", Type::LongNumeric), Ok(Value::Numeric(666_666_666_666_666_667)));
+    for tiny in ["0.0000000000000000001", "'0.0000000000000000001'"] {
+        assert_eq!(assign(tiny, Type::LongNumeric), Long::new(1, 19).to_value());
+    }
+    assert_eq!(assign("2 / 3.0", Type::LongNumeric), Long::new(66_666_666_666_666_666_667_i128, 20).to_value());
     assert_eq!(state("'1'::text", Type::Integer), SqlState::DATATYPE_MISMATCH);
 }
 
@@ -123,7 +124,7 @@ fn aggregates_are_finished_from_their_parts() {
         |expr: Result<Expr>| evaluate_constant(&cast(expr?, Type::Text, Coercion::Explicit, &Environment::default())?);
     let count = |count| Expr::Literal(Value::Int(count), Type::BigInt);
     let sum = Expr::Literal(Value::Numeric(i128::from(i64::MAX) * 2 - 1), sum_type(Type::BigInt).unwrap());
-    assert_eq!(text(average(sum, count(2))), Ok(Value::Text("9223372036854775806.5".into())));
+    assert_eq!(text(average(sum, count(2))), Ok(Value::Text("9223372036854775807".into())));
     assert_eq!(text(average(count(0), count(0))), Ok(Value::Null));
 
     let sums = |values: &[i128]| {
@@ -133,9 +134,9 @@ fn aggregates_are_finished_from_their_parts() {
     };
     let (least, widest) = (1 - 10_i128.pow(38), Type::numeric(38, 0));
     let deviation = spread(Spread::DeviationOfSample, sums(&[least, least + 2, least + 4]), widest);
-    assert_eq!(text(deviation), Ok(Value::Text("2".into())));
+    assert_eq!(text(deviation), Ok(Value::Text("2.0000000000000000".into())));
     let variance = spread(Spread::VarianceOfPopulation, sums(&[-128, 128, 0, -256]), Type::numeric(3, 1));
-    assert_eq!(text(variance), Ok(Value::Text("204.8".into())));
+    assert_eq!(text(variance), Ok(Value::Text("204.8000000000000000".into())));
     let one_float = Expr::Literal(Value::Bytes(Moments::of(5.0).to_bytes().unwrap()), Type::Bytea);
     assert_eq!(text(spread(Spread::VarianceOfSample, one_float, Type::Real)), Ok(Value::Null));
 
