@@ -4,7 +4,7 @@ use std::{cell::Cell, fs};
 
 use crate::{
     files::{EVERY_TYPE, tool},
-    harness::{Cluster, refusal},
+    harness::Cluster,
     known_bug,
     restores::as_older,
 };
@@ -101,12 +101,27 @@ async fn computed_numerics_and_the_times_in_views_come_back_as_they_were() {
     client.run("DROP TABLE base, computed; DROP VIEW moments").await;
     tool(&cluster, &["restore", folder.to_str().unwrap()]).await.unwrap();
     assert_eq!(client.row(all).await, before);
-    assert_eq!(client.state("UPDATE computed SET total = 1.005").await, "22003");
-    assert_eq!(refusal(client.copy("COPY computed (total) FROM STDIN", "1.005\n").await).code().code(), "22003");
-    client.run("CREATE TABLE finer AS SELECT 1.005 AS total; CREATE TABLE totals AS SELECT total FROM computed").await;
-    tool(&cluster, &["export", "finer", "finer.parquet"]).await.unwrap();
-    let complaint = tool(&cluster, &["load", "totals", "finer.parquet"]).await.unwrap_err();
-    assert!(complaint.contains("holds 2 digits after the point"), "{complaint}");
+    client.run("UPDATE computed SET total = 1.005").await;
+    client.copy("COPY computed (total) FROM STDIN", "1.0050\n").await.unwrap();
+    client.run("CREATE TABLE totals AS SELECT total FROM computed WHERE false").await;
+    tool(&cluster, &["export", "SELECT total FROM computed", "totals.parquet"]).await.unwrap();
+    tool(&cluster, &["load", "totals", "totals.parquet"]).await.unwrap();
+    assert_eq!(client.row("SELECT min(total::text), max(total::text) FROM totals").await, "1.005|1.0050");
+}
+
+#[tokio::test]
+async fn a_column_that_a_backup_calls_not_rounded_comes_back_as_a_plain_numeric() {
+    let cluster = Cluster::start(1).await;
+    let (client, folder) = (cluster.connect(1).await, cluster.dir().join("saved"));
+    client.run("CREATE TABLE totals AS SELECT 10.5::numeric(38,2) AS total").await;
+    tool(&cluster, &["backup", folder.to_str().unwrap()]).await.unwrap();
+    client.run("DROP TABLE totals").await;
+    let path = folder.join("manifest.json");
+    let manifest = fs::read_to_string(&path).unwrap().replace("numeric(38,2)", "numeric(38,2) NOT ROUNDED");
+    fs::write(&path, as_older(manifest.as_bytes(), |_| ())).unwrap();
+    tool(&cluster, &["restore", folder.to_str().unwrap()]).await.unwrap();
+    client.run("UPDATE totals SET total = total * 1.005").await;
+    assert_eq!(client.row("SELECT total FROM totals").await, "10.55250");
 }
 
 #[tokio::test]
@@ -118,9 +133,9 @@ async fn an_older_backup_keeps_computed_numerics_unrounded_and_the_zones_of_view
     tool(&cluster, &["backup", folder.to_str().unwrap()]).await.unwrap();
     client.run("SET TIME ZONE 'UTC'; DROP TABLE totals; DROP VIEW moments").await;
 
-    // The first format has neither of these clauses.
+    // The first format gives such a column a scale, and has no WRITTEN AT.
     let path = folder.join("manifest.json");
-    let mut manifest = fs::read_to_string(&path).unwrap().replace(" NOT ROUNDED", "");
+    let mut manifest = fs::read_to_string(&path).unwrap().replace("total numeric", "total numeric(3,2)");
     let (from, last_word) = (manifest.find(" WRITTEN AT ").unwrap(), "'Asia/Tokyo'");
     manifest.replace_range(from..from + manifest[from..].find(last_word).unwrap() + last_word.len(), "");
     fs::write(&path, as_older(manifest.as_bytes(), |_| ())).unwrap();

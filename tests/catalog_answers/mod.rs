@@ -53,7 +53,7 @@ async fn answer(client: &Client, sql: &str, is_ordered: bool) -> Answer {
         (error.code().code().into(), format!("{}. {}", error.message(), error.detail().unwrap_or_default()))
     })?;
     let values = |message: &SimpleQueryMessage| match message {
-        SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|at| comparable(row.get(at))).collect()),
+        SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|at| row.get(at).unwrap_or("NULL").into()).collect()),
         _ => None,
     };
     let mut rows: Vec<_> = messages.iter().filter_map(values).collect();
@@ -61,16 +61,6 @@ async fn answer(client: &Client, sql: &str, is_ordered: bool) -> Answer {
         rows.sort();
     }
     Ok(rows)
-}
-
-/// Our quotients have other numbers of places, as docs/sql.md says.
-fn comparable(value: Option<&str>) -> String {
-    match value {
-        Some(text) if let (true, Ok(number)) = (text.contains('.'), text.parse::<f64>()) => {
-            format!("{number:.9e}").parse::<f64>().unwrap().to_string()
-        }
-        _ => value.unwrap_or("NULL").into(),
-    }
 }
 
 fn difference(query: &str, expected: &Answer, found: &Answer) -> String {

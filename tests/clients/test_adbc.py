@@ -114,6 +114,16 @@ def test_parameters_bring_their_types(connect):
         assert rows(cursor, f"SELECT $1::{ty}", value) == [(value,)], ty
 
 
+@flight_only
+def test_a_numeric_with_no_declared_scale_travels_as_text(cursor):
+    cursor.execute("SELECT * FROM (VALUES (1.50), (2 / 3.0), (NULL), (1e40)) v (n)")
+    table = cursor.fetch_arrow_table()
+    assert table["n"].to_pylist() == ["1.50", "0.66666666666666666667", None, "1" + "0" * 40]
+    cursor.adbc_ingest("t", table)
+    assert rows(cursor, "SELECT n * 2 FROM t WHERE n = $1", Decimal("1.5")) == [("3.00",)]
+    assert rows(cursor, "SELECT n::numeric(5,3) FROM t WHERE n < $1", "1") == [(Decimal("0.667"),)]
+
+
 def test_ingest_in_each_mode(cursor):
     table = pa.table({"id": [1, 2], 'Odd "name"': ["a", None], "at": [datetime(2024, 1, 1, 1, 1, 1, 1), None]})
     with pytest.raises(Error, match="does not exist"):

@@ -75,6 +75,13 @@ def test_pyarrows_parquet_is_loaded(cluster, tmp_path, codec):
     assert rows(cluster, f"SELECT * FROM {codec} ORDER BY id") == [tuple(row.values()) for row in table.to_pylist()]
 
 
+def test_a_plain_numeric_that_an_older_build_wrote_gains_no_zeros(cluster, tmp_path):
+    schema = pa.schema([pa.field("n", pa.decimal128(38, 18), metadata={"shardline.type": "numeric"})])
+    pq.write_table(pa.table([[Decimal("1.5"), Decimal(100), None]], schema), tmp_path / "a.parquet")
+    shardline(cluster, "load", "older", tmp_path / "a.parquet", "--create")
+    assert rows(cluster, "SELECT n::text FROM older ORDER BY older.n") == [("1.5",), ("100",), (None,)]
+
+
 def test_duckdbs_parquet_is_loaded_or_refused(cluster, tmp_path):
     duckdb.sql(f"COPY (SELECT i, uuid() AS u, (i / 8)::decimal(9,3) AS n FROM range(5) t(i)) TO '{tmp_path}/a.parquet'")
     shardline(cluster, "load", "ducks", tmp_path / "a.parquet", "--create")

@@ -42,6 +42,18 @@ def test_every_type_comes_back_as_it_was_sent(connection, placeholder, binary):
     assert connection.execute("select * from t order by c0", binary=binary).fetchall() == rows
 
 
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+@pytest.mark.parametrize("binary", [False, True])
+def test_a_plain_numeric_keeps_its_digits_and_its_scale(connection, placeholder, binary):
+    texts = ["1.50", "-0.000012300", "0.000", "10000", "1" + "0" * 60, "-0." + "0" * 70 + "7", "123456789" * 9 + ".5"]
+    connection.execute("create table t (at int, n numeric)")
+    connection.cursor().executemany(f"insert into t values (%s, {placeholder})", list(enumerate(map(Decimal, texts))))
+    found = connection.execute("select n, n::text from t order by at", binary=binary).fetchall()
+    assert [(f"{n:f}", text) for n, text in found] == [(text, text) for text in texts]
+    third = connection.execute(f"select {placeholder} / 3", [Decimal("2.0")], binary=binary).fetchone()
+    assert third == (Decimal("0.66666666666666666667"),)
+
+
 def test_a_pipeline_that_fails_saves_nothing_since_its_last_sync(cluster):
     with psycopg.connect(cluster.dsn, autocommit=True) as connection:
         connection.execute("create table piped (k int not null)")

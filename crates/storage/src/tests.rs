@@ -22,7 +22,7 @@ use tempfile::TempDir;
 
 use crate::{index::Index, index::Summary, *};
 
-const TYPES: [Type; 15] = [
+const TYPES: [Type; 16] = [
     Type::Boolean,
     Type::SmallInt,
     Type::Integer,
@@ -38,6 +38,7 @@ const TYPES: [Type; 15] = [
     Type::TimestampTz,
     Type::Uuid,
     Type::Interval,
+    Type::LongNumeric,
 ];
 
 /// One segment on a disk of its own.
@@ -176,6 +177,15 @@ fn varied(ty: Type, row: usize) -> Value {
         Type::Integer | Type::Date => Value::Int((number as i32).into()),
         Type::Numeric(Numeric { precision: 12, .. }) => Value::Numeric((number % 1_000_000_000_000).into()),
         Type::Numeric(_) => Value::Numeric(i128::from(number) * 1_000_003),
+        Type::LongNumeric => {
+            let mut bytes = Vec::new();
+            model::long_numeric::write_fixed(
+                i128::from(number) * 10_i128.pow(padding as u32 % 9),
+                1 + padding % 9,
+                &mut bytes,
+            );
+            Value::LongNumeric(bytes)
+        }
         Type::Real | Type::Double => Value::Float(Float(match number {
             i64::MIN | -1 => -f64::NAN,
             i64::MAX => f64::INFINITY,

@@ -3,7 +3,7 @@ use proptest::{collection::vec, prelude::*, sample::select};
 
 use super::*;
 
-const TYPES: [Type; 14] = {
+const TYPES: [Type; 15] = {
     use Type::*;
     let numeric = Type::numeric(38, 2);
     [
@@ -21,6 +21,7 @@ const TYPES: [Type; 14] = {
         TimestampTz,
         Interval,
         Uuid,
+        LongNumeric,
     ]
 };
 
@@ -45,6 +46,11 @@ fn value(ty: Type, number: i64) -> Value {
         Type::SmallInt => Value::Int((number as i16).into()),
         Type::Integer | Type::Date => Value::Int((number as i32).into()),
         Type::Numeric(_) => Value::Numeric(i128::from(number) * i128::from(number >> 32 | 1)),
+        Type::LongNumeric => {
+            let mut bytes = Vec::new();
+            model::long_numeric::write_fixed(number.into(), number as usize % 30, &mut bytes);
+            Value::LongNumeric(bytes)
+        }
         Type::Real => Value::Float(Float(f32::from_bits(number as u32).into())),
         Type::Double => Value::Float(Float(f64::from_bits(number as u64))),
         Type::Text => Value::Text(format!("é{number}").repeat(number as usize % 3)),

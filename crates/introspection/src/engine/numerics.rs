@@ -4,15 +4,25 @@
 use std::sync::Arc;
 
 use datafusion::{
-    arrow::datatypes::DataType,
-    common::tree_node::{Transformed, TreeNode, TreeNodeRecursion},
+    arrow::{
+        array::{ArrayRef, AsArray},
+        datatypes::{DataType, FieldRef},
+    },
+    common::{
+        ScalarValue,
+        tree_node::{Transformed, TreeNode, TreeNodeRecursion},
+    },
     error::Result,
     logical_expr::{
-        ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan, Volatility, create_udf, utils::merge_schema,
+        Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan,
+        Signature, Volatility, create_udf,
+        function::{AccumulatorArgs, StateFieldsArgs},
+        utils::merge_schema,
     },
 };
+use expression::Long;
 
-use super::refusals::refuse;
+use super::{output::raise, refusals::refuse};
 
 const LONG: DataType = DataType::LargeBinary;
 
@@ -97,4 +107,78 @@ pub fn sort_by_value(plan: LogicalPlan) -> Result<LogicalPlan> {
         Ok(Transformed::yes(LogicalPlan::Sort(sort)))
     });
     Ok(sorted?.data)
+}
+
+/// DataFusion's `sum`, which also takes them.
+pub fn sum(theirs: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+    Arc::new(Sum { theirs, signature: Signature::user_defined(Volatility::Immutable) }.into())
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Sum {
+    theirs: Arc<AggregateUDF>,
+    signature: Signature,
+}
+
+impl AggregateUDFImpl for Sum {
+    fn name(&self) -> &str {
+        "sum"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    /// `SUMMAND` has done the rest.
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        match types {
+            [ty] => Ok(vec![if ty.is_floating() { DataType::Float64 } else { ty.clone() }]),
+            _ => refuse("a sum of several arguments"),
+        }
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        if types == [LONG] { Ok(LONG) } else { self.theirs.return_type(types) }
+    }
+
+    fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        self.theirs.state_fields(args)
+    }
+
+    fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if *args.return_type() == LONG { Ok(Box::new(LongSum(None))) } else { self.theirs.accumulator(args) }
+    }
+
+    fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        self.theirs.create_sliding_accumulator(args)
+    }
+}
+
+#[derive(Debug)]
+struct LongSum(Option<Long>);
+
+impl Accumulator for LongSum {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        let terms = values[0].as_binary::<i64>().iter().flatten();
+        terms.for_each(|term| self.0.get_or_insert_default().add(&Long::read(term)));
+        Ok(())
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.update_batch(states)
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let mut bytes = Vec::new();
+        let written = self.0.as_ref().map(|sum| sum.write(&mut bytes)).transpose().map_err(raise)?;
+        Ok(ScalarValue::LargeBinary(written.map(|()| bytes)))
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        Ok(vec![self.evaluate()?])
+    }
+
+    fn size(&self) -> usize {
+        size_of::<Self>() + self.0.as_ref().map_or(0, Long::heap_bytes)
+    }
 }

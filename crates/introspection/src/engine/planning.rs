@@ -138,7 +138,8 @@ impl ContextProvider for Planner<'_> {
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        self.state.aggregate_functions().get(name).filter(|_| is_among(AGGREGATES, name)).cloned()
+        let theirs = self.state.aggregate_functions().get(name).filter(|_| is_among(AGGREGATES, name)).cloned()?;
+        Some(if name == "sum" { numerics::sum(theirs) } else { theirs })
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {

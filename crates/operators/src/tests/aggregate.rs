@@ -72,6 +72,9 @@ pub(super) fn naive_aggregate(input: &Relation, call: &AggregateCall, rows: &[&R
     let add = |a, b| match (a, b) {
         (Value::Int(a), Value::Int(b)) => Value::Int(a + b),
         (Value::Numeric(a), Value::Numeric(b)) => Value::Numeric(a + b),
+        (Value::LongNumeric(a), Value::LongNumeric(b)) => {
+            normal(&Long::read(&a).plus(&Long::read(&b)).to_value().unwrap())
+        }
         (Value::Float(a), Value::Float(b)) => Value::Float(Float(a.0 + b.0)),
         (Value::Interval { days: a, .. }, Value::Interval { days: b, .. }) => {
             Value::Interval { months: 0, days: a + b, nanos: 0 }

@@ -11,6 +11,7 @@ mod window;
 use std::cmp::Ordering;
 
 use arrow::array::RecordBatch;
+use expression::Long;
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::Governor;
 use model::{
@@ -27,7 +28,7 @@ use crate::{
 
 type Row = Vec<Value>;
 
-const TYPES: [Type; 13] = [
+const TYPES: [Type; 14] = [
     Type::Boolean,
     Type::SmallInt,
     Type::Integer,
@@ -41,6 +42,7 @@ const TYPES: [Type; 13] = [
     Type::TimestampTz,
     Type::Interval,
     Type::Uuid,
+    Type::LongNumeric,
 ];
 
 #[derive(Clone)]
@@ -116,6 +118,11 @@ impl Case {
                 7 => f64::NAN.copysign(sign),
                 _ => number as f64 / 2.0,
             })),
+            // Some are too long for the words of a key.
+            Type::LongNumeric => {
+                let (zeros, size) = (self.pick(&[0, 1, 4]), if number % 3 == 0 { 10_i128.pow(27) + 1 } else { 5 });
+                Long::new(i128::from(number) * size * 10_i128.pow(zeros), 1 + zeros as usize).to_value().unwrap()
+            }
             Type::Text => Value::Text(text()),
             Type::Bytea => Value::Bytes(text().into()),
             Type::Uuid => Value::Bytes((i128::from(number) * i128::from(stride)).to_be_bytes().into()),
@@ -215,10 +222,11 @@ fn compare(key: &SortKey, a: &Value, b: &Value) -> Ordering {
     }
 }
 
-/// Equal intervals become the same value.
+/// Equal intervals, and equal numerics, become the same value.
 fn normal(value: &Value) -> Value {
     match *value {
         Value::Interval { months, days, nanos } => Value::Interval { months: 0, days: days + 30 * months, nanos },
+        Value::LongNumeric(ref bytes) => Value::LongNumeric(model::long_numeric::key(bytes).into()),
         _ => value.clone(),
     }
 }
