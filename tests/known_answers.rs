@@ -1,4 +1,4 @@
-//! Answers that are known to differ from PostgreSQL's.
+//! Answers that once differed from PostgreSQL's, and those that still do.
 
 use tokio_postgres::SimpleQueryMessage;
 
@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// Each statement, with the first value that PostgreSQL 15 gives, or its error.
-const DIFFERENCES: &[(&str, &str)] = &[
+const MENDED: &[(&str, &str)] = &[
     ("SELECT round(price / days * used, 2) FROM rents WHERE id = 1", "23.48"),
     ("SELECT (2::numeric(5,0) / 3)::text", "0.66666666666666666667"),
     ("SELECT (1::numeric(5,0) / 3 * 3)::text", "0.99999999999999999999"),
@@ -35,6 +35,15 @@ const DIFFERENCES: &[(&str, &str)] = &[
     ),
 ];
 
+const DIFFERENCES: &[(&str, &str)] = &[
+    (
+        "CREATE VIEW sums AS SELECT sum(price) FROM rents;
+         SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'sums'::regclass",
+        "numeric",
+    ),
+    ("SELECT k FROM (SELECT id * 1.5 AS k FROM rents) a JOIN (SELECT rate AS k FROM rents) b USING (k)", "1.5"),
+];
+
 #[tokio::test]
 async fn documented_differences_give_postgresql_s_answers() {
     let cluster = Cluster::start(1).await;
@@ -47,7 +56,7 @@ async fn documented_differences_give_postgresql_s_answers() {
     ] {
         client.run(setup).await;
     }
-    for (sql, expected) in DIFFERENCES {
+    for (at, (sql, expected)) in MENDED.iter().chain(DIFFERENCES).enumerate() {
         let answer = match patiently(client.simple_query(sql)).await {
             Ok(messages) => messages.iter().find_map(|message| match message {
                 SimpleQueryMessage::Row(row) => row.get(0).map(String::from),
@@ -55,6 +64,9 @@ async fn documented_differences_give_postgresql_s_answers() {
             }),
             Err(error) => Some(error.code().unwrap().code().into()),
         };
-        known_bug::shows(&format!("{sql} gives {expected}"), answer.as_deref() == Some(expected));
+        match at < MENDED.len() {
+            true => assert_eq!(answer.as_deref(), Some(*expected), "{sql}"),
+            false => known_bug::shows(&format!("{sql} gives {expected}"), answer.as_deref() == Some(expected)),
+        }
     }
 }

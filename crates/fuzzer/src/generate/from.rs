@@ -170,6 +170,10 @@ impl Generator<'_> {
             return None;
         }
         let key = self.column(&right.columns, |it| partner(it).is_some_and(|other| other.kind == it.kind))?;
+        // PostgreSQL takes the side that needs no cast, which for a computed numeric is not the same as ours.
+        if kind == "JOIN" && [left, right].iter().any(|side| side.sql.contains(['(', 'q'])) {
+            self.choose_among(std::slice::from_ref(key));
+        }
         let share = (key.collisions * partner(key)?.collisions).sqrt();
         let both = [&left.columns[..], &right.columns].concat();
         let mut items = vec![Column { sql: name(key), ..key.clone() }];

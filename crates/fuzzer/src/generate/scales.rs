@@ -15,7 +15,8 @@ const OF_ONE_TABLE: &[&str] = &[
     "SELECT k::text, count(*) FROM (SELECT {x} AS k FROM {a}) q GROUP BY k::text, k",
     "SELECT {x}, rank() OVER (ORDER BY {x}), count(*) OVER (PARTITION BY {x}), sum({x}) OVER (ORDER BY {x} DESC) FROM {a}",
     "SELECT {x}, avg({x}) OVER (PARTITION BY {i} % 3), var_pop({x}) OVER (PARTITION BY {x}) FROM {a}",
-    "SELECT * FROM (SELECT {x} AS k, count(*) OVER (PARTITION BY {x}) FROM {a}) q WHERE k::text LIKE '%.0'",
+    // Without the OFFSET, PostgreSQL would test the text before it counts.
+    "SELECT * FROM (SELECT {x} AS k, count(*) OVER (PARTITION BY {x}) FROM {a} OFFSET 0) q WHERE k::text LIKE '%.0'",
     "SELECT {x} FROM {a} WHERE {x} IN (1, 2.00, 0.500, 4.0, 5 / 1.0, 1 / 3.0) OR {x} = 6.000::numeric",
     "SELECT {x} FROM {a} WHERE {x} = 2.00",
     "SELECT {x} FROM {a} WHERE {x} <= 4.00::numeric AND {x} >= 1 / 1.0 AND {x} <> 2.0",

@@ -173,7 +173,12 @@ impl Binder<'_> {
                 let [field] = &fields[..] else {
                     return fail(SqlState::SYNTAX_ERROR, "subquery must return only one column");
                 };
-                self.defer(&field.name, Work::Subquery(Subquery { plan, question: Question::Value(field.column) }))
+                let value =
+                    self.defer(&field.name, Work::Subquery(Subquery { plan, question: Question::Value(field.column) }));
+                if self.scale_of(&field.column.into()) == Some(crate::lower::Scale::Declared) {
+                    self.note_declared(value.columns().into_iter());
+                }
+                value
             }
             _ => unreachable!("only subqueries come here"),
         };

@@ -78,7 +78,8 @@ impl Binder<'_> {
         let common = self.using(&names, [&left.scope, &right.scope], &mut on)?;
         let mut plan = self.join_plans(kind, left.plan, right.plan, Expr::all(on))?;
         let merged = common.iter().map(|(_, [left, right])| match kind {
-            Kind::Inner if !matches!(left, Expr::Column(_)) => right.clone(),
+            // As in PostgreSQL, a side that needs no cast is preferred. It shows where equal values print differently.
+            Kind::Inner if !matches!(left, Expr::Column(_)) && matches!(right, Expr::Column(_)) => right.clone(),
             Kind::Inner | Kind::Left => left.clone(),
             Kind::Right => right.clone(),
             Kind::Full => tree::or_else(left.clone(), right.clone()),

@@ -1,14 +1,15 @@
 //! The types that CREATE TABLE AS gives to numerics.
 //!
-//! Many numeric expressions have a fixed scale here, but in PostgreSQL only a declared column, or a cast to `numeric(p, s)`,
-//! hands one on to a new table. Any other column keeps all that is written to it later, so ours must not round either.
+//! Many numeric expressions have a fixed scale here, but in PostgreSQL only a declared column, a cast to `numeric(p, s)`,
+//! or a choice among such hands one on to a new table.
+//! Any other column keeps all that is written to it later, so ours must not round either.
 
 use expression::Coercion;
 use itertools::{Itertools, izip};
 use model::{Column, Error, Expr, Result, Type, logical::Logical};
 use sqlparser::ast;
 
-use super::{Binder, Rows, expr::unnested};
+use super::{Binder, Rows, expr::unnested, function::plain_call};
 use crate::{
     lower::{Scale, tree},
     parse::cast_type,
@@ -22,11 +23,45 @@ impl Binder<'_> {
             ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
                 match cast_type(data_type).ok()? {
                     (_, Some(..6)) => Some(Scale::Seconds),
-                    (ty, _) => (ty != Type::LongNumeric).then_some(Scale::Declared),
+                    (ty, _) => (ty != Type::LongNumeric && ty == bound.ty()).then_some(Scale::Declared),
                 }
             }
+            _ if self.picks_declared_numeric(item, bound) => Some(Scale::Declared),
             _ => self.picks_rounded_time(item, bound).then_some(Scale::Seconds),
         }
+    }
+
+    /// Whether `item` chooses among numerics that are all declared alike. No cast has then come between it and them.
+    fn picks_declared_numeric(&self, item: &ast::Expr, bound: &Expr) -> bool {
+        if self.builder.scales.is_none() || !matches!(bound.ty(), Type::Numeric(_)) {
+            return false;
+        }
+        let called = |name| plain_call(unnested(item), name);
+        let choices: Vec<_> = match (unnested(item), bound) {
+            (ast::Expr::Subquery(_), _) => return self.scale_of(bound) == Some(Scale::Declared),
+            (ast::Expr::Case { conditions, else_result: Some(last), .. }, Expr::Call { args, .. }) => {
+                let results = conditions.iter().map(|branch| &branch.result);
+                results.zip(args.iter().skip(1).step_by(2)).chain(args.last().map(|arg| (&**last, arg))).collect()
+            }
+            // Its two sides may have been compared in a wider type.
+            _ if let Some(written) = called("nullif") => {
+                let firsts = std::iter::successors(Some(bound), |expr| match expr {
+                    Expr::Call { args, .. } => args.first(),
+                    _ => None,
+                });
+                let is_declared = |first: &Expr| first.ty() == bound.ty() && self.is_declared(written[0], first);
+                return firsts.skip(1).take(3).any(is_declared);
+            }
+            (_, Expr::Call { args, .. }) => {
+                ["coalesce", "greatest", "least"].into_iter().filter_map(called).flatten().zip(args).collect()
+            }
+            _ => return false,
+        };
+        !choices.is_empty() && choices.into_iter().all(|(written, choice)| self.is_declared(written, choice))
+    }
+
+    pub fn is_declared(&self, item: &ast::Expr, bound: &Expr) -> bool {
+        self.written_scale(item, bound) == Some(Scale::Declared)
     }
 
     pub fn scale_of(&self, output: &Expr) -> Option<Scale> {

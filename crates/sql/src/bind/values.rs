@@ -32,6 +32,14 @@ impl Binder<'_> {
                     .all(|(text, row)| self.written_scale(&text.content[at], &row[at]) == Some(Scale::Seconds));
             self.builder.note_scale(columns[at], has_precision.then_some(Scale::Seconds));
         }
+        for (at, &column) in columns.iter().enumerate().filter(|(_, column)| column.ty.is_numeric()) {
+            let is_declared = |(text, row): (&[ast::Expr], &Vec<Expr>)| {
+                row[at].ty() == column.ty && self.is_declared(&text[at], &row[at])
+            };
+            if values.rows.iter().map(|row| &row.content[..]).zip(&rows).all(is_declared) {
+                self.builder.note_scale(column, Some(crate::lower::Scale::Declared));
+            }
+        }
         // The planner drops the rows' numbers unless something depends on their order.
         let number = (rows.len() > 1).then(|| self.builder.names.column("row number", Type::BigInt));
         let order = number.map(|number| RowOrder::as_generated(number, false)).unwrap_or_default();
