@@ -132,7 +132,10 @@ async fn every_type_comes_back_from_an_export() {
     assert_eq!(rows("again").await, rows("every").await);
 
     tool(&cluster, &["export", "SELECT 2 / 3.0 AS share, NULL AS nothing;", "share.csv"]).await.unwrap();
-    assert_eq!(fs::read_to_string(cluster.dir().join("share.csv")).unwrap(), "share,nothing\n0.666666666666666667,\n");
+    assert_eq!(
+        fs::read_to_string(cluster.dir().join("share.csv")).unwrap(),
+        "share,nothing\n0.66666666666666666667,\n"
+    );
 
     assert!(tool(&cluster, &["export", "every", "out"]).await.unwrap_err().contains("out is not empty"));
     assert!(tool(&cluster, &["export", "every", "out.csv"]).await.unwrap_err().contains("exists already"));

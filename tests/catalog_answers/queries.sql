@@ -130,6 +130,14 @@ SELECT p FROM c EXCEPT ALL SELECT 32 -- refused
 SELECT p FROM c UNION ALL (SELECT n FROM c INTERSECT ALL SELECT n FROM c WHERE t = 'big') -- refused
 SELECT n FROM c UNION SELECT 9 INTERSECT SELECT 1
 SELECT n, name FROM c UNION ALL SELECT 1.5, NULL
+SELECT x, x / 3, x::text FROM (SELECT n FROM c UNION ALL SELECT 1.50 UNION ALL SELECT n / 4.0 FROM c) u (x) WHERE x < 3
+SELECT round(n % 2, n % 3) AS k, t, n FROM c ORDER BY k, t, n -- in order
+SELECT t, sum(n / 3.0), avg(coalesce(p, 0.5)), max(n / 7.0), sum(n / 3.0) FILTER (WHERE false) FROM c GROUP BY t
+SELECT n, t, sum(n / 3.0) OVER (PARTITION BY t ORDER BY n) FROM c
+SELECT count(*) FROM c GROUP BY round(n % 2, n % 3) -- refused
+SELECT count(DISTINCT round(n % 2, n % 3)) FROM c -- refused
+SELECT n FROM c WHERE n IN (SELECT n / 1.0 FROM c) -- refused
+SELECT * FROM (VALUES (1.5), (2)) v -- refused
 SELECT n AS a, p AS b FROM c UNION ALL SELECT p AS b, n AS a FROM c
 WITH r AS (SELECT random() AS x FROM c WHERE t = 'one') SELECT a.x = b.x FROM r a, r b -- refused
 

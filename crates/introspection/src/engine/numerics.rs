@@ -15,16 +15,67 @@ use datafusion::{
     error::Result,
     logical_expr::{
         Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan,
-        Signature, Volatility, create_udf,
+        Projection, Signature, Union, Volatility, create_udf,
         function::{AccumulatorArgs, StateFieldsArgs},
+        lit,
         utils::merge_schema,
     },
 };
-use expression::Long;
+use expression::{Environment, Long};
+use model::Type;
 
-use super::{output::raise, refusals::refuse};
+use super::{
+    output::raise,
+    refusals::refuse,
+    scalars::{self, CAST, type_argument},
+};
 
 const LONG: DataType = DataType::LargeBinary;
+
+/// Whether values of these types can keep their scales only as long numerics, and are not all such yet.
+fn differ(types: Vec<DataType>) -> bool {
+    let scale = |ty: &DataType| match *ty {
+        DataType::Decimal128(_, scale) => Some(scale),
+        _ => ty.is_integer().then_some(0),
+    };
+    let known = || types.iter().filter(|ty| !ty.is_null());
+    known()
+        .any(|a| known().any(|b| (*a == LONG) != (*b == LONG) || scale(a).zip(scale(b)).is_some_and(|(a, b)| a != b)))
+}
+
+/// Lets each branch of a UNION keep its own scale.
+pub fn unite(plan: LogicalPlan, environment: &Arc<Environment>) -> Result<LogicalPlan> {
+    let lengthened = |input: &Arc<LogicalPlan>, are_mixed: &[bool]| {
+        let columns = input.schema().iter().zip(are_mixed).map(|((table, field), &is_mixed)| {
+            let (column, to) = (Expr::Column((table, field).into()), type_argument(Type::LongNumeric));
+            match is_mixed {
+                true => scalars::function(CAST, environment)
+                    .call(vec![column, lit(to)])
+                    .alias_qualified(table.cloned(), field.name()),
+                false => column,
+            }
+        });
+        Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), input.clone())?)))
+    };
+    let mut has_changed = false;
+    let united = plan.transform_up_with_subqueries(|node| {
+        if let LogicalPlan::Union(union) = &node {
+            let is_mixed = |at| {
+                let types: Vec<_> = union.inputs.iter().map(|it| it.schema().field(at).data_type().clone()).collect();
+                types.iter().all(|ty| ty.is_integer() || ty.is_decimal() || ty.is_null() || *ty == LONG)
+                    && differ(types)
+            };
+            let are_mixed: Vec<_> = (0..union.schema.fields().len()).map(is_mixed).collect();
+            if has_changed || are_mixed.contains(&true) {
+                has_changed = true;
+                let inputs = union.inputs.iter().map(|input| lengthened(input, &are_mixed)).collect::<Result<_>>()?;
+                return Ok(Transformed::yes(LogicalPlan::Union(Union::try_new_with_loose_types(inputs)?)));
+            }
+        }
+        if has_changed { node.recompute_schema().map(Transformed::yes) } else { Ok(Transformed::no(node)) }
+    });
+    Ok(united?.data)
+}
 
 /// Refuses a plan in which DataFusion would compare them, or give numerics of several scales the same one.
 pub fn check(plan: &LogicalPlan) -> Result<()> {
@@ -32,16 +83,6 @@ pub fn check(plan: &LogicalPlan) -> Result<()> {
         let schema = merge_schema(&node.inputs());
         let is_long = |expr: &Expr| expr.get_type(&schema).is_ok_and(|ty| ty == LONG);
         let has_long = |plan: &LogicalPlan| plan.schema().fields().iter().any(|field| *field.data_type() == LONG);
-        let differ = |types: Vec<DataType>| {
-            let scale = |ty: &DataType| match *ty {
-                DataType::Decimal128(_, scale) => Some(scale),
-                _ => ty.is_integer().then_some(0),
-            };
-            let known = || types.iter().filter(|ty| !ty.is_null());
-            known().any(|a| {
-                known().any(|b| (*a == LONG) != (*b == LONG) || scale(a).zip(scale(b)).is_some_and(|(a, b)| a != b))
-            })
-        };
         let mut columns = 0..node.schema().fields().len();
         let mut is_refused = match node {
             LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.iter().any(|key| match key {

@@ -83,6 +83,7 @@ impl<'a> Planner<'a> {
     async fn physical(&self, query: Query, reach: Reach) -> Result<Arc<dyn ExecutionPlan>> {
         let plan = self.logical(query, reach)?;
         refusals::check_types(&plan)?;
+        let plan = numerics::unite(plan, &self.environment)?;
         numerics::check(&plan)?;
         let plan = numerics::sort_by_value(plan)?;
         // Until now the columns of a UNION have had the types of its first branch.

@@ -152,6 +152,9 @@ impl Pair<'_> {
     fn distinct(&self, side: Side, input: &Arc<Candidate>, worth_share: f64) -> Option<Arc<Candidate>> {
         let asks_only = matches!(self.join.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_));
         (side == Side::Right && asks_only && !is_volatile(&self.join.residual)).then_some(())?;
+        // Grouping would merge 1.5 and 1.50, which a condition may tell apart.
+        let is_spelled = |column: &Column| column.ty.has_equal_spellings() && input.estimate.has(*column);
+        (!self.join.residual.columns().iter().any(is_spelled)).then_some(())?;
         let distinct = self.search.partially_grouped(input, &input.estimate.delivered(), vec![]);
         (distinct.rows() < input.rows() * worth_share && !input.estimate.columns.is_empty()).then(|| Arc::new(distinct))
     }
