@@ -135,7 +135,7 @@ async fn an_older_backup_keeps_computed_numerics_unrounded_and_the_zones_of_view
 
     // The first format gives such a column a scale, and has no WRITTEN AT.
     let path = folder.join("manifest.json");
-    let mut manifest = fs::read_to_string(&path).unwrap().replace("total numeric", "total numeric(3,2)");
+    let mut manifest = fs::read_to_string(&path).unwrap().replace(" numeric", " numeric(3,2)");
     let (from, last_word) = (manifest.find(" WRITTEN AT ").unwrap(), "'Asia/Tokyo'");
     manifest.replace_range(from..from + manifest[from..].find(last_word).unwrap() + last_word.len(), "");
     fs::write(&path, as_older(manifest.as_bytes(), |_| ())).unwrap();

@@ -65,7 +65,7 @@ async fn answer(client: &Client, sql: &str, is_ordered: bool) -> Answer {
 
 fn difference(query: &str, expected: &Answer, found: &Answer) -> String {
     match (expected, found) {
-        (Ok(expected), Ok(found)) => {
+        (Ok(expected), Ok(found)) if expected != found => {
             let at = (0..).find(|&at| expected.get(at) != found.get(at)).unwrap();
             format!("{query}\n  PostgreSQL: {:?}\n  ours:       {:?}", expected.get(at), found.get(at))
         }

@@ -136,7 +136,7 @@ SELECT t, sum(n / 3.0), avg(coalesce(p, 0.5)), max(n / 7.0), sum(n / 3.0) FILTER
 SELECT n, t, sum(n / 3.0) OVER (PARTITION BY t ORDER BY n) FROM c
 SELECT count(*) FROM c GROUP BY round(n % 2, n % 3) -- refused
 SELECT count(DISTINCT round(n % 2, n % 3)) FROM c -- refused
-SELECT n FROM c WHERE n IN (SELECT n / 1.0 FROM c) -- refused
+SELECT n FROM c WHERE n IN (SELECT n / 1.0 FROM c)
 SELECT * FROM (VALUES (1.5), (2)) v -- refused
 SELECT n AS a, p AS b FROM c UNION ALL SELECT p AS b, n AS a FROM c
 WITH r AS (SELECT random() AS x FROM c WHERE t = 'one') SELECT a.x = b.x FROM r a, r b -- refused

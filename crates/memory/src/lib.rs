@@ -50,6 +50,7 @@ pub fn least_value_bytes(ty: Type) -> usize {
     match ty.arrow() {
         DataType::Boolean => 1,
         DataType::FixedSizeBinary(width) => width as usize,
+        DataType::LargeBinary => size_of::<i64>(),
         other => other.primitive_width().unwrap_or(size_of::<i32>()),
     }
 }

@@ -60,21 +60,30 @@ pub fn unite(plan: LogicalPlan, environment: &Arc<Environment>) -> Result<Logica
     let mut has_changed = false;
     let united = plan.transform_up_with_subqueries(|node| {
         if let LogicalPlan::Union(union) = &node {
+            // DataFusion would flatten them later, and lose track of the casts between two of them.
+            let inputs: Vec<_> = union.inputs.iter().flat_map(branches).collect();
             let is_mixed = |at| {
-                let types: Vec<_> = union.inputs.iter().map(|it| it.schema().field(at).data_type().clone()).collect();
+                let types: Vec<_> = inputs.iter().map(|it| it.schema().field(at).data_type().clone()).collect();
                 types.iter().all(|ty| ty.is_integer() || ty.is_decimal() || ty.is_null() || *ty == LONG)
                     && differ(types)
             };
             let are_mixed: Vec<_> = (0..union.schema.fields().len()).map(is_mixed).collect();
             if has_changed || are_mixed.contains(&true) {
                 has_changed = true;
-                let inputs = union.inputs.iter().map(|input| lengthened(input, &are_mixed)).collect::<Result<_>>()?;
+                let inputs = inputs.iter().map(|input| lengthened(input, &are_mixed)).collect::<Result<_>>()?;
                 return Ok(Transformed::yes(LogicalPlan::Union(Union::try_new_with_loose_types(inputs)?)));
             }
         }
         if has_changed { node.recompute_schema().map(Transformed::yes) } else { Ok(Transformed::no(node)) }
     });
     Ok(united?.data)
+}
+
+fn branches(plan: &Arc<LogicalPlan>) -> Vec<Arc<LogicalPlan>> {
+    match &**plan {
+        LogicalPlan::Union(union) => union.inputs.iter().flat_map(branches).collect(),
+        _ => vec![plan.clone()],
+    }
 }
 
 /// Refuses a plan in which DataFusion would compare them, or give numerics of several scales the same one.

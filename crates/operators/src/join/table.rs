@@ -181,7 +181,7 @@ fn concat_in_steps(pieces: &[ArrayRef], step_bytes: usize) -> Result<ArrayRef> {
     }
     let rows = pieces.iter().map(|piece| piece.len()).sum();
     let capacities = match pieces[0].data_type() {
-        DataType::Utf8 | DataType::Binary => Capacities::Binary(rows, Some(bytes)),
+        DataType::Utf8 | DataType::Binary | DataType::LargeBinary => Capacities::Binary(rows, Some(bytes)),
         _ => Capacities::Array(rows),
     };
     let sources: Vec<_> = pieces.iter().map(|piece| piece.to_data()).collect();

@@ -14,7 +14,7 @@ use super::{
     scope::Clause,
 };
 use crate::{
-    lower::{Question, Subquery, tree},
+    lower::{Question, Scale, Subquery, tree},
     parse::sql_type,
 };
 
@@ -175,7 +175,7 @@ impl Binder<'_> {
                 };
                 let value =
                     self.defer(&field.name, Work::Subquery(Subquery { plan, question: Question::Value(field.column) }));
-                if self.scale_of(&field.column.into()) == Some(crate::lower::Scale::Declared) {
+                if self.scale_of(&field.column.into()) == Some(Scale::Declared) {
                     self.note_declared(value.columns().into_iter());
                 }
                 value

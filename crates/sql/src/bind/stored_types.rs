@@ -60,7 +60,7 @@ impl Binder<'_> {
         !choices.is_empty() && choices.into_iter().all(|(written, choice)| self.is_declared(written, choice))
     }
 
-    pub fn is_declared(&self, item: &ast::Expr, bound: &Expr) -> bool {
+    fn is_declared(&self, item: &ast::Expr, bound: &Expr) -> bool {
         self.written_scale(item, bound) == Some(Scale::Declared)
     }
 

@@ -27,17 +27,12 @@ impl Binder<'_> {
         for at in 0..width {
             let ty = expression::common_type_of(rows.iter().map(|row| &row[at]), &self.environment)?;
             columns.push(self.builder.names.column(format!("column{}", at + 1), ty));
-            let has_precision = self.builder.scales.is_some()
-                && izip!(written, &rows)
-                    .all(|(text, row)| self.written_scale(&text.content[at], &row[at]) == Some(Scale::Seconds));
-            self.builder.note_scale(columns[at], has_precision.then_some(Scale::Seconds));
-        }
-        for (at, &column) in columns.iter().enumerate().filter(|(_, column)| column.ty.is_numeric()) {
-            let is_declared = |(text, row): (&[ast::Expr], &Vec<Expr>)| {
-                row[at].ty() == column.ty && self.is_declared(&text[at], &row[at])
+            let scale = |(text, row): (&ast::Parens<Vec<ast::Expr>>, &Vec<Expr>)| {
+                self.written_scale(&text.content[at], &row[at]).filter(|&it| it == Scale::Seconds || row[at].ty() == ty)
             };
-            if values.rows.iter().map(|row| &row.content[..]).zip(&rows).all(is_declared) {
-                self.builder.note_scale(column, Some(crate::lower::Scale::Declared));
+            if self.builder.scales.is_some() {
+                let shared = izip!(written, &rows).map(scale).all_equal_value().ok().flatten();
+                self.builder.note_scale(columns[at], shared);
             }
         }
         // The planner drops the rows' numbers unless something depends on their order.
