@@ -192,6 +192,24 @@ async fn a_table_of_the_most_columns_is_analyzed() {
 }
 
 #[tokio::test]
+async fn numerics_that_are_far_longer_than_their_fields_are_loaded_and_restored_within_the_budget() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let gauge = Gauge::start(&cluster);
+    let client = cluster.connect(1).await;
+    client.run(&format!("CREATE TABLE t ({})", list(4, ",", |at| format!("c{at} numeric")))).await;
+    let rows = list(16_000, "", |at| format!("{at}\t1e4095\t1e-4096\t-{at}e4000\n"));
+    assert_eq!(client.copy("COPY t FROM STDIN", rows).await.unwrap(), 16_000);
+    crate::files::tool(&cluster, &["backup", "saved"]).await.unwrap();
+    client.run("DROP TABLE t").await;
+    crate::files::tool(&cluster, &["restore", "saved"]).await.unwrap();
+    assert_eq!(
+        client.row("SELECT count(DISTINCT c0), max(c0), sum(c3) / 1e4000 FROM t").await,
+        "16000|15999|-127992000.000000000000"
+    );
+    gauge.assert_within(128);
+}
+
+#[tokio::test]
 async fn groups_of_string_agg_that_nearly_fill_a_node_are_answered_or_refused() {
     let cluster = Cluster::start_with(2, REFERENCE).await;
     let gauge = Gauge::start(&cluster);

@@ -1,6 +1,6 @@
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use expression::{ColumnBuilder, TimeZone};
-use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, TableColumn, schema_of};
+use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, TableColumn, Type, schema_of};
 use sql::{CopyFormat, CopyOptions};
 
 use crate::{
@@ -24,24 +24,55 @@ pub struct Parser {
 
 impl Parser {
     pub fn parse(&self, chunk: &Chunk) -> Result<RecordBatch> {
+        self.parse_until(chunk, 0, |_| Ok(false))
+    }
+
+    /// The rows from the chunk's line `first` on that make one batch, which is at least one. That is all of them, unless
+    /// numerics such as `1e4000` take far more room than their fields.
+    pub fn parse_some(&self, chunk: &Chunk, first: usize) -> Result<RecordBatch> {
+        let may_swell = self.columns.iter().any(|column| column.ty == Type::LongNumeric);
+        let mut bytes = 0;
+        self.parse_until(chunk, first, |builders| {
+            if may_swell {
+                let before = std::mem::replace(&mut bytes, builders.iter().map(ColumnBuilder::swollen_bytes).sum());
+                expression::within_limit(bytes - before)?;
+            }
+            Ok(bytes > BATCH_BYTES)
+        })
+    }
+
+    /// `is_full` is asked after each row.
+    fn parse_until(
+        &self,
+        chunk: &Chunk,
+        first: usize,
+        is_full: impl FnMut(&[ColumnBuilder]) -> Result<bool>,
+    ) -> Result<RecordBatch> {
         let mut builders: Vec<_> =
             self.columns.iter().map(|column| ColumnBuilder::new(column.ty, self.time_zone)).collect();
-        match self.options.format {
-            CopyFormat::Binary => self.read_tuples(chunk, &mut builders)?,
-            CopyFormat::Text | CopyFormat::Csv => self.read_lines(chunk, &mut builders)?,
-        }
+        let end = match self.options.format {
+            CopyFormat::Binary => self.read_tuples(chunk, first, &mut builders, is_full)?,
+            CopyFormat::Text | CopyFormat::Csv => self.read_lines(chunk, first, &mut builders, is_full)?,
+        };
         let schema = schema_of(self.columns.iter().map(|column| column.ty));
         let arrays = builders.iter_mut().map(ColumnBuilder::finish).collect();
-        let rows = RecordBatchOptions::new().with_row_count(Some(chunk.lines.len()));
+        let rows = RecordBatchOptions::new().with_row_count(Some(end - first));
         Ok(RecordBatch::try_new_with_options(schema, arrays, &rows)?)
     }
 
-    fn read_lines(&self, chunk: &Chunk, builders: &mut [ColumnBuilder]) -> Result<()> {
+    /// Gives the position of the first line that is left, as does `read_tuples`.
+    fn read_lines(
+        &self,
+        chunk: &Chunk,
+        first: usize,
+        builders: &mut [ColumnBuilder],
+        mut is_full: impl FnMut(&[ColumnBuilder]) -> Result<bool>,
+    ) -> Result<usize> {
         let mut fields = Fields::new(&self.options);
         let CopyOptions { null, force_null, force_not_null, .. } = &self.options;
         let forced = |column: &TableColumn| (force_null.contains(&column.name), force_not_null.contains(&column.name));
         let forced: Vec<_> = self.columns.iter().map(forced).collect();
-        for range in &chunk.lines {
+        for (at, range) in chunk.lines.iter().enumerate().skip(first) {
             let line = &chunk.bytes[range.clone()];
             let place = || format!("{}, line {}", self.origin, chunk.line_number(range.start));
             let in_line = |error: Error| error.with_context(format!("{}: {}", place(), quote(line)));
@@ -68,12 +99,22 @@ impl Parser {
             if fields.take().map_err(in_line)?.is_some() {
                 return Err(in_line(bad_format("extra data after last expected column")));
             }
+            if is_full(builders).map_err(in_line)? {
+                return Ok(at + 1);
+            }
         }
-        Ok(())
+        Ok(chunk.lines.len())
     }
 
-    fn read_tuples(&self, chunk: &Chunk, builders: &mut [ColumnBuilder]) -> Result<()> {
-        for (line, range) in (chunk.lines_before + 1..).zip(&chunk.lines) {
+    fn read_tuples(
+        &self,
+        chunk: &Chunk,
+        first: usize,
+        builders: &mut [ColumnBuilder],
+        mut is_full: impl FnMut(&[ColumnBuilder]) -> Result<bool>,
+    ) -> Result<usize> {
+        for (at, range) in chunk.lines.iter().enumerate().skip(first) {
+            let line = chunk.lines_before + 1 + at;
             let mut row = &chunk.bytes[range.clone()];
             for (column, builder) in self.columns.iter().zip(&mut *builders) {
                 let appended = match next_field(&mut row) {
@@ -83,8 +124,11 @@ impl Parser {
                 let place = || format!("{}, line {line}, column {}", self.origin, column.name);
                 appended.map_err(|error| error.with_context(place()))?;
             }
+            if is_full(builders).map_err(|error| error.with_context(format!("{}, line {line}", self.origin)))? {
+                return Ok(at + 1);
+            }
         }
-        Ok(())
+        Ok(chunk.lines.len())
     }
 
     /// The writer checks NOT NULL too, but no longer knows the line.

@@ -45,13 +45,13 @@ pub fn cast(array: &ArrayRef, from: Type, to: Type) -> Result<ArrayRef> {
 }
 
 pub fn from_text(array: &ArrayRef, to: Type, zone: TimeZone) -> Result<ArrayRef> {
-    let mut builder = ColumnBuilder::new(to, zone);
+    let (mut builder, text_bytes) = (ColumnBuilder::new(to, zone), crate::values_bytes(array));
     for text in array.as_string::<i32>() {
         match text {
             Some(text) => builder.append_text(text.as_bytes())?,
             None => builder.append_null(),
         }
-        within_limit(builder.swollen_bytes())?;
+        within_limit(builder.swollen_bytes().saturating_sub(text_bytes))?;
     }
     Ok(builder.finish())
 }

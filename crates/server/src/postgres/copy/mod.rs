@@ -116,24 +116,38 @@ struct Load<'a> {
     copy: &'a mut CopyIn,
     parser: Arc<Parser>,
     memory: ClientMemory,
-    parsing: VecDeque<JoinHandle<Result<RecordBatch>>>,
+    parsing: VecDeque<JoinHandle<Result<Parsed>>>,
 }
+
+/// With the chunk and its next line, if one batch did not hold it all.
+type Parsed = (RecordBatch, Option<(Chunk, usize)>);
 
 impl Load<'_> {
     fn parse(&mut self, chunk: Chunk) {
         if !chunk.lines.is_empty() {
-            // A chunk of long lines is far larger than what is reserved for it.
-            let (parser, watch) = (self.parser.clone(), self.memory.watch_with(|_| Ok(())));
-            self.parsing
-                .push_back(memory::spawn(watch, async move { memory::interruptible(|| parser.parse(&chunk))? }));
+            self.parsing.push_back(self.start_parsing(chunk, 0));
         }
+    }
+
+    fn start_parsing(&self, chunk: Chunk, first: usize) -> JoinHandle<Result<Parsed>> {
+        // A chunk of long lines is far larger than what is reserved for it.
+        let (parser, watch) = (self.parser.clone(), self.memory.watch_with(|_| Ok(())));
+        memory::spawn(watch, async move {
+            let batch = memory::interruptible(|| parser.parse_some(&chunk, first))??;
+            let next = first + batch.num_rows();
+            Ok((batch, (next < chunk.lines.len()).then_some((chunk, next))))
+        })
     }
 
     async fn deliver_down_to(&mut self, parsing: usize) -> Result<()> {
         while self.parsing.len() > parsing
             && let Some(oldest) = self.parsing.pop_front()
         {
-            self.copy.push(oldest.await.map_err(Error::internal)??).await?;
+            let (batch, rest) = oldest.await.map_err(Error::internal)??;
+            if let Some((chunk, next)) = rest {
+                self.parsing.push_front(self.start_parsing(chunk, next));
+            }
+            self.copy.push(batch).await?;
         }
         Ok(())
     }
