@@ -122,6 +122,9 @@ def test_a_numeric_with_no_declared_scale_travels_as_text(cursor):
     cursor.adbc_ingest("t", table)
     assert rows(cursor, "SELECT n * 2 FROM t WHERE n = $1", Decimal("1.5")) == [("3.00",)]
     assert rows(cursor, "SELECT n::numeric(5,3) FROM t WHERE n < $1", "1") == [(Decimal("0.667"),)]
+    # Only a later piece of these answers has a NULL.
+    assert sorted(rows(cursor, "SELECT 1.5::numeric UNION ALL SELECT NULL"), key=str) == [("1.5",), (None,)]
+    assert len(rows(cursor, "SELECT g / 3.0, nullif(g, 9000) FROM generate_series(1, 9000) g")) == 9000
 
 
 def test_ingest_in_each_mode(cursor):

@@ -48,7 +48,7 @@ pub fn for_client(batch: RecordBatch) -> Result<RecordBatch> {
         return Ok(batch);
     }
     let shown = |array: &ArrayRef| if is_long(array) { as_text(array, Type::LongNumeric) } else { array.clone() };
-    Ok(RecordBatch::try_from_iter(batch.columns().iter().map(|array| ("", shown(array))))?)
+    Ok(RecordBatch::try_from_iter_with_nullable(batch.columns().iter().map(|array| ("", shown(array), true)))?)
 }
 
 /// The narrowest of our types that holds every value of the field's.
