@@ -14,7 +14,8 @@ A long value is a string of bytes (`model/src/long_numeric.rs`). That made most 
   canonical form first. Ranges in segments hold keys. The key hash of a value is that of the equal integer or declared numeric, so no stored row moves.
 - A value takes half as many bytes as its text, zeros included, as a `bytea` does. So the limits on bytes bound its text and its arithmetic too. An exponent would have been shorter,
   and would have let six bytes stand for thousands of digits in every operator.
-- It has at most 4,096 digits on each side of the point, so no single step of arithmetic holds up a cancel. PostgreSQL has 131,072 and 16,383. Beyond ours it is error 22003.
+- It has at most 4,096 digits before the point, where PostgreSQL has 131,072, so no single step of arithmetic holds up a cancel. More are error 22003. After the point it has
+  PostgreSQL's 16,383, to which a product is rounded. With 4,096 there, `SET b = b * (1 + r / 365)` failed on the 205th day.
 
 **Tests.** `tests/sql/long_numerics.slt` and `tests/known_answers.rs`. The tests of expressions, of the catalog and the fuzzer lost their tolerances and compare numerics as text.
 Those of operators, storage and exchanges draw the new type too.

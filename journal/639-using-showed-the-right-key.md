@@ -4,7 +4,8 @@
 
 **Cause.** Where the left key needed a cast we took the right one. PostgreSQL does so only if that needs none.
 
-**Fix.** So do we. One difference is left, and is a known issue: a computed numeric needs a cast here if its rows all have one scale, and none in PostgreSQL.
+**Fix.** So do we. To PostgreSQL a computed numeric has no declared scale and needs no cast, so the binder looks up where each key comes from.
+One difference is left, and is a known issue: by then a constant that was cast to `numeric(p, s)`, or a choice among declared columns, looks computed.
 
 **Test.** `tests/sql/long_numerics.slt`. What is left is an expected failure in `tests/known_answers.rs`.
 

@@ -6,6 +6,8 @@
 
 **Fix.** The parser ends a batch once its long numerics fill one, and goes on with the rest of the chunk when that batch has been delivered. Refusing the chunk would have made such a backup unrestorable.
 
-**Test.** `hostile::expressions::numerics_that_are_far_longer_than_their_fields_are_loaded_and_restored_within_the_budget`.
+The hostile fuzzer found the same in a list of 8,000 such literals, so their exponents now count towards the length of a statement (54001).
+
+**Test.** `hostile::expressions::numerics_that_are_far_longer_than_their_fields_are_loaded_and_restored_within_the_budget`, which has such a list too.
 
 **Cost.** A sum over the columns for each row, in tables that have a plain `numeric`.

@@ -41,7 +41,7 @@ const DIFFERENCES: &[(&str, &str)] = &[
          SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'sums'::regclass",
         "numeric",
     ),
-    ("SELECT k FROM (SELECT id * 1.5 AS k FROM rents) a JOIN (SELECT rate AS k FROM rents) b USING (k)", "1.5"),
+    ("SELECT k FROM (SELECT 1.5::numeric(2,1) AS k) a JOIN (SELECT rate AS k FROM rents) b USING (k)", "1.50"),
 ];
 
 #[tokio::test]

@@ -199,6 +199,8 @@ async fn numerics_that_are_far_longer_than_their_fields_are_loaded_and_restored_
     client.run(&format!("CREATE TABLE t ({})", list(4, ",", |at| format!("c{at} numeric")))).await;
     let rows = list(16_000, "", |at| format!("{at}\t1e4095\t1e-4096\t-{at}e4000\n"));
     assert_eq!(client.copy("COPY t FROM STDIN", rows).await.unwrap(), 16_000);
+    let listed = format!("SELECT count(*) FROM t WHERE c0 IN ({})", list(8000, ",", |at| format!("'{at}e-4000'")));
+    assert_eq!(client.state(&listed).await, "54001");
     crate::files::tool(&cluster, &["backup", "saved"]).await.unwrap();
     client.run("DROP TABLE t").await;
     crate::files::tool(&cluster, &["restore", "saved"]).await.unwrap();

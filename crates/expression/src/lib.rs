@@ -33,7 +33,7 @@ pub use display::display;
 pub use environment::{Environment, LiteralClock, TimeZone};
 pub use facts::{can_fail, can_swell, is_strict, is_volatile};
 pub use fold::fold;
-pub use formats::{ColumnBuilder, ColumnWriter, admit, parse_binary, parse_text};
+pub use formats::{ColumnBuilder, ColumnWriter, admit, exponent_bytes, parse_binary, parse_text};
 pub use limit::{
     VALUES_PER_BUDGET, check_row_lengths, is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes,
     values_bytes, within_limit,

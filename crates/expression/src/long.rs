@@ -1,7 +1,7 @@
 //! Arithmetic on numerics that carry their own scales. Each result has the scale that PostgreSQL gives it, and rounding
 //! is half away from zero.
 
-use std::{borrow::Cow, cmp::Ordering, fmt};
+use std::{borrow::Cow, cmp::Ordering, fmt, sync::OnceLock};
 
 use model::{
     Error, Result, SqlState, Type, Value,
@@ -14,9 +14,11 @@ use crate::{
     run::Fault,
 };
 
-/// Before the point, and again after it. One step of arithmetic cannot be interrupted, and with so many digits it takes
-/// well under a millisecond.
-pub const MAX_LONG_DIGITS: usize = 4096;
+/// Before the point. One step of arithmetic cannot be interrupted, and with these limits it takes a few milliseconds at most.
+pub const MAX_WHOLE_DIGITS: usize = 4096;
+
+/// As in PostgreSQL, where a product is rounded to this. So a column can be multiplied by a quotient any number of times.
+pub const MAX_SCALE: usize = 16_383;
 
 /// A result that has to be rounded keeps about this many significant digits.
 pub const SIGNIFICANT_DIGITS: i64 = 16;
@@ -51,13 +53,18 @@ impl fmt::Display for Long {
 
 pub fn too_long() -> Error {
     Error::new(SqlState::NUMERIC_OUT_OF_RANGE, "value overflows numeric format")
-        .with_detail(format!("A numeric holds {MAX_LONG_DIGITS} digits before the point, and as many after it."))
+        .with_detail(format!("A numeric holds {MAX_WHOLE_DIGITS} digits before the point, and {MAX_SCALE} after it."))
 }
 
 pub fn power_of_ten(exponent: usize) -> BigInt {
-    match u8::try_from(exponent) {
-        Ok(small @ ..=MAX_DIGITS) => decimal::pow10(small).into(),
-        _ => BigInt::from(10).pow(exponent as u32),
+    // Once a sum has a term of many places, it needs such a power for each of its other terms. All of these take 1 MB.
+    const STEP: usize = 256;
+    static LARGE: [OnceLock<BigInt>; 2 * MAX_SCALE / STEP + 1] = [const { OnceLock::new() }; _];
+    let compute = |exponent: usize| BigInt::from(10).pow(exponent as u32);
+    match (u8::try_from(exponent), LARGE.get(exponent / STEP)) {
+        (Ok(small @ ..=MAX_DIGITS), _) => decimal::pow10(small).into(),
+        (_, Some(large)) => large.get_or_init(|| compute(exponent - exponent % STEP)) * compute(exponent % STEP),
+        _ => compute(exponent),
     }
 }
 
@@ -93,8 +100,8 @@ impl Long {
 
     pub fn write(&self, out: &mut Vec<u8>) -> Result<()> {
         // No digit takes four bits, so most values need not have theirs counted.
-        let may_be_long = self.digits.bits() > 3 * MAX_LONG_DIGITS as u64;
-        if self.scale > MAX_LONG_DIGITS || may_be_long && self.exponent() >= MAX_LONG_DIGITS as i64 {
+        let may_be_long = self.digits.bits() > 3 * MAX_WHOLE_DIGITS as u64;
+        if self.scale > MAX_SCALE || may_be_long && self.exponent() >= MAX_WHOLE_DIGITS as i64 {
             return Err(too_long());
         }
         self.write_unchecked(out);
@@ -201,20 +208,17 @@ impl Long {
     }
 
     /// Rounds or truncates to `places` after the point, which may be negative.
-    pub fn cut(self, places: i32, round: bool) -> Result<Self> {
-        let places = i64::from(places).max(-(MAX_LONG_DIGITS as i64) - 1);
-        if places > MAX_LONG_DIGITS as i64 {
-            return Err(too_long());
-        }
+    pub fn cut(self, places: i32, round: bool) -> Self {
+        let places = i64::from(places).clamp(-(MAX_WHOLE_DIGITS as i64) - 1, MAX_SCALE as i64);
         let Ok(dropped @ 1..) = usize::try_from(self.scale as i64 - places) else {
-            return Ok(self.into_scale(places as usize));
+            return self.into_scale(places as usize);
         };
         let unit = power_of_ten(dropped);
         let kept = if round { divide_rounding(&self.digits, &unit) } else { self.digits / unit };
-        Ok(match usize::try_from(places) {
+        match usize::try_from(places) {
             Ok(scale) => Self::new(kept, scale),
             Err(_) => Self::new(kept * power_of_ten(places.unsigned_abs() as usize), 0),
-        })
+        }
     }
 
     pub fn floor(&self) -> Self {
@@ -248,6 +252,11 @@ impl Long {
 
     pub fn minus(self, other: &Self) -> Self {
         self.negated().plus(other).negated()
+    }
+
+    /// Rounded if it has more places than a value may.
+    pub fn product(&self, other: &Self) -> Self {
+        self.times(other).into_scale(MAX_SCALE.min(self.scale + other.scale))
     }
 
     pub fn times(&self, other: &Self) -> Self {

@@ -9,7 +9,7 @@ use model::{Error, Result, SqlState};
 use num_bigint::{BigInt, Sign};
 
 use crate::long::{
-    GROUP_DIGITS, Long, MAX_LONG_DIGITS, MAX_ROUNDED_SCALE, SIGNIFICANT_DIGITS, power_of_ten, rounded_scale, too_long,
+    GROUP_DIGITS, Long, MAX_ROUNDED_SCALE, MAX_WHOLE_DIGITS, SIGNIFICANT_DIGITS, power_of_ten, rounded_scale, too_long,
 };
 
 /// Binary places beyond those that a result needs. The series and the squarings below lose fewer than 50.
@@ -116,7 +116,7 @@ fn whole_power(x: &Long, times: i32) -> Result<Long> {
         return rounded(if times < 0 { [below, above] } else { [above, below] }, scale);
     }
     match rough_ln(x) * f64::from(times) * DIGITS_PER_NAT {
-        exponent if exponent > MAX_LONG_DIGITS as f64 + 1.0 => Err(too_long()),
+        exponent if exponent > MAX_WHOLE_DIGITS as f64 + 1.0 => Err(too_long()),
         exponent if exponent < -(scale as f64) - 2.0 => Ok(Long::new(0, scale)),
         exponent => power_at(x, &Long::new(times, 0), exponent, scale),
     }

@@ -15,7 +15,7 @@ pub use builder::ColumnBuilder;
 pub use bytes::{read_bytea, read_hex, write_hex};
 pub use foreign::admit;
 use model::{Error, Result, SqlState, Type, Value};
-pub use number::Written;
+pub use number::{Written, exponent_bytes};
 pub use writer::ColumnWriter;
 
 use crate::{

@@ -10,7 +10,7 @@ use model::{
 use super::{invalid, invalid_binary, put};
 use crate::{
     decimal::{self, MAX_DIGITS, NARROW_DIGITS},
-    long::{MAX_LONG_DIGITS, too_long},
+    long::{MAX_SCALE, MAX_WHOLE_DIGITS, too_long},
 };
 
 /// The binary format's signs. Any other stands for NaN or an infinity.
@@ -164,7 +164,7 @@ impl<'a> Written<'a> {
         let decimals = self.whole.iter().chain(self.fraction).map(|digit| digit - b'0').skip_while(|&digit| digit == 0);
         let (count, places) = (decimals.clone().count(), self.fraction.len() as i64 - self.exponent);
         let whole_digits = if count == 0 { 0 } else { count as i64 - places };
-        if whole_digits.max(places) > MAX_LONG_DIGITS as i64 {
+        if whole_digits > MAX_WHOLE_DIGITS as i64 || places > MAX_SCALE as i64 {
             return Err(too_long());
         }
         // An exponent makes a long value of a short text.
@@ -204,6 +204,14 @@ impl<'a> Written<'a> {
             Err(decimal::overflow())
         }
     }
+}
+
+/// The bytes that its exponent adds to a text, should that be read as a numeric of no declared scale.
+pub fn exponent_bytes(text: &str) -> usize {
+    let exponent = text.trim_ascii_end().rsplit_once(['e', 'E']).and_then(|(_, exponent)| exponent.parse::<i32>().ok());
+    let digits = exponent.map_or(0, |exponent| exponent.unsigned_abs() as usize);
+    let is_long = (usize::from(MAX_DIGITS)..=MAX_SCALE + text.len()).contains(&digits);
+    if is_long && Written::parse(text.as_bytes()).is_ok() { digits / 2 } else { 0 }
 }
 
 fn not_finite() -> Error {

@@ -27,7 +27,7 @@ pub fn arithmetic(function: Function, call: &Call) -> Result<ArrayRef> {
         match function {
             Function::Add => a.plus(&b),
             Function::Subtract => a.minus(&b),
-            Function::Multiply => a.times(&b),
+            Function::Multiply => a.product(&b),
             Function::Divide => a.over(&b)?,
             _ => a.remainder(&b)?,
         }

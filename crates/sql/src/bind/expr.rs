@@ -17,7 +17,8 @@ impl Binder<'_> {
             ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } => number(expr).map(|digits| format!("-{digits}")),
             other => number(other).map(String::from),
         };
-        digits.map_or_else(|| self.expr(expr), |digits| number_for(&digits, ty))
+        let Some(digits) = digits else { return self.expr(expr) };
+        number_for(self.counted(&digits)?, ty)
     }
 
     pub fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
@@ -34,7 +35,8 @@ impl Binder<'_> {
             E::Nested(inner) => self.expr(inner),
             E::Value(value) => self.literal(&value.value),
             E::TypedString(ast::TypedString { data_type, value, uses_odbc_syntax: false }) => {
-                self.cast_as_written(quoted(string(&value.value)?), cast_type(data_type)?)
+                let text = quoted(self.counted(string(&value.value)?)?);
+                self.cast_as_written(text, cast_type(data_type)?)
             }
             E::Interval(interval) => self.interval(interval),
             E::Cast {
@@ -51,7 +53,7 @@ impl Binder<'_> {
             E::UnaryOp { op: UnaryOperator::Not, expr } => Ok(tree::not(self.condition(expr, "NOT")?)),
             // The sign is part of the literal, or else the least integer would be a bigint.
             E::UnaryOp { op: UnaryOperator::Minus, expr } => match number(expr) {
-                Some(digits) => expression::number_literal(&format!("-{digits}")),
+                Some(digits) => expression::number_literal(&format!("-{}", self.counted(digits)?)),
                 None => self.call_on("-", [&**expr]),
             },
             E::UnaryOp { op, expr } => self.call_on(&op.to_string(), [&**expr]),
@@ -202,12 +204,17 @@ impl Binder<'_> {
 
     fn literal(&mut self, value: &ast::Value) -> Result<Expr> {
         match value {
-            ast::Value::Number(digits, false) => expression::number_literal(digits),
+            ast::Value::Number(digits, false) => expression::number_literal(self.counted(digits)?),
             ast::Value::Boolean(value) => Ok(Expr::Literal(Value::Boolean(*value), Type::Boolean)),
             ast::Value::Null => Ok(tree::null(Type::Unknown)),
             ast::Value::Placeholder(name) => self.parameter(name),
-            other => Ok(quoted(string(other)?)),
+            other => Ok(quoted(self.counted(string(other)?)?)),
         }
+    }
+
+    /// A literal such as `1e4000` may take kilobytes in the plan.
+    fn counted<'t>(&mut self, literal: &'t str) -> Result<&'t str> {
+        self.write_out(expression::exponent_bytes(literal)).map(|()| literal)
     }
 
     fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
@@ -312,7 +319,7 @@ pub fn quoted(text: &str) -> Expr {
     Expr::Literal(Value::Text(text.into()), Type::Unknown)
 }
 
-/// A literal such as `1e300` is too wide for our numerics, but need never be one on its way to a float.
+/// A literal such as `1e5000` is too wide for our numerics, but need never be one on its way to a float.
 pub fn number_for(digits: &str, ty: Type) -> Result<Expr> {
     let is_float = matches!(ty, Type::Real | Type::Double);
     expression::number_literal(digits).or_else(|error| if is_float { Ok(quoted(digits)) } else { Err(error) })

@@ -3,7 +3,7 @@
 use expression::Coercion;
 use itertools::Itertools;
 use model::{
-    Error, Expr, Result, SqlState,
+    Column, Error, Expr, Function, Result, SqlState, Type,
     logical::{JoinKind, Logical},
 };
 use sqlparser::ast::{self, JoinConstraint};
@@ -76,10 +76,15 @@ impl Binder<'_> {
             }
         }
         let common = self.using(&names, [&left.scope, &right.scope], &mut on)?;
+        // As in PostgreSQL, a side that needs no cast is preferred. It shows where equal values print differently.
+        let shows_right = |(_, [ours, theirs]): &Common| match ours.ty() {
+            Type::LongNumeric => !self.is_plain_numeric(&left.plan, ours) && self.is_plain_numeric(&right.plan, theirs),
+            _ => !matches!(ours, Expr::Column(_)) && matches!(theirs, Expr::Column(_)),
+        };
+        let shows_right = common.iter().map(shows_right).collect_vec();
         let mut plan = self.join_plans(kind, left.plan, right.plan, Expr::all(on))?;
-        let merged = common.iter().map(|(_, [left, right])| match kind {
-            // As in PostgreSQL, a side that needs no cast is preferred. It shows where equal values print differently.
-            Kind::Inner if !matches!(left, Expr::Column(_)) && matches!(right, Expr::Column(_)) => right.clone(),
+        let merged = common.iter().zip(shows_right).map(|((_, [left, right]), shows_right)| match kind {
+            Kind::Inner if shows_right => right.clone(),
             Kind::Inner | Kind::Left => left.clone(),
             Kind::Right => right.clone(),
             Kind::Full => tree::or_else(left.clone(), right.clone()),
@@ -95,6 +100,35 @@ impl Binder<'_> {
             Kind::Full => RowOrder::default(),
         };
         Ok(Relation { plan, scope, order })
+    }
+
+    /// Whether the column that `key` reads is a numeric with no declared scale to PostgreSQL, as a computed one is.
+    fn is_plain_numeric(&self, plan: &Logical, key: &Expr) -> bool {
+        key.columns()
+            .into_iter()
+            .any(|it| it.ty == Type::LongNumeric || it.ty.is_numeric() && self.is_computed(plan, it))
+    }
+
+    /// A cast declares a scale, and so does not count.
+    fn is_computed(&self, plan: &Logical, column: Column) -> bool {
+        match plan {
+            Logical::Map { input, exprs } if let Some((_, expr)) = exprs.iter().find(|it| it.0 == column) => match expr
+            {
+                Expr::Column(source) => self.is_computed(input, *source),
+                Expr::Call { function: Function::Cast, .. } => false,
+                _ => true,
+            },
+            Logical::Shared { index, columns } => columns
+                .iter()
+                .any(|&(source, own)| own == column && self.is_computed(self.builder.shared_plan(*index), source)),
+            Logical::Union { inputs, columns } if let Some(at) = columns.iter().position(|it| *it == column) => {
+                inputs.first().is_some_and(|(input, own)| self.is_computed(input, own[at]))
+            }
+            Logical::Values { columns, .. } => columns.contains(&column),
+            Logical::Aggregate { calls, .. } if calls.iter().any(|call| call.output == column) => true,
+            Logical::Window { window, .. } if window.calls.iter().any(|call| call.output == column) => true,
+            _ => plan.inputs().into_iter().any(|input| self.is_computed(input, column)),
+        }
     }
 
     /// Adds the equalities of a USING to `on`.

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use model::{Column, Error, Expr, Function, Result, SqlState, Type};
+use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value};
 
 use super::{Binder, fail};
 use crate::{Parameters, limits::MAX_PARAMETERS, lower::tree};
@@ -69,7 +69,10 @@ impl Binder<'_> {
         let Inference { given, types, stand_ins } = &mut self.parameters;
         if let Parameters::Values(values) = given {
             let (value, ty) = values.get(at).ok_or_else(missing)?;
-            return self.write_out(expression::text_bytes(value)).map(|()| Expr::Literal(value.clone(), *ty));
+            let exponent_bytes = if let Value::Text(text) = value { expression::exponent_bytes(text) } else { 0 };
+            return self
+                .write_out(expression::text_bytes(value) + exponent_bytes)
+                .map(|()| Expr::Literal(value.clone(), *ty));
         }
         types.resize(types.len().max(number), None);
         Ok(types[at].map(tree::null).unwrap_or_else(|| {
