@@ -5,7 +5,7 @@
 **Cause.** Such a column had one scale, and since [461](461-create-table-as-rounded.md) refused a value rather than round it.
 
 **Fix.** It is a plain `numeric`, which now keeps each value's scale ([636](636-a-scale-belonged-to-the-type.md)). As in PostgreSQL, a declared scale is handed on by a column, a cast,
-and a `CASE`, `coalesce`, `nullif`, `greatest`, `least`, `VALUES` or subquery that chooses among such. `NOT ROUNDED` is read only so that older backups restore, and means `numeric`.
+and a `CASE`, `coalesce`, `nullif`, `greatest`, `least`, `VALUES`, subquery or `USING` that chooses among such. `USING` handed one on if either side had it, and later rows were rounded. `NOT ROUNDED` is read only so that older backups restore, and means `numeric`.
 
 **Tests.** `tests/sql/stored_numerics.slt`, `backup::a_column_that_a_backup_calls_not_rounded_comes_back_as_a_plain_numeric`, and the fuzzer's probes that store a value.
 

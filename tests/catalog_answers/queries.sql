@@ -138,6 +138,7 @@ SELECT count(*) FROM c GROUP BY round(n % 2, n % 3) -- refused
 SELECT count(DISTINCT round(n % 2, n % 3)) FROM c -- refused
 SELECT n FROM c WHERE n IN (SELECT n / 1.0 FROM c)
 SELECT * FROM (VALUES (1.5), (2)) v -- refused
+SELECT lag(n * 1.25, 1, 0) OVER (ORDER BY t, n) FROM c -- refused
 SELECT n AS a, p AS b FROM c UNION ALL SELECT p AS b, n AS a FROM c
 WITH r AS (SELECT random() AS x FROM c WHERE t = 'one') SELECT a.x = b.x FROM r a, r b -- refused
 

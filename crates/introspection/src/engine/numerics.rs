@@ -129,7 +129,10 @@ pub fn check(plan: &LogicalPlan) -> Result<()> {
                             .iter()
                             .chain(call.params.order_by.iter().map(|key| &key.expr))
                             .any(is_long)
-                            || call.params.args.len() > 2 && is_long(&call.params.args[0])
+                            || call.params.args.len() > 2
+                                && differ(
+                                    call.params.args.iter().step_by(2).flat_map(|it| it.get_type(&schema)).collect(),
+                                )
                     }
                     _ => false,
                 };

@@ -13,7 +13,10 @@ use super::{
     from::Relation,
     scope::{self, Clause, Field, Scope},
 };
-use crate::{lower::tree, parse::Name};
+use crate::{
+    lower::{Scale, tree},
+    parse::Name,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -90,7 +93,14 @@ impl Binder<'_> {
             Kind::Full => tree::or_else(left.clone(), right.clone()),
         });
         let sources: Vec<_> = merged.collect();
-        let merged = self.builder.compute(&mut plan, sources.clone());
+        let mut merged = self.builder.compute(&mut plan, sources.clone());
+        // A merged numeric has a declared scale only if both sides declare it, and so neither was cast.
+        for (column, (name, sides)) in merged.iter_mut().zip(&common).filter(|(column, _)| column.ty.is_numeric()) {
+            let is_declared = sides.iter().all(|side| self.scale_of(side) == Some(Scale::Declared));
+            let mut output = [(name.clone(), Expr::from(*column))];
+            self.note_scales(&mut plan, &mut output, vec![is_declared.then_some(Scale::Declared)]);
+            *column = output[0].1.columns()[0];
+        }
         sources.iter().zip(&merged).for_each(|(source, &column)| self.pass_on_precision(source, column));
         scope.fields.retain(|field| !names.contains(&field.name));
         scope.fields.splice(..0, names.into_iter().zip(merged).map(|(name, column)| Field { name, column }));
