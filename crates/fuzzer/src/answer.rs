@@ -161,7 +161,7 @@ impl Expected {
     /// Spells equal values alike. Which of them stands for a group is open.
     fn by_value(&self, row: &Row, any_scale: bool) -> Row {
         let spell = |text: &str, of: &Type| match *of {
-            Type::NUMERIC if any_scale && text.contains('.') => text.trim_end_matches('0').trim_end_matches('.').into(),
+            Type::NUMERIC if any_scale => without_scale(text).into(),
             Type::FLOAT4 => text.parse().map_or(text.into(), |value: f32| (value + 0.0).to_string()),
             Type::FLOAT8 => text.parse().map_or(text.into(), |value: f64| (value + 0.0).to_string()),
             Type::INTERVAL => interval_seconds(text).map_or(text.into(), |seconds| seconds.to_string()),
@@ -169,6 +169,10 @@ impl Expected {
         };
         row.iter().zip(&self.types).map(|(value, of)| value.as_ref().map(|text| spell(text, of))).collect()
     }
+}
+
+pub fn without_scale(numeric: &str) -> &str {
+    if numeric.contains('.') { numeric.trim_end_matches('0').trim_end_matches('.') } else { numeric }
 }
 
 fn interval_seconds(text: &str) -> Option<i64> {

@@ -117,6 +117,13 @@ impl Probe {
             {
                 Verdict::Same
             }
+            // Which of some equal values is their minimum or maximum is open.
+            (Ok((Type::NUMERIC, Some(expected))), Ok((Type::NUMERIC, Some(actual))))
+                if ["(SELECT min(x) FROM", "(SELECT max(x) FROM"].iter().any(|it| self.sql.contains(it))
+                    && answer::without_scale(expected) == answer::without_scale(actual) =>
+            {
+                Verdict::Same
+            }
             (Ok(expected), Ok(actual)) if expected == actual => Verdict::Same,
             _ => Verdict::Failed("wrong answer".into(), format!("{actual:?} for {expected:?}")),
         }
