@@ -12,7 +12,7 @@ const MANIFEST: &str = "manifest.json";
 
 pub const FORMAT: Format = Format::new("backup", include_str!("../../../compatibility/backup.versions"));
 
-/// It differs only in having no checksum. A backup is the way from one build to the next, so it is still read.
+/// It has no checksum. A backup is the way from one build to the next, so every format from this one on is still read.
 const FIRST_FORMAT: u16 = 1;
 
 /// A folder without one is no backup.
@@ -48,8 +48,8 @@ impl Manifest {
         let unread = || format!("cannot read {}", file.location);
         let json: serde_json::Value = serde_json::from_slice(&file.range(0..file.bytes).await?).with_context(unread)?;
         ensure!(
-            json["format"] == FORMAT.version || json["format"] == FIRST_FORMAT,
-            "{root} is a backup of format {}, and this version reads {}",
+            (FIRST_FORMAT..=FORMAT.version).any(|version| json["format"] == version),
+            "{root} is a backup of format {}, and this version reads up to {}",
             json["format"],
             FORMAT.version
         );
