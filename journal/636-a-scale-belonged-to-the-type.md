@@ -36,7 +36,7 @@ Those of operators, storage and exchanges draw the new type too.
 
 - **Arrow has no decimal with a scale for each value, so Flight and Parquet exports give long numerics as text**, also `round(avg(x), 2)`. They were decimals. A user must now cast
   for a number, and pandas treats the text as strings without a word. A decimal would have to round or refuse, and could not restore a backup as it was.
-- The `wire`, `catalog` and `segment` formats changed. That of backups did not: a plain `numeric` is text in its files, and the padded decimals of older ones are read without their zeros.
+- The `wire`, `catalog`, `segment` and `backup` formats changed. A plain `numeric` is text in a backup's files, and the padded decimals of older ones are read without their zeros.
 - A query on `pg_catalog` can no longer group by a long numeric, or take `DISTINCT` or a window over one (0A000), since DataFusion would tell 1.5 from 1.50.
 - The planner treats long numerics as it does floats: it does not aggregate early by them, or move a condition on one below a grouping.
 

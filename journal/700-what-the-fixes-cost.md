@@ -1,10 +1,10 @@
 # What the fixes cost
 
-**Question.** The entries from 400 on each mend a bug, and most name a cost. What do they cost together, against `adb05c9`? All the fixes stay, whatever they cost.
+**Question.** The entries from 380 on each mend a bug, and most name a cost. What do they cost together, against `adb05c9`? All the fixes stay, whatever they cost.
 
 ## Waits, bytes and memory
 
-`adb05c9` and the build with the fixes up to entry 635 ran in turn, three times each, on a virtual machine of 32 cores that did nothing else. Every answer was checked and right.
+`adb05c9` and a build from before `3799ac3`, with about half of the fixes, ran in turn, three times each, on a virtual machine of 32 cores that did nothing else. Every answer was checked and right.
 
 ```sh
 shardline bench --nodes 16 --memory 128MiB --gb 2.76 --seed 1 --dir D --idle 5
@@ -53,21 +53,26 @@ These come from the entries, which name further and smaller costs. The times and
 | A file hangs for good; the catalog cannot be reached | The file takes its whole node out of service. A `FETCH` from a held cursor fails. | [617](617-reads-that-hang.md), [570](570-a-dropped-user-fetched-rows.md) |
 | Changes of tables and views overlap other transactions | 40001 for a transaction that empties or drops a table beside writers (`load --truncate` too), a write across a rename, and a view made while it or one below it is replaced. | [430](430-truncate-removed-unseen-rows.md), [432](432-write-into-a-renamed-table.md), [433](433-drop-of-an-unseen-view.md), [434](434-two-commits-broke-a-view.md) |
 | Flight clients | 55000 for `SET` without a token. 40003 for a commit whose session is gone, even if nothing was written. A stop may wait 5 s longer. | [437](437-flight-logins-shared-a-session.md), [448](448-restart-denied-a-flight-commit.md), [449](449-stop-between-two-commit-calls.md) |
-| Quotients | Narrow ones have 18 places, not 20, and are refused below 10^-13, not 10^-15. Storing or exporting some rounded results needs a cast. | [461](461-create-table-as-rounded.md), [462](462-backup-rounded-quotients.md), [463](463-equal-quotients-differed.md), [635](635-a-column-of-rounded-seconds.md) |
-| Queries that could be answered wrongly, or overflow a stack | Some queries of `pg_catalog`, ordered sums of floats, and very deep expressions and chains of views are refused. | [469](469-catalog-queries-answered-wrongly.md), [634](634-an-ordered-sum-of-floats.md), [560](560-a-statement-overflowed-the-parser.md), [561](561-views-over-views.md) |
+| A voter was paused for a minute, or frozen with its clock for 5 s, or wall clocks step | It counts as restarted. If too few others can vouch for it, as with one of three dead, the catalog waits for the dead one or for `shardline gone`. | [419](419-a-voter-restored-with-its-memory.md), [426](426-what-false-alarms-cost.md) |
+| Quotients, averages and plain `numeric` columns | Flight and Parquet give them as text, unless they are cast. Computing them for each row takes several times the CPU, as below. | [636](636-a-scale-belonged-to-the-type.md) |
+| Only a slow or lossy node can take a third copy | The write waits for it, for up to 30 s. | [382](382-two-disks-after-a-short-search.md), [391](391-two-disks-beside-a-lossy-or-stalled-node.md) |
+| A node is unfit or hardly runs | Its own clients' statements fail after 2 to 12 s, also some that would have ended. | [714](714-a-node-that-hardly-runs.md), [723](723-a-node-waited-for-its-own-answer.md) |
+| One user takes most of a node's descriptors, or of its memory for parsing | Its statement is stopped with 53000 or 53200, even an honest one. A node that stays above 80% of its budget for 5 s is not ready. | [578](578-long-statements-kept-the-memory-for-parsing.md), [683](683-one-statement-took-every-descriptor.md), [604](604-ready-without-memory.md) |
+| Queries that could be answered wrongly, or overflow a stack | Some queries of `pg_catalog`, ordered sums of floats, constant keys of `ROLLUP` under `ORDER BY`, and very deep expressions and chains of views are refused. | [469](469-catalog-queries-answered-wrongly.md), [634](634-an-ordered-sum-of-floats.md), [480](480-constant-keys-of-grouping-sets.md), [560](560-a-statement-overflowed-the-parser.md), [561](561-views-over-views.md) |
 | Backups and restores | Rows too long to restore are refused. S3 must support `If-None-Match`. Commits wait while a failed restore is dropped. | [502](502-a-row-too-long-to-restore.md), [504](504-two-backups-into-one-folder.md), [500](500-a-restore-of-many-files.md) |
 | Few descriptors, or little memory | At a limit of 1,024 a node takes 256 SQL sessions. A small node uses fewer cores. A relay has less memory for statements. | [567](567-strangers-took-every-descriptor.md), [582](582-more-threads-than-memory.md), [620](620-rings-and-stars.md) |
 
-Two costs were measured singly. A table of 900 text columns that compress well takes 52 MiB of disk, where it took 25 ([523](523-a-sparse-wide-table.md)).
+Some costs were measured singly. A quotient for each row takes about 20 times the CPU, a sum of a plain `numeric` column 6 times, and sums of declared
+numerics the same as before ([636](636-a-scale-belonged-to-the-type.md)). A table of 900 text columns that compress well takes 52 MiB of disk, where it took 25 ([523](523-a-sparse-wide-table.md)).
 While a failed restore of 10,000 tables was dropped, a `CREATE TABLE` waited 3 s on a busy machine ([500](500-a-restore-of-many-files.md)).
 
 ## Formats
 
 | [format](../compatibility/README.md) | version | main changes | what was made by `adb05c9` |
 |---|---|---|---|
-| `wire` | 15 → 16 | a checksum in each frame, 5 bytes ([520](520-a-flipped-bit-between-nodes.md)); about 12 bytes of history in each request ([405](405-two-histories.md)); listings in pages ([528](528-all-listings-at-once.md)) | Its nodes and new ones refuse each other. |
-| `catalog` | 9 → 10 | epochs ([405](405-two-histories.md)), owners of files ([410](410-the-log-of-another-cluster.md)), conditions of a commit ([430](430-truncate-removed-unseen-rows.md)), staged restores ([500](500-a-restore-of-many-files.md)), stand-in replicas ([543](543-a-write-on-two-disks.md)) | A new node does not start on its directory. |
-| `segment` | 1 → 2 | bounded row groups ([523](523-a-sparse-wide-table.md)), one more byte in each summary ([525](525-a-compaction-without-end.md)), splits ([527](527-a-split-of-added-columns.md)) | The same. |
-| `backup` | 1 → 2 | a checksum in the manifest ([503](503-a-checksum-for-the-manifest.md)) | It still restores, though its manifest has no checksum. |
+| `wire` | 15 → 17 | a checksum in each frame, 5 bytes ([520](520-a-flipped-bit-between-nodes.md)); about 12 bytes of history in each request ([405](405-two-histories.md)); listings in pages ([528](528-all-listings-at-once.md)); voters' clocks ([419](419-a-voter-restored-with-its-memory.md)) | Its nodes and new ones refuse each other. |
+| `catalog` | 9 → 11 | epochs ([405](405-two-histories.md)), owners of files ([410](410-the-log-of-another-cluster.md)), conditions of a commit ([430](430-truncate-removed-unseen-rows.md)), staged restores ([500](500-a-restore-of-many-files.md)), stand-in replicas ([543](543-a-write-on-two-disks.md)), parts of lost files ([384](384-a-lost-file-stopped-a-split.md)), old records on disk ([577](577-an-open-snapshot-filled-every-node.md)) | A new node does not start on its directory. |
+| `segment` | 1 → 3 | bounded row groups ([523](523-a-sparse-wide-table.md)), one more byte in each summary ([525](525-a-compaction-without-end.md)), splits ([527](527-a-split-of-added-columns.md)), numerics with their own scales ([636](636-a-scale-belonged-to-the-type.md)) | The same. |
+| `backup` | 1 → 3 | a checksum in the manifest ([503](503-a-checksum-for-the-manifest.md)), plain numerics as text ([636](636-a-scale-belonged-to-the-type.md)) | It still restores, though its manifest has no checksum. |
 
 `launcher` did not change. **So there is no upgrade in place, and no rolling one:** make a backup with the old build's own tool ([501](501-a-backup-of-many-views.md)), and restore it into a new cluster.

@@ -172,6 +172,9 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [350](350-tests-that-shared-a-limit.md) Tests that shared a limit of their process
 - [351](351-cubic-planning.md) Planning was cubic in the keys of a join
 - [352](352-an-oracle-that-is-wrong.md) An oracle that is wrong
+- [353](353-faults-that-ci-never-reached.md) Faults that CI never reached
+- [354](354-an-exception-without-a-cause.md) An exception without a cause
+- [355](355-the-promises-checked-a-third-time.md) The promises, checked a third time
 
 **The catalog**
 - [400](400-a-second-catalog.md) A founder that founded again
@@ -193,6 +196,15 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [416](416-a-join-whose-answer-was-lost.md) A join whose answer was lost
 - [417](417-what-no-voter-can-tell.md) Two rollbacks that no node can tell
 - [418](418-another-history-without-a-call.md) Another history, when its leader cannot be asked
+- [419](419-a-voter-restored-with-its-memory.md) A voter restored with its memory
+- [420](420-the-few-stop-and-not-the-majority.md) The few stop, and not the majority
+- [421](421-the-state-again-and-again.md) A voter was sent the whole state again and again
+- [422](422-a-detour-that-was-not-forgotten.md) The later pieces of an update were asked of an earlier source
+- [423](423-a-leader-behind-a-new-detour.md) A node waited for a dead voter while its leader was in reach
+- [424](424-two-thousand-fresh-seeds.md) Two thousand fresh seeds, and the sweep after a rollback
+- [425](425-a-clock-from-outside-stopped-the-voters.md) A node that had been cut off stopped the catalog when it came back
+- [426](426-what-false-alarms-cost.md) What the false alarms of a restore cost
+- [427](427-nodes-that-join-a-lone-first-node.md) Nodes that join a first node which went on alone
 
 **Transactions**
 - [430](430-truncate-removed-unseen-rows.md) A TRUNCATE removed rows that its transaction never saw
@@ -215,6 +227,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [447](447-empty-parameters-wrote-again.md) An empty batch of parameters wrote the last ones again
 - [448](448-restart-denied-a-flight-commit.md) After a restart, Flight denied a commit that was saved
 - [449](449-stop-between-two-commit-calls.md) A stopping node ended in the middle of a driver's commit
+- [450](450-flight-denied-an-earlier-commit.md) Flight denied a commit of an earlier session
 
 **Answers**
 - [460](460-correlated-rows-computed-twice.md) Rows of a correlated subquery were computed twice
@@ -234,12 +247,33 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [474](474-variance-of-quotients-did-not-fit.md) The variance of quotients could not be stored
 - [475](475-floats-between-two-shortest-forms.md) Floats between two shortest forms
 - [476](476-a-commit-without-a-token-was-denied.md) Flight denied the saved commit of a client without a token
+- [477](477-groups-of-regular-expressions.md) A group of a regular expression took the wrong text
+- [478](478-kelvin-sign-matched-k.md) Ignoring case, `k` matched the Kelvin sign
+- [479](479-series-mixed-rows-that-look-alike.md) A series in a select list mixed rows that look alike
+- [480](480-constant-keys-of-grouping-sets.md) Constant keys of grouping sets gave other rows than in PostgreSQL
+- [481](481-precision-of-seconds-in-new-tables.md) A new table lost the precision of `timestamp(0)`
+- [482](482-float-sum-ignored-its-subquerys-order.md) A sum of floats ignored the order of its subquery
+- [483](483-statement-timestamp-in-a-pipeline.md) `statement_timestamp()` stood still in a pipeline
+- [484](484-system-columns-in-pg-attribute.md) `pg_attribute` had no system columns
+- [485](485-catalog-filter-on-the-wrong-side.md) A filter in a catalog query moved to the wrong side of an outer join
+- [486](486-small-differences.md) `COLLATE` after a cast, `age` in a repeated hour, and two more
+- [487](487-floats-in-a-moving-frame.md) Floats in a moving frame, and distinct floats, were added in another order
+- [488](488-a-view-one-byte-too-long.md) A view could be one byte too long for its backup
+- [489](489-short-names-in-sources.md) Short names in SOURCES took more memory than was reserved
+- [490](490-two-needless-errors.md) Two needless errors
 - [630](630-a-collation-on-a-position.md) A collation on a position
 - [631](631-floats-printed-halfway.md) Floats that printed as a halfway number
 - [632](632-case-within-brackets.md) Case within brackets
 - [633](633-text-beside-varchar.md) Text beside varchar
 - [634](634-an-ordered-sum-of-floats.md) An ordered sum of floats
 - [635](635-a-column-of-rounded-seconds.md) A column of rounded seconds
+
+**Numerics**
+- [636](636-a-scale-belonged-to-the-type.md) A numeric's scale belonged to its type
+- [637](637-a-computed-column-refused-places.md) A computed column refused more places
+- [638](638-a-semi-join-merged-equal-values.md) A semi join merged values that its condition told apart
+- [639](639-using-showed-the-right-key.md) USING showed the right side's key
+- [640](640-a-copy-of-short-fields-with-long-values.md) A COPY of short fields with long values
 
 **Backups and loads**
 - [500](500-a-restore-of-many-files.md) A restore of many files
@@ -257,6 +291,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [512](512-cluster-up-after-a-drain.md) `cluster up` after a drain
 - [513](513-a-transaction-that-crawled.md) A transaction that crawled
 - [514](514-advice-to-leave-out-a-sound-table.md) Advice to leave out a sound table
+- [515](515-a-view-of-many-tables.md) A view of many tables stopped every backup
+- [516](516-a-view-that-depends-on-the-day.md) A view that could be restored only on some days
 
 **Segments**
 - [520](520-a-flipped-bit-between-nodes.md) A flipped bit between two nodes
@@ -292,6 +328,21 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [557](557-the-code-of-a-write-without-replicas.md) The code of a write that lacked replicas depended on which failed last
 - [558](558-a-drain-of-a-node-that-is-down.md) A drain gave up the last copy on a node that was down
 - [559](559-a-lost-node-seemed-empty.md) A lost node seemed to have no replicas before they were dropped
+- [380](380-a-full-disk-as-an-internal-error.md) A full disk was reported as an internal error
+- [381](381-a-half-sent-row-and-the-reserve.md) The rest of a half-sent row could take the catalog's reserve
+- [382](382-two-disks-after-a-short-search.md) A write was confirmed on two disks after a search that gave up early
+- [383](383-a-node-that-finishes-no-copy.md) A commit waited for ever for a node that finished no copy
+- [384](384-a-lost-file-stopped-a-split.md) A shard with a lost file was not split
+- [385](385-last-copies-on-a-dead-draining-node.md) Last copies on a dead node that was being drained stopped moves and splits
+- [386](386-a-drain-trusted-unread-copies.md) A drain gave up an unlisted file without having the other copies read
+- [387](387-a-commit-with-no-time-left.md) A commit that had waited for replicas ended with an unknown outcome
+- [388](388-a-commit-of-files-that-were-gone.md) A commit went on looking for files that were gone
+- [389](389-a-drain-beside-two-full-disks.md) A drain was stuck beside two full disks
+- [390](390-a-part-of-a-merged-segment-with-deletions.md) Reading a part of a merged segment with deleted rows failed
+- [391](391-two-disks-beside-a-lossy-or-stalled-node.md) A write stayed on two disks beside a node on a lossy link, or one that had stalled
+- [392](392-a-majority-that-finishes-no-copy.md) A write waited for ever for a majority that finished no copy
+- [393](393-advice-used-up-a-commits-last-seconds.md) Asking who is down could use up a commit's last seconds
+- [394](394-a-statement-that-lay-unread.md) A node that hardly ran gave its error after 30.2 seconds
 
 **Security**
 - [560](560-a-statement-overflowed-the-parser.md) One statement overflowed the parser's stack
@@ -311,6 +362,15 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [574](574-long-statements-kept-others-from-being-parsed.md) One user's long statements kept others from being parsed
 - [575](575-guesses-delayed-other-addresses.md) Wrong passwords delayed logins from other addresses
 - [576](576-a-team-lost-logins-to-the-share-of-descriptors.md) A team lost logins to the share of descriptors
+- [577](577-an-open-snapshot-filled-every-node.md) Changes behind an open snapshot filled every node
+- [578](578-long-statements-kept-the-memory-for-parsing.md) One user's long statements kept the memory for parsing
+- [579](579-a-canceled-statement-waited-for-a-thread.md) A canceled statement waited for a thread
+- [680](680-a-user-and-strangers-took-every-descriptor.md) A user and strangers together took every file descriptor
+- [681](681-endless-copies-took-every-place.md) One user's COPYs took every place
+- [682](682-queued-statements-locked-out-the-admin.md) A reader's queued statements locked out the admin
+- [683](683-one-statement-took-every-descriptor.md) One statement took every file descriptor
+- [684](684-what-users-can-still-keep-from-others.md) What users can still keep from others
+- [685](685-a-canceled-copy-waited-for-a-thread.md) A canceled COPY waited for a thread
 
 **Memory**
 - [580](580-empty-fields-of-a-copy.md) Empty fields of a COPY
@@ -330,6 +390,19 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [594](594-half-a-row-and-no-spill-quota.md) Half a row, and no spill quota
 - [595](595-padded-rows-had-no-width.md) Padded rows had no width
 - [596](596-declared-types-kept-twice.md) A prepared statement kept its declared types twice
+- [597](597-one-way-to-spawn.md) One way to spawn
+- [598](598-unasked-rows-of-many-queries.md) The unasked rows of many queries
+- [599](599-nulls-of-a-wide-table.md) The NULLs of a wide table
+- [600](600-batches-of-booleans.md) Batches of booleans
+- [601](601-stacks-asked-for-no-room.md) Stacks asked for no room
+- [602](602-a-sample-of-long-strings.md) A sample of long strings
+- [603](603-casts-of-an-ingest.md) The casts of an ingest
+- [604](604-ready-without-memory.md) Ready, with no memory for a statement
+- [605](605-large-hash-tables.md) Large hash tables were made without a check
+- [606](606-attacks-that-once-failed.md) Attacks that once failed, and the second to stop
+- [607](607-no-child-process.md) Why clients' work does not run in a child process
+- [608](608-the-sort-of-a-string-agg.md) The sort of a `string_agg` could not be stopped
+- [609](609-a-large-statement-stops-late.md) A statement that holds gigabytes stops late (open)
 
 **Stalls**
 - [610](610-the-verdict-on-hung-disks.md) The check's verdict on hung disks depended on chance
@@ -351,3 +424,20 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [626](626-the-promises-checked-again.md) The promises, checked again
 - [627](627-a-hung-disk-passed-for-work.md) The wait for a hung disk passed for work
 - [628](628-a-plan-that-came-late.md) A plan that came late was not tried again
+- [710](710-a-large-catalog-whose-reads-hang.md) A large catalog on a disk whose reads hang
+- [711](711-a-commit-outlasted-its-timeout.md) A commit outlasted its timeout
+- [712](712-late-errors-while-most-disks-hung.md) Errors came late while most disks hung
+- [713](713-a-commit-with-a-deadline-of-its-own.md) A commit had a deadline of its own
+- [714](714-a-node-that-hardly-runs.md) A node that hardly ran answered its clients late
+- [715](715-detours-that-outlived-their-relays.md) Detours outlived their relays
+- [716](716-the-queue-began-an-outage-afresh.md) The queue began an outage afresh
+- [717](717-locks-held-during-a-spill.md) Locks were held during a spill
+- [718](718-twenty-seconds-for-a-lone-disk.md) A lone node's hung disk missed the 20 seconds
+- [719](719-the-long-waits-measured-again.md) The waits of 9 to 15 seconds, measured again
+- [720](720-one-lucky-copy.md) One lucky copy made a write wait for a crowded link
+- [721](721-a-flight-commit-was-canceled-unasked.md) A commit over Flight was canceled unasked
+- [722](722-a-stopped-commit-left-its-intent-open.md) A stopped commit left its intent open
+- [723](723-a-node-waited-for-its-own-answer.md) A node waited for its own answer
+- [724](724-a-commit-kept-too-much-time-for-giving-up.md) A commit kept too much time for giving up
+- [725](725-slow-answers-added-up.md) Slow answers of the catalog added up
+- [726](726-three-stalls-that-are-left.md) Three stalls that are left
