@@ -124,9 +124,20 @@ impl Probe {
             {
                 Verdict::Same
             }
+            (Ok((Type::NUMERIC, Some(expected))), Ok((Type::NUMERIC, Some(actual))))
+                if self.may_nearly_tie() && are_neighbours(expected, actual) =>
+            {
+                Verdict::Excused("PostgreSQL rounds a power wrongly that is nearly halfway")
+            }
             (Ok(expected), Ok(actual)) if expected == actual => Verdict::Same,
             _ => Verdict::Failed("wrong answer".into(), format!("{actual:?} for {expected:?}")),
         }
+    }
+
+    /// `(1 + 1e-18) ^ 2.5` is within 1e-35 of halfway between two results. PostgreSQL computes only eight more digits than it keeps.
+    fn may_nearly_tie(&self) -> bool {
+        let has = |parts: [&str; 2]| parts.iter().any(|part| self.sql.contains(part));
+        has(["power(", " ^ "]) && has(["1.000000000000000001)", "0.999999999999999999)"]) && self.sql.contains(".5)")
     }
 
     /// With PostgreSQL's answer, in the form of the files in tests/sql.
@@ -147,6 +158,12 @@ fn agree(of: &Type, expected: &str, actual: &str) -> bool {
         Type::FLOAT8 => expected.parse::<f64>().ok() == actual.parse().ok(),
         _ => expected == actual,
     }
+}
+
+/// Whether two numerics of one scale differ by one in their last place.
+fn are_neighbours(a: &str, b: &str) -> bool {
+    let units = |text: &str| text.replace('.', "").parse::<i128>().ok();
+    a.len() == b.len() && units(a).zip(units(b)).is_some_and(|(a, b)| a.abs_diff(b) == 1)
 }
 
 fn expand(template: &str, dice: &Dice) -> String {
