@@ -175,6 +175,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [353](353-faults-that-ci-never-reached.md) Faults that CI never reached
 - [354](354-an-exception-without-a-cause.md) An exception without a cause
 - [355](355-the-promises-checked-a-third-time.md) The promises, checked a third time
+- [356](356-a-test-that-raced-the-kernel.md) A test of turns that raced the kernel
 
 **The catalog**
 - [400](400-a-second-catalog.md) A founder that founded again

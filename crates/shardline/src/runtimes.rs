@@ -142,7 +142,7 @@ fn nicer_by(steps: i32) -> impl Fn() {
 #[cfg(test)]
 mod tests {
     use std::sync::{
-        Arc,
+        Arc, Barrier,
         atomic::{AtomicU64, Ordering::Relaxed},
     };
 
@@ -152,6 +152,13 @@ mod tests {
     fn sessions_that_yield_take_turns() {
         const SESSIONS: usize = 8;
         let runtimes = Runtimes::start(1, 128 << 20).unwrap();
+        // With one thread left, the order of turns is the runtime's alone, and not the kernel's.
+        let others = Arc::new(Barrier::new(SPARE_SESSION_THREADS + 1));
+        for others in std::iter::repeat_n(others.clone(), SPARE_SESSION_THREADS) {
+            let (started, has_started) = std::sync::mpsc::sync_channel(1);
+            runtimes.session.spawn(async move { started.send(()).map(|()| others.wait()) });
+            has_started.recv().unwrap();
+        }
         let turns = Arc::new([const { AtomicU64::new(0) }; SESSIONS]);
         let session = |own: usize, turns: Arc<[AtomicU64; SESSIONS]>| async move {
             while turns[own].fetch_add(1, Relaxed) < 1000 {
@@ -163,6 +170,8 @@ mod tests {
             let sessions = (0..SESSIONS).map(|own| tokio::spawn(session(own, turns.clone())));
             futures::future::try_join_all(sessions).await.unwrap()
         };
-        assert_eq!(runtimes.session.block_on(runtimes.session.spawn(all)).unwrap(), [true; SESSIONS]);
+        let had_turns = runtimes.session.block_on(runtimes.session.spawn(all)).unwrap();
+        others.wait();
+        assert_eq!(had_turns, [true; SESSIONS]);
     }
 }
