@@ -9,3 +9,5 @@
 **Test.** That test, whose longest wait in 36 seeds is now 27.2 seconds, and `a_round_that_finds_all_holders_silent_leaves_time_to_give_up_within_the_promise` in `shards`.
 
 **Cost.** Such a commit gives 40003, and no definite error, if the catalog then needs more than 2 seconds.
+
+`a_commit_that_waits_in_vain_..` demanded five seconds whatever its round had taken, which this change made false on a busy machine. It now demands what the rule above keeps.

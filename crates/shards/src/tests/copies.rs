@@ -258,10 +258,16 @@ async fn a_commit_that_waits_in_vain_for_replicas_keeps_the_time_to_learn_that_i
     let writes = vec![(cluster.table.clone(), written)];
     let commit = cluster.nodes[0].commit_unless(&intent, cluster.all_started, writes, Vec::new(), stop);
     let error = deadline.clone().within(commit).await.unwrap_err();
-    let (left, proposed) = steps.lock()[2];
-    assert!(left >= ABORT_COMMIT_WITH, "{left:?}");
+    let (began, (left, proposed)) = {
+        let steps = steps.lock();
+        (steps[1].1, steps[2])
+    };
+    // The error is due ten seconds after that round began, so a round of more than five leaves less time, down to two seconds.
+    let kept =
+        Duration::from_secs(10).saturating_sub(proposed - began).clamp(Duration::from_secs(2), ABORT_COMMIT_WITH);
+    assert!(left >= kept, "{left:?}");
     // On a very busy machine, the catalog may really take all of that time.
-    let was_slow = error.state == SqlState::COMPLETION_UNKNOWN && proposed.elapsed() >= ABORT_COMMIT_WITH;
+    let was_slow = error.state == SqlState::COMPLETION_UNKNOWN && proposed.elapsed() >= kept;
     assert!(error.state == SqlState::SERIALIZATION_FAILURE || was_slow, "{error}");
 }
 
