@@ -20,6 +20,10 @@ A long value is a string of bytes (`model/src/long_numeric.rs`). That made most 
 **Tests.** `tests/sql/long_numerics.slt` and `tests/known_answers.rs`. The tests of expressions, of the catalog and the fuzzer lost their tolerances and compare numerics as text.
 Those of operators, storage and exchanges draw the new type too.
 
+That fuzzer ran for an hour from seed 920000, before the last few fixes, and no query of 73,000 failed. Four probes differed, none through a fault here: two took the `max` of equal values,
+and in two PostgreSQL rounded a power wrongly that was nearly halfway. The fuzzer now knows both. Shorter runs before it found [638](638-a-semi-join-merged-equal-values.md),
+[639](639-using-showed-the-right-key.md), and a grouping that never ended on keys of over 24 digits with trailing zeros.
+
 **Cost.** CPU time in milliseconds for 3 million rows on one node with two threads, the median of three runs, on a busy machine:
 
 | Query | Before | After |
