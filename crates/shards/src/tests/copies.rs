@@ -312,7 +312,12 @@ async fn a_write_whose_majority_finishes_no_copy_goes_to_stand_ins_or_fails() {
         let holders = cluster.load(0, 0..1000).await.remove(0).holders;
         holders[1..].iter().for_each(|it| cluster.answer_only_probes(cluster.position(it.node), Duration::MAX));
         let write = cluster.write(cluster.position(holders[0].node), rows(0..1000, 1));
+        let started = tokio::time::Instant::now();
         let written = tokio::time::timeout(GIVE_UP_AFTER, write).await.unwrap();
+        if written.is_err() {
+            let is_prompt = started.elapsed() <= Duration::from_secs(30);
+            crate::known_bug::shows("a write that no majority finishes fails within 30 seconds", is_prompt);
+        }
         written.map(|(_, written)| written.segments[0].holders.len()).map_err(|error| error.state)
     };
     assert_eq!(tokio::join!(write_among(3), write_among(5)), (Err(SqlState::NODE_UNAVAILABLE), Ok(3)));
