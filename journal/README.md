@@ -442,3 +442,4 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [724](724-a-commit-kept-too-much-time-for-giving-up.md) A commit kept too much time for giving up
 - [725](725-slow-answers-added-up.md) Slow answers of the catalog added up
 - [726](726-three-stalls-that-are-left.md) Three stalls that are left
+- [727](727-a-starved-leader-on-a-busy-machine.md) A starved leader on a busy machine
