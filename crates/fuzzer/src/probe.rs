@@ -136,8 +136,14 @@ impl Probe {
 
     /// `(1 + 1e-18) ^ 2.5` is within 1e-35 of halfway between two results. PostgreSQL computes only eight more digits than it keeps.
     fn may_nearly_tie(&self) -> bool {
-        let has = |parts: [&str; 2]| parts.iter().any(|part| self.sql.contains(part));
-        has(["power(", " ^ "]) && has(["1.000000000000000001)", "0.999999999999999999)"]) && self.sql.contains(".5)")
+        let halves = match self.sql.strip_prefix("SELECT power(") {
+            Some(arguments) => arguments.split_once(", "),
+            None => self.sql.split_once(" ^ "),
+        };
+        halves.is_some_and(|(base, exponent)| {
+            ["1.000000000000000001)", "0.999999999999999999)"].iter().any(|near_one| base.contains(near_one))
+                && [".5)", ".50)"].iter().any(|half| exponent.contains(half))
+        })
     }
 
     /// With PostgreSQL's answer, in the form of the files in tests/sql.
@@ -175,6 +181,16 @@ fn expand(template: &str, dice: &Dice) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_half_power_of_nearly_one_may_be_misrounded() {
+        let may_tie = |sql: &str| Probe { setting: String::new(), sql: format!("SELECT {sql}") }.may_nearly_tie();
+        assert!(may_tie("(SELECT 1.000000000000000001) ^ (1.50)"));
+        assert!(may_tie("power((0.999999999999999999), (SELECT 2.5))"));
+        assert!(!may_tie("power((2.5), (1.000000000000000001))"));
+        assert!(!may_tie("(1.000000000000000001) ^ (0.05)"));
+        assert!(!may_tie("(1.000000000000000001) * (1.5)"));
+    }
 
     #[test]
     fn every_rule_is_defined_and_used() {

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Environment, builtins,
     calendar::{self, DAY_MICROS},
-    decimal, fold,
+    decimal, evaluate_constant, facts, fold,
 };
 
 /// Where it can, it converts a constant and leaves the column bare, because scans prune by bare columns.
@@ -97,6 +97,8 @@ pub fn in_list(value: Expr, list: Vec<Expr>, environment: &Environment) -> Resul
                 Some(set) => set.push(right),
                 None => sets.push(vec![left, right]),
             },
+            // PostgreSQL computes the constants of a list first, so a match with another item hides no error.
+            [left, right] if always_fails(&right) => return Ok(left.compare(Comparison::Equal, right)),
             [left, right] => others.push(left.compare(Comparison::Equal, right)),
         }
     }
@@ -105,4 +107,11 @@ pub fn in_list(value: Expr, list: Vec<Expr>, environment: &Environment) -> Resul
     };
     let mut tests: Vec<_> = sets.into_iter().map(test).chain(others).collect();
     Ok(if tests.len() == 1 { tests.remove(0) } else { Expr::call(Function::Or, tests, Type::Boolean) })
+}
+
+/// Whether it is a constant that has no value, such as `1 / 0`.
+fn always_fails(expr: &Expr) -> bool {
+    expr.columns().is_empty()
+        && !facts::is_volatile(expr)
+        && evaluate_constant(expr).is_err_and(|error| error.state.as_str().starts_with("22"))
 }
