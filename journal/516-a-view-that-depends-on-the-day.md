@@ -10,4 +10,4 @@
 
 **Cost.** Such a view's statement is some 50 bytes longer.
 
-**What stays.** A constant that fails for another user, and a view that has become too large to read, still cannot be bound again. The backup names them. Mending that takes a statement which carries a view's columns and is not bound at all.
+**What stays.** A constant that fails for another user, and a view that has become too large to read, still cannot be bound again. The backup names them. [518](518-a-view-that-cannot-be-bound-again.md) mended that.

@@ -9,7 +9,6 @@ use crate::{
     files::tool,
     gauge::Gauge,
     harness::{Client, Cluster, eventually},
-    known_bug,
     memory::{REFERENCE, SMALLEST, list},
 };
 
@@ -387,13 +386,41 @@ async fn a_view_that_could_not_be_made_today_is_restored() {
 }
 
 #[tokio::test]
-async fn a_view_that_only_some_users_can_read_is_named_and_can_be_left_out() {
+async fn a_view_that_only_some_users_can_read_is_restored() {
     let cluster = Cluster::start_with(1, REFERENCE).await;
-    cluster.connect(1).await.run("CREATE VIEW v AS SELECT 1 AS a LIMIT length(current_user) - 1").await;
-    let saved = tool(&cluster, &["backup", "all"]).await;
-    known_bug::shows("every view can be backed up", saved.is_ok());
-    assert!(saved.unwrap_err().contains("--without '\"public\".\"v\"'"));
-    tool(&cluster, &["backup", "saved", "--without", "v"]).await.unwrap();
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT generate_series(1, 20) AS n").await;
+    let queries = [
+        "SELECT n FROM t ORDER BY n LIMIT length(current_user) - 1",
+        "SELECT n FROM v0, (VALUES (1 / length(current_database()))) AS one",
+        "SELECT * FROM generate_series(1, 20, length(current_user)) AS n",
+        "SELECT ntile(length(current_user)) OVER (ORDER BY n) AS n FROM v0",
+        "SELECT count(*) OVER (ORDER BY n RANGE length(current_user) - 1 PRECEDING) AS n FROM t",
+    ];
+    client.run(&list(5, "; ", |at| format!("CREATE VIEW v{at} AS {}", queries[at]))).await;
+    client.run("ALTER TABLE t RENAME TO renamed").await;
+    let all = list(5, " UNION ALL ", |at| format!("SELECT {at}, n FROM v{at}"));
+    comes_back(&cluster, REFERENCE, &format!("{all} ORDER BY 1, 2")).await;
+    tool(&cluster, &["backup", "others", "--without", "v3"]).await.unwrap();
+    tool(&cluster, &["restore", "saved", "--check", "--without", "v0"]).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_view_that_nobody_can_read_for_now_is_restored_and_works_once_it_is_mended() {
+    let (old, new) = tokio::join!(Cluster::start_with(1, REFERENCE), Cluster::start_with(1, REFERENCE));
+    let (before, after, small) = (old.connect(1).await, new.connect(1).await, "VIEW beneath AS SELECT 1 AS n");
+    let many = list(40, " UNION ALL ", |_| "SELECT n FROM beneath".into());
+    before.run(&format!("CREATE {small}; CREATE VIEW above AS {many}; CREATE VIEW top AS SELECT * FROM above")).await;
+    before.run(&format!("CREATE OR REPLACE VIEW beneath AS SELECT length('{}') AS n", "x".repeat(200_000))).await;
+    assert_eq!(before.state("SELECT * FROM top").await, "54001");
+    tool(&old, &["backup", "saved"]).await.unwrap();
+    tool(&new, &["restore", old.dir().join("saved").to_str().unwrap()]).await.unwrap();
+    let definitions = "SELECT statement FROM shardline.definitions ORDER BY 1";
+    assert_eq!(after.rows(definitions).await, before.rows(definitions).await);
+    assert_eq!(after.state("CREATE VIEW another AS SELECT * FROM top").await, "54001");
+    assert_eq!(after.state("DROP VIEW beneath").await, "2BP01");
+    after.run(&format!("CREATE OR REPLACE {small}")).await;
+    assert_eq!(after.row("SELECT sum(n) FROM top").await, "40");
 }
 
 #[tokio::test]

@@ -60,6 +60,41 @@ async fn a_link_does_not_lead_into_a_table_with_a_log() {
     }
 }
 
+#[tokio::test]
+async fn what_would_lose_or_double_rows_is_refused() {
+    let cluster = Cluster::start(1).await;
+    cluster.connect(1).await.run("CREATE TABLE t (id integer, name text)").await;
+    put(&cluster, "quotes.tsv", "id\tname\n1\t12\" pipe\n2\tnut\n3\t5\" nail\n");
+    put(&cluster, "empty.csv.gz", "");
+    for name in ["days/monday/a.csv", "stream/a.csv", "stream/_spark_metadata/0"] {
+        put(&cluster, name, "id\n1\n");
+    }
+    symlink("monday", cluster.dir().join("days/latest")).unwrap();
+    let cases: [(&[&str], _); 5] = [
+        (&["quotes.tsv"], "quotes.tsv, line 2: a quote in the middle"),
+        (&["empty.csv.gz"], "cut short"),
+        (&["days"], "days/latest/a.csv would be loaded twice"),
+        (&["days/monday", "days/monday/a.csv"], "loaded twice"),
+        (&["stream"], "a Spark stream"),
+    ];
+    for (sources, expected) in cases {
+        let complaint = tool(&cluster, &[&["load", "t"], sources].concat()).await.unwrap_err();
+        assert!(complaint.contains(expected), "{complaint}");
+    }
+}
+
+#[tokio::test]
+async fn data_under_a_hidden_name_is_not_passed_over_in_silence() {
+    let cluster = Cluster::start(1).await;
+    for name in ["in/a.csv", "in/_2024.csv", "in/_old/a.csv", "in/_SUCCESS", "in/.a.csv.crc"] {
+        put(&cluster, name, "id\n1\n");
+    }
+    let mut load = shardline();
+    let output = load.args(["load", "t", "in", "--create", "--dry-run"]).current_dir(cluster.dir()).output().await;
+    let said = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(said.contains("passed over in/_2024.csv and 1 more"), "{said}");
+}
+
 /// Answers one request to a bucket called `lake` that has these objects.
 async fn serve(stream: TcpStream, objects: &[(&str, &str)]) -> std::io::Result<()> {
     let mut lines = BufReader::new(stream).lines();

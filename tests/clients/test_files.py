@@ -1,17 +1,22 @@
 """`shardline load`, `export`, `backup` and `restore` with other programs' files, with S3 and with TLS."""
 
+import contextlib
 import datetime as dt
 import gzip
+import http.client
+import http.server
 import os
 import pty
 import subprocess
 import sys
+import threading
 import uuid
 from decimal import Decimal
 
 import boto3
 import deltalake
 import duckdb
+import pandas
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -44,6 +49,36 @@ def s3():
     client.create_bucket(Bucket="lake")
     yield client, {"AWS_ENDPOINT_URL": url, "AWS_ACCESS_KEY_ID": "k", "AWS_SECRET_ACCESS_KEY": "s"}
     server.stop()
+
+
+@contextlib.contextmanager
+def gateway(aws, answer):
+    """Gives variables that lead to S3 through `answer(request, send)`. That returns what `send` does, or a status and a body."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def send(self, parameters=""):
+            with contextlib.closing(http.client.HTTPConnection(aws["AWS_ENDPOINT_URL"].removeprefix("http://"))) as server:
+                server.request(self.command, self.path + parameters, self.body, dict(self.headers))
+                response = server.getresponse()
+                return response.status, response.read(), *response.getheaders()
+
+        def do_GET(self):
+            self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            status, body, *headers = answer(self, self.send)
+            self.send_response(status)
+            for header in headers:
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_HEAD = do_PUT = do_DELETE = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield {**aws, "AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.server_port}"}
+        finally:
+            server.shutdown()
 
 
 def test_duckdb_and_pyarrow_read_an_export(cluster, tmp_path):
@@ -177,6 +212,99 @@ def test_an_iceberg_table_is_refused_with_advice_that_works(cluster, tmp_path):
     complaint = complaint.replace("CATALOG", "lake").replace("SCHEMA.TABLE", "shop.sales")
     loaded = load_as_advised(cluster, "iceberg", complaint, tmp_path, PYICEBERG_CATALOG__LAKE__URI=uri)
     assert loaded == [(1, "a"), (3, "c")]
+
+
+def test_an_iceberg_table_is_known_by_its_files_when_they_lie_far_from_its_log(cluster, tmp_path):
+    uri, batch = f"sqlite:///{tmp_path}/catalog.db", pa.table({"id": [1, 2, 3], "name": ["a", "b", "c"]})
+    catalog = load_catalog("lake", uri=uri, warehouse=f"file://{tmp_path}/lake")
+    catalog.create_namespace("shop")
+    table = catalog.create_table("shop.sales", batch.schema, properties={"write.data.path": f"file://{tmp_path}/far"})
+    table.append(batch)
+    table.delete("id = 2")
+    complaint = shardline(cluster, "load", "outside", tmp_path / "far", "--create", fails=True)
+    complaint = complaint.replace("CATALOG", "lake").replace("SCHEMA.TABLE", "shop.sales")
+    loaded = load_as_advised(cluster, "outside", complaint, tmp_path, PYICEBERG_CATALOG__LAKE__URI=uri)
+    assert loaded == [(1, "a"), (3, "c")]
+    shardline(cluster, "load", "outside", tmp_path / "far", "--truncate", "--plain-files")
+    assert rows(cluster, "SELECT count(*) FROM outside") == [(5,)]
+
+
+def test_a_delta_table_whose_log_may_not_be_listed_is_refused(cluster, s3, tmp_path):
+    (client, aws), path = s3, tmp_path / "delta"
+    deltalake.write_deltalake(path, pa.table({"id": [1, 2]}))
+    deltalake.DeltaTable(path).delete("id = 2")
+    names = [f"guarded/{file.name}" for file in path.glob("*.parquet")]
+    for name in [*names, "guarded/sales.parquet"]:
+        client.upload_file(str(next(path.glob("*.parquet"))), "lake", name)
+
+    with gateway(aws, lambda request, send: (403, b"") if "list-type" in request.path else send()) as guarded:
+        load = ["load", "guarded", *(f"s3://lake/{name}" for name in names), "--create"]
+        assert "may not list s3://lake/guarded to see" in shardline(cluster, *load, fails=True, **guarded)
+        shardline(cluster, *load, "--plain-files", **guarded)
+        shardline(cluster, "load", "guarded", "s3://lake/guarded/sales.parquet", **guarded)
+
+
+def test_a_page_that_is_no_listing_does_not_end_one(cluster, s3):
+    client, aws = s3
+    for n in range(5):
+        client.put_object(Bucket="lake", Key=f"paged/{n}.csv", Body=f"id\n{n}\n")
+
+    def answer(request, send):
+        if "continuation-token" in request.path:
+            return 200, b"<Error><Code>InternalError</Code></Error>"
+        return send("&max-keys=2" if "list-type" in request.path else "")
+
+    with gateway(aws, answer) as paged:
+        shardline(cluster, "load", "paged", "s3://lake/paged", "--create", **paged)
+    assert rows(cluster, "SELECT id FROM paged ORDER BY id") == [(n,) for n in range(5)]
+
+
+def test_a_backup_knows_its_own_objects_when_answers_are_lost(start_cluster, s3):
+    (client, aws), alone, seen = s3, start_cluster(nodes=1), set()
+    rows(alone, "CREATE TABLE t AS SELECT 1 AS n")
+
+    def answer(request, send):
+        if "rival" in request.path and request.command == "PUT":
+            client.put_object(Bucket="lake", Key=request.path.removeprefix("/lake/"), Body=request.body)
+        outcome = send()
+        is_lost = request.command == "PUT" and request.path not in seen
+        seen.add(request.path)
+        return (500, b"") if is_lost else outcome
+
+    with gateway(aws, answer) as lossy:
+        shardline(alone, "backup", "s3://lake/lossy", **lossy)
+        assert "exists already" in shardline(alone, "backup", "s3://lake/rival", fails=True, **lossy)
+    shardline(alone, "restore", "s3://lake/lossy", "--check", **aws)
+    client.head_object(Bucket="lake", Key="rival/0001-t/part-00001.parquet")
+
+
+def test_parquet_that_would_lose_rows_or_a_column_is_refused(cluster, tmp_path):
+    rows(cluster, "CREATE TABLE whole (id bigint, n bigint)")
+    path = tmp_path / "a.parquet"
+
+    def written(table, **options):
+        pq.write_table(pa.table(table), path, **options)
+        return path.read_bytes()
+
+    for options in {}, {"write_page_index": True}:
+        path.write_bytes(written({"id": [1, 2, 3]}, **options) + written({"id": [4, 5, 6]}, **options))
+        assert "joined end to end" in shardline(cluster, "load", "whole", path, fails=True)
+    frame = pandas.DataFrame({"n": [7, 8]}, index=pandas.RangeIndex(10, 12, name="id"))
+    frame.to_parquet(path)
+    assert 'its index "id"' in shardline(cluster, "load", "whole", path, fails=True)
+    frame.to_parquet(path, index=True)
+    shardline(cluster, "load", "whole", path)
+    assert rows(cluster, "SELECT * FROM whole ORDER BY id") == [(10, 7), (11, 8)]
+
+
+def test_dictionaries_of_any_type_are_loaded(cluster, tmp_path):
+    # Each of these reads as a length and that many bytes, too.
+    codes = pa.array([b"\1\0\0\0a\1\0\0", b"\0b\0\0\0\0\0\0"], pa.binary(8))
+    prices = pa.array([Decimal("1.5"), None], pa.decimal128(5, 1))
+    table = pa.table({"id": [1, 2], "code": codes.dictionary_encode(), "price": prices.dictionary_encode()})
+    pq.write_table(table, tmp_path / "a.parquet")
+    shardline(cluster, "load", "coded", tmp_path, "--create")
+    assert rows(cluster, "SELECT * FROM coded ORDER BY id") == [tuple(row.values()) for row in table.to_pylist()]
 
 
 def test_passwords_rights_and_certificates_are_checked(start_cluster, tmp_path):

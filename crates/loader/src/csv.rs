@@ -62,8 +62,11 @@ impl CsvFile {
     pub fn open(file: &File, dialect: &Dialect, progress: ProgressBar) -> Result<Option<Self>> {
         let name = file.location.to_string();
         let options = dialect.options(&name);
+        let is_compressed = [".gz", ".zst"].iter().any(|end| name.to_lowercase().ends_with(end));
+        ensure!(file.bytes > 0 || !is_compressed, "{name} is cut short: even with no rows it would not be empty");
         let text = text(file.reader(progress)).with_context(|| format!("cannot read {name}"))?;
-        let mut chunks = Chunks { name, text, lines: Some(Lines::of_file(&options)), first: None };
+        let mut chunks =
+            Chunks { name, text, delimiter: options.delimiter, lines: Some(Lines::of_file(&options)), first: None };
         let Some(mut first) = chunks.next().transpose()? else { return Ok(None) };
 
         // A column may be called what stands for NULL, so here nothing does.
@@ -113,12 +116,29 @@ fn text(bytes: impl Read + 'static) -> Result<Box<dyn BufRead>> {
 pub struct Chunks {
     name: String,
     text: Box<dyn BufRead>,
+    delimiter: u8,
     /// None once the file has ended.
     lines: Option<Lines>,
     first: Option<Chunk>,
 }
 
 impl Chunks {
+    /// COPY lets quotes open anywhere. So `12" pipe` in one row and `5" nail` in a later one would make a single value
+    /// of all rows between them.
+    fn check_quotes(&self, chunk: &Chunk) -> Result<()> {
+        for range in &chunk.lines {
+            let line = &chunk.bytes[range.clone()];
+            ensure!(
+                !(line.contains(&b'\n') && has_stray_quotes(line, self.delimiter)),
+                "{}, line {}: a quote in the middle of a field would join this line with later ones. Put the whole \
+                 field in quotes, and double those within it",
+                self.name,
+                chunk.line_number(range.start)
+            );
+        }
+        Ok(())
+    }
+
     fn read(&mut self) -> Result<Option<Chunk>> {
         while let Some(lines) = &mut self.lines {
             if let Some(chunk) = lines.next_chunk().map_err(explained)? {
@@ -142,9 +162,46 @@ impl Iterator for Chunks {
     type Item = Result<Chunk>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.first
-            .take()
-            .map(Ok)
-            .or_else(|| self.read().with_context(|| format!("cannot read {}", self.name)).transpose())
+        self.first.take().map(Ok).or_else(|| {
+            let read = self.read().with_context(|| format!("cannot read {}", self.name)).transpose()?;
+            Some(read.and_then(|chunk| self.check_quotes(&chunk).map(|()| chunk)))
+        })
+    }
+}
+
+/// Whether a quote that encloses a line end opens or closes in the middle of its field.
+fn has_stray_quotes(line: &[u8], delimiter: u8) -> bool {
+    let parts: Vec<_> = line.split(|&byte| byte == b'"').collect();
+    // Every other part is in quotes. A field's parts have nothing between them, where a quote was doubled.
+    let (mut opens_at_start, mut spans_lines) = (true, false);
+    for (at, part) in parts.iter().enumerate() {
+        if at % 2 == 1 {
+            spans_lines |= part.contains(&b'\n');
+        } else if !part.is_empty() {
+            if spans_lines && !(opens_at_start && ends_field(part.iter(), delimiter)) {
+                return true;
+            }
+            (opens_at_start, spans_lines) = (ends_field(part.iter().rev(), delimiter), false);
+        }
+    }
+    spans_lines && !opens_at_start
+}
+
+/// Blanks may stand between a quote and its delimiter.
+fn ends_field<'a>(mut bytes: impl Iterator<Item = &'a u8>, delimiter: u8) -> bool {
+    bytes.find(|&&byte| byte == delimiter || byte != b' ').is_none_or(|&byte| byte == delimiter)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::has_stray_quotes;
+
+    #[test]
+    fn only_quotes_around_a_whole_field_may_join_lines() {
+        let sound = ["~a\nb~", "1,~a\nb~,2", "~~~a~~\n~~~,~~", "1, ~a\nb~ ,2", "x~y~z,~a\nb~,x~y~z", "~a\n~,~\nb~"];
+        let stray = ["12~ a\n5~ b", "1,12~\n2,5~", "1,~a\n2,5~ b", "~a~b~\n~", "1,~a\n2,~b~c~", "~a\nb~,1~\n2~"];
+        for line in sound.iter().chain(&stray) {
+            assert_eq!(has_stray_quotes(line.replace('~', "\"").as_bytes(), b','), stray.contains(line), "{line}");
+        }
     }
 }

@@ -123,6 +123,10 @@ impl Made {
 }
 
 impl Schema for Made {
+    fn is_being_restored(&self) -> bool {
+        true
+    }
+
     fn has_schema(&self, name: &str) -> bool {
         name == PUBLIC || self.schemas.contains(name)
     }

@@ -1,6 +1,6 @@
 //! `shardline load`.
 
-use std::{collections::HashSet, sync::Arc, time::Instant};
+use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -19,7 +19,7 @@ use crate::{
     send::{FOOTERS_AHEAD, Sender, check_folders},
     skew,
     store::{File, Format, Location, Place},
-    table_formats,
+    table_formats::Ancestors,
 };
 
 /// Each holds some megabytes, and has its chunks judged on all threads.
@@ -50,6 +50,9 @@ pub struct Load {
     /// [default: by each file's name]
     #[arg(long)]
     format: Option<Format>,
+    /// Load Parquet that is written as the files of Iceberg, Hudi or Delta Lake are, if it is in no table that can be seen
+    #[arg(long)]
+    plain_files: bool,
     /// The time zone of timestamps that name none
     #[arg(long, value_name = "ZONE", default_value = "UTC")]
     time_zone: String,
@@ -117,29 +120,39 @@ impl Load {
             connection.run(&format!("TRUNCATE {}", sql::quote_full_name(&table.name))).await?;
         }
         let progress = byte_bar(format!("loading {name}"), bytes);
-        let sender = Sender { table, dialect: self.dialect.clone(), time_zone, jobs: self.jobs.into(), progress };
+        let sender = Sender {
+            table,
+            dialect: self.dialect.clone(),
+            time_zone,
+            jobs: self.jobs.into(),
+            are_plain: self.plain_files,
+            progress,
+        };
         sender.send(connection, files).await
     }
 
     async fn files(&self) -> Result<Vec<(File, Format)>> {
-        let (mut all, mut checked) = (Vec::new(), HashSet::new());
+        let (mut all, mut ancestors) = (Vec::new(), Ancestors::default());
         for source in &self.sources {
             let location = Location::parse(source)?;
-            table_formats::check_ancestors(&location, &mut checked).await?;
+            ancestors.check(&location).await?;
             let files = location.files().await?;
             ensure!(!files.is_empty(), "there are no files at {source}");
             for file in files {
                 // A link in the folder may lead into a table.
                 if let Place::Local(_) = file.location.place {
-                    table_formats::check_ancestors(&file.location, &mut checked).await?;
+                    ancestors.check(&file.location).await?;
                 }
                 let Some(format) = self.format.or_else(|| Format::of(&file.location.to_string())) else {
                     bail!("cannot tell by its name whether {} is CSV or Parquet. Say --format", file.location);
                 };
+                if format == Format::Parquet && !self.plain_files {
+                    ancestors.check_unlisted(&file.location)?;
+                }
                 all.push((file, format));
             }
         }
-        Ok(all)
+        check_once(&all).map(|()| all)
     }
 
     async fn definition(&self, files: &[(File, Format)]) -> Result<String> {
@@ -172,6 +185,20 @@ impl Load {
         }
         Ok(columns.into_iter().map(|(name, guess)| (name, guess.ty())).collect())
     }
+}
+
+/// Refuses a file that is reached twice, as through a link `latest`, unless it was named twice in the same way.
+fn check_once(files: &[(File, Format)]) -> Result<()> {
+    let mut seen = HashMap::new();
+    for (file, _) in files {
+        let Some(earlier) = seen.insert(file.location.identity(), file) else { continue };
+        let (first, second) = (earlier.location.to_string(), file.location.to_string());
+        ensure!(
+            first == second && earlier.below.is_empty() && file.below.is_empty(),
+            "the rows of {first} would be loaded twice, since it is reached again as {second}. Name sources that do not overlap"
+        );
+    }
+    Ok(())
 }
 
 fn infer_file(file: &File, dialect: &Dialect, progress: ProgressBar, jobs: usize) -> Result<Vec<(String, Guess)>> {

@@ -26,8 +26,8 @@ pub fn is_hidden(name: &str) -> bool {
 }
 
 /// The files in the folder and below it, by their paths below it. It follows links, and fails on whatever it cannot read.
-/// Of hidden names it enters only the folders in `also`.
-pub fn walk(folder: &Path, also: &[&str]) -> Result<Vec<(PathBuf, Metadata)>> {
+/// Of hidden names it enters only the folders in `also`. It adds the others to `hidden`, each folder with a last `/`.
+pub fn walk(folder: &Path, also: &[&str], hidden: &mut Vec<String>) -> Result<Vec<(PathBuf, Metadata)>> {
     let (mut files, mut unvisited) = (Vec::new(), vec![(PathBuf::new(), Vec::new())]);
     while let Some((below, mut above)) = unvisited.pop() {
         let here = folder.join(&below);
@@ -39,6 +39,7 @@ pub fn walk(folder: &Path, also: &[&str]) -> Result<Vec<(PathBuf, Metadata)>> {
             let name = entry.with_context(unlisted)?.file_name();
             let (path, shown) = (here.join(&name), name.to_string_lossy());
             if is_hidden(&shown) && !also.contains(&&*shown) {
+                hidden.push(format!("{}{}", below.join(&name).display(), if path.is_dir() { "/" } else { "" }));
                 continue;
             }
             match fs::metadata(&path).with_context(|| format!("cannot read {}", path.display()))? {

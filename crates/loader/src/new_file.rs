@@ -1,9 +1,18 @@
 //! Writing a file, which never takes the place of another.
 
-use std::{io::Write, mem, path::PathBuf, sync::Arc};
+use std::{
+    hash::{BuildHasher, RandomState},
+    io::Write,
+    mem,
+    path::PathBuf,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail};
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, buffered::BufWriter, path::Path};
+use object_store::{
+    Attribute, Attributes, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, buffered::BufWriter,
+    path::Path,
+};
 use tokio::{io::AsyncWriteExt, task::block_in_place};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -70,7 +79,7 @@ impl NewFile {
             }
             Sink::S3 { store, path, held, parts } => {
                 // An upload in parts cannot be made conditional, so there an empty object claims the name.
-                if let Err(error) = store.put_opts(&path, held.into(), PutMode::Create.into()).await {
+                if let Err(error) = create(&store, &path, held).await {
                     abort(parts).await;
                     match error {
                         object_store::Error::AlreadyExists { .. } => bail!("{} exists already", self.location),
@@ -90,6 +99,19 @@ impl NewFile {
         if let Sink::S3 { parts, .. } = self.sink {
             abort(parts).await;
         }
+    }
+}
+
+/// A request whose answer is lost may have made the object, and its repetition then finds the name taken. Another
+/// writer's object may have the same bytes, so ours is known by a random mark.
+async fn create(store: &Arc<dyn ObjectStore>, path: &Path, bytes: Vec<u8>) -> object_store::Result<()> {
+    let (key, mark) = (Attribute::Metadata("shardline-writer".into()), RandomState::new().hash_one(()).to_string());
+    let attributes = Attributes::from_iter([(key.clone(), mark.clone())]);
+    let options = PutOptions { mode: PutMode::Create, attributes, ..Default::default() };
+    let Err(error) = store.put_opts(path, bytes.into(), options).await else { return Ok(()) };
+    match store.get_opts(path, GetOptions { head: true, ..Default::default() }).await {
+        Ok(found) if found.attributes.get(&key).is_some_and(|value| **value == *mark) => Ok(()),
+        _ => Err(error),
     }
 }
 

@@ -2,12 +2,12 @@
 
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::{
     array::{ArrayRef, RecordBatch},
     datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit},
 };
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use formats::columns::{self, TYPE_KEY};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use model::{BATCH_BYTES, TableColumn, Type};
@@ -32,11 +32,20 @@ use crate::store::File;
 /// A writer holds a row group in memory, and so does a reader.
 const ROW_GROUP_BYTES: usize = 32 << 20;
 
+/// Rows that compress well would otherwise make a row group of gigabytes.
+const ROW_GROUP_PLAIN_BYTES: usize = 256 << 20;
+
 /// Most footers are shorter, and so take one request.
 const FOOTER_BYTES: usize = 64 << 10;
 
 /// Few, since a row may be far larger than its footer says.
 const BATCH_ROWS: usize = 1024;
+
+/// What stands where one file ends and the next begins.
+const SEAM: &[u8] = b"PAR1PAR1";
+
+/// Some writers leave a little between their last column and their footer that the footer does not locate.
+const UNLISTED_BYTES: u64 = 1 << 20;
 
 const COLUMNS_FETCHED_AT_ONCE: usize = 8;
 
@@ -57,6 +66,7 @@ impl ParquetFile {
 
     async fn read_footer(mut file: File) -> Result<Self> {
         let found = ArrowReaderMetadata::load_async(&mut file, ArrowReaderOptions::new()).await?;
+        check_single(&file, found.metadata()).await?;
         let (mut fields, mut columns, mut array_types) = (Vec::new(), Vec::new(), Vec::new());
         for (field, node) in found.schema().fields().iter().zip(found.parquet_schema().root_schema().get_fields()) {
             let (mut field, info) = (Field::clone(field), node.get_basic_info());
@@ -64,6 +74,7 @@ impl ParquetFile {
             if info.converted_type() == ConvertedType::INTERVAL {
                 bail!("column {name} is a Parquet INTERVAL, whose months cannot be read. Write it as text");
             }
+            field.set_data_type(read_as(field.data_type()));
             // Spark's old timestamps. Counted in nanoseconds, the year 9999 would wrap around.
             if node.is_primitive() && node.get_physical_type() == Physical::INT96 {
                 let zone = if let DataType::Timestamp(_, zone) = field.data_type() { zone.clone() } else { None };
@@ -78,9 +89,25 @@ impl ParquetFile {
             array_types.push(array_type);
             fields.push(field);
         }
+        if let Some(name) = range_index(found.metadata()).filter(|name| columns.iter().all(|it| it.name != *name)) {
+            bail!(
+                "pandas has stored its index \"{name}\" as a range, and not as a column. Write the file with \
+                 index=True, or with index=False to do without it"
+            );
+        }
         let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
         let metadata = ArrowReaderMetadata::try_new(found.metadata().clone(), options)?;
         Ok(Self { file, columns, array_types, metadata })
+    }
+
+    /// Whether it is written as the files of a table with a log are. Iceberg numbers its columns, as do DuckLake and
+    /// Paimon, and Hudi adds some. Files of Protobuf or Thrift records have numbers too, as have those of old Arrow.
+    pub fn may_belong_to_table(&self) -> bool {
+        let (footer, nodes) = (self.metadata.metadata(), self.metadata.parquet_schema().root_schema().get_fields());
+        let numbers_anyway = matches!(property(footer, "writer.model.name"), Some("protobuf" | "thrift"))
+            || footer.file_metadata().created_by().is_some_and(|name| name.starts_with("parquet-cpp version"));
+        !numbers_anyway && nodes.iter().any(|node| node.get_basic_info().has_id())
+            || nodes.iter().any(|node| node.name() == "_hoodie_commit_time")
     }
 
     /// The rows of each row group, its stored bytes, and the most that reading it holds: a column may be a single page.
@@ -97,6 +124,68 @@ impl ParquetFile {
         let builder = ParquetRecordBatchStreamBuilder::new_with_metadata(self.file.clone(), self.metadata.clone());
         Ok(builder.with_row_groups(vec![group]).with_batch_size(batch_rows).build()?)
     }
+}
+
+/// The texts of one batch may take more than 2 GiB, which needs wide offsets. And the library misreads a column that
+/// was once an Arrow dictionary of fixed-width bytes, if it is asked for one again.
+fn read_as(written: &DataType) -> DataType {
+    match written {
+        DataType::Dictionary(_, values) => read_as(values),
+        DataType::Utf8 => DataType::LargeUtf8,
+        DataType::Binary => DataType::LargeBinary,
+        other => other.clone(),
+    }
+}
+
+/// Cuts a batch that is far larger than its footer suggested into some of the usual size.
+pub fn slices(batch: RecordBatch) -> Vec<RecordBatch> {
+    if batch.get_array_memory_size() <= 16 * BATCH_BYTES {
+        return vec![batch];
+    }
+    let (mut row_bytes, mut slices, mut start, mut bytes) = (vec![0; batch.num_rows()], Vec::new(), 0, 0);
+    batch.columns().iter().for_each(|array| columns::add_sizes(array, &mut row_bytes));
+    for (row, own) in row_bytes.into_iter().enumerate() {
+        bytes += own;
+        if bytes >= BATCH_BYTES || row + 1 == batch.num_rows() {
+            slices.push(batch.slice(start, row + 1 - start));
+            (start, bytes) = (row + 1, 0);
+        }
+    }
+    slices
+}
+
+/// Refuses files that were joined end to end. The last one's footer would be taken to describe the first one's bytes.
+/// Its columns then seem to end early, by as many bytes as come before its own start.
+async fn check_single(file: &File, footer: &ParquetMetaData) -> Result<()> {
+    let end = |start: Option<i64>, bytes: Option<i32>| start.unwrap_or(0).saturating_add(bytes.unwrap_or(0).into());
+    let ends = footer.row_groups().iter().flat_map(|group| group.columns()).flat_map(|column| {
+        let start = column.dictionary_page_offset().filter(|&start| start > 0).unwrap_or(column.data_page_offset());
+        [
+            start.saturating_add(column.compressed_size()),
+            end(column.bloom_filter_offset(), column.bloom_filter_length()),
+            end(column.column_index_offset(), column.column_index_length()),
+            end(column.offset_index_offset(), column.offset_index_length()),
+        ]
+    });
+    let listed_bytes = ends.fold(4, i64::max) as u64;
+    let footer_bytes = 8 + u64::from(file.range(file.bytes - 8..file.bytes - 4).await?.try_get_u32_le()?);
+    let gap_bytes = file.bytes.saturating_sub(listed_bytes + footer_bytes);
+    if gap_bytes > 0 {
+        let around = file.range(gap_bytes.saturating_sub(UNLISTED_BYTES)..gap_bytes + 4).await?;
+        let is_single = !around.windows(SEAM.len()).any(|bytes| bytes == SEAM);
+        ensure!(is_single, "it is several Parquet files that were joined end to end. Load them as they were");
+    }
+    Ok(())
+}
+
+fn property<'a>(footer: &'a ParquetMetaData, key: &str) -> Option<&'a str> {
+    footer.file_metadata().key_value_metadata()?.iter().find(|it| it.key == key)?.value.as_deref()
+}
+
+/// The name of an index of evenly spaced numbers, of which pandas stores only the ends.
+fn range_index(footer: &ParquetMetaData) -> Option<String> {
+    let frame: serde_json::Value = serde_json::from_str(property(footer, "pandas")?).ok()?;
+    frame["index_columns"].as_array()?.iter().find_map(|index| index["name"].as_str()).map(String::from)
 }
 
 fn declared(text: &str) -> Option<Type> {
@@ -137,6 +226,8 @@ pub struct ParquetWriter {
     writer: ArrowWriter<Vec<u8>>,
     schema: SchemaRef,
     types: Vec<Type>,
+    /// Of the rows in the row group that is being made, before they are encoded.
+    plain_bytes: usize,
 }
 
 impl ParquetWriter {
@@ -159,7 +250,7 @@ impl ParquetWriter {
             .with_properties(properties.build())
             .with_parquet_schema(SchemaDescriptor::new(root.into()));
         let writer = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options)?;
-        Ok(Self { writer, schema, types: columns.iter().map(|column| column.ty).collect() })
+        Ok(Self { writer, schema, types: columns.iter().map(|column| column.ty).collect(), plain_bytes: 0 })
     }
 
     /// Gives the bytes that are ready.
@@ -169,7 +260,18 @@ impl ParquetWriter {
             _ => arrow::compute::cast(array, field.data_type()),
         };
         let arrays = batch.columns().iter().zip(&self.types).zip(self.schema.fields()).map(stored);
-        self.writer.write(&RecordBatch::try_new(self.schema.clone(), arrays.collect::<Result<_, _>>()?)?)?;
+        let batch = RecordBatch::try_new(self.schema.clone(), arrays.collect::<Result<_, _>>()?)?;
+        if self.writer.in_progress_rows() == 0 {
+            self.plain_bytes = 0;
+        }
+        let groups = self.writer.flushed_row_groups().len();
+        self.writer.write(&batch)?;
+        let earlier_bytes = if self.writer.flushed_row_groups().len() == groups { self.plain_bytes } else { 0 };
+        let sizes = batch.columns().iter().map(|array| array.to_data().get_slice_memory_size());
+        self.plain_bytes = earlier_bytes + sizes.sum::<Result<usize, _>>()?;
+        if self.plain_bytes >= ROW_GROUP_PLAIN_BYTES {
+            self.writer.flush()?;
+        }
         Ok(std::mem::take(self.writer.inner_mut()))
     }
 

@@ -154,7 +154,7 @@ async fn fill(
 
 fn sender(table: Relation, progress: &ProgressBar) -> Sender {
     let (table, (dialect, time_zone)) = (Arc::new(table), Default::default());
-    Sender { table, dialect, time_zone, jobs: default_jobs().into(), progress: progress.clone() }
+    Sender { table, dialect, time_zone, jobs: default_jobs().into(), are_plain: true, progress: progress.clone() }
 }
 
 fn check_count(saved: &SavedTable, rows: u64) -> Result<()> {

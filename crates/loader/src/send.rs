@@ -21,8 +21,9 @@ use crate::{
     connection::{Connection, Relation, refusal},
     csv::{CsvFile, Dialect},
     explained,
-    parquet::ParquetFile,
+    parquet::{ParquetFile, slices},
     store::{File, Format},
+    table_formats,
 };
 
 /// Files or row groups that are open beside the one that is being sent, and the pieces that each may have ready.
@@ -70,6 +71,8 @@ pub struct Sender {
     pub dialect: Dialect,
     pub time_zone: TimeZone,
     pub jobs: usize,
+    /// The files are known to belong to no table with a log.
+    pub are_plain: bool,
     pub progress: ProgressBar,
 }
 
@@ -143,7 +146,7 @@ impl Sender {
                 let (parquet, progress) = (parquet.clone(), self.progress.clone());
                 let read = move |pieces: &Pieces| {
                     let _held = held;
-                    parquet.read(group, first, pieces, |done| progress.inc(bytes * done / rows.max(1)))
+                    parquet.read(group, first, rows, pieces, |done| progress.inc(bytes * done / rows.max(1)))
                 };
                 start(&readers, read).await?;
                 first += rows;
@@ -189,6 +192,9 @@ impl Sender {
     }
 
     fn converter(&self, file: ParquetFile) -> Result<Converter> {
+        if !self.are_plain && file.may_belong_to_table() {
+            return table_formats::refuse_by_footer(&file.file.location);
+        }
         let names: Vec<_> = file.columns.iter().map(|column| column.name.clone()).collect();
         let (targets, name) = (self.targets(&file.file, &names)?, file.file.location.to_string());
         let environment = Environment { time_zone: self.time_zone, ..Default::default() };
@@ -254,20 +260,31 @@ struct Converter {
 }
 
 impl Converter {
-    fn read(self: Arc<Self>, group: usize, mut first: u64, pieces: &Pieces, done: impl Fn(u64)) -> Result<()> {
+    fn read(
+        self: Arc<Self>,
+        group: usize,
+        mut first: u64,
+        listed_rows: u64,
+        pieces: &Pieces,
+        done: impl Fn(u64),
+    ) -> Result<()> {
         let (mut batches, unread) = (self.file.read(group)?, || format!("cannot read {}", self.name));
         let room = Arc::new(Semaphore::new(BATCHES_AHEAD_KIB));
+        let end = first + listed_rows;
         while let Some(batch) = Handle::current().block_on(batches.try_next()).with_context(unread)? {
-            let (converter, rows) = (self.clone(), batch.num_rows() as u64);
-            let kib = (batch.get_array_memory_size() >> 10).min(BATCHES_AHEAD_KIB) as u32;
-            let held = Handle::current().block_on(room.clone().acquire_many_owned(kib))?;
-            hand_on(pieces, move || {
-                let _held = held;
-                converter.convert(&batch, first)
-            })?;
-            first += rows;
-            done(rows);
+            for batch in slices(batch) {
+                let (converter, rows) = (self.clone(), batch.num_rows() as u64);
+                let kib = (batch.get_array_memory_size() >> 10).min(BATCHES_AHEAD_KIB) as u32;
+                let held = Handle::current().block_on(room.clone().acquire_many_owned(kib))?;
+                hand_on(pieces, move || {
+                    let _held = held;
+                    converter.convert(&batch, first)
+                })?;
+                first += rows;
+                done(rows);
+            }
         }
+        ensure!(first == end, "{} is damaged: a row group has not the {listed_rows} rows that it should", self.name);
         Ok(())
     }
 
@@ -354,4 +371,41 @@ fn hand_on(pieces: &Pieces, convert: impl FnOnce() -> Result<Converted> + Send +
 
 fn received<T>(mut receiver: mpsc::Receiver<T>) -> impl Stream<Item = T> {
     stream::poll_fn(move |context| receiver.poll_recv(context))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{DictionaryArray, Int32Array, StringArray};
+    use model::{FullName, Type};
+    use parquet::{
+        arrow::{ArrowWriter, arrow_writer::ArrowWriterOptions},
+        file::properties::WriterProperties,
+    };
+
+    use super::*;
+    use crate::store::Location;
+
+    /// The footer gives the size of the long text only once, so the library is asked for hundreds of rows at a time.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn the_texts_of_one_batch_may_take_more_than_two_gib() {
+        let (dir, rows) = (tempfile::tempdir().unwrap(), 20_000);
+        let (path, values) =
+            (dir.path().join("a.parquet"), StringArray::from(vec!["x".repeat(4 << 20), String::new()]));
+        let keys = Int32Array::from_iter_values((0..rows).map(|row| i32::from(row > 512)));
+        let array: ArrayRef = Arc::new(DictionaryArray::new(keys, Arc::new(values)));
+        let batch = RecordBatch::try_from_iter([("a", array)]).unwrap();
+        let properties = WriterProperties::builder().set_dictionary_page_size_limit(usize::MAX).build();
+        let options = ArrowWriterOptions::new().with_properties(properties).with_skip_arrow_metadata(true);
+        let file = std::fs::File::create(&path).unwrap();
+        let mut writer = ArrowWriter::try_new_with_options(file, batch.schema(), options).unwrap();
+        writer.write(&batch).unwrap();
+        writer.close().unwrap();
+
+        let columns = vec![TableColumn { name: "a".into(), ty: Type::Text, not_null: false }];
+        let (table, (dialect, time_zone)) =
+            (Arc::new(Relation { name: FullName::public("t"), columns }), Default::default());
+        let sender = Sender { table, dialect, time_zone, jobs: 2, are_plain: false, progress: ProgressBar::hidden() };
+        let file = Location::parse(path.to_str().unwrap()).unwrap().file().await.unwrap().unwrap();
+        assert_eq!(sender.count(vec![(file, Format::Parquet)]).await.unwrap(), rows as u64);
+    }
 }

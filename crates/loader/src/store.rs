@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    ffi::OsString,
     fmt, fs,
     io::{self, ErrorKind, Read},
     ops::Range,
@@ -124,6 +125,14 @@ impl Location {
         }
     }
 
+    /// As `address`, but it also tells names apart that are not UTF-8.
+    pub fn identity(&self) -> OsString {
+        match &self.place {
+            Place::Local(path) => local::resolved(path).into(),
+            Place::S3(..) => self.shown.clone().into(),
+        }
+    }
+
     /// Of what is in the folder, in any order. S3 adds what is below it.
     pub fn file_names(&self) -> BoxStream<'static, Result<String>> {
         match &self.place {
@@ -163,6 +172,7 @@ impl Location {
     /// The file itself, or those in the folder and below it in the order of their names. Names that start with `_` or
     /// `.` are by custom not data. A folder with a table of Delta Lake or the like in it is refused.
     pub async fn files(&self) -> Result<Vec<File>> {
+        let mut hidden = Vec::new();
         let mut files = match (&self.place, self.file().await?) {
             (Place::Local(_), Some(file)) => return Ok(vec![file]),
             (Place::Local(path), None) if !path.exists() => Vec::new(),
@@ -172,7 +182,8 @@ impl Location {
                     let location = Self { place, shown: format!("{self}/{below}"), is_folder: false };
                     File { location, bytes: found.len(), below, tag: Some(local::tag(&found)) }
                 };
-                local::walk(path, &table_formats::LOG_FOLDERS)?.into_iter().map(file).collect()
+                let found = local::walk(path, &table_formats::LOG_FOLDERS, &mut hidden)?;
+                found.into_iter().map(file).collect()
             }
             // S3 lets an object have the name of a folder, and some tools mark each folder with an empty one.
             (Place::S3(store, path), object) => match (self.objects(store, path).await, object) {
@@ -188,15 +199,22 @@ impl Location {
         };
         files.iter().try_for_each(|file| table_formats::check_listed(self, &file.below))?;
         let is_marker = |file: &File| file.bytes == 0 && Format::of(&file.below).is_none();
-        files.retain(|file| !is_marker(file) && !file.below.split('/').any(local::is_hidden));
+        files.retain(|file| !is_marker(file));
+        hidden.extend(files.extract_if(.., |file| file.below.split('/').any(local::is_hidden)).map(|file| file.below));
+        // Markers and checksums, such as `_SUCCESS`, are not worth a word.
+        hidden.retain(|below| below.ends_with('/') || Format::of(below).is_some());
+        if let Some(first) = hidden.iter().min() {
+            let others = if hidden.len() > 1 { format!(" and {} more", hidden.len() - 1) } else { String::new() };
+            let why = "A name that starts with _ or . is loaded only if you name it";
+            crate::report(io::stderr(), format_args!("warning: passed over {self}/{first}{others}. {why}."));
+        }
         files.sort_by(|a, b| a.below.cmp(&b.below));
         Ok(files)
     }
 
     /// Those below the folder, but for the empty ones that stand for folders.
     async fn objects(&self, store: &Arc<dyn ObjectStore>, path: &Path) -> Result<Vec<File>> {
-        let listed: Vec<ObjectMeta> =
-            store.list(Some(path)).try_collect().await.with_context(|| format!("cannot list {self}"))?;
+        let listed = list(store, path).await.with_context(|| format!("cannot list {self}"))?;
         let names = || listed.iter().map(|meta| meta.location.as_ref()[path.as_ref().len()..].trim_start_matches('/'));
         let folders: BTreeSet<_> =
             names().flat_map(|name| name.match_indices('/').map(|(at, _)| &name[..at])).collect();
@@ -219,6 +237,21 @@ impl Location {
         ensure!(is_empty, "{self} is not empty");
         Ok(())
     }
+}
+
+/// S3 may answer with 200 and a body that is no listing, which the library takes for an empty last page. So we ask
+/// once more for what follows.
+async fn list(store: &Arc<dyn ObjectStore>, folder: &Path) -> Result<Vec<ObjectMeta>> {
+    let mut listed: Vec<ObjectMeta> = store.list(Some(folder)).try_collect().await?;
+    while let Some(last) = listed.iter().map(|meta| &meta.location).max().cloned() {
+        let rest: Vec<_> = store.list_with_offset(Some(folder), &last).try_collect().await?;
+        let before = listed.len();
+        listed.extend(rest.into_iter().filter(|meta| meta.location > last));
+        if listed.len() == before {
+            break;
+        }
+    }
+    Ok(listed)
 }
 
 impl fmt::Display for Location {

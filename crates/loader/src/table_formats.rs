@@ -13,8 +13,14 @@ use crate::store::Location;
 /// A folder of this name may be something else, and large. Every commit of a table leaves a file that we recognise.
 const FILES_EXAMINED: usize = 1000;
 
-pub const LOG_FOLDERS: [&str; 3] =
-    [TableFormat::Delta.log_folder(), TableFormat::Iceberg.log_folder(), TableFormat::Hudi.log_folder()];
+pub const LOG_FOLDERS: [&str; 4] = [
+    TableFormat::Delta.log_folder(),
+    TableFormat::Iceberg.log_folder(),
+    TableFormat::Hudi.log_folder(),
+    TableFormat::SparkStream.log_folder(),
+];
+
+const IF_PLAIN: &str = "If you know that all of these files are current, say --plain-files.";
 
 const READ_DELTA: &str = "\
 from deltalake import DeltaTable, QueryBuilder
@@ -29,10 +35,12 @@ enum TableFormat {
     Delta,
     Iceberg,
     Hudi,
+    /// What Spark's structured streaming writes.
+    SparkStream,
 }
 
 impl TableFormat {
-    const ALL: [Self; 3] = [Self::Delta, Self::Iceberg, Self::Hudi];
+    const ALL: [Self; 4] = [Self::Delta, Self::Iceberg, Self::Hudi, Self::SparkStream];
 
     /// The folder, directly in the table's own, that holds its log.
     const fn log_folder(self) -> &'static str {
@@ -40,6 +48,7 @@ impl TableFormat {
             Self::Delta => "_delta_log",
             Self::Iceberg => "metadata",
             Self::Hudi => ".hoodie",
+            Self::SparkStream => "_spark_metadata",
         }
     }
 
@@ -56,12 +65,26 @@ impl TableFormat {
             Self::Delta => ("a Delta Lake", python("deltalake", &READ_DELTA.replace("FOLDER", &table.address()))),
             Self::Iceberg => ("an Iceberg", python("pyiceberg", READ_ICEBERG)),
             Self::Hudi => ("a Hudi", " Spark, for example, can read the table and write it.".into()),
+            Self::SparkStream => bail!(
+                "{table} is the output of a Spark stream. Its files also hold the rows of attempts that were repeated, so \
+                 they cannot be loaded as they are.\nHave Spark read it and write plain Parquet, and load that."
+            ),
         };
         bail!(
             "{table} is {name} table. Its files also hold rows that have been updated or deleted, so they cannot be \
              loaded as they are.\nWrite its current rows as plain Parquet, and load that.{how}"
         )
     }
+}
+
+/// A table may keep its files anywhere, far from its log.
+pub fn refuse_by_footer<T>(file: &Location) -> Result<T> {
+    bail!(
+        "{file} is written as a part of a table, such as one of Iceberg or Hudi, whose files also hold rows that have \
+         been updated or deleted.\n{IF_PLAIN} Otherwise write the table's current rows as plain Parquet, and load that. \
+         For Iceberg:{}",
+        python("pyiceberg", READ_ICEBERG)
+    )
 }
 
 /// Commands for a shell that write to `rows.parquet` what `read` makes.
@@ -74,9 +97,10 @@ python3 - <<'END'
 import pyarrow, pyarrow.parquet
 {read}
 rows = pyarrow.RecordBatchReader.from_stream(rows)
-with pyarrow.parquet.ParquetWriter('rows.parquet', rows.schema) as file:
+schema = pyarrow.schema(field.remove_metadata() for field in rows.schema)
+with pyarrow.parquet.ParquetWriter('rows.parquet', schema) as file:
     for batch in rows:
-        file.write(batch)
+        file.write(batch.cast(schema))
 END"
     )
 }
@@ -105,36 +129,69 @@ fn table_of(path: &str) -> Option<(&str, TableFormat)> {
     None
 }
 
-/// Refuses a file or a folder that is a part of a table, such as a partition, or what a shell made of `table/*.parquet`.
-/// `checked` has the folders that are known to be no table, so that many files of one folder cost no more than one.
-pub async fn check_ancestors(source: &Location, checked: &mut HashSet<String>) -> Result<()> {
-    for station in source.stations() {
-        check_folders_above(&station, checked).await?;
-    }
-    Ok(())
+/// What is known of the folders above a load's sources.
+#[derive(Default)]
+pub struct Ancestors {
+    /// So that many files of one folder cost no more than one.
+    checked: HashSet<String>,
+    /// Those in which we may not look for a log. Rights to a bucket are often given for one folder only.
+    unlisted: Vec<String>,
 }
 
-async fn check_folders_above(source: &Location, checked: &mut HashSet<String>) -> Result<()> {
-    for folder in std::iter::successors(source.parent(), Location::parent) {
-        if !checked.insert(folder.address()) {
-            break;
+impl Ancestors {
+    /// Refuses a file or a folder that is a part of a table, such as a partition, or what a shell made of `table/*.parquet`.
+    pub async fn check(&mut self, source: &Location) -> Result<()> {
+        for station in source.stations() {
+            self.check_folders_above(&station).await?;
         }
-        let mut is_hidden = false;
-        for format in TableFormat::ALL {
-            let names = folder.join(format.log_folder())?.file_names().take(FILES_EXAMINED);
-            match names.try_any(|name| std::future::ready(format.is_log_file(&name))).await {
-                Ok(true) => return format.refuse(&folder),
-                Ok(false) => {}
-                // Rights to a bucket are often given for one folder only.
-                Err(error) if is_forbidden(&error) => is_hidden = true,
-                Err(error) => return Err(error).with_context(|| format!("cannot tell whether {folder} is a table")),
+        Ok(())
+    }
+
+    async fn check_folders_above(&mut self, source: &Location) -> Result<()> {
+        for folder in std::iter::successors(source.parent(), Location::parent) {
+            if !self.checked.insert(folder.address()) {
+                break;
+            }
+            let mut is_hidden = false;
+            for format in TableFormat::ALL {
+                let names = folder.join(format.log_folder())?.file_names().take(FILES_EXAMINED);
+                match names.try_any(|name| std::future::ready(format.is_log_file(&name))).await {
+                    Ok(true) => return format.refuse(&folder),
+                    Ok(false) => {}
+                    Err(error) if is_forbidden(&error) => is_hidden = true,
+                    Err(error) => {
+                        return Err(error).with_context(|| format!("cannot tell whether {folder} is a table"));
+                    }
+                }
+            }
+            if is_hidden {
+                eprintln!(
+                    "warning: you may not list {folder}, so only its files can tell whether it is a table with a log."
+                );
+                self.unlisted.push(folder.address());
             }
         }
-        if is_hidden {
-            eprintln!("warning: you may not list {folder}. It is taken to be no Delta, Iceberg or Hudi table.");
-        }
+        Ok(())
     }
-    Ok(())
+
+    /// Refuses a Parquet file that may belong to a Delta table whose log we may not list. Its footer would not tell.
+    pub fn check_unlisted(&self, file: &Location) -> Result<()> {
+        let may_hold = |folder: &&String| file.address().strip_prefix(&format!("{folder}/")).is_some_and(fits_delta);
+        let Some(folder) = self.unlisted.iter().find(may_hold) else { return Ok(()) };
+        bail!(
+            "{file} is named like a file of a Delta Lake table, and you may not list {folder} to see whether that is one. \
+             Such files also hold rows that have been updated or deleted.\n{IF_PLAIN}"
+        )
+    }
+}
+
+/// Delta Lake puts a UUID in each file's name, and keeps it in the folders of partitions or in one of two random letters.
+fn fits_delta(path: &str) -> bool {
+    let (folders, name) = path.rsplit_once('/').unwrap_or(("", path));
+    let fits =
+        |(at, byte): (usize, &u8)| if [8, 13, 18, 23].contains(&at) { *byte == b'-' } else { byte.is_ascii_hexdigit() };
+    name.as_bytes().windows(36).any(|bytes| bytes.iter().enumerate().all(fits))
+        && (folders.len() <= 2 || folders.split('/').all(|folder| folder.contains('=')))
 }
 
 /// The library gives all errors of a listing one kind, so only their text tells.

@@ -27,6 +27,11 @@ pub trait Schema {
         self.views().find(|view| view.name == *name)
     }
 
+    /// Whether the views that are made come from a backup, and so were accepted once.
+    fn is_being_restored(&self) -> bool {
+        false
+    }
+
     /// The rows of `shardline.objects(first, count)`, which only a node has.
     fn objects(&self, _first: usize, _count: usize) -> Option<SystemTable> {
         None

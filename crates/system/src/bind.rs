@@ -97,6 +97,10 @@ impl<'a> Visible<'a> {
 }
 
 impl Schema for Visible<'_> {
+    fn is_being_restored(&self) -> bool {
+        self.facts.view.snapshot.is_staged()
+    }
+
     fn has_schema(&self, name: &str) -> bool {
         self.facts.view.snapshot.has_schema(name)
     }

@@ -103,6 +103,10 @@ impl Snapshot {
         std::iter::successors(first, move |(last, _)| self.read(|objects| objects.next(kind, Some(last))))
     }
 
+    pub fn is_staged(&self) -> bool {
+        self.stage.is_some()
+    }
+
     fn is_hidden(&self, mark: &ObjectKey) -> bool {
         self.read(|objects| objects.is_hidden(mark, self.stage))
     }

@@ -184,6 +184,7 @@ impl Binder<'_> {
     /// The value of something that a plan needs as a number, such as a LIMIT.
     pub fn constant(&mut self, expr: Expr, place: &str) -> Result<Value> {
         match expr {
+            _ if self.is_outlining && expr.columns().is_empty() => Ok(Value::Null),
             Expr::Literal(value, _) => Ok(value),
             _ if !expr.columns().is_empty() => Err(Error::unsupported(format!("{place} that is not a constant"))),
             _ => {
@@ -197,7 +198,7 @@ impl Binder<'_> {
         let expr = self.require_type(expr, Type::BigInt, place)?;
         Ok(match self.constant(expr, &format!("an argument of {place}"))? {
             Value::Int(number) => Some(number),
-            _ if self.parameters.describing() => Some(1),
+            _ if self.parameters.describing() || self.is_outlining => Some(1),
             _ => None,
         })
     }

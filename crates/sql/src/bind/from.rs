@@ -127,6 +127,11 @@ impl Binder<'_> {
                 let columns = fields.iter().map(|field| field.column).collect();
                 self.labelled(Logical::Values { columns, rows: table.rows }, fields, label, alias)?
             }
+            Named::View(view) if self.is_outlining => {
+                let fields = fields_for(&view.columns);
+                let columns = fields.iter().map(|field| field.column).collect();
+                self.labelled(Logical::Values { columns, rows: Vec::new() }, fields, label, alias)?
+            }
             Named::View(view) => {
                 let mut rows = self.view(view)?;
                 rows.outputs.truncate(source.columns.len());

@@ -79,6 +79,8 @@ struct Binder<'a> {
     respellings: Option<Vec<definition::Respelling>>,
     /// What its definition says that names in that text mean.
     listed_sources: Vec<ListedSource>,
+    /// Only the columns and sources of a view's text are wanted. So no constant is computed, and no view is written out.
+    is_outlining: bool,
     deferred: HashMap<Column, deferred::Deferred>,
     /// What a short text has been written out to: the rows of series, and constants, parameters and views.
     series_rows: usize,
@@ -108,6 +110,7 @@ impl<'a> Binder<'a> {
             defined_view: None,
             respellings: None,
             listed_sources: Vec::new(),
+            is_outlining: false,
             deferred: HashMap::new(),
             series_rows: 0,
             written_out_bytes: 0,

@@ -19,10 +19,21 @@ use crate::{
 
 impl Binder<'_> {
     pub fn create_view(&self, definition: &ViewDefinition) -> Result<Statement> {
+        // A view may fail for this user, or have grown too large with those beneath it. It is restored all the same,
+        // and fails its readers as it did. One that replaces none cannot be beneath itself.
+        let may_outline = self.schema.is_being_restored() && !definition.or_replace;
+        self.define_view(definition, false).or_else(|error| match may_outline {
+            true => self.define_view(definition, true).or(Err(error)),
+            false => Err(error),
+        })
+    }
+
+    fn define_view(&self, definition: &ViewDefinition, is_outlining: bool) -> Result<Statement> {
         let ViewDefinition { columns: listed, query, text, .. } = definition;
         let (name, or_replace) = (self.new_name(&definition.name)?, definition.or_replace);
         let mut binder = Binder::new(self.schema, &self.environment, Parameters::NONE);
         binder.defined_view = Some((name.clone(), Vec::new()));
+        binder.is_outlining = is_outlining;
         binder.listed_sources.clone_from(&definition.sources);
         let written = definition.written.clone().unwrap_or_else(|| ViewClock {
             now: self.environment.now,
@@ -45,7 +56,7 @@ impl Binder<'_> {
             listed => format!("SELECT * FROM ({text}\n) AS {} ({listed})", quote_name(&name.name)),
         };
         let sources = binder.defined_view.map(|(_, sources)| sources).unwrap_or_default();
-        let written = clock.was_read.load(Relaxed).then_some(written);
+        let written = (clock.was_read.load(Relaxed) || is_outlining && definition.written.is_some()).then_some(written);
         // The text is now a little longer and deeper.
         if !listed.is_empty() {
             parse(&sql)?;

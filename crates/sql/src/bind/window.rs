@@ -290,7 +290,7 @@ impl Binder<'_> {
         let zero = self.cast(super::expr::quoted("0"), distance.ty(), Coercion::Implicit)?;
         match self.constant(distance.clone().compare(Comparison::Less, zero), "an argument of RANGE")? {
             Value::Boolean(negative) => check_distance(Some(negative))?,
-            _ => check_distance(self.parameters.describing().then_some(false))?,
+            _ => check_distance((self.parameters.describing() || self.is_outlining).then_some(false))?,
         }
         let value = self.cast(key.expr.clone(), key_type, Coercion::Implicit)?;
         let limit = self.call(if preceding == key.descending { "+" } else { "-" }, vec![value.clone(), distance])?;
