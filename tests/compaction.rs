@@ -1,6 +1,11 @@
 //! Segments that are merged, and files that are collected, while clients read and write.
 
-use std::{collections::BTreeSet, fs, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ffi::OsString,
+    fs,
+    path::PathBuf,
+};
 
 use futures::future::join_all;
 
@@ -33,6 +38,15 @@ async fn provoke_merge(client: &Client) {
 fn files(cluster: &Cluster) -> BTreeSet<PathBuf> {
     let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path());
     cluster.nodes().into_iter().flat_map(|node| list(node.data.join("shards"))).flat_map(list).collect()
+}
+
+/// How many whole files there are of each segment.
+fn copies(cluster: &Cluster) -> BTreeMap<OsString, usize> {
+    let mut copies = BTreeMap::new();
+    for file in files(cluster).iter().filter(|file| !file.parent().unwrap().ends_with("partial")) {
+        *copies.entry(file.file_name().unwrap().to_owned()).or_default() += 1;
+    }
+    copies
 }
 
 /// How many segments the table has, and how many rows they hold, deleted ones included.
@@ -167,7 +181,11 @@ async fn files_go_once_no_snapshot_sees_them_and_no_write_may_commit_them() {
     let [client, reader, slow] = [cluster.connect(1).await, cluster.connect(2).await, cluster.connect(3).await];
     let create = |name| format!("CREATE TABLE {name} AS SELECT g AS id, 0 AS v FROM generate_series(1, 1000) g");
     client.run(&create("kept")).await;
-    let kept = files(&cluster);
+    let kept = copies(&cluster);
+    let segments = async || -> usize {
+        client.row("SELECT segments FROM shardline.tables WHERE name = 'kept'").await.parse().unwrap()
+    };
+    let of_each_write = segments().await;
     client.run(&format!("{}; {} DISTRIBUTED REPLICATED", create("dropped"), create("emptied"))).await;
     client.run("DELETE FROM dropped WHERE id < 500; SELECT * FROM emptied").await;
     client.run("DROP TABLE dropped; TRUNCATE emptied").await;
@@ -176,17 +194,30 @@ async fn files_go_once_no_snapshot_sees_them_and_no_write_may_commit_them() {
     orphaned.run("BEGIN; INSERT INTO kept SELECT * FROM kept").await;
     cluster.kill([4]).await;
     cluster.launcher("restart --node n4").await;
-    let garbage = &files(&cluster) - &kept;
+    let mut garbage = copies(&cluster);
+    garbage.retain(|segment, _| !kept.contains_key(segment));
 
     client.run(&create("t")).await;
     reader.run(&format!("BEGIN; {TOTALS}")).await;
     client.run("DROP TABLE t").await;
     slow.run("BEGIN; INSERT INTO kept SELECT id + 1000, 1 FROM kept").await;
-    let needed = &files(&cluster) - &garbage;
+    // Beside what is needed, this has what was written by attempts that had to start again.
+    let mut written = copies(&cluster);
+    written.retain(|segment, _| !garbage.contains_key(segment));
 
-    eventually("only what is needed is left", async || files(&cluster).is_subset(&needed)).await;
-    assert_eq!(files(&cluster), needed);
+    let mut left = BTreeMap::new();
+    eventually("only what is needed is left", async || {
+        left = copies(&cluster);
+        left.keys().all(|segment| written.contains_key(segment)) && left.len() <= 3 * of_each_write
+    })
+    .await;
+    assert_eq!(left.len(), 3 * of_each_write);
+    assert!(left.values().all(|&copies| copies >= 3), "{left:?}");
     assert_eq!(reader.row(TOTALS).await, "1000|1000|0");
     slow.run("COMMIT").await;
     assert_eq!(client.row("SELECT count(*), sum(v) FROM kept").await, "2000|1000");
+
+    // No fourth copy stays either, once no open write needs a stand-in.
+    reader.run("COMMIT").await;
+    eventually("three files of each segment are left", async || files(&cluster).len() == 3 * segments().await).await;
 }

@@ -1,5 +1,6 @@
 //! What drivers do not let a test say: exact sequences of messages, and malformed ones.
 
+use futures::FutureExt;
 use postgres_protocol::authentication::sasl::{ChannelBinding, ScramSha256};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -9,6 +10,9 @@ use tokio::{
 use crate::harness::{Cluster, patiently};
 
 pub const STARTUP: &[u8] = b"\0\0\0\x18\0\x03\0\0user\0shardline\0\0";
+
+/// It comes whenever the node is slow to read a long request.
+const PROBE: &[u8] = b"S\0\0\0\x19server_encoding\0UTF8\0";
 
 /// With the key by which its statements are canceled.
 pub struct RawClient(pub TcpStream, Vec<u8>);
@@ -29,6 +33,13 @@ impl RawClient {
         let mut other = TcpStream::connect(self.0.peer_addr().unwrap()).await.unwrap();
         other.write_all(&[b"\0\0\0\x10\x04\xd2\x16\x2e", &self.1[..]].concat()).await.unwrap();
         patiently(other.read_u8()).await.unwrap_err();
+    }
+
+    /// Whether anything but probes has come, or the connection has ended.
+    pub fn has_reply(&self) -> bool {
+        let mut unread = vec![0; 1 << 16];
+        let Some(bytes) = self.0.peek(&mut unread).now_or_never() else { return false };
+        !bytes.is_ok_and(|bytes| bytes > 0 && unread[..bytes].chunks(PROBE.len()).all(|chunk| PROBE.starts_with(chunk)))
     }
 
     pub async fn reply(&mut self) -> Option<(u8, Vec<u8>)> {

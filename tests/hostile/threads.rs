@@ -168,7 +168,7 @@ async fn statements_behind_the_busy_thread_do_not_keep_the_cluster_s_tickets() {
     hog.0.write_all(&framed(format!("Q{}\0", endless()).as_bytes())).await.unwrap();
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     assert_eq!(observer.row("SELECT count(*) FROM t").await, "1000");
-    assert!(hog.0.try_read(&mut [0]).is_err(), "the thread was not busy for long enough");
+    assert!(!hog.has_reply(), "the thread was not busy for long enough");
     drop(hog);
     for client in &mut crowd {
         assert_eq!(client.ask(&[]).await, "T D:32000 C:SELECT 1 Z:I");

@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
 use crate::{cluster::PRESENT, system};
@@ -18,6 +18,32 @@ const HANG_AFTER_SECONDS: u32 = 900;
 
 /// Planning is recursive, and all nodes share one stack.
 const STACK_BYTES: usize = 16 << 20;
+
+/// The seeds that all tests of this process are running. With more of them than cores, a seed's real time would be mostly that of the others.
+static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+/// A seed's place among those that are running.
+struct Turn;
+
+impl Turn {
+    fn wait() -> Self {
+        let (cores, mut running) = (cores(), RUNNING.0.lock());
+        RUNNING.1.wait_while(&mut running, |running| *running >= cores);
+        *running += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *RUNNING.0.lock() -= 1;
+        RUNNING.1.notify_one();
+    }
+}
+
+fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
 
 pub struct Runner {
     seeds: Range<u64>,
@@ -54,19 +80,23 @@ impl Runner {
         let (seeds, runs) = (Mutex::new(self.seeds.clone()), Mutex::new(Vec::new()));
         let work = || {
             while let Some(seed) = { seeds.lock().next() } {
+                let _turn = Turn::wait();
                 let mut command = Command::new(env::current_exe().unwrap());
                 command.args([&name, "--exact", "--nocapture", "--test-threads=1"]).env("SEED", seed.to_string());
                 let child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
                 let root = root_of(child.id());
                 let ended = child.wait_with_output().unwrap();
                 let _ = fs::remove_dir_all(root);
-                let output: String = String::from_utf8_lossy(&ended.stderr).into();
+                let mut output: String = String::from_utf8_lossy(&ended.stderr).into();
+                // The alarm leaves no other trace.
+                if ended.status.code().is_none() {
+                    output += &format!("The seed was ended by {}\n", ended.status);
+                }
                 eprintln!("SEED={seed}: {}", output.lines().last().unwrap_or_default().trim());
                 runs.lock().push(Run { seed, passed: ended.status.success(), output });
             }
         };
-        let workers = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
-        thread::scope(|scope| (0..workers).for_each(|_| drop(scope.spawn(work))));
+        thread::scope(|scope| (0..cores().div_ceil(2)).for_each(|_| drop(scope.spawn(work))));
         let mut runs = runs.into_inner();
         runs.sort_by_key(|run| run.seed);
         runs
