@@ -66,9 +66,20 @@ fn frame(kind: u64, channel: u64, payload: &[u8]) -> Vec<u8> {
     bytes
 }
 
-fn call(channel: u64, service: u8, message: &[u8]) -> Vec<u8> {
-    let parts = message.chunks(32 << 10).flat_map(|part| frame(PART, channel, part)).collect();
-    [frame(OPEN, channel, &[service]), parts, frame(LAST_MESSAGE, channel, &[])].concat()
+/// The checksum of each tells how many frames went before it on its connection.
+fn numbered(before: u32, frames: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for (number, frame) in (before..).zip(frames) {
+        let (rest, checksum) = frame.split_last_chunk().unwrap();
+        bytes.extend_from_slice(rest);
+        bytes.extend((u32::from_le_bytes(*checksum) ^ number).to_le_bytes());
+    }
+    bytes
+}
+
+fn call(channel: u64, service: u8, message: &[u8]) -> Vec<Vec<u8>> {
+    let parts = message.chunks(32 << 10).map(|part| frame(PART, channel, part)).collect();
+    [vec![frame(OPEN, channel, &[service])], parts, vec![frame(LAST_MESSAGE, channel, &[])]].concat()
 }
 
 /// A few bytes that come again and again are how a decoder is led ever deeper.
@@ -112,12 +123,15 @@ async fn a_member_that_has_gone_mad_harms_no_other() {
     let _idle = futures::future::join_all((0..2000).map(|_| proven(cluster, false))).await;
     for round in 0..3000 {
         let service = *SERVICES.choose(&mut dice).unwrap();
-        let calls = (0..8).flat_map(|at| call(2 * at, service, &message(&mut dice))).collect();
+        let calls = numbered(0, (0..8).flat_map(|at| call(2 * at, service, &message(&mut dice))));
         let bytes = match round % 6 {
             0 => garbage(&mut dice, 2000),
-            1 => mutate(&mut dice, &[call(0, 6, &[]), frame(PING, 0, &[]), frame(ONE_WAY, 0, &[1; 30])].concat()),
-            2 => (0..20).flat_map(|_| frame(ONE_WAY, 0, &garbage(&mut dice, 60))).collect(),
-            3 => (0..20).flat_map(|_| frame(dice.random_range(1..13), 0, &garbage(&mut dice, 6))).collect(),
+            1 => {
+                let others = [frame(PING, 0, &[]), frame(ONE_WAY, 0, &[1; 30])];
+                mutate(&mut dice, &numbered(0, call(0, 6, &[]).into_iter().chain(others)))
+            }
+            2 => numbered(0, (0..20).map(|_| frame(ONE_WAY, 0, &garbage(&mut dice, 60)))),
+            3 => numbered(0, (0..20).map(|_| frame(dice.random_range(1..13), 0, &garbage(&mut dice, 6)))),
             _ => calls,
         };
         say(proven(cluster, round % 60 == 0).await, &bytes).await;
@@ -127,17 +141,18 @@ async fn a_member_that_has_gone_mad_harms_no_other() {
     for service in 0..8 {
         let mut stream = proven(cluster, false).await;
         stream.write_all(&frame(OPEN, 0, &[service])).await.unwrap();
-        let (parts, mut window) = (frame(PART, 0, &[1; 32 << 10]).repeat(4), [0; 11]);
-        for _ in 0..1600 {
-            stream.write_all(&parts).await.ok();
+        let (parts, mut window) = (vec![frame(PART, 0, &[1; 32 << 10]); 4], [0; 11]);
+        for round in 0..1600 {
+            stream.write_all(&numbered(1 + 4 * round, parts.clone())).await.ok();
             if !matches!(tokio::time::timeout(Duration::from_secs(1), stream.read_exact(&mut window)).await, Ok(Ok(_)))
             {
                 break;
             }
         }
     }
-    let (mut stream, pings) = (proven(cluster, false).await, frame(PING, 0, &[]).repeat(1 << 20));
-    patiently(async { while stream.write_all(&pings).await.is_ok() {} }).await;
+    let mut stream = proven(cluster, false).await;
+    let mut pings = (0..).map(|round| numbered(round << 20, std::iter::repeat_n(frame(PING, 0, &[]), 1 << 20)));
+    patiently(async { while stream.write_all(&pings.next().unwrap()).await.is_ok() {} }).await;
     target.assert_unharmed().await;
 }
 

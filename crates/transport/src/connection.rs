@@ -76,6 +76,8 @@ pub struct State {
     control: VecDeque<Frame>,
     data: VecDeque<(Frame, Option<SendPermit>)>,
     partial_one_way: Vec<u8>,
+    frames_written: u32,
+    frames_read: u32,
     liveness: Liveness,
     /// If this is a probe: the silent connection that it asks about.
     probing_for: Option<Weak<Connection>>,
@@ -164,9 +166,9 @@ impl Connection {
                 break;
             };
             if let Some(introduction) = self.incarnations.introduction(self.peer, &mut state.ends) {
-                introduction.write(&mut output.bytes);
+                introduction.write(&mut state.frames_written, &mut output.bytes);
             }
-            frame.write(&mut output.bytes);
+            frame.write(&mut state.frames_written, &mut output.bytes);
             output.permits.extend(permit);
             state.liveness.spoke();
             (state.may_be_undelivered, state.delivery_checks) = (true, DELIVERY_CHECKS);
@@ -178,12 +180,13 @@ impl Connection {
     /// has room already, by a channel's window or by the rules of the handler of one-way messages.
     pub fn receive<'a>(self: &Arc<Self>, mut input: &'a [u8]) -> Result<&'a [u8], Violation> {
         let node = self.node.upgrade().ok_or("this node is stopping")?;
-        while let Some(frame) = Frame::read(&mut input)? {
+        let mut frames_read = self.state.lock().frames_read;
+        while let Some(frame) = Frame::read(&mut frames_read, &mut input)? {
             self.handle(&node, frame)?;
         }
         let mut state = self.state.lock();
         state.liveness.heard(!input.is_empty());
-        state.has_heard = true;
+        (state.has_heard, state.frames_read) = (true, frames_read);
         Ok(input)
     }
 

@@ -9,6 +9,9 @@ pub const MAX_PAYLOAD_BYTES: usize = 32 << 10;
 /// On the wire: a varint of channel and kind, a varint length, a check byte for these two, the payload, and a CRC-32 of
 /// all that. TCP's own sum is weak, and a network card may compute it over bytes that it has already damaged.
 ///
+/// The CRC is XORed with the number of frames that went before it in its direction. So a whole frame that is repeated, left
+/// out or overtaken fails it too.
+///
 /// The check byte keeps a reader from waiting for the rest of a frame whose length is damaged.
 #[derive(Debug, PartialEq)]
 pub struct Frame {
@@ -86,17 +89,19 @@ impl Frame {
         Self::new(kind, channel, Bytes::new())
     }
 
-    pub fn write(&self, out: &mut Vec<u8>) {
+    /// `written` counts the frames of the connection.
+    pub fn write(&self, written: &mut u32, out: &mut Vec<u8>) {
         let start = out.len();
         write_varint(self.channel << KIND_BITS | self.kind as u64, out);
         write_varint(self.payload.len() as u64, out);
         out.push(check_byte(&out[start..]));
         out.extend_from_slice(&self.payload);
-        out.put_u32_le(crc32fast::hash(&out[start..]));
+        out.put_u32_le(crc32fast::hash(&out[start..]) ^ *written);
+        *written = written.wrapping_add(1);
     }
 
-    /// Takes one frame off `input`, or nothing if it is not all there yet.
-    pub fn read(input: &mut &[u8]) -> Result<Option<Self>, Violation> {
+    /// Takes one frame off `input`, or nothing if it is not all there yet. `read` counts those that were taken.
+    pub fn read(read: &mut u32, input: &mut &[u8]) -> Result<Option<Self>, Violation> {
         let mut rest = *input;
         let Some(head) = read_varint(&mut rest)? else { return Ok(None) };
         let kind = *KINDS.get(head as usize % (1 << KIND_BITS)).ok_or("it sent a frame of an unknown kind")?;
@@ -114,10 +119,10 @@ impl Frame {
         let Some((payload, mut rest)) = rest.split_at_checked(length as usize) else { return Ok(None) };
         let checked = before(rest);
         let Ok(checksum) = rest.try_get_u32_le() else { return Ok(None) };
-        if checksum != crc32fast::hash(checked) {
+        if checksum != crc32fast::hash(checked) ^ *read {
             return Err(DAMAGED);
         }
-        *input = rest;
+        (*input, *read) = (rest, read.wrapping_add(1));
         Ok(Some(Self::new(kind, head >> KIND_BITS, Bytes::copy_from_slice(payload))))
     }
 }
@@ -188,7 +193,8 @@ impl Hello {
 pub fn sample_frames() -> Vec<u8> {
     let mut bytes = MAX_PAYLOAD_BYTES.to_be_bytes().to_vec();
     Hello { version: 300, cluster: 1, from: NodeId(2), to: NodeId(3), urgent: true }.write(&mut bytes);
-    KINDS.into_iter().for_each(|kind| Frame::new(kind, 1000, vec![7; 200].into()).write(&mut bytes));
+    let mut written = 0;
+    KINDS.into_iter().for_each(|kind| Frame::new(kind, 1000, vec![7; 200].into()).write(&mut written, &mut bytes));
     bytes
 }
 
@@ -200,10 +206,10 @@ mod tests {
     fn a_frame_is_read_only_when_all_of_it_is_there() {
         for kind in KINDS {
             let (frame, mut bytes) = (Frame::new(kind, 1000, vec![7; 200].into()), Vec::new());
-            frame.write(&mut bytes);
+            frame.write(&mut 0, &mut bytes);
             assert_eq!(bytes.len(), 209);
-            (0..bytes.len()).for_each(|cut| assert_eq!(Frame::read(&mut &bytes[..cut]), Ok(None)));
-            assert_eq!(Frame::read(&mut &bytes[..]), Ok(Some(frame)));
+            (0..bytes.len()).for_each(|cut| assert_eq!(Frame::read(&mut 0, &mut &bytes[..cut]), Ok(None)));
+            assert_eq!(Frame::read(&mut 0, &mut &bytes[..]), Ok(Some(frame)));
         }
     }
 
@@ -211,11 +217,11 @@ mod tests {
     fn a_frame_with_any_one_bit_flipped_is_refused() {
         for (kind, channel, length) in [(Kind::Ping, 0, 0), (Kind::Message, 2, 20), (Kind::OneWay, 1000, 200)] {
             let mut sound = Vec::new();
-            Frame::new(kind, channel, vec![7; length].into()).write(&mut sound);
+            Frame::new(kind, channel, vec![7; length].into()).write(&mut 0, &mut sound);
             for bit in 0..8 * sound.len() {
                 let mut bytes = sound.clone();
                 bytes[bit / 8] ^= 1 << (bit % 8);
-                assert!(Frame::read(&mut &bytes[..]).is_err(), "bit {bit} of {kind:?}");
+                assert!(Frame::read(&mut 0, &mut &bytes[..]).is_err(), "bit {bit} of {kind:?}");
             }
         }
     }
@@ -223,7 +229,7 @@ mod tests {
     #[test]
     fn garbage_is_refused_before_anything_is_allocated() {
         for garbage in [&[3, 0xff, 0xff, 0xff, 0x7f][..], &[0xff; 11], &[15, 0]] {
-            assert!(Frame::read(&mut &*garbage).is_err());
+            assert!(Frame::read(&mut 0, &mut &*garbage).is_err());
         }
     }
 }

@@ -71,8 +71,8 @@ async fn tap(to: SocketAddr) -> (SocketAddr, JoinHandle<Vec<u8>>) {
 
 fn call_frames() -> Vec<u8> {
     let mut bytes = Vec::new();
-    Frame::new(Kind::Open, 0, vec![Service::Join as u8].into()).write(&mut bytes);
-    Frame::new(Kind::LastMessage, 0, model::encode("the plans")).write(&mut bytes);
+    Frame::new(Kind::Open, 0, vec![Service::Join as u8].into()).write(&mut 0, &mut bytes);
+    Frame::new(Kind::LastMessage, 0, model::encode("the plans")).write(&mut 1, &mut bytes);
     bytes
 }
 
@@ -134,6 +134,30 @@ async fn frames_are_hidden_if_either_end_wishes_it() {
         let heard = overhear(&secret(b'a', dialer), &node).await;
         assert_eq!(heard.windows(9).any(|bytes| bytes == b"the plans"), !dialer && !acceptor);
         assert_eq!(node.calls.load(SeqCst), 1);
+    }
+}
+
+#[tokio::test]
+async fn whole_frames_that_are_repeated_left_out_or_swapped_end_their_connection() {
+    let (node, message, mut written) = (Echo::new(None), model::encode("abc"), 0);
+    let mut encode = |kind, payload: &[u8]| {
+        let mut bytes = Vec::new();
+        Frame::new(kind, 0, Bytes::copy_from_slice(payload)).write(&mut written, &mut bytes);
+        bytes
+    };
+    let mut frames = vec![encode(Kind::Open, &[Service::Join as u8])];
+    frames.extend(message.chunks(1).map(|part| encode(Kind::Part, part)));
+    frames.push(encode(Kind::LastMessage, b""));
+    for (order, calls) in
+        [(&[0, 1, 2, 2, 3, 4, 5][..], 0), (&[0, 1, 3, 4, 5], 0), (&[0, 1, 3, 2, 4, 5], 0), (&[0, 1, 2, 3, 4, 5], 1)]
+    {
+        let (mut stream, mut bytes) = (TcpStream::connect(node.address).await.unwrap(), Vec::new());
+        HELLO.write(&mut bytes);
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes.extend(order.iter().flat_map(|&at| &frames[at]));
+        stream.write_all(&bytes).await.unwrap();
+        let is_answered = stream.read_u8().await.is_ok();
+        assert_eq!((is_answered, node.calls.load(SeqCst)), (calls == 1, calls), "{order:?}");
     }
 }
 
