@@ -7,6 +7,6 @@
 **Fix.** These calls have a deadline of their own.
 
 **Test.** `a_commit_that_waits_in_vain_for_replicas_keeps_the_time_to_learn_that_it_failed` now demands that all five seconds are left after the round, where it had only demanded 40001.
-It accepts an unknown outcome only if the catalog then really took five seconds. No test slows the leader on purpose.
+It accepts an unknown outcome only if the catalog then really took five seconds. `asking_a_silent_leader_who_is_down_takes_nothing_from_the_statements_time` makes the leader silent.
 
 **Cost.** None.

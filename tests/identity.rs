@@ -1,6 +1,6 @@
-//! Directories whose parts do not belong together, and the word that a voter is gone.
+//! Directories whose parts do not belong together or are taken from under their node, and the word that a voter is gone.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use crate::harness::{Cluster, eventually, shardline};
 
@@ -25,6 +25,76 @@ async fn segments_without_their_nodes_identity_are_refused_and_kept() {
     fs::rename(&aside, &second).unwrap();
     cluster.launcher("up").await;
     assert_eq!(cluster.connect(2).await.row("SELECT count(*) FROM t").await, "1000");
+}
+
+#[tokio::test]
+async fn two_nodes_do_not_run_on_one_folder_of_segments() {
+    let cluster = Cluster::start(2).await;
+    cluster.kill([2]).await;
+    let [first, second] = [1, 2].map(|number| cluster.node(number).data.join("shards"));
+    fs::remove_dir_all(&second).and_then(|()| std::os::unix::fs::symlink(first, second)).unwrap();
+    let error = cluster.try_launcher("restart --node n2").await.unwrap_err();
+    assert!(error.contains("another node is running in it"), "{error}");
+}
+
+/// Whatever a cluster of one confirms after `displace` must be there when it starts again after `mend`. Both are given the
+/// node's directory, and a path beside it.
+async fn keeps_its_word(statement: &str, displace: fn(&Path, &Path), mend: fn(&Path, &Path)) {
+    let cluster = Cluster::start(1).await;
+    let (client, data, aside) = (cluster.connect(1).await, cluster.node(1).data, cluster.dir().join("aside"));
+    client.run("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.signal(1, nix::sys::signal::SIGSTOP);
+    displace(&data, &aside);
+    cluster.signal(1, nix::sys::signal::SIGCONT);
+    // It is only the wait for an error that is cut short.
+    let answer = tokio::time::timeout(std::time::Duration::from_secs(10), client.simple_query(statement)).await;
+    let _ = nix::sys::signal::kill(nix::unistd::Pid::from_raw(cluster.node(1).pid), nix::sys::signal::SIGKILL);
+    cluster.launcher("down").await;
+    mend(&data, &aside);
+    cluster.launcher("up").await;
+    let sum = cluster.connect(1).await.row("SELECT sum(n) FROM t").await;
+    assert!(sum != "1" || !matches!(answer, Ok(Ok(_))), "{statement} was confirmed, and is lost");
+}
+
+fn put_back(path: &Path, aside: &Path) {
+    let _ = fs::remove_dir_all(path);
+    fs::rename(aside, path).unwrap();
+}
+
+fn replace_by_copy(path: &Path, aside: &Path) {
+    fs::rename(path, aside).unwrap();
+    assert!(std::process::Command::new("cp").arg("-Rp").args([aside, path]).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_node_whose_directory_is_unmounted_or_replaced_confirms_nothing_that_it_loses() {
+    let (insert, truncate) = ("INSERT INTO t VALUES (2)", "TRUNCATE t");
+    let unmount = |data: &Path, aside: &Path| fs::rename(data, aside).and_then(|()| fs::create_dir(data)).unwrap();
+    tokio::join!(
+        keeps_its_word(insert, unmount, put_back),
+        keeps_its_word(
+            insert,
+            |data, aside| fs::rename(data.join("shards"), aside).unwrap(),
+            |data, aside| put_back(&data.join("shards"), aside)
+        ),
+        keeps_its_word(insert, replace_by_copy, |_, _| ()),
+        keeps_its_word(truncate, |data, aside| replace_by_copy(&data.join("catalog/voter.redb"), aside), |_, _| ()),
+    );
+}
+
+#[tokio::test]
+async fn a_node_whose_segments_are_moved_away_is_unwell_until_they_are_back() {
+    let cluster = Cluster::start(3).await;
+    let (client, shards, aside) =
+        (cluster.connect(1).await, cluster.node(3).data.join("shards"), cluster.dir().join("aside"));
+    client.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n").await;
+    fs::rename(&shards, &aside).unwrap();
+    let state = "SELECT state FROM shardline.nodes WHERE node = 'n3'";
+    eventually("it is unwell", async || client.row(state).await == "unwell").await;
+    client.run("INSERT INTO t SELECT n FROM generate_series(1001, 2000) n").await;
+    put_back(&shards, &aside);
+    eventually("it is well", async || client.row(state).await == "up").await;
+    eventually("it has caught up", async || client.rows("SELECT * FROM shardline.replication").await.is_empty()).await;
 }
 
 #[tokio::test]

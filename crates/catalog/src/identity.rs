@@ -66,6 +66,10 @@ impl Identity {
     }
 
     pub fn save(&self, dir: &Path) -> io::Result<()> {
+        // Another node's disk may have been mounted in the place of ours.
+        if Self::load(dir).is_ok_and(|found| found.is_some_and(|found| found.token != self.token)) {
+            return Err(io::Error::other(format!("{} now has the identity of another node", dir.display())));
+        }
         let (path, headers) = (dir.join(FILE), FORMATS.map(Format::header).concat());
         let body = [headers.as_bytes(), &model::encode(self)].concat();
         let fresh = path.with_extension("new");

@@ -103,7 +103,7 @@ impl<'a> Failover<'a> {
     /// Gives the error for the client, unless another attempt may do better.
     pub fn after(&mut self, failure: Failure) -> Result<Retry> {
         let Failure { error, ran_for, since_last, neighbours, suspected, has_hung_for_long, time_left } = failure;
-        let Some(culprit) = error.culprit else { return Err(error) };
+        let Some(culprit) = error.culprit.filter(|_| !error.is_overdue) else { return Err(error) };
         // A disk that has no room for a segment that it lacks would fail any statement, however small.
         if matches!(error.state, SqlState::DISK_FULL | SqlState::INSUFFICIENT_RESOURCES) && !error.is_bad_replica {
             let retry = Retry { pause: Duration::ZERO, time_left, is_news: false };
@@ -239,6 +239,11 @@ mod tests {
 
     fn silent(node: NodeId) -> Error {
         Error::unreachable(node, "silent")
+    }
+
+    #[test]
+    fn an_attempt_that_has_waited_out_the_statements_time_is_the_last() {
+        assert_eq!(transcript(|node| silent(node).overdue(), &[(1, 20)]), ["node 1 is unreachable: silent"]);
     }
 
     #[test]

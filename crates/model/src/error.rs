@@ -26,6 +26,8 @@ pub struct Fields {
     pub culprit: Option<NodeId>,
     /// The culprit's replica of a shard is at fault, and not what the statement asked of the node.
     pub is_bad_replica: bool,
+    /// It has waited in vain for as long as a statement may, so there is no time for another attempt.
+    pub is_overdue: bool,
 }
 
 impl Error {
@@ -42,6 +44,7 @@ impl Error {
             context: None,
             culprit: None,
             is_bad_replica: false,
+            is_overdue: false,
         }))
     }
 
@@ -70,6 +73,11 @@ impl Error {
 
     pub fn with_context(mut self, context: impl Into<String>) -> Self {
         self.0.context = Some(context.into());
+        self
+    }
+
+    pub fn overdue(mut self) -> Self {
+        self.0.is_overdue = true;
         self
     }
 

@@ -65,7 +65,7 @@ pub struct Server {
     _http: Option<AbortOnDropHandle<Infallible>>,
     flight: Arc<FlightFrontend>,
     flight_socket: Option<TcpSocket>,
-    _lock: File,
+    _locks: [File; 2],
 }
 
 pub struct Config {
@@ -115,7 +115,7 @@ impl Server {
                 .with_hint("Give --listen one of this machine's own addresses, and a fixed port."));
         }
         tracing::info!(%name, %address, memory_bytes, threads, "starting");
-        let lock = lock(data_dir)?;
+        let locks = [lock(data_dir)?, ownership::lock(&data_dir.join("shards"))?];
         let claim = |address| bind(address).map_err(|error| failed(format!("cannot listen on {address}"), error));
         let (sql_socket, flight_socket) = (claim(sql_address)?, config.flight_address.map(claim).transpose()?);
 
@@ -155,7 +155,7 @@ impl Server {
             flight,
             flight_socket,
             _http: http,
-            _lock: lock,
+            _locks: locks,
         })
     }
 

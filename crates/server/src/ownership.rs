@@ -2,7 +2,8 @@
 
 use std::{
     convert::Infallible,
-    fs::{self, File},
+    fmt::Display,
+    fs::{self, File, TryLockError},
     io::{self, Write},
     path::{Path, PathBuf},
 };
@@ -39,6 +40,19 @@ pub fn check(catalog_dir: &Path, segments_dir: &Path) -> Result<()> {
     Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
         .with_detail("Nothing was changed. The segments may be the last replicas of a table.")
         .with_hint(format!("{hint} To add a new node, give it an empty directory.")))
+}
+
+/// Links or mounts can give two nodes one folder. While it has no segments both pass `check`, and each would delete the other's.
+pub fn lock(segments_dir: &Path) -> Result<File> {
+    let failed =
+        |why: &dyn Display| Error::new(SqlState::IO_ERROR, format!("cannot use {}: {why}", segments_dir.display()));
+    let dir =
+        fs::create_dir_all(segments_dir).and_then(|()| File::open(segments_dir)).map_err(|error| failed(&error))?;
+    match dir.try_lock() {
+        Err(TryLockError::WouldBlock) => Err(failed(&"another node is running in it")),
+        // NFS cannot lock a directory.
+        Ok(()) | Err(TryLockError::Error(_)) => Ok(dir),
+    }
 }
 
 /// Call it after `check`, and before the first segment is written.

@@ -201,14 +201,14 @@ impl Shards {
     /// Fails if another transaction has deleted one of our rows since `checked`. Gives the version up to which none has.
     async fn check_deletions(&self, ours: &[Segment], mut checked: Version) -> Result<Version> {
         crate::gate::pass("check_deletions").await;
-        let latest = self.0.catalog.latest();
+        // An account of its own, or reads that hang in some commits would use up the files that all may open.
+        let (latest, account) = (self.0.catalog.latest(), self.0.account.governor().account());
         while checked < latest.version() {
             let deletions = self.0.catalog.deletions(checked, latest.version()).await?;
             for theirs in deletions.vectors {
                 for ours in ours.iter().filter(|ours| ours.overlaps(&theirs)) {
                     let (files, repair) = self.files(self.placed(&latest, [&theirs, ours]), 0);
-                    if self.0.scanner.share_a_row([files[0].clone(), files[1].clone()], &self.0.account, repair).await?
-                    {
+                    if self.0.scanner.share_a_row([files[0].clone(), files[1].clone()], &account, repair).await? {
                         return Err(concurrent_update());
                     }
                 }

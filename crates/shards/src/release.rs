@@ -87,10 +87,14 @@ impl Shards {
         let confirmed = catalog.pin().await?.snapshot().version();
         for batch in batches(catalog.unheld_segments(release.shard)) {
             let disk = self.0.disk.clone();
-            let read = move |segment| (Fingerprint::of(&FileId::in_replica(&segment, replica).path(&disk)), segment);
-            let found = memory::spawn_blocking(TheNode, move || Vec::from_iter(batch.into_iter().map(read))).await;
+            let read_all = move || {
+                let read = |segment| (Fingerprint::of(&FileId::in_replica(&segment, replica).path(&disk)), segment);
+                let found = Vec::from_iter(batch.into_iter().map(read));
+                disk.check_in_place().map(|()| found)
+            };
+            let found = memory::spawn_blocking(TheNode, read_all).await;
             let mut segments = Vec::new();
-            for (found, segment) in found.map_err(Error::internal)? {
+            for (found, segment) in found.map_err(Error::internal)?? {
                 match found {
                     Ok(found) if found == fingerprint(&segment) => segments.push((segment.table, segment.id)),
                     Ok(_) => {}

@@ -26,6 +26,7 @@ use crate::{
     place::{FileId, fingerprint},
 };
 
+mod commits;
 mod copies;
 mod losses;
 

@@ -6,6 +6,7 @@ use std::{
     os::unix::fs::FileExt,
     pin::pin,
     sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
 };
 
 use catalog::{MemberState, Segment};
@@ -15,7 +16,7 @@ use model::{Error, NodeId, Replica, Result, SqlState, TableId, Version, hash::ra
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::{Fingerprint, NewFile, open_file};
-use timeouts::{DEADLINE_TICK, STRAGGLER_WAIT, ticks};
+use timeouts::{DEADLINE_TICK, ticks};
 use tokio::time::timeout;
 use transport::{Channel, Service};
 
@@ -107,13 +108,19 @@ impl Shards {
     }
 
     /// Returns once the segment is durable in the replica. It may take any time, but fails if the node stops taking bytes,
-    /// or has them all and does not answer.
-    pub(crate) async fn store(&self, segment: &Segment, source: &File, replica: Replica) -> Result<()> {
+    /// or has them all and does not answer, for as long as its `patience` is by then.
+    pub(crate) async fn store(
+        &self,
+        segment: &Segment,
+        source: &File,
+        replica: Replica,
+        patience: impl Fn() -> Duration,
+    ) -> Result<()> {
         let has_moved = AtomicBool::new(false);
         let storing = async {
             let sending = self.send_to_store(segment, source, replica, || has_moved.store(true, Ordering::Relaxed));
             let (mut sending, mut idle_ticks) = (pin!(sending), 0);
-            while idle_ticks < ticks(STRAGGLER_WAIT, DEADLINE_TICK) {
+            while idle_ticks < ticks(patience(), DEADLINE_TICK) {
                 match timeout(DEADLINE_TICK, &mut sending).await {
                     Ok(outcome) => return outcome,
                     Err(_) if has_moved.swap(false, Ordering::Relaxed) => idle_ticks = 0,
@@ -121,7 +128,7 @@ impl Shards {
                 }
             }
             self.0.note_stall(replica.node);
-            Err(Error::unreachable(replica.node, "a copy to it has made no progress"))
+            Err(Error::unreachable(replica.node, "a copy to it has made no progress").overdue())
         };
         self.0.request(replica.node, storing).await?;
         self.0.note_copy(replica.node);
@@ -175,8 +182,12 @@ impl Shards {
 
     /// Reads the whole file. It fails only for a reason that says nothing about the file.
     pub(crate) async fn is_sound(&self, file: FileId, segment: &Segment) -> Result<bool> {
-        let path = file.path(&self.0.disk);
-        match memory::spawn_blocking(TheNode, move || Fingerprint::of(&path)).await.map_err(Error::internal)? {
+        let disk = self.0.disk.clone();
+        let read = move || {
+            let found = Fingerprint::of(&file.path(&disk));
+            disk.check_in_place().map(|()| found)
+        };
+        match memory::spawn_blocking(TheNode, read).await.map_err(Error::internal)?? {
             Err(error) if error.state == SqlState::INSUFFICIENT_RESOURCES => Err(error),
             found => Ok(found == Ok(fingerprint(segment))),
         }

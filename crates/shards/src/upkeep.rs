@@ -118,7 +118,7 @@ impl Shards {
         let delete = move || {
             let delete_one = |(folder, name): (String, String)| {
                 let needless = FileId::parse(&folder, &name).filter(&is_needless);
-                needless.map_or(Ok(()), |file| std::fs::remove_file(file.path(&disk)))
+                needless.map_or(Ok(()), |_| disk.remove(&folder, &name))
             };
             // One file that will not go must not keep all the others.
             Ok(disk.files()?.map(|found| found.and_then(delete_one)).fold(Ok(()), std::io::Result::and)?)

@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use catalog::{IntentId, Segment, Snapshot};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream::FuturesUnordered};
@@ -7,7 +7,7 @@ use model::{Batches, Error, Replica, Result, RowId, RowIds, SegmentKind, SqlStat
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
 use storage::NewFile;
-use timeouts::STRAGGLER_WAIT;
+use timeouts::{STALL_LIMIT, STRAGGLER_WAIT};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{Shards, gate, load::Load, place::FileId};
@@ -79,6 +79,9 @@ impl Shards {
         let shunned: Vec<_> =
             waiting.iter().copied().filter(|it| it.node != self.0.me && self.0.is_suspect(it.node)).collect();
 
+        // Without a majority the statement makes no progress, and its client must hear of that in time.
+        let majority_at = OnceLock::new();
+        let patience = || if majority_at.get().is_some() { STRAGGLER_WAIT } else { STALL_LIMIT };
         let mut stores = FuturesUnordered::new();
         match ours {
             Some(replica) => stores
@@ -89,17 +92,17 @@ impl Shards {
         let is_unwell = |node| self.0.transport.health().read(|monitor| monitor.unwell().contains_key(&node));
         let mut reserves: Vec<_> =
             waiting.extract_if(.., |replica| Some(*replica) != ours && is_unwell(replica.node)).collect();
-        let store = |replica| self.store(&segment, &source, replica).map(move |done| (replica, done)).boxed();
+        let store = |replica| self.store(&segment, &source, replica, patience).map(move |done| (replica, done)).boxed();
         stores.extend(waiting.iter().copied().filter(|&replica| Some(replica) != ours).map(store));
 
-        let (mut holders, mut failure, mut majority_at) = (Vec::new(), None::<Error>, None);
+        let (mut holders, mut failure) = (Vec::new(), None::<Error>);
         loop {
             if holders.iter().chain(&waiting).filter(|replica| replicas.contains(replica)).count() < majority {
                 stores.extend(reserves.iter().copied().map(store));
                 waiting.append(&mut reserves);
             }
-            let next = match majority_at {
-                Some(at) => tokio::select! {
+            let next = match majority_at.get() {
+                Some(&at) => tokio::select! {
                     biased;
                     next = stores.next() => next,
                     _ = timeout_at(at + STRAGGLER_WAIT, self.0.give_up_on(&waiting, &shunned, at)) => None,
@@ -110,26 +113,27 @@ impl Shards {
             waiting.retain(|&other| other != replica);
             match outcome {
                 Ok(()) => holders.push(replica),
+                Err(error) if error.is_overdue => failure = Some(error),
                 // Whichever fails last, a replica that is out of reach is the cause that waiting may cure.
                 Err(_) if failure.as_ref().is_some_and(|first| first.state == SqlState::NODE_UNAVAILABLE) => {}
                 Err(error) => failure = Some(error),
             }
             if holders.iter().filter(|holder| replicas.contains(holder)).count() >= majority {
-                majority_at.get_or_insert_with(Instant::now);
+                majority_at.get_or_init(Instant::now);
             }
         }
         drop(stores);
-        let copy = |stand_in| self.store(&segment, &source, stand_in);
+        let copy = |stand_in| self.store(&segment, &source, stand_in, || STRAGGLER_WAIT);
         let has_all = replicas.iter().filter(|replica| holders.contains(replica)).count()
             >= replicas.len().max(placement::REPLICAS);
-        if majority_at.is_some_and(|at| at.elapsed() >= STRAGGLER_WAIT) {
+        if majority_at.get().is_some_and(|at| at.elapsed() >= STRAGGLER_WAIT) {
             waiting.iter().for_each(|replica| self.0.note_stall(replica.node));
         }
         if !has_all {
             self.find_stand_ins(&segment, &mut holders, copy).await?;
         }
         let latest = self.0.catalog.latest();
-        let is_enough = majority_at.is_some() || latest.are_enough(latest.shard_at(segment.hashes.0), &holders);
+        let is_enough = majority_at.get().is_some() || latest.are_enough(latest.shard_at(segment.hashes.0), &holders);
         match (is_enough, failure) {
             (false, Some(error)) => Err(error.with_detail(format!(
                 "A write needs {majority} of the {} replicas of shard {}.",

@@ -2,6 +2,7 @@ use std::{
     fmt,
     fs::{self, File},
     io::{self, Read, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -12,6 +13,7 @@ use std::{
 use itertools::Itertools;
 use memory::{DiskSpace, TheNode, file_call};
 use model::{Error, Result, SqlState};
+use nix::unistd::{UnlinkatFlags, unlinkat};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -29,6 +31,10 @@ const READ_BYTES: usize = 64 << 10;
 #[derive(Clone)]
 pub struct Disk {
     dir: Arc<Path>,
+    /// The directory that `dir` led to at the start.
+    opened: Arc<Mutex<Arc<File>>>,
+    /// The one that was above it.
+    parent: Arc<File>,
     next_partial: Arc<AtomicU64>,
     /// The last folder that refused to take a file, until a probe finds that it takes one.
     failed_folder: Arc<Mutex<Option<PathBuf>>>,
@@ -76,9 +82,12 @@ impl Disk {
             let _ = fs::remove_dir(folder?.path());
         }
         fs::create_dir_all(&partial)?;
-        let dir = dir.canonicalize()?;
-        dir.ancestors().take(2).try_for_each(sync_dir)?;
+        dir.canonicalize()?.ancestors().take(2).try_for_each(sync_dir)?;
+        // Links stay in the path, since the next process will follow them to wherever they lead by then.
+        let dir = std::path::absolute(dir)?;
         Ok(Self {
+            opened: Arc::new(Mutex::new(File::open(&dir)?.into())),
+            parent: File::open(dir.parent().unwrap_or(&dir))?.into(),
             dir: dir.into(),
             next_partial: Arc::default(),
             failed_folder: Arc::default(),
@@ -91,12 +100,39 @@ impl Disk {
         self.dir.join(folder).join(name)
     }
 
+    /// Fails if the directory has been moved, replaced or unmounted. What is at its path then may be another node's, or may
+    /// be hidden again at the next start. So nothing there is to be counted on, written or deleted.
+    pub fn check_in_place(&self) -> io::Result<()> {
+        let opened = self.opened.lock().clone();
+        let Err(displaced) = file_call(|| memory::check_in_place(&opened, &self.dir)) else { return Ok(()) };
+        // One that has been deleted cannot come back, so an empty one may take its place.
+        let parent = self.dir.parent().unwrap_or(&self.dir);
+        if opened.metadata()?.nlink() > 0 || memory::check_in_place(&self.parent, parent).is_err() {
+            return Err(displaced);
+        }
+        fs::create_dir_all(&self.dir)?;
+        let new = File::open(&self.dir)?;
+        if self.files_unchecked()?.next().is_some() {
+            return Err(displaced);
+        }
+        self.parent.sync_all()?;
+        *self.opened.lock() = new.into();
+        Ok(())
+    }
+
+    /// Deletes it from the directory that was opened, wherever that is now.
+    pub fn remove(&self, folder: &str, name: &str) -> io::Result<()> {
+        let opened = self.opened.lock().clone();
+        Ok(unlinkat(&*opened, &Path::new(folder).join(name), UnlinkatFlags::NoRemoveDir)?)
+    }
+
     pub fn create(&self) -> Result<NewFile> {
+        self.check_in_place()?;
         let path = self.path(PARTIAL_FOLDER, &self.next_partial.fetch_add(1, Relaxed).to_string());
         let file = file_call(|| match File::create_new(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 fs::create_dir_all(self.dir.join(PARTIAL_FOLDER))?;
-                self.dir.ancestors().take(2).try_for_each(sync_dir)?;
+                sync_dir(&self.dir)?;
                 File::create_new(&path)
             }
             created => created,
@@ -117,6 +153,7 @@ impl Disk {
     /// Writes a byte and waits until it is on the disk. It overwrites the last one, so the file system's journal is spared.
     /// It also makes a new file, without waiting for that, since a disk that can make none keeps no replica up to date.
     pub fn probe(&self) -> Result<()> {
+        self.check_in_place()?;
         let new = self.create();
         let file = File::options().create(true).truncate(false).write(true).open(self.dir.join(PROBE_FILE))?;
         (&file).write_all(b"?").and_then(|()| file.sync_data())?;
@@ -129,6 +166,11 @@ impl Disk {
 
     /// The folder and name of every whole file. They are read as they are taken, since there may be very many.
     pub fn files(&self) -> Result<impl Iterator<Item = io::Result<(String, String)>>> {
+        self.check_in_place()?;
+        Ok(self.files_unchecked()?)
+    }
+
+    fn files_unchecked(&self) -> io::Result<impl Iterator<Item = io::Result<(String, String)>>> {
         let name = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
         let open = move |folder: io::Result<fs::DirEntry>| {
             let folder = folder?;
@@ -162,9 +204,11 @@ impl NewFile {
     /// Gives the file its name, a `Disk::path`. Once this returns, it survives a loss of power.
     pub async fn persist(self, path: PathBuf) -> Result<()> {
         let persist = move || {
+            let disk = self.disk.clone();
             self.file.sync_all()?;
             self.rename(&path)?;
-            Ok(sync_folders(&path)?)
+            sync_folders(&path)?;
+            Ok(disk.check_in_place()?)
         };
         memory::spawn_blocking(TheNode, persist).await.map_err(Error::internal)?
     }

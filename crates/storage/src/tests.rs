@@ -395,6 +395,21 @@ fn a_file_without_a_name_does_not_outlive_its_writer_or_a_crash() {
 }
 
 #[tokio::test]
+async fn a_directory_that_is_deleted_is_made_again_but_no_other_with_files_is_taken_for_it() {
+    let root = tempfile::tempdir().unwrap();
+    let dir = root.path().join("segments");
+    let disk = Disk::open(dir.clone()).unwrap();
+    fs::remove_dir_all(&dir).unwrap();
+    disk.create().unwrap().persist(disk.path("1", "ours")).await.unwrap();
+    disk.remove("1", "ours").unwrap();
+
+    fs::remove_dir_all(&dir).unwrap();
+    fs::create_dir_all(dir.join("1")).and_then(|()| fs::write(dir.join("1/theirs"), "")).unwrap();
+    assert!(disk.create().is_err() && disk.probe().is_err() && disk.files().is_err());
+    assert!(disk.remove("1", "theirs").is_err() && dir.join("1/theirs").exists());
+}
+
+#[tokio::test]
 async fn a_segment_says_its_version_and_another_version_is_refused_without_repair() {
     let mut stored = Stored::new(&[Type::BigInt], 100, |_, row| Value::Int(row as i64)).await;
     let reader = ParquetRecordBatchReaderBuilder::try_new(stored.sound.clone()).unwrap();

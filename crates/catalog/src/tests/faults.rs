@@ -293,6 +293,14 @@ async fn a_founder_rolled_back_to_when_it_was_alone_does_not_go_on_alone() {
 }
 
 #[tokio::test]
+async fn a_lone_voter_is_elected_although_its_syncs_are_slow() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.stop(0).await;
+    std::fs::write(cluster.dir(0).join("syncs-are-slow"), "").unwrap();
+    cluster.restart(&[0]).await;
+}
+
+#[tokio::test]
 async fn a_voter_with_a_damaged_file_rebuilds_it() {
     let mut cluster = Cluster::start(3).await;
     let table = cluster.create_table(0, "orders").await;

@@ -5,7 +5,7 @@ use std::{
     fs::File,
     io,
     os::unix::fs::FileExt,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -26,6 +26,7 @@ pub struct CheckedFile(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     file: File,
+    path: PathBuf,
     sums: PageSums,
     /// Held while the file changes. The scrub reads pages that redb may be writing.
     changing: Mutex<()>,
@@ -44,7 +45,8 @@ impl CheckedFile {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         file.try_lock()?;
-        let this = Shared { file, sums: PageSums::default(), changing: Mutex::default(), has_failed: false.into() };
+        let (sums, changing, has_failed) = Default::default();
+        let this = Shared { file, path: path.into(), sums, changing, has_failed };
         let (len, mut stretch) = (this.file.metadata()?.len(), Vec::new());
         for mut offset in (0..len).step_by(STRETCH_BYTES) {
             stretch.resize(STRETCH_BYTES.min((len - offset) as usize), 0);
@@ -97,7 +99,12 @@ impl StorageBackend for CheckedFile {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        Ok(self.0.file.sync_data()?)
+        #[cfg(test)]
+        if self.0.path.with_file_name("syncs-are-slow").exists() {
+            std::thread::sleep(std::time::Duration::from_millis(300));
+        }
+        self.0.file.sync_data()?;
+        Ok(memory::check_in_place(&self.0.file, &self.0.path)?)
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {

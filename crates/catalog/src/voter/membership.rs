@@ -266,10 +266,12 @@ impl Membership {
     async fn watch_over(&self, node: &CatalogNode, voter: &Voter, network: &Network) -> Result<()> {
         let started = Instant::now();
         let mut learned = started;
+        let (mut stands_at, mut patience) = (started, PAUSE);
         loop {
             let last_log = voter.raft.data_metrics().borrow_watched().last_log;
             let may_stand = last_log >= voter.vote_fence.lock().last_log;
-            voter.raft.runtime_config().elect(may_stand);
+            let is_alone = voter.raft.voter_ids().eq([node.id]);
+            voter.raft.runtime_config().elect(may_stand && !is_alone);
             if may_stand && voter.vote_fence.lock().last_log.is_some() {
                 self.testify().await?;
             }
@@ -277,8 +279,13 @@ impl Membership {
                 return Err(Error::new(SqlState::DATA_CORRUPTED, "a page of its file is damaged, or cannot be read"));
             }
             voter.raft.metrics().borrow_watched().running_state.clone().map_err(Error::internal)?;
-            if may_stand && !voter.is_leader() && voter.raft.voter_ids().eq([node.id]) {
+            // A lone voter wins as soon as its vote is synced, unless it has stood again by then. So each try gets longer.
+            if voter.is_leader() {
+                patience = PAUSE;
+            } else if may_stand && is_alone && Instant::now() >= stands_at {
                 voter.raft.trigger().elect(false).await.map_err(Error::internal)?;
+                patience = timeouts::STALL_LIMIT.min(2 * patience);
+                stands_at = Instant::now() + patience;
             }
 
             let called = self.called.borrow().map_or(started, |(_, when)| when);

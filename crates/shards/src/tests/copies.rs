@@ -312,12 +312,10 @@ async fn a_write_whose_majority_finishes_no_copy_goes_to_stand_ins_or_fails() {
         let holders = cluster.load(0, 0..1000).await.remove(0).holders;
         holders[1..].iter().for_each(|it| cluster.answer_only_probes(cluster.position(it.node), Duration::MAX));
         let write = cluster.write(cluster.position(holders[0].node), rows(0..1000, 1));
-        let started = tokio::time::Instant::now();
-        let written = tokio::time::timeout(GIVE_UP_AFTER, write).await.unwrap();
-        if written.is_err() {
-            let is_prompt = started.elapsed() <= Duration::from_secs(30);
-            crate::known_bug::shows("a write that no majority finishes fails within 30 seconds", is_prompt);
-        }
+        // In ticks, so that a stall of this process does not count.
+        let limit = if nodes == 3 { timeouts::PROMISED_ERROR - Duration::from_secs(1) } else { GIVE_UP_AFTER };
+        let written = timeouts::timeout_in_ticks(limit, write).await.unwrap();
+        assert!(written.as_ref().err().is_none_or(|error| error.is_overdue));
         written.map(|(_, written)| written.segments[0].holders.len()).map_err(|error| error.state)
     };
     assert_eq!(tokio::join!(write_among(3), write_among(5)), (Err(SqlState::NODE_UNAVAILABLE), Ok(3)));
@@ -411,4 +409,16 @@ async fn a_drain_ends_although_the_third_copy_is_on_a_stand_in_that_is_full() {
     steps.push(Step::Lose { shard, replica: lacking, segments });
     catalog.take_steps(steps).await.unwrap();
     assert_eq!(cluster.drops(shard).await, [Step::Drop { shard, replica: draining }]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sweep_deletes_nothing_from_a_directory_that_has_taken_the_place_of_its_own() {
+    let cluster = Cluster::start(1, hashed()).await;
+    let (node, mut segment) = (&cluster.nodes[0], cluster.load(0, 0..1000).await.remove(0));
+    segment.id.number ^= 1;
+    let (dir, theirs) = (cluster._dir.path().join("n0/segments"), cluster.path(&segment, segment.holders[0]));
+    fs::rename(&dir, dir.with_extension("old")).unwrap();
+    fs::create_dir_all(theirs.parent().unwrap()).and_then(|()| fs::write(&theirs, "")).unwrap();
+    let _ = node.sweep().await;
+    assert!(theirs.exists());
 }
