@@ -75,3 +75,16 @@ async fn the_stacks_of_many_deep_statements_at_once_stay_within_the_budget() {
     }
     gauge.assert_within(64);
 }
+
+#[tokio::test]
+async fn a_table_is_made_from_deeply_nested_choices_among_numerics() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE d (n numeric(10, 2)); INSERT INTO d VALUES (1.5)").await;
+    for (table, first, written) in [("computed", "+n", "1.255"), ("declared", "n", "1.26")] {
+        let nested = format!("{}{first}{}", "nullif(".repeat(45), ", 1)".repeat(45));
+        client.run(&format!("CREATE TABLE {table} AS SELECT {nested} AS n FROM d")).await;
+        client.run(&format!("INSERT INTO {table} VALUES (1.255)")).await;
+        assert_eq!(client.rows(&format!("SELECT n FROM {table} ORDER BY n")).await, [written, "1.50"]);
+    }
+}

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use tokio::{io::AsyncWriteExt, time::timeout};
+use tokio::io::AsyncWriteExt;
 use tokio_postgres::NoTls;
 
 use super::threads::endless;
 use crate::{
     admission::{ENDLESS, HEAVY},
     harness::{Client, Cluster, eventually, patiently, refusal},
-    known_bug,
     memory::{REFERENCE, list, numbers},
     raw_client::{RawClient, framed},
     users::log_in,
@@ -76,6 +75,17 @@ async fn a_user_who_has_every_heavy_ticket_keeps_no_other_waiting() {
 }
 
 #[tokio::test]
+async fn two_users_who_have_every_heavy_ticket_leave_one_for_a_third() {
+    let cluster = Cluster::start_with(1, REFERENCE).await;
+    let (admin, mut hogs) = (cluster.connect(1).await, Vec::new());
+    for user in ["hog", "boar"] {
+        hogs.push(hog(&cluster, user, 1, ENDLESS).await);
+        eventually("it runs", async || !running(&admin, user).await.is_empty()).await;
+    }
+    assert_eq!(admin.row(HEAVY).await, "5000000");
+}
+
+#[tokio::test]
 async fn a_user_whose_statements_never_wait_leaves_the_workers_serving() {
     let cluster = Cluster::start_with(1, "--memory 1GiB --threads 1").await;
     let admin = numbers(&cluster, 1000).await;
@@ -137,9 +147,9 @@ async fn a_user_whose_queued_statements_keep_the_node_near_its_budget_does_not_l
     };
     eventually("the admin cancels one", cancel_one).await;
 
-    let long = format!("SELECT 1 IN ({})", list(3000, ", ", |at| at.to_string()));
-    let answer = timeout(Duration::from_secs(3), admin.simple_query(&long)).await;
-    known_bug::may_show("a long statement runs on a node that another user keeps full", matches!(answer, Ok(Ok(_))));
+    // Those in line give up only after a minute, and so do the other user's that wait for the node.
+    admin.run("SET statement_timeout = '40s'").await;
+    assert_eq!(admin.row(&format!("SELECT 1 IN ({})", list(3000, ", ", |at| at.to_string()))).await, "t");
 }
 
 #[tokio::test]
@@ -148,28 +158,24 @@ async fn a_statement_that_needs_most_memory_for_parsing_gets_it_from_a_smaller_o
     let (admin, keys) = (numbers(&cluster, 10).await, |count| list(count, ", ", |at| at.to_string()));
     let _hog = hog(&cluster, "hog", 1, &format!("{ENDLESS} g(i) WHERE i IN ({})", keys(8000))).await;
     eventually("it runs", async || !running(&admin, "hog").await.is_empty()).await;
-    admin.run("SET statement_timeout = '15s'").await;
-    let answer = patiently(admin.simple_query(&format!("SELECT count(*) FROM t WHERE i IN ({})", keys(18_000)))).await;
-    known_bug::may_show("the longest statement does not wait for another user's", answer.is_ok());
+    assert_eq!(admin.row(&format!("SELECT count(*) FROM t WHERE i IN ({})", keys(18_000))).await, "10");
+    assert_eq!(running(&admin, "hog").await.len(), 1);
 }
 
 #[tokio::test]
 async fn two_users_who_compute_leave_a_thread_for_a_third() {
     let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
     let (admin, ann) = (cluster.connect(1).await, hog(&cluster, "ann", 1, "").await.remove(0));
-    ann.run("SET statement_timeout = '3s'").await;
     let mut hogs = Vec::new();
     for user in ["hog", "boar"] {
         hogs.push(hog(&cluster, user, 1, &endless()).await);
         eventually("it runs", async || !running(&admin, user).await.is_empty()).await;
     }
-    let answer = patiently(ann.simple_query("SELECT 1")).await;
-    known_bug::may_show("two users leave a session thread for a third", answer.is_ok());
+    assert_eq!(ann.row("SELECT 1").await, "1");
 
     for id in [running(&admin, "hog").await, running(&admin, "boar").await].concat() {
         admin.run(&format!("CANCEL QUERY {id}")).await;
     }
-    ann.run("RESET statement_timeout").await;
     assert_eq!(ann.row("SELECT 1").await, "1");
 }
 

@@ -126,3 +126,16 @@ async fn batches_of_booleans_are_cut_by_what_their_sort_keys_take() {
     let log = std::fs::read_to_string(cluster.node(1).log).unwrap();
     assert_eq!(log.lines().find(|line| line.starts_with("a long step")), None);
 }
+
+#[tokio::test]
+async fn sums_of_numerics_that_are_mostly_leading_zeros_are_counted_at_their_full_length() {
+    let cluster = Cluster::start_with(1, "--memory 64MiB --threads 1").await;
+    let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
+    client.run("CREATE TABLE t (i int, n numeric)").await;
+    client.run("INSERT INTO t SELECT i, '1e-16383'::numeric FROM generate_series(1, 10000) i").await;
+    for total in ["sum(n)", "sum(n * 0)"] {
+        let totals = format!("SELECT count(total) FROM (SELECT {total} AS total FROM t GROUP BY i) x");
+        assert_eq!(client.row(&totals).await, "10000");
+    }
+    gauge.assert_within(64);
+}

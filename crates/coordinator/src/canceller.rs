@@ -1,6 +1,9 @@
 //! Stopping a statement from another thread, whether it is waiting or computing.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use model::{Error, Result, SqlState};
 use tokio::time::Instant;
@@ -8,10 +11,14 @@ use tokio_util::sync::CancellationToken;
 
 /// Once it is canceled it stays so, and stops statements that have yet to start too. So each covers one thing: a
 /// connection, a request on that connection, or a statement of that request. Each is a `child` of the one before.
-///
-/// The second field is where `revoke` leaves its error.
 #[derive(Clone, Default)]
-pub struct Canceller(CancellationToken, Option<Arc<OnceLock<Error>>>);
+pub struct Canceller(CancellationToken, Option<Arc<Revocable>>);
+
+#[derive(Default)]
+struct Revocable {
+    reason: OnceLock<Error>,
+    plan_bytes: Arc<AtomicUsize>,
+}
 
 impl Canceller {
     /// One that is canceled with `token`.
@@ -31,12 +38,21 @@ impl Canceller {
 
     /// Cancels on the node's own behalf. This one and its children then give `reason`.
     pub fn revoke(&self, reason: Error) {
-        self.1.as_ref().map(|slot| slot.set(reason));
+        self.1.as_ref().map(|revocable| revocable.reason.set(reason));
         self.cancel();
     }
 
+    /// What a revocation would free: the most that binding or planning has left behind, for this one and its children.
+    pub fn plan_bytes(&self) -> Arc<AtomicUsize> {
+        self.1.as_ref().map(|revocable| revocable.plan_bytes.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn note_plan(&self, bytes: usize) {
+        self.1.as_ref().map(|revocable| revocable.plan_bytes.fetch_max(bytes, Relaxed));
+    }
+
     fn revocation(&self) -> Option<Error> {
-        self.1.as_ref()?.get().cloned()
+        self.1.as_ref()?.reason.get().cloned()
     }
 
     /// For a wait on the client, which a cancel request does not end.

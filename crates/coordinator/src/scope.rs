@@ -62,7 +62,8 @@ impl Scope {
         let most_bytes = self.node.governor.pool_bytes() / 100 * PLANNING_POOL_PERCENT;
         let mut client = self.canceller.watch(self.deadline);
         let alarm = move |held_bytes| if held_bytes > most_bytes { Err(too_complex(most_bytes)) } else { client() };
-        self.node.governor.account().watch_with(alarm).run(work)
+        let watch = self.node.governor.account().watch_with(alarm);
+        watch.run(work).inspect(|_| self.canceller.note_plan(watch.held_bytes()))
     }
 }
 

@@ -136,9 +136,12 @@ impl Long {
         self.to_decimal().map_or_else(parsed, Decimal::to_float)
     }
 
+    /// Every place counts. The leading zeros of `1e-16000` take no room here, but they do once it is written, or 1 is added to it.
     pub fn heap_bytes(&self) -> usize {
+        const PLACES_PER_WORD: usize = 19;
+        let words = (self.digits.bits().div_ceil(64) as usize).max(self.scale / PLACES_PER_WORD);
         // A growing vector may have twice the room that it needs.
-        2 * self.digits.bits().div_ceil(64) as usize * size_of::<u64>()
+        2 * words * size_of::<u64>()
     }
 
     pub fn is_zero(&self) -> bool {

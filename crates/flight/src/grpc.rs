@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use session::{ClientMemory, Grant, MessageGrant};
 use tokio::time::timeout;
 
-use crate::{intake::Body, limits::until_admitted, status};
+use crate::{intake::Body, status};
 
 pub const PREFIX_BYTES: usize = 5;
 
@@ -61,7 +61,7 @@ impl Incoming {
                 .with_hint("Send smaller batches. With pyarrow, pass table.to_reader(max_chunksize=10000)."));
         } else if bytes > SMALL_MESSAGE_BYTES {
             room = Some(memory.for_message(bytes).await?);
-            until_admitted(memory.account().governor()).await?;
+            memory.until_admitted().await?;
         }
         Ok(Some((self.read(bytes).await?, room)))
     }

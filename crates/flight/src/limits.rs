@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use memory::{Account, Governor, HeldDescriptor};
 use model::{Error, Result, SqlState};
 use session::{Grant, Quota, QuotaLimits};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// One connection may be open for each this much of the pool. It holds a quarter of that at most: its window, its
 /// buffers and the headers of its calls.
@@ -23,9 +23,6 @@ const SPARE_PER_USER: usize = 2;
 
 /// A client that has waited this long is better off with an error, since another node may have room.
 const PATIENCE: Duration = Duration::from_secs(60);
-
-/// Memory comes back from running queries batch by batch, and nobody announces it.
-const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 pub struct Limits {
     connections: Quota,
@@ -66,16 +63,6 @@ impl Limits {
             .await
             .map_err(|_| busy("this node is serving too many Flight calls"))
     }
-}
-
-/// Waits while the node is close to its budget.
-pub async fn until_admitted(governor: &Governor) -> Result<()> {
-    let wait = async {
-        while !governor.admits() {
-            sleep(LOOK_EVERY).await;
-        }
-    };
-    timeout(PATIENCE, wait).await.map_err(|_| busy("this node has no memory just now"))
 }
 
 fn busy(message: &str) -> Error {

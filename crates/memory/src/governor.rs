@@ -127,7 +127,8 @@ impl Governor {
         self.admits.load(Relaxed)
     }
 
-    pub(crate) fn has_headroom(&self, bytes: usize) -> bool {
+    /// Whether the process could grow by this much before a statement would be canceled.
+    pub fn has_headroom(&self, bytes: usize) -> bool {
         self.backstop.lock().as_mut().is_none_or(|backstop| backstop.has_headroom(bytes))
     }
 

@@ -13,8 +13,11 @@ use crate::accumulator::{ALLOCATION_BYTES, Accumulator, add_cells};
 pub struct LongSum(Option<Long>);
 
 impl LongSum {
+    /// A short term can make a sum kilobytes longer. None is added once the statement has been stopped, and `finish` then fails.
     fn add_term(&mut self, term: &Long) {
-        self.0.get_or_insert_default().add(term);
+        if memory::check().is_ok() {
+            self.0.get_or_insert_default().add(term);
+        }
     }
 }
 
@@ -106,8 +109,11 @@ impl Accumulator for LongPowerSums {
         }
     }
 
+    /// It stops as `LongSum` does.
     fn merge(&mut self, later: &Self) {
-        self.add(later);
+        if memory::check().is_ok() {
+            self.add(later);
+        }
     }
 
     fn finish(accumulators: &[Self], _: Type) -> Result<ArrayRef> {

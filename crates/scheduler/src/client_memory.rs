@@ -10,7 +10,7 @@ use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::{Grant, Quota, QuotaLimits};
+use crate::{Grant, Quota, QuotaLimits, RequestLimiter};
 
 /// The limit on sessions allows for this much in each, so a simple statement runs however full the quota is.
 const INCLUDED_BYTES: usize = 32 << 10;
@@ -35,13 +35,14 @@ pub struct ClientQuotas {
     kept: Quota,
     messages: Quota,
     answers: Quota,
+    limiter: Arc<RequestLimiter>,
     /// One for all clients: with one each, a crowd of them would shrink every query's share to nothing.
     account: Account,
 }
 
 impl ClientQuotas {
     /// `answers` may be unread at once.
-    pub fn new(governor: &Arc<Governor>, answers: usize) -> Self {
+    pub fn new(governor: &Arc<Governor>, limiter: Arc<RequestLimiter>, answers: usize) -> Self {
         let common = (governor.pool_bytes() / POOL_DIVISOR).next_multiple_of(1 << 20);
         Self {
             kept: Quota::new(QuotaLimits { common, spare: common / 4, spare_per_user: common / 16 }),
@@ -51,6 +52,7 @@ impl ClientQuotas {
                 spare: SPARE_ANSWERS,
                 spare_per_user: SPARE_ANSWERS_PER_USER,
             }),
+            limiter,
             account: governor.account(),
         }
     }
@@ -122,6 +124,11 @@ impl ClientMemory {
         self.0.quotas.messages.limits().common.min(MOST_MESSAGE_BYTES)
     }
 
+    /// Waits while the node is close to its budget.
+    pub async fn until_admitted(&self) -> Result<()> {
+        self.0.quotas.limiter.until_admitted_in_full(&self.0.user).await
+    }
+
     /// Waits for its turn. Meanwhile the message stays with the kernel and the client.
     pub async fn for_message(&self, bytes: usize) -> Result<MessageGrant> {
         let turn = timeout(PATIENCE, self.0.quotas.messages.take(&self.0.user, bytes)).await;
@@ -170,7 +177,7 @@ mod tests {
     #[test]
     fn sessions_share_one_limit_which_the_governor_sees() {
         let governor = Governor::new(64 << 20, std::env::temp_dir()).unwrap();
-        let quotas = ClientQuotas::new(&governor, 1);
+        let quotas = ClientQuotas::new(&governor, RequestLimiter::new(&governor).into(), 1);
         let hold = |user, bytes| quotas.for_session(user).hold(INCLUDED_BYTES + bytes, "it").ok();
         let hog: Vec<_> = std::iter::from_fn(|| hold("hog", 1 << 20)).collect();
         assert_eq!(governor.used_bytes(), 17 << 20);

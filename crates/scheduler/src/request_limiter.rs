@@ -3,7 +3,10 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -16,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Grant, Quota, QuotaLimits,
-    statement_line::{LOOK_EVERY, Place, StatementLine},
+    statement_line::{Holder, LOOK_EVERY, Place, Standing, StatementLine},
 };
 
 /// A statement that needs no more than this never queues behind a larger one. The backstop counts what it holds.
@@ -33,6 +36,9 @@ const SPARE_PER_USER_POOL_DIVISOR: usize = 32;
 /// One user's statements may also keep the node near its budget for ever. So after the same time, these few small ones of other
 /// users go on all the same. The backstop still holds.
 const PASSES: QuotaLimits = QuotaLimits { common: 0, spare: 6, spare_per_user: 2 };
+
+/// Hundreds of small statements may be waiting, and to find who holds too much takes a look at all that run.
+const LOOKS_PER_REVOCATION: u32 = 10;
 
 /// One COPY may run for each this much of the pool. Its lines, batches and encoders come to about a third of it.
 const POOL_BYTES_PER_COPY: usize = 12 << 20;
@@ -94,10 +100,12 @@ impl RequestLimiter {
     }
 
     /// Waits until there is memory to parse and plan `text`. `revoke` must stop its statements with the error that it is given.
+    /// The caller keeps `plan_bytes` up to date.
     pub async fn for_statement(
         &self,
         user: &str,
         text: &str,
+        plan_bytes: Arc<AtomicUsize>,
         revoke: impl Fn(Error) + Send + Sync + 'static,
     ) -> Result<StatementMemory> {
         let (governor, mut reservation) = (self.account.governor(), self.account.reservation());
@@ -106,16 +114,30 @@ impl RequestLimiter {
             return Err(too_long());
         }
         let wait = async {
-            let (mut place, mut _spare) = (None, None);
-            if bytes > SMALL_STATEMENT_BYTES {
-                let fits = || {
-                    governor.admits() && self.account.used_bytes() + bytes <= most_bytes && reservation.try_grow(bytes)
+            let revoke = Box::new(move || revoke(revoked()));
+            let (holder, mut _spare) = (Holder { user: user.into(), bytes, plan_bytes, revoke }, None);
+            let place = if bytes > SMALL_STATEMENT_BYTES {
+                let fits = |Standing { is_next, is_overdue }| {
+                    let left_bytes = most_bytes.saturating_sub(self.account.used_bytes());
+                    if !self.admits(user) {
+                        return false;
+                    } else if is_next && bytes <= left_bytes && reservation.try_grow(bytes) {
+                        return true;
+                    }
+                    // Others' statements may never end, and they mostly hold far less than was reserved for them.
+                    let overdraws = is_overdue && self.others_are_busy(user) && governor.has_headroom(bytes);
+                    if overdraws {
+                        reservation.resize(bytes.min(left_bytes));
+                    }
+                    overdraws
                 };
-                place = Some(self.line.wait(user, bytes, Arc::new(move || revoke(revoked())), fits).await);
+                self.line.wait(holder, fits).await
             } else {
-                _spare = self.admitted_or_passed(user).await;
-            }
-            StatementMemory { reservation, place, _spare, _user: self.count_in(user) }
+                _spare = self.admitted_or_passed(user, true).await;
+                holder.plan_bytes.fetch_max(bytes, Relaxed);
+                self.line.count(Holder { bytes: 0, ..holder })
+            };
+            StatementMemory { reservation, place: Some(place), _spare, _user: self.count_in(user) }
         };
         tokio::select! {
             biased;
@@ -128,23 +150,37 @@ impl RequestLimiter {
 
     /// Waits while the node is close to its budget. Whoever gets a pass may go on until that is dropped.
     pub async fn until_admitted(&self, user: &str) -> Result<Option<Grant>> {
-        timeout(PATIENCE, self.admitted_or_passed(user)).await.map_err(|_| busy("this node has no memory just now"))
+        timeout(PATIENCE, self.admitted_or_passed(user, true)).await.map_err(|_| no_memory())
     }
 
-    async fn admitted_or_passed(&self, user: &str) -> Option<Grant> {
-        let arrived = Instant::now();
-        while !self.account.governor().admits() {
-            let others_are_busy =
-                || self.users.lock().iter().any(|(it, alive)| **it != *user && alive.strong_count() > 0);
-            if arrived.elapsed() >= SPARE_AFTER
-                && others_are_busy()
-                && let Some(pass) = self.passes.try_take(user, 1)
-            {
-                return Some(pass);
+    /// The same for what is too large for a pass.
+    pub(crate) async fn until_admitted_in_full(&self, user: &str) -> Result<()> {
+        timeout(PATIENCE, self.admitted_or_passed(user, false)).await.map(drop).map_err(|_| no_memory())
+    }
+
+    async fn admitted_or_passed(&self, user: &str, may_pass: bool) -> Option<Grant> {
+        let (arrived, mut looks) = (Instant::now(), 0_u32);
+        while !self.admits(user) {
+            if arrived.elapsed() >= SPARE_AFTER && self.others_are_busy(user) {
+                if may_pass && let Some(pass) = self.passes.try_take(user, 1) {
+                    return Some(pass);
+                }
+                looks += 1;
+                if looks.is_multiple_of(LOOKS_PER_REVOCATION) {
+                    self.line.make_room(user, 0, arrived.elapsed());
+                }
             }
             sleep(LOOK_EVERY).await;
         }
         None
+    }
+
+    fn admits(&self, user: &str) -> bool {
+        self.account.governor().admits() && !self.line.holds_back(user)
+    }
+
+    fn others_are_busy(&self, user: &str) -> bool {
+        self.users.lock().iter().any(|(other, alive)| **other != *user && alive.strong_count() > 0)
     }
 
     fn count_in(&self, user: &str) -> Arc<()> {
@@ -237,13 +273,17 @@ impl RequestLimiter {
 
 fn revoked() -> Error {
     Error::new(SqlState::OUT_OF_MEMORY, "canceling statement, because another user's is waiting for its memory")
-        .with_detail("One user's long statements held more than half of this node's memory for parsing and planning.")
+        .with_detail("One user's statements held more than half of this node's memory for parsing and planning.")
         .with_hint("Load many rows or keys into a table with COPY, or connect to another node.")
 }
 
 fn too_long() -> Error {
     Error::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too long for this node's memory")
         .with_hint("Load many rows or keys into a table with COPY, or give the nodes more memory.")
+}
+
+fn no_memory() -> Error {
+    busy("this node has no memory just now")
 }
 
 fn busy(message: &str) -> Error {

@@ -2,11 +2,15 @@
 //!
 //! Each user's statements wait in the order of their arrival, and only the first of them competes with other users'. A statement
 //! may run for ever, so waiting alone is not enough: a user who keeps more than half of the memory from another loses a statement.
+//! Short statements do not stand in line, but their plans count, since a crowd of them can fill a node as well.
 
 use std::{
     collections::{BTreeMap, HashMap},
     ops::Range,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -26,8 +30,11 @@ const GOES_FIRST: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(
 /// Long enough for an ordinary large statement to end by itself.
 const REVOKE_AFTER: Duration = Duration::from_secs(10);
 
+/// After losing a statement, a user's new ones wait for this long. Otherwise they would take what it has freed.
+const HELD_BACK_FOR: Duration = Duration::from_secs(1);
+
 /// Stops the statement that holds the memory.
-pub type Revoke = Arc<dyn Fn() + Send + Sync>;
+pub type Revoke = Box<dyn Fn() + Send + Sync>;
 
 pub struct StatementLine {
     limit_bytes: usize,
@@ -42,12 +49,24 @@ struct State {
     waiters: BTreeMap<u64, (usize, Instant)>,
     /// All but those that have been revoked.
     holders: BTreeMap<u64, Holder>,
+    held_back: Option<(Arc<str>, Instant)>,
 }
 
-struct Holder {
-    user: Arc<str>,
-    bytes: usize,
-    revoke: Revoke,
+pub struct Holder {
+    pub user: Arc<str>,
+    /// As estimated from its text. Zero for a short one.
+    pub bytes: usize,
+    /// As measured once it has been planned. For a short one it is at least the estimate.
+    pub plan_bytes: Arc<AtomicUsize>,
+    pub revoke: Revoke,
+}
+
+/// Where a waiter stands.
+#[derive(Clone, Copy)]
+pub struct Standing {
+    pub is_next: bool,
+    /// It has waited for long, and its user holds nothing.
+    pub is_overdue: bool,
 }
 
 /// A statement that waits for its memory, and then holds it until this is dropped.
@@ -61,23 +80,49 @@ impl StatementLine {
         Self { limit_bytes, state: Arc::default() }
     }
 
-    /// Waits until it is the statement's turn, and `try_reserve` succeeds.
-    pub async fn wait(&self, user: &str, bytes: usize, revoke: Revoke, mut try_reserve: impl FnMut() -> bool) -> Place {
-        let (user, arrived) = (Arc::<str>::from(user), Instant::now());
-        let (id, queue) = self.state.lock().arrive(&user);
+    /// Waits until `try_reserve` succeeds.
+    pub async fn wait(&self, holder: Holder, mut try_reserve: impl FnMut(Standing) -> bool) -> Place {
+        let arrived = Instant::now();
+        let (id, queue) = self.state.lock().arrive(&holder.user);
         let (place, _first) = (Place { id, state: self.state.clone() }, queue.lock().await);
         loop {
-            let (is_next, revoked) = self.state.lock().look(id, &user, bytes, arrived.elapsed(), self.limit_bytes);
-            revoked.inspect(|holder| (holder.revoke)());
-            if is_next && try_reserve() {
+            let waited = arrived.elapsed();
+            self.make_room(&holder.user, holder.bytes, waited);
+            let standing = self.state.lock().look(id, &holder.user, holder.bytes, waited);
+            if try_reserve(standing) {
                 let mut state = self.state.lock();
                 state.waiters.remove(&id);
-                state.holders.insert(id, Holder { user, bytes, revoke });
+                state.holders.insert(id, holder);
                 drop(state);
                 return place;
             }
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// For a short statement.
+    pub fn count(&self, holder: Holder) -> Place {
+        let mut state = self.state.lock();
+        state.last_id += 1;
+        let id = state.last_id;
+        state.holders.insert(id, holder);
+        Place { id, state: self.state.clone() }
+    }
+
+    /// Stops one statement of a user who holds too much, if the wait of `user` for `bytes` has been long enough.
+    pub fn make_room(&self, user: &str, bytes: usize, waited: Duration) {
+        let revoked = self.state.lock().take_unfair(user, bytes, waited, self.limit_bytes);
+        revoked.inspect(|holder| (holder.revoke)());
+    }
+
+    pub fn holds_back(&self, user: &str) -> bool {
+        self.state.lock().holds_back(user)
+    }
+}
+
+impl Holder {
+    fn held_bytes(&self) -> usize {
+        self.bytes.max(self.plan_bytes.load(Relaxed))
     }
 }
 
@@ -90,34 +135,38 @@ impl State {
         (self.last_id, queue)
     }
 
-    /// Says whether no other waiter goes before this one, and which holder must make room for it.
-    fn look(
-        &mut self,
-        id: u64,
-        user: &str,
-        bytes: usize,
-        waited: Duration,
-        limit_bytes: usize,
-    ) -> (bool, Option<Holder>) {
-        let mut held = BTreeMap::<&str, usize>::new();
-        self.holders.values().for_each(|holder| *held.entry(&holder.user).or_default() += holder.bytes);
-        let own_bytes = held.get(user).copied().unwrap_or(0);
+    fn look(&mut self, id: u64, user: &str, bytes: usize, waited: Duration) -> Standing {
+        let own = self.holders.values().filter(|holder| *holder.user == *user);
+        let own_bytes: usize = own.map(|holder| holder.bytes).sum();
         let rank = if own_bytes == 0 && GOES_FIRST.contains(&waited) { 0 } else { own_bytes + bytes };
         self.waiters.insert(id, (rank, Instant::now()));
         let mut present = self.waiters.iter().filter(|(_, (_, looked))| looked.elapsed() < ABSENT_AFTER);
         let is_next = present.all(|(other, (other_rank, _))| (rank, id) <= (*other_rank, *other));
+        Standing { is_next, is_overdue: own_bytes == 0 && waited >= REVOKE_AFTER }
+    }
 
-        let is_unfair = |holder: &Holder| held[&*holder.user] > (limit_bytes / 2).max(own_bytes + bytes);
-        let unfair = self.holders.iter().filter(|(_, holder)| waited >= REVOKE_AFTER && is_unfair(holder));
-        let largest = unfair.max_by_key(|(_, holder)| holder.bytes).map(|(id, _)| *id);
-        (is_next, largest.and_then(|id| self.holders.remove(&id)))
+    /// The holder that must make room.
+    fn take_unfair(&mut self, user: &str, bytes: usize, waited: Duration, limit_bytes: usize) -> Option<Holder> {
+        if waited < REVOKE_AFTER {
+            return None;
+        }
+        let mut held = BTreeMap::<&str, usize>::new();
+        self.holders.values().for_each(|holder| *held.entry(&holder.user).or_default() += holder.held_bytes());
+        let fair_bytes = (limit_bytes / 2).max(held.get(user).unwrap_or(&0) + bytes);
+        let unfair = self.holders.iter().filter(|(_, holder)| held[&*holder.user] > fair_bytes);
+        let largest = *unfair.max_by_key(|(_, holder)| holder.held_bytes())?.0;
+        self.holders.remove(&largest).inspect(|holder| self.held_back = Some((holder.user.clone(), Instant::now())))
+    }
+
+    fn holds_back(&self, user: &str) -> bool {
+        self.held_back.as_ref().is_some_and(|(loser, since)| **loser == *user && since.elapsed() < HELD_BACK_FOR)
     }
 }
 
 impl Place {
     /// For a statement that took more than was estimated.
     pub fn resize(&self, bytes: usize) {
-        self.state.lock().holders.entry(self.id).and_modify(|holder| holder.bytes = bytes);
+        self.state.lock().holders.entry(self.id).and_modify(|holder| holder.bytes = bytes.max(holder.bytes));
     }
 }
 
@@ -138,10 +187,14 @@ mod tests {
         for (held, user, wanted, is_revoked) in
             [(90, "ann", 20, true), (90, "hog", 20, false), (50, "ann", 20, false), (60, "ann", 70, false)]
         {
-            let mut state = State::default();
-            state.holders.insert(1, Holder { user: "hog".into(), bytes: held, revoke: Arc::new(|| ()) });
-            assert!(state.look(2, user, wanted, REVOKE_AFTER / 2, 100).1.is_none());
-            assert_eq!(state.look(2, user, wanted, REVOKE_AFTER, 100).1.is_some(), is_revoked);
+            // A long statement, and the plan of a short one.
+            for (bytes, planned) in [(held, 0), (0, held)] {
+                let (mut state, plan_bytes) = (State::default(), Arc::new(planned.into()));
+                state.holders.insert(1, Holder { user: "hog".into(), bytes, plan_bytes, revoke: Box::new(|| ()) });
+                assert!(state.take_unfair(user, wanted, REVOKE_AFTER / 2, 100).is_none());
+                assert_eq!(state.take_unfair(user, wanted, REVOKE_AFTER, 100).is_some(), is_revoked);
+                assert!(!state.holds_back("ann"));
+            }
         }
     }
 
@@ -149,8 +202,8 @@ mod tests {
     fn a_waiter_that_never_fits_or_gets_no_thread_holds_up_no_other_user() {
         let mut state = State::default();
         state.waiters.insert(1, (0, Instant::now() - ABSENT_AFTER));
-        assert!(state.look(2, "hog", 100, GOES_FIRST.start, 100).0);
-        state.look(2, "hog", 100, GOES_FIRST.end, 100);
-        assert!(state.look(3, "ann", 10, Duration::ZERO, 100).0);
+        assert!(state.look(2, "hog", 100, GOES_FIRST.start).is_next);
+        state.look(2, "hog", 100, GOES_FIRST.end);
+        assert!(state.look(3, "ann", 10, Duration::ZERO).is_next);
     }
 }

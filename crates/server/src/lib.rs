@@ -16,7 +16,7 @@ pub use executor::Workers;
 pub use model::Error;
 pub use node::{ClientThreads, Config, Server, assemble};
 pub use probes::{Pool, ProbedThreads};
-pub use session::SPARE_SESSION_THREADS;
+pub use session::{LONG_SESSION_TURNS_PER_THREAD, SPARE_SESSION_THREADS, give_up_session_thread};
 pub use shards::Policy;
 pub use tls::Tls;
 pub use transport::{Secret, WIRE};

@@ -37,7 +37,8 @@ impl Session {
         async move {
             canceller.check(deadline)?;
             let revoked = canceller.clone();
-            let memory = engine.limiter().for_statement(login.name(), text, move |reason| revoked.revoke(reason));
+            let revoke = move |reason| revoked.revoke(reason);
+            let memory = engine.limiter().for_statement(login.name(), text, canceller.plan_bytes(), revoke);
             let mut memory = match is_short {
                 true => canceller.guard(deadline, memory).await?,
                 false => canceller.guard(deadline, in_turn(memory)).await?,

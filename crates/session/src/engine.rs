@@ -27,10 +27,11 @@ impl Engine {
     pub fn start(transport: Transport, coordinator: Coordinator) -> Arc<Self> {
         let Coordinator { catalog, governor, .. } = &coordinator;
         let limiter = Arc::new(RequestLimiter::new(governor));
+        let answers = transport::share_of_descriptors(ANSWERS_DESCRIPTORS_DIVISOR);
         Arc::new(Self {
             authenticator: Authenticator::new(catalog.clone(), transport.has_secret()),
             system: System::start(transport, catalog.clone(), governor.clone(), limiter.clone()),
-            client_quotas: ClientQuotas::new(governor, transport::share_of_descriptors(ANSWERS_DESCRIPTORS_DIVISOR)),
+            client_quotas: ClientQuotas::new(governor, limiter.clone(), answers),
             turns: Turns::new(coordinator.workers),
             limiter,
             coordinator: Arc::new(coordinator),

@@ -30,7 +30,9 @@ pub use session::{Session, TransactionStatus};
 pub use statement::Description;
 pub use system::BUCKET_SECONDS;
 pub use threads::SessionThreads;
-pub use turns::{SPARE_SESSION_THREADS, between_statements, in_turn};
+pub use turns::{
+    LONG_SESSION_TURNS_PER_THREAD, SPARE_SESSION_THREADS, between_statements, give_up_session_thread, in_turn,
+};
 
 /// A cluster is one database. This is its name at the frontends whose clients give none.
 pub const DATABASE: &str = "shardline";

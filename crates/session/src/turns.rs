@@ -3,11 +3,14 @@
 //! A session may compute for minutes without a wait, and nothing can take its thread from it. So it needs a *turn* for each
 //! stretch of work between two waits, and no user gets as many turns at once as there are threads.
 //!
+//! Several users could still take them all. So when none is left, a thread that has computed for long leaves the pool, and a new
+//! one serves the next user. Its turn then counts only against its own user.
+//!
 //! A statement must be able to end while its user's other sessions have all of those turns. So a session that is between statements,
 //! or whose work is `in_turn`, also gets *brief* turns. In those it reads a message, notices that it is canceled and says so.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     collections::HashMap,
     future::poll_fn,
     pin::{Pin, pin},
@@ -24,7 +27,7 @@ use catalog::Catalog;
 use model::Right;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Semaphore, SemaphorePermit},
+    sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit},
     time::timeout,
 };
 
@@ -33,6 +36,9 @@ use crate::Engine;
 /// Beyond those that one user may take: one for the other users, one for admins, one for brief turns, and one that no session
 /// gets. That one fires timers, keeps admission tickets and answers the probes, so no crowd of users makes the node seem stuck.
 pub const SPARE_SESSION_THREADS: usize = 4;
+
+/// Threads that may be outside the pool, for each that one user may take. So this many users and one more leave a turn for others.
+pub const LONG_SESSION_TURNS_PER_THREAD: usize = 8;
 
 /// A user none of whose sessions has got a turn for this long gives up their admission tickets until one does.
 const HELD_UP_AFTER: Duration = Duration::from_secs(2);
@@ -48,8 +54,16 @@ enum Next {
 }
 
 struct Polled {
-    has_turn: bool,
+    /// None in a brief turn.
+    thread: Option<RefCell<Thread>>,
     next: Cell<Next>,
+}
+
+/// A turn's place in the pool, or outside it.
+struct Thread {
+    engine: Arc<Engine>,
+    place: OwnedSemaphorePermit,
+    is_outside: bool,
 }
 
 tokio::task_local!(static POLLED: Polled);
@@ -58,7 +72,7 @@ tokio::task_local!(static POLLED: Polled);
 pub fn in_turn<F: Future>(work: F) -> impl Future<Output = F::Output> {
     let mut work = Box::pin(work);
     poll_fn(move |context| {
-        let has_turn = POLLED.try_with(|polled| polled.has_turn).unwrap_or(true);
+        let has_turn = POLLED.try_with(|polled| polled.thread.is_some()).unwrap_or(true);
         let outcome = if has_turn { work.as_mut().poll(context) } else { Poll::Pending };
         expect(if outcome.is_ready() { Next::Work } else { Next::WorkInTurn });
         outcome
@@ -70,6 +84,21 @@ pub fn between_statements() {
     expect(Next::Brief);
 }
 
+/// For a session thread that has computed for long. If this is true, the caller must let a new thread take its place in the pool.
+pub fn give_up_session_thread() -> bool {
+    let give_up = |thread: &RefCell<Thread>| {
+        let Thread { engine, place, is_outside } = &mut *thread.borrow_mut();
+        if !*is_outside
+            && engine.turns.common.available_permits() == 0
+            && let Ok(outside) = engine.turns.outside.clone().try_acquire_owned()
+        {
+            (*place, *is_outside) = (outside, true);
+        }
+        *is_outside
+    };
+    POLLED.try_with(|polled| polled.thread.as_ref().is_some_and(give_up)).unwrap_or(false)
+}
+
 fn expect(next: Next) {
     POLLED.try_with(|polled| polled.next.set(next)).ok();
 }
@@ -77,8 +106,9 @@ fn expect(next: Next) {
 pub struct Turns {
     per_user: usize,
     /// In the order of asking. Only those ask who are within their user's share, so users take turns.
-    common: Semaphore,
-    for_admins: Semaphore,
+    common: Arc<Semaphore>,
+    for_admins: Arc<Semaphore>,
+    outside: Arc<Semaphore>,
     brief: Semaphore,
     shares: Mutex<HashMap<String, Weak<Share>>>,
 }
@@ -94,8 +124,9 @@ struct Share {
 
 impl Turns {
     pub fn new(per_user: usize) -> Self {
-        let [common, for_admins, brief] = [per_user + 1, 1, 1].map(Semaphore::new);
-        Self { per_user, common, for_admins, brief, shares: Mutex::default() }
+        let places = [per_user + 1, 1, LONG_SESSION_TURNS_PER_THREAD * per_user];
+        let [common, for_admins, outside] = places.map(|places| Arc::new(Semaphore::new(places)));
+        Self { per_user, common, for_admins, outside, brief: Semaphore::new(1), shares: Mutex::default() }
     }
 
     fn share_of(&self, user: &str, catalog: &Catalog) -> Arc<Share> {
@@ -124,7 +155,8 @@ impl Engine {
             let mut next = Next::Work;
             loop {
                 let own = share.turns.try_acquire().ok();
-                let turn = match own.and_then(|own| Some((own, engine.turns.common.try_acquire().ok()?))) {
+                let turn = match own.and_then(|own| Some((own, engine.turns.common.clone().try_acquire_owned().ok()?)))
+                {
                     Some(turn) => Ok(turn),
                     None => {
                         let either = async {
@@ -138,10 +170,11 @@ impl Engine {
                     }
                 };
                 let outcome = match turn {
-                    Ok(_turn) => {
+                    Ok((_own, place)) => {
                         share.begun.fetch_add(1, SeqCst);
                         share.go_on();
-                        poll_once(work.as_mut(), true, &mut next).await
+                        let thread = Thread { engine: engine.clone(), place, is_outside: false };
+                        poll_once(work.as_mut(), Some(thread), &mut next).await
                     }
                     Err(outcome) => outcome,
                 };
@@ -163,7 +196,7 @@ impl Engine {
     ) -> Poll<F::Output> {
         while *next != Next::Work {
             let turn = (share.brief.acquire().await, self.turns.brief.acquire().await);
-            let outcome = poll_once(work.as_mut(), false, next).await;
+            let outcome = poll_once(work.as_mut(), None, next).await;
             drop(turn);
             if outcome.is_ready() || *next == Next::Brief {
                 return outcome;
@@ -177,15 +210,15 @@ impl Engine {
         &'a self,
         login: &Login,
         share: &'a Share,
-    ) -> (SemaphorePermit<'a>, SemaphorePermit<'a>) {
+    ) -> (SemaphorePermit<'a>, OwnedSemaphorePermit) {
         let mut turn = pin!(async {
             let own = share.turns.acquire().await;
             let thread = tokio::select! {
                 biased;
-                thread = self.turns.common.acquire() => thread,
+                thread = self.turns.common.clone().acquire_owned() => thread,
                 Some(thread) = async {
                     login.require(self.authenticator(), Right::Admin).ok()?;
-                    Some(self.turns.for_admins.acquire().await)
+                    Some(self.turns.for_admins.clone().acquire_owned().await)
                 } => thread,
             };
             own.ok().zip(thread.ok()).expect("they are never closed")
@@ -205,11 +238,11 @@ impl Engine {
     }
 }
 
-async fn poll_once<F: Future>(mut work: Pin<&mut F>, has_turn: bool, next: &mut Next) -> Poll<F::Output> {
+async fn poll_once<F: Future>(mut work: Pin<&mut F>, mut thread: Option<Thread>, next: &mut Next) -> Poll<F::Output> {
     // `in_turn` says so again, unless it has been dropped because the statement was stopped.
     let unless_told = if *next == Next::Work { Next::Work } else { Next::Brief };
     poll_fn(|context| {
-        POLLED.sync_scope(Polled { has_turn, next: unless_told.into() }, || {
+        POLLED.sync_scope(Polled { thread: thread.take().map(RefCell::new), next: unless_told.into() }, || {
             let outcome = work.as_mut().poll(context);
             *next = POLLED.with(|polled| polled.next.get());
             Poll::Ready(outcome)

@@ -8,10 +8,13 @@
 
 use std::{io, time::Duration};
 
-use server::{ClientThreads, ProbedThreads, SPARE_SESSION_THREADS, Workers};
+use server::{ClientThreads, LONG_SESSION_TURNS_PER_THREAD, ProbedThreads, SPARE_SESSION_THREADS, Workers};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{allocator::release_thread_memory, long_turns::leave_pool};
+use crate::{
+    allocator::release_thread_memory,
+    long_turns::{leave_pool, leave_session_pool},
+};
 
 /// Added to the process's own niceness, this leaves heavy work a tenth of a core that a short statement wants too.
 /// More gained nothing, and other programs on the machine take precedence by the same measure.
@@ -81,6 +84,7 @@ impl Runtimes {
                 .on_thread_start(on_start)
                 .build()
         };
+        let session_turns = threads + SPARE_SESSION_THREADS + LONG_SESSION_TURNS_PER_THREAD * threads;
         Ok(Self {
             control: builder("control").enable_io().build()?,
             listener: builder("listener")
@@ -90,7 +94,11 @@ impl Runtimes {
                 .build()?,
             session: builder("session")
                 .worker_threads(threads + SPARE_SESSION_THREADS)
-                .on_thread_start(memory::use_helper_for_files)
+                .max_blocking_threads(threads + SPARE_BLOCKING_THREADS + session_turns)
+                .on_thread_start(|| {
+                    memory::use_helper_for_files();
+                    leave_session_pool();
+                })
                 .event_interval(SESSION_EVENT_INTERVAL)
                 .enable_io()
                 .build()?,

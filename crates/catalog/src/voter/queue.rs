@@ -19,9 +19,14 @@ const OVERSTAY_TICKS: usize = 4;
 /// all again would only add to the crowd.
 const CROWDED_OVERSTAY_TICKS: usize = 30;
 
+/// Several users may hold all tickets for ever. Each time that none has been granted for this many ticks, a user who holds none
+/// gets one beyond the limit, unless so many users hold some already.
+const STANDSTILL_TICKS: usize = 10;
+const MOST_USERS_AT_STANDSTILL: usize = 8;
+
 /// Who may run, and who is next. Each class has its own admission tickets. The next goes to the user who holds
 /// fewest, and among that user's statements to the first that came. While one user holds all, perhaps for ever, there is
-/// one more for somebody else.
+/// one more for somebody else. If several users do, that one comes after a wait.
 ///
 /// A statement holds one ticket or waits for one, never both, and a ticket is good on every node. So nobody waits for
 /// something that a waiter holds. Only the leader knows the queue: its successor hears from holders and waiters again.
@@ -43,6 +48,8 @@ struct Line {
     waiting: VecDeque<Claimant>,
     /// How many ticks ago a holder last ended by itself.
     still_ticks: usize,
+    /// For how many ticks some have waited, and none of them has got a ticket.
+    stuck_ticks: usize,
 }
 
 /// A statement that holds a ticket or waits for one. It ends when the receiver of `word` is dropped.
@@ -119,6 +126,7 @@ impl Line {
         while let Some(claimant) = self.next(lent).and_then(|at| self.waiting.remove(at)) {
             claimant.word.send_replace(Word::Granted);
             self.holders.push(claimant);
+            self.stuck_ticks = 0;
         }
     }
 
@@ -126,7 +134,8 @@ impl Line {
     fn next(&self, lent: usize) -> Option<usize> {
         let held = self.holders.iter().counts_by(|claimant| &claimant.user);
         let is_free = self.holders.len() + lent < self.tickets;
-        if !is_free && (held.len() != 1 || self.tickets == 0) {
+        let is_stuck = self.stuck_ticks >= STANDSTILL_TICKS && held.len() < MOST_USERS_AT_STANDSTILL;
+        if !is_free && (held.len() != 1 && !is_stuck || self.tickets == 0) {
             return None;
         }
         let is_full = self.holders.iter().filter(|claimant| claimant.gives_way).count() >= self.giving_tickets;
@@ -152,6 +161,7 @@ impl Line {
     fn tick(&mut self, spared: usize, may_be_crowded: bool) {
         self.holders.iter_mut().for_each(|claimant| claimant.held_ticks += 1);
         self.still_ticks += 1;
+        self.stuck_ticks = if self.waiting.is_empty() { 0 } else { self.stuck_ticks + 1 };
         let is_moving = may_be_crowded && self.still_ticks < OVERSTAY_TICKS;
         let limit = if is_moving { CROWDED_OVERSTAY_TICKS } else { OVERSTAY_TICKS };
         let overstaying = self.holders.iter().filter(|claimant| claimant.gives_way && claimant.held_ticks >= limit);
@@ -196,6 +206,21 @@ mod tests {
         others.remove(0);
         queue.advance();
         assert_eq!((words(&hog[..2]), words(&others)), (vec![Granted, Wait], vec![Granted]));
+    }
+
+    #[test]
+    fn users_who_keep_every_ticket_keep_another_waiting_only_for_a_while() {
+        let mut queue = queue();
+        let _hogs = ["hog", "boar"].map(|user| claim_as(user, &mut queue, Class::Heavy, 1));
+        let mut others = Vec::new();
+        for users in 2..=MOST_USERS_AT_STANDSTILL {
+            others.push(claim_as(&users.to_string(), &mut queue, Class::Heavy, 1));
+            (0..STANDSTILL_TICKS).for_each(|_| queue.tick());
+            assert_eq!(words(&others[users - 2]), [Wait]);
+            queue.tick();
+            let expected = if users < MOST_USERS_AT_STANDSTILL { Granted } else { Wait };
+            assert_eq!(words(&others[users - 2]), [expected]);
+        }
     }
 
     fn words(claims: &[watch::Receiver<Word>]) -> Vec<Word> {

@@ -121,6 +121,7 @@ impl Binder<'_> {
 
     /// A cast declares a scale, and so does not count.
     fn is_computed(&self, plan: &Logical, column: Column) -> bool {
+        model::interrupt::poll();
         match plan {
             Logical::Map { input, exprs } if let Some((_, expr)) = exprs.iter().find(|it| it.0 == column) => match expr
             {

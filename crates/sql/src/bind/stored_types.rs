@@ -49,8 +49,8 @@ impl Binder<'_> {
                     Expr::Call { args, .. } => args.first(),
                     _ => None,
                 });
-                let is_declared = |first: &Expr| first.ty() == bound.ty() && self.is_declared(written[0], first);
-                return firsts.skip(1).take(3).any(is_declared);
+                let first = firsts.skip(1).take(3).find(|first| first.ty() == bound.ty());
+                return first.is_some_and(|first| self.is_declared(written[0], first));
             }
             (_, Expr::Call { args, .. }) => {
                 ["coalesce", "greatest", "least"].into_iter().filter_map(called).flatten().zip(args).collect()
@@ -61,6 +61,7 @@ impl Binder<'_> {
     }
 
     fn is_declared(&self, item: &ast::Expr, bound: &Expr) -> bool {
+        model::interrupt::poll();
         self.written_scale(item, bound) == Some(Scale::Declared)
     }
 
