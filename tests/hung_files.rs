@@ -1,19 +1,17 @@
 //! A call on a file holds its thread while the disk hangs, but must not hold a statement. Each fault lasts to the end.
 #![cfg(target_os = "linux")]
 
-use std::{fs, pin::pin, time::Duration};
+use std::{fs, pin::pin};
 
 use bytes::Bytes;
 use futures::{
     SinkExt, StreamExt,
     future::{join, join_all},
 };
-use tokio::time::timeout;
 use tokio_postgres::error::SqlState;
 
 use crate::{
     harness::{Cluster, patiently, refusal},
-    known_bug,
     memory::numbers,
 };
 
@@ -96,19 +94,46 @@ async fn a_query_on_the_history_of_a_node_whose_disk_hangs_ends() {
     let _ = patiently(join(write, ask)).await;
 }
 
-/// The probe's syncs go on working.
+/// The probe's syncs go on working. A commit whose record was written may yet take effect, and its error must say so.
 #[tokio::test]
 async fn a_write_whose_own_sync_hangs_gets_an_error() {
-    let cluster = start(1, 1).await;
-    let client = cluster.connect(1).await;
-    client.run("CREATE TABLE w (k bigint)").await;
-    hang(&cluster, 1, "shards/syncs-hang");
-    let outcome = timeout(Duration::from_secs(22), client.simple_query("INSERT INTO w VALUES (1)")).await;
-    fs::remove_file(cluster.node(1).data.join("shards/syncs-hang")).unwrap();
-    known_bug::may_show(
-        "a write whose sync hangs gets an error in 20 seconds",
-        outcome.map(assert_turned_away).is_ok(),
-    );
+    let write = async |(marker, state, rows): (&str, SqlState, &[&str])| {
+        let cluster = start(1, 1).await;
+        let client = cluster.connect(1).await;
+        client.run("CREATE TABLE w (k bigint)").await;
+        client.run("BEGIN; INSERT INTO w VALUES (1)").await;
+        hang(&cluster, 1, marker);
+        let last = if state == SqlState::SYSTEM_ERROR { "INSERT INTO w VALUES (2)" } else { "COMMIT" };
+        let error = refusal(patiently(client.simple_query(last)).await);
+        assert_eq!(*error.code(), state, "{error}");
+
+        fs::remove_file(cluster.node(1).data.join(marker)).unwrap();
+        client.run("ROLLBACK").await;
+        let recovery = async { while client.simple_query("INSERT INTO t (i) VALUES (0)").await.is_err() {} };
+        patiently(recovery).await;
+        assert!(rows.contains(&&*client.row("SELECT count(*) FROM w").await));
+    };
+    let segment = ("shards/syncs-hang", SqlState::SYSTEM_ERROR, &["0"][..]);
+    let record = ("catalog/syncs-hang", SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN, &["0", "1"][..]);
+    join_all([segment, record].map(write)).await;
+}
+
+/// It is a replica's segment that hangs, or the log of the catalog's leader.
+#[tokio::test]
+async fn a_node_on_which_one_sync_hangs_is_found_unwell_and_left_out() {
+    let write = async |(node, marker): (usize, &str)| {
+        let cluster = start(3, 2).await;
+        let client = cluster.connect(3).await;
+        client.run("CREATE TABLE w (k bigint)").await;
+        hang(&cluster, node, marker);
+        // On a slow machine the verdict may come too late for this one.
+        let _ = patiently(client.simple_query("INSERT INTO w SELECT * FROM generate_series(1, 1000)")).await;
+        let is_unwell = format!("SELECT state <> 'up' FROM shardline.nodes WHERE node = 'n{node}'");
+        patiently(async { while client.row(&is_unwell).await != "t" {} }).await;
+        patiently(client.run("INSERT INTO w SELECT -i FROM generate_series(1, 1000) i")).await;
+        assert_eq!(client.row("SELECT count(*) FROM w WHERE k < 0").await, "1000");
+    };
+    join_all([(2, "shards/syncs-hang"), (1, "catalog/syncs-hang")].map(write)).await;
 }
 
 /// The node has one session thread, which must not be the one that waits.

@@ -86,7 +86,7 @@ impl<'a> Retries<'a> {
         let may_move = || work.can_start_again() && self.moves.load(Relaxed) < MOVES_OFF_STUCK_THREADS;
         let matters = |node: &NodeId, ailment: &Ailment| match ailment {
             _ if self.avoided().contains(node) => false,
-            Ailment::Stalled(Resource::Disk | Resource::Files) => true,
+            Ailment::Stalled(Resource::Disk | Resource::Files | Resource::Syncs) => true,
             Ailment::Stalled(Resource::Link) => *node != self.catalog.me(),
             Ailment::Stalled(Resource::Cpu | Resource::Threads(_)) => *node != self.catalog.me() && may_move(),
             Ailment::Failing(_) => false,

@@ -26,9 +26,12 @@ pub struct Monitor {
     wakes: Wakes,
     /// When other work last got a sync done.
     synced: Duration,
-    /// By how much the ticks have come late while the probes of the disk and of the files have seen no progress.
+    /// By how much the ticks have come late while the probes of the disk, the files and the syncs have seen no progress.
     overslept: BTreeMap<Resource, Duration>,
-    suspicions: BTreeMap<NodeId, Suspicion>,
+    /// Until when each node is suspected for its silence, unless it answers.
+    silent: BTreeMap<NodeId, Duration>,
+    /// Until when each is suspected for its link. Such a node does answer, so an answer does not clear it.
+    lossy: BTreeMap<NodeId, Duration>,
     /// As of the last bulletin, which may name this node too.
     unwell: BTreeMap<NodeId, Ailment>,
     bulletin_ends: Duration,
@@ -49,12 +52,6 @@ pub struct Monitor {
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub struct Mark(u64);
 
-struct Suspicion {
-    ends: Duration,
-    /// A node on a lossy link does answer, so an answer does not clear it.
-    outlasts_answers: bool,
-}
-
 /// Evidence for the judge. It names each node once, so it stays small while there is no leader to take it.
 #[derive(Default)]
 struct Unsent {
@@ -69,9 +66,9 @@ impl Monitor {
     pub fn tick(&mut self, me: NodeId, lossy: impl IntoIterator<Item = NodeId>) {
         self.now += CONNECTION_TICK;
         let now = self.now;
-        self.suspicions.retain(|_, suspicion| now < suspicion.ends);
-        self.shunned.retain(|_, ends| now < *ends);
-        self.hung.retain(|_, ends| now < *ends);
+        for nodes in [&mut self.silent, &mut self.lossy, &mut self.shunned, &mut self.hung] {
+            nodes.retain(|_, ends| now < *ends);
+        }
         self.failures.retain(|node, _| self.shunned.contains_key(node));
         if now >= self.bulletin_ends {
             self.unwell.clear();
@@ -87,7 +84,9 @@ impl Monitor {
     /// `DISK_HANGS_AFTER`. A pause of the process counts little.
     pub fn tick_is_late(&mut self, by: Duration) {
         let by = by.min(LONGEST_DEADLINE_TICK - CONNECTION_TICK);
-        [Resource::Disk, Resource::Files].into_iter().for_each(|it| *self.overslept.entry(it).or_default() += by);
+        for resource in [Resource::Disk, Resource::Files, Resource::Syncs] {
+            *self.overslept.entry(resource).or_default() += by;
+        }
     }
 
     /// A probe has begun, or it is still queued but the resource has been seen to finish other work.
@@ -98,6 +97,11 @@ impl Monitor {
 
     pub fn probe_ended(&mut self, resource: &Resource, has_failed: bool) {
         self.probes.entry(resource.clone()).or_default().end(self.now, has_failed);
+    }
+
+    /// The disk has synced a new file, which was made after the sync that the probe waits for had begun.
+    pub fn sync_was_overtaken(&mut self) {
+        self.probes.entry(Resource::Syncs).or_default().overtake();
     }
 
     pub fn woke(&mut self, wake: Wake) {
@@ -114,7 +118,7 @@ impl Monitor {
 
     /// A connection to the peer was given up, after a wait.
     pub fn found_silent(&mut self, peer: NodeId) {
-        self.suspect(peer, false);
+        self.silent.insert(peer, self.now + SUSPICION_LASTS);
         self.unsent.silent.insert(peer);
     }
 
@@ -141,8 +145,7 @@ impl Monitor {
 
     /// The peer has answered something, so it can both hear and speak.
     pub fn heard_from(&mut self, peer: NodeId) {
-        if self.suspicions.get(&peer).is_some_and(|suspicion| !suspicion.outlasts_answers) {
-            self.suspicions.remove(&peer);
+        if self.silent.remove(&peer).is_some() {
             self.unsent.silent.remove(&peer);
         }
     }
@@ -167,17 +170,14 @@ impl Monitor {
     }
 
     pub fn hear(&mut self, me: NodeId, bulletin: Bulletin) {
-        bulletin.silent.into_iter().filter(|&node| node != me).for_each(|node| self.suspect(node, false));
-        bulletin.lossy.into_iter().for_each(|node| self.suspect(node, true));
+        let ends = self.now + SUSPICION_LASTS;
+        self.silent.extend(bulletin.silent.into_iter().filter(|&node| node != me).map(|node| (node, ends)));
+        self.lossy.extend(bulletin.lossy.into_iter().map(|node| (node, ends)));
         let hanging =
             bulletin.unwell.iter().filter(|(_, ailment)| matches!(ailment, Ailment::Stalled(it) if it.is_disk()));
         let since = |node| self.said_to_hang.get(node).copied().unwrap_or(self.now);
         self.said_to_hang = hanging.map(|(node, _)| (*node, since(node))).collect();
         (self.unwell, self.bulletin_ends) = (bulletin.unwell.into_iter().collect(), self.now + BULLETIN_LASTS);
-    }
-
-    fn suspect(&mut self, node: NodeId, outlasts_answers: bool) {
-        self.suspicions.insert(node, Suspicion { ends: self.now + SUSPICION_LASTS, outlasts_answers });
     }
 
     pub fn has_evidence(&self) -> bool {
@@ -218,7 +218,7 @@ impl Monitor {
             let overslept = self.overslept.get(&reading.resource).copied().unwrap_or_default();
             reading.is_stalled && waiting + overslept >= DISK_HANGS_AFTER
         };
-        if reading(Resource::Files).is_some_and(|files| is_long(&files, files.waiting)) {
+        if [Resource::Files, Resource::Syncs].into_iter().filter_map(reading).any(|it| is_long(&it, it.waiting)) {
             return Some(Ailment::Stalled(Resource::Disk));
         }
         let hangs = |disk: &Reading| is_long(disk, disk.waiting.min(self.now - self.synced));
@@ -227,8 +227,8 @@ impl Monitor {
 
     /// Whether this node's own probe has found it so starved that its statements will hardly end, and that is not over.
     pub fn is_badly_starved(&self) -> bool {
-        let was_bad = |reading: Reading| reading.was_stalled && reading.longest >= BADLY_STARVED_DELAY;
-        self.wakes.reading(self.now).is_some_and(was_bad) && !self.wakes.are_prompt_again()
+        let was_starved = self.wakes.reading(self.now).is_some_and(|reading| reading.was_stalled);
+        was_starved && self.wakes.were_bad() && !self.wakes.are_prompt_again()
     }
 
     /// Whether it is stopped for so much of the time that its own timers, and so its deadlines, are of no use.
@@ -253,20 +253,21 @@ impl Monitor {
 
     /// Whether the node is unwell, or has kept some node waiting in the last seconds.
     pub fn is_suspected(&self, node: NodeId) -> bool {
-        self.suspicions.contains_key(&node) || self.unwell.contains_key(&node)
+        self.is_silent_or_unwell(node) || self.lossy.contains_key(&node)
     }
 
     /// As `is_suspected`, but not for a lossy link, over which work still gets done.
     pub fn is_silent_or_unwell(&self, node: NodeId) -> bool {
-        self.suspicions.get(&node).is_some_and(|it| !it.outlasts_answers) || self.unwell.contains_key(&node)
+        self.silent.contains_key(&node) || self.unwell.contains_key(&node)
     }
 
     pub fn suspected(&self) -> Vec<NodeId> {
-        BTreeSet::from_iter(self.suspicions.keys().chain(self.unwell.keys()).copied()).into_iter().collect()
+        let all = self.silent.keys().chain(self.lossy.keys()).chain(self.unwell.keys());
+        BTreeSet::from_iter(all.copied()).into_iter().collect()
     }
 
     pub fn silent(&self) -> Vec<NodeId> {
-        self.suspicions.iter().filter(|(_, suspicion)| !suspicion.outlasts_answers).map(|(node, _)| *node).collect()
+        self.silent.keys().copied().collect()
     }
 
     /// Whether the node should be asked last, and not be waited for long by work that can do without it.
@@ -289,142 +290,4 @@ impl Monitor {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const ME: NodeId = NodeId(1);
-    const PEER: NodeId = NodeId(2);
-
-    /// Plays one event for each character, and gives what `show` makes of the monitor after each. A `.` is a tick.
-    fn transcript(events: &str, show: impl Fn(&mut Monitor) -> char) -> String {
-        let mut monitor = Monitor::default();
-        let hung = |node| Bulletin { unwell: vec![(node, Ailment::Stalled(Resource::Disk))], ..Bulletin::default() };
-        let step = |event| {
-            match event {
-                '.' => monitor.tick(ME, []),
-                '(' => monitor.probe_waits(&Resource::Disk),
-                ')' | '!' => monitor.probe_ended(&Resource::Disk, event == '!'),
-                'y' => monitor.synced(),
-                'z' => monitor.tick_is_late(CONNECTION_TICK),
-                'Z' => monitor.tick_is_late(Duration::from_secs(600)),
-                'p' | 'l' | 'b' | 'v' => {
-                    let delay = Duration::from_millis(match event {
-                        'p' => 1,
-                        'v' => 2500,
-                        _ => 300,
-                    });
-                    monitor.woke(Wake { delay, had_cpu: event == 'b' })
-                }
-                's' => monitor.found_silent(PEER),
-                'a' => monitor.heard_from(PEER),
-                'f' => monitor.request_failed(PEER),
-                'k' => monitor.request_succeeded(PEER),
-                'S' => monitor.hear(ME, Bulletin { silent: vec![PEER], ..Bulletin::default() }),
-                'L' => monitor.hear(ME, Bulletin { lossy: vec![PEER], ..Bulletin::default() }),
-                'U' => monitor.hear(ME, hung(PEER)),
-                'M' => monitor.hear(ME, hung(ME)),
-                'W' => monitor.hear(ME, Bulletin::default()),
-                _ => unreachable!(),
-            }
-            show(&mut monitor)
-        };
-        events.chars().map(step).collect()
-    }
-
-    fn sent(events: &str) -> String {
-        transcript(events, |monitor| match monitor.take_evidence()[..] {
-            [] => '-',
-            [Evidence::Vitals(_)] => 'v',
-            [Evidence::Silent(_)] => 's',
-            [Evidence::Failed(_)] => 'f',
-            _ => '?',
-        })
-    }
-
-    fn suspected(events: &str) -> String {
-        transcript(events, |monitor| if monitor.is_suspected(PEER) { 'x' } else { '-' })
-    }
-
-    #[test]
-    fn a_node_sends_its_vitals_only_while_a_probe_stalls_or_fails_or_it_is_taken_for_unwell() {
-        assert_eq!(sent("()....(...)...."), "---------------");
-        assert_eq!(sent("(............)...."), "--------v-v-v-----");
-        assert_eq!(sent("(!....()...."), "--v-v-------");
-        assert_eq!(sent("M....W...."), "-v-v------");
-    }
-
-    #[test]
-    fn a_probe_in_a_long_queue_that_moves_is_not_stalled() {
-        assert_eq!(sent("(......(......(......)"), "----------------------");
-    }
-
-    #[test]
-    fn a_stall_is_remembered_for_a_while() {
-        let recovered = |monitor: &mut Monitor| if monitor.vitals()[0].has_recovered() { '+' } else { '-' };
-        let shown = transcript(&format!("(........){}", ".".repeat(21)), recovered);
-        assert_eq!(shown, format!("++++++++--{}++", "-".repeat(19)));
-    }
-
-    /// A wake is prompt, late, very late, or late in a process that is busy.
-    #[test]
-    fn a_node_is_starved_only_if_nearly_every_wake_is_late_and_it_gets_little_cpu() {
-        let starved = |events| transcript(events, |monitor| if monitor.symptom().is_some() { 'x' } else { '-' });
-        assert_eq!(starved("ppllllplpp"), "-----xxx--");
-        assert_eq!(starved("lpplplplpllp"), "------------");
-        assert_eq!(starved("bbbbbbbb"), "--------");
-        assert_eq!(starved("pvppvvppvpvp"), "-----xx---x-");
-    }
-
-    #[test]
-    fn a_node_that_was_starved_turns_no_client_away_once_its_wakes_are_prompt() {
-        assert_eq!(transcript("vvpvpppp", |monitor| if monitor.is_badly_starved() { 'x' } else { '-' }), "-xxxxx--");
-    }
-
-    #[test]
-    fn a_node_hardly_runs_only_after_several_long_stops_and_while_they_go_on() {
-        let shown = |events| transcript(events, |monitor| if monitor.hardly_runs() { 'x' } else { '-' });
-        assert_eq!(shown("vvvvpppp"), "---xxx--");
-        assert!(!shown("llllllllllllllllllllllllllllllllllllllll").contains('x'));
-    }
-
-    #[test]
-    fn a_disk_that_finishes_no_sync_for_long_needs_no_verdict() {
-        let is_unfit = |events: &str| {
-            transcript(events, |monitor| if monitor.own_ailment(ME).is_some() { 'x' } else { '-' }).ends_with('x')
-        };
-        let half = ".".repeat(timeouts::ticks(DISK_HANGS_AFTER, CONNECTION_TICK) / 2);
-        assert!(is_unfit(&format!("({half}{half}")));
-        assert!(!is_unfit(&format!("({half}{half})")) && !is_unfit(&format!("({half}y{half}")));
-        assert!(is_unfit(&format!("({}", half.replace('.', "z."))) && !is_unfit(&format!("(Z{half}")));
-    }
-
-    #[test]
-    fn a_disk_has_hung_for_long_once_its_verdict_is_old_and_unbroken() {
-        let has_hung = |events: String| {
-            transcript(&events, |monitor| if monitor.has_hung_for_long(PEER) { 'x' } else { '-' }).ends_with('x')
-        };
-        let three_seconds = "U......";
-        assert!(has_hung(three_seconds.repeat(4)) && !has_hung(three_seconds.repeat(3)));
-        assert!(!has_hung(three_seconds.repeat(3) + "W" + &three_seconds.repeat(3)));
-    }
-
-    #[test]
-    fn what_a_node_finds_out_itself_goes_to_the_judge_and_hearsay_does_not() {
-        assert_eq!(sent("s.aSLUW"), "s------");
-        assert_eq!(sent("ffkf"), "f--f");
-    }
-
-    #[test]
-    fn an_answer_clears_a_silent_node_but_not_one_that_is_unwell_or_on_a_lossy_link() {
-        assert_eq!(suspected("s.aS.a"), "xx-xx-");
-        assert_eq!(suspected("L.a"), "xxx");
-        assert_eq!(suspected("U.aW"), "xxx-");
-    }
-
-    #[test]
-    fn suspicions_and_bulletins_that_are_not_renewed_end() {
-        for event in ["s", "L", "U"] {
-            assert_eq!(suspected(&format!("{event}{}", ".".repeat(20))), "x".repeat(20) + "-");
-        }
-    }
-}
+mod tests;

@@ -72,6 +72,7 @@ impl fmt::Display for Ailment {
             Self::Stalled(Resource::Disk) => write!(f, "its disk hangs"),
             Self::Failing(Resource::Disk) => write!(f, "its disk gives errors"),
             Self::Stalled(Resource::Files) | Self::Failing(Resource::Files) => write!(f, "its disk hangs on some file"),
+            Self::Stalled(Resource::Syncs) | Self::Failing(Resource::Syncs) => write!(f, "its disk hangs on some sync"),
             Self::Stalled(Resource::Cpu) | Self::Failing(Resource::Cpu) => write!(f, "it is starved of CPU"),
             Self::Stalled(Resource::Link) | Self::Failing(Resource::Link) => write!(f, "its link loses large packets"),
             Self::Stalled(Resource::Threads(pool)) => write!(f, "its {pool} threads are stuck"),

@@ -5,8 +5,8 @@ use std::{collections::VecDeque, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use timeouts::{
-    BADLY_STARVED_DELAY, DISK_STALLED_AGAIN_AFTER, HARDLY_RUNS_AFTER, LONG_STOP, PROBE_STALLED_AFTER, STARVED_DELAY,
-    VITALS_WINDOW,
+    BADLY_STARVED_DELAY, BADLY_STARVED_LOSS, DISK_HANGS_AFTER, DISK_STALLED_AGAIN_AFTER, HARDLY_RUNS_AFTER, LONG_STOP,
+    PROBE_STALLED_AFTER, STARVED_DELAY, STARVED_LOSS, VITALS_WINDOW,
 };
 
 use crate::Ailment;
@@ -19,6 +19,9 @@ const PROMPT_WAKES: usize = 3;
 
 /// A process that is paused once or twice, however long, will run again.
 const SEVERAL_STOPS: usize = 3;
+
+/// A sync may wait long for a disk that is busy. But then so many later ones, one after the other, do not end before it.
+const OVERTAKING_SYNCS: usize = 4;
 
 /// A node is starved if so many of its last so many wakes were this late. One pause delays only one of them. The longer
 /// the delays, the fewer it takes, since statements wait meanwhile.
@@ -36,6 +39,8 @@ pub enum Resource {
     Threads(String),
     /// The reads and writes that the node's work makes. One file can hang on a disk that is otherwise sound.
     Files,
+    /// The oldest of the syncs that its work waits for, and of the calls on its voter's file.
+    Syncs,
 }
 
 /// How the probes of one resource have fared.
@@ -46,6 +51,8 @@ pub struct Reading {
     pub waiting: Duration,
     /// The longest such wait within `VITALS_WINDOW`, the present one included.
     pub longest: Duration,
+    /// For the CPU, how late all the short naps within `VITALS_WINDOW` were, together.
+    pub lost: Duration,
     /// Whether the last probe that ended gave an error.
     pub is_failing: bool,
     pub is_stalled: bool,
@@ -70,7 +77,7 @@ impl Reading {
 
 impl Resource {
     pub fn is_disk(&self) -> bool {
-        matches!(self, Self::Disk | Self::Files)
+        matches!(self, Self::Disk | Self::Files | Self::Syncs)
     }
 }
 
@@ -81,6 +88,7 @@ impl fmt::Display for Resource {
             Self::Cpu => "cpu",
             Self::Link => "link",
             Self::Files => "files",
+            Self::Syncs => "syncs",
             Self::Threads(pool) => pool,
         })
     }
@@ -95,13 +103,19 @@ pub(crate) struct Probes {
     /// When the last two probes ended that had waited for `DISK_STALLED_AGAIN_AFTER` to their end.
     slow_ends: [Option<Duration>; 2],
     is_failing: bool,
+    /// How many later syncs have ended during the present wait.
+    overtaken: usize,
 }
 
 impl Probes {
     /// The wait of an earlier probe that is still under way ends here, and begins again.
     pub fn begin(&mut self, now: Duration) {
         self.end_wait(now);
-        self.waiting_since = Some(now);
+        (self.waiting_since, self.overtaken) = (Some(now), 0);
+    }
+
+    pub fn overtake(&mut self) {
+        self.overtaken += 1;
     }
 
     pub fn end(&mut self, now: Duration, has_failed: bool) {
@@ -124,17 +138,31 @@ impl Probes {
         let slow = self.slow_ends.iter().flatten().filter(|&&ended| now - ended < VITALS_WINDOW).count();
         let recurs = resource == Resource::Disk && slow + usize::from(waiting >= DISK_STALLED_AGAIN_AFTER) >= 2;
         let limit = if recurs { DISK_STALLED_AGAIN_AFTER } else { PROBE_STALLED_AFTER };
-        let (is_stalled, was_stalled) = (waiting >= limit, longest >= limit);
-        Reading { resource, waiting, longest, is_failing: self.is_failing, is_stalled, was_stalled }
+        let may_be_busy = resource == Resource::Syncs && self.overtaken < OVERTAKING_SYNCS;
+        let is_stalled = waiting >= if may_be_busy { DISK_HANGS_AFTER } else { limit };
+        let was_stalled = longest >= limit;
+        Reading {
+            resource,
+            waiting,
+            longest,
+            lost: Duration::ZERO,
+            is_failing: self.is_failing,
+            is_stalled,
+            was_stalled,
+        }
     }
 }
 
 /// One wake of the CPU's probe.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Wake {
     pub delay: Duration,
     /// The process had a good share of a core meanwhile. So it is busy up to its quota, and not starved.
     pub had_cpu: bool,
+    /// How late the short naps since the last wake were, together.
+    pub lost: Duration,
+    /// The part of that in delays of `STARVED_DELAY` or more.
+    pub stopped: Duration,
 }
 
 /// The recent wakes of the CPU's probe, each with its time.
@@ -150,9 +178,22 @@ impl Wakes {
         while self.recent.len() > WAKES && now - self.recent[0].0 >= VITALS_WINDOW {
             self.recent.pop_front();
         }
-        if self.usual_delay() >= STARVED_DELAY {
+        if self.are_starved() {
             self.last_starved = Some(now);
         }
+    }
+
+    fn are_starved(&self) -> bool {
+        self.usual_delay() >= STARVED_DELAY || self.stopped() >= STARVED_LOSS && !self.are_prompt_again()
+    }
+
+    fn stopped(&self) -> Duration {
+        self.recent.iter().filter(|(_, wake)| !wake.had_cpu).map(|(_, wake)| wake.stopped).sum()
+    }
+
+    /// Whether one stop was long, or short ones have left the node hardly any time.
+    pub fn were_bad(&self) -> bool {
+        self.recent.iter().any(|(_, wake)| wake.delay >= BADLY_STARVED_DELAY) || self.stopped() >= BADLY_STARVED_LOSS
     }
 
     fn usual_delay(&self) -> Duration {
@@ -173,7 +214,8 @@ impl Wakes {
     }
 
     pub fn are_prompt_again(&self) -> bool {
-        self.recent.iter().rev().take(PROMPT_WAKES).all(|(_, wake)| wake.had_cpu || wake.delay < STARVED_DELAY)
+        let is_prompt = |wake: &Wake| wake.had_cpu || wake.delay.max(wake.stopped) < STARVED_DELAY;
+        self.recent.iter().rev().take(PROMPT_WAKES).all(|(_, wake)| is_prompt(wake))
     }
 
     /// None before the first wake.
@@ -182,8 +224,9 @@ impl Wakes {
             resource: Resource::Cpu,
             waiting: self.usual_delay(),
             longest: self.recent.iter().map(|(_, wake)| wake.delay).max()?,
+            lost: self.recent.iter().map(|(_, wake)| wake.lost).sum(),
             is_failing: false,
-            is_stalled: self.usual_delay() >= STARVED_DELAY,
+            is_stalled: self.are_starved(),
             was_stalled: self.last_starved.is_some_and(|at| now - at < VITALS_WINDOW),
         })
     }

@@ -7,6 +7,7 @@
 
 use std::{
     cell::{Cell, OnceCell},
+    collections::BTreeSet,
     fs::File,
     io,
     os::unix::fs::FileExt,
@@ -32,6 +33,9 @@ const COPIED_BYTES: usize = 256 << 10;
 
 /// For each thread, how many calls it has begun plus how many it has ended. So it is odd during one.
 static COUNTS: Mutex<Vec<Weak<AtomicU64>>> = Mutex::new(Vec::new());
+
+/// The syncs that are under way, numbered in the order in which they began, and the latest number.
+static SYNCS: Mutex<(BTreeSet<u64>, u64)> = Mutex::new((BTreeSet::new(), 0));
 
 static DISK_HANGS: AtomicBool = AtomicBool::new(false);
 
@@ -71,6 +75,24 @@ impl FileCalls {
     pub fn have_ended(&self) -> bool {
         self.0.iter().all(|(count, then)| count.load(Relaxed) != *then)
     }
+}
+
+/// Makes a call that may take long on a disk that is sound but busy.
+pub fn sync_call<T>(call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let number = {
+        let (under_way, latest) = &mut *SYNCS.lock();
+        *latest += 1;
+        under_way.insert(*latest);
+        *latest
+    };
+    let outcome = call();
+    SYNCS.lock().0.remove(&number);
+    outcome
+}
+
+/// Names the `sync_call` that has been under way for longest, on any thread.
+pub fn oldest_sync() -> Option<u64> {
+    SYNCS.lock().0.first().copied()
 }
 
 /// From now on this thread waits for a file only until its statement is stopped, or the disk is known to hang.

@@ -25,7 +25,9 @@ pub use cache::Cache;
 pub use ceiling::{allocating, freed, transferred};
 pub use descriptors::{FileDescriptor, HeldDescriptor};
 pub use disk_space::DiskSpace;
-pub use file_calls::{FileCalls, file_call, read_at_or_stop, set_disk_hangs, use_helper_for_files};
+pub use file_calls::{
+    FileCalls, file_call, oldest_sync, read_at_or_stop, set_disk_hangs, sync_call, use_helper_for_files,
+};
 pub use governor::{Account, Governor, Reservation};
 pub use in_place::check_in_place;
 pub use loan::Loan;

@@ -12,16 +12,23 @@ use nix::sys::{
     time::TimeValLike,
 };
 use shards::Shards;
-use timeouts::{CONNECTION_TICK, PROBE_EVERY, SLOW_DISK_PROBE_EVERY, STARVED_DELAY, VITALS_WINDOW, WAKE_EVERY};
+use timeouts::{
+    BADLY_STARVED_DELAY, CONNECTION_TICK, PROBE_EVERY, SHORT_NAP, SLOW_DISK_PROBE_EVERY, STARVED_DELAY, VITALS_WINDOW,
+    WAKE_EVERY,
+};
 use tokio::{
     runtime::Handle,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use transport::{Health, Transport};
 
 /// A process that runs for more than this part of the time is not starved, however late its threads wake. A container
 /// with more threads than its quota has cores is stopped for most of each period, and still gets its work done.
 const STARVED_CPU_ONE_IN: u32 = 10;
+
+/// A wake that is less late ends the short naps. It is well below `STARVED_DELAY`, so that no node passes that by chance
+/// while its peers, which fare alike, count nothing.
+const NOTICEABLE_DELAY: Duration = Duration::from_millis(12);
 
 /// Well under a tick, so that a call which was just ending does not count as a wait.
 const FILE_CALLS_POLL: Duration = Duration::from_millis(50);
@@ -44,12 +51,19 @@ pub fn start(transport: &Transport, catalog: &Catalog, shards: &Shards, ProbedTh
     memory::spawn_on(&idle, TheNode, probe_cpu(health.clone()));
 
     let shards = shards.clone();
-    let sync = move || {
+    let try_disk = move |works: fn(&Shards) -> bool| {
         let shards = shards.clone();
-        let works = memory::spawn_blocking_on(&idle, TheNode, move || shards.disk_works());
+        let works = memory::spawn_blocking_on(&idle, TheNode, move || works(&shards));
         async { works.await.unwrap_or(false) }
     };
-    memory::spawn_on(&io, TheNode, probe(health.clone(), Resource::Disk, sync, || ()));
+    let (try_journal, told) = (try_disk.clone(), health.clone());
+    memory::spawn_on(&io, TheNode, probe(health.clone(), Resource::Disk, move || try_disk(Shards::disk_works), || ()));
+
+    let oldest_sync = move || {
+        let try_journal = try_journal.clone();
+        await_oldest_sync(told.clone(), move || try_journal(Shards::journal_works))
+    };
+    memory::spawn_on(&io, TheNode, probe(health.clone(), Resource::Syncs, oldest_sync, || ()));
 
     memory::spawn_on(&io, TheNode, probe(health.clone(), Resource::Files, await_file_calls, || ()));
     memory::spawn_on(&io, TheNode, tell_of_hung_disk(health.clone(), catalog.me()));
@@ -87,6 +101,29 @@ async fn await_file_calls() -> bool {
         sleep(FILE_CALLS_POLL).await;
     }
     true
+}
+
+/// Ends with the oldest sync that is under way. Meanwhile it makes syncs of its own, to learn whether the disk is merely busy.
+async fn await_oldest_sync<Sync: Future<Output = bool>>(health: Health, sync_new_file: impl Fn() -> Sync) -> bool {
+    let Some(oldest) = memory::oldest_sync() else { return true };
+    let end = async {
+        while memory::oldest_sync() == Some(oldest) {
+            sleep(FILE_CALLS_POLL).await;
+        }
+    };
+    let overtake = async {
+        loop {
+            sleep(CONNECTION_TICK).await;
+            if sync_new_file().await {
+                health.update_quietly(Monitor::sync_was_overtaken);
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = end => true,
+        never = overtake => never,
+    }
 }
 
 /// A thread that waits for a file cannot ask the monitor.
@@ -141,12 +178,23 @@ async fn probe_cpu(health: Health) -> Infallible {
         // A quota is given out in periods, and a fixed sleep could keep step with them.
         let nap = WAKE_EVERY.mul_f64(rand::random_range(0.8..1.2)).saturating_sub(delay).max(STARVED_DELAY);
         let (began, cpu_before) = (Instant::now(), cpu_time());
-        sleep(nap).await;
+        let (mut lost, mut stopped) = (Duration::ZERO, Duration::ZERO);
+        while delay >= NOTICEABLE_DELAY && began.elapsed() + SHORT_NAP < nap {
+            let due = Instant::now() + SHORT_NAP;
+            sleep_until(due).await;
+            // One pause of the process must count little.
+            delay = due.elapsed().min(BADLY_STARVED_DELAY);
+            lost += delay;
+            if delay >= STARVED_DELAY {
+                stopped += delay;
+            }
+        }
+        sleep_until(began + nap).await;
         let had_cpu = cpu_time().saturating_sub(cpu_before) > began.elapsed() / STARVED_CPU_ONE_IN;
         delay = began.elapsed().saturating_sub(nap);
-        let woke = |monitor: &mut Monitor| monitor.woke(Wake { delay, had_cpu });
+        let woke = |monitor: &mut Monitor| monitor.woke(Wake { delay, had_cpu, lost, stopped });
         // Those who wait for it may not get to see another tick for seconds.
-        if delay >= STARVED_DELAY { health.update(woke) } else { health.update_quietly(woke) }
+        if delay.max(stopped) >= STARVED_DELAY { health.update(woke) } else { health.update_quietly(woke) }
     }
 }
 

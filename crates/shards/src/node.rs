@@ -136,6 +136,11 @@ impl Shards {
         failure != Some(SqlState::IO_ERROR)
     }
 
+    /// Blocks until a new file has been synced, and says whether that worked.
+    pub fn journal_works(&self) -> bool {
+        self.0.disk.probe_journal().is_ok()
+    }
+
     /// The live rows of these files and their ids, in order, as a `Compacted` segment of the table that it returns stores them.
     /// That table lacks the last columns if they are all NULL.
     pub(crate) async fn read_rows(

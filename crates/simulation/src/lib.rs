@@ -37,6 +37,7 @@ mod restarts;
 mod restores;
 mod runner;
 mod scenarios;
+mod sluggish;
 mod system;
 mod unfit;
 mod views;

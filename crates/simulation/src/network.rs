@@ -32,6 +32,8 @@ pub struct Network {
     pub crowded: Option<usize>,
     /// Machines behind one link that loses all large packets, both ways.
     pub narrow: Vec<usize>,
+    /// A machine whose packets leave so much later.
+    pub late: Option<(usize, Duration)>,
     pub longest_delay: Duration,
     /// Sums up every delivery: its time, its connection and its size.
     pub trace: u64,
@@ -77,6 +79,7 @@ impl Network {
             loss_share: 0.0,
             crowded: None,
             narrow: Vec::new(),
+            late: None,
             longest_delay: Duration::from_millis(1),
             trace: 0,
             random,
@@ -198,6 +201,7 @@ impl Network {
 
     fn schedule(&mut self, end: usize) {
         let mut due = self.now + self.random.random_range(self.longest_delay / 10..=self.longest_delay);
+        due += self.late.filter(|(machine, _)| *machine == self.ends[end].machine).map_or(Duration::ZERO, |it| it.1);
         let is_crowded = [end, end ^ 1].iter().any(|&end| Some(self.ends[end].machine) == self.crowded);
         while self.random.random_bool(if is_crowded { CROWDED_LOSS_SHARE } else { self.loss_share }) {
             due += RETRANSMIT_AFTER;

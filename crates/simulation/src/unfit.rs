@@ -5,13 +5,12 @@ use std::{path::Path, time::Duration};
 use health::{Ailment, Resource};
 use model::SqlState;
 use rand::Rng;
-use timeouts::{PROMISED_AVOIDANCE, PROMISED_ERROR};
+use timeouts::{PROMISED_AVOIDANCE, PROMISED_DELAY, PROMISED_ERROR};
 
 use crate::{
     cluster::Cluster,
     history::History,
     hung_disks::troubles,
-    known_bug,
     runner::Runner,
     scenarios::{PROMPT, Scene},
 };
@@ -91,20 +90,68 @@ fn a_node_whose_link_loses_large_packets_is_left_out_until_it_recovers() {
     Runner::new(0..6).expect_no_failure(|seed, root| is_left_out_until_it_recovers(seed, root, narrow, REASON));
 }
 
-/// They are as the nodes of one real machine, which still pass large packets to each other.
+/// They are as the nodes of one real machine, which still pass large packets to each other. In some seeds one is the leader.
 #[test]
 fn nodes_behind_one_link_that_loses_large_packets_are_found_unwell() {
-    Runner::new(0..1).expect_no_failure(|seed, root| {
-        let Scene { mut cluster, .. } = Scene::new(seed, root, 7);
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (machines, behind) = [(7, [6, 7]), (7, [1, 7]), (5, [4, 5]), (5, [1, 3])][seed as usize % 4];
+        let Scene { mut cluster, .. } = Scene::new(seed, root, machines);
         cluster.execute(1, "CREATE TABLE wide (k bigint, s text) DISTRIBUTED BY (k)").unwrap();
-        let struck = cluster.now();
+        let (struck, mut sent, ids) =
+            (cluster.now(), Vec::new(), behind.map(|machine| cluster.transport(machine).me()));
         while cluster.now() < struck + 2 * PROMISED_AVOIDANCE {
-            cluster.submit(2, LARGE_WRITE);
-            narrow(&mut cluster, &[6, 7]);
+            sent.push((cluster.now(), cluster.submit(2, LARGE_WRITE)));
+            narrow(&mut cluster, &behind);
+            let unwell = cluster.transport(2).health().read(|monitor| monitor.unwell().clone());
+            assert!(unwell.keys().all(|node| ids.contains(node)), "{unwell:?} are unwell");
+            let are_found = unwell.values().eq(&[Ailment::Stalled(Resource::Link), Ailment::Stalled(Resource::Link)]);
+            assert!(are_found || cluster.now() < struck + PROMISED_AVOIDANCE + PROMISED_DELAY, "{unwell:?} are unwell");
         }
-        let unwell = unwell_as_known_to(&cluster, 2);
-        let are_found = unwell == [Ailment::Stalled(Resource::Link), Ailment::Stalled(Resource::Link)];
-        known_bug::shows("nodes behind one link that loses large packets are found unwell", are_found);
+        cluster.run_for(PROMISED_DELAY);
+        for (sent, reply) in sent {
+            let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("no answer since {sent:?}"));
+            let story = format!("from {sent:?} to {ended:?}, after a fault at {struck:?}: {outcome:?}");
+            assert!(outcome.is_ok() && *ended <= (struck + PROMISED_AVOIDANCE).max(sent) + PROMISED_DELAY, "{story}");
+        }
+    });
+}
+
+/// The sound nodes wake late now and then, as on a busy machine. Their worst wake is as late as the usual one of the node
+/// that runs for a millisecond in every 300. The seeds go through the leader and another voter.
+#[test]
+fn a_node_that_is_starved_among_peers_that_are_sometimes_late_is_left_out() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (Scene { mut cluster, mut history }, victim) = (Scene::new(seed, root, 5), 1 + seed as usize % 2 * 2);
+        let (struck, others, mut sent) =
+            (cluster.now() + PROMISED_AVOIDANCE, cluster.machines_but(&[victim]), Vec::new());
+        for turn in 0.. {
+            let now = cluster.now();
+            if now >= struck + 2 * PROMISED_AVOIDANCE {
+                break;
+            }
+            if now >= struck && turn % 2 == 0 {
+                let (send, machine) = ([History::read, History::write][sent.len() / 4 % 2], others[sent.len() % 4]);
+                sent.push((now, send(&mut history, &mut cluster, machine)));
+            }
+            let late = others[cluster.random.random_range(0..others.len())];
+            cluster.set_paused(victim, now >= struck);
+            for is_late in [true, false] {
+                cluster.set_paused(late, is_late);
+                cluster.run_for(Duration::from_millis(150));
+            }
+            cluster.set_paused(victim, false);
+            cluster.run_for(Duration::from_millis(1));
+            let unwell = cluster.transport(2).health().read(|monitor| Vec::from_iter(monitor.unwell().keys().copied()));
+            assert!(unwell.iter().all(|node| *node == cluster.transport(victim).me()), "{unwell:?} are unwell");
+            assert!(unwell.len() == 1 || now < struck + PROMISED_AVOIDANCE, "it is not unwell");
+        }
+        cluster.run_for(PROMPT);
+        history.check();
+        for (sent, reply) in sent {
+            let (ended, outcome) = reply.get().unwrap_or_else(|| panic!("no answer since {sent:?}"));
+            let story = format!("from {sent:?} to {ended:?}, after a fault at {struck:?}: {outcome:?}");
+            assert!(outcome.is_ok() && *ended <= (struck + PROMISED_AVOIDANCE).max(sent + PROMPT), "{story}");
+        }
     });
 }
 
@@ -170,6 +217,24 @@ fn the_statements_that_meet_a_node_as_it_all_but_stops_get_no_late_error() {
 #[test]
 fn the_clients_of_a_node_that_hardly_ever_runs_are_answered_in_time() {
     Runner::new(0..6).expect_no_failure(|seed, root| hardly_ever_runs(seed, root, usize::MAX));
+}
+
+/// The stops are short, as under a quota. Each node has its own, or all have them together, for a share of the time.
+#[test]
+fn when_all_nodes_are_stopped_often_none_is_blamed() {
+    Runner::new(0..6).expect_no_failure(|seed, root| {
+        let Scene { mut cluster, .. } = Scene::new(seed, root, 3);
+        let (share, are_together) = ([0.4, 0.7, 0.9][seed as usize % 3], seed / 3 % 2 == 1);
+        for _ in 0..1500 {
+            let mut is_stopped = cluster.random.random_bool(share);
+            for machine in cluster.machines() {
+                is_stopped = if are_together { is_stopped } else { cluster.random.random_bool(share) };
+                cluster.set_paused(machine, is_stopped);
+            }
+            cluster.run_for(Duration::from_millis(15));
+            assert!(cluster.machines().into_iter().all(|machine| unwell_as_known_to(&cluster, machine).is_empty()));
+        }
+    });
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::{
 };
 
 use itertools::Itertools;
-use memory::{DiskSpace, TheNode, file_call};
+use memory::{DiskSpace, TheNode, file_call, sync_call};
 use model::{Error, Result, SqlState};
 use nix::unistd::{UnlinkatFlags, unlinkat};
 use parking_lot::Mutex;
@@ -164,6 +164,15 @@ impl Disk {
         Ok(fs::remove_file(path)?)
     }
 
+    /// Syncs a new file of one byte. Like a segment, and unlike `probe`, that waits for the file system's journal.
+    pub fn probe_journal(&self) -> Result<()> {
+        self.check_in_place()?;
+        let path = self.path(PARTIAL_FOLDER, PROBE_FILE);
+        let mut file = File::create(&path)?;
+        let synced = file.write_all(b"?").and_then(|()| file.sync_all());
+        Ok(synced.and(fs::remove_file(path))?)
+    }
+
     /// The folder and name of every whole file. They are read as they are taken, since there may be very many.
     pub fn files(&self) -> Result<impl Iterator<Item = io::Result<(String, String)>>> {
         self.check_in_place()?;
@@ -205,7 +214,7 @@ impl NewFile {
     pub async fn persist(self, path: PathBuf) -> Result<()> {
         let persist = move || {
             let disk = self.disk.clone();
-            self.file.sync_all()?;
+            sync_call(|| self.file.sync_all())?;
             self.rename(&path)?;
             sync_folders(&path)?;
             Ok(disk.check_in_place()?)
@@ -266,7 +275,7 @@ pub async fn sync_name(path: PathBuf) -> Result<()> {
 
 /// The folder may be new, and whoever made it may not have synced the directory above it yet.
 fn sync_folders(file: &Path) -> io::Result<()> {
-    file.ancestors().skip(1).take(2).try_for_each(sync_dir)
+    file.ancestors().skip(1).take(2).try_for_each(|dir| sync_call(|| sync_dir(dir)))
 }
 
 fn sync_dir(dir: &Path) -> io::Result<()> {

@@ -149,6 +149,13 @@ pub const WAKE_EVERY: Duration = millis(500);
 /// A node is starved of CPU if nearly every wake is this late. A kernel wakes an idle thread in a few milliseconds.
 pub const STARVED_DELAY: Duration = millis(50);
 
+/// A late wake shows only the rest of one stop. So the probe then takes naps of this length, while each ends late too.
+pub const SHORT_NAP: Duration = millis(10);
+
+/// A node is starved if its short naps have lost this much of `VITALS_WINDOW`, and badly so if they have lost that much.
+pub const STARVED_LOSS: Duration = seconds(3);
+pub const BADLY_STARVED_LOSS: Duration = seconds(6);
+
 /// Others avoid a starved node, but it turns its own clients away only if some wake was also this late.
 pub const BADLY_STARVED_DELAY: Duration = millis(500);
 

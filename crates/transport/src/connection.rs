@@ -203,7 +203,10 @@ impl Connection {
         match frame.kind {
             _ if state.failure.is_some() => return Err("the connection is closed"),
             _ if state.control.len() > MAX_CONTROL_FRAMES => return Err("it does not read its answers"),
-            Kind::Ping => self.send_control(&mut state, Frame::empty(Kind::Pong, 0)),
+            Kind::Ping => {
+                node.was_probed.fetch_or(self.peer == UNIDENTIFIED, std::sync::atomic::Ordering::Relaxed);
+                self.send_control(&mut state, Frame::empty(Kind::Pong, 0))
+            }
             Kind::Pong => {
                 if let Some(silent) = state.probing_for.take() {
                     drop(state);

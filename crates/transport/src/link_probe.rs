@@ -18,16 +18,19 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{UNIDENTIFIED, node::TransportNode, relay};
+use crate::{
+    UNIDENTIFIED,
+    node::TransportNode,
+    relay::{self, Reach},
+};
 
-/// So many that they are hardly all on bad links themselves. They are asked only after a single one has not answered.
+/// So many that most of them are hardly on bad links themselves.
 const WITNESSES: usize = 8;
 
-#[derive(Clone, Copy)]
-enum Packets {
-    Small,
-    Large,
-}
+/// If these answer, no others are asked. A single one would too often be behind the same link.
+const FIRST_WITNESSES: usize = 2;
+
+type Witness = (NodeId, SocketAddr);
 
 /// Ends with the node.
 pub async fn run(node: Weak<TransportNode>, mut is_in_doubt: watch::Receiver<bool>) -> Option<()> {
@@ -38,7 +41,8 @@ pub async fn run(node: Weak<TransportNode>, mut is_in_doubt: watch::Receiver<boo
         health.update_quietly(|monitor| monitor.probe_ended(&Resource::Link, false));
         sleep(PROBE_EVERY).await;
         is_in_doubt.wait_for(|is_in_doubt| *is_in_doubt).await.ok()?;
-        if any_answers(&node, &draw(1)?, Packets::Large, DIRECT_PROBE).await {
+        let first = draw(FIRST_WITNESSES)?;
+        if reached_by_large_packets(&node, &first, first.len(), DIRECT_PROBE).await.len() == first.len() {
             continue;
         }
         health.update_quietly(|monitor| monitor.probe_waits(&Resource::Link));
@@ -53,49 +57,78 @@ pub async fn run(node: Weak<TransportNode>, mut is_in_doubt: watch::Receiver<boo
     }
 }
 
+/// Whether large packets reach no witness, or only a few that are cut off with this node, as the nodes of one machine are.
+///
 /// A crowded link delays packets of all sizes, so the small ones must be prompt, and the large ones get much longer.
-async fn loses_only_large_packets(node: &Weak<TransportNode>, witnesses: &[(NodeId, SocketAddr)]) -> bool {
-    let unless = |is_refuted: bool| if is_refuted { Err(()) } else { Ok(()) };
-    let small = async { unless(!any_answers(node, witnesses, Packets::Small, DIRECT_PROBE).await) };
-    let large = async { unless(any_answers(node, witnesses, Packets::Large, RELAYED_PROBE).await) };
-    tokio::try_join!(biased; small, large).is_ok()
-}
-
-/// It says no only at the end of `patience`, also if all have refused at once.
-async fn any_answers(
-    node: &Weak<TransportNode>,
-    witnesses: &[(NodeId, SocketAddr)],
-    packets: Packets,
-    patience: Duration,
-) -> bool {
-    let ask = |&(witness, address): &(NodeId, SocketAddr)| {
+async fn loses_only_large_packets(node: &Weak<TransportNode>, witnesses: &[Witness]) -> bool {
+    let half = (witnesses.len() / 2).max(1);
+    let small = async {
+        let echo = |witness @ (id, address)| {
+            let node = node.clone();
+            async move { relay::echo(&node, id, address).await.then_some(witness) }
+        };
+        let alive = answers(witnesses.iter().copied().map(echo), witnesses.len(), DIRECT_PROBE).await;
+        if alive.is_empty() { Err(()) } else { Ok(alive) }
+    };
+    let large = async {
+        let near = reached_by_large_packets(node, witnesses, half, RELAYED_PROBE).await;
+        if near.len() < half { Ok(near) } else { Err(()) }
+    };
+    let Ok((mut far, near)) = tokio::try_join!(biased; small, large) else {
+        return false;
+    };
+    if near.is_empty() {
+        return true;
+    }
+    // Only the smaller side is at fault, and only if there is no detour to the other.
+    far.retain(|witness| !near.contains(witness));
+    let ways = near.iter().flat_map(|&(_, relay)| far.iter().map(move |&witness| (relay, witness)));
+    let onward = |(relay, witness): (_, Witness)| {
         let node = node.clone();
-        async move {
-            match packets {
-                Packets::Small => relay::echo(&node, witness, address).await,
-                Packets::Large => relay::probe(&node, address, witness, relay::Reach::Direct).await,
-            }
-        }
+        let reach = Reach::Onward { path: Vec::from_iter(node.upgrade().map(|it| it.me())), insists: false };
+        async move { relay::probe(&node, relay, witness.0, reach).await.then_some(witness) }
     };
-    let mut answers = Tasks::default();
-    witnesses.iter().for_each(|witness| answers.spawn(TheNode, ask(witness)));
-    let first_answer = async {
-        while let Some(answer) = answers.join_next().await {
-            if answer.unwrap_or(false) {
-                return;
-            }
-        }
-        std::future::pending().await
-    };
-    timeout(patience, first_answer).await.is_ok()
+    far.len() > near.len() + 1 && answers(Vec::from_iter(ways.map(onward)), 1, DIRECT_PROBE).await.is_empty()
 }
 
-/// Others in each `round`. Suspects come last.
-fn witnesses(node: &Arc<TransportNode>, round: u64, count: usize) -> Vec<(NodeId, SocketAddr)> {
+async fn reached_by_large_packets(
+    node: &Weak<TransportNode>,
+    witnesses: &[Witness],
+    enough: usize,
+    patience: Duration,
+) -> Vec<Witness> {
+    let probe = |witness @ (id, address)| {
+        let node = node.clone();
+        async move { relay::probe(&node, address, id, Reach::Direct).await.then_some(witness) }
+    };
+    answers(witnesses.iter().copied().map(probe), enough, patience).await
+}
+
+/// It gives fewer than `enough` only at the end of `patience`, also if all have refused at once.
+async fn answers(
+    questions: impl IntoIterator<Item: Future<Output = Option<Witness>> + Send + 'static>,
+    enough: usize,
+    patience: Duration,
+) -> Vec<Witness> {
+    let (mut open, mut answered) = (Tasks::default(), Vec::new());
+    questions.into_iter().for_each(|question| open.spawn(TheNode, question));
+    let collect = async {
+        while answered.len() < enough {
+            let Some(answer) = open.join_next().await else { return std::future::pending().await };
+            answered.extend(answer.ok().flatten());
+        }
+    };
+    let _ = timeout(patience, collect).await;
+    answered
+}
+
+/// Others in each `round`. Those that are unwell come last. Suspects do not: behind a bad link they are all the sound nodes.
+fn witnesses(node: &Arc<TransportNode>, round: u64, count: usize) -> Vec<Witness> {
     let (me, mut others) = (node.me(), node.addresses());
     others.retain(|&(other, _)| other != me);
     others.sort_by_cached_key(|&(other, _)| {
-        (node.health.is_suspected(other), [me.0, other.0].into_iter().map(u64::from).fold(round, remix))
+        let is_unwell = node.health.read(|monitor| monitor.unwell().contains_key(&other));
+        (is_unwell, [me.0, other.0].into_iter().map(u64::from).fold(round, remix))
     });
     others.truncate(count);
     others

@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     net::SocketAddr,
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, OnceLock, Weak, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -41,6 +41,8 @@ pub(crate) struct TransportNode {
     pub health: Health,
     pub incarnations: Arc<Incarnations>,
     pub detours: Detours,
+    /// Some peer has pinged on a new connection since the last tick, as it does when its usual one is silent.
+    pub was_probed: AtomicBool,
     /// Each connection that this node relays for others holds a clone.
     pub tunnels: Arc<()>,
     pub tunnel_account: OnceLock<Account>,
@@ -106,6 +108,7 @@ impl Transport {
             health: Health::default(),
             incarnations: Arc::default(),
             detours: Detours::new(),
+            was_probed: AtomicBool::new(false),
             tunnels: Arc::default(),
             tunnel_account: OnceLock::new(),
             secret,

@@ -1,6 +1,6 @@
 //! The one timer of all connections, by which silent peers are pinged and given up.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, atomic::Ordering::Relaxed};
 
 use health::{Ailment, Resource};
 use memory::TheNode;
@@ -11,11 +11,15 @@ use crate::{UNIDENTIFIED, carrier::lossy_peers, connection::Connection, link_pro
 /// Stalled connections that count as waiting in one tick. A crowded link stalls hundreds, and cannot bear a probe for each.
 const WATCHED_STALLS: usize = 8;
 
+/// A peer's probe puts the link in doubt for so many ticks, which outlast the pause of `link_probe`.
+const PROBED_TICKS: u64 = timeouts::ticks(timeouts::PROBE_EVERY, timeouts::CONNECTION_TICK) as u64 + 1;
+
 pub async fn run(node: Weak<TransportNode>) {
     let mut ticks = tokio::time::interval(timeouts::CONNECTION_TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (link_in_doubt, doubts) = watch::channel(false);
     memory::spawn(TheNode, link_probe::run(node.clone(), doubts));
+    let mut probed_until = 0;
     for turn in 0_u64.. {
         let lateness = ticks.tick().await.elapsed();
         let Some(node) = node.upgrade() else { return };
@@ -27,7 +31,12 @@ pub async fn run(node: Weak<TransportNode>) {
             connection.tick(is_stalled && stalls <= WATCHED_STALLS);
         }
         let lossy = lossy_peers(&all, turn << 32 | u64::from(me.0));
-        let is_in_doubt = !lossy.is_empty() || all.iter().any(|connection| connection.is_blocked());
+        // A node that only receives has no trouble of its own with large packets that never arrive.
+        if node.was_probed.swap(false, Relaxed) {
+            probed_until = turn + PROBED_TICKS;
+        }
+        let is_in_doubt =
+            turn < probed_until || !lossy.is_empty() || all.iter().any(|connection| connection.is_blocked());
         link_in_doubt.send_if_modified(|was| std::mem::replace(was, is_in_doubt) != is_in_doubt);
         let unjudged = node.health.update(|monitor| {
             monitor.tick_is_late(lateness);

@@ -12,6 +12,7 @@ use std::{
     },
 };
 
+use memory::sync_call;
 use parking_lot::Mutex;
 use redb::{BackendError, StorageBackend};
 
@@ -78,7 +79,7 @@ impl CheckedFile {
     }
 
     fn read_checked(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
-        let read = self.0.file.read_exact_at(out, offset).and_then(|()| self.0.sums.check(offset, out));
+        let read = sync_call(|| self.0.file.read_exact_at(out, offset)).and_then(|()| self.0.sums.check(offset, out));
         read.inspect_err(|_| self.0.has_failed.store(true, SeqCst))
     }
 }
@@ -95,7 +96,7 @@ impl StorageBackend for CheckedFile {
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
         let _changing = self.0.changing.lock();
         self.0.sums.truncate(len);
-        Ok(self.0.file.set_len(len)?)
+        Ok(sync_call(|| self.0.file.set_len(len))?)
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
@@ -103,14 +104,14 @@ impl StorageBackend for CheckedFile {
         if self.0.path.with_file_name("syncs-are-slow").exists() {
             std::thread::sleep(std::time::Duration::from_millis(300));
         }
-        self.0.file.sync_data()?;
+        sync_call(|| self.0.file.sync_data())?;
         Ok(memory::check_in_place(&self.0.file, &self.0.path)?)
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
         let _changing = self.0.changing.lock();
         self.0.sums.record(offset, data);
-        Ok(self.0.file.write_all_at(data, offset)?)
+        Ok(sync_call(|| self.0.file.write_all_at(data, offset))?)
     }
 
     fn close(&self) -> Result<(), BackendError> {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use model::NodeId;
-use timeouts::{BULLETIN_EVERY, BULLETIN_LASTS, VITALS_EVERY};
+use timeouts::{BULLETIN_EVERY, BULLETIN_LASTS, STARVED_LOSS, VITALS_EVERY};
 
 use super::Member;
 use crate::{Ailment, Reading, Resource};
@@ -78,9 +78,9 @@ impl Progress {
         let mut unheard = self.asked.take().unwrap_or_default();
         unheard.retain(|node| answers.iter().all(|(peer, _)| peer != node));
         // Under overload the peers that answer in time are the luckiest, and the others are as starved as any.
-        let (waiting, longest) = (Duration::MAX, Duration::MAX);
+        let [waiting, longest, lost] = [Duration::MAX; 3];
         let (resource, is_failing, is_stalled, was_stalled) = (Resource::Cpu, false, true, true);
-        let starved = vec![Reading { resource, waiting, longest, is_failing, is_stalled, was_stalled }];
+        let starved = vec![Reading { resource, waiting, longest, lost, is_failing, is_stalled, was_stalled }];
         let answers = [answers, &Vec::from_iter(unheard.into_iter().map(|node| (node, starved.clone())))].concat();
         for (node, readings) in take(&mut self.pending) {
             let peers = || answers.iter().filter(|(peer, _)| *peer != node).flat_map(|(_, readings)| readings);
@@ -108,10 +108,15 @@ impl Progress {
 
 /// Of two middle peers the worse counts, so those that stand out are never the majority. With no peer, none does.
 fn stands_out<'a>(reading: &Reading, peers: impl Iterator<Item = &'a Reading>) -> bool {
-    let peers = peers.filter(|peer| peer.resource == reading.resource);
-    let mut peers: Vec<_> = peers.map(|peer| (peer.is_failing, peer.longest)).collect();
-    peers.sort_unstable();
-    peers.get(peers.len() / 2).is_some_and(|&(is_failing, longest)| {
-        !is_failing && (reading.is_failing || reading.waiting >= longest.saturating_mul(TIMES_THE_MEDIAN))
-    })
+    let peers: Vec<_> = peers.filter(|peer| peer.resource == reading.resource).collect();
+    let exceeds = |own: Duration, measure: fn(&Reading) -> Duration| {
+        let mut peers: Vec<_> = peers.iter().map(|peer| (peer.is_failing, measure(peer))).collect();
+        peers.sort_unstable();
+        peers.get(peers.len() / 2).is_some_and(|&(is_failing, usual)| {
+            !is_failing && (reading.is_failing || own >= usual.saturating_mul(TIMES_THE_MEDIAN))
+        })
+    };
+    // On a busy machine any node has a wake now and then that is as late as one short stop. It has few of them in a row.
+    exceeds(reading.waiting, |peer| peer.longest)
+        || reading.lost >= STARVED_LOSS && exceeds(reading.lost, |peer| peer.lost)
 }

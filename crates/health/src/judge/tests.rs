@@ -120,6 +120,7 @@ fn disk(waiting: Duration, longest: Option<Duration>) -> Vec<Reading> {
         resource: DISK,
         waiting,
         longest,
+        lost: Duration::ZERO,
         is_failing: false,
         is_stalled: waiting >= timeouts::PROBE_STALLED_AFTER,
         was_stalled,
