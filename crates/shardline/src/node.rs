@@ -81,7 +81,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    arguments.logging.start()?;
+    let _flush = arguments.logging.start()?;
     // Whatever the node writes is for its owner alone.
     umask(Mode::S_IRWXG | Mode::S_IRWXO);
 

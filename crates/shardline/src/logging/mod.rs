@@ -2,10 +2,16 @@
 
 mod writer;
 
-use std::io::{self, IsTerminal};
+use std::{
+    io::{self, IsTerminal},
+    time::Duration,
+};
 
 use clap::{Args, ValueEnum};
 use tracing_subscriber::EnvFilter;
+
+/// A node that ends waits this long for a log that is behind. Its last lines say why it ended.
+const LAST_LINES_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct Logging {
@@ -23,16 +29,25 @@ enum Format {
     Json,
 }
 
+/// Dropping it waits for the lines that have not been written yet.
+#[must_use]
+pub struct Flush(writer::Log);
+
+impl Drop for Flush {
+    fn drop(&mut self) {
+        self.0.flush(LAST_LINES_WAIT);
+    }
+}
+
 impl Logging {
-    pub fn start(&self) -> io::Result<()> {
-        let log = tracing_subscriber::fmt()
-            .with_env_filter(EnvFilter::new(&self.log))
-            .with_writer(writer::Log::start(io::stderr())?);
+    pub fn start(&self) -> io::Result<Flush> {
+        let writer = writer::Log::start(io::stderr())?;
+        let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(&self.log)).with_writer(writer.clone());
         match self.log_format {
             Format::Text => log.with_ansi(io::stderr().is_terminal()).init(),
             Format::Json => log.json().flatten_event(true).with_span_list(false).init(),
         }
-        Ok(())
+        Ok(Flush(writer))
     }
 }
 

@@ -64,6 +64,12 @@ impl Log {
         Ok(log)
     }
 
+    /// Waits until all lines are written, or for as long as `patience` lasts.
+    pub fn flush(&self, patience: Duration) {
+        let is_behind = |state: &mut State| state.written_lines < state.queued_lines;
+        drop(self.0.has_written.wait_timeout_while(self.lock(), patience, is_behind));
+    }
+
     fn lock(&self) -> MutexGuard<'_, State> {
         self.0.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -179,6 +185,22 @@ impl Write for Line<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_flush_waits_for_the_lines_that_their_threads_did_not_wait_for() {
+        let (mut reader, pipe) = io::pipe().unwrap();
+        let log = Log::start(pipe).unwrap();
+        for _ in 0..500 {
+            log.make_writer().write_all(&[b'x'; 1000]).unwrap();
+        }
+        log.flush(Duration::from_millis(1));
+        assert!(log.lock().queue_bytes > 0);
+        thread::scope(|scope| {
+            scope.spawn(|| io::Read::read_exact(&mut reader, &mut vec![0; 500_000]));
+            log.flush(Duration::from_secs(3600));
+            assert_eq!(log.lock().written_lines, 500);
+        });
+    }
 
     #[test]
     fn a_log_that_hangs_stops_nobody_and_holds_a_bounded_amount() {
