@@ -178,7 +178,7 @@ async fn no_confirmed_row_is_lost_while_the_key_keeps_changing() {
     let cluster = Cluster::start(3).await;
     let client = cluster.connect(1).await;
     fill(&client, 1000, 1).await;
-    let changes = Cell::new(0);
+    let (changes, lost_in_a_row) = (Cell::new(0), Cell::new(0));
     let succeeds = async |client: &Client, sql: &str| match patiently(client.simple_query(sql)).await {
         Ok(_) => true,
         failure => {
@@ -191,8 +191,9 @@ async fn no_confirmed_row_is_lost_while_the_key_keeps_changing() {
         while changes.get() < 20 {
             let id = 1_000_000 * node + confirmed;
             confirmed += usize::from(succeeds(&client, &format!("INSERT INTO t VALUES ({id}, {id} % 1000)")).await);
-            // Writers that never pause would always win.
-            tokio::time::sleep(std::time::Duration::from_millis(id as u64 * 37 % 300)).await;
+            // Writers whose pauses are shorter than a change takes on this machine would always win.
+            let pause = std::time::Duration::from_millis(id as u64 * 37 % 300);
+            tokio::time::sleep(pause * (1 + lost_in_a_row.get() / 2)).await;
         }
         confirmed
     };
@@ -201,9 +202,11 @@ async fn no_confirmed_row_is_lost_while_the_key_keeps_changing() {
             let to = ["BY (k)", "REPLICATED", "BY (id)"][changes.get() % 3];
             let done = succeeds(&client, &format!("ALTER TABLE t SET DISTRIBUTED {to}")).await;
             changes.set(changes.get() + usize::from(done));
+            lost_in_a_row.set(if done { 0 } else { lost_in_a_row.get() + 1 });
+            assert!(lost_in_a_row.get() < 100, "no change wins");
         }
     };
-    let (confirmed, ()) = patiently(async { tokio::join!(join_all([2, 3].map(write)), change) }).await;
+    let (confirmed, ()) = tokio::join!(join_all([2, 3].map(write)), change);
     let rows = 1000 + confirmed.iter().sum::<usize>();
     assert_eq!(client.row("SELECT count(*), count(DISTINCT id) FROM t").await, format!("{rows}|{rows}"));
     assert_placed(&client).await;

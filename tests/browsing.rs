@@ -17,11 +17,13 @@ use crate::{
 const TABLES: &str = "SELECT count(*) FROM information_schema.tables";
 const ENDLESS: &str = "SELECT count(*) FROM pg_proc a, pg_proc b, pg_proc c WHERE a.oid + b.oid < c.oid";
 
-/// The node's children.
+/// The node's children. Between vfork and exec a child shows its parent's memory and command line, and is left out.
 fn clerks(node: &NodeEntry) -> Vec<NodeEntry> {
     let threads = fs::read_dir(format!("/proc/{}/task", node.pid)).unwrap().flatten();
     let lists: Vec<_> = threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))).collect();
-    lists.join(" ").split_whitespace().map(|pid| NodeEntry { pid: pid.parse().unwrap(), ..node.clone() }).collect()
+    let command = |pid: i32| fs::read(format!("/proc/{pid}/cmdline")).ok();
+    let pids = lists.iter().flat_map(|list| list.split_whitespace()).map(|pid| pid.parse().unwrap());
+    pids.filter(|&pid| command(pid) != command(node.pid)).map(|pid| NodeEntry { pid, ..node.clone() }).collect()
 }
 
 #[tokio::test]

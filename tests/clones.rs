@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    net::TcpListener,
     path::{Path, PathBuf},
     process::Stdio,
 };
@@ -29,9 +28,9 @@ async fn copy_directory(cluster: &Cluster, number: usize) -> PathBuf {
 
 /// The command that runs a node on this directory at new addresses, and the way to connect to it.
 fn elsewhere(cluster: &Cluster, data: &Path) -> (Command, String) {
-    let ports = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [listen, sql] = ports.map(|port| port.local_addr().unwrap().to_string());
     let (seed, mut command) = (cluster.node(1), shardline());
+    // The cluster has this host to itself, and neither the launcher nor the kernel gives out such ports.
+    let [listen, sql] = [19_001, 19_002].map(|port| format!("{}:{port}", seed.listen.split_once(':').unwrap().0));
     command.args(["node", "--listen", &listen, "--sql", &sql, "--join", &seed.listen, "--memory", "256MiB"]);
     command.args(["--threads", "2"]).arg("--data").arg(data).arg("--secret-file").arg(cluster.dir().join("secret"));
     (command, seed.dsn.replace(&seed.sql, &sql))

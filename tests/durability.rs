@@ -65,3 +65,22 @@ async fn killing_every_node_under_load_loses_no_acknowledged_write() {
         }
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn voters_whose_syncs_are_slow_elect_a_leader() {
+    use crate::{known_bug, monitoring::leader};
+
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/slow_syncs.rs"));
+    cluster.launcher("up --port 0 --nodes 3 --memory 256MiB --threads 2").await;
+    let leader = leader(&cluster).await;
+    let client = cluster.connect(leader % 3 + 1).await;
+    let markers = [1, 2, 3].map(|node| cluster.node(node).data.join("catalog/syncs-crawl"));
+    markers.iter().for_each(|marker| std::fs::write(marker, "").unwrap());
+    cluster.kill([leader]).await;
+    let is_served = async || client.simple_query("SELECT count(*) FROM shardline.tables").await.is_ok();
+    known_bug::may_show("voters whose syncs take a second elect a leader", is_served().await);
+    markers.iter().for_each(|marker| std::fs::remove_file(marker).unwrap());
+    eventually("they do once their disks are fast again", is_served).await;
+}

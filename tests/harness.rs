@@ -133,6 +133,13 @@ impl Cluster {
         self.nodes().iter().position(is_held).unwrap() + 1
     }
 
+    /// A thread of its own writes a node's log, so a line may come after the answer to what it tells of.
+    pub async fn until_logged(&self, number: usize, text: &str) {
+        let log = self.node(number).log;
+        eventually(&format!("n{number} logs {text:?}"), async || fs::read_to_string(&log).unwrap().contains(text))
+            .await;
+    }
+
     /// The files of a node's replicas, with their contents.
     pub fn segments(&self, number: usize) -> BTreeMap<PathBuf, Vec<u8>> {
         let list = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path());

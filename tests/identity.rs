@@ -2,6 +2,8 @@
 
 use std::{fs, path::Path};
 
+use tokio::net::TcpStream;
+
 use crate::harness::{Cluster, eventually, shardline};
 
 #[tokio::test]
@@ -111,5 +113,7 @@ async fn a_voter_says_whom_it_waits_for_and_starts_on_an_operators_word() {
         assert!(command.arg("--secret-file").arg(cluster.dir().join("secret")).status().await.unwrap().success());
     };
     tokio::join!(cluster.launcher("restart --node n2"), say_so);
+    // While another node is down, the launcher waits only for a short time.
+    eventually("it serves", async || TcpStream::connect(&waiting.sql).await.is_ok()).await;
     assert_eq!(cluster.connect(2).await.row("SELECT * FROM v").await, "1");
 }

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs};
 
+use futures::future::join_all;
 use nix::sys::signal::Signal::SIGTERM;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -23,6 +24,23 @@ pub async fn ask(address: &str, request: &str, headers: &str) -> (u16, String) {
 
 pub async fn status(address: &str, request: &str) -> u16 {
     ask(address, request, "").await.0
+}
+
+/// The node that leads the catalog. That is the first at first, but any stall of a second can cause an election.
+pub async fn leader(cluster: &Cluster) -> usize {
+    let mut leaders = Vec::new();
+    eventually("one node leads", async || {
+        let pages = metrics_of_all(cluster).await.into_iter().zip(1..);
+        leaders =
+            pages.filter(|(page, _)| page.contains("shardline_catalog_leader 1\n")).map(|(_, node)| node).collect();
+        leaders.len() == 1
+    })
+    .await;
+    leaders[0]
+}
+
+async fn metrics_of_all(cluster: &Cluster) -> Vec<String> {
+    join_all(cluster.nodes().iter().map(async |node| ask(&node.http, "GET /metrics", "").await.1)).await
 }
 
 #[tokio::test]
@@ -67,12 +85,12 @@ async fn metrics_count_statements() {
 #[tokio::test]
 async fn lost_and_under_replicated_data_is_shown_by_table() {
     let cluster = Cluster::start(3).await;
-    let (client, http) = (cluster.connect(1).await, cluster.node(1).http);
+    let client = cluster.connect(1).await;
     let files = || BTreeMap::from_iter((1..=3).flat_map(|node| cluster.segments(node)));
     let shows = async |tables: &[&str], shards: &str, series: &str| {
         client.rows("SELECT name, state FROM shardline.replication ORDER BY name").await == tables
             && client.rows("SELECT DISTINCT state FROM shardline.shards ORDER BY 1").await.join(" ") == shards
-            && ask(&http, "GET /metrics", "").await.1.contains(series)
+            && metrics_of_all(&cluster).await[leader(&cluster).await - 1].contains(series)
     };
     client.run("CREATE TABLE kept AS SELECT n FROM generate_series(1, 1000) n").await;
     let kept = files();
@@ -89,7 +107,7 @@ async fn lost_and_under_replicated_data_is_shown_by_table() {
     eventually("it is listed", async || client.rows("SELECT state FROM shardline.replication").await == ["lost"]).await;
     let id = client.row("SELECT table_id FROM shardline.replication").await;
     let series = format!("shardline_table_segments_at_risk{{table_id=\"{id}\",state=\"lost\"}} 1\n");
-    assert!(shows(&["gone|lost"], "damaged ready", &series).await);
+    eventually("the leader's metrics show it", async || shows(&["gone|lost"], "damaged ready", &series).await).await;
 
     gone.iter().for_each(|(file, contents)| fs::write(file, contents).unwrap());
     eventually("it is back", async || client.rows("SELECT * FROM shardline.replication").await.is_empty()).await;
@@ -161,5 +179,6 @@ async fn a_participant_logs_a_failure_with_the_id_of_the_query() {
         assert_eq!(client.state(&format!("SELECT sum(1 / (id - {key})) FROM t")).await, "22012");
     }
     let failed = client.rows("SELECT id FROM shardline.queries WHERE state = 'failed'").await;
-    assert!(failed.iter().any(|id| others().contains(&format!("stage{{query={id}}}"))), "{}", others());
+    let is_logged = |id| others().contains(&format!("stage{{query={id}}}"));
+    eventually("one of them is logged", async || failed.iter().any(is_logged)).await;
 }

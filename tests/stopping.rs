@@ -10,6 +10,7 @@ use tokio::io::AsyncWriteExt;
 
 use crate::{
     harness::{Client, Cluster, eventually, patiently, refusal, shardline},
+    monitoring::leader,
     raw_client::{BIND, EXECUTE, RawClient, SYNC, framed},
     shop::{Errors, Shop},
 };
@@ -32,7 +33,6 @@ async fn a_rolling_restart_fails_no_statement_on_other_nodes() {
         crowd.leave().await;
     }
     shop.check(&cluster.connect(3).await).await;
-    assert!(log(&cluster, 1).contains("has handed over"));
 }
 
 #[tokio::test]
@@ -48,6 +48,8 @@ async fn open_work_ends_while_new_work_goes_around_the_node() {
     let plan = async || other.rows("EXPLAIN ANALYZE SELECT count(*) FROM orders").await.join("\n");
     eventually("queries avoid the node", async || plan().await.contains("Gather: 3 -> 1")).await;
     assert!(Client::connect(&cluster.node(1).dsn).await.is_err());
+    // The founder has led the catalog. It still runs and is heard, so no election would replace it.
+    eventually("it has handed over", async || leader(&cluster).await != 1).await;
     load.finish(&loader).await.unwrap();
 
     eventually("the node has stopped", async || log(&cluster, 1).contains(" stopped")).await;

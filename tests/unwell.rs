@@ -3,28 +3,37 @@
 
 use std::fs;
 
+use Victim::*;
 use futures::future::join_all;
 
 use crate::{
     admission::{self, ENDLESS, HEAVY, SHORT},
     harness::{Cluster, eventually, refusal},
     memory::{REFERENCE, numbers},
-    monitoring::ask,
+    monitoring::{ask, leader},
     shop::{Errors, Shop, balanced},
 };
 
+#[derive(Clone, Copy, PartialEq)]
+enum Victim {
+    Leader,
+    Follower,
+}
+
 /// Clients of other nodes load and read all along, and get neither an error nor a wrong answer. `marker` stays until
 /// they have gone on, so whatever waited for the victim has been moved off it.
-async fn clients_go_on_without(victim: usize, marker: &str, reason: &str, resource: &str) {
+async fn clients_go_on_without(victim: Victim, marker: &str, reason: &str, resource: &str) {
     let mut cluster = Cluster::unstarted();
     cluster.preload(include_str!("preload/hangs.rs"));
     cluster.launcher("up --port 0 --nodes 4 --memory 256MiB --threads 1").await;
-    let (shop, client) = (Shop::open(&cluster).await, cluster.connect(3).await);
-    let (mut crowd, node) = (shop.crowd(&cluster, [3, 4], Errors::Forbidden).await, cluster.node(victim));
+    let (shop, leader) = (Shop::open(&cluster).await, leader(&cluster).await);
+    let [follower, writes_to, reads_from] = [0, 1, 2].map(|after| (leader + after) % 4 + 1);
+    let (victim, client) = (if victim == Leader { leader } else { follower }, cluster.connect(writes_to).await);
+    let (mut crowd, node) =
+        (shop.crowd(&cluster, [writes_to, reads_from], Errors::Forbidden).await, cluster.node(victim));
     let troubles = async || client.rows("SELECT node, state, reason FROM shardline.nodes WHERE state <> 'up'").await;
     let metrics = async || ask(&node.http, "GET /metrics", "").await.1;
     let is_unwell = format!("shardline_unwell{{resource=\"{resource}\"}} 1\n");
-    assert!(victim != 1 || metrics().await.contains("shardline_catalog_leader 1\n"));
 
     fs::write(node.data.join(marker), "").unwrap();
     eventually("it is unwell", async || troubles().await == [format!("n{victim}|unwell|{reason}")]).await;
@@ -44,7 +53,8 @@ async fn clients_go_on_without(victim: usize, marker: &str, reason: &str, resour
 
 #[tokio::test]
 async fn a_node_whose_disk_hangs_is_left_out_until_it_works_again() {
-    join_all([1, 2].map(|victim| clients_go_on_without(victim, "disk-hangs", "its disk hangs", "disk"))).await;
+    join_all([Leader, Follower].map(|victim| clients_go_on_without(victim, "disk-hangs", "its disk hangs", "disk")))
+        .await;
 }
 
 #[tokio::test]
@@ -52,13 +62,13 @@ async fn a_node_with_a_stuck_pool_of_threads_is_left_out_until_it_works_again() 
     let stuck = async |(victim, pool)| {
         clients_go_on_without(victim, &format!("{pool}-stuck"), &format!("its {pool} threads are stuck"), pool).await
     };
-    join_all([(1, "control"), (2, "short"), (2, "heavy")].map(stuck)).await;
+    join_all([(Leader, "control"), (Follower, "short"), (Follower, "heavy")].map(stuck)).await;
 }
 
 #[tokio::test]
 async fn a_node_whose_catalog_threads_are_stuck_is_left_out_until_it_works_again() {
     let stuck = |victim| clients_go_on_without(victim, "catalog-stuck", "its catalog threads are stuck", "catalog");
-    join_all([1, 2].map(stuck)).await;
+    join_all([Leader, Follower].map(stuck)).await;
 }
 
 #[tokio::test]

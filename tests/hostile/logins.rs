@@ -37,8 +37,11 @@ async fn guesses_are_logged_and_wait_for_one_another_across_listeners() {
     assert!(began.elapsed() >= Duration::from_millis(1900));
     assert!(by_sql.into_iter().all(|outcome| refusal(outcome).code().code() == "28P01"));
     assert!(by_console.iter().all(|(status, _)| *status == 401));
-    assert_eq!(log(&cluster).matches("a login was refused from=127.0.0.1 user=\"shardline\"").count(), 20);
     assert_eq!(console_login(&cluster, "shardline", &cluster.password()).await.0, 200);
+    // Lines are written in order.
+    assert_eq!(cluster.connect(1).await.state("SELECT * FROM last_line").await, "42P01");
+    cluster.until_logged(1, "last_line").await;
+    assert_eq!(log(&cluster).matches("a login was refused from=127.0.0.1 user=\"shardline\"").count(), 20);
 }
 
 #[tokio::test]
@@ -74,7 +77,8 @@ async fn a_flood_of_errors_is_counted_in_the_log_and_hides_no_other_line() {
     let number = |line: &str| line.split_once("lines=")?.1.split(' ').next()?.parse::<usize>().ok();
     let dropped = || log(&cluster).lines().filter_map(number).sum::<usize>();
     eventually("every line is written or counted", async || written() + dropped() == ERRORS).await;
-    assert!(written() < ERRORS / 2 && log(&cluster).contains("nowhere"));
+    assert!(written() < ERRORS / 2);
+    cluster.until_logged(1, "nowhere").await;
 }
 
 #[tokio::test]

@@ -168,5 +168,5 @@ async fn a_member_of_another_version_is_told_ours_and_nothing_else() {
         assert_eq!(answer, [[15, 2], ours.to_be_bytes()].concat());
     }
     let complaint = format!("version {} of the wire format, and this one speaks version {ours}", ours + 256);
-    assert!(fs::read_to_string(cluster.node(1).log).unwrap().contains(&complaint));
+    cluster.until_logged(1, &complaint).await;
 }

@@ -75,7 +75,7 @@ async fn the_node_notices_that_the_client_has_left_and_that_it_is_to_stop() {
     until_running(&observer).await;
     cluster.signal(1, SIGTERM);
     assert_ne!(patiently(client.read_u8()).await.ok(), Some(b'T'));
-    assert!(std::fs::read_to_string(cluster.node(1).log).unwrap().contains("the grace is over"));
+    cluster.until_logged(1, "the grace is over").await;
 }
 
 #[tokio::test]

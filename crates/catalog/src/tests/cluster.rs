@@ -137,8 +137,9 @@ impl Cluster {
         find().unwrap()
     }
 
-    /// A node that does not vote.
-    pub fn follower(&self) -> usize {
+    /// A node that does not vote, and will not be made to.
+    pub async fn follower(&self) -> usize {
+        eventually(async || self.node(0).latest().voters().len() == placement::MAX_VOTERS).await;
         let snapshot = self.node(0).latest();
         (0..self.catalogs.len()).find(|&node| !snapshot.voters().contains(&self.node(node).me())).unwrap()
     }

@@ -28,7 +28,7 @@ async fn the_whole_cluster_restarts_at_new_addresses() {
 async fn losing_the_leader_under_load_loses_and_doubles_nothing() {
     let mut cluster = Cluster::start(6).await;
     let table = cluster.create_table(0, "orders").await;
-    let writer = cluster.node(cluster.follower()).clone();
+    let writer = cluster.node(cluster.follower().await).clone();
     let (id, stop) = (table.id, tokio_util::sync::CancellationToken::new());
     let stopped = stop.clone();
     let writing = tokio::spawn(async move {
@@ -93,7 +93,7 @@ async fn a_deposed_leader_that_wakes_up_serves_no_stale_snapshot() {
 async fn nodes_that_missed_much_catch_up_from_the_state() {
     let mut cluster = Cluster::start(6).await;
     let table = cluster.create_table(0, "orders").await;
-    let (leader, follower) = (cluster.leader().await, cluster.follower());
+    let (leader, follower) = (cluster.leader().await, cluster.follower().await);
     let voter = (0..6).find(|node| ![leader, follower].contains(node)).unwrap();
     let known = *cluster.node(voter).kept_log().end();
     cluster.stop(voter).await;
@@ -119,7 +119,7 @@ async fn nodes_that_missed_much_catch_up_from_the_state() {
 async fn a_node_that_lost_its_vote_while_it_was_down_does_not_wait_for_its_own_voter() {
     let mut cluster = Cluster::start(6).await;
     let table = cluster.create_table(0, "orders").await;
-    let (leader, follower) = (cluster.leader().await, cluster.follower());
+    let (leader, follower) = (cluster.leader().await, cluster.follower().await);
     let away = (0..6).find(|node| ![leader, follower].contains(node)).unwrap();
     let id = cluster.node(away).me();
     cluster.stop(away).await;

@@ -50,7 +50,7 @@ async fn many_nodes_join_at_once_and_get_even_shares() {
 #[tokio::test]
 async fn the_feed_comes_unasked_and_then_serves_without_the_voters() {
     let mut cluster = Cluster::start(6).await;
-    let follower = cluster.follower();
+    let follower = cluster.follower().await;
     let table = cluster.create_table(0, "orders").await;
     let first = cluster.load(0, &table).await.unwrap();
     let second = cluster.load(0, &table).await.unwrap();
