@@ -153,6 +153,29 @@ async fn a_parameter_with_more_places_than_the_column_beside_it_is_no_change_of_
 }
 
 #[tokio::test]
+async fn a_portal_reads_the_tables_as_they_were_when_it_was_bound() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    client.ask(&[b"QCREATE TABLE t AS SELECT 1 AS a; CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 2 AS a\0"]).await;
+    let changes: [&[&[u8]]; 6] = [
+        &[b"QDELETE FROM t\0"],
+        &[b"P\0UPDATE t SET a = 5\0\0\0", BIND, EXECUTE, SYNC],
+        &[b"QCOPY t FROM STDIN\0", b"d5\n", b"c"],
+        &[b"QSAVEPOINT a; INSERT INTO t VALUES (5); ROLLBACK TO a; INSERT INTO t VALUES (6)\0"],
+        &[b"QSET LOCAL search_path = s\0"],
+        &[b"QSELECT set_config('search_path', 's', true)\0"],
+    ];
+    for change in changes {
+        client.ask(&[b"QBEGIN\0"]).await;
+        assert_eq!(client.ask(&[b"P\0SELECT a FROM t\0\0\0", b"Bp\0\0\0\0\0\0\0\0", SYNC]).await, "1 2 Z:T");
+        assert!(client.ask(change).await.ends_with("Z:T"));
+        let replies = client.ask(&[b"Ep\0\0\0\0\0", SYNC]).await;
+        assert_eq!(replies, "D:1 C:SELECT 1 Z:T", "{}", change[0].escape_ascii());
+        client.ask(&[b"QROLLBACK\0"]).await;
+    }
+}
+
+#[tokio::test]
 async fn each_statement_of_a_pipeline_has_its_own_start() {
     let cluster = Cluster::start(1).await;
     let mut client = RawClient::connect(&cluster).await;

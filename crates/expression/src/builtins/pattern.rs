@@ -136,6 +136,10 @@ pub fn translate(pattern: &str, any_case: bool, by_line: bool) -> Result<String>
         if brackets.is_none() {
             memory::check()?;
             check_quantifier(c, rest)?;
+            // PostgreSQL 15 may forget whether that quantifier is greedy, against its own manual.
+            if c == ')' && (rest.starts_with("{1,1})") || rest.starts_with("{1,1}?)")) {
+                return Err(Error::unsupported("{1,1} on a group that ends another, in a regular expression,"));
+            }
         }
         match (c, brackets) {
             ('\\', _) if rest.starts_with(['x', 'u', 'U']) => match character_code(&mut rest)? {

@@ -220,6 +220,9 @@ impl Connection {
         while let Some(statement) = statements.pop_front() {
             self.send_completed()?;
             let deadline = self.session.times_out_at();
+            if super::extended::changes_answers(&statement) {
+                Box::pin(self.run_bound_queries()).await?;
+            }
             if let Some(mut answer) = Box::pin(self.execute(&statement, &[], Formats::TEXT)).await? {
                 // The client may take its time over the rows.
                 drop(statement);

@@ -14,6 +14,7 @@ use pgwire::messages::{
     response::EmptyQueryResponse,
 };
 use session::{Held, Session};
+use sql::{Parsed, SessionCommand};
 
 use super::{
     connection::Connection,
@@ -45,6 +46,10 @@ struct Statement {
     /// Whether the client gave each one's type. `columns` were described from those that it did.
     is_declared: Vec<bool>,
     columns: Option<Vec<(String, Type)>>,
+    /// It gives rows, and changes nothing.
+    is_query: bool,
+    /// See `changes_answers`.
+    changes_answers: bool,
     _memory: Held,
 }
 
@@ -137,7 +142,10 @@ impl Connection {
         let types_bytes = size_of_val(&parameters[..]) + size_of_val(&is_declared[..]);
         let bytes = ENTRY_BYTES + name.len() + text.len() + types_bytes + columns_bytes;
         memory.resize(bytes, "another prepared statement")?;
-        let statement = Statement { text, parameters, is_declared, columns, _memory: memory };
+        let is_query = columns.is_some() && statements.iter().all(|it| it.session_command().is_none() && !it.writes());
+        let changes_answers = statements.iter().any(changes_answers);
+        let statement =
+            Statement { text, parameters, is_declared, columns, is_query, changes_answers, _memory: memory };
         self.prepared.statements.insert(name, Arc::new(statement));
         self.wire.send(ParseComplete::new())
     }
@@ -230,6 +238,9 @@ impl Connection {
         let deadline = self.session.times_out_at();
         match portal.progress {
             Progress::NotRun => {
+                if portal.statement.changes_answers {
+                    Box::pin(self.run_bound_queries()).await?;
+                }
                 portal.progress = self.run(&portal.statement, &portal.parameters, portal.formats.clone()).await?
             }
             Progress::Rows(_) => {}
@@ -244,6 +255,21 @@ impl Connection {
             self.send_rows(cursor, u64::try_from(execute.max_rows).ok().filter(|&rows| rows > 0), deadline).await?;
         }
         self.prepared.portals.insert(name, portal);
+        Ok(())
+    }
+
+    /// A query reads the tables as they were at its Bind. So those that wait for their first Execute are run before
+    /// any statement that `changes_answers`, and keep their rows.
+    pub(super) async fn run_bound_queries(&mut self) -> Result<()> {
+        let waits = |portal: &Portal| portal.statement.is_query && matches!(portal.progress, Progress::NotRun);
+        // In a failed transaction that statement fails too, and older portals outlive a rollback to a savepoint.
+        while self.session.check_not_failed().is_ok() {
+            let Some((name, mut portal)) = self.prepared.portals.extract_if(|_, portal| waits(portal)).next() else {
+                break;
+            };
+            portal.progress = self.run(&portal.statement, &portal.parameters, portal.formats.clone()).await?;
+            self.prepared.portals.insert(name, portal);
+        }
         Ok(())
     }
 
@@ -278,6 +304,19 @@ impl Connection {
             self.prepared.portals.remove(&name);
         }
         self.wire.send(CloseComplete::new())
+    }
+}
+
+/// Whether a query may give other rows after `statement` than before it.
+pub(super) fn changes_answers(statement: &Parsed) -> bool {
+    match statement.session_command() {
+        Some(
+            SessionCommand::Set { name, .. }
+            | SessionCommand::SetConfig { name, .. }
+            | SessionCommand::Reset { name: Some(name) },
+        ) => name.eq_ignore_ascii_case("search_path"),
+        Some(SessionCommand::Reset { name: None }) => true,
+        _ => statement.writes(),
     }
 }
 

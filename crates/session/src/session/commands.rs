@@ -1,7 +1,7 @@
 //! The statements that concern the session alone: its settings, its cursors, and the ends of its transaction.
 
 use coordinator::{Outcome, Scope, text_rows};
-use model::{Error, Result, Right};
+use model::{Error, Result, Right, SqlState};
 use sql::{Isolation, SessionCommand, TransactionModes};
 
 use super::{Block, Session, SettingsAtEnd, TransactionStatus, needs_block};
@@ -174,6 +174,12 @@ impl Session {
     fn set_modes(&mut self, modes: &TransactionModes) -> Result<()> {
         if modes.isolation == Some(Isolation::Serializable) {
             return Err(Error::unsupported("SERIALIZABLE isolation").with_hint("Use REPEATABLE READ."));
+        }
+        let has_savepoint = matches!(&self.block, Block::Explicit { savepoints, .. } if !savepoints.is_empty());
+        let is_under_way = has_savepoint || self.transaction.work.pinned().is_some();
+        if is_under_way && self.transaction.work.read_only == Some(true) && modes.read_only == Some(false) {
+            let message = "transaction read-write mode must be set before any query or savepoint";
+            return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
         }
         self.transaction.work.read_only = modes.read_only.or(self.transaction.work.read_only);
         Ok(())

@@ -9,15 +9,16 @@ use std::ops::ControlFlow;
 use model::{Expr, Result, Type};
 use sqlparser::ast;
 
-use super::{Binder, group_by::GroupBy, refuse};
+use super::{Binder, group_by::GroupBy, query::Order, refuse};
 
 impl Binder<'_> {
-    /// `compared` are the keys of the query's sorts, windows and DISTINCT. `computed` are its outputs, its HAVING, and
+    /// `compared` are the keys of the query's windows and DISTINCT. `computed` are its outputs, its HAVING, and
     /// all that its windows take.
     pub fn check_constant_keys(
         &mut self,
         select: &ast::Select,
         group_by: &GroupBy,
+        order: &[Order],
         compared: &[&Expr],
         computed: &[&Expr],
     ) -> Result<()> {
@@ -30,8 +31,16 @@ impl Binder<'_> {
             // To PostgreSQL, the output `'x'` is the key `'x'::text`.
             let is_untyped_output = matches!(key, Expr::Literal(value, Type::Text)
                 if computed.iter().any(|it| matches!(it, Expr::Literal(own, Type::Unknown) if own == value)));
+            // Sorting by it is harmless where the later keys alone would also put its NULLs at that end.
+            let is_sorted = order.iter().enumerate().any(|(at, sort)| {
+                let agrees = |later: &Order| {
+                    later.nulls_first == sort.nulls_first && group_by.is_left_out_with(key, &later.expr)
+                };
+                self.original(&sort.expr) == self.original(key)
+                    && !(sort.expr == *key && order[at + 1..].iter().all(agrees))
+            });
             let key = self.original(key);
-            let is_compared = compared.iter().any(|other| self.original(other) == key);
+            let is_compared = is_sorted || compared.iter().any(|other| self.original(other) == key);
             let is_repeated = computed.iter().map(|it| mentions(self.original(it), key)).sum::<usize>() > 1;
             let may_be_unfolded = || {
                 let is_time = matches!(key.ty(), Type::Date | Type::Timestamp | Type::TimestampTz);

@@ -4,7 +4,7 @@ use expression::Coercion;
 use model::{Error, Expr, Result, SqlState, Type, Value};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
-use super::{Binder, fail, refuse};
+use super::{Binder, fail, refuse, series::check_takes_series};
 use crate::{
     lower::tree,
     parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC, Name, cast_type, identifier, type_name},
@@ -22,15 +22,20 @@ impl Binder<'_> {
     }
 
     pub fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
+        let has_series = |binder: &Self| binder.blocks.last().is_some_and(|block| block.has_series);
+        let had_series = has_series(self);
+        let bound = self.expr_of_any_kind(expr)?;
+        if has_series(self) && !had_series {
+            check_takes_series(expr)?;
+        }
+        Ok(bound)
+    }
+
+    fn expr_of_any_kind(&mut self, expr: &ast::Expr) -> Result<Expr> {
         use ast::Expr as E;
         match expr {
-            E::Identifier(name) => self.mention(std::slice::from_ref(name)).or_else(|error| {
-                // The parser takes these two calls for names.
-                match (identifier(name).as_str(), name.quote_style) {
-                    (call @ ("current_schema" | "current_role"), None) => self.call(call, Vec::new()),
-                    _ => Err(error),
-                }
-            }),
+            E::Identifier(name) if is_call(name) => self.call(&identifier(name), Vec::new()),
+            E::Identifier(name) => self.mention(std::slice::from_ref(name)),
             E::CompoundIdentifier(parts) => self.mention(parts),
             E::Nested(inner) => self.expr(inner),
             E::Value(value) => self.literal(&value.value),
@@ -305,6 +310,11 @@ impl Binder<'_> {
         let otherwise = otherwise.map(|otherwise| self.expr(otherwise)).transpose()?;
         Ok(self.parameters.learn(expression::case(branches, otherwise, &self.environment)?))
     }
+}
+
+/// The parser takes two calls for names.
+pub fn is_call(name: &ast::Ident) -> bool {
+    name.quote_style.is_none() && matches!(identifier(name).as_str(), "current_schema" | "current_role")
 }
 
 /// Whether a cast failed for the types involved, and not for the value.

@@ -38,6 +38,13 @@ impl GroupBy {
         let counts = self.sets.iter().flat_map(|set| set.iter().unique()).counts();
         self.keys.iter().enumerate().filter(move |(at, _)| counts[at] < self.sets.len()).map(|(_, key)| key)
     }
+
+    /// Whether both are keys, and every set that leaves out `key` also leaves out `other`.
+    pub fn is_left_out_with(&self, key: &Expr, other: &Expr) -> bool {
+        let positions = [key, other].map(|wanted| self.keys.iter().position(|key| key == wanted));
+        let [Some(key), Some(other)] = positions else { return false };
+        self.sets.iter().all(|set| set.contains(&key) || !set.contains(&other))
+    }
 }
 
 /// How to read an aggregation's result in place of its input.
@@ -259,7 +266,12 @@ impl Binder<'_> {
 
 /// One bit for each argument, which is set where the row's grouping set leaves that argument out.
 fn grouping_value(args: &[Expr], keys: &[Expr], sets: &Sets, set: Option<Column>) -> Result<Expr> {
-    let positions: Option<Vec<_>> = args.iter().map(|arg| keys.iter().position(|key| key == arg)).collect();
+    // An untyped key has become a text.
+    let is_same = |key: &Expr, arg: &Expr| match (key, arg) {
+        (Expr::Literal(key, Type::Unknown), Expr::Literal(arg, Type::Text)) => key == arg,
+        _ => key == arg,
+    };
+    let positions: Option<Vec<_>> = args.iter().map(|arg| keys.iter().position(|key| is_same(key, arg))).collect();
     let positions = positions.ok_or_else(|| {
         let message = "arguments to GROUPING must be grouping expressions of the associated query level";
         Error::new(SqlState::GROUPING_ERROR, message)

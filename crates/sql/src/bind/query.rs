@@ -23,7 +23,7 @@ use crate::{
 pub struct Order {
     pub expr: Expr,
     pub descending: bool,
-    nulls_first: bool,
+    pub nulls_first: bool,
 }
 
 impl Order {
@@ -163,7 +163,7 @@ impl Binder<'_> {
     /// An item of ORDER BY, GROUP BY or DISTINCT ON: an output's name, an output's position, or an expression.
     pub fn output_or_expr(&mut self, item: &ast::Expr, outputs: &[(String, Expr)], clause: &str) -> Result<Expr> {
         let constant = match unnested(item) {
-            ast::Expr::Identifier(name) => {
+            ast::Expr::Identifier(name) if !super::expr::is_call(name) => {
                 let name = identifier(name);
                 let named = outputs.iter().filter(|(own, _)| *own == name).map(|(_, expr)| expr).collect_vec();
                 return match named.first() {

@@ -76,10 +76,10 @@ impl Binder<'_> {
         if grouped {
             let (selected, of_windows) =
                 (outputs.iter().map(|(_, expr)| expr), windows.iter().flat_map(|it| it.keys()));
-            let compared = order.iter().map(|key| &key.expr).chain(&distinct_on).chain(of_windows.clone());
+            let compared = distinct_on.iter().chain(of_windows.clone());
             let compared = compared.chain(selected.clone().filter(|_| distinct)).collect_vec();
             let computed = selected.chain(&having).chain(of_windows).chain(windows.iter().flat_map(|it| it.args()));
-            self.check_constant_keys(select, &keys, &compared, &computed.collect_vec())?;
+            self.check_constant_keys(select, &keys, &order, &compared, &computed.collect_vec())?;
             let mut grouped = self.group(&mut plan, keys, &arrival)?;
             arrival = arrival.through(&plan);
             let exprs = outputs.iter_mut().map(|(_, expr)| expr).chain(order.iter_mut().map(|key| &mut key.expr));

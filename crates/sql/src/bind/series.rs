@@ -7,14 +7,22 @@ use model::{
     logical::{Logical, Series, WindowFunction},
     long_numeric,
 };
+use sqlparser::ast;
 
 use super::{
-    Binder, RowOrder, deferred::Work, expr::quoted, fail, function::no_such_function, query::Order, refuse,
+    Binder, RowOrder,
+    deferred::Work,
+    expr::{quoted, unnested},
+    fail,
+    function::{no_such_function, plain_call},
+    query::Order,
+    refuse,
     scope::Clause,
 };
 use crate::{
     limits::MAX_LISTED_SERIES_ROWS,
     lower::{Question, Subquery, tree},
+    parse::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC},
 };
 
 const UNUSED: &str = "a generate_series whose values are not used";
@@ -153,5 +161,33 @@ impl Binder<'_> {
         // The step past the end of a series may have one digit more than the series' type.
         let ty = if let Type::Numeric(numeric) = ty { Type::numeric(38, numeric.scale) } else { ty };
         expression::evaluate_constant(&self.cast(result, ty, Coercion::Assignment)?)
+    }
+}
+
+/// `expr` contains a series. PostgreSQL allows that only where every operand is always evaluated, and evaluated once.
+pub fn check_takes_series(expr: &ast::Expr) -> Result<()> {
+    use ast::{BinaryOperator as Op, Expr as E};
+    let is_row = |side| matches!(unnested(side), E::Tuple(_)) || plain_call(unnested(side), "row").is_some();
+    let is_conditional = matches!(expr, E::Case { .. }) || plain_call(expr, "coalesce").is_some();
+    refuse(&[(is_conditional, "generate_series inside CASE or coalesce")])?;
+    let is_condition = match expr {
+        E::BinaryOp { op: Op::And | Op::Or, .. } => true,
+        E::BinaryOp { op: Op::Custom(name), .. } => name == BETWEEN_SYMMETRIC || name == NOT_BETWEEN_SYMMETRIC,
+        E::UnaryOp { op: ast::UnaryOperator::Not, .. } | E::Between { .. } | E::InSubquery { .. } => true,
+        E::IsTrue(_) | E::IsNotTrue(_) | E::IsFalse(_) | E::IsNotFalse(_) | E::IsUnknown(_) | E::IsNotUnknown(_) => {
+            true
+        }
+        E::AnyOp { right, .. } | E::AllOp { right, .. } => matches!(unnested(right), E::Subquery(_)),
+        E::BinaryOp { left, .. } | E::IsDistinctFrom(left, _) | E::IsNotDistinctFrom(left, _) => is_row(left),
+        E::InList { expr, list, .. } => {
+            // A list of constants is one operation. PostgreSQL's answer for any other depends on what it reads.
+            let is_listed = !is_row(expr) && list.iter().all(|item| matches!(item, E::Value(_))) && list.len() > 1;
+            return refuse(&[(!is_listed, "generate_series with IN, unless the list has several constants,")]);
+        }
+        _ => false,
+    };
+    match is_condition {
+        true => fail(SqlState::DATATYPE_MISMATCH, "the argument of a condition must not return a set"),
+        false => Ok(()),
     }
 }

@@ -3,7 +3,7 @@
 use expression::Coercion;
 use itertools::Itertools;
 use model::{
-    Aggregate, Column, Comparison, Error, Expr, Result, SqlState, Type, Value,
+    Aggregate, Column, Comparison, Error, Expr, Float, Result, SqlState, Type, Value,
     logical::{Bound, Frame, Logical, Window, WindowCall, WindowFunction},
 };
 use sqlparser::ast::{self, WindowFrameBound, WindowFrameUnits};
@@ -136,6 +136,8 @@ impl Binder<'_> {
         let Ok(ty) = expression::common_type_of(values.iter().copied(), &self.environment) else {
             return no_such_function(name, &args);
         };
+        // A function's result has no declared length, so a column that is made from it cuts nothing.
+        let ty = if let Type::Varchar(_) = ty { Type::Varchar(None) } else { ty };
         let values = values.into_iter().map(|value| self.cast(value.clone(), ty, Coercion::Implicit));
         Ok((function, values.collect::<Result<_>>()?, ty))
     }
@@ -291,6 +293,13 @@ impl Binder<'_> {
         match self.constant(distance.clone().compare(Comparison::Less, zero), "an argument of RANGE")? {
             Value::Boolean(negative) => check_distance(Some(negative))?,
             _ => check_distance((self.parameters.describing() || self.is_outlining).then_some(false))?,
+        }
+        if let (Double, Value::Float(Float(distance))) =
+            (distance_type, self.constant(distance.clone(), "an argument of RANGE")?)
+        {
+            check_distance(Some(distance.is_nan()))?;
+            // From an infinite key, it would lead to NaN.
+            refuse(&[(distance.is_infinite(), "an infinite offset in a RANGE frame")])?;
         }
         let value = self.cast(key.expr.clone(), key_type, Coercion::Implicit)?;
         let limit = self.call(if preceding == key.descending { "+" } else { "-" }, vec![value.clone(), distance])?;
