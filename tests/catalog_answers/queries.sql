@@ -234,3 +234,24 @@ SELECT j.* FROM (c a JOIN c b USING (name)) j -- refused
 SELECT lag(n, NULL) OVER (ORDER BY n) FROM c -- refused
 SELECT to_regclass('information_schema.columns')::text, 'pg_views'::regclass
 SELECT to_regclass('pg_stat_activity') -- refused
+
+-- A sort must stay although nothing above it reads its keys.
+SELECT q.name FROM (SELECT name, t, n FROM c ORDER BY n DESC, t LIMIT 3) q, c WHERE c.t = 'one'
+SELECT q.name FROM (SELECT name, t, n FROM c ORDER BY n DESC, t OFFSET 20) q JOIN c ON c.name = q.name
+SELECT 'x' UNION ALL (SELECT name FROM c ORDER BY n DESC, t LIMIT 1)
+SELECT q.name FROM (SELECT DISTINCT ON (t) name FROM c ORDER BY t DESC, n DESC LIMIT 2) q, c WHERE c.t = 'one'
+SELECT string_agg(name, ',') FROM (SELECT name FROM c ORDER BY n DESC, t) q
+-- A constant is none after an outer join.
+SELECT x, t, n FROM c LEFT JOIN (SELECT 5 AS x) b ON n = 3 ORDER BY x, t, n -- in order
+SELECT array_agg(n ORDER BY x, t, n) FROM c LEFT JOIN (SELECT 5 AS x) b ON n = 3
+SELECT n, array_agg(name) OVER (ORDER BY n), array_agg(name) OVER (ORDER BY n DESC) FROM c WHERE t = 'orders'
+SELECT n, t FROM c ORDER BY (1) DESC, (2) LIMIT 3 -- in order
+SELECT t, max('-Infinity'::float8 * n), min('Infinity'::float8 * n) FROM c GROUP BY t
+SELECT DISTINCT ON (1) t FROM c -- refused
+SELECT array_agg(n ORDER BY 1 DESC, t) FROM c -- refused
+SELECT nth_value(n, -1) OVER (ORDER BY t, n) FROM c -- refused
+SELECT DISTINCT t, u FROM (SELECT t, unnest(ARRAY[2, 1]) AS u FROM (SELECT t FROM c GROUP BY t) g) q -- refused
+SELECT count(DISTINCT (n - 3) * 0::float8) FROM c -- refused
+SELECT CASE WHEN n < 3 THEN interval '1 day' ELSE interval '25 hours' END FROM c ORDER BY 1 -- refused
+SELECT max(CASE WHEN n < 3 THEN interval '1 day' ELSE interval '25 hours' END) FROM c -- refused
+SELECT DISTINCT CASE WHEN n < 3 THEN interval '1 day' ELSE interval '24 hours' END FROM c -- refused

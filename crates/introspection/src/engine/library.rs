@@ -23,6 +23,8 @@ use datafusion_pg_catalog::pg_catalog::{
     PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables, PgCatalogTable, context::EmptyContextProvider,
 };
 
+use super::sorts::{HideOrders, KeepSorts};
+
 /// A cross join makes a batch of this many rows at a time.
 const BATCH_ROWS: usize = 1024;
 
@@ -93,10 +95,12 @@ fn state() -> Result<SessionState> {
     let mut rules = Optimizer::new().rules;
     rules.retain(|rule| OPTIMIZER_RULES.contains(&rule.name()));
     assert_eq!(rules.len(), OPTIMIZER_RULES.len(), "DataFusion has renamed a rule");
+    rules.push(Arc::new(KeepSorts));
     // These move a filter by the names of its columns, so that one above a join can end up on the wrong side of it.
     let mut physical_rules = PhysicalOptimizer::new().rules;
     let moves_filters = physical_rules.extract_if(.., |rule| rule.name().starts_with("FilterPushdown"));
     assert_eq!(moves_filters.count(), 2, "DataFusion has renamed a rule");
+    physical_rules.insert(0, Arc::new(HideOrders));
     Ok(SessionStateBuilder::new()
         .with_config(config)
         .with_runtime_env(RuntimeEnvBuilder::new().with_disk_manager_builder(no_files).build_arc()?)

@@ -1,5 +1,5 @@
 //! Numerics that each have their own scale are mere bytes to DataFusion. Those sort nearly as their values do, but
-//! tell 1.5 from 1.50.
+//! tell 1.5 from 1.50. Likewise it compares intervals field by field, so that a day exceeds 25 hours.
 
 use std::sync::Arc;
 
@@ -31,6 +31,10 @@ use super::{
 };
 
 const LONG: DataType = DataType::LargeBinary;
+
+fn is_miscompared(ty: &DataType) -> bool {
+    *ty == LONG || matches!(ty, DataType::Interval(_))
+}
 
 /// Whether values of these types can keep their scales only as long numerics, and are not all such yet.
 fn differ(types: Vec<DataType>) -> bool {
@@ -90,8 +94,9 @@ fn branches(plan: &Arc<LogicalPlan>) -> Vec<Arc<LogicalPlan>> {
 pub fn check(plan: &LogicalPlan) -> Result<()> {
     plan.apply_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
-        let is_long = |expr: &Expr| expr.get_type(&schema).is_ok_and(|ty| ty == LONG);
-        let has_long = |plan: &LogicalPlan| plan.schema().fields().iter().any(|field| *field.data_type() == LONG);
+        let has_type = |expr: &Expr, test: fn(&DataType) -> bool| expr.get_type(&schema).is_ok_and(|ty| test(&ty));
+        let is_long = |expr: &Expr| has_type(expr, is_miscompared);
+        let has_long = |plan: &LogicalPlan| plan.schema().fields().iter().any(|it| is_miscompared(it.data_type()));
         let mut columns = 0..node.schema().fields().len();
         let mut is_refused = match node {
             LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.iter().any(|key| match key {
@@ -120,7 +125,8 @@ pub fn check(plan: &LogicalPlan) -> Result<()> {
                     Expr::BinaryExpr(both) => is_long(&both.left) || is_long(&both.right),
                     Expr::InSubquery(test) => is_long(&test.expr) || has_long(&test.subquery.subquery),
                     Expr::AggregateFunction(call) => {
-                        call.params.distinct && call.params.args.iter().any(is_long)
+                        let is_spelled = |arg: &Expr| is_long(arg) || has_type(arg, DataType::is_floating);
+                        call.params.distinct && call.params.args.iter().any(is_spelled)
                             || call.params.order_by.iter().any(|key| is_long(&key.expr))
                     }
                     Expr::WindowFunction(call) => {
@@ -140,7 +146,9 @@ pub fn check(plan: &LogicalPlan) -> Result<()> {
             })
         })?;
         match is_refused {
-            true => refuse("grouping, joining or listing numerics of no declared scale"),
+            true => {
+                refuse("grouping, joining or listing intervals or numerics of no declared scale, or distinct floats,")
+            }
             false => Ok(TreeNodeRecursion::Continue),
         }
     })
@@ -153,9 +161,12 @@ pub fn sort_by_value(plan: LogicalPlan) -> Result<LogicalPlan> {
     let value_of = create_udf("value of", vec![LONG], LONG, Volatility::Immutable, Arc::new(keys));
     let sorted = plan.transform_up_with_subqueries(|node| {
         let LogicalPlan::Sort(mut sort) = node else { return Ok(Transformed::no(node)) };
-        for key in sort.expr.iter_mut().filter(|key| key.expr.get_type(sort.input.schema()).is_ok_and(|ty| ty == LONG))
-        {
-            key.expr = value_of.call(vec![key.expr.clone()]);
+        for key in &mut sort.expr {
+            match key.expr.get_type(sort.input.schema()) {
+                Ok(ty) if ty == LONG => key.expr = value_of.call(vec![key.expr.clone()]),
+                Ok(DataType::Interval(_)) => return refuse("sorting by an interval"),
+                _ => {}
+            }
         }
         Ok(Transformed::yes(LogicalPlan::Sort(sort)))
     });

@@ -26,6 +26,7 @@ use super::{
     constructs,
     directory::Directory,
     emptiness::{self, Reach},
+    extremes::Extreme,
     functions,
     library::Library,
     numerics,
@@ -140,7 +141,11 @@ impl ContextProvider for Planner<'_> {
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
         let theirs = self.state.aggregate_functions().get(name).filter(|_| is_among(AGGREGATES, name)).cloned()?;
-        Some(if name == "sum" { numerics::sum(theirs) } else { theirs })
+        Some(match name {
+            "sum" => numerics::sum(theirs),
+            "min" | "max" => Arc::new(Extreme(theirs).into()),
+            _ => theirs,
+        })
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {

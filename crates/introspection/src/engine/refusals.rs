@@ -12,10 +12,10 @@ use datafusion::{
     logical_expr::{self, ExprSchemable, LogicalPlan, utils::merge_schema},
 };
 use sqlparser::ast::{
-    DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, JoinConstraint, JoinOperator,
-    NamedWindowDefinition, NamedWindowExpr, OrderByKind, Query, Select, SelectItem, SetExpr, SetOperator,
-    SetQuantifier, TableFactor, TableWithJoins, UnaryOperator, Value, Visit, Visitor, WindowSpec, WindowType,
-    visit_expressions,
+    Distinct, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
+    FunctionArguments, JoinConstraint, JoinOperator, NamedWindowDefinition, NamedWindowExpr, OrderByKind, Query,
+    Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, TableWithJoins, UnaryOperator, Value, Visit,
+    Visitor, WindowSpec, WindowType, visit_expressions,
 };
 
 use super::syntax::{last_part, unnested};
@@ -39,6 +39,17 @@ pub fn check_types(plan: &LogicalPlan) -> Result<()> {
             && aggregate.aggr_expr.iter().any(|call| call.contains_outer() && !call.any_column_refs())
         {
             return refuse("an aggregate of an outer query's columns");
+        }
+        // DataFusion believes that a group's keys still decide all other columns after `unnest` has repeated its row.
+        let is_grouping = |it: &LogicalPlan| match it {
+            LogicalPlan::Aggregate(aggregate) => !aggregate.group_expr.is_empty(),
+            other => matches!(other, LogicalPlan::Distinct(_)),
+        };
+        let unnests_groups =
+            |it: &LogicalPlan| Ok(matches!(it, LogicalPlan::Unnest(_)) && it.exists(|it| Ok(is_grouping(it)))?);
+        let has_keys = is_grouping(node) || matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Window(_));
+        if has_keys && node.exists(unnests_groups)? {
+            return refuse("sorting or grouping what unnest or generate_series has made of groups");
         }
         let schema = merge_schema(&node.inputs());
         node.apply_expressions(|expr| {
@@ -76,6 +87,8 @@ impl Visitor for Finder {
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
         refuse_if(select.into.is_some(), "SELECT INTO")?;
+        let is_positional = matches!(&select.distinct, Some(Distinct::On(keys)) if keys.iter().any(is_number));
+        refuse_if(is_positional, "a position in DISTINCT ON")?;
         let builds_on_another = |NamedWindowDefinition(_, window): &NamedWindowDefinition| {
             !matches!(window, NamedWindowExpr::WindowSpec(WindowSpec { window_name: None, .. }))
         };
@@ -148,12 +161,18 @@ fn check_window_call(function: &Function) -> ControlFlow<&'static str> {
     let inherits = matches!(function.over, Some(WindowType::WindowSpec(WindowSpec { window_name: Some(_), .. })));
     refuse_if(inherits, INHERITED_WINDOW)?;
     let FunctionArguments::List(list) = &function.args else { return ControlFlow::Continue(()) };
+    // It would read this constant as a position among the arguments.
+    let sorts_by_number = |clause: &FunctionArgumentClause| matches!(clause, FunctionArgumentClause::OrderBy(keys) if keys.iter().any(|key| is_number(&key.expr)));
+    refuse_if(list.clauses.iter().any(sorts_by_number), "a number in the ORDER BY of an aggregate")?;
     let count = match last_part(&function.name).as_str() {
         "lag" | "lead" | "nth_value" => list.args.get(1),
         "ntile" => list.args.first(),
         _ => None,
     };
     let is_plain = |arg: &FunctionArg| matches!(arg, FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) if is_number(it));
+    let is_positive = |arg: &FunctionArg| arg.to_string().parse::<i32>().is_ok_and(|count| count > 0);
+    let is_nth = last_part(&function.name) == "nth_value";
+    refuse_if(is_nth && !count.is_some_and(is_positive), "anything but a positive number as the count of nth_value")?;
     refuse_if(count.is_some_and(|count| !is_plain(count)), "anything but a number as the count of a window function")
 }
 

@@ -7,7 +7,7 @@ use sqlparser::ast::{
     self, DataType, Expr, OrderByKind, Query, Select, SelectItem, VisitMut, VisitorMut, visit_expressions_mut,
 };
 
-use super::syntax::{UNIQUE_MARK, cast, null, quoted, selects, text};
+use super::syntax::{UNIQUE_MARK, cast, null, quoted, selects, text, unnested};
 use crate::message::Parameters;
 
 /// The protocol counts parameters in 16 bits.
@@ -68,6 +68,15 @@ impl VisitorMut for Naming {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        // Brackets around a position or a name change nothing. DataFusion would take it for an expression.
+        if let Some(OrderByKind::Expressions(keys)) = query.order_by.as_mut().map(|order| &mut order.kind) {
+            keys.iter_mut().for_each(|key| key.expr = unnested(&key.expr).clone());
+        }
+        for select in selects(&mut query.body) {
+            if let ast::GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+                keys.iter_mut().for_each(|key| *key = unnested(key).clone());
+            }
+        }
         let sorted_by_names = query.order_by.as_ref().map(|order| match &order.kind {
             OrderByKind::Expressions(keys) => keys
                 .iter()
