@@ -7,7 +7,7 @@ use model::{Error, Incarnation, NodeId, Result, SqlState, Version};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
-use transport::{Service, Transport};
+use transport::{Lineage, Service, Transport};
 
 use crate::{
     Start, User,
@@ -15,7 +15,7 @@ use crate::{
     identity::{Badge, Identity, sync_parent},
     member::Profile,
     node::CatalogNode,
-    protocol::Request,
+    protocol::{Pinned, Request},
     state::Command,
     voter,
 };
@@ -38,7 +38,7 @@ pub enum Knock {
     /// From a node with an empty directory. Any member passes it on to the leader.
     Join { token: u128, profile: Profile },
     /// From a member that has started again, and may have moved.
-    Greet { badge: Badge, incarnation: Option<Incarnation>, address: SocketAddr, voters: Vec<NodeId> },
+    Greet { badge: Badge, incarnation: Option<Incarnation>, address: SocketAddr, voters: Vec<(NodeId, SocketAddr)> },
     /// Asks for the node's own badge.
     Who,
     /// From an operator who holds the cluster's secret.
@@ -63,6 +63,9 @@ pub struct Welcome {
     voters: Vec<(NodeId, SocketAddr)>,
     /// With those of whose addresses it has only its disk's word.
     all_voters: Vec<(NodeId, SocketAddr)>,
+    lineage: Lineage,
+    /// Those of the node that `badge` names, if it has just joined or is the one that answers.
+    predecessors: Vec<NodeId>,
 }
 
 /// The identity on the disk, or a new one: founded, or given by the cluster however long that takes.
@@ -87,7 +90,7 @@ pub async fn identify(
             let founding = matches!(start, Start::Init);
             let badge = founding.then(|| Badge { cluster: rand::random(), node: FOUNDER });
             let voters = badge.iter().map(|badge| (badge.node, profile.address)).collect();
-            let identity = Identity { token: rand::random(), badge, founding, voters, drained: Vec::new() };
+            let identity = Identity { token: rand::random(), badge, founding, voters, ..Identity::default() };
             identity.save(dir)?;
             identity
         }
@@ -108,8 +111,8 @@ pub async fn identify(
     loop {
         for &seed in start.seeds() {
             match knock(transport, seed, &join).await {
-                Ok(Welcome { badge, voters, .. }) => {
-                    (identity.badge, identity.voters) = (Some(badge), voters);
+                Ok(Welcome { badge, voters, lineage, predecessors, .. }) => {
+                    identity = Identity { badge: Some(badge), voters, lineage, predecessors, ..identity };
                     identity.save(dir)?;
                     return Ok((identity, badge));
                 }
@@ -208,7 +211,7 @@ impl CatalogNode {
             badge: Badge { cluster: self.cluster, node: self.id },
             incarnation: self.transport.incarnation(),
             address: self.profile.address,
-            voters: self.directory.voters(),
+            voters: self.directory.voter_addresses(false),
         };
         let others = addresses.iter().filter(|&&address| address != self.profile.address);
         let mut greetings: FuturesUnordered<_> = others
@@ -242,10 +245,11 @@ impl CatalogNode {
         self.membership.voter_at(self, address).await.map(Some).ok_or_else(no_majority)
     }
 
-    /// The later member that answers at a voter's address. That voter's disk is taken for lost.
+    /// The member that joined in a voter's place, and answers at its address. That voter's disk is taken for lost.
+    /// One that has merely come by the address says nothing of that disk.
     pub async fn successor_of(&self, voter: NodeId) -> Option<NodeId> {
         let address = *self.directory.addresses_of(voter).first()?;
-        Some(self.who_is_at(address).await?.badge.node).filter(|&node| node > voter)
+        self.who_is_at(address).await.filter(|other| other.predecessors.contains(&voter)).map(|other| other.badge.node)
     }
 
     /// None unless a node of this cluster answers.
@@ -283,7 +287,7 @@ impl CatalogNode {
 
     async fn hear_of_loss(&self, address: SocketAddr, passes_on: bool) -> Result<()> {
         if passes_on {
-            if !self.seeds.contains(&address) && !self.directory.has_address(address) {
+            if !self.seeds.contains(&address) && self.directory.nodes_at(address).is_empty() {
                 let message = format!("the node at {} knows of no node at {address}", self.profile.address);
                 return Err(Error::new(SqlState::UNDEFINED_OBJECT, message)
                     .with_hint("Tell a voter that waits, and name an address that its log names."));
@@ -300,6 +304,7 @@ impl CatalogNode {
         if matches!(knock, Knock::Join { .. } | Knock::Appoint(_)) && self.other_seeds().next().is_none() {
             let _ = self.is_founding.subscribe().wait_for(|is_founding| !is_founding).await;
         }
+        let joining_at = if let Knock::Join { profile, .. } = &knock { Some(profile.address) } else { None };
         let node = match knock {
             Knock::Join { profile, .. } if let Some(voter) = self.missed_voter_at(profile.address).await? => voter,
             // A founder must be the first to get an id, so nobody is let in before this node is in.
@@ -307,7 +312,10 @@ impl CatalogNode {
                 return Err(Error::new(SqlState::NODE_UNAVAILABLE, "it is still starting"));
             }
             Knock::Join { token, profile } => {
-                NodeId(self.client.ask(Request::Propose(Command::Join { token, profile })).await?)
+                let node = NodeId(self.client.ask(Request::Propose(Command::Join { token, profile })).await?);
+                // The welcome must tell of the cluster as this join has left it.
+                let pinned: Pinned = self.client.ask(Request::Pin { loans: None }).await?;
+                self.follower.reach(pinned.mark.version).await.map(|()| node)?
             }
             Knock::Who => self.id,
             Knock::Gone { address, passes_on } => self.hear_of_loss(address, passes_on).await.map(|()| self.id)?,
@@ -324,7 +332,8 @@ impl CatalogNode {
             }
             Knock::Greet { badge, incarnation, address, voters } => {
                 self.admit(badge.node, address, incarnation).await?;
-                self.directory.add_voters(&voters);
+                self.directory.add_voters(&Vec::from_iter(voters.iter().map(|(voter, _)| *voter)));
+                self.directory.remember_addresses(voters);
                 badge.node
             }
         };
@@ -333,6 +342,11 @@ impl CatalogNode {
             incarnation: self.transport.incarnation(),
             voters: self.directory.voter_addresses(true),
             all_voters: self.directory.voter_addresses(false),
+            lineage: self.transport.lineage(),
+            predecessors: match joining_at {
+                Some(address) => self.directory.nodes_at(address).into_iter().filter(|&old| old < node).collect(),
+                None => self.predecessors.clone(),
+            },
         })
     }
 }

@@ -37,6 +37,8 @@ pub struct Catalog {
 pub struct Config {
     /// For the catalog alone.
     pub dir: PathBuf,
+    /// Where the files are that the catalog lists. A note there shows if `dir` alone goes back in time.
+    pub segments_dir: Option<PathBuf>,
     pub transport: Transport,
     pub start: Start,
     pub name: String,

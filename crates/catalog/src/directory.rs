@@ -67,6 +67,7 @@ impl Directory {
             .iter()
             .for_each(|member| self.transport.fence(member.id, snapshot.started(member.id).incarnation));
         self.add_voters(snapshot.voters());
+        self.transport.learn_lineage(snapshot.lineage());
     }
 
     /// Fills in what is unknown from addresses that may be old.
@@ -107,8 +108,10 @@ impl Directory {
         heard.into_iter().chain(listed).collect()
     }
 
-    pub fn has_address(&self, socket: SocketAddr) -> bool {
-        self.known.lock().addresses.values().any(|address| address.socket == socket)
+    /// The nodes that were last heard of at this address.
+    pub fn nodes_at(&self, socket: SocketAddr) -> Vec<NodeId> {
+        let known = self.known.lock();
+        known.addresses.iter().filter(|(_, address)| address.socket == socket).map(|(node, _)| *node).collect()
     }
 
     /// They may have been voters long ago. That costs a question, until the feed next says who is one now.
@@ -151,6 +154,7 @@ impl Directory {
         }
         known.voters = snapshot.voters().to_vec();
         drop(known);
+        self.transport.learn_lineage(snapshot.lineage());
         changed.into_iter().for_each(|member| self.transport.fence(member.id, snapshot.started(member.id).incarnation));
     }
 

@@ -29,6 +29,20 @@ pub fn outgrown(met: NodeId) -> Error {
         )
 }
 
+/// For a node from whose directory two clusters have grown, and which both take for their own.
+pub fn claimed(caller: NodeId) -> Error {
+    let message = format!("this node is called by node {caller} of a cluster that has another history");
+    Error::new(SqlState::DATA_CORRUPTED, message)
+        .with_detail(
+            "This node was once started on an old copy of its directory, and new nodes have joined it since. So there are \
+             two clusters, each with writes that the other lacks. They keep apart. This node has deleted nothing.",
+        )
+        .with_hint(
+            "Back up the cluster that you give up, out of the other's reach, and stop all of its nodes. Then start them \
+             with empty directories, and with --join.",
+        )
+}
+
 pub fn other_history(seen: HistoryMark) -> Error {
     let message =
         format!("the cluster's catalog has another history than this node, which has seen version {}", seen.version);
@@ -38,6 +52,7 @@ pub fn other_history(seen: HistoryMark) -> Error {
         )
         .with_hint(
             "To get those commits back, stop all nodes and give the voters their latest disks. To give them up, keep a \
-             copy of this directory, remove catalog/memo and any catalog/voter.redb from it, and start the node again.",
+             copy of this directory, remove catalog/memo from it, and start the node again. If the cluster has other voters, \
+             remove any catalog/voter.redb too.",
         )
 }

@@ -11,6 +11,7 @@ use model::{
     format::{CATALOG, Format, SEGMENT},
 };
 use serde::{Deserialize, Serialize};
+use transport::Lineage;
 
 const FILE: &str = "identity";
 
@@ -19,7 +20,7 @@ const FILE: &str = "identity";
 const FORMATS: [Format; 2] = [CATALOG, SEGMENT];
 
 /// All that a node which does not vote keeps of the catalog on its disk.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Identity {
     /// Drawn before the node first asks to join, so that asking again does not make two nodes of it.
     pub token: u128,
@@ -30,6 +31,9 @@ pub struct Identity {
     pub voters: Vec<(NodeId, SocketAddr)>,
     /// Where the nodes were that have been drained. They may still be among the addresses to join.
     pub drained: Vec<SocketAddr>,
+    pub lineage: Lineage,
+    /// The nodes at whose address this one joined, with an empty directory.
+    pub predecessors: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use memory::TheNode;
 use model::{Error, Incarnation, NodeId, Result, SqlState};
 use tokio::time::{sleep, timeout};
 
-use crate::{memo::Memo, node::CatalogNode, protocol::Request};
+use crate::{history::claimed, memo::Memo, node::CatalogNode, protocol::Request};
 
 const HINT: &str = "Never run two copies of one directory. To move a node, stop it first. To add a node, give it an \
                     empty directory. This directory is left as it is.";
@@ -39,6 +39,7 @@ impl CatalogNode {
         let halted = async { halted.wait_for(Option::is_some).await.ok()?.clone() };
         let reason = tokio::select! {
             () = self.transport.fenced() => fenced(self.id),
+            caller = self.transport.claimed() => claimed(caller),
             Some(reason) = halted => reason,
         };
         if self.transport.incarnation().is_some() {
@@ -63,7 +64,7 @@ impl CatalogNode {
         let write = async move {
             let turn = self.writing_memo.clone().lock_owned().await;
             let latest = move || Memo { incarnation: transport.latest_incarnation(me), seen: *seen.borrow() };
-            memory::spawn_blocking(TheNode, move || (file.write(latest), turn).0).await?
+            memory::spawn_blocking(TheNode, move || (file.write(&latest), turn).0).await?
         };
         if let Ok(Err(error)) = timeout(timeouts::MEMO_EVERY, write).await {
             tracing::debug!("the memo for this node's next start could not be written: {error}");

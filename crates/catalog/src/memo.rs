@@ -2,6 +2,7 @@
 //!
 //! The file is written in place and never synced, and a node runs on if it cannot be written. No commit rests on it. It
 //! spares the next process from being fenced by its own past, and lets it notice that the voters have lost commits.
+//! A copy among the segments does the latter if the catalog's folder alone is put back to an earlier state.
 
 use std::{
     fs::{self, File},
@@ -23,6 +24,7 @@ const BODY_BYTES: usize = 124;
 
 pub struct MemoFile {
     path: PathBuf,
+    copy: Option<Box<MemoFile>>,
     badge: Badge,
     /// Opened by the first write, with what was written last.
     written: Mutex<Option<(File, Memo)>>,
@@ -35,11 +37,12 @@ pub struct Memo {
 }
 
 impl MemoFile {
-    pub fn new(dir: &Path, badge: Badge) -> Self {
-        Self { path: dir.join(FILE), badge, written: Mutex::default() }
+    pub fn new(dir: &Path, dir_of_copy: Option<&Path>, badge: Badge) -> Self {
+        let copy = dir_of_copy.map(|dir| Box::new(Self::new(dir, None, badge)));
+        Self { path: dir.join(FILE), copy, badge, written: Mutex::default() }
     }
 
-    /// One that is torn, or another node's, says nothing.
+    /// One that is torn, or another node's, says nothing. To remove the file is to give up what it and its copy say.
     pub fn read(&self) -> io::Result<Memo> {
         let bytes = match fs::read(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Memo::default()),
@@ -47,11 +50,13 @@ impl MemoFile {
         };
         let checked = bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body) == u32::from_le_bytes(**sum));
         let decoded = checked.and_then(|(body, _)| model::decode::<(Badge, Memo)>(body).ok());
-        Ok(decoded.filter(|(badge, _)| *badge == self.badge).map(|(_, memo)| memo).unwrap_or_default())
+        let memo = decoded.filter(|(badge, _)| *badge == self.badge).map(|(_, memo)| memo).unwrap_or_default();
+        let copy = self.copy.as_ref().map(|copy| copy.read()).transpose()?.unwrap_or_default();
+        Ok(if copy.seen.version > memo.seen.version { Memo { seen: copy.seen, ..memo } } else { memo })
     }
 
     /// `latest` is asked under the lock, so that a write that was overtaken does not undo the later one.
-    pub fn write(&self, latest: impl FnOnce() -> Memo) -> io::Result<()> {
+    pub fn write(&self, latest: &dyn Fn() -> Memo) -> io::Result<()> {
         let mut written = self.written.lock();
         let (file, last) = match &mut *written {
             Some(open) => open,
@@ -68,6 +73,6 @@ impl MemoFile {
             file.write_all_at(&bytes, 0)?;
             *last = memo;
         }
-        Ok(())
+        self.copy.as_ref().map_or(Ok(()), |copy| copy.write(latest))
     }
 }

@@ -45,6 +45,8 @@ pub struct CatalogNode {
     pub id: NodeId,
     pub cluster: u128,
     pub profile: Profile,
+    /// As in its `Identity`.
+    pub predecessors: Vec<NodeId>,
     /// The addresses that it was told to join.
     pub seeds: Vec<SocketAddr>,
     /// Addresses at which no voter can be: those of drained nodes, and of clones that were turned away.
@@ -73,19 +75,21 @@ pub struct CatalogNode {
 impl CatalogNode {
     /// Runs on the transport's runtime. Everything that it starts ends when `closed` is cancelled.
     pub async fn start(config: Config, closed: CancellationToken) -> Result<Arc<Self>> {
-        let Config { dir, transport, start, name, address, sql_address, domain, tickets } = config;
+        let Config { dir, segments_dir, transport, start, name, address, sql_address, domain, tickets } = config;
         let profile = Profile { name, address, sql_address, domain };
         let (identity, badge) = admission::identify(&dir, &transport, &start, &profile).await?;
+        transport.set_lineage(badge.cluster, identity.lineage.clone());
         let directory = Arc::new(Directory::new(badge.node, transport.clone(), &identity.voters));
         directory.hear(badge.node, address);
         let node = Arc::new(Self {
             id: badge.node,
             cluster: badge.cluster,
             profile,
+            predecessors: identity.predecessors.clone(),
             seeds: start.seeds().to_vec(),
             outsiders: Mutex::new(identity.drained.iter().copied().collect()),
             is_founding: watch::Sender::new(identity.founding),
-            memo: Arc::new(MemoFile::new(&dir, badge)),
+            memo: Arc::new(MemoFile::new(&dir, segments_dir.as_deref(), badge)),
             writing_memo: Arc::default(),
             doubts_history: AtomicBool::new(false),
             client: Client::new(badge.node, transport.clone(), directory.clone()),
@@ -309,8 +313,9 @@ impl CatalogNode {
                 }
             }
             drop(latest);
-            if (&voters, &drained) != (&identity.voters, &identity.drained) {
-                let (changed, dir) = (Identity { voters, drained, ..identity.clone() }, dir.clone());
+            let lineage = self.transport.lineage();
+            if (&voters, &drained, &lineage) != (&identity.voters, &identity.drained, &identity.lineage) {
+                let (changed, dir) = (Identity { voters, drained, lineage, ..identity.clone() }, dir.clone());
                 match memory::spawn_blocking(TheNode, move || changed.save(&dir).map(|()| changed)).await {
                     Ok(Ok(saved)) => identity = saved,
                     failed => tracing::warn!("the voters' addresses could not be saved: {failed:?}"),

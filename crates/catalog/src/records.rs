@@ -3,6 +3,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use itertools::Itertools;
 use model::{NodeId, Replica, SegmentKind, Shard, ShardId, Version};
 use serde::{Deserialize, Serialize};
+use transport::Lineage;
 
 use crate::{Member, Segment, User, member::Started, state::ended::Ended};
 
@@ -54,6 +55,7 @@ impl Entry {
 pub enum Key {
     Layout,
     Voters,
+    Lineage,
     Member(NodeId),
     Started(NodeId),
     Shard(ShardId),
@@ -64,6 +66,7 @@ pub enum Key {
 pub enum Record {
     Layout(Layout),
     Voters(Vec<NodeId>),
+    Lineage(Lineage),
     Member(Member),
     Started(Started),
     Shard(Placed),

@@ -218,9 +218,17 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
     transport.count_tunnels_in(governor.account());
     expression::set_value_limit(memory_bytes / expression::VALUES_PER_BUDGET);
     let tickets = ticket_limits(governor.pool_bytes(), threads);
-    let dir = catalog_dir.clone();
-    let catalog =
-        catalog::Config { dir, transport: transport.clone(), start, name, address, sql_address, domain, tickets };
+    let catalog = catalog::Config {
+        dir: catalog_dir.clone(),
+        segments_dir: Some(segments_dir.clone()),
+        transport: transport.clone(),
+        start,
+        name,
+        address,
+        sql_address,
+        domain,
+        tickets,
+    };
     let catalog = Catalog::open(catalog).await?;
     ownership::claim(&catalog_dir, &segments_dir)?;
     memory::spawn(TheNode, ownership::keep_claim(catalog_dir, segments_dir.clone()));

@@ -54,6 +54,7 @@ impl Cluster {
             let (address, name) = (transport.local_address(), format!("n{at}"));
             let catalog = Catalog::open(Config {
                 dir: dir.path().join(&name).join("catalog"),
+                segments_dir: None,
                 transport: transport.clone(),
                 start: nodes.first().map_or(Start::Init, |first| Start::Join(vec![first.0.transport.local_address()])),
                 name: name.clone(),

@@ -114,6 +114,13 @@ pub fn copy(from: &Path, to: &Path, mut power_loss: Option<&mut StdRng>) {
     record(&File::open(to).unwrap());
 }
 
+/// Replaces one file with a copy of another, durably.
+pub fn put_back(copy: &Path, file: &Path) {
+    let _ = fs::remove_file(file);
+    fs::write(file, fs::read(copy).unwrap()).unwrap();
+    [file, file.parent().unwrap()].into_iter().for_each(|path| record(&File::open(path).unwrap()));
+}
+
 impl Durable {
     fn lose_the_rest(self, bytes: &mut Vec<u8>, random: &mut StdRng) {
         if self.overwritten.is_empty() && bytes.len() > self.bytes {

@@ -101,28 +101,37 @@ fn the_few_that_went_on_alone_stop_and_the_majority_never_does() {
     });
 }
 
-/// The new nodes get ids that the sound ones have too.
+/// The new nodes get ids that the sound ones have too, or only some of them. In some seeds the sound nodes are starting
+/// when the network heals, and in some the others are.
 #[test]
 fn a_first_node_that_went_on_alone_and_was_joined_stops_no_sound_node() {
-    Runner::new(0..4).expect_no_failure(|seed, root| {
-        let mut cluster = rolled_back(seed, root, 1, 3);
-        (cluster.may_halt, cluster.has_clones) = (true, true);
-        let new = Vec::from_iter((0..1 + seed % 2).map(|_| cluster.add_machine()));
-        cluster.isolate(&[2, 3]);
-        cluster.join(1, []);
+    Runner::new(0..12).expect_no_failure(|seed, root| {
+        let (few, machines, joining) = [(1, 3, 1), (1, 3, 2), (1, 5, 2), (2, 5, 2)][seed as usize % 4];
+        let mut cluster = rolled_back(seed, root, few, machines);
+        cluster.may_halt = true;
+        let (first, sound) = (Vec::from_iter(1..=few), Vec::from_iter(few + 1..=machines));
+        let new = Vec::from_iter((0..joining).map(|_| cluster.add_machine()));
+        cluster.isolate(&sound);
+        first.iter().for_each(|&machine| cluster.join(machine, []));
         new.iter().for_each(|&machine| cluster.join(machine, [1]));
         cluster.await_all_up();
         create(&mut cluster, 1, "alone");
+        let restarting = [Vec::new(), sound.clone(), cluster.machines_but(&sound)][seed as usize / 4 % 3].clone();
+        restarting.iter().for_each(|&machine| cluster.kill(machine));
         cluster.heal();
+        restarting.iter().for_each(|&machine| cluster.start(machine));
         cluster.run_for(SETTLE);
-        let held = [2, 3].iter().all(|&machine| cluster.exits(machine).is_empty());
-        known_bug::may_show("a cluster that has grown from an old disk stops no node of the sound one", held);
+        assert!(sound.iter().all(|&machine| cluster.exits(machine).is_empty()), "a sound node has stopped");
+        assert!(first.iter().any(|&machine| !cluster.exits(machine).is_empty()), "nobody has said what is wrong");
+        if restarting != sound {
+            sound.iter().for_each(|&machine| drop(cluster.execute(machine, "SELECT * FROM v").unwrap()));
+        }
 
         cluster.machines().into_iter().for_each(|machine| cluster.kill(machine));
-        cluster.wipe(1);
-        (1..=3).for_each(|machine| cluster.join(machine, (1..=3).filter(|&other| other != machine)));
+        first.iter().for_each(|&machine| cluster.wipe(machine));
+        (1..=machines).for_each(|machine| cluster.join(machine, (1..=machines).filter(|&other| other != machine)));
         all_have(&mut cluster, "v");
-        assert!(denies(&mut cluster, 2, "alone"));
+        assert!(denies(&mut cluster, machines, "alone"));
     });
 }
 

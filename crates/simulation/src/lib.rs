@@ -15,6 +15,7 @@
 //! judges what clients saw.
 #![cfg(all(test, target_os = "linux", target_env = "gnu"))]
 
+mod addresses;
 mod chaos;
 mod clones;
 mod cluster;
@@ -31,12 +32,14 @@ mod known_bug;
 mod links;
 mod logins;
 mod lost_data;
+mod moved_votes;
 mod network;
 mod process;
 mod restarts;
 mod restores;
 mod runner;
 mod scenarios;
+mod single_files;
 mod sluggish;
 mod system;
 mod unfit;

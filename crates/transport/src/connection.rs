@@ -18,6 +18,7 @@ use crate::{
     channel::Flow,
     frame::{Frame, Kind, Violation},
     incarnation::{Ends, Incarnations},
+    lineage::OF_LINEAGE,
     liveness::{Action, Liveness},
     node::TransportNode,
 };
@@ -98,6 +99,10 @@ impl State {
         !self.control.is_empty() || !self.data.is_empty()
     }
 
+    pub fn has_dialed(&self) -> bool {
+        self.next_channel.is_multiple_of(2)
+    }
+
     /// Whether anything here depends on the peer.
     fn is_waiting(&self) -> bool {
         !self.channels.is_empty() || self.watchers > 0 || !self.data.is_empty()
@@ -165,7 +170,7 @@ impl Connection {
                 state.data.shrink_to(IDLE_CAPACITY);
                 break;
             };
-            if let Some(introduction) = self.incarnations.introduction(self.peer, &mut state.ends) {
+            for introduction in self.incarnations.introductions(self.peer, &mut state.ends) {
                 introduction.write(&mut state.frames_written, &mut output.bytes);
             }
             frame.write(&mut state.frames_written, &mut output.bytes);
@@ -213,6 +218,10 @@ impl Connection {
                     silent.upgrade().inspect(|silent| silent.state.lock().liveness.excuse());
                     self.fail("the probe is answered");
                 }
+            }
+            Kind::Incarnation if frame.channel == OF_LINEAGE => {
+                drop(state);
+                self.hear_of_lineage(node, &frame)?;
             }
             Kind::Incarnation => {
                 drop(state);

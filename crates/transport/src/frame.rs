@@ -46,7 +46,7 @@ pub enum Kind {
     Note,
     Ping,
     Pong,
-    /// The payload is the sender's, or the one that has replaced the receiver's.
+    /// The payload is the sender's, or the one that has replaced the receiver's, or the sender's lineage.
     Incarnation,
     /// The sender's disk has hung for long, and the receiver is to end the connection. The payload says why.
     Hangup,

@@ -13,6 +13,7 @@ use crate::{
     Transport, UNIDENTIFIED,
     connection::{Connection, State},
     frame::{Frame, Kind, Violation},
+    lineage::{self, Descent},
     node::TransportNode,
 };
 
@@ -27,6 +28,8 @@ pub struct Incarnations {
     own: watch::Sender<Option<Incarnation>>,
     latest: Mutex<BTreeMap<NodeId, Incarnation>>,
     is_fenced: watch::Sender<bool>,
+    pub descent: Mutex<Descent>,
+    pub claimant: watch::Sender<Option<NodeId>>,
 }
 
 /// What a connection knows of the processes at its ends.
@@ -34,6 +37,9 @@ pub struct Incarnations {
 pub struct Ends {
     has_named_own: bool,
     peer: Option<Incarnation>,
+    has_named_lineage: bool,
+    /// The peer's.
+    pub descent: Option<Descent>,
     /// The peer is fenced. The connection is open only to tell it so, and all that it sends is dropped.
     pub is_ignored: bool,
 }
@@ -86,8 +92,14 @@ impl Incarnations {
         self.latest.lock().get(&node).copied().unwrap_or_default()
     }
 
-    /// The frame that must go before any other, if it has not gone yet.
-    pub fn introduction(&self, peer: NodeId, ends: &mut Ends) -> Option<Frame> {
+    /// The frames that must go before any other, if they have not gone yet.
+    pub fn introductions(&self, peer: NodeId, ends: &mut Ends) -> impl Iterator<Item = Frame> + use<> {
+        let is_first = !std::mem::replace(&mut ends.has_named_lineage, true);
+        let lineage = is_first.then(|| lineage::frame_of(&self.descent.lock())).flatten();
+        lineage.into_iter().chain(self.introduction(peer, ends))
+    }
+
+    fn introduction(&self, peer: NodeId, ends: &mut Ends) -> Option<Frame> {
         if ends.has_named_own || peer == UNIDENTIFIED {
             return None;
         }

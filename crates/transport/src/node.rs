@@ -159,7 +159,7 @@ impl Transport {
     /// From now on it accepts the nodes of this cluster that dial `me`.
     pub fn identify(&self, cluster: u128, me: NodeId) {
         let mut state = self.0.state.lock();
-        let identity = (cluster as u64 ^ (cluster >> 64) as u64, me);
+        let identity = (fold(cluster), me);
         if (state.cluster, state.me) != identity {
             (state.cluster, state.me) = identity;
             let outdated: Vec<_> = state.all.iter().filter(|other| other.peer != UNIDENTIFIED).cloned().collect();
@@ -364,6 +364,10 @@ impl TransportNode {
         let handlers = std::mem::take(&mut *self.handlers.lock());
         drop(handlers);
     }
+}
+
+pub(crate) fn fold(cluster: u128) -> u64 {
+    cluster as u64 ^ (cluster >> 64) as u64
 }
 
 impl Drop for TransportNode {

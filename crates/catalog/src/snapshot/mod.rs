@@ -52,6 +52,7 @@ struct Cluster {
     members: Vec<Member>,
     started: BTreeMap<NodeId, Started>,
     voters: Vec<NodeId>,
+    lineage: transport::Lineage,
     layout: Layout,
     incoming: BTreeMap<ShardId, Vec<Replica>>,
     stand_ins: BTreeMap<ShardId, Vec<Replica>>,
@@ -306,6 +307,10 @@ impl Snapshot {
     pub fn voters(&self) -> &[NodeId] {
         &self.cluster.voters
     }
+
+    pub(crate) fn lineage(&self) -> &transport::Lineage {
+        &self.cluster.lineage
+    }
 }
 
 impl Cluster {
@@ -318,6 +323,7 @@ impl Cluster {
                     cluster.started.insert(*node, *started);
                 }
                 Record::Layout(layout) => cluster.layout = *layout,
+                Record::Lineage(lineage) => cluster.lineage = lineage.clone(),
                 Record::Voters(voters) => cluster.voters = voters.clone(),
                 Record::Member(member) => cluster.members.push(member.clone()),
                 Record::Shard(placed) => {

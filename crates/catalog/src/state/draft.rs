@@ -1,6 +1,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use model::{NodeId, ShardId};
+use transport::Lineage;
 
 use super::{manifests::Edit, objects::Overlay};
 use crate::{
@@ -82,6 +83,7 @@ macro_rules! getters {
 getters! {
     Layout(Layout): layout();
     Voters(Vec<NodeId>): voters();
+    Lineage(Lineage): lineage();
     Member(Member): member(id: NodeId), members;
     Started(Started): started(id: NodeId);
     Shard(Placed): shard(id: ShardId), shards;

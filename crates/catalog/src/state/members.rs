@@ -1,6 +1,6 @@
 use std::{cmp::Ordering, io};
 
-use model::{Error, Incarnation, NodeId, Result, ShardId, SqlState};
+use model::{Error, Incarnation, NodeId, Result, ShardId, SqlState, hash::remix};
 
 use super::{
     Fault, State,
@@ -16,7 +16,7 @@ use crate::{
 
 impl State {
     pub(super) fn join(&mut self, rows: &mut Rows, token: u128, profile: Profile) -> Result<NodeId, Fault> {
-        let token = token_key(token);
+        let (draw, token) = (remix(token as u64, (token >> 64) as u64), token_key(token));
         if let Some(node) = rows.read(&token)? {
             // Once it has run, it tells of itself only under an incarnation. This is a late duplicate, or a clone's.
             if self.incarnation(node) == Incarnation::default() {
@@ -28,6 +28,13 @@ impl State {
         let node = NodeId(self.ledger.last_node);
         rows.write(&token, &node)?;
         let mut draft = Draft::default();
+        // So few may come back on disks from before this join, go on by themselves, and give this id to another node.
+        let active = draft.members(&self.records).filter(|member| member.state == MemberState::Active).count();
+        if (1..=placement::MAX_VOTERS / 2).contains(&active) {
+            let mut lineage = draft.lineage(&self.records).cloned().unwrap_or_default();
+            lineage.add(node, draw);
+            draft.put(Key::Lineage, Record::Lineage(lineage));
+        }
         let replaced: Vec<_> =
             draft.members(&self.records).filter(|old| old.address == profile.address).cloned().collect();
         for old in replaced {

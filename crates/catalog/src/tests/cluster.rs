@@ -67,6 +67,7 @@ impl Cluster {
         let transport = self.transports[node].insert(Transport::bind(address, None).unwrap()).clone();
         Config {
             dir: self.dir(node),
+            segments_dir: None,
             transport,
             start,
             name: format!("n{node}"),

@@ -25,6 +25,9 @@ use crate::{MemberState, Snapshot, admission::Presence, history::outgrown, node:
 /// only other copy of an entry still on its way to a majority makes the vote fence safer.
 const TESTIMONY_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Of the members without a vote, those with the lowest ids. Any that has followed the catalog will do.
+const MEMBERS_ASKED: usize = 32;
+
 type Testimonies = BTreeMap<NodeId, Testimony>;
 
 impl Membership {
@@ -41,7 +44,7 @@ impl Membership {
         if own.last_log.is_none() && node.knows_no_peer() || own.voters.voter_ids().eq([node.id]) {
             sleep(timeouts::LONE_VOTER_LISTENS_FOR).await;
         }
-        let mut logged = Instant::now();
+        let (mut logged, mut has_asked_around) = (Instant::now(), false);
         loop {
             // Only witnesses that have recorded this process's incarnation give it a vote fence.
             let is_recorded = node.transport.incarnation().is_some();
@@ -56,8 +59,15 @@ impl Membership {
             let vote_fence = VoteFence::learn(node.id, &own, &others);
             // Only a voter with the longest log can be elected, so the others need not wait as well.
             let may_lead = vote_fence.is_some_and(|vote_fence| own.last_log >= vote_fence.last_log);
-            let unheard = match may_lead && may_have_grown(&own, &others) {
-                true => self.unheard_peers(node, stored, &others).await,
+            let may_all_be_old = may_lead && others.values().all(|other| other.standing != Standing::Recovered);
+            let unheard = match may_all_be_old {
+                true if may_have_grown(&own, &others) => self.unheard_peers(node, stored, &others).await,
+                true if !std::mem::replace(&mut has_asked_around, true)
+                    && ask_around(node, stored.0, &others).await =>
+                {
+                    continue;
+                }
+                true => later_voters(node, stored.1, &others),
                 false => Vec::new(),
             };
             let vote_fence = vote_fence.filter(|_| unheard.is_empty());
@@ -159,9 +169,8 @@ impl Membership {
         let peers: BTreeSet<_> = peers.filter(|address| !self.is_gone(address)).collect();
         let is_silent = async |address| matches!(node.presence_at(address).await, Presence::Silent).then_some(address);
         let silent = join_all(peers.into_iter().map(is_silent)).await.into_iter().flatten();
-        // The answers have added to these. A voter whose address nobody has told yet is waited for all the same.
-        let voters = node.directory.voters().into_iter().filter(|it| *it > last_node && is_unheard(it));
-        silent.chain(voters.map(|voter| address_of(voter).unwrap_or(([0; 4], 0).into()))).unique().collect()
+        // The answers have added to the voters that are known.
+        silent.chain(later_voters(node, last_node, others)).unique().collect()
     }
 
     async fn hear_witnesses(&self, node: &CatalogNode, network: &Network) -> Result<(Testimony, Testimonies)> {
@@ -232,6 +241,22 @@ impl Membership {
             }
         }
     }
+}
+
+/// The disks of all voters may be from before a vote moved to another member. Those that answer say who votes now, and the
+/// rest are not waited for. Returns whether there were any to ask.
+async fn ask_around(node: &CatalogNode, stored: &Snapshot, others: &Testimonies) -> bool {
+    let is_unheard = |id: &NodeId| *id != node.id && !others.contains_key(id);
+    let members = stored.members().iter().filter(|it| it.state != MemberState::Drained && is_unheard(&it.id));
+    let addresses = members.filter_map(|it| node.directory.addresses_of(it.id).first().copied()).take(MEMBERS_ASKED);
+    !join_all(addresses.map(|address| node.presence_at(address))).await.is_empty()
+}
+
+/// Where the silent voters are that have joined since `last_node`. One whose address nobody has told yet is among them.
+fn later_voters(node: &CatalogNode, last_node: NodeId, others: &Testimonies) -> Vec<SocketAddr> {
+    let is_unheard = |voter: &NodeId| *voter > last_node && *voter != node.id && !others.contains_key(voter);
+    let address_of = |voter| node.directory.addresses_of(voter).first().copied().unwrap_or(([0; 4], 0).into());
+    node.directory.voters().into_iter().filter(is_unheard).map(address_of).collect()
 }
 
 /// Whether there is room for more voters, and no witness can be trusted to know of them.

@@ -49,6 +49,8 @@ impl Testimony {
     pub fn read(disk: &Disk) -> io::Result<Self> {
         let log = Log(disk.clone());
         let progress = machine::progress(&disk.rows()?)?;
+        // The state is installed before the log is made to match it, and the process may have ended in between.
+        let last_log = log.state()?.last_log_id.max(progress.last_log_id);
         let (mut voters, mut earlier_voters) = (progress.last_membership, None);
         let mut batch = log.batch_from(progress.last_log_id.map_or(0, |applied| applied.index + 1))?;
         while let Some(next) = batch.last().map(|last| last.log_id.index + 1) {
@@ -58,13 +60,7 @@ impl Testimony {
                 }
             }
         }
-        Ok(Self {
-            vote: log.vote()?,
-            last_log: log.state()?.last_log_id,
-            voters,
-            earlier_voters,
-            standing: Standing::Starting,
-        })
+        Ok(Self { vote: log.vote()?, last_log, voters, earlier_voters, standing: Standing::Starting })
     }
 
     /// Whether a few voters have gone on by themselves, from disks that are older than a change which `other` knows to be
@@ -262,6 +258,18 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_disk_testifies_to_a_state_that_was_installed_just_before_a_crash() {
+        use crate::state::rows::{ROWS, Rows, Space};
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::open(&dir.path().join("voter.redb")).unwrap();
+        let progress = super::super::Progress { last_log_id: entry(3, 200), ..Default::default() };
+        let install =
+            |it: &redb::WriteTransaction| Ok(Rows(it.open_table(ROWS)?).write(&Space::Applied.key([]), &progress)?);
+        disk.write(redb::Durability::Immediate, install).unwrap();
+        assert_eq!(Testimony::read(&disk).unwrap().last_log, entry(3, 200));
     }
 
     #[test]

@@ -325,6 +325,13 @@ impl Cluster {
         self.replace_dir(machine, dir);
     }
 
+    /// The two nodes, which must not be running, get each other's address.
+    pub fn swap_disks(&mut self, one: usize, other: usize) {
+        self.note(format_args!("n{one} and n{other} swap their disks"));
+        let [one, other] = self.machines.get_disjoint_mut([one - 1, other - 1]).unwrap();
+        std::mem::swap(&mut one.dir, &mut other.dir);
+    }
+
     /// As when the file is found damaged. The node must not be running.
     pub fn lose_catalog(&mut self, machine: usize) {
         self.note(format_args!("n{machine} loses its catalog"));

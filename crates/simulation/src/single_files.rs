@@ -1,0 +1,136 @@
+//! Single files of the catalog are old or missing, and the power fails at any step of the recovery that follows.
+
+use std::{fs, time::Duration};
+
+use rand::{Rng, seq::SliceRandom};
+
+use crate::{
+    cluster::{Cluster, PATIENCE},
+    forgetting::{SETTLE, all_have, create, denies, never_denies},
+    runner::Runner,
+};
+
+const FILES: [&str; 3] = ["identity", "memo", "voter.redb"];
+
+/// Nodes lose their power, and start again, at moments that are close together.
+fn flicker(cluster: &mut Cluster, machines: &[usize], mut meanwhile: impl FnMut(&mut Cluster)) {
+    for _ in 0..cluster.random.random_range(0..12) {
+        let longest = Duration::from_millis([20, 300, 3_000][cluster.random.random_range(0..3)]);
+        let (wait, victim) =
+            (cluster.random.random_range(Duration::ZERO..longest), cluster.random.random_range(0..machines.len()));
+        meanwhile(cluster);
+        cluster.run_for(wait);
+        cluster.cut_power(machines[victim]);
+        cluster.start(machines[victim]);
+    }
+}
+
+#[test]
+fn no_mix_of_old_and_missing_files_loses_a_commit_that_one_voter_still_has() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let count = 2 + seed as usize % 4;
+        let mut cluster = Cluster::found(seed, root, count);
+        let mut copies = vec![Vec::new(); count];
+        for round in 0..3 {
+            cluster.machines().into_iter().for_each(|machine| copies[machine - 1].push(cluster.copy_disk(machine)));
+            let mut voters = cluster.machines();
+            voters.shuffle(&mut cluster.random);
+            let (keeper, view) = (voters.pop().unwrap(), format!("v{round}"));
+            create(&mut cluster, keeper, &view);
+            cluster.run_for(Duration::from_secs(1));
+            for (position, &machine) in voters.iter().enumerate() {
+                cluster.cut_power(machine);
+                for name in FILES {
+                    let file = cluster.voter_file(machine).with_file_name(name);
+                    let old = copies[machine - 1][cluster.random.random_range(0..=round)].join("catalog").join(name);
+                    // An operator must speak if most logs are missing, or an identity is.
+                    match cluster.random.random_range(0..3) {
+                        0 if name != "identity" && position < count / 2 => drop(fs::remove_file(file)),
+                        1 if old.exists() => crate::disk::put_back(&old, &file),
+                        _ => {}
+                    }
+                }
+            }
+            cluster.isolate(&[keeper]);
+            voters.iter().for_each(|&machine| cluster.start(machine));
+            flicker(&mut cluster, &voters, |_| {});
+            cluster.run_for(SETTLE / 3);
+            never_denies(&mut cluster, voters[0], &view);
+            cluster.heal();
+            let all = cluster.machines();
+            flicker(&mut cluster, &all, |_| {});
+            all_have(&mut cluster, &view);
+        }
+    });
+}
+
+/// The segments of the lost commit would be swept away. In some seeds there are other voters, which have all forgotten too.
+#[test]
+fn a_node_whose_catalog_folder_alone_is_old_stops_until_the_commits_are_given_up() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, [1, 3][seed as usize % 2]);
+        cluster.may_halt = true;
+        let all = cluster.machines();
+        cluster.run_for(SETTLE / 10);
+        let old = Vec::from_iter(all.iter().map(|&machine| cluster.copy_disk(machine)));
+        cluster.execute(1, "CREATE TABLE t AS SELECT n FROM generate_series(1, 100) n").unwrap();
+        cluster.run_for(SETTLE / 10);
+        all.iter().for_each(|&machine| cluster.kill(machine));
+        for (&machine, old) in all.iter().zip(&old) {
+            for name in FILES {
+                let file = cluster.voter_file(machine).with_file_name(name);
+                crate::disk::put_back(&old.join("catalog").join(name), &file);
+            }
+            cluster.start(machine);
+        }
+        let has_stopped = |cluster: &Cluster| all.iter().any(|&machine| !cluster.exits(machine).is_empty());
+        assert!(cluster.run_until(SETTLE, has_stopped), "nobody has noticed");
+        cluster.run_for(SETTLE);
+        all.iter().for_each(|&machine| never_denies(&mut cluster, machine, "t"));
+
+        for &machine in &all {
+            cluster.kill(machine);
+            fs::remove_file(cluster.voter_file(machine).with_file_name("memo")).unwrap();
+        }
+        for _ in 0..2 {
+            all.iter().for_each(|&machine| cluster.start(machine));
+            cluster.await_all_up();
+            assert!(denies(&mut cluster, 1, "t"));
+            all.iter().for_each(|&machine| cluster.kill(machine));
+        }
+    });
+}
+
+/// The word may reach only some of the voters. In the end the one that was written off returns after all.
+#[test]
+fn power_cuts_around_an_operators_word_lose_no_commit_that_a_running_voter_has() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 3 + seed as usize % 4);
+        let mut rest = cluster.machines();
+        rest.shuffle(&mut cluster.random);
+        let gone = rest.pop().unwrap();
+        let old = cluster.copy_disk(rest[0]);
+        create(&mut cluster, gone, "v");
+        cluster.run_for(Duration::from_secs(1));
+        cluster.machines().into_iter().for_each(|machine| cluster.cut_power(machine));
+        cluster.restore_disk(rest[0], &old);
+        rest.iter().for_each(|&machine| cluster.start(machine));
+        let tell = |cluster: &mut Cluster| {
+            let told = rest[cluster.random.random_range(0..rest.len())];
+            cluster.write_off(told, gone);
+        };
+        flicker(&mut cluster, &rest, tell);
+        let began = cluster.now();
+        while !rest.iter().all(|&machine| cluster.is_up(machine)) {
+            assert!(cluster.now() < began + PATIENCE, "the word did not help");
+            tell(&mut cluster);
+            cluster.run_for(SETTLE / 6);
+        }
+        all_have(&mut cluster, "v");
+        create(&mut cluster, rest[0], "later");
+        cluster.start(gone);
+        let all = cluster.machines();
+        flicker(&mut cluster, &all, |_| {});
+        ["v", "later"].into_iter().for_each(|view| all_have(&mut cluster, view));
+    });
+}

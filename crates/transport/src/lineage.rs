@@ -1,0 +1,101 @@
+//! Keeps apart two clusters that have grown from copies of one directory.
+//!
+//! They have the same cluster id, and give the same node ids to different nodes. So each end of a connection names the
+//! lineage that it knows before anything else, and nothing passes between two that contradict each other.
+
+use model::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Transport, UNIDENTIFIED,
+    connection::Connection,
+    frame::{Frame, Kind, Violation},
+    node::{TransportNode, fold},
+};
+
+/// The channel field of the `Kind::Incarnation` frame that carries a lineage.
+pub const OF_LINEAGE: u64 = 2;
+
+/// The oldest joins give way to later ones, in a small cluster whose nodes are replaced again and again.
+const KEPT_JOINS: usize = 32;
+
+const CONTRADICTED: Violation = "it is of another cluster, which has grown from a copy of one of this one's nodes";
+
+/// Some of the ids that a cluster has given, each with a random number that tells who got it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lineage(Vec<(NodeId, u64)>);
+
+impl Lineage {
+    pub fn add(&mut self, node: NodeId, draw: u64) {
+        self.0.push((node, draw));
+        self.0.drain(..self.0.len().saturating_sub(KEPT_JOINS));
+    }
+
+    /// The first id that the two have given to different nodes.
+    fn parts_from(&self, other: &Self) -> Option<NodeId> {
+        let differs = |(node, draw): &&(NodeId, u64)| other.0.iter().any(|it| it.0 == *node && it.1 != *draw);
+        self.0.iter().find(differs).map(|(node, _)| *node)
+    }
+
+    fn last(&self) -> Option<NodeId> {
+        self.0.last().map(|(node, _)| *node)
+    }
+}
+
+/// With the cluster's id, folded. Clusters with different ids are told apart by those.
+pub type Descent = (u64, Lineage);
+
+fn parting((cluster, lineage): &Descent, (other_cluster, other): &Descent) -> Option<NodeId> {
+    lineage.parts_from(other).filter(|_| cluster == other_cluster)
+}
+
+impl Transport {
+    pub fn lineage(&self) -> Lineage {
+        self.0.incarnations.descent.lock().1.clone()
+    }
+
+    /// Call it once, before the node speaks for its cluster.
+    pub fn set_lineage(&self, cluster: u128, lineage: Lineage) {
+        *self.0.incarnations.descent.lock() = (fold(cluster), lineage);
+    }
+
+    /// Takes it on, unless it is just an earlier state of the one that is known.
+    pub fn learn_lineage(&self, lineage: &Lineage) {
+        let descent = {
+            let mut known = self.0.incarnations.descent.lock();
+            if lineage.last() <= known.1.last() && lineage.parts_from(&known.1).is_none() {
+                return;
+            }
+            known.1 = lineage.clone();
+            known.clone()
+        };
+        for connection in self.0.connections(|_| true) {
+            if connection.state.lock().ends.descent.as_ref().is_some_and(|it| parting(it, &descent).is_some()) {
+                connection.fail(CONTRADICTED);
+            }
+        }
+    }
+
+    /// Waits until a node of such another cluster has dialed this one as a member of its own, and gives the caller's id.
+    /// This node is older than the two clusters' parting, so its directory is one of the copies.
+    pub async fn claimed(&self) -> NodeId {
+        let mut claimant = self.0.incarnations.claimant.subscribe();
+        claimant.wait_for(Option::is_some).await.ok().and_then(|claimant| *claimant).expect("the sender is alive")
+    }
+}
+
+pub fn frame_of(descent: &Descent) -> Option<Frame> {
+    descent.1.last().map(|_| Frame::new(Kind::Incarnation, OF_LINEAGE, model::encode(descent)))
+}
+
+impl Connection {
+    pub(crate) fn hear_of_lineage(&self, node: &TransportNode, frame: &Frame) -> Result<(), Violation> {
+        let theirs: Descent = model::decode(&frame.payload).map_err(|_| "it named no lineage")?;
+        self.state.lock().ends.descent = Some(theirs.clone());
+        let Some(first) = parting(&node.incarnations.descent.lock(), &theirs) else { return Ok(()) };
+        if self.peer != UNIDENTIFIED && !self.state.lock().has_dialed() && node.me() < first {
+            node.incarnations.claimant.send_replace(Some(self.peer));
+        }
+        Err(CONTRADICTED)
+    }
+}
