@@ -52,7 +52,7 @@ pub fn other_history(seen: HistoryMark) -> Error {
         )
         .with_hint(
             "To get those commits back, stop all nodes and give the voters their latest disks. To give them up, keep a \
-             copy of this directory, remove catalog/memo from it, and start the node again. If the cluster has other voters, \
+             copy of this directory, remove catalog/memo from it, and start the node again. If other voters have gone on, \
              remove any catalog/voter.redb too.",
         )
 }
