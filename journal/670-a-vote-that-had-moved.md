@@ -5,11 +5,13 @@ even while node 6 ran and could be reached. It stopped, with another history.
 
 **Cause.** Only fewer than five voters asked anybody but each other and their `--join` addresses. Five did not wait even for a later voter that they had been told of.
 
-**Fix.** If no witness has caught up, a voter that could lead first asks up to 32 other members who votes now, and hears those too. It waits for any voter that has joined since its disk. A greeting now has the voters' addresses, so that such a one can be named and written off.
+**Fix.** If no witness has caught up, a voter that could lead first asks the witnesses and up to 32 other members who votes now, and hears those too. It waits for any voter that has joined since its disk. A greeting now has the voters' addresses, so that such a one can be named and written off.
 
 **Test.** `simulation`, in `moved_votes.rs`: `voters_on_old_disks_find_the_running_node_that_has_got_a_vote_since` and `voters_on_old_disks_wait_for_a_later_voter_of_which_another_node_tells`. Both fail without the fix.
 
 **Cost.** A restart of all voters takes one more round of asking, and a second more if a member is silent. The wire format changed.
+
+**A failed attempt.** At first the witnesses were not asked. A voter that started last had not been greeted by the node that knew, went on, and then counted as caught up for the others.
 
 **Still open.** If no node that knows of the move answers, the five go on. In another run they restart on their latest disks while node 6, which never had a vote, is dead. They have the same inputs in both.
 To wait in both would make every restart of all voters, and every false alarm of [419](419-a-voter-restored-with-its-memory.md), wait for each dead node of a large cluster. It would still miss a voter that joined after the disks were copied.

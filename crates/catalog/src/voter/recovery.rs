@@ -62,9 +62,8 @@ impl Membership {
             let may_all_be_old = may_lead && others.values().all(|other| other.standing != Standing::Recovered);
             let unheard = match may_all_be_old {
                 true if may_have_grown(&own, &others) => self.unheard_peers(node, stored, &others).await,
-                true if !std::mem::replace(&mut has_asked_around, true)
-                    && ask_around(node, stored.0, &others).await =>
-                {
+                true if !std::mem::replace(&mut has_asked_around, true) => {
+                    ask_around(node, stored.0, &others).await;
                     continue;
                 }
                 true => later_voters(node, stored.1, &others),
@@ -243,13 +242,14 @@ impl Membership {
     }
 }
 
-/// The disks of all voters may be from before a vote moved to another member. Those that answer say who votes now, and the
-/// rest are not waited for. Returns whether there were any to ask.
-async fn ask_around(node: &CatalogNode, stored: &Snapshot, others: &Testimonies) -> bool {
+/// The disks of all voters may be from before a vote moved to another member. Those that answer say whom they take for the
+/// voters, and the rest are not waited for.
+async fn ask_around(node: &CatalogNode, stored: &Snapshot, others: &Testimonies) {
     let is_unheard = |id: &NodeId| *id != node.id && !others.contains_key(id);
     let members = stored.members().iter().filter(|it| it.state != MemberState::Drained && is_unheard(&it.id));
-    let addresses = members.filter_map(|it| node.directory.addresses_of(it.id).first().copied()).take(MEMBERS_ASKED);
-    !join_all(addresses.map(|address| node.presence_at(address))).await.is_empty()
+    let asked = members.map(|member| member.id).take(MEMBERS_ASKED).chain(others.keys().copied());
+    let addresses = asked.filter_map(|id| node.directory.addresses_of(id).first().copied());
+    join_all(addresses.map(|address| node.presence_at(address))).await;
 }
 
 /// Where the silent voters are that have joined since `last_node`. One whose address nobody has told yet is among them.
