@@ -1,11 +1,8 @@
-//! Answers that once differed from PostgreSQL's, and those that still do.
+//! Answers that once differed from PostgreSQL's.
 
 use tokio_postgres::SimpleQueryMessage;
 
-use crate::{
-    harness::{Cluster, patiently},
-    known_bug,
-};
+use crate::harness::{Cluster, patiently};
 
 /// Each statement, with the first value that PostgreSQL 15 gives, or its error.
 const MENDED: &[(&str, &str)] = &[
@@ -33,15 +30,30 @@ const MENDED: &[(&str, &str)] = &[
         "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'totals'::regclass AND attnum = 1",
         "numeric",
     ),
-];
-
-const DIFFERENCES: &[(&str, &str)] = &[
     (
         "CREATE VIEW sums AS SELECT sum(price) FROM rents;
          SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'sums'::regclass",
         "numeric",
     ),
     ("SELECT k FROM (SELECT 1.5::numeric(2,1) AS k) a JOIN (SELECT rate AS k FROM rents) b USING (k)", "1.50"),
+    ("SELECT k FROM (SELECT coalesce(price, price) AS k FROM rents) a JOIN (SELECT 8.1 AS k) b USING (k)", "8.1"),
+    ("CREATE OR REPLACE VIEW sums AS SELECT sum(price * 1.5) FROM rents; SELECT * FROM sums", "35.625"),
+];
+
+/// Each output, with the precision and the scale that PostgreSQL 15 describes it with.
+const DESCRIBED: &[(&str, Option<(i32, i32)>)] = &[
+    ("price", Some((10, 2))),
+    ("+price", None),
+    ("price + 1", None),
+    ("1.5", None),
+    ("1.5::numeric(2,1)", Some((2, 1))),
+    ("sum(price) OVER ()", None),
+    ("round(price, 1)", None),
+    ("coalesce(price, price)", Some((10, 2))),
+    ("coalesce(price, 0.00)", None),
+    ("nullif(price, 0)", Some((10, 2))),
+    ("(SELECT price)", Some((10, 2))),
+    ("(SELECT max(price) FROM rents)", None),
 ];
 
 #[tokio::test]
@@ -56,7 +68,7 @@ async fn documented_differences_give_postgresql_s_answers() {
     ] {
         client.run(setup).await;
     }
-    for (at, (sql, expected)) in MENDED.iter().chain(DIFFERENCES).enumerate() {
+    for (sql, expected) in MENDED {
         let answer = match patiently(client.simple_query(sql)).await {
             Ok(messages) => messages.iter().find_map(|message| match message {
                 SimpleQueryMessage::Row(row) => row.get(0).map(String::from),
@@ -64,9 +76,12 @@ async fn documented_differences_give_postgresql_s_answers() {
             }),
             Err(error) => Some(error.code().unwrap().code().into()),
         };
-        match at < MENDED.len() {
-            true => assert_eq!(answer.as_deref(), Some(*expected), "{sql}"),
-            false => known_bug::shows(&format!("{sql} gives {expected}"), answer.as_deref() == Some(expected)),
-        }
+        assert_eq!(answer.as_deref(), Some(*expected), "{sql}");
+    }
+    let outputs: Vec<_> = DESCRIBED.iter().map(|(output, _)| *output).collect();
+    let statement = patiently(client.prepare(&format!("SELECT {} FROM rents", outputs.join(", ")))).await.unwrap();
+    for (column, (output, expected)) in statement.columns().iter().zip(DESCRIBED) {
+        let expected = expected.map_or(-1, |(precision, scale)| (precision << 16 | scale) + 4);
+        assert_eq!(column.type_modifier(), expected, "{output}");
     }
 }

@@ -38,6 +38,13 @@ SELECT n, CASE WHEN n > 2 THEN n ELSE '07' END, coalesce(p, '010'), nullif(n, '0
 SELECT n, CASE WHEN n > 2 THEN n ELSE 0.5 END, coalesce(p, 1.5) FROM c
 SELECT n FROM c UNION SELECT '01' -- refused
 SELECT avg(n), avg(p), sum(n) / count(*), sum(n) / 4.0, avg(n)::int, round(avg(n), 2), sum(n::bigint) / 7 FROM c
+SELECT round(n / 4.0), count(*), sum(n) FROM c GROUP BY 1
+SELECT t, n / 2.0 AS half, count(*) FROM c GROUP BY t, half
+SELECT count(*) FROM (SELECT DISTINCT CASE WHEN n > 2 THEN 1.5 ELSE 1.50 END FROM c) d
+SELECT count(*) FROM c GROUP BY CASE WHEN n > 2 THEN 1.5 ELSE 1.50 END
+SELECT DISTINCT t, round(n / 3.0, 1) FROM c
+SELECT n / 2.0 FROM c UNION SELECT n / 4.0 + 100 FROM c
+SELECT name, rank() OVER (ORDER BY n / 3.0), count(*) OVER (PARTITION BY CASE WHEN n > 2 THEN 1.5 ELSE 1.50 END) FROM c
 SELECT stddev(n) FROM c -- refused
 SELECT sum(n::bigint) / count(*), sum(n::smallint), avg(n * 1.5), sum(n / 4.0), sum(n::real) FROM c
 SELECT '2024-01-31'::date + n, '2024-03-01'::date - '2024-02-01'::date, date '2024-01-31' + interval '1 month', extract(year FROM now()) > 2000 FROM c

@@ -123,8 +123,39 @@ def test_a_numeric_with_no_declared_scale_travels_as_text(cursor):
     assert rows(cursor, "SELECT n * 2 FROM t WHERE n = $1", Decimal("1.5")) == [("3.00",)]
     assert rows(cursor, "SELECT n::numeric(5,3) FROM t WHERE n < $1", "1") == [(Decimal("0.667"),)]
     # Only a later piece of these answers has a NULL.
-    assert sorted(rows(cursor, "SELECT 1.5::numeric UNION ALL SELECT NULL"), key=str) == [("1.5",), (None,)]
+    late_null = "SELECT n FROM t WHERE n = 1.5 UNION ALL SELECT NULL"
+    assert sorted(rows(cursor, late_null), key=str) == [("1.50",), (None,)]
+    assert sorted(rows(cursor, "SELECT 1.5::numeric UNION ALL SELECT NULL"), key=str) == [(Decimal("1.5"),), (None,)]
     assert len(rows(cursor, "SELECT g / 3.0, nullif(g, 9000) FROM generate_series(1, 9000) g")) == 9000
+
+
+@flight_only
+def test_averages_quotients_and_roundings_are_decimals_that_drop_no_digit(cursor):
+    cursor.execute("CREATE TABLE t (price numeric(10,2), units int, rate numeric)")
+    cursor.execute("INSERT INTO t VALUES (1, 3, 0.125), (NULL, 4, 2), (1, 4, 1.5)")
+    outputs = [
+        ("sum(price)", 2, "2"),
+        ("coalesce(sum(price), 0)", 2, "2"),
+        ("sum(CASE WHEN units = 3 THEN price ELSE 0 END)", 2, "1"),
+        ("round(avg(units), 2)", 2, "3.67"),
+        ("trunc(sum(rate), 1)", 1, "3.6"),
+        ("avg(units)", 24, "3.6666666666666667"),
+        ("100.0 * sum(price / units)", 24, "58.333333333333333333"),
+        ("(SELECT max(price) / 3 FROM t)", 24, "0.33333333333333333333"),
+    ]
+    query = f"SELECT {', '.join(f'{output} AS c{at}' for at, (output, _, _) in enumerate(outputs))} FROM t"
+    types = [pa.decimal128(38, scale) for _, scale, _ in outputs]
+    cursor.execute(f"CREATE VIEW v AS {query}")
+    assert cursor.connection.adbc_get_table_schema("v").types == types
+    for sql in [query, "SELECT * FROM v", f"WITH w AS MATERIALIZED ({query}) SELECT * FROM w"]:
+        cursor.execute(sql)
+        table = cursor.fetch_arrow_table()
+        assert table.schema.types == types
+        assert list(table.to_pylist()[0].values()) == [Decimal(value) for _, _, value in outputs]
+    for unfit in ["price / 3e12", "price * 1e15 / 3"]:
+        with pytest.raises(Exception, match="does not fit"):
+            rows(cursor, f"SELECT {unfit} FROM t")
+    assert rows(cursor, "SELECT (max(price) / 3e12)::text FROM t") == [("0.00000000000033333333333333333333",)]
 
 
 def test_ingest_in_each_mode(cursor):

@@ -81,6 +81,20 @@ def gateway(aws, answer):
             server.shutdown()
 
 
+def test_computed_numerics_are_exported_as_decimals_or_not_at_all(cluster, tmp_path):
+    query = """SELECT sum(g * 0.5) AS total, round(avg(g), 1) AS rounded, sum(g) / 9.0 AS ratio
+        FROM generate_series(1, 3) g"""
+    shardline(cluster, "export", query, tmp_path / "a.parquet")
+    table = pq.read_table(tmp_path / "a.parquet")
+    assert table.schema.types == [pa.decimal128(38, scale) for scale in [1, 1, 24]]
+    assert list(table.to_pylist()[0].values()) == [3, 2, Decimal("0.66666666666666666667")]
+    shardline(cluster, "export", query, tmp_path / "a.csv")
+    assert (tmp_path / "a.csv").read_text().splitlines()[1] == "3.0,2.0,0.66666666666666666667"
+    tiny = "SELECT g / 3e12 FROM generate_series(1, 3) g"
+    assert "does not fit" in shardline(cluster, "export", tiny, tmp_path / "b.parquet", fails=True)
+    assert not (tmp_path / "b.parquet").exists()
+
+
 def test_duckdb_and_pyarrow_read_an_export(cluster, tmp_path):
     key = uuid.uuid4()
     query = f"""SELECT 1::smallint AS s, 2::bigint AS l, 1.50::numeric(9,2) AS n, 0.1::float8 AS d, 'é'::varchar(3) AS v,

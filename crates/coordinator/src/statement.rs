@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use arrow::array::{ArrayRef, RecordBatch};
 use catalog::{Change, Step};
-use model::{Distribution, Error, FullName, Result, SqlState, Table, TableColumn, Type, logical::Query};
+use futures::StreamExt;
+use model::{Column, Distribution, Error, FullName, Result, SqlState, Table, TableColumn, Type, logical::Query};
 use planner::Goal;
 use sql::{Alteration, Statement};
 
@@ -29,7 +31,7 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: St
 /// Those of the statement's answer, if it has one.
 pub fn columns_of(statement: Statement) -> Option<Vec<(String, Type)>> {
     match statement {
-        Statement::Query { query, names } => Some(answer_columns(&query, names)),
+        Statement::Query { columns, .. } => Some(columns),
         Statement::Explain { .. } => Some(text_columns(&[PLAN_COLUMN])),
         _ => None,
     }
@@ -65,9 +67,11 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         Ok(Outcome::done(tag))
     };
     match statement {
-        Statement::Query { query, names } => {
-            let columns = answer_columns(&query, names);
-            Ok(Outcome::Rows { columns, batches: run.answer(query).await? })
+        Statement::Query { query, columns } => {
+            let changed = |(own, &(_, ty)): (&Column, &(String, Type))| (own.ty != ty).then_some(ty);
+            let changes: Vec<_> = query.output.iter().zip(&columns).map(changed).collect();
+            let batches = run.answer(query).await?.map(move |batch| as_described(batch?, &changes));
+            Ok(Outcome::Rows { columns, batches: batches.boxed() })
         }
         Statement::Insert { table, query } => {
             let written = run.write(query, table.clone(), None).await?;
@@ -177,6 +181,14 @@ async fn alter_table(run: &mut Run, transaction: &mut Transaction, alteration: A
     Ok(())
 }
 
-fn answer_columns(query: &Query, names: Vec<String>) -> Vec<(String, Type)> {
-    names.into_iter().zip(query.output.iter().map(|column| column.ty)).collect()
+/// `changes` has a type for each column that the client gets as the other kind of numeric.
+fn as_described(batch: RecordBatch, changes: &[Option<Type>]) -> Result<RecordBatch> {
+    if changes.iter().all(Option::is_none) {
+        return Ok(batch);
+    }
+    let column = |(array, to): (&ArrayRef, &Option<Type>)| {
+        Ok(("", to.map_or_else(|| Ok(array.clone()), |to| expression::as_numeric(array, to))?, true))
+    };
+    let columns = batch.columns().iter().zip(changes).map(column).collect::<Result<Vec<_>>>()?;
+    Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
 }

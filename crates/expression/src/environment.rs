@@ -26,6 +26,8 @@ pub struct Environment {
     pub search_path: Vec<String>,
     /// Within the text of a view, whose literals got their values when it was created.
     pub literal_clock: Option<Arc<LiteralClock>>,
+    /// Whether the client wants an answer's numerics in one scale for each column, as Arrow and Parquet have them.
+    pub decimals: bool,
 }
 
 /// The time and the zone by which quoted times are read, in place of the connection's.
@@ -56,6 +58,7 @@ impl Default for Environment {
             backend_pid: 0,
             search_path,
             literal_clock: None,
+            decimals: false,
         }
     }
 }

@@ -22,6 +22,7 @@ mod limit;
 mod long;
 mod moments;
 pub mod oids;
+mod places;
 mod run;
 #[cfg(test)]
 mod tests;
@@ -40,7 +41,8 @@ pub use limit::{
 };
 pub use long::Long;
 pub use moments::{LongPowerSums, Moments, PowerSums};
-pub use run::{Compiled, canonical, evaluate_constant, take, to_text};
+pub use places::Places;
+pub use run::{Compiled, as_numeric, canonical, evaluate_constant, take, to_text};
 pub use typing::{
     Coercion, Spread, average, call, case, cast, coalesce, common_type, common_type_of, in_list, number_literal,
     spread, sum_type, summand_type,

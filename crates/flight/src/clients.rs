@@ -271,7 +271,7 @@ impl Clients {
             user,
             login: session.login(),
             memory,
-            session: session.into(),
+            session: session.with_decimals().into(),
             waiting,
             attachment,
             state,

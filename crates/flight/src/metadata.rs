@@ -15,7 +15,7 @@ use arrow_flight::{
 };
 use catalog::Snapshot;
 use formats::columns;
-use model::{Error, FullName, Result, TableColumn, interrupt};
+use model::{Error, FullName, Result, TableColumn, Type, interrupt};
 use session::DATABASE;
 
 use crate::{answer::schema_bytes, service::Call};
@@ -45,7 +45,11 @@ impl Call<'_> {
             }
             Command::CommandGetTables(request) => {
                 let snapshot = self.snapshot().await?;
-                return interrupt::caught(|| self.tables(&snapshot, request))?;
+                let names = interrupt::caught(|| table_names(&snapshot, &request))??;
+                if !request.include_schema {
+                    return Ok(names);
+                }
+                return self.tables(&snapshot, request, &names).await;
             }
             // No table has keys, but tools that browse tables ask.
             Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
@@ -57,23 +61,17 @@ impl Call<'_> {
         built.map_err(Error::internal)
     }
 
-    /// The builder filters only at the end. So it is given the names alone first, and then the columns of those that pass.
-    fn tables(self, snapshot: &Snapshot, request: CommandGetTables) -> Result<RecordBatch> {
-        let tables = snapshot.tables().map(|table| (table.full_name(), TABLE));
-        let mut builder = CommandGetTables { include_schema: false, ..request.clone() }.into_builder();
-        for (name, kind) in tables.chain(snapshot.views().map(|view| (view.name.clone(), VIEW))) {
-            builder.append(DATABASE, name.schema, name.name, kind, &Schema::empty()).map_err(Error::internal)?;
-        }
-        let names = builder.build().map_err(Error::internal)?;
-        if !request.include_schema {
-            return Ok(names);
-        }
+    async fn tables(self, snapshot: &Snapshot, request: CommandGetTables, names: &RecordBatch) -> Result<RecordBatch> {
         let (mut builder, mut memory) = (request.into_builder(), Vec::new());
-        let [schemas, names, kinds] = [1, 2, 3].map(|column| names.column(column).as_string::<i32>().iter().flatten());
-        for ((schema, name), kind) in schemas.zip(names).zip(kinds) {
+        for row in 0..names.num_rows() {
+            let [schema, name, kind] = [1, 2, 3].map(|column| names.column(column).as_string::<i32>().value(row));
             let full = FullName::new(schema, name);
             let of_view = || snapshot.view(&full).map(|view| view.columns.clone());
-            let columns = snapshot.table(&full).map(|table| table.columns.clone()).or_else(of_view).unwrap_or_default();
+            let of_either = || snapshot.table(&full).map(|table| table.columns.clone()).or_else(of_view);
+            let mut columns = interrupt::caught(of_either)?.unwrap_or_default();
+            if kind == VIEW && columns.iter().any(|column| column.ty == Type::LongNumeric) {
+                self.use_answer_types(&full, &mut columns).await?;
+            }
             let fields = Schema::new(columns.into_iter().map(described).collect::<Vec<_>>());
             // The builder copies them into its batch.
             memory.push(self.client.memory.hold(2 * schema_bytes(&fields)?.len(), "the columns of so many tables")?);
@@ -82,11 +80,35 @@ impl Call<'_> {
         builder.build().map_err(Error::internal)
     }
 
+    /// The catalog calls a view's computed numerics `numeric`, but a query may give them as decimals.
+    async fn use_answer_types(self, view: &FullName, columns: &mut [TableColumn]) -> Result<()> {
+        let mut turn = self.turn(None).await?;
+        // A view that cannot be read, or has just been dropped, must not hide the others.
+        let described = self.describe(&mut turn, &format!("SELECT * FROM {}", sql::quote_full_name(view))).await;
+        let answer = described.ok().flatten().and_then(|it| it.columns).unwrap_or_default();
+        for (column, (name, ty)) in columns.iter_mut().zip(answer) {
+            if column.name == name && column.ty.is_numeric() && ty.is_numeric() {
+                column.ty = ty;
+            }
+        }
+        turn.commit().await
+    }
+
     async fn snapshot(self) -> Result<Arc<Snapshot>> {
         let mut turn = self.turn(None).await?;
         let snapshot = turn.snapshot().await?;
         turn.commit().await.map(|()| snapshot)
     }
+}
+
+/// The builder filters only at the end. So it is given the names alone first, and then the columns of those that pass.
+fn table_names(snapshot: &Snapshot, request: &CommandGetTables) -> Result<RecordBatch> {
+    let tables = snapshot.tables().map(|table| (table.full_name(), TABLE));
+    let mut builder = CommandGetTables { include_schema: false, ..request.clone() }.into_builder();
+    for (name, kind) in tables.chain(snapshot.views().map(|view| (view.name.clone(), VIEW))) {
+        builder.append(DATABASE, name.schema, name.name, kind, &Schema::empty()).map_err(Error::internal)?;
+    }
+    builder.build().map_err(Error::internal)
 }
 
 fn described(TableColumn { name, ty, not_null }: TableColumn) -> Field {

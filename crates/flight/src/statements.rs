@@ -250,7 +250,7 @@ impl<'a> Call<'a> {
     }
 
     /// A script cannot be described: its later statements may need what the earlier ones make.
-    async fn describe(self, session: &mut Session, text: &str) -> Result<Option<Description>> {
+    pub async fn describe(self, session: &mut Session, text: &str) -> Result<Option<Description>> {
         match &self.read(session, text).await? {
             (statements, _memory) if statements.len() == 1 => session.inspect(&statements[0], &[]).await.map(Some),
             _ => Ok(None),

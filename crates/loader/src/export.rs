@@ -42,9 +42,12 @@ impl Export {
         location.check_unused().await?;
         let connection = self.address.connect().await?;
         connection.run("BEGIN READ ONLY").await?;
+        let csv = (self.format.or(named) == Some(Format::Csv)).then(|| self.dialect.clone());
+        if csv.is_none() {
+            connection.run("SET LOCAL shardline.decimals = on").await?;
+        }
         let rows = self.rows(&connection).await?;
 
-        let csv = (self.format.or(named) == Some(Format::Csv)).then(|| self.dialect.clone());
         let mut output = Output::new(location, csv, named.is_none().then_some(self.file_bytes));
         let progress = row_bar("exporting".into(), rows.expected);
         if let Err(error) = interruptible(output.write(&connection, &rows, &progress)).await {

@@ -110,6 +110,14 @@ impl Session {
         Self { is_hidden: true, ..self }
     }
 
+    /// For a frontend that has no numerics but those of one scale.
+    pub fn with_decimals(mut self) -> Self {
+        for settings in [&mut self.settings, &mut self.startup] {
+            settings.set("shardline.decimals", "on").expect("it is a switch");
+        }
+        self
+    }
+
     /// A setting that arrives with the connection.
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         self.change_settings(false, |settings| settings.set(name, value))?;
@@ -140,6 +148,7 @@ impl Session {
             now,
             statement_start: self.requested_micros.max(now),
             literal_clock: None,
+            decimals: self.settings.decimals,
             time_zone: self.settings.time_zone,
             user: self.login.name().into(),
             database: self.database.clone(),

@@ -17,6 +17,8 @@ pub struct Settings {
     pub query_memory_kib: Option<u32>,
     /// Whether a transaction is, unless it says otherwise.
     pub read_only: bool,
+    /// See `Environment::decimals`.
+    pub decimals: bool,
     /// Unless it is the default.
     search_path: Option<Arc<[String]>>,
     /// Those that were set, as SHOW prints them.
@@ -52,6 +54,12 @@ const SETTINGS: &[Setting] = &[
         default: "on",
         expected: "on or off",
         apply: |settings, value| switch(&mut settings.planner.adaptive, value),
+    },
+    Setting {
+        name: "shardline.decimals",
+        default: "off",
+        expected: "on or off",
+        apply: |settings, value| switch(&mut settings.decimals, value),
     },
     Setting {
         name: "shardline.estimate_scale",

@@ -5,10 +5,10 @@ use model::{Distribution, FullName, QueryId, Right, Table, TableColumn, Type, Va
 /// A statement whose names are resolved and whose expressions are typed.
 #[derive(Clone, Debug)]
 pub enum Statement {
-    /// `names` has one name for each of the query's output columns.
+    /// `columns` is what the client is told of each of the query's outputs. A numeric may be of the other kind there.
     Query {
         query: Query,
-        names: Vec<String>,
+        columns: Vec<(String, Type)>,
     },
     /// The query delivers all of the table's columns, cast and in order. NOT NULL is left to the writer.
     Insert {

@@ -7,7 +7,7 @@ use arrow::{
     buffer::{NullBuffer, OffsetBuffer},
     datatypes::*,
 };
-use model::{Function, Numeric, Result, Type, long_numeric};
+use model::{Error, Function, Numeric, Result, SqlState, Type, long_numeric};
 
 use super::kernel::{Call, Fault};
 use crate::{
@@ -48,6 +48,30 @@ pub fn from_fixed(array: &ArrayRef) -> Result<ArrayRef> {
         long_numeric::write_fixed(values.value(row), scale, out);
         Ok(())
     })
+}
+
+/// The same values in the other kind of numeric. Unlike a cast, it never rounds: what does not fit is an error.
+pub fn as_numeric(array: &ArrayRef, to: Type) -> Result<ArrayRef> {
+    let Type::Numeric(Numeric { precision, scale }) = to else {
+        let (values, mut bytes) = (array.as_primitive::<Decimal128Type>(), Vec::new());
+        let offsets = OffsetBuffer::from_lengths(values.iter().map(|value| {
+            let start = bytes.len();
+            value.inspect(|&digits| long_numeric::write_fixed(digits, values.scale() as usize, &mut bytes));
+            bytes.len() - start
+        }));
+        return Ok(Arc::new(LargeBinaryArray::new(offsets, bytes.into(), array.nulls().cloned())));
+    };
+    let fit = |bytes: &[u8]| {
+        let parts = long_numeric::Parts::of(bytes);
+        let zeros = usize::from(scale).checked_sub(parts.places())?;
+        parts.unscaled()?.checked_mul(decimal::pow10(zeros as u8)).filter(|&digits| decimal::fits(digits, precision))
+    };
+    let unfit = || {
+        Error::new(SqlState::NUMERIC_OUT_OF_RANGE, format!("a value does not fit in a decimal({precision},{scale})"))
+            .with_hint("Cast it to numeric(p, s), float8 or text.")
+    };
+    let values = array.as_binary::<i64>().iter().map(|value| value.map(|it| fit(it).ok_or_else(unfit)).transpose());
+    Ok(Arc::new(values.collect::<Result<Decimal128Array>>()?.with_data_type(to.arrow())))
 }
 
 /// PostgreSQL trusts only the first `significant` digits of a float, and keeps no trailing zeros of those.

@@ -21,6 +21,7 @@ pub use cast::{cast, from_text, to_text};
 use compare::ValueSet;
 pub use compare::{canonical, compare};
 pub use kernel::{Call, Fault};
+pub use long::as_numeric;
 use model::{Column, Error, Expr, Function, Result, SqlState, Type, Value};
 pub use take::take;
 

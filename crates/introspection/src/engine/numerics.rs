@@ -13,16 +13,18 @@ use datafusion::{
         tree_node::{Transformed, TreeNode, TreeNodeRecursion},
     },
     error::Result,
+    functions_aggregate::expr_fn::min,
     logical_expr::{
-        Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan,
-        Projection, Signature, Union, Volatility, create_udf,
+        Accumulator, Aggregate, AggregateUDF, AggregateUDFImpl, ColumnarValue, Distinct, Expr, ExprSchemable,
+        LogicalPlan, Projection, Signature, Union, Volatility, WindowFrame, WindowFrameBound, WindowFrameUnits,
+        create_udf,
         function::{AccumulatorArgs, StateFieldsArgs},
-        lit,
+        ident, lit,
         utils::merge_schema,
     },
 };
 use expression::{Environment, Long};
-use model::Type;
+use model::{Type, long_numeric};
 
 use super::{
     output::raise,
@@ -155,22 +157,79 @@ pub fn check(plan: &LogicalPlan) -> Result<()> {
     .map(drop)
 }
 
-/// Sorts them by their values alone, so that later keys decide among equal ones.
-pub fn sort_by_value(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let keys = |args: &[ColumnarValue]| Ok(expression::canonical(&ColumnarValue::values_to_arrays(args)?[0]).into());
-    let value_of = create_udf("value of", vec![LONG], LONG, Volatility::Immutable, Arc::new(keys));
-    let sorted = plan.transform_up_with_subqueries(|node| {
-        let LogicalPlan::Sort(mut sort) = node else { return Ok(Transformed::no(node)) };
-        for key in &mut sort.expr {
-            match key.expr.get_type(sort.input.schema()) {
-                Ok(ty) if ty == LONG => key.expr = value_of.call(vec![key.expr.clone()]),
-                Ok(DataType::Interval(_)) => return refuse("sorting by an interval"),
-                _ => {}
+/// Sorts and groups them by their values alone. Keys become plain bytes, which `check` lets pass.
+pub fn compare_by_value(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let keys = |args: &[ColumnarValue]| {
+        let keys = expression::canonical(&ColumnarValue::values_to_arrays(args)?[0]);
+        Ok(ColumnarValue::Array(Arc::new(long_numeric::to_bytes(keys.as_binary()))))
+    };
+    let value_of = create_udf("value of", vec![LONG], DataType::Binary, Volatility::Immutable, Arc::new(keys));
+    let compared = plan.transform_up_with_subqueries(|node| {
+        let schema = merge_schema(&node.inputs());
+        let is_long =
+            |key: &Expr| !matches!(key, Expr::GroupingSet(_)) && key.get_type(&schema).is_ok_and(|it| it == LONG);
+        let by_value = |key: &mut Expr| {
+            if is_long(key) {
+                *key = value_of.call(vec![key.clone()]);
             }
+        };
+        let group = |input: &Arc<LogicalPlan>, keys: &[Expr], calls: &[Expr]| {
+            // The least of its equal values stands for a group, and goes back to where the key was.
+            let mut values = keys.to_vec();
+            values.iter_mut().for_each(by_value);
+            let chosen = keys.iter().enumerate().filter(|(_, key)| is_long(key));
+            let chosen = chosen.map(|(at, key)| min(key.clone()).alias(format!("long key {at}")));
+            let grouped = Aggregate::try_new(input.clone(), values, calls.iter().cloned().chain(chosen).collect())?;
+            let columns = grouped.schema.columns().into_iter().zip(node.schema().iter()).enumerate();
+            let columns = columns.map(|(at, (column, (table, field)))| match keys.get(at).is_some_and(is_long) {
+                true => ident(format!("long key {at}")).alias_qualified(table.cloned(), field.name()),
+                false => Expr::Column(column),
+            });
+            let shown = Projection::try_new(columns.collect(), Arc::new(LogicalPlan::Aggregate(grouped)))?;
+            Ok(Transformed::yes(LogicalPlan::Projection(shown)))
+        };
+        match &node {
+            LogicalPlan::Sort(sort) => {
+                if sort.expr.iter().any(|key| matches!(key.expr.get_type(&schema), Ok(DataType::Interval(_)))) {
+                    return refuse("sorting by an interval");
+                }
+                let mut sort = sort.clone();
+                sort.expr.iter_mut().for_each(|key| by_value(&mut key.expr));
+                Ok(Transformed::yes(LogicalPlan::Sort(sort)))
+            }
+            LogicalPlan::Aggregate(Aggregate { input, group_expr, aggr_expr, .. })
+                if group_expr.iter().any(is_long) =>
+            {
+                group(input, group_expr, aggr_expr)
+            }
+            LogicalPlan::Distinct(Distinct::All(input)) if schema.fields().iter().any(|it| *it.data_type() == LONG) => {
+                group(input, &input.schema().columns().into_iter().map(Expr::Column).collect::<Vec<_>>(), &[])
+            }
+            LogicalPlan::Window(window) => {
+                let mut window = window.clone();
+                for call in &mut window.window_expr {
+                    let name = call.schema_name().to_string();
+                    let Expr::WindowFunction(mut own) = call.clone().unalias() else { continue };
+                    let (partition, order) = (&mut own.params.partition_by, &mut own.params.order_by);
+                    let mut keys: Vec<_> =
+                        partition.iter_mut().chain(order.iter_mut().map(|key| &mut key.expr)).collect();
+                    if keys.iter().any(|key| is_long(key)) && !measures_keys(&own.params.window_frame) {
+                        keys.drain(..).for_each(by_value);
+                        *call = Expr::WindowFunction(own).alias(name);
+                    }
+                }
+                Ok(Transformed::yes(LogicalPlan::Window(window)))
+            }
+            _ => Ok(Transformed::no(node.clone())),
         }
-        Ok(Transformed::yes(LogicalPlan::Sort(sort)))
     });
-    Ok(sorted?.data)
+    Ok(compared?.data)
+}
+
+/// Whether it is a RANGE with a distance.
+fn measures_keys(frame: &WindowFrame) -> bool {
+    let is_distance = |end: &WindowFrameBound| !end.is_unbounded() && *end != WindowFrameBound::CurrentRow;
+    frame.units == WindowFrameUnits::Range && (is_distance(&frame.start_bound) || is_distance(&frame.end_bound))
 }
 
 /// DataFusion's `sum`, which also takes them.

@@ -54,6 +54,7 @@ pub struct Planner<'a> {
 impl<'a> Planner<'a> {
     pub fn new(library: &'a Library, inventory: Inventory) -> model::Result<Self> {
         let environment = Arc::new(Environment {
+            decimals: false,
             now: inventory.now,
             statement_start: inventory.statement_start,
             literal_clock: None,
@@ -85,8 +86,8 @@ impl<'a> Planner<'a> {
         let plan = self.logical(query, reach)?;
         refusals::check_types(&plan)?;
         let plan = numerics::unite(plan, &self.environment)?;
+        let plan = numerics::compare_by_value(plan)?;
         numerics::check(&plan)?;
-        let plan = numerics::sort_by_value(plan)?;
         // Until now the columns of a UNION have had the types of its first branch.
         let plan = TypeCoercion::new().analyze(plan, self.state.config_options())?;
         self.state.create_physical_plan(&subqueries::runnable(plan, self.state)?).await

@@ -123,6 +123,7 @@ impl Binder<'_> {
             }
             Named::System(mut table) => {
                 let fields = fields_for(&table.columns);
+                self.note_declared(fields.iter().map(|field| field.column));
                 table.rows.iter_mut().for_each(|row| row.truncate(fields.len()));
                 let columns = fields.iter().map(|field| field.column).collect();
                 self.labelled(Logical::Values { columns, rows: table.rows }, fields, label, alias)?

@@ -3,7 +3,7 @@
 use expression::Coercion;
 use itertools::Itertools;
 use model::{
-    Column, Error, Expr, Function, Result, SqlState, Type,
+    Error, Expr, Result, SqlState, Type,
     logical::{JoinKind, Logical},
 };
 use sqlparser::ast::{self, JoinConstraint};
@@ -12,6 +12,7 @@ use super::{
     Binder, RowOrder, fail,
     from::Relation,
     scope::{self, Clause, Field, Scope},
+    stored_types::declared_type,
 };
 use crate::{
     lower::{Scale, tree},
@@ -81,7 +82,7 @@ impl Binder<'_> {
         let common = self.using(&names, [&left.scope, &right.scope], &mut on)?;
         // As in PostgreSQL, a side that needs no cast is preferred. It shows where equal values print differently.
         let shows_right = |(_, [ours, theirs]): &Common| match ours.ty() {
-            Type::LongNumeric => !self.is_plain_numeric(&left.plan, ours) && self.is_plain_numeric(&right.plan, theirs),
+            Type::LongNumeric => !self.is_plain_numeric(ours) && self.is_plain_numeric(theirs),
             _ => !matches!(ours, Expr::Column(_)) && matches!(theirs, Expr::Column(_)),
         };
         let shows_right = common.iter().map(shows_right).collect_vec();
@@ -95,11 +96,14 @@ impl Binder<'_> {
         let sources: Vec<_> = merged.collect();
         let mut merged = self.builder.compute(&mut plan, sources.clone());
         // A merged numeric has a declared scale only if both sides declare it, and so neither was cast.
-        for (column, (name, sides)) in merged.iter_mut().zip(&common).filter(|(column, _)| column.ty.is_numeric()) {
+        for (column, (_, sides)) in merged.iter_mut().zip(&common).filter(|(column, _)| column.ty.is_numeric()) {
             let is_declared = sides.iter().all(|side| self.scale_of(side) == Some(Scale::Declared));
-            let mut output = [(name.clone(), Expr::from(*column))];
-            self.note_scales(&mut plan, &mut output, vec![is_declared.then_some(Scale::Declared)]);
-            *column = output[0].1.columns()[0];
+            // The side's own column can still be named, and keeps what it declares.
+            if !is_declared && self.scale_of(&(*column).into()).is_some() {
+                let own = std::mem::replace(column, self.builder.twin(*column));
+                plan = tree::map(plan, vec![(*column, own.into())]);
+            }
+            self.builder.note_scale(*column, is_declared.then_some(Scale::Declared));
         }
         sources.iter().zip(&merged).for_each(|(source, &column)| self.pass_on_precision(source, column));
         scope.fields.retain(|field| !names.contains(&field.name));
@@ -113,33 +117,8 @@ impl Binder<'_> {
     }
 
     /// Whether the column that `key` reads is a numeric with no declared scale to PostgreSQL, as a computed one is.
-    fn is_plain_numeric(&self, plan: &Logical, key: &Expr) -> bool {
-        key.columns()
-            .into_iter()
-            .any(|it| it.ty == Type::LongNumeric || it.ty.is_numeric() && self.is_computed(plan, it))
-    }
-
-    /// A cast declares a scale, and so does not count.
-    fn is_computed(&self, plan: &Logical, column: Column) -> bool {
-        model::interrupt::poll();
-        match plan {
-            Logical::Map { input, exprs } if let Some((_, expr)) = exprs.iter().find(|it| it.0 == column) => match expr
-            {
-                Expr::Column(source) => self.is_computed(input, *source),
-                Expr::Call { function: Function::Cast, .. } => false,
-                _ => true,
-            },
-            Logical::Shared { index, columns } => columns
-                .iter()
-                .any(|&(source, own)| own == column && self.is_computed(self.builder.shared_plan(*index), source)),
-            Logical::Union { inputs, columns } if let Some(at) = columns.iter().position(|it| *it == column) => {
-                inputs.first().is_some_and(|(input, own)| self.is_computed(input, own[at]))
-            }
-            Logical::Values { columns, .. } => columns.contains(&column),
-            Logical::Aggregate { calls, .. } if calls.iter().any(|call| call.output == column) => true,
-            Logical::Window { window, .. } if window.calls.iter().any(|call| call.output == column) => true,
-            _ => plan.inputs().into_iter().any(|input| self.is_computed(input, column)),
-        }
+    fn is_plain_numeric(&self, key: &Expr) -> bool {
+        key.columns().into_iter().any(|it| declared_type(it.ty, self.scale_of(&it.into())) == Type::LongNumeric)
     }
 
     /// Adds the equalities of a USING to `on`.

@@ -5,6 +5,7 @@ mod alter;
 mod columns_of;
 mod comparison;
 mod constant_keys;
+mod decimals;
 mod deferred;
 mod definition;
 mod drop;
@@ -65,6 +66,8 @@ struct Binder<'a> {
     environment: Environment,
     parameters: parameters::Inference<'a>,
     builder: Builder,
+    /// Whether the query's outputs become the columns of a table.
+    makes_table: bool,
     /// The SELECTs that enclose what is being bound, outermost first.
     blocks: Vec<scope::Block>,
     /// The WITH queries that are visible, outermost first.
@@ -103,6 +106,7 @@ impl<'a> Binder<'a> {
             environment: environment.clone(),
             parameters: parameters::Inference::new(parameters),
             builder: Builder::default(),
+            makes_table: false,
             blocks: Vec::new(),
             ctes: Vec::new(),
             mentions: Vec::new(),

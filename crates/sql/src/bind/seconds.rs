@@ -15,7 +15,7 @@ impl Binder<'_> {
         let item = unnested(item);
         let picks = matches!(item, ast::Expr::Case { .. } | ast::Expr::Subquery(_))
             || ["coalesce", "nullif", "greatest", "least"].iter().any(|name| plain_call(item, name).is_some());
-        self.builder.scales.is_some()
+        self.makes_table
             && picks
             && matches!(bound.ty(), Type::Timestamp | Type::TimestampTz | Type::Interval)
             && (self.reads_rounded_time(bound) || is_always_rounded(item))
@@ -27,9 +27,9 @@ impl Binder<'_> {
 
     /// Notes that `column` has a precision if something that `source` reads has one.
     pub fn pass_on_precision(&mut self, source: &Expr, column: model::Column) {
-        if self.builder.scales.is_some() && self.reads_rounded_time(source) {
-            let is_time = matches!(column.ty, Type::Timestamp | Type::TimestampTz | Type::Interval);
-            self.builder.note_scale(column, is_time.then_some(Scale::Seconds));
+        let is_time = matches!(column.ty, Type::Timestamp | Type::TimestampTz | Type::Interval);
+        if self.makes_table && is_time && self.reads_rounded_time(source) {
+            self.builder.note_scale(column, Some(Scale::Seconds));
         }
     }
 }

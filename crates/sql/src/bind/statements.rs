@@ -11,8 +11,11 @@ use model::{
 use sqlparser::ast;
 
 use super::{
-    Binder, Rows, fail,
+    Binder, Rows,
+    decimals::decimal_types,
+    fail,
     scope::{Clause, Scope},
+    stored_types::declared_type,
 };
 use crate::{
     Statement,
@@ -25,8 +28,14 @@ impl Binder<'_> {
     pub fn statement(&mut self, syntax: &Syntax) -> Result<Statement> {
         match syntax {
             Syntax::Query(query) => {
-                let (query, names) = self.query(query).and_then(|rows| self.finish(rows))?;
-                Ok(Statement::Query { query, names })
+                let rows = self.query(query)?;
+                let scales = rows.outputs.iter().map(|(_, output)| self.scale_of(output)).collect_vec();
+                let (query, names) = self.finish(rows)?;
+                let types = match self.environment.decimals {
+                    true => decimal_types(&query),
+                    false => query.output.iter().zip(scales).map(|(it, scale)| declared_type(it.ty, scale)).collect(),
+                };
+                Ok(Statement::Query { query, columns: names.into_iter().zip(types).collect() })
             }
             Syntax::Insert { table, columns, source } => self.insert(self.table(table)?, columns.as_deref(), source),
             Syntax::Modify(modify) => self.modify(modify),

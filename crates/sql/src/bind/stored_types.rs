@@ -1,8 +1,10 @@
-//! The types that CREATE TABLE AS gives to numerics.
+//! Which numerics have a declared scale.
 //!
 //! Many numeric expressions have a fixed scale here, but in PostgreSQL only a declared column, a cast to `numeric(p, s)`,
-//! or a choice among such hands one on to a new table.
+//! or a choice among such is described with one, and hands it on to a view or a new table.
 //! Any other column keeps all that is written to it later, so ours must not round either.
+
+use std::collections::HashMap;
 
 use expression::Coercion;
 use itertools::{Itertools, izip};
@@ -22,7 +24,7 @@ impl Binder<'_> {
             ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => self.scale_of(bound),
             ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
                 match cast_type(data_type).ok()? {
-                    (_, Some(..6)) => Some(Scale::Seconds),
+                    (_, Some(..6)) => self.makes_table.then_some(Scale::Seconds),
                     (ty, _) => (ty != Type::LongNumeric && ty == bound.ty()).then_some(Scale::Declared),
                 }
             }
@@ -33,7 +35,7 @@ impl Binder<'_> {
 
     /// Whether `item` chooses among numerics that are all declared alike. No cast has then come between it and them.
     fn picks_declared_numeric(&self, item: &ast::Expr, bound: &Expr) -> bool {
-        if self.builder.scales.is_none() || !matches!(bound.ty(), Type::Numeric(_)) {
+        if !matches!(bound.ty(), Type::Numeric(_)) {
             return false;
         }
         let called = |name| plain_call(unnested(item), name);
@@ -50,7 +52,7 @@ impl Binder<'_> {
                     _ => None,
                 });
                 let first = firsts.skip(1).take(3).find(|first| first.ty() == bound.ty());
-                return first.is_some_and(|first| self.is_declared(written[0], first));
+                return self.is_declared(written[0], first.unwrap_or(bound));
             }
             (_, Expr::Call { args, .. }) => {
                 ["coalesce", "greatest", "least"].into_iter().filter_map(called).flatten().zip(args).collect()
@@ -67,38 +69,40 @@ impl Binder<'_> {
 
     pub fn scale_of(&self, output: &Expr) -> Option<Scale> {
         let Expr::Column(column) = output else { return None };
-        self.builder.scales.as_ref()?.get(column).copied()
+        self.builder.scales.get(column).copied()
     }
 
-    /// Notes the `scales` of a query's outputs. `x` and `+x` are one column, so an output may need a copy.
+    /// Notes the `scales` of a query's outputs, which are all that can be named of it from here on.
+    /// `x` and `+x` are one column, so the second of them needs a copy.
     pub fn note_scales(&mut self, plan: &mut Logical, outputs: &mut [(String, Expr)], scales: Vec<Option<Scale>>) {
-        let mut copies = Vec::new();
+        let (mut noted, mut copies) = (HashMap::new(), Vec::new());
         for ((name, output), scale) in izip!(outputs, scales) {
-            if self.builder.scales.is_some()
-                && matches!(output.ty(), Type::Numeric(_) | Type::Timestamp | Type::TimestampTz | Type::Interval)
-                && self.scale_of(output) != scale
-            {
-                let copy = self.builder.names.column(&*name, output.ty());
-                self.builder.note_scale(copy, scale);
-                copies.push((copy, std::mem::replace(output, copy.into())));
+            let Expr::Column(mut column) = *output else { continue };
+            let matters = matches!(column.ty, Type::Numeric(_))
+                || self.makes_table && matches!(column.ty, Type::Timestamp | Type::TimestampTz | Type::Interval);
+            if matters && *noted.entry(column).or_insert(scale) != scale {
+                column = self.builder.names.column(&*name, column.ty);
+                copies.push((column, std::mem::replace(output, column.into())));
             }
+            self.builder.note_scale(column, scale.filter(|_| matters));
         }
         *plan = tree::map(tree::take(plan), copies);
     }
 
     pub fn note_declared(&mut self, columns: impl Iterator<Item = Column>) {
-        columns.for_each(|column| self.builder.note_scale(column, Some(Scale::Declared)));
+        let numerics = columns.filter(|column| matches!(column.ty, Type::Numeric(_)));
+        numerics.for_each(|column| self.builder.note_scale(column, Some(Scale::Declared)));
     }
 
     /// The query of a CREATE TABLE AS, with its outputs in the types of the new columns.
     pub fn query_to_store(&mut self, query: &ast::Query) -> Result<Rows> {
-        self.builder.scales = Some(Default::default());
+        self.makes_table = true;
         let mut rows = self.query(query)?;
         if rows.outputs.iter().any(|(_, it)| self.scale_of(it) == Some(Scale::Seconds)) {
             return Err(Error::unsupported("a column with a precision of seconds")
                 .with_hint("Cast the rounded value once more, as in x::timestamp(0)::timestamp."));
         }
-        let types = rows.outputs.iter().map(|(_, it)| stored_type(it.ty(), self.scale_of(it))).collect_vec();
+        let types = rows.outputs.iter().map(|(_, it)| declared_type(it.ty(), self.scale_of(it))).collect_vec();
         for ((_, output), ty) in izip!(&mut rows.outputs, types) {
             *output = self.cast(output.clone(), ty, Coercion::Assignment)?;
         }
@@ -106,6 +110,7 @@ impl Binder<'_> {
     }
 }
 
-fn stored_type(ty: Type, scale: Option<Scale>) -> Type {
+/// The type that PostgreSQL says a column has.
+pub fn declared_type(ty: Type, scale: Option<Scale>) -> Type {
     if ty.is_numeric() && scale != Some(Scale::Declared) { Type::LongNumeric } else { ty }
 }

@@ -30,10 +30,8 @@ impl Binder<'_> {
             let scale = |(text, row): (&ast::Parens<Vec<ast::Expr>>, &Vec<Expr>)| {
                 self.written_scale(&text.content[at], &row[at]).filter(|&it| it == Scale::Seconds || row[at].ty() == ty)
             };
-            if self.builder.scales.is_some() {
-                let shared = izip!(written, &rows).map(scale).all_equal_value().ok().flatten();
-                self.builder.note_scale(columns[at], shared);
-            }
+            let shared = izip!(written, &rows).map(scale).all_equal_value().ok().flatten();
+            self.builder.note_scale(columns[at], shared);
         }
         // The planner drops the rows' numbers unless something depends on their order.
         let number = (rows.len() > 1).then(|| self.builder.names.column("row number", Type::BigInt));

@@ -11,6 +11,7 @@ use super::{
     relations::Named,
     scope::Field,
     statements::{check_unique, rename_outputs},
+    stored_types::declared_type,
 };
 use crate::{
     Parameters, Statement,
@@ -45,10 +46,22 @@ impl Binder<'_> {
         binder.environment = Environment { now, statement_start: now, time_zone, literal_clock, ..binder.environment };
         let mut rows = binder.query(query)?;
         rename_outputs(&mut rows, listed)?;
-        let column = |field: Field| TableColumn { name: field.name, ty: field.column.ty, not_null: false };
-        let columns = binder.fields(rows)?.1.into_iter().map(column).collect_vec();
+        let scales = rows.outputs.iter().map(|(_, output)| binder.scale_of(output)).collect_vec();
+        let fields = binder.fields(rows)?.1;
+        let column = |(field, scale): (&Field, _)| TableColumn {
+            name: field.name.clone(),
+            ty: declared_type(field.column.ty, scale),
+            not_null: false,
+        };
+        let columns = fields.iter().zip(scales).map(column).collect_vec();
         check_unique(columns.iter().map(|column| &column.name))?;
-        if or_replace && matches!(self.find(&name), Some(Named::View(old)) if !columns.starts_with(&old.columns)) {
+        // Earlier builds recorded a computed numeric with its fixed scale.
+        let keeps = |(at, old): (usize, &TableColumn)| {
+            columns.get(at).is_some_and(|new| new.name == old.name && [new.ty, fields[at].column.ty].contains(&old.ty))
+        };
+        if or_replace
+            && matches!(self.find(&name), Some(Named::View(old)) if !old.columns.iter().enumerate().all(keeps))
+        {
             return fail(SqlState::INVALID_TABLE_DEFINITION, "cannot drop, rename or retype the columns of a view");
         }
         let sql = match listed.iter().map(|name| quote_name(name)).join(", ") {

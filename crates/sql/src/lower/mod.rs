@@ -33,8 +33,7 @@ pub struct Builder {
     pub names: Names,
     shared: Vec<sharing::Shared>,
     relations: usize,
-    /// Kept only for a query that makes a table.
-    pub scales: Option<HashMap<Column, Scale>>,
+    pub scales: HashMap<Column, Scale>,
 }
 
 /// What the user wrote of a numeric column's scale.
@@ -59,14 +58,15 @@ impl Builder {
     /// A new column with the same name and type.
     pub fn twin(&mut self, column: Column) -> Column {
         let twin = self.names.column(self.names.of(column).to_owned(), column.ty);
-        self.note_scale(twin, self.scales.as_ref().and_then(|scales| scales.get(&column).copied()));
+        self.note_scale(twin, self.scales.get(&column).copied());
         twin
     }
 
     pub fn note_scale(&mut self, column: Column, scale: Option<Scale>) {
-        if let (Some(scales), Some(scale)) = (&mut self.scales, scale) {
-            scales.insert(column, scale);
-        }
+        match scale {
+            Some(scale) => self.scales.insert(column, scale),
+            None => self.scales.remove(&column),
+        };
     }
 
     pub fn describe(&self, expr: &Expr) -> String {

@@ -44,10 +44,6 @@ impl Builder {
         Ok(tree::filter(Logical::Shared { index: self.shared.len() - 1, columns }, condition))
     }
 
-    pub fn shared_plan(&self, index: usize) -> &Logical {
-        &self.shared[index].plan
-    }
-
     /// If `operator` calls a template: which, and with what outer columns.
     pub fn as_call(&self, operator: &Logical) -> Option<Call> {
         let Logical::Filter { input, condition: Expr::Call { args, .. } } = operator else { return None };
