@@ -5,8 +5,10 @@
 **Cause.** DataFusion sees their bytes, and would tell 1.5 from 1.50.
 
 **Fix.** It is given their keys, which equal values share, and the least of a group's values stands for it (`introspection/src/engine/numerics.rs`).
-Grouping sets, `DISTINCT ON`, `INTERSECT`, `EXCEPT`, and an aggregate's `DISTINCT` and `ORDER BY` are still refused.
+Window keys, grouping sets, `DISTINCT ON`, `INTERSECT`, `EXCEPT`, and an aggregate's `DISTINCT` and `ORDER BY` are still refused.
 
 **Test.** Seven queries in `tests/catalog_answers/queries.sql`.
 
 **Cost.** None.
+
+**Failed attempt.** The same rewrite of window keys failed, because DataFusion has no `RANGE` frame, which is the default, over bytes.

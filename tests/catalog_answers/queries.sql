@@ -44,7 +44,7 @@ SELECT count(*) FROM (SELECT DISTINCT CASE WHEN n > 2 THEN 1.5 ELSE 1.50 END FRO
 SELECT count(*) FROM c GROUP BY CASE WHEN n > 2 THEN 1.5 ELSE 1.50 END
 SELECT DISTINCT t, round(n / 3.0, 1) FROM c
 SELECT n / 2.0 FROM c UNION SELECT n / 4.0 + 100 FROM c
-SELECT name, rank() OVER (ORDER BY n / 3.0), count(*) OVER (PARTITION BY CASE WHEN n > 2 THEN 1.5 ELSE 1.50 END) FROM c
+SELECT name, rank() OVER (ORDER BY n / 3.0), count(*) OVER (PARTITION BY CASE WHEN n > 2 THEN 1.5 ELSE 1.50 END) FROM c -- refused
 SELECT stddev(n) FROM c -- refused
 SELECT sum(n::bigint) / count(*), sum(n::smallint), avg(n * 1.5), sum(n / 4.0), sum(n::real) FROM c
 SELECT '2024-01-31'::date + n, '2024-03-01'::date - '2024-02-01'::date, date '2024-01-31' + interval '1 month', extract(year FROM now()) > 2000 FROM c
@@ -141,7 +141,7 @@ SELECT x, x / 3, x::text FROM (SELECT n FROM c UNION ALL SELECT 1.50 UNION ALL S
 SELECT round(n % 2, n % 3) AS k, t, n FROM c ORDER BY k, t, n -- in order
 SELECT t, sum(n / 3.0), avg(coalesce(p, 0.5)), max(n / 7.0), sum(n / 3.0) FILTER (WHERE false) FROM c GROUP BY t
 SELECT n, t, sum(n / 3.0) OVER (PARTITION BY t ORDER BY n) FROM c
-SELECT count(*) FROM c GROUP BY round(n % 2, n % 3) -- refused
+SELECT count(*) FROM c GROUP BY round(n % 2, n % 3)
 SELECT count(DISTINCT round(n % 2, n % 3)) FROM c -- refused
 SELECT n FROM c WHERE n IN (SELECT n / 1.0 FROM c)
 SELECT * FROM (VALUES (1.5), (2)) v -- refused

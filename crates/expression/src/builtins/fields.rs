@@ -32,9 +32,9 @@ pub const ALL: &[Builtin] = &[
     extract!((unit: UnitName, time: Timestamp), of_timestamp(unit, time)?),
     extract!((unit: UnitName, time: Instant, zone: Zone), of_instant(unit, time, zone)?),
     extract!((unit: UnitName, span: Interval), with(unit, Type::Interval, |unit| of_interval(unit, span))?),
-    fallible!("date_part", (unit: UnitName, date: Date) -> Double, of_timestamp(unit, midnight(date))?.to_float()).failing(can_fail),
-    fallible!("date_part", (unit: UnitName, time: Timestamp) -> Double, of_timestamp(unit, time)?.to_float()).failing(can_fail),
-    fallible!("date_part", (unit: UnitName, time: Instant, zone: Zone) -> Double, of_instant(unit, time, zone)?.to_float())
+    fallible!("date_part", (unit: UnitName, date: Date) -> Double, as_float(unit, of_timestamp(unit, midnight(date))?)).failing(can_fail),
+    fallible!("date_part", (unit: UnitName, time: Timestamp) -> Double, as_float(unit, of_timestamp(unit, time)?)).failing(can_fail),
+    fallible!("date_part", (unit: UnitName, time: Instant, zone: Zone) -> Double, as_float(unit, of_instant(unit, time, zone)?))
         .failing(can_fail),
     fallible!("date_part", (unit: UnitName, span: Interval) -> Double,
         with(unit, Type::Interval, |unit| of_interval(unit, span))?.to_float()).failing(can_fail),
@@ -47,6 +47,11 @@ pub const ALL: &[Builtin] = &[
     fallible!("date_bin", (stride: Interval, time: Timestamp, origin: Timestamp) -> Timestamp, binned(stride, time, origin)?),
     fallible!("date_bin", (stride: Interval, time: Instant, origin: Instant) -> Instant, binned(stride, time, origin)?),
 ];
+
+/// PostgreSQL makes a double of an epoch's microseconds before it divides them, which rounds twice after the year 2255.
+fn as_float((_, unit): Name, field: Decimal) -> f64 {
+    if unit == Some(Unit::Epoch) { field.digits as f64 / SECOND_MICROS as f64 } else { field.to_float() }
+}
 
 fn constant_unit(args: &[Expr]) -> Option<Unit> {
     if let Expr::Literal(Value::Text(name), _) = &args[0] { Unit::parse(name) } else { None }

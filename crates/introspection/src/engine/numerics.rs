@@ -16,8 +16,7 @@ use datafusion::{
     functions_aggregate::expr_fn::min,
     logical_expr::{
         Accumulator, Aggregate, AggregateUDF, AggregateUDFImpl, ColumnarValue, Distinct, Expr, ExprSchemable,
-        LogicalPlan, Projection, Signature, Union, Volatility, WindowFrame, WindowFrameBound, WindowFrameUnits,
-        create_udf,
+        LogicalPlan, Projection, Signature, Union, Volatility, create_udf,
         function::{AccumulatorArgs, StateFieldsArgs},
         ident, lit,
         utils::merge_schema,
@@ -205,31 +204,10 @@ pub fn compare_by_value(plan: LogicalPlan) -> Result<LogicalPlan> {
             LogicalPlan::Distinct(Distinct::All(input)) if schema.fields().iter().any(|it| *it.data_type() == LONG) => {
                 group(input, &input.schema().columns().into_iter().map(Expr::Column).collect::<Vec<_>>(), &[])
             }
-            LogicalPlan::Window(window) => {
-                let mut window = window.clone();
-                for call in &mut window.window_expr {
-                    let name = call.schema_name().to_string();
-                    let Expr::WindowFunction(mut own) = call.clone().unalias() else { continue };
-                    let (partition, order) = (&mut own.params.partition_by, &mut own.params.order_by);
-                    let mut keys: Vec<_> =
-                        partition.iter_mut().chain(order.iter_mut().map(|key| &mut key.expr)).collect();
-                    if keys.iter().any(|key| is_long(key)) && !measures_keys(&own.params.window_frame) {
-                        keys.drain(..).for_each(by_value);
-                        *call = Expr::WindowFunction(own).alias(name);
-                    }
-                }
-                Ok(Transformed::yes(LogicalPlan::Window(window)))
-            }
             _ => Ok(Transformed::no(node.clone())),
         }
     });
     Ok(compared?.data)
-}
-
-/// Whether it is a RANGE with a distance.
-fn measures_keys(frame: &WindowFrame) -> bool {
-    let is_distance = |end: &WindowFrameBound| !end.is_unbounded() && *end != WindowFrameBound::CurrentRow;
-    frame.units == WindowFrameUnits::Range && (is_distance(&frame.start_bound) || is_distance(&frame.end_bound))
 }
 
 /// DataFusion's `sum`, which also takes them.
