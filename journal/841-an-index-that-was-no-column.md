@@ -4,7 +4,7 @@
 
 **Cause.** pandas stores an evenly spaced index as a range in the footer.
 
-**Fix.** If such an index has a name, the file is refused, and the error says how to write it. One without a name is only the rows' positions.
+**Fix.** If such an index has a name, the file is refused, and the error says how to write it. One without a name is only the rows' positions, and a file without rows loses nothing.
 
 **Test.** `test_parquet_that_would_lose_rows_or_a_column_is_refused` in `test_files.py`.
 

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_page_that_is_no_listing_does_not_end_one` in `test_files.py`.
 
-**Cost.** One more request for each folder. Two such answers in a row still pass for the end: the library does not show us the body.
+**Cost.** One more request for each folder. Two such answers in a row still passed for the end, so [848](848-pages-that-are-no-listing.md) replaced this fix.

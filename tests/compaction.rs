@@ -212,7 +212,8 @@ async fn files_go_once_no_snapshot_sees_them_and_no_write_may_commit_them() {
     })
     .await;
     assert_eq!(left.len(), 3 * of_each_write);
-    assert!(left.values().all(|&copies| copies >= 3), "{left:?}");
+    // A write may end with two copies if the other nodes stall, but none that it made may go.
+    assert!(left.iter().all(|(segment, &copies)| copies >= written[segment].min(3)), "{written:?} became {left:?}");
     assert_eq!(reader.row(TOTALS).await, "1000|1000|0");
     slow.run("COMMIT").await;
     assert_eq!(client.row("SELECT count(*), sum(v) FROM kept").await, "2000|1000");

@@ -258,19 +258,34 @@ def test_a_delta_table_whose_log_may_not_be_listed_is_refused(cluster, s3, tmp_p
         shardline(cluster, "load", "guarded", "s3://lake/guarded/sales.parquet", **guarded)
 
 
-def test_a_page_that_is_no_listing_does_not_end_one(cluster, s3):
-    client, aws = s3
+@pytest.mark.parametrize("flaw", ["error", "no_token"])
+def test_a_page_that_is_no_listing_does_not_end_one(cluster, s3, flaw):
+    (client, aws), table, asked = s3, f"paged_{flaw}", []
     for n in range(5):
-        client.put_object(Bucket="lake", Key=f"paged/{n}.csv", Body=f"id\n{n}\n")
+        client.put_object(Bucket="lake", Key=f"{table}/{n}.csv", Body=f"id\n{n}\n")
+    body = {
+        "error": b"<Error><Code>InternalError</Code></Error>",
+        "no_token": b"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+    }[flaw]
 
     def answer(request, send):
-        if "continuation-token" in request.path:
-            return 200, b"<Error><Code>InternalError</Code></Error>"
+        if "continuation-token" in request.path or "start-after" in request.path:
+            asked.append(request.path)
+            if len(asked) % 3:
+                return 200, body
         return send("&max-keys=2" if "list-type" in request.path else "")
 
     with gateway(aws, answer) as paged:
-        shardline(cluster, "load", "paged", "s3://lake/paged", "--create", **paged)
-    assert rows(cluster, "SELECT id FROM paged ORDER BY id") == [(n,) for n in range(5)]
+        shardline(cluster, "load", table, f"s3://lake/{table}", "--create", **paged)
+    assert rows(cluster, f"SELECT id FROM {table} ORDER BY id") == [(n,) for n in range(5)]
+
+
+def test_a_log_whose_listing_never_comes_is_not_taken_to_be_absent(cluster, s3):
+    client, aws = s3
+    client.put_object(Bucket="lake", Key="unanswered/a.csv", Body="id\n1\n")
+    with gateway(aws, lambda request, send: (200, b"<Error/>") if "_delta_log" in request.path else send()) as broken:
+        load = ["load", "unanswered", "s3://lake/unanswered/a.csv", "--create"]
+        assert "cannot tell whether" in shardline(cluster, *load, fails=True, **broken)
 
 
 def test_a_backup_knows_its_own_objects_when_answers_are_lost(start_cluster, s3):
@@ -307,7 +322,8 @@ def test_parquet_that_would_lose_rows_or_a_column_is_refused(cluster, tmp_path):
     frame.to_parquet(path)
     assert 'its index "id"' in shardline(cluster, "load", "whole", path, fails=True)
     frame.to_parquet(path, index=True)
-    shardline(cluster, "load", "whole", path)
+    frame[:0].to_parquet(tmp_path / "empty.parquet")
+    shardline(cluster, "load", "whole", tmp_path)
     assert rows(cluster, "SELECT * FROM whole ORDER BY id") == [(10, 7), (11, 8)]
 
 

@@ -189,7 +189,7 @@ fn has_stray_quotes(line: &[u8], delimiter: u8) -> bool {
 
 /// Blanks may stand between a quote and its delimiter.
 fn ends_field<'a>(mut bytes: impl Iterator<Item = &'a u8>, delimiter: u8) -> bool {
-    bytes.find(|&&byte| byte == delimiter || byte != b' ').is_none_or(|&byte| byte == delimiter)
+    bytes.find(|&&byte| byte == delimiter || !b" \t".contains(&byte)).is_none_or(|&byte| byte == delimiter)
 }
 
 #[cfg(test)]
@@ -198,7 +198,7 @@ mod tests {
 
     #[test]
     fn only_quotes_around_a_whole_field_may_join_lines() {
-        let sound = ["~a\nb~", "1,~a\nb~,2", "~~~a~~\n~~~,~~", "1, ~a\nb~ ,2", "x~y~z,~a\nb~,x~y~z", "~a\n~,~\nb~"];
+        let sound = ["~a\nb~", "1,~a\nb~,2", "~~~a~~\n~~~,~~", "1, ~a\nb~\t,2", "x~y~z,~a\nb~,x~y~z", "~a\n~,~\nb~"];
         let stray = ["12~ a\n5~ b", "1,12~\n2,5~", "1,~a\n2,5~ b", "~a~b~\n~", "1,~a\n2,~b~c~", "~a\nb~,1~\n2~"];
         for line in sound.iter().chain(&stray) {
             assert_eq!(has_stray_quotes(line.replace('~', "\"").as_bytes(), b','), stray.contains(line), "{line}");

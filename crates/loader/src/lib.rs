@@ -8,6 +8,7 @@ mod csv;
 mod definitions;
 mod export;
 mod infer;
+mod listings;
 mod load;
 mod local;
 mod manifest;

@@ -182,9 +182,10 @@ fn property<'a>(footer: &'a ParquetMetaData, key: &str) -> Option<&'a str> {
     footer.file_metadata().key_value_metadata()?.iter().find(|it| it.key == key)?.value.as_deref()
 }
 
-/// The name of an index of evenly spaced numbers, of which pandas stores only the ends.
+/// The name of an index of evenly spaced numbers, of which pandas stores only the ends. A file without rows loses nothing by that.
 fn range_index(footer: &ParquetMetaData) -> Option<String> {
-    let frame: serde_json::Value = serde_json::from_str(property(footer, "pandas")?).ok()?;
+    let text = property(footer, "pandas").filter(|_| footer.file_metadata().num_rows() > 0)?;
+    let frame: serde_json::Value = serde_json::from_str(text).ok()?;
     frame["index_columns"].as_array()?.iter().find_map(|index| index["name"].as_str()).map(String::from)
 }
 

@@ -18,7 +18,7 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, aws::Ama
 use tokio::{runtime::Handle, task::spawn_blocking};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{local, table_formats};
+use crate::{listings::CheckingConnector, local, table_formats};
 
 /// A request to S3 takes tens of milliseconds to begin, so each is large, and a few are under way at once.
 const REQUEST_BYTES: u64 = 4 << 20;
@@ -75,7 +75,8 @@ impl Location {
             let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
             // The library's HTTP client takes the process's provider. This fails only if there is one already.
             transport::crypto_provider().install_default().ok();
-            let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+            let mut builder =
+                AmazonS3Builder::from_env().with_bucket_name(bucket).with_http_connector(CheckingConnector);
             let endpoint = builder.get_config_value(&object_store::aws::AmazonS3ConfigKey::Endpoint);
             if endpoint.is_some_and(|url| url.starts_with("http://")) {
                 builder = builder.with_allow_http(true);
@@ -214,7 +215,8 @@ impl Location {
 
     /// Those below the folder, but for the empty ones that stand for folders.
     async fn objects(&self, store: &Arc<dyn ObjectStore>, path: &Path) -> Result<Vec<File>> {
-        let listed = list(store, path).await.with_context(|| format!("cannot list {self}"))?;
+        let listed: Vec<ObjectMeta> =
+            store.list(Some(path)).try_collect().await.with_context(|| format!("cannot list {self}"))?;
         let names = || listed.iter().map(|meta| meta.location.as_ref()[path.as_ref().len()..].trim_start_matches('/'));
         let folders: BTreeSet<_> =
             names().flat_map(|name| name.match_indices('/').map(|(at, _)| &name[..at])).collect();
@@ -237,21 +239,6 @@ impl Location {
         ensure!(is_empty, "{self} is not empty");
         Ok(())
     }
-}
-
-/// S3 may answer with 200 and a body that is no listing, which the library takes for an empty last page. So we ask
-/// once more for what follows.
-async fn list(store: &Arc<dyn ObjectStore>, folder: &Path) -> Result<Vec<ObjectMeta>> {
-    let mut listed: Vec<ObjectMeta> = store.list(Some(folder)).try_collect().await?;
-    while let Some(last) = listed.iter().map(|meta| &meta.location).max().cloned() {
-        let rest: Vec<_> = store.list_with_offset(Some(folder), &last).try_collect().await?;
-        let before = listed.len();
-        listed.extend(rest.into_iter().filter(|meta| meta.location > last));
-        if listed.len() == before {
-            break;
-        }
-    }
-    Ok(listed)
 }
 
 impl fmt::Display for Location {
