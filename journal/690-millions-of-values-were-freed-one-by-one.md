@@ -1,4 +1,6 @@
-# Millions of values were freed one by one (partly mended)
+# Millions of values were freed one by one (taken back)
+
+This change and its test were undone in [694](694-packed-groups-needed-the-disk.md).
 
 **How it showed.** As in [609](609-a-large-statement-stops-late.md). At 2.5 GiB, a node used 1.4 s of CPU time in the two seconds after the cancel of eight `max` of texts, and 0.18 s for eight of integers.
 

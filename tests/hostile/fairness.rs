@@ -172,8 +172,10 @@ async fn two_users_who_compute_leave_a_thread_for_a_third() {
         eventually("it runs", async || !running(&admin, user).await.is_empty()).await;
     }
     assert_eq!(ann.row("SELECT 1").await, "1");
+    let ids = [running(&admin, "hog").await, running(&admin, "boar").await].concat();
+    assert_eq!(ids.len(), 2, "the answer came only after one of them had ended");
 
-    for id in [running(&admin, "hog").await, running(&admin, "boar").await].concat() {
+    for id in ids {
         admin.run(&format!("CANCEL QUERY {id}")).await;
     }
     assert_eq!(ann.row("SELECT 1").await, "1");
@@ -233,6 +235,21 @@ async fn a_statement_that_gets_no_thread_hears_its_cancel_request_and_its_timeou
     assert_eq!(timed.state(ENDLESS).await, "57014");
     assert!(!running(&ann, "shardline").await.is_empty());
     busy.cancel_token().cancel_query(NoTls).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_short_text_that_is_slow_to_parse_waits_for_a_thread_and_times_out_unparsed() {
+    let cluster = Cluster::start_with(1, "--memory 2GiB --threads 1").await;
+    let (admin, sessions) = (cluster.connect(1).await, hog(&cluster, "hog", 2, "").await);
+    let (busy, timed) = (&sessions[0], &sessions[1]);
+    timed.run("SET statement_timeout = 1000").await;
+    drop(busy.simple_query_raw(&endless()).await.unwrap());
+    eventually("it runs", async || !running(&admin, "hog").await.is_empty()).await;
+    for level in ["(", "CASE ", "ARRAY["] {
+        // Parsing it would give another error.
+        let nested = format!("SELECT {},,", level.repeat(100));
+        eventually("it times out", async || timed.state(&nested).await == "57014").await;
+    }
 }
 
 #[cfg(target_os = "linux")]

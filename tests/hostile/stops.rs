@@ -34,3 +34,14 @@ async fn a_statement_that_holds_gigabytes_of_short_strings_stops_within_a_second
     sleep(Duration::from_secs(5)).await;
     known_bug::may_show("a node stops within a second of a cancel", cpu_ticks(&node) - ticks <= 100);
 }
+
+/// Setting groups aside early would shorten a stop. But keys that keep coming back would then take room for every row.
+#[tokio::test]
+async fn millions_of_short_strings_that_fit_into_memory_need_no_disk() {
+    let cluster = Cluster::start_with(1, "--memory 3GiB --threads 1 --spill 8MiB").await;
+    let rows = "SELECT i, i::text AS s FROM generate_series(1, 1200000) i";
+    let groups = list(8, ", ", |at| format!("max(s || {at}) AS m{at}"));
+    let all = list(8, " || ", |at| format!("m{at}"));
+    let sql = format!("SELECT count({all}) FROM (SELECT {groups} FROM ({rows}) t GROUP BY i % 600000) x");
+    assert_eq!(cluster.connect(1).await.row(&sql).await, "600000");
+}

@@ -17,9 +17,6 @@ const SMALL_PARTS_PER_SHARE: usize = 64;
 /// Batches that are gathered to be spilled together should still be in the processor's cache when they are cut up.
 const MOST_GATHERED_BYTES: usize = 2 << 20;
 
-/// Freeing this many takes about a seventh of a second, and nothing can interrupt it.
-const MOST_ALLOCATIONS: usize = 1 << 22;
-
 /// The sizes by which one operator works, fixed when it starts.
 #[derive(Clone, Debug)]
 pub struct Limits {
@@ -31,8 +28,6 @@ pub struct Limits {
     pub gathered_bytes: usize,
     /// What it may hold without asking, so that it can finish when every request is refused.
     pub floor_bytes: usize,
-    /// How many values one worker's table may hold that are each an allocation of their own.
-    pub most_allocations: usize,
 }
 
 impl Limits {
@@ -49,7 +44,6 @@ impl Limits {
             batch_bytes,
             gathered_bytes: (2 * part_bytes).min(MOST_GATHERED_BYTES),
             floor_bytes: part_bytes.clamp(LEAST_FLOOR_BYTES, 4 * BATCH_BYTES).min(limit_bytes),
-            most_allocations: MOST_ALLOCATIONS,
         }
     }
 

@@ -198,6 +198,25 @@ mod tests {
         }
     }
 
+    /// The tests on real processes show that the wait ends, and this one when.
+    #[test]
+    fn ten_seconds_of_waiting_win_memory_from_small_plans_or_beside_a_smaller_statement() {
+        let (mut state, waited) = (State::default(), Duration::from_secs(10));
+        let holder = |bytes, planned: usize| Holder {
+            user: "hog".into(),
+            bytes,
+            plan_bytes: Arc::new(planned.into()),
+            revoke: Box::new(|| ()),
+        };
+        state.holders.extend((1..=100).map(|id| (id, holder(0, 1))));
+        assert_eq!(std::iter::from_fn(|| state.take_unfair("ann", 20, waited, 100)).count(), 50);
+
+        state.holders = [(1, holder(40, 0))].into();
+        assert!(state.take_unfair("ann", 90, waited, 100).is_none());
+        assert!(state.look(2, "ann", 90, waited).is_overdue);
+        assert!(!state.look(3, "hog", 90, waited).is_overdue);
+    }
+
     #[test]
     fn a_waiter_that_never_fits_or_gets_no_thread_holds_up_no_other_user() {
         let mut state = State::default();

@@ -13,6 +13,9 @@ use crate::{Session, turns::in_turn};
 /// A text this short is parsed however late it is. It takes microseconds, and may be a ROLLBACK or a SET, which have no timeout.
 const ALWAYS_PARSED_BYTES: usize = 1024;
 
+/// Unless it has more spaces and signs than this. Each can open a level of a nest, and hundreds of levels take milliseconds.
+const ALWAYS_PARSED_SEPARATORS: usize = 64;
+
 impl Session {
     /// It applies to the next statement that is executed. Without it, a statement's time counts from its `parse`, or else
     /// from its start.
@@ -27,7 +30,8 @@ impl Session {
         text: &'a str,
     ) -> impl Future<Output = Result<(Vec<Parsed>, StatementMemory)>> + use<'a> {
         self.arrived.get_or_insert_with(Instant::now);
-        let is_short = text.len() <= ALWAYS_PARSED_BYTES;
+        let separators = text.matches(|it: char| !it.is_alphanumeric() && it != '_');
+        let is_short = text.len() <= ALWAYS_PARSED_BYTES && separators.count() <= ALWAYS_PARSED_SEPARATORS;
         let deadline = match is_short {
             true => self.settings.statement_timeout.map(|timeout| Instant::now() + timeout),
             false => self.times_out_at(),

@@ -125,7 +125,6 @@ struct Task {
     sharers: usize,
     /// States that wait to be merged: spilled ones, and those that the workers hand in at the end.
     partitions: Partitions,
-    /// Batches of states that were set aside before the end of the input, on disk or not.
     spills: AtomicUsize,
     /// Of the tables that the workers end with.
     final_groups: AtomicUsize,
@@ -158,7 +157,7 @@ impl Task {
                     let step_rows = (2 * limits.batch_bytes / table.group_bytes()).max(1);
                     for start in (0..batch.num_rows()).step_by(step_rows) {
                         let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
-                        if let Some(states) = self.set_aside(table::states_of_single_rows(spec, &rows)?, false)? {
+                        if let Some(states) = self.set_aside(table::states_of_single_rows(spec, &rows)?)? {
                             yield states;
                         }
                     }
@@ -170,13 +169,10 @@ impl Task {
                     let futile = table.groups() > table.rows() / 10 * 9;
                     let tried_enough = self.partial && futile && table.groups() >= TRIAL_GROUPS;
                     let full = tried_enough || !table.try_make_room(&rows)?;
-                    if (full || table.is_crowded()) && table.groups() > 1 && level.depth < MOST_LEVELS {
-                        // What stays in memory must lie in large blocks, also once it is cut into partitions.
-                        let may_stay = !full && !self.partial;
-                        let parts = if may_stay { level.partitions } else { 1 };
-                        rows_to_pass = if futile && !may_stay { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
-                        for states in std::mem::replace(&mut table, new_table()).into_states(parts) {
-                            if let Some(states) = self.set_aside(states?, may_stay)? {
+                    if full && table.groups() > 1 && level.depth < MOST_LEVELS {
+                        rows_to_pass = if futile { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
+                        for states in std::mem::replace(&mut table, new_table()).into_states() {
+                            if let Some(states) = self.set_aside(states?)? {
                                 yield states;
                             }
                             yield_if_due().await;
@@ -196,7 +192,7 @@ impl Task {
             }
             let (spilled, final_groups) = (self.spills.load(Relaxed) > 0, self.final_groups.load(Relaxed));
             let complete = !spilled && table.groups() == final_groups;
-            for states in table.into_states(1) {
+            for states in table.into_states() {
                 let states = states?;
                 if complete {
                     yield states;
@@ -228,17 +224,13 @@ impl Task {
         })
     }
 
-    /// Gets states out of the table: by spilling them, or in a partial aggregation by returning them for delivery.
-    /// Those that `may_stay` in memory do so if there is room.
-    fn set_aside(&self, states: RecordBatch, may_stay: bool) -> Result<Option<RecordBatch>> {
+    /// Gets states out of memory: by spilling them, or in a partial aggregation by returning them for delivery.
+    fn set_aside(&self, states: RecordBatch) -> Result<Option<RecordBatch>> {
         if self.partial {
             return Ok(Some(states));
         }
         self.spills.fetch_add(1, Relaxed);
-        let assigned = self.assign(&states);
-        if !(may_stay && self.partitions.try_keep(&states, &assigned)?) {
-            self.partitions.spill(&states, &assigned, self.level.partitions)?;
-        }
+        self.partitions.spill(&states, &self.assign(&states), self.level.partitions)?;
         Ok(None)
     }
 

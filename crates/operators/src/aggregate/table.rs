@@ -71,12 +71,6 @@ impl<'a> Table<'a> {
         self.keys.group_bytes() + self.accumulators.iter().map(|accumulators| accumulators.group_bytes()).sum::<usize>()
     }
 
-    /// Whether a larger table would take too long to free when its statement is stopped.
-    pub fn is_crowded(&self) -> bool {
-        let on_heap = self.accumulators.iter().filter(|accumulators| accumulators.uses_heap()).count();
-        self.groups() * on_heap >= self.limits.most_allocations
-    }
-
     fn held_bytes(&self) -> usize {
         self.keys.held_bytes() + self.accumulators.iter().map(|accumulators| accumulators.held_bytes()).sum::<usize>()
     }
@@ -153,28 +147,25 @@ impl<'a> Table<'a> {
         self.accumulators.iter_mut().for_each(|accumulators| accumulators.resize(1));
     }
 
-    /// In batches of `parts` times the usual size.
-    pub fn into_states(mut self, parts: usize) -> impl Iterator<Item = Result<RecordBatch>> + Send {
-        let (batch_rows, batch_bytes) = (parts * self.limits.batch_rows, parts * self.limits.batch_bytes);
-        let limits = Limits { batch_rows, batch_bytes, ..self.limits.clone() };
+    pub fn into_states(mut self) -> impl Iterator<Item = Result<RecordBatch>> + Send {
         self.keys.free_index();
         self.budget.resize(self.held_bytes());
         let (schema, mut start) = (self.spec.states_schema(), 0);
         std::iter::from_fn(move || {
-            let groups = start..start + self.fitting_groups(start, &limits);
+            let groups = start..start + self.fitting_groups(start);
             start = groups.end;
             (!groups.is_empty()).then(|| self.states(&schema, groups))
         })
     }
 
-    fn fitting_groups(&self, start: usize, limits: &Limits) -> usize {
+    fn fitting_groups(&self, start: usize) -> usize {
         let fixed_bytes = self.group_bytes() - Buckets::ENTRY_BYTES;
         let varies = self.keys.varies() || self.accumulators.iter().any(|accumulators| accumulators.uses_heap());
         let bytes_of = |group| {
             let heap_bytes = self.accumulators.iter().map(|accumulators| accumulators.heap_bytes(group));
             fixed_bytes + self.keys.varying_bytes(group) + heap_bytes.sum::<usize>()
         };
-        fitting_rows(start..self.groups(), if varies { usize::MAX } else { fixed_bytes }, bytes_of, limits)
+        fitting_rows(start..self.groups(), if varies { usize::MAX } else { fixed_bytes }, bytes_of, self.limits)
     }
 
     fn states(&self, schema: &SchemaRef, groups: Range<usize>) -> Result<RecordBatch> {

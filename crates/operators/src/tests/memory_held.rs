@@ -149,21 +149,3 @@ fn a_window_over_one_huge_partition() {
     };
     assert_bounded(&plan(Operator::Window(window), [&all[..2]], &all), || vec![rows(ROWS, 100, scattered)], ROWS);
 }
-
-#[test]
-fn a_crowded_table_packs_its_groups_and_keeps_them_in_memory() {
-    let [key, text, _, output] = columns();
-    let calls = vec![AggregateCall { function: Aggregate::Max, args: vec![text], order: Vec::new(), output }];
-    let aggregation = Operator::Aggregate(Aggregation { keys: vec![key], calls, partial: false });
-    let plan = plan(aggregation, [&[key, text][..]], &[key, output]);
-    let [packed, loose] = [ROWS / 20, usize::MAX].map(|most_allocations| {
-        let account = Governor::new(1 << 30, std::env::temp_dir()).unwrap().account();
-        let limits = Limits { most_allocations, ..Limits::new(&Context { account: account.clone(), workers: 1 }) };
-        let outputs = crate::run_within(&plan, vec![rows(ROWS, 8, scattered)], &limits, ProbeFilter::default());
-        let count = crate::merge(outputs.unwrap()).try_fold(0, async |rows, batch| Ok(rows + batch.num_rows()));
-        assert_eq!(tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(count), Ok(ROWS));
-        account
-    });
-    assert!(2 * packed.peak_bytes() < loose.peak_bytes());
-    assert!(packed.spilled_bytes() < packed.peak_bytes() as u64 / 8);
-}

@@ -162,7 +162,6 @@ impl Case {
                 batch_bytes,
                 gathered_bytes,
                 floor_bytes: 3000,
-                most_allocations: self.pick(&[20, usize::MAX]),
             };
             let inputs = inputs.iter().map(|input| self.streams(input, workers)).collect();
             let outputs = crate::run_within(plan, inputs, &limits, ProbeFilter::default()).unwrap();
