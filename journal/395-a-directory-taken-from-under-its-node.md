@@ -13,7 +13,7 @@ A `shards` that was deleted cannot come back, so that one is still made again.
 
 **Tests.** `identity::a_node_whose_directory_is_unmounted_or_replaced_confirms_nothing_that_it_loses` and `identity::a_node_whose_segments_are_moved_away_is_unwell_until_they_are_back`;
 `a_sweep_deletes_nothing_from_a_directory_that_has_taken_the_place_of_its_own` in `shards`; `a_directory_that_is_deleted_is_made_again_but_no_other_with_files_is_taken_for_it` in `storage`.
-The guard of the identity has none.
+`an_identity_is_not_saved_over_another_nodes` in `catalog`.
 
-**Cost.** Two `stat` calls for each sync of a voter, and four for each segment. Not measured. A node whose whole directory is deleted stays unwell until it is restarted.
+**Cost.** Two `stat` calls for each sync of a voter, and four for each segment. Not measured. A node whose whole directory is deleted stays unwell until it is restarted, and so does one on overlayfs whose `shards` was in the lower layer and is deleted.
 A copy that is put in place is still an old disk: it lacks what was confirmed between the copying and the exchange.

@@ -339,6 +339,12 @@ impl Catalog {
         self.node.follower.mirror.lock().present(shard)
     }
 
+    /// `kept_segments`, each with whether it is a replicated table's. They are in the order of that, their table and their id.
+    pub fn kept_segments_in_order(&self, shard: ShardId) -> impl Iterator<Item = (bool, Segment)> + use<> {
+        let listed = self.node.follower.mirror.lock().present_by_manifest(shard);
+        listed.map(|(manifest, segment)| (manifest == ManifestId::Replicated, segment))
+    }
+
     /// Those of `kept_segments` that this node is not known to hold. The others cost no time.
     pub fn unheld_segments(&self, shard: ShardId) -> impl Iterator<Item = Segment> + use<> {
         self.node.follower.mirror.lock().unheld(shard)

@@ -101,3 +101,17 @@ impl fmt::Display for Badge {
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_identity_is_not_saved_over_another_nodes() {
+        let dir = tempfile::tempdir().unwrap();
+        let [theirs, ours] = [1, 2].map(|token| Identity { token, ..Identity::default() });
+        theirs.save(dir.path()).and_then(|()| theirs.save(dir.path())).unwrap();
+        assert!(ours.save(dir.path()).is_err());
+        assert_eq!(Identity::load(dir.path()).unwrap().unwrap().token, theirs.token);
+    }
+}

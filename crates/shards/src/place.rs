@@ -64,8 +64,8 @@ pub(crate) fn fingerprint(segment: &Segment) -> Fingerprint {
     Fingerprint { bytes: segment.bytes, checksum: segment.checksum }
 }
 
-/// Whether it is a replicated table's.
-pub(crate) fn is_replicated(segment: &Segment) -> bool {
+/// True of every replicated table's, and of another only if all of its keys have one particular hash.
+pub(crate) fn may_be_replicated(segment: &Segment) -> bool {
     let home = Snapshot::home_hash(segment.table);
     segment.hashes == (home, home)
 }

@@ -12,19 +12,14 @@ use memory::TheNode;
 use model::{Error, Replica, Result, SqlState};
 use tokio::time::sleep;
 
-use crate::{
-    Shards,
-    place::{FileId, is_replicated},
-    repair::batches,
-    throttle::Pace,
-};
+use crate::{Shards, place::FileId, repair::batches, throttle::Pace};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// Says how far the scrub has come, so that a restart does not set it back. If it cannot be read, a pass begins.
 const BOOKMARK_FILE: &str = "scrub";
 
-/// A segment's place in a pass: the start of its shard, and then its place among `Catalog::kept_segments`.
+/// A segment's place in a pass: the start of its shard, and then its place among `Catalog::kept_segments_in_order`.
 type Position = [u64; 6];
 
 enum Bookmark {
@@ -58,7 +53,7 @@ impl Shards {
         }
     }
 
-    async fn check_contents(&self, after: &mut Position, pace: Pace) -> Result<()> {
+    pub(crate) async fn check_contents(&self, after: &mut Position, pace: Pace) -> Result<()> {
         let catalog = &self.0.catalog;
         let next_replica = |start| {
             let latest = catalog.latest();
@@ -66,10 +61,10 @@ impl Shards {
             next.map(|(shard, replica)| (shard.id, shard.start, replica))
         };
         while let Some((shard, start, replica)) = next_replica(after[0]) {
-            for segment in catalog.kept_segments(shard).filter(|segment| segment.holders.contains(&replica)) {
+            let ours = catalog.kept_segments_in_order(shard).filter(|(_, segment)| segment.holders.contains(&replica));
+            for (is_replicated, segment) in ours {
                 let (table, id) = (segment.table.0.into(), segment.id);
-                let position =
-                    [start, is_replicated(&segment).into(), table, id.intent.0, id.writer.0.into(), id.number];
+                let position = [start, is_replicated.into(), table, id.intent.0, id.writer.0.into(), id.number];
                 if position > *after {
                     self.check(FileId::in_replica(&segment, replica), &segment).await?;
                     *after = position;

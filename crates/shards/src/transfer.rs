@@ -23,7 +23,7 @@ use transport::{Channel, Service};
 use crate::{
     Shards,
     cut::Cut,
-    place::{FileId, Place, fingerprint, is_replicated},
+    place::{FileId, Place, fingerprint, may_be_replicated},
     release::Release,
     throttle::Pace,
 };
@@ -260,7 +260,7 @@ impl Shards {
 
     /// The last resort for a replicated table's segment, which every node may have.
     async fn fetch_from_caches(&self, segment: &Segment, pace: Pace) -> Option<NewFile> {
-        if !is_replicated(segment) {
+        if !may_be_replicated(segment) {
             return None;
         }
         let latest = self.0.catalog.latest();

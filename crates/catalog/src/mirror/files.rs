@@ -62,15 +62,20 @@ fn unheld_key(shard: ShardId, table: TableId, id: SegmentId) -> Vec<u8> {
 impl Mirror {
     /// The shard's segments that have not been removed, if this node follows it.
     pub fn present(&self, shard: ShardId) -> impl Iterator<Item = Segment> + use<> {
+        self.present_by_manifest(shard).map(|(_, segment)| segment)
+    }
+
+    /// The same, each with the manifest that lists it.
+    pub fn present_by_manifest(&self, shard: ShardId) -> impl Iterator<Item = (ManifestId, Segment)> + use<> {
         let (store, version) = (self.store.clone(), self.version());
         let followed =
             ManifestId::holding(shard).map(|manifest| self.manifests.contains(&manifest).then_some(manifest));
         let of_manifest = move |manifest: ManifestId| {
             in_batches(store.clone(), Space::Listing.key([manifest.number()]), |_, it| Ok(it))
+                .filter(move |listing: &Listing| listing.added <= version && listing.segment.shard == shard)
+                .map(move |listing| (manifest, listing.segment))
         };
-        let listings = followed.into_iter().flatten().flat_map(of_manifest);
-        let is_wanted = move |listing: &Listing| listing.added <= version && listing.segment.shard == shard;
-        listings.filter(is_wanted).map(|listing| listing.segment)
+        followed.into_iter().flatten().flat_map(of_manifest)
     }
 
     /// Those of `present` that this node is not known to hold.

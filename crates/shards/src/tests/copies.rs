@@ -311,14 +311,28 @@ async fn a_write_whose_majority_finishes_no_copy_goes_to_stand_ins_or_fails() {
         cluster.answer_probes();
         let holders = cluster.load(0, 0..1000).await.remove(0).holders;
         holders[1..].iter().for_each(|it| cluster.answer_only_probes(cluster.position(it.node), Duration::MAX));
-        let write = cluster.write(cluster.position(holders[0].node), rows(0..1000, 1));
-        // In ticks, so that a stall of this process does not count.
+        let (node, account) = (&cluster.nodes[cluster.position(holders[0].node)], cluster.governor.account());
+        let (intent, pin) = (node.0.catalog.begin_write().await.unwrap(), node.0.catalog.pin().await.unwrap());
+        let write = node.write(pin.snapshot(), &cluster.table, intent.id(), rows(0..1000, 1), &account);
+        // In ticks, and without the catalog's syncs, so that no stall of this process or its disk counts.
         let limit = if nodes == 3 { timeouts::PROMISED_ERROR - Duration::from_secs(1) } else { GIVE_UP_AFTER };
         let written = timeouts::timeout_in_ticks(limit, write).await.unwrap();
         assert!(written.as_ref().err().is_none_or(|error| error.is_overdue));
-        written.map(|(_, written)| written.segments[0].holders.len()).map_err(|error| error.state)
+        written.map(|written| written.segments[0].holders.len()).map_err(|error| error.state)
     };
     assert_eq!(tokio::join!(write_among(3), write_among(5)), (Err(SqlState::NODE_UNAVAILABLE), Ok(3)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_fails_in_time_although_its_stand_ins_finish_no_copy_either() {
+    let cluster = Cluster::start(4, Distribution::Replicated).await;
+    cluster.answer_probes();
+    let writer = cluster.position(cluster.load(0, 0..1000).await[0].holders[0].node);
+    (0..4).filter(|&node| node != writer).for_each(|node| cluster.answer_only_probes(node, Duration::MAX));
+    let written = tokio::time::timeout(timeouts::PROMISED_ERROR, cluster.write(writer, rows(0..1000, 1))).await;
+    assert!(!matches!(written, Ok(Ok(_))));
+    // It does not show if a stall makes the stand-in look silent.
+    crate::known_bug::may_show("a write that no node finishes fails within 30 seconds", written.is_ok());
 }
 
 /// The others are listed for the segment, but what they have is damaged. The file of the one that leaves is sound.

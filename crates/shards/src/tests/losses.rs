@@ -218,3 +218,15 @@ async fn a_refused_commit_that_is_stopped_for_any_reason_can_never_take_effect()
     assert_eq!(node.0.catalog.commit(&intent, duplicate).await.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
     cluster.assert_holds(0, 0..0).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_scrub_reads_on_after_a_row_whose_key_has_the_hash_of_a_replicated_table() {
+    let cluster = Cluster::start(1, hashed()).await;
+    let key = (u64::from(cluster.table.id.0) ^ 0x9e37_79b9_7f4a_7c15 ^ 0x2545_f491_4f6c_dd1d) as i64;
+    let (odd, home) = (cluster.load(0, key..key + 1).await.remove(0), catalog::Snapshot::home_hash(cluster.table.id));
+    assert_eq!(odd.hashes, (home, home));
+    let later = cluster.load(0, 0..1000).await.into_iter().find(|it| it.shard == odd.shard).unwrap();
+    fs::write(cluster.path(&later, later.holders[0]), vec![0; later.bytes as usize]).unwrap();
+    cluster.nodes[0].check_contents(&mut Default::default(), Pace::Full).await.unwrap();
+    assert_eq!(Vec::from_iter(cluster.nodes[0].0.catalog.unheld_segments(odd.shard).map(|it| it.id)), [later.id]);
+}
