@@ -134,7 +134,9 @@ async fn a_timeout_counts_the_wait_for_a_thread_and_not_the_wait_for_the_client(
         client.ask(&[TIMEOUT]).await;
     }
     in_transaction.ask(&[b"QBEGIN\0"]).await;
-    late.0.write_all(&framed(b"P\0SELECT 1\0\0\0")).await.unwrap();
+    // It must be parsed before the thread is taken. A Flush, unlike a Sync, does not start its time anew.
+    late.0.write_all(&[framed(b"P\0SELECT 1\0\0\0"), framed(b"H")].concat()).await.unwrap();
+    while late.reply().await.unwrap().0 != b'1' {}
     let (hog, sql) = (cluster.connect(1).await, endless());
     let others = async {
         until_running(&observer).await;
@@ -147,7 +149,7 @@ async fn a_timeout_counts_the_wait_for_a_thread_and_not_the_wait_for_the_client(
     assert_eq!(early.ask(&[]).await, "E:57014 Z:I");
     assert_eq!(early.ask(&[b"QSELECT 1\0"]).await, "T D:1 C:SELECT 1 Z:I");
     assert_eq!(in_transaction.ask(&[]).await, "C:ROLLBACK Z:I");
-    assert_eq!(late.ask(&[BIND, EXECUTE, SYNC]).await, "1 2 D:1 C:SELECT 1 Z:I");
+    assert_eq!(late.ask(&[BIND, EXECUTE, SYNC]).await, "2 D:1 C:SELECT 1 Z:I");
 }
 
 #[tokio::test]
