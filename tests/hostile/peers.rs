@@ -22,6 +22,9 @@ const LAST_MESSAGE: u64 = 4;
 const ONE_WAY: u64 = 9;
 const PING: u64 = 11;
 
+/// The kind and channel of the frame that goes before a node's first.
+const LINEAGE: u8 = 2 << 4 | 13;
+
 /// Raft, the catalog, joining and heartbeats are left out: there, garbage that happens to parse is a member's order.
 const SERVICES: [u8; 4] = [3, 4, 6, 7];
 
@@ -77,6 +80,13 @@ fn numbered(before: u32, frames: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
     bytes
 }
 
+async fn skip_lineage(stream: &mut TcpStream) -> std::io::Result<usize> {
+    let mut header = [0; 3];
+    stream.read_exact(&mut header).await?;
+    assert_eq!(header[0], LINEAGE);
+    stream.read_exact(&mut vec![0; usize::from(header[1]) + size_of::<u32>()]).await
+}
+
 fn call(channel: u64, service: u8, message: &[u8]) -> Vec<Vec<u8>> {
     let parts = message.chunks(32 << 10).map(|part| frame(PART, channel, part)).collect();
     [vec![frame(OPEN, channel, &[service])], parts, vec![frame(LAST_MESSAGE, channel, &[])]].concat()
@@ -94,6 +104,7 @@ async fn strangers_are_never_answered_and_keep_no_node_out() {
     let (address, ping) = (target.cluster.node(1).listen, frame(PING, 0, &[]));
     let mut stream = proven(&target.cluster, false).await;
     stream.write_all(&ping).await.unwrap();
+    skip_lineage(&mut stream).await.unwrap();
     assert_eq!(stream.read_u8().await.unwrap(), PING as u8 + 1);
 
     let attempts =
@@ -144,8 +155,13 @@ async fn a_member_that_has_gone_mad_harms_no_other() {
         let (parts, mut window) = (vec![frame(PART, 0, &[1; 32 << 10]); 4], [0; 11]);
         for round in 0..1600 {
             stream.write_all(&numbered(1 + 4 * round, parts.clone())).await.ok();
-            if !matches!(tokio::time::timeout(Duration::from_secs(1), stream.read_exact(&mut window)).await, Ok(Ok(_)))
-            {
+            let answer = async {
+                if round == 0 {
+                    skip_lineage(&mut stream).await?;
+                }
+                stream.read_exact(&mut window).await
+            };
+            if !matches!(tokio::time::timeout(Duration::from_secs(1), answer).await, Ok(Ok(_))) {
                 break;
             }
         }
