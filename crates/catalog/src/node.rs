@@ -134,6 +134,8 @@ impl CatalogNode {
         self.report(&identity, &self.seeds).await?;
         self.directory.distrust_hearsay();
         self.directory.follow(&self.follower.latest());
+        // The identity may name a join that an operator has given up since, and that id will be given again.
+        self.transport.set_lineage(self.cluster, self.follower.latest().lineage().clone());
         if std::mem::take(&mut identity.founding) {
             identity.save(&dir)?;
             self.is_founding.send_replace(false);

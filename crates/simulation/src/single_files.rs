@@ -101,6 +101,34 @@ fn a_node_whose_catalog_folder_alone_is_old_stops_until_the_commits_are_given_up
     });
 }
 
+/// The identities still say who got the id 3, which the catalog has forgotten and gives again.
+#[test]
+fn nodes_that_have_given_up_a_join_accept_the_next_node_with_its_id() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 2);
+        create(&mut cluster, 1, "v");
+        let old = [1, 2].map(|machine| (machine, cluster.copy_disk(machine)));
+        let third = cluster.add_machine();
+        cluster.start(third);
+        cluster.await_all_up();
+        cluster.run_for(SETTLE / 10);
+        cluster.machines().into_iter().for_each(|machine| cluster.kill(machine));
+        for (machine, old) in old {
+            let file = cluster.voter_file(machine);
+            crate::disk::put_back(&old.join("catalog/voter.redb"), &file);
+            fs::remove_file(file.with_file_name("memo")).unwrap();
+            cluster.start(machine);
+        }
+        cluster.run_for(SETTLE / 10);
+        cluster.write_off(1, third);
+        cluster.await_all_up();
+        cluster.wipe(third);
+        cluster.start(third);
+        all_have(&mut cluster, "v");
+        assert!(cluster.machines().into_iter().all(|machine| cluster.exits(machine).is_empty()));
+    });
+}
+
 /// The word may reach only some of the voters. In the end the one that was written off returns after all.
 #[test]
 fn power_cuts_around_an_operators_word_lose_no_commit_that_a_running_voter_has() {

@@ -54,7 +54,7 @@ impl Transport {
         self.0.incarnations.descent.lock().1.clone()
     }
 
-    /// Call it once, before the node speaks for its cluster.
+    /// Call it before the node speaks for its cluster, and again once it has caught up.
     pub fn set_lineage(&self, cluster: u128, lineage: Lineage) {
         *self.0.incarnations.descent.lock() = (fold(cluster), lineage);
     }
