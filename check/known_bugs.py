@@ -8,12 +8,12 @@ PREFIX = "known bug: "
 class Bug(NamedTuple):
     verdict: str
     fault: str  # It must have hit the client's own node.
-    longest_s: float  # For the last statement of the operation.
+    outlasts_s: float  # How long after the fault's end the operation's last statement may end.
 
 
 BUGS = [
-    Bug("late error", "starved", 40),
-    Bug("late error", "starved_leader", 40),
+    Bug("late error", "starved", 30),
+    Bug("late error", "starved_leader", 30),
 ]
 
 
@@ -22,7 +22,7 @@ def explain(verdict, event, faults):
     return any(
         (bug.verdict, bug.fault) == (verdict, fault["kind"])
         and event.get("node") in fault["nodes"]
-        and all(last["end"] - last["start"] <= bug.longest_s for last in event["statements"][-1:])
+        and all(last["end"] - fault["undone"] <= bug.outlasts_s for last in event["statements"][-1:])
         for bug in BUGS
         for fault in faults
     )

@@ -83,8 +83,9 @@ class Verdicts(unittest.TestCase):
         self.expect("known bug: late error", fault("starved", "n2"), *SERVED, late)
         self.expect("late error", fault("starved", "n2"), *SERVED, {**late, "node": "n1"})
         self.expect("late error", fault("kill", "n2"), late)
-        later = operation("user", 1, [{"sql": ""}], "failed", 41, node="n2")
-        self.expect("late error", fault("starved", "n2"), *SERVED, later)
+        for verdict, seconds in [("known bug: late error", 55), ("late error", 81)]:
+            later = operation("user", 1, [{"sql": ""}], "failed", seconds, node="n2")
+            self.expect(verdict, fault("starved", "n2"), *SERVED, later)
 
 
 class Schedule(unittest.TestCase):

@@ -1,7 +1,11 @@
 //! A call on a file holds its thread while the disk hangs, but must not hold a statement. Each fault lasts to the end.
 #![cfg(target_os = "linux")]
 
-use std::{fs, pin::pin};
+use std::{
+    fs,
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use futures::{
@@ -14,6 +18,9 @@ use crate::{
     harness::{Cluster, patiently, refusal},
     memory::numbers,
 };
+
+/// What the documents promise for an error. A node whose sync hangs gives it after about 17 seconds.
+const ERROR_WITHIN: Duration = Duration::from_secs(30);
 
 /// Of 100 KB each, these are more than a node keeps in memory.
 const VIEWS: usize = 100;
@@ -104,8 +111,10 @@ async fn a_write_whose_own_sync_hangs_gets_an_error() {
         client.run("BEGIN; INSERT INTO w VALUES (1)").await;
         hang(&cluster, 1, marker);
         let last = if state == SqlState::SYSTEM_ERROR { "INSERT INTO w VALUES (2)" } else { "COMMIT" };
+        let sent = Instant::now();
         let error = refusal(patiently(client.simple_query(last)).await);
         assert_eq!(*error.code(), state, "{error}");
+        assert!(sent.elapsed() <= ERROR_WITHIN, "it came after {:?}", sent.elapsed());
 
         fs::remove_file(cluster.node(1).data.join(marker)).unwrap();
         client.run("ROLLBACK").await;
@@ -127,11 +136,13 @@ async fn a_node_on_which_one_sync_hangs_is_found_unwell_and_left_out() {
         client.run("CREATE TABLE w (k bigint)").await;
         hang(&cluster, node, marker);
         // On a slow machine the verdict may come too late for this one.
-        let _ = patiently(client.simple_query("INSERT INTO w SELECT * FROM generate_series(1, 1000)")).await;
+        let first = patiently(client.simple_query("INSERT INTO w SELECT * FROM generate_series(1, 1000)")).await;
+        let rows: &[&str] = if first.is_ok() { &["1000"] } else { &["0", "1000"] };
         let is_unwell = format!("SELECT state <> 'up' FROM shardline.nodes WHERE node = 'n{node}'");
         patiently(async { while client.row(&is_unwell).await != "t" {} }).await;
         patiently(client.run("INSERT INTO w SELECT -i FROM generate_series(1, 1000) i")).await;
         assert_eq!(client.row("SELECT count(*) FROM w WHERE k < 0").await, "1000");
+        assert!(rows.contains(&&*client.row("SELECT count(*) FROM w WHERE k > 0").await));
     };
     join_all([(2, "shards/syncs-hang"), (1, "catalog/syncs-hang")].map(write)).await;
 }

@@ -1,8 +1,9 @@
-//! A leader of the catalog that still works, but slowly. None of its probes stalls, and nobody finds it silent.
+//! A leader of the catalog that still works, but slowly. It gets no verdict, and nobody finds it silent.
 
 use std::time::Duration;
 
-use timeouts::{PROMISED_AVOIDANCE, PROMISED_DELAY};
+use rand::Rng;
+use timeouts::{PROMISED_AVOIDANCE, PROMISED_DELAY, PROMISED_ERROR};
 
 use crate::{history::History, known_bug, runner::Runner, scenarios::Scene};
 
@@ -29,5 +30,39 @@ fn a_leader_that_is_slow_is_replaced() {
             reply.get().is_some_and(|(ended, outcome)| outcome.is_ok() && *ended <= due)
         });
         known_bug::may_show("statements go around a slow leader within 10 seconds", were_prompt);
+    });
+}
+
+/// It runs for 2 ms in every 700. Each of the others stands still for half of the time, in stops of 100 ms or a few times that.
+#[test]
+fn a_leader_that_is_starved_among_overloaded_peers_is_replaced() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let Scene { mut cluster, mut history } = Scene::new(seed, root, 5);
+        let (struck, others, mut sent) = (cluster.now() + PROMISED_AVOIDANCE, cluster.machines_but(&[1]), Vec::new());
+        while cluster.now() < struck + PROMISED_ERROR {
+            let is_starved = cluster.now() >= struck;
+            if is_starved && cluster.now() < struck + PROMISED_AVOIDANCE {
+                let send = [History::read, History::write][sent.len() / 4 % 2];
+                sent.push((cluster.now(), send(&mut history, &mut cluster, others[sent.len() % 4])));
+            }
+            cluster.set_paused(1, is_starved);
+            for _ in 0..7 {
+                for &machine in &others {
+                    let is_stopped = cluster.random.random_bool(0.5);
+                    cluster.set_paused(machine, is_stopped);
+                }
+                cluster.run_for(Duration::from_millis(100));
+            }
+            cluster.machines().into_iter().for_each(|machine| cluster.set_paused(machine, false));
+            cluster.run_for(Duration::from_millis(2));
+        }
+        cluster.run_for(PROMISED_ERROR);
+        history.check();
+        let ends = sent.iter().map(|(sent, reply)| reply.get().unwrap_or_else(|| panic!("no answer since {sent:?}")).0);
+        let latest = ends.max().unwrap() - struck;
+        cluster.note(format_args!("statements were held up until {latest:.2?} after the fault"));
+        let has_succeeded = sent.iter().all(|(_, reply)| reply.get().is_some_and(|(_, outcome)| outcome.is_ok()));
+        let were_prompt = has_succeeded && latest <= PROMISED_AVOIDANCE + PROMISED_DELAY;
+        known_bug::may_show("statements go around a starved leader within 10 seconds under overload", were_prompt);
     });
 }

@@ -84,7 +84,10 @@ impl Progress {
         let answers = [answers, &Vec::from_iter(unheard.into_iter().map(|node| (node, starved.clone())))].concat();
         for (node, readings) in take(&mut self.pending) {
             let peers = || answers.iter().filter(|(peer, _)| *peer != node).flat_map(|(_, readings)| readings);
-            let mut symptoms = readings.iter().filter_map(|reading| Some((reading, reading.symptom()?)));
+            // On a disk that stands still every sync waits. Peers that have none under way may be no better off.
+            let disk_stalls = readings.iter().any(|reading| reading.resource == Resource::Disk && reading.is_stalled);
+            let compared = readings.iter().filter(|reading| !disk_stalls || reading.resource != Resource::Syncs);
+            let mut symptoms = compared.filter_map(|reading| Some((reading, reading.symptom()?)));
             if let Some((_, ailment)) = symptoms.find(|(reading, _)| stands_out(reading, peers())) {
                 tracing::warn!(%node, "statements will avoid a node that is unwell: {ailment}");
                 self.unwell.insert(node, Unwell { ailment, since: now, last_heard: now });

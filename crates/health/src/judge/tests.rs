@@ -211,6 +211,21 @@ fn when_most_disks_are_as_slow_no_node_is_unwell() {
 }
 
 #[test]
+fn when_all_disks_stand_still_the_node_that_has_a_sync_under_way_is_not_blamed() {
+    let vitals = |waits: [u64; 2]| {
+        let readings = waits.map(Duration::from_secs).map(|wait| disk(wait, Some(wait)).remove(0));
+        let [disk, syncs] = readings;
+        vec![disk, Reading { resource: Resource::Syncs, ..syncs }]
+    };
+    for (disks_wait, is_blamed) in [(17, false), (0, true)] {
+        let mut progress = progress::Progress::default();
+        progress.hear(NodeId(0), vitals([disks_wait, 17]), Duration::ZERO);
+        progress.surveyed(&[1, 2].map(|peer| (NodeId(peer), vitals([disks_wait, 0]))), Duration::ZERO);
+        assert_eq!(progress.unwell().count(), usize::from(is_blamed));
+    }
+}
+
+#[test]
 fn the_slower_its_peers_the_longer_a_node_is_given() {
     let mut court = Court::new(5, 1);
     court.disk_waits = (0..5).map(|node| (NodeId(node), Duration::from_secs(3))).collect();
