@@ -18,4 +18,5 @@ At six seconds it turns its own clients away. The other rules are as they were.
 
 **Still open.** While the host took half of all CPU time, a leader with 2 ms in every 0.7 s kept its office for some 20 seconds, and statements waited 30. It gave no verdict on itself; its successor did.
 The peers may have been late too, or it may have been too slow to survey them. That build also had the checks of [732](732-rings-and-stars-again.md).
-The simulation's `sluggish::a_leader_that_is_starved_among_overloaded_peers_is_replaced` makes that fault, and may fail. In 24 seeds it did not: what was sent in the first 10 seconds had ended by the 13th.
+The simulation's `sluggish::a_leader_that_is_starved_among_overloaded_peers_is_replaced` makes that fault, and is expected to fail.
+With peers that stand still for three quarters of the time, what was sent in the first 10 seconds had ended after 18, partly for the peers' own slowness. With half of the time it was at most 13, in 24 seeds.

@@ -33,10 +33,10 @@ fn a_leader_that_is_slow_is_replaced() {
     });
 }
 
-/// It runs for 2 ms in every 700. Each of the others stands still for half of the time, in stops of 100 ms or a few times that.
+/// It runs for 2 ms in every 700. Each of the others stands still for three quarters of the time, in stops of 100 to 700 ms.
 #[test]
 fn a_leader_that_is_starved_among_overloaded_peers_is_replaced() {
-    Runner::new(0..4).expect_no_failure(|seed, root| {
+    Runner::new(11..12).expect_no_failure(|seed, root| {
         let Scene { mut cluster, mut history } = Scene::new(seed, root, 5);
         let (struck, others, mut sent) = (cluster.now() + PROMISED_AVOIDANCE, cluster.machines_but(&[1]), Vec::new());
         while cluster.now() < struck + PROMISED_ERROR {
@@ -48,7 +48,7 @@ fn a_leader_that_is_starved_among_overloaded_peers_is_replaced() {
             cluster.set_paused(1, is_starved);
             for _ in 0..7 {
                 for &machine in &others {
-                    let is_stopped = cluster.random.random_bool(0.5);
+                    let is_stopped = cluster.random.random_bool(0.75);
                     cluster.set_paused(machine, is_stopped);
                 }
                 cluster.run_for(Duration::from_millis(100));
