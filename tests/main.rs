@@ -28,6 +28,7 @@ mod identity;
 mod known_answers;
 #[allow(dead_code)]
 mod known_bug;
+mod known_oddities;
 mod large_catalog;
 mod launcher;
 mod memory;

@@ -158,6 +158,16 @@ def test_averages_quotients_and_roundings_are_decimals_that_drop_no_digit(cursor
     assert rows(cursor, "SELECT (max(price) / 3e12)::text FROM t") == [("0.00000000000033333333333333333333",)]
 
 
+@flight_only
+@pytest.mark.xfail(strict=True, reason="a known bug: they do not fit in a decimal(38,24)")
+@pytest.mark.parametrize(
+    "output, value",
+    [("avg(g * 1000000000000000)", "2e15"), ("0.15 * (min(g) / 30000.0)", "0.00000499999999999999999995")],
+)
+def test_very_large_and_very_small_quotients_arrive(cursor, output, value):
+    assert Decimal(rows(cursor, f"SELECT {output} FROM generate_series(1, 3) g")[0][0]) == Decimal(value)
+
+
 def test_ingest_in_each_mode(cursor):
     table = pa.table({"id": [1, 2], 'Odd "name"': ["a", None], "at": [datetime(2024, 1, 1, 1, 1, 1, 1), None]})
     with pytest.raises(Error, match="does not exist"):
