@@ -79,8 +79,10 @@ async fn voters_whose_syncs_are_slow_elect_a_leader() {
     let markers = [1, 2, 3].map(|node| cluster.node(node).data.join("catalog/syncs-crawl"));
     markers.iter().for_each(|marker| std::fs::write(marker, "").unwrap());
     cluster.kill([leader]).await;
-    let is_served = async || client.simple_query("SELECT count(*) FROM shardline.tables").await.is_ok();
-    known_bug::may_show("voters whose syncs take a second elect a leader", is_served().await);
-    markers.iter().for_each(|marker| std::fs::remove_file(marker).unwrap());
-    eventually("they do once their disks are fast again", is_served).await;
+    let succeeds = async |sql| client.simple_query(sql).await.is_ok();
+    let killed = std::time::Instant::now();
+    eventually("a read succeeds", async || succeeds("SELECT count(*) FROM shardline.tables").await).await;
+    let waited = killed.elapsed();
+    known_bug::may_show(&format!("a leader is replaced within 5 seconds ({waited:.0?})"), waited.as_secs() < 5);
+    eventually("a write succeeds", async || succeeds("CREATE OR REPLACE VIEW v AS SELECT 1").await).await;
 }

@@ -39,25 +39,28 @@ async fn a_rolling_restart_fails_no_statement_on_other_nodes() {
 async fn open_work_ends_while_new_work_goes_around_the_node() {
     let cluster = Cluster::start_with(4, "--memory 256MiB --threads 2 --grace 100").await;
     let shop = Shop::open(&cluster).await;
-    let (loader, other) = (cluster.connect(1).await, cluster.connect(2).await);
-    let (_idle, idle) = tokio_postgres::connect(&cluster.node(1).dsn, tokio_postgres::NoTls).await.unwrap();
+    let node = leader(&cluster).await;
+    let next = node % 4 + 1;
+    let (loader, other) = (cluster.connect(node).await, cluster.connect(next).await);
+    let (_idle, idle) = tokio_postgres::connect(&cluster.node(node).dsn, tokio_postgres::NoTls).await.unwrap();
     let load = shop.begin_load(&loader).await.unwrap();
 
-    cluster.signal(1, SIGTERM);
+    cluster.signal(node, SIGTERM);
     assert_eq!(refusal(patiently(idle).await).code().code(), "57P01");
     let plan = async || other.rows("EXPLAIN ANALYZE SELECT count(*) FROM orders").await.join("\n");
     eventually("queries avoid the node", async || plan().await.contains("Gather: 3 -> 1")).await;
-    assert!(Client::connect(&cluster.node(1).dsn).await.is_err());
-    // The founder has led the catalog. It still runs and is heard, so no election would replace it.
-    eventually("it has handed over", async || leader(&cluster).await != 1).await;
+    assert!(Client::connect(&cluster.node(node).dsn).await.is_err());
+    // It still runs and is heard, so no election would replace it.
+    eventually("it has handed over", async || leader(&cluster).await != node).await;
     load.finish(&loader).await.unwrap();
 
-    eventually("the node has stopped", async || log(&cluster, 1).contains(" stopped")).await;
-    let down = "SELECT state FROM shardline.nodes WHERE node = 'n1'";
+    eventually("the node has stopped", async || log(&cluster, node).contains(" stopped")).await;
+    let down = &format!("SELECT state FROM shardline.nodes WHERE node = 'n{node}'");
     eventually("it is down", async || shop.try_check(&other).await.is_ok() && other.row(down).await == "down").await;
     let used_again = eventually("queries use it again", async || plan().await.contains("Gather: 4 -> 1"));
-    tokio::join!(cluster.launcher("restart --node n1"), used_again);
-    assert!(!log(&cluster, 2).contains("an attempt failed"));
+    let restart = format!("restart --node n{node}");
+    tokio::join!(cluster.launcher(&restart), used_again);
+    assert!(!log(&cluster, next).contains("an attempt failed"));
 }
 
 /// Drivers report what they have read at ReadyForQuery, and an error before that as the statement's.

@@ -15,6 +15,7 @@ use redb::{
 };
 
 use super::{
+    backoff::Backoff,
     file::CheckedFile,
     log::{LOG, Log, MARKS},
 };
@@ -38,6 +39,7 @@ const OWNER: &str = "owner";
 pub struct Disk {
     database: Arc<Database>,
     pub file: CheckedFile,
+    pub backoff: Backoff,
     /// Whether a commit may be on this disk alone.
     is_alone: Arc<AtomicBool>,
 }
@@ -51,7 +53,7 @@ impl Disk {
             DatabaseError::Storage(error) if is_damage(&error) => io::Error::new(io::ErrorKind::InvalidData, error),
             other => io::Error::other(other),
         })?;
-        let disk = Self { database: Arc::new(database), file, is_alone: Arc::default() };
+        let disk = Self { database: Arc::new(database), file, backoff: Backoff::default(), is_alone: Arc::default() };
         CATALOG.check(disk.format()?, path.display()).map_err(io::Error::other)?;
         disk.write(Durability::Immediate, |transaction| {
             transaction.open_table(FORMAT)?.insert((), u64::from(CATALOG.version))?;

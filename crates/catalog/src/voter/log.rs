@@ -11,6 +11,7 @@ use openraft::{
 };
 use redb::{Durability, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use super::{
     LogEntry, LogId, Types, Vote,
@@ -130,8 +131,10 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        let vote = model::encode(vote);
-        self.write(move |transaction| Ok(transaction.open_table(MARKS)?.insert(VOTE, &vote[..]).map(drop)?)).await
+        let (vote, began) = (model::encode(vote), Instant::now());
+        self.write(move |transaction| Ok(transaction.open_table(MARKS)?.insert(VOTE, &vote[..]).map(drop)?)).await?;
+        self.0.backoff.note_vote_written(began.elapsed());
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

@@ -114,7 +114,8 @@ impl Membership {
 
     pub(super) fn network(&self, node: &CatalogNode) -> Network {
         let (register, absence, transfers) = (self.register.clone(), self.absence.clone(), self.transfers.clone());
-        Network { transport: node.transport.clone(), vote_fence: Arc::default(), register, absence, transfers }
+        let (vote_fence, backoff) = Default::default();
+        Network { transport: node.transport.clone(), vote_fence, backoff, register, absence, transfers }
     }
 
     pub async fn await_witnesses(&self) {
@@ -235,7 +236,7 @@ impl Membership {
         let own = self.testify().await?;
         log.0.set_voters(own.voters.membership());
         let founds = std::mem::take(founding) && own.last_log.is_none();
-        let network = self.network(node);
+        let network = Network { backoff: log.0.backoff.clone(), ..self.network(node) };
         self.absence.begin();
         if !founds {
             let vote_fence = self.learn_vote_fence(node, &network, &mut log, (&stored, last_node)).await?;

@@ -1,6 +1,7 @@
 //! The part of the catalog that only the few voters run: Raft, the state on disk, and the leader's duties.
 
 mod absence;
+mod backoff;
 mod disk;
 mod epochs;
 mod file;

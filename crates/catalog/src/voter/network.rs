@@ -25,6 +25,7 @@ use transport::{Channel, Service, Transport};
 use super::{
     LogId, Progress, Types, Vote,
     absence::{AbsenceDetector, Reading},
+    backoff::Backoff,
     disk::blocking,
     machine::{Image, Piece},
     register::{Incarnations, Register},
@@ -90,6 +91,7 @@ impl From<AppendResult<Types>> for Appended {
 pub struct Network {
     pub transport: Transport,
     pub vote_fence: Arc<Mutex<VoteFence>>,
+    pub backoff: Backoff,
     pub register: Register,
     pub absence: AbsenceDetector,
     pub transfers: Arc<Transfers>,
@@ -200,6 +202,10 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        // Every election that Raft's timer starts begins here. The timer tries again, after a time that it draws anew.
+        if !self.network.backoff.is_over() {
+            return Err(unreachable(Error::internal("the last election may still be under way")).into());
+        }
         let known = self.network.register.all();
         Ok(self.canvass(request, |request| Message::PreVote(request, known)).await.map_err(unreachable)?)
     }
